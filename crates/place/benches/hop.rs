@@ -27,7 +27,7 @@ const STOPS: usize = 35;
 const AGENTS_IN_FLIGHT: u64 = 768;
 /// Each round commits what the last one proposed.
 const ROUND: Duration = Duration::from_millis(10);
-const LAZY_FOLLOWER_ROUNDS: u64 = 15;
+const FOLLOWER_ROUNDS: u64 = 15;
 
 struct Replicas {
     leader: Place,
@@ -47,20 +47,20 @@ struct Cluster {
 }
 
 impl Cluster {
-    fn round(&mut self, context: Context<'_>, is_lazy_followers_turn: bool) {
+    fn round(&mut self, context: Context<'_>, is_followers_turn: bool) {
         for message in std::mem::take(&mut self.wire) {
             self.places[message.to.0 as usize].leader.handle_message(context, message);
         }
         for it in &mut self.places {
             for proposal in it.proposed.drain(..) {
                 self.counters += it.leader.handle_committed(context, &proposal.record).unwrap();
-                follow(&mut it.follower, context, &proposal, &proposal.record);
                 self.record_bytes += proposal.record.len();
                 it.unsent.push(proposal);
             }
-            for proposal in it.unsent.extract_if(.., |_| is_lazy_followers_turn) {
-                let elided = it.leader.elide(&proposal.record);
-                follow(&mut it.lazy_follower, context, &proposal, &elided.record);
+            if is_followers_turn {
+                follow(&mut it.follower, &it.unsent, Bytes::clone);
+                follow(&mut it.lazy_follower, &it.unsent, |whole| it.leader.elide(whole).record);
+                it.unsent.clear();
             }
             while it.leader.next_deadline(context.now).is_some_and(|due| due <= context.now) {
                 it.leader.advance(context);
@@ -101,14 +101,15 @@ impl Cluster {
             }
             context.now = context.now + ROUND;
             context.wall_clock = Timestamp(context.now.0);
-            self.round(context, round % LAZY_FOLLOWER_ROUNDS == 0);
+            self.round(context, round % FOLLOWER_ROUNDS == 0);
         }
     }
 }
 
-fn follow(follower: &mut Place, context: Context<'_>, proposal: &Proposal, record: &Bytes) {
-    assert!(Place::can_read(record, &proposal.programs));
-    follower.handle_committed(context, record).unwrap();
+fn follow(follower: &mut Place, proposals: &[Proposal], send: impl Fn(&Bytes) -> Bytes) {
+    let records = Vec::from_iter(proposals.iter().map(|it| send(&it.record)));
+    assert!(records.iter().zip(proposals).all(|(sent, it)| Place::can_read(sent, &it.programs)));
+    follower.follow(&records).unwrap();
 }
 
 /// A number below `count`, of which the lower ones are likelier, roughly as in the night.

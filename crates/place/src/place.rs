@@ -10,7 +10,7 @@ use crate::command::{Command, Ticket};
 use crate::common::encoding::Malformed;
 use crate::common::tenant::OwnerCounts;
 use crate::handoff::message::Message;
-use crate::host::long::Stepped;
+use crate::host::long::{Done, Stepped};
 use crate::host::{Context, Counters, Output, Proposal};
 use crate::ids::{Moment, PlaceId};
 use crate::inspect::place_summary::PlaceSummary;
@@ -148,15 +148,23 @@ impl Place {
         if let Some(leader) = &mut self.leader {
             return Ok(leader.handle_committed(self.committed.upgrade(), context, record));
         }
-        self.committed.apply_record(record).map(|()| Counters::default())
+        self.follow(std::slice::from_ref(record)).map(|()| Counters::default())
+    }
+
+    /// Applies the next records at a replica that does not lead. The more there are, the less each costs.
+    pub fn follow(&mut self, records: &[Bytes]) -> Result<(), Malformed> {
+        assert!(self.leader.is_none(), "a leader commits only its own records");
+        self.committed.apply_records(records)?;
+        if let Some(state) = self.committed.current_mut().filter(|it| !it.has_tally()) {
+            state.take_tally();
+        }
+        Ok(())
     }
 
     /// Whether a record can be decoded, and needs no programs other than `programs`. A record that
     /// fails this check must never reach a log, where it would stop every replica.
     pub fn can_read(record: &[u8], programs: &[ProgramHash]) -> bool {
-        let mut has_code = true;
-        let read = legacy::visit_programs(record, |hash| has_code &= programs.contains(&hash));
-        read.is_ok() && has_code
+        legacy::can_read(record, programs)
     }
 
     /// A record that has been applied here, without the images of agents that have left since.
@@ -179,6 +187,9 @@ impl Place {
 
     pub fn handle_stepped(&mut self, context: Context<'_>, stepped: Stepped) {
         if let Some(leader) = &mut self.leader {
+            if !matches!(stepped.done, Done::Agents(_)) {
+                leader.stir();
+            }
             leader.handle_stepped(context, stepped);
         }
     }

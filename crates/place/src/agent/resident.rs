@@ -257,6 +257,12 @@ impl Resident {
         self.outermost() != AgentId::FIRST
     }
 
+    /// Where it is bound, if it is in doubt and leaves no caller behind.
+    pub fn leaves_whole_for(&self) -> Option<PlaceId> {
+        let Wait::Hop { to, traveller: None } = self.wait else { return None };
+        (self.boundaries.len() == 1).then_some(to)
+    }
+
     /// The cancellation that the machine itself has been told of.
     pub fn cancellation(&self) -> Option<Cancellation> {
         match self.wait {

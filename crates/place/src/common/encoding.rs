@@ -21,10 +21,16 @@ impl From<postcard::Error> for Malformed {
 pub fn encode(version: u8, value: &impl Serialize, size_hint: usize) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(size_hint + 1);
     bytes.push(version);
-    postcard::serialize_with_flavor(value, Append(bytes)).expect("writing to a vector cannot fail")
+    append(&mut bytes, value);
+    bytes
 }
 
-/// Most of what is written is single bytes, for which `postcard::to_io` would call `memcpy`.
+pub fn append(bytes: &mut Vec<u8>, value: &impl Serialize) {
+    *bytes = postcard::serialize_with_flavor(value, Append(std::mem::take(bytes)))
+        .expect("writing to a vector cannot fail");
+}
+
+/// Most of what is written is a few bytes, for which `postcard::to_io` would call `memcpy`.
 struct Append(Vec<u8>);
 
 impl postcard::ser_flavors::Flavor for Append {
@@ -40,6 +46,7 @@ impl postcard::ser_flavors::Flavor for Append {
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         match bytes {
             [byte] => self.0.push(*byte),
+            [a, b] => self.0.extend_from_slice(&[*a, *b]),
             _ => self.0.extend_from_slice(bytes),
         }
         Ok(())

@@ -69,7 +69,7 @@ impl Ledger {
 }
 
 /// What one owner, or all of them together, hold at a place. Rows belong to tables, and not to owners.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Usage {
     /// The agents that are not parked.
     pub agent_bytes: u64,

@@ -134,6 +134,11 @@ impl Leader {
         must_wait
     }
 
+    pub(super) fn owes_answers(&self) -> bool {
+        let mut homes = self.draft.state().homes.values();
+        !self.put_off.queues.is_empty() || homes.any(|home| !home.owing.is_empty())
+    }
+
     pub(super) fn has_answer_to_give(&self) -> bool {
         self.put_off.ready(&self.draft).is_some() || next_join(&self.draft).is_some()
     }

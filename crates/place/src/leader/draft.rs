@@ -77,10 +77,10 @@ struct Record {
 }
 
 impl Record {
-    fn encode(&mut self) -> Bytes {
-        let mut changes: Vec<&mut Change> = self.changes.iter_mut().collect();
+    fn encode(&mut self, version: u8) -> Bytes {
+        let mut changes: SmallVec<[&mut Change; 16]> = self.changes.iter_mut().collect();
         self.deltas.iter_mut().for_each(|(at, resident_delta)| changes[*at] = resident_delta);
-        stored::encode(&mut changes)
+        stored::encode(version, &self.programs, &mut changes)
     }
 }
 
@@ -135,6 +135,10 @@ impl Draft {
 
     pub fn state(&self) -> &State {
         &self.state
+    }
+
+    pub fn take_tally(&mut self) {
+        self.state.take_tally();
     }
 
     pub fn tables(&self) -> &Tables {
@@ -314,7 +318,7 @@ impl Draft {
         self.next_deadline(now).filter(|due| *due <= now)?;
         (self.due, self.proposed_at) = (None, now);
         let mut open = std::mem::take(&mut self.open);
-        let record = open.encode();
+        let record = open.encode(self.state.version);
         let programs = std::mem::take(&mut open.programs);
         self.proposed.push_back((open, record.len()));
         Some(Proposal { record, programs })

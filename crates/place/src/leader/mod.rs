@@ -17,6 +17,7 @@ mod command;
 mod credits;
 mod data_loss;
 mod draft;
+mod duties;
 mod fair;
 mod gridlock;
 mod hold;
@@ -87,6 +88,7 @@ const QUEUED_BYTES_MAX: usize = 64 << 20;
 
 pub struct Leader {
     draft: Draft,
+    calm: duties::Calm,
     clock: Clock,
     next_rousing: Moment,
     /// The least size of the active agents, since waits began to be overdue.
@@ -142,6 +144,13 @@ enum Input {
 }
 
 impl Input {
+    fn is_hop(&self) -> bool {
+        matches!(
+            self,
+            Input::Offer(Message { body: Body::Offer { cargo: Cargo::Agent(_), .. }, .. })
+        )
+    }
+
     fn tenant(&self) -> Tenant {
         let owner = match self {
             Input::Offer(Message { body: Body::Offer { cargo, .. }, .. }) => match cargo {
@@ -178,6 +187,7 @@ impl Leader {
         }
         Leader {
             draft,
+            calm: Default::default(),
             doubted_offers: Default::default(),
             clock: Clock::new(committed, heard, context),
             next_rousing: Moment(0),
@@ -313,6 +323,7 @@ impl Leader {
     }
 
     pub fn handle_command(&mut self, ticket: Ticket, at: PlaceId, command: Command) {
+        self.stir();
         if let Command::Audit(command) = command {
             let reply = self.perform_audit(command);
             return self.reply(ticket, Ok(reply), usize::MAX);
@@ -356,14 +367,17 @@ impl Leader {
 
     /// Takes one *turn*: a bounded amount of the work that is waiting. It alternates between deciding an
     /// offer or a command, running a step, and starting a launch, so that none starves the others.
-    pub fn advance(&mut self, committed: &State, context: Context<'_>) {
+    pub fn advance(&mut self, committed: &mut State, context: Context<'_>) {
+        self.stir_if_due(context);
         if self.is_loading() {
             while self.can_work() && self.take_input(committed, context) {}
             return;
         }
         self.advance_backup(context);
         self.draft.raise_version(context.directory.cluster_version);
-        self.waiting_clients.advance(context.now, &mut self.outputs);
+        if !self.is_calm() {
+            self.waiting_clients.advance(context.now, &mut self.outputs);
+        }
         if self.is_halted() {
             self.answer_watchers(committed, context.now, false);
             return self.turn_all_away();
@@ -373,23 +387,17 @@ impl Leader {
             while self.can_work() && self.take_input(committed, context) {}
             return;
         }
-        while let Some(change) = self.draft.state().decided_handover(context.directory) {
-            self.draft.change(change);
-            self.credit_reviews = CreditReviews::new(self.draft.state());
-        }
-        if self.draft.state().loss_recovery.era() < context.directory.era() {
-            // A lost source will never answer, and the others offer again.
-            self.doubted_offers.clear();
-            self.draft.change(Change::Fence(context.directory.losses().collect()));
+        if !self.is_calm() {
+            self.follow_directory(context);
         }
         self.clock.observe(context);
         if let Some(change) = self.clock.poll_offset(self.draft.state()) {
             self.draft.change(change);
             self.draft.change(Change::Clock(self.clock.now()));
         }
-        self.run_inspect(committed, context);
-        self.snapshots.expire(context.now);
-        self.rouse(context);
+        if !self.is_calm() {
+            self.review_before_work(committed, context);
+        }
         self.take_events();
         self.review_blocked(context);
         self.review_workers(context);
@@ -405,7 +413,7 @@ impl Leader {
             let did_input = self.take_input(committed, context);
             let did_step = self.may_run_agents() && self.run_next(context);
             let did_start = self.may_run_agents() && self.start_launch(context);
-            let did_answer = self.give_answer(context);
+            let did_answer = !self.is_calm() && self.give_answer(context);
             self.take_events();
             if !did_input && !did_step && !did_start && !did_answer {
                 break;
@@ -414,23 +422,18 @@ impl Leader {
         if self.can_work() && self.may_run_agents() {
             self.start_workers(context);
         }
-        self.dispatch_outside(context);
         self.survey_stalls(context);
-        self.review_credits(context);
-        self.review_witness(context);
-        self.review_outcome_copies(context);
-        if self.draft.state().is_ready_to_hand_over() {
-            // Update the clock first, so that the time left on each timeout is right even if the place
-            // has been idle.
-            self.draft.change(Change::Clock(self.clock.now()));
-            self.draft.change(Change::HandOver);
+        let is_reviewed = !self.is_calm();
+        if is_reviewed {
+            self.review_after_work(committed, context);
         }
         if let Some(change) = self.clock.poll_anchor(self.draft.state(), context) {
             self.draft.change(change);
         }
-        self.announcer.advance(&mut self.draft, context, &mut self.outputs);
         self.transmitter.retry(committed, context, self.clock.steady(), &mut self.outputs);
-        self.answer_watchers(committed, context.now, false);
+        if is_reviewed {
+            self.calm_down(committed, context.now);
+        }
     }
 
     fn turn_fuel(&self) -> u64 {
@@ -453,6 +456,9 @@ impl Leader {
         let Some(input) = self.locks.pop_released_input().or_else(|| self.pop_input()) else {
             return false;
         };
+        if !input.is_hop() {
+            self.stir();
+        }
         match self.locks.admit(input) {
             Some(Input::Offer(message)) => self.decide(context, message),
             Some(Input::Command { ticket, at, command }) => {
@@ -497,6 +503,9 @@ impl Leader {
     ) -> Counters {
         let mut events = Vec::new();
         let (held, mut counters) = self.draft.commit(record, committed, &mut events);
+        if !committed.has_tally() {
+            self.stir();
+        }
         for held in held {
             self.outputs.push_back(match held {
                 Held::Verdict(mut message) => {
@@ -548,33 +557,29 @@ impl Leader {
         }
         let has_work = self.inputs.len() > 0
             || self.locks.has_released()
-            || (self.may_run_agents() && self.has_step_to_run())
-            || self.has_answer_to_give();
-        let alarm = self.deadline_of_rousing();
-        let work = if has_work { Some(now) } else { alarm };
-        let watchers = self.watchers.iter().map(|watcher| watcher.due).chain(self.next_early_end());
-        let watcher = watchers.chain(self.waiting_clients.next_deadline()).min();
-        let start = self.draft.state().queue.oldest().map(|_| self.admission.next_try(now));
+            || (self.may_run_agents() && self.has_step_to_run());
+        let start = (self.draft.state().queue.len() > 0).then(|| self.admission.next_try(now));
         if self.is_halted() {
-            return self.draft.next_deadline(now).into_iter().chain(watcher).min();
+            return self
+                .draft
+                .next_deadline(now)
+                .into_iter()
+                .chain(self.deadline_of_clients())
+                .min();
         }
         let deadlines = [
-            work.filter(|_| self.can_work()),
+            (has_work && self.can_work()).then_some(now),
             self.draft.next_deadline(now),
             self.blocked.next_deadline(),
             self.shortage.next_deadline(&self.blocked),
-            self.credit_reviews.next_deadline().map(|due| due.max(now)),
             self.next_survey().map(|due| due.max(now)),
             self.locks.next_deadline(),
             self.draft.rests.next_deadline(),
             start.filter(|_| self.can_work() && self.may_run_agents()),
-            self.next_dispatch(now),
             self.cutter.next_deadline(),
-            self.announcer.next_deadline(),
-            self.copier.next_deadline(now),
             self.transmitter.next_deadline(now),
-            watcher,
-            self.inspect_queue.has_work().then_some(now),
+            self.next_early_end(),
+            self.next_duty(now),
         ];
         deadlines.into_iter().flatten().min()
     }

@@ -119,10 +119,18 @@ impl VersionedState {
     }
 
     pub fn apply_record(&mut self, record: &Bytes) -> Result<(), Malformed> {
-        match &mut self.0 {
-            Version::V10(state) if is_v10(record) => state.apply_record(record),
-            _ => self.upgrade().apply_record(record),
+        self.apply_records(std::slice::from_ref(record))
+    }
+
+    pub(crate) fn apply_records(&mut self, mut records: &[Bytes]) -> Result<(), Malformed> {
+        while let [record, rest @ ..] = records {
+            match &mut self.0 {
+                Version::V10(state) if is_v10(record) => state.apply_record(record)?,
+                _ => return self.upgrade().apply_records(records),
+            }
+            records = rest;
         }
+        Ok(())
     }
 
     /// The state after these records, as far as they can be read.
@@ -178,16 +186,16 @@ impl VersionedState {
     }
 }
 
-/// Passes on each program that a record of any version needs.
-pub(crate) fn visit_programs(
-    record: &[u8],
-    mut visit: impl FnMut(ProgramHash),
-) -> Result<(), Malformed> {
-    if is_v10(record) {
-        let visit = |change: v10::record::Change| change.programs().for_each(&mut visit);
-        return v10::record::stored::decode_without_images(record, visit);
+/// See [`Place::can_read`](crate::Place::can_read).
+pub(crate) fn can_read(record: &[u8], programs: &[ProgramHash]) -> bool {
+    if !is_v10(record) {
+        return stored::can_read(record, programs);
     }
-    stored::decode_without_images(record, |change| change.programs().for_each(&mut visit))
+    let mut has_code = true;
+    let read = v10::record::stored::decode_without_images(record, |change| {
+        has_code &= change.programs().all(|hash| programs.contains(&hash))
+    });
+    read.is_ok() && has_code
 }
 
 /// The name of a launcher that held a lease, which had only the CRC-32 of its first id.

@@ -51,7 +51,7 @@ fn an_elided_record_keeps_its_version() {
     let mut saved_bytes = 0;
     for record in released_logs().into_iter().flat_map(|(_, records, _)| records) {
         let elided = stored::elide(&record, |_| true).record;
-        assert!(is_v10(&elided) && visit_programs(&elided, drop).is_ok());
+        assert!(is_v10(&elided) && v10::record::stored::decode(&elided, drop).is_ok());
         saved_bytes += record.len() - elided.len();
     }
     assert!(saved_bytes > 0);

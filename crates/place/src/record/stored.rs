@@ -1,8 +1,12 @@
 //! A record as it is sent and stored: the changes first, and the images of its agents after them.
 //!
 //! ```text
-//! version | for each image, its resident and its length | the changes, without images | the images
+//! version | for each image, its resident and its length | checksum | heading | the changes, without images | the images
 //! ```
+//!
+//! A replica must never store a record that it could not apply. The checksum shows that the changes are as their
+//! leader wrote them, and the heading gives the version and the programs that they need. So a record is checked without
+//! being decoded.
 //!
 //! Most images are no longer needed after a few milliseconds, because their agents have been accepted
 //! at another place. So a replica that receives a record late can be sent an *elided* copy, which lacks
@@ -16,13 +20,15 @@
 //! differ in more than their images.
 
 use bytes::Bytes;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use twox_hash::XxHash3_64;
+use waypoint_machine::ProgramHash;
 
-use crate::agent::resident::Form;
-use crate::common::encoding;
-use crate::common::encoding::Malformed;
-use crate::ids::ResidentId;
+use crate::agent::resident::{Form, Resident};
+use crate::common::encoding::{self, FORMAT_VERSION, Malformed};
+use crate::common::version::VERSION;
+use crate::ids::{PlaceId, ResidentId};
 use crate::record::Change;
 
 /// A decoded image can share the record's buffer, but that keeps the whole record in memory. So an
@@ -44,26 +50,128 @@ pub struct Elided {
     pub has_images: bool,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct Heading<'a> {
+    /// That of the state after the record.
+    version: u8,
+    /// Their hashes, end to end.
+    #[serde(serialize_with = "as_bytes")]
+    programs: &'a [u8],
+}
+
+fn as_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+/// What comes before each change.
+#[derive(Serialize, Deserialize)]
+pub enum Lead<'a> {
+    /// A [`Change`] follows.
+    Change,
+    /// The length of a [`Resident`] follows, in four bytes, and then the resident.
+    Departure { id: ResidentId, to: PlaceId, batch: &'a str },
+}
+
+pub enum Stored<'a> {
+    Change(Change),
+    Departure(Departure<'a>),
+}
+
+/// A [`Change::Put`] of an agent that leaves whole. A follower seldom needs more of it than these public fields
+/// (`state/routine.rs`), so the rest stays encoded.
+pub struct Departure<'a> {
+    pub id: ResidentId,
+    pub to: PlaceId,
+    pub batch: &'a str,
+    resident: &'a [u8],
+    image: &'a [u8],
+    record: &'a Bytes,
+}
+
+impl Stored<'_> {
+    #[inline]
+    pub fn into_change(self) -> Result<Change, Malformed> {
+        match self {
+            Stored::Change(change) => Ok(change),
+            Stored::Departure(it) => Ok(Change::Put { id: it.id, resident: it.resident()? }),
+        }
+    }
+}
+
+impl Departure<'_> {
+    pub fn resident(&self) -> Result<Box<Resident>, Malformed> {
+        let mut resident: Box<Resident> = postcard::from_bytes(self.resident)?;
+        resident.form = Form::Image(keep(self.record, self.image));
+        Ok(resident)
+    }
+}
+
+fn keep(record: &Bytes, image: &[u8]) -> Bytes {
+    match image.len() * SHARED_FRACTION_MIN >= record.len() {
+        true => record.slice_ref(image),
+        false => Bytes::copy_from_slice(image),
+    }
+}
+
 fn image_of(change: &mut Change) -> Option<(ResidentId, &mut Bytes)> {
     let Change::Put { id, resident } = change else { return None };
     let Form::Image(image) = &mut resident.form else { return None };
     Some((*id, image))
 }
 
-/// Encodes a record. The images are taken out of the changes during the call, and then put back.
-pub fn encode(changes: &mut [&mut Change]) -> Bytes {
+/// It covers the residents in the contents, but not the lengths, which eliding changes.
+fn checksum(contents: &Contents, changes: &[u8]) -> [u8; 8] {
+    let add = |sum: u64, (id, _): &(ResidentId, _)| sum.rotate_left(7) ^ id.0;
+    contents.iter().fold(XxHash3_64::oneshot(changes), add).to_le_bytes()
+}
+
+/// Encodes a record. Each image is taken out of its change for a moment.
+pub fn encode(version: u8, programs: &[ProgramHash], changes: &mut [&mut Change]) -> Bytes {
     let size_bytes = changes.iter().map(|change| change.size_bytes()).sum();
     let with_images = changes.iter_mut().filter_map(|change| image_of(change));
-    let images: SmallVec<[_; 2]> =
-        with_images.map(|(id, image)| (id, std::mem::take(image))).collect();
-    let contents: Contents = images.iter().map(|(id, image)| (*id, image.len())).collect();
-    let mut record = encoding::encode(encoding::FORMAT_VERSION, &(contents, &*changes), size_bytes);
+    let contents: Contents = with_images.map(|(id, image)| (id, image.len())).collect();
+    let mut record = encoding::encode(FORMAT_VERSION, &contents, size_bytes);
+    let hashes: SmallVec<[_; 1]> = programs.iter().map(|hash| hash.0).collect();
+    let write = |record: &mut Vec<u8>| {
+        encoding::append(record, &Heading { version, programs: hashes.as_flattened() });
+        changes.iter_mut().for_each(|change| append_change(record, change));
+    };
+    prefixed(&mut record, write, |written| checksum(&contents, written));
     let with_images = changes.iter_mut().filter_map(|change| image_of(change));
-    for ((_, slot), (_, image)) in with_images.zip(images) {
-        record.extend_from_slice(&image);
+    with_images.for_each(|(_, image)| record.extend_from_slice(image));
+    record.into()
+}
+
+/// Appends what `write` does, after a prefix that depends on it.
+fn prefixed<const N: usize>(
+    record: &mut Vec<u8>,
+    write: impl FnOnce(&mut Vec<u8>),
+    prefix: impl FnOnce(&[u8]) -> [u8; N],
+) {
+    let start = record.len();
+    record.extend_from_slice(&[0; N]);
+    write(record);
+    let (slot, written) = record[start..].split_at_mut(N);
+    slot.copy_from_slice(&prefix(written));
+}
+
+fn append_change(record: &mut Vec<u8>, change: &mut Change) {
+    let image = image_of(change).map(|(_, image)| std::mem::take(image));
+    match &*change {
+        Change::Put { id, resident }
+            if image.is_some()
+                && let Some(to) = resident.leaves_whole_for() =>
+        {
+            let batch = &resident.terms.launch.batch;
+            encoding::append(record, &Lead::Departure { id: *id, to, batch });
+            let length = |it: &[u8]| (it.len() as u32).to_le_bytes();
+            prefixed(record, |record| encoding::append(record, resident), length);
+        }
+        change => encoding::append(record, &(Lead::Change, change)),
+    }
+    if let Some((image, (_, slot))) = image.zip(image_of(change)) {
         *slot = image;
     }
-    record.into()
 }
 
 fn split(version: u8, record: &[u8]) -> Result<Parts<'_>, Malformed> {
@@ -77,36 +185,50 @@ fn mismatch() -> Malformed {
     Malformed("a record's images are not those that it lists".to_owned())
 }
 
+/// Whether the record is intact and of a version that this binary reads, and needs no other programs than these.
+pub fn can_read(record: &[u8], programs: &[ProgramHash]) -> bool {
+    let Ok(Parts { contents, changes, .. }) = split(FORMAT_VERSION, record) else { return false };
+    let Some((sum, rest)) = changes.split_first_chunk() else { return false };
+    let is_known = |hash: &[u8]| programs.iter().any(|it| it.0 == hash);
+    *sum == checksum(&contents, rest)
+        && postcard::from_bytes(rest).is_ok_and(|Heading { version, programs }| {
+            version <= VERSION && programs.chunks(size_of::<ProgramHash>()).all(is_known)
+        })
+}
+
 /// Passes each change to `visit` as it is read, so some changes may have been visited before an error.
-pub fn decode(record: &Bytes, visit: impl FnMut(Change)) -> Result<(), Malformed> {
-    let keep = |image: &[u8]| match image.len() * SHARED_FRACTION_MIN >= record.len() {
-        true => record.slice_ref(image),
-        false => Bytes::copy_from_slice(image),
-    };
-    decode_with(record, keep, visit)
-}
-
-/// Decodes a record, but leaves its images empty. This fails exactly when [`decode`] would.
-pub fn decode_without_images(record: &[u8], visit: impl FnMut(Change)) -> Result<(), Malformed> {
-    decode_with(record, |_| Bytes::new(), visit)
-}
-
-fn decode_with(
-    record: &[u8],
-    keep: impl Fn(&[u8]) -> Bytes,
-    mut visit: impl FnMut(Change),
+#[inline]
+pub fn read<'a>(
+    record: &'a Bytes,
+    mut visit: impl FnMut(Stored<'a>) -> Result<(), Malformed>,
 ) -> Result<(), Malformed> {
-    let Parts { contents, changes, mut images } = split(encoding::FORMAT_VERSION, record)?;
-    let mut changes = postcard::Deserializer::from_bytes(changes);
-    let mut contents = contents.iter().copied();
-    for _ in 0..usize::deserialize(&mut changes)? {
-        let mut change = Change::deserialize(&mut changes)?;
-        if let Some((id, slot)) = image_of(&mut change) {
-            let (_, length) =
-                contents.next().filter(|(listed, _)| *listed == id).ok_or_else(mismatch)?;
-            *slot = keep(images.split_off(..length).ok_or_else(mismatch)?);
-        }
-        visit(change);
+    let Parts { contents, changes, mut images } = split(FORMAT_VERSION, record)?;
+    let mut contents = contents.iter();
+    let mut next_image = |id| {
+        let (_, length) = contents.next().filter(|(listed, _)| *listed == id)?;
+        images.split_off(..*length)
+    };
+    let (_, rest) = changes.split_first_chunk::<8>().ok_or_else(mismatch)?;
+    let (_, mut rest) = postcard::take_from_bytes::<Heading>(rest)?;
+    while !rest.is_empty() {
+        visit(match postcard::take_from_bytes(rest)? {
+            (Lead::Change, after) => {
+                let mut change;
+                (change, rest) = postcard::take_from_bytes(after)?;
+                if let Some((id, slot)) = image_of(&mut change) {
+                    *slot = keep(record, next_image(id).ok_or_else(mismatch)?);
+                }
+                Stored::Change(change)
+            }
+            (Lead::Departure { id, to, batch }, after) => {
+                let (length, after) = after.split_first_chunk().ok_or_else(mismatch)?;
+                let length = u32::from_le_bytes(*length) as usize;
+                let resident;
+                (resident, rest) = after.split_at_checked(length).ok_or_else(mismatch)?;
+                let image = next_image(id).ok_or_else(mismatch)?;
+                Stored::Departure(Departure { id, to, batch, resident, image, record })
+            }
+        })?;
     }
     contents.next().map_or(Ok(()), |_| Err(mismatch()))
 }

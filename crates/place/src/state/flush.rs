@@ -50,29 +50,7 @@ impl State {
         QueuedLaunch => queue.waiting,
     }
 
-    /// About how much memory the state takes. Replicas differ in this.
-    pub fn memory_bytes(&self) -> u64 {
-        if self.backup.loading_bytes() > 0 {
-            return self.loaded_pages().memory_bytes();
-        }
-        let of_homes: u64 = self.homes.values().map(Home::size_bytes).sum();
-        let flushable = self.tables.size_bytes() + self.residents.parked.bytes.total() + of_homes;
-        let in_memory = self.tables.memory_bytes() + self.weight().memory_bytes;
-        self.size_bytes().saturating_sub(flushable) + in_memory
-    }
-
-    /// About how much memory a flush would free. Replicas differ in this.
-    pub fn unflushed_bytes(&self) -> u64 {
-        self.tables.unflushed_bytes() + self.weight().unflushed_bytes
-    }
-
-    /// The size of the large values that are in constant use. Like the header, each flush may write them again.
-    pub fn busy_bytes(&self) -> u64 {
-        let weight = self.weight();
-        weight.memory_bytes.saturating_sub(weight.unflushed_bytes)
-    }
-
-    fn weight(&self) -> Weight {
+    pub(super) fn weigh_collections(&self) -> Weight {
         let own = self.own_collections().map(|(_, it)| it.weight());
         own.chain(self.stored_homes().chain(&self.storage.dropped_homes).map(Home::weight)).sum()
     }

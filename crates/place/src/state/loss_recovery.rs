@@ -105,10 +105,10 @@ impl LossRecovery {
         KnownLaunch { is_batch_in_doubt: self.doubtful.contains(&launch.key.batch), ..launch }
     }
 
-    pub fn note_batch(&mut self, batch: &Name) {
+    pub fn note_batch(&mut self, batch: &str) {
         // This runs for every step, and the name is nearly always known already, so avoid the clone.
         if !self.batches.contains(batch) {
-            self.batches.insert(batch.clone());
+            self.batches.insert(batch.into());
         }
     }
 

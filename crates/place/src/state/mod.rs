@@ -25,14 +25,15 @@ pub mod residents;
 mod restore;
 mod retire;
 mod rouse;
+mod routine;
 mod salvage;
 mod sent;
 pub mod session;
+mod sizes;
 pub mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
@@ -51,7 +52,7 @@ use crate::agent::resident::Wakeup;
 use crate::command::Document;
 use crate::common::encoding;
 use crate::common::encoding::Malformed;
-use crate::common::ledger::{Ledger, Usage};
+use crate::common::ledger::Ledger;
 use crate::common::name_set::NameSet;
 use crate::common::version::Options;
 use crate::handoff::letter::{HandoverState, Letter};
@@ -81,6 +82,8 @@ pub struct State {
     pub(crate) wall_offset_micros: i64,
     pub(crate) anchor: Option<Anchor>,
     pub(crate) tables: Tables,
+    #[serde(skip)]
+    pub(crate) tally: sizes::Tally,
     pub(crate) residents: Residents,
     pub(crate) alarms: Alarms<ResidentId>,
     /// Those of `sleep_until`, which go by the time of day.
@@ -177,6 +180,7 @@ impl State {
             wall_offset_micros: 0,
             anchor: None,
             tables: Tables::default(),
+            tally: Default::default(),
             residents: Residents::default(),
             alarms: Alarms::default(),
             appointments: Alarms::default(),
@@ -228,14 +232,6 @@ impl State {
         encoding::decode(encoding::FORMAT_VERSION, bytes)
     }
 
-    pub fn apply_record(&mut self, record: &Bytes) -> Result<(), Malformed> {
-        let mut events = Vec::new();
-        crate::record::stored::decode(record, |change| {
-            self.apply(change, &mut events);
-            events.clear();
-        })
-    }
-
     /// The code that a replica must have if it holds this state.
     pub fn programs(&self) -> BTreeSet<ProgramHash> {
         let of_residents = self.residents.active().map(|(_, resident)| resident.terms.program);
@@ -246,44 +242,8 @@ impl State {
         of_residents.chain(of_homes).chain(on_their_way).chain(self.backup.programs()).collect()
     }
 
-    /// The size of the whole state, in memory or not.
-    pub fn size_bytes(&self) -> u64 {
-        let Usage { total_bytes, name_bytes, .. } = self.usage();
-        let total_bytes = total_bytes + self.backup.loading_bytes();
-        total_bytes + name_bytes + self.tables.size_bytes() + self.sessions.size_bytes()
-    }
-
     pub fn agents(&self) -> u64 {
         self.residents.agents()
-    }
-
-    /// What all owners together hold.
-    pub fn usage(&self) -> Usage {
-        self.sum_ledgers(Ledger::total)
-    }
-
-    pub(crate) fn usage_of(&self, owner: &str) -> Usage {
-        self.sum_ledgers(|ledger| ledger.of(owner))
-    }
-
-    fn sum_ledgers(&self, read: impl Fn(&Ledger) -> u64) -> Usage {
-        let (agent_bytes, waiting_bytes) = (read(self.residents.bytes()), read(self.queue.bytes()));
-        let agent_bytes = agent_bytes + read(&self.outside.bytes);
-        let homes = || self.homes.values();
-        let of_claims = |home: &Home| read(home.claims.bytes()) + read(home.copies.bytes());
-        let of_records = |home: &Home| read(&home.bytes) + read(home.witnessed.bytes());
-        let of_homes: u64 = homes().map(|home| of_records(home) + of_claims(home)).sum();
-        let active_bytes = agent_bytes.saturating_sub(read(&self.residents.parked.bytes));
-        Usage {
-            agent_bytes: active_bytes,
-            waiting_bytes,
-            saved_bytes: homes().map(|home| read(&home.saved_bytes)).sum(),
-            total_bytes: agent_bytes + waiting_bytes + of_homes + read(self.outbox.bytes()),
-            working_bytes: active_bytes + waiting_bytes + read(self.outbox.bytes()),
-            name_bytes: read(self.launchers.bytes())
-                + read(self.forgotten.bytes())
-                + read(&self.closed_bytes),
-        }
     }
 
     /// Whether another large answer may be given to one of the owner's agents at the place `to`.
@@ -339,6 +299,9 @@ impl State {
     }
 
     pub(crate) fn apply(&mut self, change: Change, events: &mut Vec<Event>) {
+        if self.has_tally() && !self.is_routine(&change) {
+            self.drop_tally();
+        }
         match change {
             Change::Version(version) => self.version = version,
             #[cfg(feature = "trial-version")]
@@ -538,10 +501,12 @@ mod tests {
     use waypoint_formats::Format;
 
     use super::*;
+    use crate::record::stored;
 
     #[test]
     fn records_and_states_are_as_pinned() {
         let format = Format::default().with_fact("version", encoding::FORMAT_VERSION);
+        let format = format.with::<stored::Heading>().with::<stored::Lead>();
         format.with::<Change>().with::<State>().assert_pinned("places");
     }
 }

@@ -97,9 +97,14 @@ impl Outbox {
         }
     }
 
-    pub fn push(&mut self, to: PlaceId, item: Item, events: &mut Vec<Event>) {
+    /// Takes the channel's next number.
+    pub(super) fn issue(&mut self, to: PlaceId) -> Sequence {
         let next = self.next.get_mut(to);
-        let sequence = std::mem::replace(next, Sequence(next.0 + 1));
+        std::mem::replace(next, Sequence(next.0 + 1))
+    }
+
+    pub fn push(&mut self, to: PlaceId, item: Item, events: &mut Vec<Event>) {
+        let sequence = self.issue(to);
         self.count(to, &item, Ledger::add);
         self.items.insert((to, sequence), item);
         events.push(Event::Outbound { to, sequence });

@@ -67,6 +67,7 @@ impl LoadedPages {
 impl State {
     /// Frees the memory of all that the flush of `copy` has put in `base`.
     pub(crate) fn handle_flushed(&mut self, copy: &State, base: &Arc<dyn Base>) {
+        self.drop_tally();
         self.backup.loading.unflushed.rebase(copy.loaded_pages());
         // A state that was loaded since the copy was taken has nothing else in common with it.
         if self.backup.is_loaded == copy.backup.is_loaded {

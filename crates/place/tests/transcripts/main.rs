@@ -15,6 +15,7 @@ mod databases;
 mod elision;
 mod flow;
 mod flushing;
+mod following;
 mod handoff;
 mod holds;
 mod inspection;

@@ -21,7 +21,7 @@ pub const HOME: PlaceId = PlaceId(0);
 pub const A: PlaceId = PlaceId(1);
 pub const B: PlaceId = PlaceId(2);
 
-const CAPACITY: u64 = 1000;
+pub const CAPACITY: u64 = 1000;
 const PREAMBLE: &str = "from waypoint import agent, spawn, me, go, travel, here, ref, send, \
     receive, sleep, now, rebind, move, AgentFailed, Deadlock, Gone, Moved\n\
     stock = rebind('stock')\n";
@@ -30,6 +30,8 @@ pub struct World {
     places: Vec<Place>,
     /// Each applies its leader's records, and must come to the same state.
     followers: Vec<Place>,
+    /// The records that each follower has yet to apply.
+    unapplied: [Vec<Bytes>; 3],
     pub stores: [crate::flushing::Flushing; 3],
     /// Whether long steps wait for `unpark`.
     pub parks_steps: bool,
@@ -48,7 +50,7 @@ pub struct World {
     /// What is sent from the first to the second is lost.
     pub severed: Option<(PlaceId, PlaceId)>,
     /// All that have been committed, oldest first.
-    records: Vec<(PlaceId, Bytes)>,
+    pub records: Vec<(PlaceId, Bytes)>,
     /// How much each place's node can hold, as a function of the size of the place.
     pub room: fn(PlaceId, u64) -> Room,
     /// Whether `room` is given the size of all the places together.
@@ -153,6 +155,7 @@ impl World {
             stores: Default::default(),
             places: [HOME, A, B].map(place).into(),
             followers: [HOME, A, B].map(place).into(),
+            unapplied: Default::default(),
             parks_steps: false,
             parked: Vec::new(),
             exchanges: VecDeque::new(),
@@ -279,9 +282,15 @@ impl World {
 
     /// A new leader takes over, with the committed state alone, as it would read it from a disk.
     pub fn fail_over(&mut self, at: PlaceId) {
+        self.catch_up(at);
         let [place, follower] = [&self.places, &self.followers].map(|all| &all[at.0 as usize]);
         assert!(place.state() == follower.state(), "the replicas differ");
         self.restart(at);
+    }
+
+    fn catch_up(&mut self, at: PlaceId) {
+        let records = std::mem::take(&mut self.unapplied[at.0 as usize]);
+        self.followers[at.0 as usize].follow(&records).unwrap();
     }
 
     pub fn flush(&mut self, at: PlaceId) {
@@ -356,8 +365,10 @@ impl World {
     }
 
     pub fn commit(&mut self, at: PlaceId, record: Bytes) {
-        for replicas in [&mut self.places, &mut self.followers] {
-            replicas[at.0 as usize].handle_committed(self.around.context(at), &record).unwrap();
+        self.places[at.0 as usize].handle_committed(self.around.context(at), &record).unwrap();
+        self.unapplied[at.0 as usize].push(record.clone());
+        if self.unapplied[at.0 as usize].len() == 7 {
+            self.catch_up(at);
         }
         self.stores[at.0 as usize].handle_committed(&mut self.places[at.0 as usize]);
         self.records.push((at, record));
@@ -384,6 +395,7 @@ impl World {
 
     /// A replica that has applied only these takes the lead, and is the place from now on.
     pub fn replace_by_replica_of(&mut self, at: PlaceId, records: &[Bytes]) {
+        self.catch_up(at);
         for replicas in [&mut self.places, &mut self.followers] {
             let mut replica =
                 Place::new(State::new(at, CAPACITY, &["stock".into()]).in_cluster_of(3));

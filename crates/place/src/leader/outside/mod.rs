@@ -97,6 +97,10 @@ impl Stage {
 }
 
 impl Dispatcher {
+    pub fn has_calls(&self) -> bool {
+        !self.calls.is_empty() || !self.lanes.is_empty()
+    }
+
     pub fn new(committed: &State, seed: [u8; 32]) -> Dispatcher {
         Dispatcher {
             tenure: digest(&[&seed]) as u64,

@@ -36,6 +36,7 @@ impl Convert for v10::state::State {
             handovers: self.handovers.convert(),
             partial_handovers: Default::default(),
             last_home_number: 0,
+            tally: Default::default(),
             storage: Default::default(),
             queue: self.queue.convert(),
             witness: self.witness.convert(),
