@@ -5,6 +5,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::panic::{self, AssertUnwindSafe};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, Once, Weak};
 use std::time::{Duration, Instant};
 
@@ -12,7 +13,7 @@ use fastrand::Rng;
 use waypoint_conformance::setting;
 use waypoint_machine::Budget;
 
-/// A case takes milliseconds, so this tells a hang from a busy computer.
+/// How long a case may run or be blocked. The time for which it waits for a core does not count.
 const HANG: Duration = Duration::from_secs(30);
 /// The host may use this many times the budget: garbage waits for a collection, a vector doubles
 /// while its old self is alive, and the collector and the codec keep tables.
@@ -31,6 +32,7 @@ struct Problem {
     detail: String,
 }
 
+/// The case that is running, and when it began.
 type Running = Mutex<Option<(String, Instant)>>;
 
 pub struct Guard {
@@ -115,15 +117,32 @@ fn record_panics() {
 
 /// A thread cannot be stopped from outside, so a hang ends the process.
 fn watch(running: &Weak<Running>) {
+    let (mut waits, mut watched, mut excused) = (BTreeMap::new(), None, Duration::ZERO);
+    longest_new_wait(&mut waits);
     while let Some(running) = running.upgrade() {
-        if let Some((label, start)) = &*running.lock().unwrap()
-            && start.elapsed() > HANG
-        {
-            say(&format!("HANG: {label}"));
-            std::process::exit(1);
+        let waited = longest_new_wait(&mut waits);
+        if let Some((label, start)) = &*running.lock().unwrap() {
+            let is_same_case = watched.replace(*start) == Some(*start);
+            excused = if is_same_case { excused + waited } else { waited };
+            if start.elapsed() > HANG + excused {
+                say(&format!("HANG: {label}"));
+                std::process::exit(1);
+            }
         }
         std::thread::sleep(Duration::from_millis(200));
     }
+}
+
+/// The longest that a thread has waited for a core since the last call. A case may be waiting for any thread, such as
+/// the compiler's.
+fn longest_new_wait(waits: &mut BTreeMap<PathBuf, u64>) -> Duration {
+    let threads = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    let new_waits = threads.filter_map(|thread| {
+        let figures = std::fs::read_to_string(thread.path().join("schedstat")).ok()?;
+        let nanos: u64 = figures.split(' ').nth(1)?.parse().ok()?;
+        nanos.checked_sub(waits.insert(thread.path(), nanos).unwrap_or(0))
+    });
+    Duration::from_nanos(new_waits.max().unwrap_or(0))
 }
 
 /// Goes past the test harness's capture, which a dying process would take with it.
