@@ -26,6 +26,7 @@
 //!   verdicts that the place has given.
 //! - `leader/`: What only the leader does: deciding, scheduling steps, sending and retrying. All of it is lost when the
 //!   leader changes.
+//! - `leader/duties.rs`: The leader's occasional work, which most turns skip.
 //! - `leader/admission.rs`: Admission control. A home leaves a gap between the starts of two launches, which grows with
 //!   the load that their owner puts on its node, and when places are over half full.
 //! - `common/ledger.rs`, `leader/room.rs`, `leader/shares.rs`, `leader/gridlock.rs`, `leader/answers.rs`: Counts of
@@ -61,6 +62,7 @@
 //! In `state/`:
 //!
 //! - `residents.rs`, `outbox.rs`: The agents that are here, and the source's end of the handoff.
+//! - `routine.rs`, `sizes.rs`: The few kinds of change that a hop makes, which apply cheaply; and the state's size.
 //! - `parked.rs`, `rouse.rs`: Keeping the agents with long waits on disk, and waking them a few at a time.
 //! - `flush.rs`: Writing the state to its host's store, and opening it from there.
 //! - `claims.rs`, `launches.rs`, `queue.rs`: How changes apply to the launches in `home/`, and the launches that wait
