@@ -17,19 +17,19 @@ use waypoint_map::Incarnation;
 use crate::disk::{BlobKey, Bookmark, GroupId, Stored, Write, WriteNumber};
 use crate::writer::Writer;
 
-/// The groups whose stored replicas are intact.
-pub fn intact_groups(stored: &Stored) -> BTreeSet<GroupId> {
+/// The lineage that this run continues (see `node/lineage.rs`), and the groups whose stored replicas are intact.
+pub fn inheritance(stored: &Stored) -> Option<(Incarnation, BTreeSet<GroupId>)> {
     let reached = read::<Bookmark>(stored, BlobKey::Bookmark)
         .zip(stored.bookmark)
         .filter(|(found, kept)| found.run == kept.run && found.batch >= kept.batch);
-    reached.and_then(|_| read(stored, BlobKey::Intact)).unwrap_or_default()
+    Some((reached?.0.lineage, read(stored, BlobKey::Intact)?))
 }
 
-fn read<T: DeserializeOwned>(stored: &Stored, key: BlobKey) -> Option<T> {
+pub fn read<T: DeserializeOwned>(stored: &Stored, key: BlobKey) -> Option<T> {
     postcard::from_bytes(stored.blobs.get(&key)?).ok()
 }
 
-fn put(key: BlobKey, value: &impl Serialize) -> Write {
+pub fn put(key: BlobKey, value: &impl Serialize) -> Write {
     let data = postcard::to_stdvec(value).expect("writing to a vector cannot fail");
     Write::PutBlob { key, data: data.into() }
 }
@@ -42,8 +42,13 @@ pub struct Bookmarks {
 }
 
 impl Bookmarks {
-    pub fn new(run: Incarnation) -> Bookmarks {
-        Bookmarks { synced: Bookmark { run, batch: 0 }, unsynced: VecDeque::new() }
+    pub fn new(run: Incarnation, inherited: Option<Incarnation>) -> Bookmarks {
+        let synced = Bookmark { run, batch: 0, lineage: inherited.unwrap_or(run) };
+        Bookmarks { synced, unsynced: VecDeque::new() }
+    }
+
+    pub fn lineage(&self) -> Incarnation {
+        self.synced.lineage
     }
 
     /// Completes the open batch, if there is anything to store.

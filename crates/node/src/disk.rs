@@ -35,6 +35,7 @@ pub struct Bookmark {
     /// Two copies of a disk may each go on, so numbers compare only within one run.
     pub(crate) run: waypoint_map::Incarnation,
     pub(crate) batch: u64,
+    pub(crate) lineage: waypoint_map::Incarnation,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,6 +110,8 @@ pub enum BlobKey {
     /// This and the next are explained in `bookmark.rs`.
     Bookmark,
     Intact,
+    /// See `node/lineage.rs`.
+    Lineages,
 }
 
 /// How much more a node's disk can take.

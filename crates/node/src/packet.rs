@@ -189,6 +189,7 @@ pub enum Item {
         nonce: Incarnation,
         /// Whether the operator has accepted the loss of entries that the replica had.
         has_accepted_loss: bool,
+        lineage: Incarnation,
     },
     Answer {
         group: GroupId,
@@ -307,6 +308,16 @@ pub enum Item {
     },
     /// See `node/uptimes.rs`.
     Uptimes(Vec<Uptime>),
+    Lineage(LineageNews),
+}
+
+/// See `node/lineage.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LineageNews {
+    /// The sender has begun this lineage.
+    Begun(Incarnation),
+    /// The receiver has had a later lineage than this.
+    Superseded(Incarnation),
 }
 
 /// A message between the replicas of a group. `held_by_all` is the index up to which every replica has

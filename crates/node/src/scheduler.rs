@@ -445,7 +445,7 @@ impl Scheduler {
     }
 
     pub fn note_write(&mut self, id: GroupId, number: WriteNumber) {
-        self.queue(id).into_iter().for_each(|queue| queue.last_write = number);
+        self.queue(id).into_iter().for_each(|it| it.last_write = number.max(it.last_write));
     }
 
     pub fn last_write(&mut self, id: GroupId) -> WriteNumber {

@@ -84,6 +84,7 @@ impl Code {
             | BlobKey::Loss
             | BlobKey::DiskId
             | BlobKey::Bookmark
+            | BlobKey::Lineages
             | BlobKey::Intact => {}
             BlobKey::Module(hash) => {
                 let module = Module::from_bytes(data).ok().filter(|it| it.hash() == hash)?;

@@ -6,16 +6,13 @@
 
 use std::time::Duration;
 
-use waypoint_map::{ClusterMap, Incarnation, NodeId};
+use waypoint_map::{ClusterMap, NodeId};
 use waypoint_place::PlaceId;
 
 use super::Node;
-use crate::bookmark::Bookmarks;
 use crate::disk::{BlobKey, GroupId, Stored, Watermark, Write};
 use crate::halt::Halt;
-use crate::interface::Output;
 use crate::now::Now;
-use crate::replica::Input;
 use crate::writer::Writer;
 
 /// By this time the node's peers have excluded it, so it needs both of them to take part again in any case.
@@ -59,16 +56,8 @@ impl Node {
     ) {
         if length >= SUSPENSION_MIN && !was_paused() {
             self.note_input(now);
-            // No answer to an earlier question counts in the new recovery.
-            self.nonce = Incarnation(self.random.bytes());
-            for id in self.scheduler.ids().collect::<Vec<_>>() {
-                self.scheduler.post(id, Input::Suspended);
-            }
-            // The kernel's memory may be as old as the disk. No replica is intact once it has run.
-            self.drain_replicas();
-            self.disk.is_fresh = false;
-            self.bookmarks = Bookmarks::new(self.nonce);
-            self.outputs.push(Output::Bookmark(self.bookmarks.synced()));
+            // The kernel's memory may be as old as the disk.
+            self.begin_lineage(self.scheduler.ids().collect());
         }
     }
 

@@ -10,6 +10,7 @@ mod first_map;
 mod flushes;
 mod founding;
 mod gossip;
+mod lineage;
 mod losses;
 mod members;
 mod metrics;
@@ -46,7 +47,7 @@ use self::salvage::Salvage;
 use self::stop::Stopping;
 use crate::account::DiskSpace;
 use crate::balance::Balancer;
-use crate::bookmark::{Bookmarks, intact_groups};
+use crate::bookmark::{Bookmarks, inheritance};
 use crate::code::Code;
 use crate::coordinator::Coordinator;
 use crate::disk::{BlobKey, GroupId, Room, Stored, Watermark, WriteNumber};
@@ -108,6 +109,7 @@ pub struct Node {
     /// It changes whenever the disk may have become old, so that recovery takes no earlier answer.
     nonce: Incarnation,
     bookmarks: Bookmarks,
+    lineages: lineage::Lineages,
 
     // The cluster.
     topology: Arc<Topology>,
@@ -171,7 +173,7 @@ impl Node {
         let incarnation = Incarnation(random.bytes());
         let disk = OwnDisk::recover(&stored, &mut random, &mut writer);
         stored.finish_checkpoints().into_iter().for_each(|write| _ = writer.write(write));
-        let intact = if loss.is_none() { intact_groups(&stored) } else { BTreeSet::new() };
+        let (lineage, intact) = inheritance(&stored).filter(|_| loss.is_none()).unzip();
         let mut node = Node {
             me,
             backstop: &(),
@@ -185,6 +187,7 @@ impl Node {
             disk,
             flusher: Flusher::recover(&stored, now.moment),
             demand_flushes_at: now.moment,
+            lineages: lineage::Lineages::recover(&stored),
             salvage: Salvage::recover(&stored.blobs),
             code: Code::recover(settings.clone(), stored.blobs, now.moment, &mut writer),
             hints: Hints::default(),
@@ -205,7 +208,7 @@ impl Node {
             loss,
             loss_forgotten: WriteNumber::default(),
             nonce: incarnation,
-            bookmarks: Bookmarks::new(incarnation),
+            bookmarks: Bookmarks::new(incarnation, lineage),
             synced_map_version: topology.map.version,
             topology,
             awaited_map: None,
@@ -228,7 +231,7 @@ impl Node {
         };
         node.spread_topology();
         node.outputs.push(Output::Map(node.topology.map.clone()));
-        node.open_replicas(given, seen, stored.groups, removed, &intact)?;
+        node.open_replicas(given, seen, stored.groups, removed, &intact.unwrap_or_default())?;
         Ok(node)
     }
 

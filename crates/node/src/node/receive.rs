@@ -49,6 +49,7 @@ impl Node {
         }
         if news.has_revived {
             self.uptimes.greet(now.moment, &mut self.peers, from);
+            self.announce_lineage(from);
             self.post_to_replicas_with(from, Input::PeerRevived);
         }
         for item in packet.items {
@@ -166,7 +167,11 @@ impl Node {
                 self.scheduler
                     .post(group, Input::Raft { from, epoch, term, message, clock, history });
             }
-            Item::Question { group, epoch, nonce, has_accepted_loss } => {
+            Item::Lineage(news) => self.handle_lineage_news(from, news),
+            Item::Question { group, epoch, nonce, has_accepted_loss, lineage } => {
+                if !self.check_lineage(from, group, nonce, lineage) {
+                    return;
+                }
                 if has_accepted_loss {
                     self.empty_learner(group, epoch);
                 }

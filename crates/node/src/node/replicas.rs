@@ -27,6 +27,7 @@ impl Node {
             me: self.me,
             incarnation: self.peers.incarnation(),
             nonce: self.nonce,
+            lineage: self.bookmarks.lineage(),
             now: self.now.moment,
             wall_clock: self.now.wall_clock,
             uptimes: self.uptimes().cloned(),

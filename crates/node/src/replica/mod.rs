@@ -307,7 +307,8 @@ impl Replica {
             let (group, epoch) = (self.outputs.group, self.outputs.epoch);
             for peer in peers.filter(|peer| view.is_alive(**peer) || !is_connecting) {
                 let (nonce, has_accepted_loss) = (view.nonce, self.outputs.provenance.is_accepted);
-                let question = Item::Question { group, epoch, nonce, has_accepted_loss };
+                let lineage = view.lineage;
+                let question = Item::Question { group, epoch, nonce, has_accepted_loss, lineage };
                 self.outputs.push(Output::Send(*peer, question));
             }
         }

@@ -25,6 +25,8 @@ pub struct View {
     pub incarnation: Incarnation,
     /// What recovery's questions carry, and their answers must repeat.
     pub nonce: Incarnation,
+    /// See `node/lineage.rs`.
+    pub lineage: Incarnation,
     pub now: Moment,
     pub wall_clock: Timestamp,
     pub wall_clocks_heard: Option<[Timestamp; 2]>,

@@ -609,3 +609,42 @@ fn a_place_that_is_added_at_two_nodes_with_emptied_disks_serves() {
 fn a_place_that_is_added_while_two_nodes_with_emptied_disks_are_down_serves() {
     add_a_place_at_two_nodes_with_emptied_disks(false);
 }
+
+#[test]
+fn a_node_that_is_moved_back_to_its_old_disk_and_bookmark_waits_for_a_dead_peer() {
+    run(
+        || cluster(3, 1),
+        async |sim| {
+            write(sim, PLACE).await;
+            sim.sleep(SECOND).await;
+            sim.world().stop(N0, Stop::Killed)?;
+            let old_machine = {
+                let mut world = sim.world();
+                let disk = &mut world.host(N0).disk;
+                (disk.durable.clone(), disk.watermark.clone(), disk.bookmark.take())
+            };
+            sim.world().start(N0)?;
+            wait_until_recovered(sim, N0).await?;
+            sim.sleep(10 * SECOND).await;
+
+            sim.world().stop(N2, Stop::Killed)?;
+            let before = write(sim, PLACE).await;
+            [N0, N1].into_iter().try_for_each(|node| sim.world().stop(node, Stop::Killed))?;
+            {
+                let mut world = sim.world();
+                let disk = &mut world.host(N0).disk;
+                (disk.durable, disk.watermark, disk.bookmark) = old_machine;
+                disk.is_bad = true;
+            }
+            [N0, N2].into_iter().try_for_each(|node| sim.world().start(node))?;
+            let request = Request::Command { place: PLACE, command: Command::OpenSession };
+            let response = sim.ask(N0, request, 10 * SECOND).await;
+            require!(response.is_none(), "the place went on without a write, with {response:?}");
+
+            sim.world().start(N1)?;
+            wait_until_recovered(sim, N0).await?;
+            require!(write(sim, PLACE).await > before, "a write was lost");
+            Ok(())
+        },
+    );
+}

@@ -19,7 +19,7 @@ pub struct Disk {
     /// The watermark of what the running node has synced.
     pub(super) next_watermark: Watermark,
     /// This is in the kernel's memory, and so is lost with the power.
-    pub(super) bookmark: Option<waypoint_node::Bookmark>,
+    pub bookmark: Option<waypoint_node::Bookmark>,
     /// An extra delay for each sync.
     pub slowness: Duration,
     /// Whether the disk has lost synced data, and its node has not yet reported that it has

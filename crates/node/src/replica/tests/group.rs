@@ -289,6 +289,7 @@ impl Group {
                 .map(|it| it.incarnation)
                 .unwrap_or_default(),
             nonce: Incarnation::default(),
+            lineage: Incarnation::default(),
             now: self.now,
             wall_clock,
             uptimes: None,
