@@ -89,7 +89,7 @@ pub struct Settings {
 
     /// Applied entries stay in memory for followers that lag, up to this size for the whole node.
     pub retained_bytes_max: usize,
-    /// Applied entries stay in memory for no longer than this, unless their place is large.
+    /// Applied entries stay in memory for no longer than this, unless their place is large and a replica may lack them.
     pub retained_age_max: Duration,
     pub snapshots_max: usize,
     /// The size of the pages of snapshots and backups. Only the simulator changes it.
@@ -143,8 +143,11 @@ pub struct Settings {
     pub replica_threads: usize,
     /// How many cores the host's workers may use for steps.
     pub step_cores: usize,
-    /// A smaller batch of replicas is not worth giving to another thread. Each replica and each of its
-    /// inputs counts as one.
+    /// How long a replica may go without running when it has only inputs that nothing waits for.
+    pub deferral_max: Duration,
+    /// Less work than this is not worth giving to another thread. Each replica and each of its inputs counts as one.
+    pub handed_over_cost_min: usize,
+    /// Work is not divided into smaller batches than this.
     pub batch_cost_min: usize,
     /// Bounds how long one batch takes, unless it has only one replica.
     pub batch_cost_max: usize,
@@ -191,15 +194,6 @@ impl Settings {
     pub(crate) fn pages_at_once(&self) -> u64 {
         const MEMORY_BYTES_PER_PAGE: u64 = 512 << 20;
         (self.memory_bytes.unwrap_or(0) / MEMORY_BYTES_PER_PAGE).clamp(4, 16)
-    }
-
-    /// How long a place of this size keeps entries for a replica that lacks them. A large one keeps them for as long
-    /// as that replica may return, because its snapshot is dear.
-    pub(crate) fn retention(&self, state_bytes: usize) -> Duration {
-        match state_bytes > waypoint_place::PAGE_BYTES {
-            true => self.retained_age_max.max(self.replace_after),
-            false => self.retained_age_max,
-        }
     }
 
     /// The default settings for a node that has this many cores to itself. With one or two, the node's
@@ -284,6 +278,8 @@ impl Default for Settings {
             uptimes: None,
             replica_threads: 1,
             step_cores: 1,
+            deferral_max: Duration::from_millis(250),
+            handed_over_cost_min: 12,
             batch_cost_min: 32,
             batch_cost_max: 512,
             batch_fuel_max: 20_000,

@@ -52,6 +52,10 @@ impl Writer {
         WriteNumber(self.issued.0 + u64::from(!self.open.is_empty()))
     }
 
+    pub fn synced(&self) -> WriteNumber {
+        self.synced
+    }
+
     pub fn is_synced(&self, number: WriteNumber) -> bool {
         number <= self.synced
     }
@@ -94,7 +98,8 @@ impl Writer {
         self.issued = WriteNumber(self.issued.0 + 1);
         self.unsynced_bytes += self.open_bytes;
         self.unsynced.push_back((self.issued, std::mem::take(&mut self.open_bytes)));
-        (self.issued, std::mem::take(&mut self.open))
+        let next = Vec::with_capacity(self.open.len());
+        (self.issued, std::mem::replace(&mut self.open, next))
     }
 
     /// Records a sync, and returns the actions that waited for it, in the order in which they were

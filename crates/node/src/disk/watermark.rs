@@ -5,8 +5,7 @@
 //! tells the two apart: it exists from the node's first sync onwards. It also exposes most old or shortened
 //! logs. Nothing depends on it while one disk of a group is bad at a time, so it may be missing or behind.
 
-use std::collections::BTreeMap;
-
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use waypoint_map::{ClusterMap, Position};
 
@@ -15,7 +14,7 @@ use crate::provenance::ANY_POSITION;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Watermark {
-    logs: BTreeMap<GroupId, Mark>,
+    logs: HashMap<GroupId, Mark>,
     /// Whether the node has acknowledged nothing since. Otherwise its logs may have gone further.
     pub is_exact: bool,
     /// Whether the cluster has ever had another node.

@@ -194,6 +194,7 @@ impl Node {
         for replica in self.scheduler.ids().filter_map(|id| self.scheduler.lock(id)) {
             named.extend(replica.programs());
         }
+        named.extend(self.scheduler.stored_programs());
         self.code.sweep(self.now.moment, &mut self.writer, &named);
     }
 }

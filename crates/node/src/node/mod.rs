@@ -22,6 +22,7 @@ mod regroup;
 mod remap;
 mod replicas;
 mod salvage;
+mod standby;
 mod stop;
 mod uptimes;
 
@@ -239,6 +240,7 @@ impl Node {
     /// still working with the old ones, and `regroup` afterwards.
     fn adopt(&mut self, map: Arc<ClusterMap>, removed: BTreeSet<NodeId>) {
         self.topology = Arc::new(Topology::new(map, removed));
+        self.scheduler.end_standbys();
         self.spread_topology();
     }
 

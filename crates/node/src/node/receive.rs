@@ -9,7 +9,7 @@ use crate::interface::{Output, Response};
 use crate::net::News;
 use crate::now::Now;
 use crate::packet::{Item, Lane, Packet};
-use crate::replica::Input;
+use crate::replica::{Input, Leadership};
 
 impl Node {
     pub fn handle_packet(&mut self, now: Now, from: NodeId, packet: Packet) {
@@ -164,8 +164,12 @@ impl Node {
         match item {
             Item::Raft { group, epoch, term, message, clock, history } => {
                 self.uptimes.remind(now, &mut self.peers);
-                self.scheduler
-                    .post(group, Input::Raft { from, epoch, term, message, clock, history });
+                self.handle_raft(
+                    group,
+                    Leadership { node: from, epoch, term, history },
+                    message,
+                    clock,
+                );
             }
             Item::Lineage(news) => self.handle_lineage_news(from, news),
             Item::Question { group, epoch, nonce, has_accepted_loss, lineage } => {
@@ -207,7 +211,7 @@ impl Node {
                 self.requests.handle_want_command(call.id, attempt)
             }
             Item::Notice { group, notice } => {
-                self.scheduler.post(group, Input::Notice { from, notice })
+                self.scheduler.post_from_peer(now, group, from, Input::Notice { from, notice })
             }
             Item::Sample { group, lane, .. } => {
                 self.scheduler.post(group, Input::Sample { from, lane })

@@ -12,7 +12,7 @@ use crate::job::Linked;
 use crate::now::Now;
 use crate::packet::Item;
 use crate::replica::{Event, Input, Output, Pressure, View};
-use crate::scheduler::{Done, ReplicaBatch};
+use crate::scheduler::ReplicaBatch;
 
 impl Node {
     /// What the host must store now and then, for [`Settings::uptimes`](crate::Settings::uptimes).
@@ -29,6 +29,7 @@ impl Node {
             nonce: self.nonce,
             lineage: self.bookmarks.lineage(),
             now: self.now.moment,
+            synced: self.writer.synced(),
             wall_clock: self.now.wall_clock,
             uptimes: self.uptimes().cloned(),
             wall_clocks_heard: self.peers.wall_clocks(self.now.moment),
@@ -154,6 +155,7 @@ impl Node {
     /// node's thread, so it runs no agent, and is only for a backlog and for rare events such as a new map.
     pub(super) fn drain_replicas(&mut self) {
         self.recall_replicas();
+        self.scheduler.wake_those_with_inputs();
         let view = Arc::new(View { turns_max: 0, ..self.view() });
         let batch = self.scheduler.make_batch(&view, usize::MAX);
         self.finish_batch(batch);
@@ -161,10 +163,9 @@ impl Node {
 
     /// Runs the batch on this thread unless another has run it, and carries out its outputs.
     fn finish_batch(&mut self, batch: ReplicaBatch) {
-        let Done { replicas, outputs } = batch.finish();
-        let mut outputs = outputs.into_iter();
-        for (id, count, summary) in replicas {
-            outputs.by_ref().take(count).for_each(|output| self.carry_out(id, output));
+        let mut buffers = batch.finish();
+        for (id, count, summary) in buffers.done.drain(..) {
+            buffers.outputs.drain(..count).for_each(|output| self.carry_out(id, output));
             let leading_term = summary.leading_term;
             let led_before = self.scheduler.end_run(self.now.moment, id, summary, &self.writer);
             if led_before != leading_term {
@@ -177,6 +178,7 @@ impl Node {
                 }
             }
         }
+        self.scheduler.reuse(buffers);
     }
 
     /// Acts on one output of a replica. Writes and items only collect here, until the round ends.

@@ -88,7 +88,13 @@ impl Follower {
     }
 
     /// Times the follower's acknowledgements. Returns whether it is a living follower of this replica.
-    pub fn observe(&mut self, view: &View, raft: &Raft, outputs: &mut OutputQueue) -> bool {
+    pub fn observe(
+        &mut self,
+        view: &View,
+        now: Moment,
+        raft: &Raft,
+        outputs: &mut OutputQueue,
+    ) -> bool {
         if !raft.is_leader() || !view.is_alive(self.node) {
             self.stopwatch = Stopwatch::default();
             return false;
@@ -98,7 +104,7 @@ impl Follower {
         if progress.flow != Flow::Replicate || outputs.group.place() == METADATA_GROUP {
             self.stopwatch = Stopwatch::default();
         } else if let Some(lap) =
-            self.stopwatch.lap(view.now, progress.sent, progress.matched, SAMPLE_MAX)
+            self.stopwatch.lap(now, progress.sent, progress.matched, SAMPLE_MAX)
         {
             outputs.note(Event::Acknowledged(self.node, lap.taken));
         }

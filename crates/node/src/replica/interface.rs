@@ -10,6 +10,7 @@ use waypoint_place::{
     Command, Counters, Hint, Message, Moment, PlaceId, SteadyClock, Stepped, Timestamp,
 };
 
+use super::standby::{Standby, StoredAppend};
 use crate::disk::{GroupId, Write};
 use crate::exclusion::Stance;
 use crate::flush::{Flushed, Generation, Part};
@@ -83,6 +84,13 @@ pub enum Input {
         is_redirect: bool,
     },
 
+    /// See `standby.rs`.
+    Stored(StoredAppend),
+    /// The acknowledgement just before this has waited in the queue since that time.
+    Acknowledged {
+        from: NodeId,
+        at: Moment,
+    },
     /// Answers [`Output::AwaitSync`].
     Synced(u64),
     /// Answers [`Output::WantPermit`].
@@ -195,6 +203,11 @@ pub struct RunSummary {
     pub fuel: u64,
     /// The term in which the place acts as leader.
     pub leading_term: Option<u64>,
+    pub lazy_follower: Option<NodeId>,
+    pub commit: u64,
+    pub standby: Option<Standby>,
+    /// Whether it leads or misses a member, so that the entries in its memory are likely to be needed.
+    pub expects_laggard: bool,
     /// Whether recovery is over. The disk can be relied on once the writes so far are synced too.
     pub has_caught_up: bool,
     /// See `bookmark.rs`.
@@ -291,6 +304,10 @@ impl OutputQueue {
 
     pub fn pop(&mut self) -> Option<Output> {
         self.queue.pop_front()
+    }
+
+    pub fn swap(&mut self, other: &mut VecDeque<Output>) {
+        std::mem::swap(&mut self.queue, other);
     }
 
     pub fn note(&mut self, event: Event) {

@@ -20,6 +20,7 @@ impl Replica {
     /// Applies the view's map and removals to this replica, and returns whether it may have to recover
     /// again. This node must still be a member of the group.
     pub fn reassign_slots(&mut self, view: &View) -> bool {
+        self.is_steady = false;
         let slots = Slots::of(view, self.outputs.group.place());
         let earlier = std::mem::replace(&mut self.slots, slots);
         let is_old = self.check_that_it_is_new(view);

@@ -32,13 +32,14 @@ mod reads;
 mod receive;
 mod slots;
 mod snapshot;
+mod standby;
 mod tenure;
 #[cfg(test)]
 mod tests;
 mod transfer;
 mod view;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -54,9 +55,10 @@ pub use self::interface::{Event, Input, Output, Permit, RunSummary, Totals};
 use self::lazy_follower::LazyFollower;
 use self::progress::Progress;
 pub use self::progress::{Trouble, UNFIT_FOR};
-use self::raft::{HardState, Outgoing, Raft};
+use self::raft::{HardState, Outgoing, Raft, Ready};
 use self::readmission::Talks;
 use self::slots::Slots;
+pub use self::standby::{Leadership, Standby, StoredAppend};
 use self::tenure::Tenure;
 use self::transfer::Transfer;
 pub use self::view::{Pressure, View};
@@ -87,6 +89,8 @@ pub struct Replica {
     tenure: Option<Tenure>,
     /// The term of the last record that was applied, or of the checkpoint that has it.
     record_term: u64,
+    /// See `standby.rs`.
+    is_steady: bool,
 
     recovery: Recovery,
     /// Whether the disk is known to have all that this replica has ever promised.
@@ -181,6 +185,7 @@ impl Replica {
             record_term: stored.base().term,
             recovery: Recovery::new([]),
             is_intact: false,
+            is_steady: false,
             halt: None,
             other_histories: BTreeMap::new(),
             ask_at: view.now,
@@ -201,19 +206,41 @@ impl Replica {
         Ok(replica)
     }
 
-    /// Does whatever is due. The view must be no older than any that the replica has seen.
-    pub fn advance(&mut self, view: &View) -> RunSummary {
+    /// Handles the inputs, does whatever is due, and adds all the outputs to `outputs`.
+    pub fn run(
+        &mut self,
+        view: &View,
+        inputs: impl Iterator<Item = Input>,
+        outputs: &mut VecDeque<Output>,
+    ) -> RunSummary {
+        outputs.extend(std::iter::from_fn(|| self.poll_output()));
+        self.outputs.swap(outputs);
+        inputs.for_each(|input| self.handle(view, input));
+        let summary = self.advance(view);
+        self.outputs.swap(outputs);
+        summary
+    }
+
+    /// Decides whether this replica may take part, and who leads. Returns when to call it again.
+    fn advance_standing(&mut self, view: &View) -> Option<Moment> {
         self.advance_recovery(view);
         let recovery = self.ask_peers(view);
-        self.give_up_if_stalled(view);
         self.advance_backup(view);
         let standing = (&self.recovery, &self.exclusion);
         let election = self.election.advance(view, &mut self.raft, &self.slots, standing);
         self.end_tenure_if_deposed(view);
         let Replica { raft, outputs, slots, tenure, .. } = self;
         let transfer = self.transfer.advance(view, raft, outputs, slots, tenure.is_some());
-
         self.name_history();
+        [recovery, election, transfer].into_iter().flatten().min()
+    }
+
+    /// Does whatever is due. The view must be no older than any that the replica has seen.
+    pub fn advance(&mut self, view: &View) -> RunSummary {
+        self.give_up_if_stalled(view);
+        self.is_steady = self.is_steady && self.has_sound_group(view);
+        let mut standing = if self.is_steady { None } else { self.advance_standing(view) };
+
         // Commits are applied first, because they can give the place more to do in its turn.
         self.handle_ready(view);
         self.propose_barrier();
@@ -233,16 +260,18 @@ impl Replica {
         let checkpoint =
             self.checkpoints.advance(view, &mut self.outputs, &mut self.place, applied);
         self.trim(self.raft.held_by_all());
-        self.announce_leader(view);
         let progress = self.watch_followers(view);
-        let exclusion = self.advance_exclusion(view);
-        self.answer_questions(view);
+        if !self.is_steady {
+            self.announce_leader(view);
+            standing = standing.into_iter().chain(self.advance_exclusion(view)).min();
+            self.answer_questions(view);
+            self.is_steady = standing.is_none() && self.has_become_steady(view);
+        }
         self.outputs.return_unused_permits();
 
         let more = self.raft.has_ready().then_some(view.now);
         let deadlines = [
-            recovery, election, transfer, tick, turn, reads, followers, snapshot, preloads,
-            checkpoint, more,
+            standing, tick, turn, reads, followers, snapshot, preloads, checkpoint, progress, more,
         ];
         self.outputs.counted_bytes = self.place.size_bytes();
         let working_bytes = self.place.working_bytes();
@@ -250,14 +279,23 @@ impl Replica {
         let usage = self.place.state().usage();
         let under_way = self.place.agents_under_way();
         RunSummary {
-            deadline: deadlines.into_iter().flatten().chain(exclusion).chain(progress).min(),
+            deadline: deadlines.into_iter().flatten().min(),
             may_defer_sync: !self.raft.is_held_up_by_sync(),
             has_backlog: turn.is_some_and(|due| due <= view.now),
             fuel,
             leading_term: self.leading_term(),
+            lazy_follower: self
+                .followers
+                .iter()
+                .map(|it| it.node)
+                .find(|it| self.lazy_follower.is_lazy(*it)),
+            commit: self.raft.commit(),
+            standby: self.standby(view),
+            expects_laggard: self.raft.is_leader()
+                || self.followers.iter().any(|it| !view.is_alive(it.node)),
             has_caught_up: self.recovery.is_done(),
             is_intact: self.is_intact,
-            is_readmitting: self.is_readmitting(view),
+            is_readmitting: !self.is_steady && self.is_readmitting(view),
             retained_index: Some(self.trimmable_index())
                 .filter(|it| self.raft.log().base().index < *it),
             under_way: under_way.clone(),
@@ -337,7 +375,12 @@ impl Replica {
 
     /// Writes, sends and applies whatever Raft has ready. Nothing here waits for the disk.
     fn handle_ready(&mut self, view: &View) {
-        let Some(ready) = self.raft.poll_ready() else { return };
+        if let Some(ready) = self.raft.poll_ready() {
+            self.carry_out_ready(view, ready);
+        }
+    }
+
+    fn carry_out_ready(&mut self, view: &View, ready: Ready) {
         let group = self.outputs.group;
         if let Some(index) = ready.snapshot {
             self.install_snapshot(index);
@@ -441,7 +484,7 @@ impl Replica {
         let Replica { raft, outputs, place, lazy_follower, random, .. } = self;
         let deadlines = self.followers.iter_mut().flat_map(|follower| {
             let snapshot = follower.advance_snapshot(view, raft, outputs, (place, random));
-            let heartbeat = (follower.observe(view, raft, outputs))
+            let heartbeat = (follower.observe(view, view.now, raft, outputs))
                 .then(|| follower.advance_heartbeat(view, raft, outputs, lazy_follower));
             [snapshot, heartbeat.flatten()]
         });

@@ -735,7 +735,7 @@ fn to_raft(message: RaftMessage) -> Option<Message> {
 }
 
 /// Whether the entries could follow that position in a log of this term.
-fn can_follow(after: Position, entries: &[Entry], term: u64) -> bool {
+pub fn can_follow(after: Position, entries: &[Entry], term: u64) -> bool {
     let mut last = after;
     let is_possible = after.index < NUMBER_MAX && (after.term == 0) == (after.index == 0);
     let follows = |entry: &Entry| {

@@ -16,6 +16,7 @@ use crate::provenance::History;
 impl Replica {
     /// Call [`Replica::advance`] after any number of inputs.
     pub fn handle(&mut self, view: &View, input: Input) {
+        self.is_steady &= input.is_ordinary();
         match input {
             Input::Raft { epoch, .. }
             | Input::Answer { epoch, .. }
@@ -73,6 +74,12 @@ impl Replica {
             Input::Sample { from, lane } => self.transfer.handle_sample(from, lane),
             Input::WhoLeads { from, is_redirect } => self.tell_leader(view, from, is_redirect),
 
+            Input::Stored(stored) => self.handle_stored(view, stored),
+            Input::Acknowledged { from, at } => {
+                if let Some(follower) = self.followers.iter_mut().find(|it| it.node == from) {
+                    follower.observe(view, at, &self.raft, &mut self.outputs);
+                }
+            }
             Input::Synced(number) => self.raft.handle_synced(number),
             Input::Permit(permit) => self.outputs.handle_permit(permit),
             Input::Stepped(stepped) => {
@@ -293,7 +300,7 @@ impl Replica {
 }
 
 /// A record that cannot be read must never reach a log, where it would stop the replica for good.
-fn has_readable_records(message: &RaftMessage) -> bool {
+pub fn has_readable_records(message: &RaftMessage) -> bool {
     let RaftMessage::Append { entries, .. } = message else { return true };
     entries.iter().all(|it| it.data.is_empty() || Place::can_read(&it.data, &it.programs))
 }

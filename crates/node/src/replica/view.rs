@@ -12,7 +12,7 @@ use waypoint_place::{
 
 use super::interface::OutputQueue;
 use crate::account::Account;
-use crate::disk::Room;
+use crate::disk::{Room, WriteNumber};
 use crate::health::FollowerLatencies;
 use crate::settings::Settings;
 use crate::topology::{NodeState, Topology};
@@ -28,6 +28,8 @@ pub struct View {
     /// See `node/lineage.rs`.
     pub lineage: Incarnation,
     pub now: Moment,
+    /// The last batch of writes that is durable.
+    pub synced: WriteNumber,
     pub wall_clock: Timestamp,
     pub wall_clocks_heard: Option<[Timestamp; 2]>,
     pub uptimes: Option<Arc<Uptimes>>,

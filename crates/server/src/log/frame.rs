@@ -20,6 +20,8 @@ use super::item::Key;
 
 const WORD_BYTES: usize = size_of::<u64>();
 const HEADER_BYTES: usize = 5 * WORD_BYTES;
+/// A guess at the encoded size of a change.
+const CHANGE_BYTES: usize = 32;
 
 /// A frame's sequence number, counted from the beginning of the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -99,6 +101,10 @@ pub struct Draft {
 }
 
 impl Draft {
+    pub fn with_capacity(writes: usize) -> Draft {
+        Draft { changes: Vec::with_capacity(3 * writes), parts: Vec::with_capacity(4 * writes) }
+    }
+
     pub fn put(&mut self, key: Key, fields: &impl Serialize, data: &Bytes) {
         let fields = encode_exactly(fields);
         self.changes.push(Change::Put { key, value: Digest::of(&fields, data) });
@@ -132,7 +138,9 @@ impl Draft {
 /// later.
 pub fn head(drafts: &[&Draft]) -> Vec<u8> {
     let changes: Vec<&Change> = drafts.iter().flat_map(|draft| &draft.changes).collect();
-    postcard::to_extend(&changes, vec![0; HEADER_BYTES]).expect("plain data can always be encoded")
+    let mut head = Vec::with_capacity(HEADER_BYTES + changes.len() * CHANGE_BYTES);
+    head.resize(HEADER_BYTES, 0);
+    postcard::to_extend(&changes, head).expect("plain data can always be encoded")
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

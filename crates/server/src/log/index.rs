@@ -2,13 +2,13 @@
 //! replaced or removed. The index exists only in memory, and is rebuilt from the log at every
 //! start.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use foldhash::HashMap;
 use waypoint_node::GroupId;
 
 use super::frame::{Change, Digest, Sources};
-use super::item::Key;
+use super::item::{Key, Part};
 
 /// An upper bound on the space that an item takes in a frame, apart from its value.
 const ITEM_OVERHEAD_BYTES: usize = 80;
@@ -36,10 +36,53 @@ impl Location {
 
 #[derive(Default)]
 pub struct Index {
-    /// Each group has a small map of its own, because a search of one large map misses the cache at
-    /// every level. Blobs are under `None`.
-    by_group: HashMap<Option<GroupId>, BTreeMap<Key, Location>>,
+    entries: HashMap<GroupId, Entries>,
+    others: BTreeMap<Key, Location>,
     pub tally: Tally,
+}
+
+/// One group's entries, by position. While the log is being read at a start there may be gaps, because old entries
+/// are copied to its end.
+#[derive(Default)]
+struct Entries {
+    first: u64,
+    slots: VecDeque<Option<Location>>,
+}
+
+impl Entries {
+    fn end(&self) -> u64 {
+        self.first + self.slots.len() as u64
+    }
+
+    fn slot(&mut self, index: u64) -> &mut Option<Location> {
+        if self.slots.is_empty() {
+            self.first = index;
+        }
+        (index..self.first).for_each(|_| self.slots.push_front(None));
+        self.first = self.first.min(index);
+        (self.end()..=index).for_each(|_| self.slots.push_back(None));
+        &mut self.slots[(index - self.first) as usize]
+    }
+
+    fn remove(&mut self, first: u64, last: u64, mut removed: impl FnMut(u64, Location)) {
+        let indexes = first.max(self.first)..last.saturating_add(1).min(self.end());
+        if indexes.is_empty() {
+            return;
+        }
+        for index in indexes {
+            self.slot(index).take().into_iter().for_each(|old| removed(index, old));
+        }
+        while self.slots.pop_back_if(|slot| slot.is_none()).is_some() {}
+        while self.slots.pop_front_if(|slot| slot.is_none()).is_some() {
+            self.first += 1;
+        }
+        self.slots.shrink_to(8 * self.slots.len());
+    }
+
+    fn items(&self, group: GroupId) -> impl Iterator<Item = (Key, Location)> {
+        let slots = (self.first..).zip(&self.slots);
+        slots.filter_map(move |(index, slot)| Some((Key::entry(group, index), (*slot)?)))
+    }
 }
 
 /// Sums over the live items.
@@ -71,31 +114,56 @@ impl Index {
                     self.put(key, Location { segment, offset, value, sources: Some(sources) });
                     offset += value.size_bytes;
                 }
-                Change::Remove { first, last } => {
-                    let items = self.by_group.entry(first.group()).or_default();
-                    let removed = items.extract_if(first..=last, |_, _| true);
-                    removed.for_each(|(key, old)| self.tally.subtract(key, old));
-                }
+                Change::Remove { first, last } => self.remove(first, last),
             }
         }
     }
 
     fn put(&mut self, key: Key, location: Location) {
         self.tally.add(key, location);
-        if let Some(old) = self.by_group.entry(key.group()).or_default().insert(key, location) {
-            self.tally.subtract(key, old);
+        let old = match key {
+            Key::Group(group, Part::Entry(index)) => {
+                self.entries.entry(group).or_default().slot(index).replace(location)
+            }
+            _ => self.others.insert(key, location),
+        };
+        old.into_iter().for_each(|old| self.tally.subtract(key, old));
+    }
+
+    fn remove(&mut self, first: Key, last: Key) {
+        let first_index = match first {
+            Key::Group(_, Part::Entry(index)) => index,
+            _ => {
+                let removed = self.others.extract_if(first..=last, |_, _| true);
+                removed.for_each(|(key, old)| self.tally.subtract(key, old));
+                0
+            }
+        };
+        if let Key::Group(group, Part::Entry(last_index)) = last
+            && let Some(entries) = self.entries.get_mut(&group)
+        {
+            let subtract = |index, old| self.tally.subtract(Key::entry(group, index), old);
+            entries.remove(first_index, last_index, subtract);
         }
     }
 
     /// Each group's items come in the order of their keys.
-    pub fn items(&self) -> impl Iterator<Item = (&Key, &Location)> {
-        self.by_group.values().flatten()
+    pub fn items(&self) -> impl Iterator<Item = (Key, Location)> {
+        self.items_with_entries_of(|_| true)
+    }
+
+    fn items_with_entries_of(
+        &self,
+        is_wanted: impl Fn(&GroupId) -> bool,
+    ) -> impl Iterator<Item = (Key, Location)> {
+        let groups = self.entries.iter().filter(move |(group, _)| is_wanted(group));
+        let others = self.others.iter().map(|(key, location)| (*key, *location));
+        others.chain(groups.flat_map(|(group, entries)| entries.items(*group)))
     }
 
     #[cfg(test)]
     pub fn deduplicated(&self) -> impl Iterator<Item = (Key, Location)> {
-        let items = self.by_group.values().flatten().filter(|(_, it)| it.sources.is_some());
-        items.map(|(key, location)| (*key, *location))
+        self.items().filter(|(_, it)| it.sources.is_some())
     }
 
     /// Returns the groups that have entries which need this segment or an older one.
@@ -107,13 +175,10 @@ impl Index {
     /// Returns the items that need this segment or an older one, in the order of their positions in
     /// the log.
     pub fn items_through(&self, segment: u64) -> Vec<(Key, Location)> {
-        // A group's entries come after its other items, and in most groups none is old enough.
+        // In most groups no entry is old enough.
         let groups = self.groups_through(segment);
-        let may_be_old = |key: &Key| key.group_of_entry().is_none_or(|it| groups.contains(&it));
-        let items =
-            self.by_group.values().flat_map(|it| it.iter().take_while(|it| may_be_old(it.0)));
-        let items = items.filter(|(_, location)| location.oldest_segment() <= segment);
-        let mut items: Vec<_> = items.map(|(key, location)| (*key, *location)).collect();
+        let items = self.items_with_entries_of(|group| groups.contains(group));
+        let mut items: Vec<_> = items.filter(|(_, it)| it.oldest_segment() <= segment).collect();
         items.sort_unstable_by_key(|(_, location)| (location.segment, location.offset));
         items
     }

@@ -29,7 +29,7 @@ pub enum Part {
 }
 
 impl Key {
-    fn entry(group: GroupId, index: u64) -> Key {
+    pub fn entry(group: GroupId, index: u64) -> Key {
         Key::Group(group, Part::Entry(index))
     }
 
@@ -49,7 +49,7 @@ impl Key {
 }
 
 pub fn draft_of(writes: &[Write]) -> Draft {
-    let mut draft = Draft::default();
+    let mut draft = Draft::with_capacity(writes.len());
     writes.iter().for_each(|write| add(&mut draft, write));
     draft
 }

@@ -53,8 +53,8 @@ pub fn recover(files: &mut impl Files) -> Result<(Replay, Stored), LogError> {
     // The values are read only now, because most of what the segments hold has been replaced.
     let mut stored = Stored::default();
     for (key, location) in replay.index.items() {
-        let (_, value) = read_value(files, replay.segments.iter(), *location)?;
-        item::add_item(&mut stored, *key, value).ok_or(LogError::Senseless)?;
+        let (_, value) = read_value(files, replay.segments.iter(), location)?;
+        item::add_item(&mut stored, key, value).ok_or(LogError::Senseless)?;
     }
     Ok((replay, stored))
 }

@@ -20,6 +20,7 @@ use super::segment::Segment;
 /// then overwrite those zeros, so their syncs need not wait for the file system's journal.
 const GROWTH_BYTES: usize = 256 << 10;
 const SMALL_FRAME_BYTES_MAX: usize = GROWTH_BYTES / 4;
+static ZEROS: [u8; BLOCK_BYTES] = [0; _];
 
 /// Why the log cannot be read or written.
 #[derive(Debug, thiserror::Error)]
@@ -187,10 +188,12 @@ impl<F: Files> Log<F> {
         let ahead_bytes = if grows && !self.space.is_short { GROWTH_BYTES } else { 0 };
 
         Header { oldest_needed, ..self.next }.stamp(&mut head, segment.salt);
-        let zeros = vec![0; frame_bytes - content_bytes + ahead_bytes];
-        let mut parts = vec![head.as_slice()];
+        let mut parts =
+            Vec::with_capacity(2 + drafts.iter().map(|it| it.parts.len()).sum::<usize>());
+        parts.push(head.as_slice());
         parts.extend(drafts.iter().flat_map(|draft| &draft.parts).map(|part| &part[..]));
-        parts.push(&zeros);
+        parts.push(&ZEROS[..frame_bytes - content_bytes]);
+        parts.extend(std::iter::repeat_n(&ZEROS[..], ahead_bytes / BLOCK_BYTES));
         self.must_overwrite = true;
         if let Err(error) = self.files.write(&segment.name, offset, &parts) {
             segment.size_bytes = self.files.size_bytes(&segment.name)?;

@@ -291,6 +291,7 @@ impl Group {
             nonce: Incarnation::default(),
             lineage: Incarnation::default(),
             now: self.now,
+            synced: Default::default(),
             wall_clock,
             uptimes: None,
             wall_clocks_heard: Some([wall_clock; 2]),

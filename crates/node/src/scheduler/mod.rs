@@ -14,6 +14,9 @@
 //! thread for, or if it must have every batch back before it goes on ([`Scheduler::recall`]). The
 //! simulator runs batches one at a time, in an order that its seed chooses.
 
+mod alarms;
+mod defer;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::{replace, take};
 use std::sync::Arc;
@@ -22,20 +25,24 @@ use parking_lot::{Mutex, MutexGuard};
 use waypoint_map::NodeId;
 use waypoint_place::{Moment, OwnerCounts};
 
+use self::alarms::Alarms;
 use crate::bookmark::IntactGroups;
 use crate::disk::{GroupId, WriteNumber};
 use crate::permits::Permits;
 use crate::replica::{Input, Output, Permit, Replica, RunSummary, Totals, View};
 use crate::settings::Settings;
-use crate::timers::Timers;
 use crate::writer::{Held, Writer};
 
 /// About how many steps a place takes in a turn, if it has that many to take.
 const STEPS_PER_TURN: usize = 32;
 /// What one owner's woken agents may spend on each thread before every place has had a run. It takes some milliseconds.
 const FUEL_PER_THREAD: u64 = 1_000_000;
-/// A guess that saves most batches from growing their list of outputs.
-const OUTPUTS_PER_INPUT: usize = 3;
+/// To apply this much of stored entries takes about as long as to handle an input.
+const STORED_BYTES_PER_COST: usize = 8 << 10;
+/// A queue keeps room for this many inputs between runs.
+const INPUTS_KEPT_MAX: usize = 8;
+/// A batch's buffers are freed if they have room for more inputs and outputs than this.
+const BUFFERED_MAX: usize = 2048;
 
 pub struct Scheduler {
     settings: Arc<Settings>,
@@ -49,7 +56,10 @@ pub struct Scheduler {
     batches_made: u64,
     /// How many inputs all the queues hold.
     waiting_inputs: usize,
-    timers: Timers<GroupId>,
+    /// The size of the entries among them that the node has stored for followers on standby.
+    stored_bytes: usize,
+    spare_buffers: Vec<Buffers>,
+    alarms: Alarms,
     /// Indexed by [`Permit`].
     permits: [Permits; Permit::ALL.len()],
     /// The replicas that have applied entries in memory, in the order in which those expire.
@@ -71,6 +81,7 @@ struct InputQueue {
     /// Only one thread runs a replica at a time. The lock lets the node's thread look at it meanwhile.
     replica: Arc<Mutex<Replica>>,
     inputs: Vec<Input>,
+    stored_bytes: usize,
     /// Whether the replica has a reason to run, as soon as it is in no batch.
     is_woken: bool,
     is_running: bool,
@@ -87,6 +98,7 @@ struct Retained {
     group: GroupId,
     index: u64,
     bytes: usize,
+    since: Moment,
     until: Moment,
 }
 
@@ -99,16 +111,18 @@ pub struct ReplicaBatch {
 
 struct Work {
     view: Arc<View>,
-    waiting: Vec<(GroupId, Arc<Mutex<Replica>>, Vec<Input>)>,
-    done: Done,
+    buffers: Buffers,
 }
 
-/// What the replicas of a batch have done.
+/// What a batch carries. Later batches use the same memory again.
 #[derive(Default)]
-pub struct Done {
-    /// Each replica, with the number of its outputs and its state afterwards.
-    pub replicas: Vec<(GroupId, usize, RunSummary)>,
-    pub outputs: Vec<Output>,
+pub struct Buffers {
+    /// Each replica that has yet to run, with the number of its inputs.
+    waiting: Vec<(GroupId, Arc<Mutex<Replica>>, usize)>,
+    inputs: VecDeque<Input>,
+    /// Each replica that has run, with the number of its outputs and its state afterwards.
+    pub done: Vec<(GroupId, usize, RunSummary)>,
+    pub outputs: VecDeque<Output>,
 }
 
 impl std::fmt::Debug for ReplicaBatch {
@@ -120,26 +134,23 @@ impl std::fmt::Debug for ReplicaBatch {
 impl ReplicaBatch {
     /// Runs the replicas, unless that has been done. If another thread is doing it, this waits.
     pub fn run(&self) {
-        let Work { view, waiting, done } = &mut *self.work.lock();
-        done.outputs
-            .reserve(waiting.iter().map(|(.., inputs)| OUTPUTS_PER_INPUT * inputs.len()).sum());
+        let Work { view, buffers: Buffers { waiting, inputs, done, outputs } } =
+            &mut *self.work.lock();
         let mut fuel = 0;
-        for (id, replica, inputs) in take(waiting) {
+        for (id, replica, count) in waiting.drain(..) {
             if fuel >= view.settings.batch_fuel_max {
                 Arc::make_mut(view).pressure.is_thread_busy = true;
             }
-            let mut replica = replica.lock();
-            inputs.into_iter().for_each(|input| replica.handle(view, input));
-            let (summary, before) = (replica.advance(view), done.outputs.len());
+            let before = outputs.len();
+            let summary = replica.lock().run(view, inputs.drain(..count), outputs);
             fuel += summary.fuel;
-            done.outputs.extend(std::iter::from_fn(|| replica.poll_output()));
-            done.replicas.push((id, done.outputs.len() - before, summary));
+            done.push((id, outputs.len() - before, summary));
         }
     }
 
-    pub(crate) fn finish(self) -> Done {
+    pub(crate) fn finish(self) -> Buffers {
         self.run();
-        take(&mut self.work.lock().done)
+        take(&mut self.work.lock().buffers)
     }
 }
 
@@ -159,7 +170,9 @@ impl Scheduler {
             running: BTreeMap::new(),
             batches_made: 0,
             waiting_inputs: 0,
-            timers: Timers::default(),
+            stored_bytes: 0,
+            spare_buffers: Vec::new(),
+            alarms: Alarms::default(),
             permits,
             retained: VecDeque::new(),
             load: Totals::default(),
@@ -179,6 +192,7 @@ impl Scheduler {
         let earlier = self.queues[id.slot()].replace(Box::new(InputQueue {
             replica: Arc::new(Mutex::new(replica)),
             inputs: Vec::new(),
+            stored_bytes: 0,
             is_woken: false,
             is_running: false,
             restarted: Vec::new(),
@@ -207,6 +221,8 @@ impl Scheduler {
         assert!(!queue.is_running, "a replica that is running cannot be removed");
         self.count -= 1;
         self.waiting_inputs -= queue.inputs.len();
+        self.stored_bytes -= queue.stored_bytes;
+        self.alarms.cancel(id);
         queue.summary.under_way.iter().for_each(|(it, count)| self.under_way.subtract(it, count));
         self.load.replace(queue.summary.load, Totals::default());
         self.backlogs -= usize::from(queue.summary.has_backlog);
@@ -329,7 +345,7 @@ impl Scheduler {
     /// Applied entries are useful only to a replica that lacks them. While there may be such a replica,
     /// they are kept for a limited time. If they take too much memory, those that are worth least go first.
     pub fn advance(&mut self, now: Moment) {
-        while let Some(id) = self.timers.pop_due(now) {
+        while let Some(id) = self.alarms.pop_due(now) {
             self.wake(id);
         }
         while let Some(Retained { group, index, bytes, .. }) = self.pop_needless_entries(now) {
@@ -345,7 +361,7 @@ impl Scheduler {
 
     fn pop_needless_entries(&mut self, now: Moment) -> Option<Retained> {
         if self.load.retained_bytes <= self.settings.retained_bytes_max {
-            return self.retained.pop_front_if(|it| it.until <= now);
+            return self.pop_expired_entries(now);
         }
         // A byte of entries is worth the bytes of snapshot that it may save.
         let worth = |retained: &Retained| {
@@ -357,10 +373,28 @@ impl Scheduler {
         self.retained.remove(least)
     }
 
+    /// A large place's snapshot is dear, so it keeps entries for as long as a replica that lacks them may return.
+    fn pop_expired_entries(&mut self, now: Moment) -> Option<Retained> {
+        loop {
+            let retained = self.retained.pop_front_if(|it| it.until <= now)?;
+            let RunSummary { expects_laggard, load, .. } = self.queue(retained.group)?.summary;
+            let is_awaited =
+                expects_laggard && now.since(retained.since) < self.settings.replace_after;
+            if !is_awaited
+                || load.state_bytes <= waypoint_place::PAGE_BYTES
+                || load.retained_bytes == 0
+            {
+                return Some(retained);
+            }
+            self.retained
+                .push_back(Retained { until: now + self.settings.retained_age_max, ..retained });
+        }
+    }
+
     pub fn next_deadline(&self, now: Moment) -> Option<Moment> {
         let expiry = self.retained.front().map(|it| it.until);
         let ready = self.can_start_batch().then_some(now);
-        [ready, self.timers.next_deadline(), expiry].into_iter().flatten().min()
+        [ready, self.alarms.next_deadline(), expiry].into_iter().flatten().min()
     }
 
     /// Whether the replicas have fallen so far behind that the node must take no more input for now.
@@ -377,7 +411,7 @@ impl Scheduler {
     fn cost(&self, id: GroupId) -> usize {
         let queue = self.queues[id.slot()].as_ref().expect("a ready replica has a queue");
         let turns = if queue.summary.has_backlog { self.settings.turns_per_run_max } else { 0 };
-        1 + queue.inputs.len() + turns * STEPS_PER_TURN
+        1 + queue.inputs.len() + queue.stored_bytes / STORED_BYTES_PER_COST + turns * STEPS_PER_TURN
     }
 
     /// Divides ready replicas into batches. Returns one that the caller must run now, or else gives
@@ -389,10 +423,10 @@ impl Scheduler {
     ) -> Option<ReplicaBatch> {
         let &Settings { replica_threads, batch_cost_min, batch_cost_max, .. } = &*self.settings;
         let cost: usize = self.ready.iter().map(|id| self.cost(*id)).sum();
-        if replica_threads <= 1 || cost < batch_cost_min {
+        if replica_threads <= 1 || cost < self.settings.handed_over_cost_min {
             return Some(self.make_batch(&view, batch_cost_max));
         }
-        let count = (cost / batch_cost_min).min(replica_threads - self.running.len());
+        let count = (cost / batch_cost_min).clamp(1, replica_threads - self.running.len());
         let share = cost.div_ceil(count).min(batch_cost_max);
         let batches = std::iter::from_fn(|| {
             let batch = self.can_start_batch().then(|| self.make_batch(&view, share))?;
@@ -405,22 +439,35 @@ impl Scheduler {
 
     /// Makes a batch of the replicas that have been ready for longest. It has at least one.
     pub fn make_batch(&mut self, view: &Arc<View>, cost_max: usize) -> ReplicaBatch {
-        let (mut waiting, mut total) = (Vec::new(), 0usize);
+        let (mut buffers, mut total) = (self.spare_buffers.pop().unwrap_or_default(), 0usize);
         while let Some(&id) = self.ready.front() {
             total += self.cost(id);
-            if total > cost_max && !waiting.is_empty() {
+            if total > cost_max && !buffers.waiting.is_empty() {
                 break;
             }
             self.ready.pop_front();
             let queue = self.queue(id).expect("a ready replica has a queue");
             (queue.is_woken, queue.is_running) = (false, true);
-            let (replica, inputs) = (Arc::clone(&queue.replica), take(&mut queue.inputs));
-            self.waiting_inputs -= inputs.len();
-            waiting.push((id, replica, inputs));
+            let (count, stored_bytes) = (queue.inputs.len(), take(&mut queue.stored_bytes));
+            buffers.waiting.push((id, Arc::clone(&queue.replica), count));
+            buffers.inputs.extend(queue.inputs.drain(..));
+            if queue.inputs.capacity() > INPUTS_KEPT_MAX.max(4 * count) {
+                queue.inputs = Vec::new();
+            }
+            self.waiting_inputs -= count;
+            self.stored_bytes -= stored_bytes;
+            self.alarms.cancel(id);
         }
         self.batches_made += 1;
-        let work = Work { view: Arc::clone(view), waiting, done: Done::default() };
+        let work = Work { view: Arc::clone(view), buffers };
         ReplicaBatch { number: self.batches_made, work: Arc::new(Mutex::new(work)) }
+    }
+
+    /// Takes the buffers of a batch whose outputs have been carried out.
+    pub fn reuse(&mut self, buffers: Buffers) {
+        if buffers.inputs.capacity() + buffers.outputs.capacity() <= BUFFERED_MAX {
+            self.spare_buffers.push(buffers);
+        }
     }
 
     /// Takes back a batch that another thread has run, unless it was recalled.
@@ -453,7 +500,11 @@ impl Scheduler {
     }
 
     pub fn await_sync(&mut self, id: GroupId, ready: u64, writer: &mut Writer) {
-        writer.hold(self.last_write(id), Held::Persisted { group: id, ready });
+        match self.last_write(id) {
+            // The node made the write itself, for a follower on standby.
+            write if writer.is_synced(write) => self.post(id, Input::Synced(ready)),
+            write => writer.hold(write, Held::Persisted { group: id, ready }),
+        }
     }
 
     pub fn want_permit(&mut self, id: GroupId, permit: Permit) {
@@ -494,15 +545,14 @@ impl Scheduler {
         if queue.is_woken {
             self.ready.push_back(id);
         } else if let Some(due) = summary.deadline {
-            self.timers.wake_by(id, due);
+            self.alarms.wake_by(id, due);
         }
         if let Some(index) = summary.retained_index
             && !replace(&mut queue.is_in_retained, true)
         {
             let bytes = summary.load.retained_bytes;
-            let until = now + self.settings.retention(summary.load.state_bytes);
-            let at = self.retained.partition_point(|it| it.until <= until);
-            self.retained.insert(at, Retained { group: id, index, bytes, until });
+            let until = now + self.settings.retained_age_max;
+            self.retained.push_back(Retained { group: id, index, bytes, since: now, until });
         }
         if !summary.has_caught_up {
             self.recovering.insert(id, None);
