@@ -26,13 +26,6 @@ impl<Key> Default for Timers<Key> {
 }
 
 impl<Key: Copy + Ord> Timers<Key> {
-    /// Sets a timer for the key, unless the key already has an earlier one.
-    pub fn wake_by(&mut self, key: Key, due: Moment) {
-        if self.by_key.get(&key).is_none_or(|armed| due < *armed) {
-            self.set(key, due);
-        }
-    }
-
     pub fn set(&mut self, key: Key, due: Moment) {
         if let Some(armed) = self.by_key.insert(key, due) {
             self.by_time.remove(&(armed, key));

@@ -173,7 +173,8 @@ fn the_followers_of_a_large_place_free_a_program_that_its_last_entries_name() {
             let (name, operations) = ("inventory".into(), (0..2).map(put).collect());
             let command = Command::Table { name, operations, once: None };
             sim.ask(N0, Request::Command { place: PLACE, command }, 10 * SECOND).await;
-            run_agent(sim, PLACE, &upload(sim).await, r#"["sleep", 0]"#).await;
+            let code = upload(sim).await;
+            run_agent(sim, PLACE, &code, r#"["sleep", 0]"#).await;
             sim.sleep(90 * SECOND).await;
             let kept = sim.nodes().into_iter().map(|node| status(sim, node).programs).sum::<u64>();
             require!(kept == 0, "{kept} nodes have kept the program");
