@@ -33,13 +33,6 @@ impl Key {
         Key::Group(group, Part::Entry(index))
     }
 
-    pub fn group(self) -> Option<GroupId> {
-        match self {
-            Key::Group(group, _) => Some(group),
-            Key::Blob(_) => None,
-        }
-    }
-
     pub fn group_of_entry(self) -> Option<GroupId> {
         match self {
             Key::Group(group, Part::Entry(_)) => Some(group),
