@@ -26,7 +26,7 @@ fn entry(model: &mut Model, group: u32, image: &[u8]) -> Write {
 fn write(log: &mut Log<Disk>, model: &mut Model, group: u32, image: &[u8]) -> usize {
     log.write_and_sync(&[entry(model, group, image)]).unwrap();
     let mut deduplicated = log.index.deduplicated();
-    let written = deduplicated.find(|(key, _)| key.group() == Some(GroupId(group)));
+    let written = deduplicated.find(|(key, _)| key.group_of_entry() == Some(GroupId(group)));
     written.map_or(image.len(), |(_, location)| location.value.size_bytes)
 }
 
