@@ -67,7 +67,7 @@ struct Destination {
     detour: Option<Path>,
     /// The reverse of the path by which its last question came, and when that expires.
     return_path: Option<(Path, Moment)>,
-    /// A path through the relay that answered when the other did not, and when that expires.
+    /// A path through the relay that answered when the usual path did not, and when that expires.
     preferred: Option<(Path, Moment)>,
     bulk_sent_at: Option<Moment>,
     volume: Volume,
@@ -85,6 +85,8 @@ enum Role {
     /// An item whose answer may legitimately take a long time.
     Request,
     Answer,
+    /// An answer that must itself be answered.
+    Counterquestion,
 }
 
 /// The item's role, or `None` if it never uses the overlay.
@@ -92,8 +94,8 @@ fn role(item: &Item) -> Option<Role> {
     Some(match item {
         Item::Place { message, .. } => match message.body {
             Body::Offer { .. } | Body::Probe { .. } => Role::Question,
-            Body::Clocks { .. } => Role::Request,
-            Body::Want { .. } | Body::WantClocks { .. } | Body::Verdict { .. } => Role::Answer,
+            Body::WantClocks { .. } => Role::Counterquestion,
+            Body::Want { .. } | Body::Clocks { .. } | Body::Verdict { .. } => Role::Answer,
         },
         Item::Command { .. } | Item::CommandProbe { .. } => Role::Request,
         Item::Question { .. } => Role::Request,
@@ -214,7 +216,7 @@ impl Overlay {
             _ => destination.volume.add(now, bytes),
         }
         let return_path = unexpired(&mut destination.return_path, now);
-        let return_path = return_path.filter(|_| role == Some(Role::Answer));
+        let return_path = return_path.filter(|_| matches!(role, Some(Role::Answer | Role::Counterquestion)));
         let detour = destination.detour;
         if detour.is_some() {
             // Only a search can show that the usual path works again.
@@ -236,12 +238,12 @@ impl Overlay {
         let (direct, is_relayed) = (Path::direct(self.me, to), self.is_relayed(to));
         let Some(destination) = self.destinations.get_or_default(to) else { return direct };
         let is_busy = destination.volume.rate() > self.settings.relayed_bytes_per_second_max;
-        if !is_relayed || is_busy {
-            return direct;
+        match unexpired(&mut destination.preferred, now) {
+            _ if !is_relayed => direct,
+            Some(preferred) => preferred,
+            None if is_busy => direct,
+            None => direct.via([self.relays.choose(now, self.me, to, self.slowdown), None]),
         }
-        unexpired(&mut destination.preferred, now).unwrap_or_else(|| {
-            direct.via([self.relays.choose(now, self.me, to, self.slowdown), None])
-        })
     }
 
     fn send_along(&self, path: Path, lane: Lane, item: Item, bytes: usize, outbox: &mut Outbox) {
@@ -303,9 +305,10 @@ impl Overlay {
     }
 
     fn hear(&mut self, now: Moment, from: NodeId, role: Role, path: Option<Path>) {
-        if role == Role::Answer {
+        if matches!(role, Role::Answer | Role::Counterquestion) {
             self.hear_answer(now, from);
-        } else if let Some(destination) = self.destinations.get_or_default(from) {
+        }
+        if role != Role::Answer && let Some(destination) = self.destinations.get_or_default(from) {
             destination.return_path =
                 path.map(|path| (path.reversed(), now + RETURN_PATH_LASTS * self.slowdown));
         }

@@ -320,3 +320,29 @@ fn nothing_is_taken_from_a_removed_or_unknown_node_or_forwarded_to_one() {
 fn an_item_that_needs_an_envelope_is_not_taken_from_a_relay() {
     assert!(!is_followed(0, [Some(1), None], 2, Item::Removed));
 }
+
+#[test]
+fn a_busy_pair_whose_own_link_is_cut_uses_the_relay_that_answers() {
+    let mut square = Square::new();
+    square.overlay(N0).settings.relayed_bytes_per_second_max = 0;
+    square.cuts.push((N0, N4));
+    assert_eq!(square.ask(), Path::direct(N0, N4));
+    square.overlay(N0).suspect(N4);
+    square.run(100);
+    assert!(square.ask().relay().is_some());
+}
+
+#[test]
+fn clocks_return_along_the_path_by_which_they_were_asked_for() {
+    use waypoint_place::{Clocks, Message, Options, Sequence, Timestamp};
+    let item = |body| {
+        let (from, to, sequence) = (PlaceId(0), PlaceId(4), Sequence(1));
+        Item::Place { term: 1, message: Message { from, to, sequence, body, options: Options } }
+    };
+    let (mut square, asked_at) = (Square::new(), Timestamp(1));
+    square.overlay(N0).settings.relayed_bytes_per_second_max = 0;
+    let there = square.send(N4, N0, Lane::Control, item(Body::WantClocks { asked_at }));
+    let clocks = Clocks { steady: asked_at, time_of_day: asked_at };
+    let back = square.send(N0, N4, Lane::Control, item(Body::Clocks { asked_at, clocks }));
+    assert_eq!(back.unwrap(), there.unwrap().reversed());
+}
