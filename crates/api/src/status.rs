@@ -9,6 +9,9 @@ use waypoint_place::{PlaceId, Standing};
 pub struct Status {
     pub nodes: Vec<NodeStatus>,
     pub places: Vec<PlaceStatus>,
+    /// The groups that keep the claims on launches' ids, in a cluster that began with three or more regions.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub registries: Vec<PlaceStatus>,
     /// The metadata group that leads the cluster map.
     #[serde(default)]
     pub map_leader: Option<String>,
@@ -157,15 +160,20 @@ impl Status {
                 ..of_node(id)
             });
         let name_of = |node: &NodeId| Some(map.node(*node)?.name.clone());
-        let places = (map.place_ids().zip(&map.places))
-            .filter(|(_, it)| matches!(it.listing.standing, Standing::Open | Standing::Retiring))
-            .map(|(id, place)| PlaceStatus {
-                name: place.listing.name.clone(),
-                region: place.region.clone(),
-                replicas: place.replicas.iter().filter_map(name_of).collect(),
-                ..of_place(id)
-            });
-        Status { nodes: nodes.collect(), places: places.collect(), ..Status::default() }
+        let list = |standings: &[Standing]| {
+            (map.place_ids().zip(&map.places))
+                .filter(|(_, it)| standings.contains(&it.listing.standing))
+                .map(|(id, place)| PlaceStatus {
+                    name: place.listing.name.clone(),
+                    region: place.region.clone(),
+                    replicas: place.replicas.iter().filter_map(name_of).collect(),
+                    ..of_place(id)
+                })
+                .collect()
+        };
+        let (places, registries) =
+            (list(&[Standing::Open, Standing::Retiring]), list(&[Standing::Registry]));
+        Status { nodes: nodes.collect(), places, registries, ..Status::default() }
     }
 
     /// The status of a cluster of which no node has answered.

@@ -48,7 +48,7 @@ impl Client {
     ) -> Result<impl Stream<Item = Result<(String, SpooledTempFile)>>> {
         let directory = self.current_directory().await?;
         let places =
-            Vec::from_iter(directory.living().map(|place| directory.name(place).to_owned()));
+            Vec::from_iter(directory.inhabitable().map(|place| directory.name(place).to_owned()));
         // Each has a task, so that it goes on while a slow caller takes an earlier place's rows.
         let fetch = move |place| {
             let mut task = tokio::task::JoinSet::new();

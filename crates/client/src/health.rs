@@ -34,12 +34,13 @@ impl Client {
 }
 
 /// Describes what the cluster is waiting for, if anything. Causes are checked before their effects.
-fn describe_problem(Status { nodes, places, .. }: &Status) -> Option<String> {
+fn describe_problem(Status { nodes, places, registries, .. }: &Status) -> Option<String> {
     let of_nodes = |is_ill: fn(&NodeStatus) -> bool, cure| {
         awaited(nodes.iter().filter(|node| is_ill(node)).map(|node| &node.name), cure)
     };
-    let idle = places.iter().filter(|place| place.leader.is_none());
-    let halted = places.iter().filter(|place| place.halted).map(|place| &place.name);
+    let idle = places.iter().chain(registries).filter(|place| place.leader.is_none());
+    let halted =
+        places.iter().chain(registries).filter(|place| place.halted).map(|place| &place.name);
     of_nodes(|node| !node.up, "to be up or removed")
         .or_else(|| of_nodes(|node| node.stopping, "to stop and come back"))
         .or_else(|| of_nodes(|node| node.disk_full || node.disk_short, "to have room on disk"))

@@ -113,10 +113,11 @@ impl Client {
     }
 
     /// The name of the place at which this id is claimed. The launch cannot be acknowledged while
-    /// that place is down.
-    pub fn registrar_name(&self, batch: &str, id: &str) -> String {
+    /// that place is down. It is `None` if the id is claimed at a registry.
+    pub fn registrar_name(&self, batch: &str, id: &str) -> Option<String> {
         let directory = self.directory();
-        directory.name(directory.resolve(self.registrar_of(batch, id))).to_owned()
+        let registrar = directory.resolve(self.registrar_of(batch, id));
+        (!directory.is_registry(registrar)).then(|| directory.name(registrar).to_owned())
     }
 
     pub fn region_of(&self, place: &str) -> Option<String> {

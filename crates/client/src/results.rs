@@ -259,8 +259,11 @@ impl PageRequest {
     }
 
     fn interpret(&mut self, mut page: Page) -> std::result::Result<News, RetryReason> {
-        let home =
-            self.client.directory().find(&page.home).filter(|home| self.homes.contains(home));
+        let home = self
+            .client
+            .directory()
+            .find_place_or_registry(&page.home)
+            .filter(|home| self.homes.contains(home));
         let home = home.ok_or_else(|| RetryReason::nonsense("a page that was not asked for"))?;
         if page.finished || page.error.is_some() {
             self.homes.remove(&home);

@@ -211,7 +211,10 @@ impl Description {
     /// indexes.
     fn check(&self) -> Result<(), String> {
         let map = &self.map;
-        if map.nodes.is_empty() || !(1..=map.places.len()).contains(&(map.registrars as usize)) {
+        if map.nodes.is_empty()
+            || map.registrars().is_empty()
+            || map.first_places as usize > map.places.len()
+        {
             return Err("it lacks nodes or places".to_owned());
         }
         let mut replicas = map.places.iter().flat_map(|place| &place.replicas);

@@ -44,7 +44,14 @@ impl InitOptions {
             false => self.to_planned_map()?,
         };
         map.check_regions().map_err(|error| Error::BadOptions(error.to_string()))?;
-        Ok(map)
+        let (places, map) = (map.directory(), map.with_registries());
+        let mut registries = map.places[places.places().len()..].iter().map(|it| &it.listing.name);
+        match registries.find(|name| places.find(name).is_some()) {
+            Some(name) => Err(Error::BadOptions(format!(
+                "`{name}` names a registry: give the place another name"
+            ))),
+            None => Ok(map),
+        }
     }
 
     fn to_planned_map(&self) -> Result<ClusterMap, Error> {

@@ -127,7 +127,13 @@ impl Detached {
     }
 
     fn spawn(&mut self, binary: &Path, node: &str) -> Result<u32, Error> {
-        let serve = Serve::spawn(binary, &self.directory, node, NEW_GROUP, Stdio::null())?;
+        let serve = Serve::spawn(
+            std::process::Command::new(binary),
+            &self.directory,
+            node,
+            NEW_GROUP,
+            Stdio::null(),
+        )?;
         let pid = serve.child.id();
         self.started.push(serve);
         Ok(pid)

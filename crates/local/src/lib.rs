@@ -8,6 +8,7 @@
 mod command_line;
 mod detached;
 mod error;
+mod hosts;
 mod ports;
 mod postgres;
 mod serve;
@@ -16,6 +17,7 @@ mod throwaway;
 
 pub use detached::Detached;
 pub use error::Error;
+pub use hosts::Host;
 pub use ports::Ports;
 pub use postgres::Postgres;
 pub use throwaway::{Shape, Throwaway};

@@ -25,7 +25,7 @@ pub(crate) struct Serve {
 
 impl Serve {
     pub fn spawn(
-        binary: &Path,
+        mut command: Command,
         directory: &Path,
         node: &str,
         group: i32,
@@ -35,7 +35,6 @@ impl Serve {
         let spawn = || -> io::Result<(Child, u64)> {
             let file = File::options().create(true).append(true).mode(0o600).open(&log)?;
             let log_start = file.metadata()?.len();
-            let mut command = Command::new(binary);
             command.arg("serve").arg(directory).arg(node).process_group(group);
             command.stdin(stdin).stdout(file.try_clone()?).stderr(file);
             Ok((command.spawn()?, log_start))

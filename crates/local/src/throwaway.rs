@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use crate::error::{Error, cannot};
+use crate::hosts::Host;
 use crate::ports::Ports;
 use crate::serve::Serve;
 use crate::sweeper::Sweeper;
@@ -29,6 +30,8 @@ pub struct Throwaway {
     directory: PathBuf,
     /// `None` for a node that has been killed.
     nodes: Vec<Option<Serve>>,
+    /// By node. It is empty unless the cluster has regions.
+    hosts: Vec<Host>,
     sweeper: Sweeper,
     _ports: Ports,
 }
@@ -38,6 +41,18 @@ impl Throwaway {
     pub fn start(binary: &Path, shape: Shape) -> Result<Throwaway, Error> {
         let mut cluster = Throwaway::init(binary, shape)?;
         (0..shape.nodes).try_for_each(|node| cluster.start_node(node))?;
+        Ok(cluster)
+    }
+
+    /// The same, with a node on each of these hosts.
+    pub fn start_on(binary: &Path, hosts: Vec<Host>, places: usize) -> Result<Throwaway, Error> {
+        let list = Vec::from_iter(hosts.iter().map(|it| format!("{}={}", it.region, it.address)));
+        let mut init = Command::new(binary);
+        init.args(["cluster", "init", "--hosts", &list.join(",")])
+            .arg(format!("--places={places}"));
+        let mut cluster = Throwaway::made_by(init, binary, hosts.len())?;
+        cluster.hosts = hosts;
+        (0..cluster.node_count()).try_for_each(|node| cluster.start_node(node))?;
         Ok(cluster)
     }
 
@@ -72,7 +87,14 @@ impl Throwaway {
             return Err(Error::Init(said.trim().trim_start_matches("error: ").to_owned()));
         }
         let nodes = (0..nodes).map(|_| None).collect();
-        Ok(Throwaway { binary: binary.to_owned(), directory, nodes, sweeper, _ports: ports })
+        Ok(Throwaway {
+            binary: binary.to_owned(),
+            directory,
+            nodes,
+            hosts: Vec::new(),
+            sweeper,
+            _ports: ports,
+        })
     }
 
     /// The cluster's directory, which can be passed to `--cluster`.
@@ -111,7 +133,9 @@ impl Throwaway {
         if slot.is_none() {
             let token: Stdio = self.sweeper.token().map_err(cannot("copy a pipe"))?;
             let (name, group) = (format!("n{node}"), self.sweeper.group());
-            *slot = Some(Serve::spawn(&self.binary, directory, &name, group, token)?);
+            let command = self.hosts.get(node).map(|host| host.command(&self.binary));
+            let command = command.unwrap_or_else(|| Command::new(&self.binary));
+            *slot = Some(Serve::spawn(command, directory, &name, group, token)?);
         }
         Ok(())
     }

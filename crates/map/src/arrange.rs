@@ -563,18 +563,18 @@ impl ClusterMap {
     ) -> Option<(PlaceId, NodeId)> {
         let own = loads[node.0 as usize];
         let is_near =
-            |it| it == METADATA_GROUP || self.region_of_place(it) == self.region_of_node(node);
+            |it| self.spans_regions(it) || self.region_of_place(it) == self.region_of_node(node);
         let open = among.filter(|it| is_near(*it) && !self.replicas(*it).contains(&node));
         let slots = open.flat_map(|it| (0..self.replicas(it).len()).map(move |slot| (it, slot)));
         let ranked = slots.filter_map(|(place, slot)| {
             let mut others = self.replicas(place).to_vec();
             let from = others.remove(slot);
             let theirs = loads[from.0 as usize];
-            let is_fair = match place {
-                METADATA_GROUP => {
+            let is_fair = match self.spans_regions(place) {
+                true => {
                     self.sharers_of_region(node, &others) < self.sharers_of_region(from, &others)
                 }
-                _ => theirs.slots > own.slots + 1 && (slot > 0 || theirs.leads > own.leads + 1),
+                false => theirs.slots > own.slots + 1 && (slot > 0 || theirs.leads > own.leads + 1),
             };
             let (sharers, sharers_now) =
                 (self.sharers_of_host(node, &others), self.sharers_of_host(from, &others));

@@ -76,10 +76,13 @@ impl ClusterMap {
     pub fn restored_on(&self, nodes: Vec<NodeEntry>) -> Result<ClusterMap, EditError> {
         let mut map = ClusterMap::new(nodes, self.places.len() as u32, self.initial_capacity);
         let mut dealt = std::collections::BTreeMap::new();
-        for (new, old) in map.places.iter_mut().zip(&self.places) {
+        for ((new, old), id) in map.places.iter_mut().zip(&self.places).zip(self.place_ids()) {
             let (mut replicas, mut region) = (std::mem::take(&mut new.replicas), new.region.take());
             if old.replicas.is_empty() {
                 (replicas, region) = (Vec::new(), None);
+            } else if self.spans_regions(id) {
+                (replicas, region) =
+                    (crate::registries::deal_across_regions(&map.nodes, id.0 as usize), None);
             } else if let Some(own) = old.region.as_ref().filter(|_| region.is_some()) {
                 region = Some(own.clone());
                 if !map.nodes.iter().any(|node| node.region == region) {
@@ -94,7 +97,8 @@ impl ClusterMap {
         map.check_regions()?;
         Ok(ClusterMap {
             version: self.version + 1,
-            registrars: self.registrars,
+            first_places: self.first_places,
+            first_registrar: self.first_registrar,
             initial_tables: self.initial_tables.clone(),
             added_tables: self.added_tables.clone(),
             restoration: Some(Restoration::Loading),

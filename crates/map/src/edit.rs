@@ -342,11 +342,15 @@ impl ClusterMap {
 
     /// The next open place, so that retirements spread their load.
     pub fn successor_for(&self, place: PlaceId) -> Result<PlaceId, EditError> {
-        let count = self.places.len() as u32;
-        let mut others = (1..count).map(|step| PlaceId((place.0 + step) % count));
-        others
-            .find(|other| self.standing(*other) == Some(Standing::Open))
-            .ok_or(EditError::LastPlace)
+        self.directory().open_after(place).next().ok_or(EditError::LastPlace)
+    }
+
+    /// The successor of a place that retires. It is in the same region if it can be, so that the place's launches
+    /// come to depend on no other.
+    pub(crate) fn heir_of(&self, place: PlaceId) -> Result<PlaceId, EditError> {
+        let is_near = |other: &PlaceId| self.region_of_place(*other) == self.region_of_place(place);
+        let near = self.directory().open_after(place).find(is_near);
+        near.map_or_else(|| self.successor_for(place), Ok)
     }
 
     fn retire(&mut self, place: PlaceId, drops_tables: bool) -> Result<(), EditError> {
@@ -368,7 +372,7 @@ impl ClusterMap {
             && self.loss_recovery.is_none()
             && self.standing(place) == Some(Standing::Retiring)
         {
-            let successor = self.successor_for(place)?;
+            let successor = self.heir_of(place)?;
             self.handover = Some(Handover { attempt: self.version, place, successor });
         }
         Ok(())
@@ -387,7 +391,7 @@ impl ClusterMap {
         match self.entry_mut(place)?.listing.standing {
             Standing::Lost { .. } => return Ok(()),
             Standing::Retired { .. } => return Err(EditError::AlreadyRetired),
-            Standing::Open | Standing::Retiring => {}
+            Standing::Open | Standing::Retiring | Standing::Registry => {}
         }
         let successor = self.successor_for(place)?;
         let era = Era(self.directory().era().0.checked_add(1).ok_or(EditError::TooManyLost)?);
@@ -396,9 +400,11 @@ impl ClusterMap {
             self.entry_mut(place)?.owes_copies || self.places_without_witnesses().contains(&place);
         let lost = self.replace(place, |_| Standing::Lost { successor, era });
         // Every launch is known at two places, unless the other has just been lost too, or there was none.
-        if self.loss_recovery.is_some() || lacks_witness {
-            let earlier = self.loss_recovery.iter().flat_map(|recovery| &recovery.lost);
-            earlier.chain(&lost).for_each(|it| self.places[it.0 as usize].hides_launches = true);
+        let earlier = self.loss_recovery.iter().flat_map(|recovery| &recovery.lost);
+        let (all, directory) = (earlier.chain(&lost), self.directory());
+        let has_lost_a_home = all.clone().any(|it| !directory.is_registry(*it));
+        if has_lost_a_home && (self.loss_recovery.is_some() || lacks_witness) {
+            all.for_each(|it| self.places[it.0 as usize].hides_launches = true);
         }
         let loss_recovery = self.loss_recovery.get_or_insert_default();
         loss_recovery.era = era;

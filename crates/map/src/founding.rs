@@ -93,7 +93,7 @@ impl ClusterMap {
             let assignment = self.slot_assignments.entry(place.0).or_default();
             assignment.epoch = epoch;
             // An added place may be needed during an outage. The first places wait for all their nodes.
-            if place.0 >= self.registrars {
+            if place.0 >= self.first_places {
                 assignment.first_runs =
                     std::array::from_fn(|slot| Some(report(*replicas.get(slot)?)?.incarnation));
             }

@@ -13,6 +13,7 @@ mod ids;
 mod legacy;
 mod plan;
 mod regions;
+mod registries;
 mod slots;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -62,9 +63,12 @@ pub struct ClusterMap {
     pub nodes: Vec<NodeEntry>,
     /// By [`PlaceId`].
     pub places: Vec<PlaceEntry>,
-    /// The number of places that act as registrars. They are the first ones in `places`.
+    /// How many of `places` the cluster began with.
     #[serde(rename = "homes")]
-    pub registrars: u32,
+    pub first_places: u32,
+    /// Those from this one on are the registrars. It is 0 unless they are registries.
+    #[serde(default)]
+    pub first_registrar: u32,
     /// How many agents a new place holds before it refuses.
     pub initial_capacity: u64,
     /// Those of the first places, if they were given one by one.
@@ -191,23 +195,32 @@ pub struct PlaceEntry {
     pub region: Option<String>,
 }
 
+impl PlaceEntry {
+    fn new(listing: Listing, replicas: Vec<NodeId>, region: Option<String>) -> PlaceEntry {
+        let (drops_tables, hides_launches, owes_copies, added_tables) = Default::default();
+        PlaceEntry {
+            listing,
+            replicas,
+            drops_tables,
+            hides_launches,
+            owes_copies,
+            added_tables,
+            region,
+        }
+    }
+}
+
 impl ClusterMap {
     /// A new cluster, with places named `depot-0` and up, and the tables `inventory` and `manifests`.
     pub fn new(nodes: Vec<NodeEntry>, places: u32, initial_capacity: u64) -> ClusterMap {
-        let place = |number: u32| PlaceEntry {
-            listing: Listing { name: format!("depot-{number}"), standing: Standing::Open },
-            replicas: deal_in_region(&nodes, number as usize),
-            region: nodes
-                .get(number as usize % nodes.len().max(1))
-                .and_then(|it| it.region.clone()),
-            drops_tables: false,
-            hides_launches: false,
-            owes_copies: false,
-            added_tables: 0,
+        let place = |number: u32| {
+            let listing = Listing { name: format!("depot-{number}"), standing: Standing::Open };
+            let region = nodes[number as usize % nodes.len()].region.clone();
+            PlaceEntry::new(listing, deal_in_region(&nodes, number as usize), region)
         };
         let places: Vec<PlaceEntry> = (0..places).map(place).collect();
         let initial_tables = vec!["inventory".into(), "manifests".into()];
-        let registrars = places.len() as u32;
+        let first_places = places.len() as u32;
         let (metadata_replicas, handover, loss_recovery) =
             (deal_metadata_replicas(&nodes), None, None);
         ClusterMap {
@@ -216,7 +229,8 @@ impl ClusterMap {
             cluster_version: waypoint_place::VERSION,
             nodes,
             places,
-            registrars,
+            first_places,
+            first_registrar: 0,
             initial_capacity,
             initial_capacities: Vec::new(),
             initial_tables,
@@ -270,7 +284,7 @@ impl ClusterMap {
     /// not if the only registrar has a single replica, as in a cluster for tests. Such a cluster keeps
     /// nothing through the loss of that disk, and after it says that launches may be missing.
     pub fn needs_witnesses(&self) -> bool {
-        self.registrars > 1 || self.replicas(PlaceId(0)).len() != 1
+        self.first_places > 1 || self.replicas(PlaceId(0)).len() != 1
     }
 
     /// The places that may accept a launch without a witness.
@@ -323,7 +337,8 @@ impl ClusterMap {
     /// How many places each node is the first replica of.
     pub fn first_slots(&self) -> BTreeMap<NodeId, usize> {
         let mut counts = BTreeMap::new();
-        for node in self.places.iter().filter_map(|place| place.replicas.first()) {
+        let places = self.place_ids().filter(|place| !self.spans_regions(*place));
+        for node in places.filter_map(|place| self.replicas(place).first()) {
             *counts.entry(*node).or_default() += 1;
         }
         counts
@@ -334,13 +349,15 @@ impl ClusterMap {
     }
 
     pub fn directory(&self) -> Directory {
-        let mut directory = Directory::new(self.listings().cloned().collect(), self.registrars);
+        let mut directory = Directory::new(self.listings().cloned().collect(), self.first_places);
         directory.backup = self.backup.map(|backup| backup.order);
         directory.cluster_version = self.cluster_version;
         directory.restoration = self.restoration;
         directory.audited = self.audit.clone().unwrap_or_default().places;
         let nodes = self.places.iter().map(|it| it.replicas.iter().map(|node| node.0).collect());
         directory.nodes = nodes.collect();
+        directory.regions = self.places.iter().map(|place| place.region.clone()).collect();
+        directory.first_registrar = self.first_registrar;
         directory
     }
 

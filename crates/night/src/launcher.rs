@@ -185,7 +185,9 @@ impl Launcher {
     fn choose_id(&self, client: &Client, batch: &str, agent: u64) -> String {
         let confined = self.registrars.as_ref().and_then(|registrars| {
             let mut ids = (0..SALTS_MAX).map(|salt| salted_launch_id(agent, salt));
-            ids.find(|id| registrars.contains(&client.registrar_name(batch, id)))
+            ids.find(|id| {
+                client.registrar_name(batch, id).is_none_or(|it| registrars.contains(&it))
+            })
         });
         confined.unwrap_or_else(|| launch_id(agent))
     }

@@ -149,7 +149,7 @@ impl Coordinator {
             era,
             phase,
             lost: loss_recovery.lost.iter().map(|lost| (*lost, directory.resolve(*lost))).collect(),
-            registrars: map.registrars,
+            registrars: map.registrars(),
             batches: (phase == Phase::Judge && map.may_have_hidden_launches())
                 .then(|| batches.iter().cloned().collect()),
         };

@@ -69,6 +69,10 @@ impl LaunchKey {
         owner.map_or(&self.batch, |(owner, _)| &self.batch[..=owner.len()])
     }
 
+    pub fn registrar_among(&self, registrars: &std::ops::Range<u32>) -> PlaceId {
+        PlaceId(registrars.start + self.registrar(registrars.len() as u32).0)
+    }
+
     pub fn registrar(&self, registrars: u32) -> PlaceId {
         let mut hasher = blake3::Hasher::new();
         hasher.update(self.batch.as_bytes()).update(&[0xff]).update(self.id.as_bytes());

@@ -103,6 +103,7 @@ pub use agent::launch::{KnownLaunch, Limits, NewLaunch, Terms};
 pub use agent::leftovers::{Leftover, LeftoverKind, Leftovers};
 pub use agent::post::Address;
 pub use agent::report::{Outcome, Report};
+pub use agent::resident::Clocks;
 pub use agent::sent::OwnerMessage;
 pub use agent::trace::{Entry, Happening, Note, Trace, Tracing};
 pub use agent::trail::Trail;

@@ -265,6 +265,9 @@ impl Features {
         if self.hung_disks {
             scenario.add_hung_disks(random);
         }
+        if self.regions {
+            scenario.map = (*scenario.map).clone().with_registries().into();
+        }
         scenario
     }
 }

@@ -204,6 +204,7 @@ impl Sim {
         self.scenario
             .map
             .place_ids()
+            .filter(|place| !self.scenario.map.spans_regions(*place))
             .filter(|place| !self.scenario.retiring.contains(place))
             .collect()
     }

@@ -55,7 +55,7 @@ impl Layout {
             true => regional_entry(number, number, number % 3),
             false => node_entry(number),
         };
-        ClusterMap::new((0..self.nodes).map(entry).collect(), self.nodes, ROOMY)
+        ClusterMap::new((0..self.nodes).map(entry).collect(), self.nodes, ROOMY).with_registries()
     }
 
     fn draw_stop_after(self, stop: u32, random: &mut Random) -> u32 {
@@ -218,7 +218,7 @@ impl Trial {
             let is_unaffected = self.trouble.stop().is_some() || !stops.iter().any(is_troubled);
             let is_measured = (number >= count / 2 || self.trouble.is_partial())
                 && is_unaffected
-                && !is_troubled(&registrar);
+                && (self.trouble == Trouble::RegionCutOff || !is_troubled(&registrar));
             let troubled_stop = stops.iter().copied().find(is_troubled);
             let due = MARGIN + self.length * number / count;
             Courier { key, registrar, stops, due, is_measured, troubled_stop }

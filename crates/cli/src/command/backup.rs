@@ -25,7 +25,7 @@ impl Backup {
         let path = self.destination.display();
         if self.verify {
             let backup = open_and_verify(&self.destination)?;
-            let places = count(backup.map().directory().living().count(), "place");
+            let places = count(backup.map().directory().inhabitable().count(), "place");
             let (size, time) = (ByteSize(backup.size_bytes()), backup.began_at());
             note(&format!("{path} is a whole backup of {places}, {size}, from {time}"));
             return Ok(());

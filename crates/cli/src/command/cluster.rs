@@ -155,7 +155,7 @@ impl Layout {
         let cluster = waypoint_config::Cluster::open(directory)?;
         let (directory, map) = (directory.display(), cluster.map());
         let differs = |flag: Option<u32>, actual| flag.is_some_and(|flag| flag as usize != actual);
-        if differs(*nodes, map.nodes.len()) || differs(self.places, map.places.len()) {
+        if differs(*nodes, map.nodes.len()) || differs(self.places, map.count_places()) {
             let remedy = "leave out --nodes and --places, or name a new directory";
             return Err(Error::Input(format!("{directory} already has {}: {remedy}", size(map))));
         }
@@ -215,7 +215,7 @@ async fn wait_until_ready(directory: &Path, local: &[String]) -> Result<usize, E
     while !are_ready(&client.status().await?.nodes, local) {
         tokio::time::sleep(READY_POLL).await;
     }
-    Ok(client.map().await.directory().living().count())
+    Ok(client.map().await.directory().inhabitable().count())
 }
 
 /// Recovery is worth waiting for, as the cluster cannot spare a node until it ends. But it cannot
@@ -258,5 +258,5 @@ pub fn is_this_machine(host: &str) -> bool {
 }
 
 fn size(map: &ClusterMap) -> String {
-    format!("{} and {}", count(map.nodes.len(), "node"), count(map.places.len(), "place"))
+    format!("{} and {}", count(map.nodes.len(), "node"), count(map.count_places(), "place"))
 }

@@ -10,7 +10,7 @@ use clap::value_parser;
 use waypoint_client::Client;
 use waypoint_compiler::Sources;
 use waypoint_config::Cluster;
-use waypoint_local::Throwaway;
+use waypoint_local::{Host, Throwaway};
 use waypoint_machine::Budget;
 use waypoint_night::workload::{
     DEPOT_SKEW, FIRST_VERSION, Shape, StateSize, Variant, Visit, Workload,
@@ -29,6 +29,7 @@ const DEFAULT_AGENTS: u64 = 2000;
 const DEFAULT_AGENTS_IN_TIME: u64 = 100_000_000;
 const DEFAULT_PLACES: usize = 12;
 const DEFAULT_NODES: usize = 3;
+const LOOPBACK_REGIONS: usize = 3;
 /// Enough that each sync carries many hops. More would only lengthen the queues.
 const IN_FLIGHT_PER_CORE: u32 = 128;
 const IN_FLIGHT_PER_NODE_MIN: u32 = 256;
@@ -74,9 +75,14 @@ pub struct Night {
     /// Keep to these places and regions, for launches' ids too, so that other nights can run on the rest
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     only: Vec<String>,
-    /// Processes in the throwaway cluster that is used when none is named
-    #[arg(long, value_name = "K", default_value_t = DEFAULT_NODES)]
-    nodes: usize,
+    /// Processes in the throwaway cluster that is used when none is named [default: 3, or 9 with --wide-area]
+    #[arg(long, value_name = "K")]
+    nodes: Option<usize>,
+    // It is off because it is a load of its own (journal/decisions/302-slow-links.md). Use it within
+    // `benches/wan/run`, after a change to replication or the transport.
+    /// Keep four hops in five within their region, and give a throwaway cluster regions
+    #[arg(long)]
+    wide_area: bool,
     /// The cargo of each agent: one size, such as 4KiB, or a mix from 2 KiB to 4 MiB
     #[arg(long, value_name = "SIZE|mix", default_value_t = StateSize::Mix)]
     state: StateSize,
@@ -251,6 +257,12 @@ impl Night {
         let client = client.on_waiting(move |note| notes.say(note));
         client.found().await?;
         let members = &cluster.map().nodes;
+        if self.wide_area && members.iter().all(|node| node.region.is_none()) {
+            let remedy = "make one with `--hosts REGION=HOST,...`, or name none";
+            return Err(Error::Input(format!(
+                "--wide-area needs a cluster with regions: {remedy}"
+            )));
+        }
         let workload = self.workload(self.choose_depots(&client).await?)?;
         let regions = workload.depots().iter().map(|depot| client.region_of(depot)).collect();
         let workload = workload.in_regions(regions);
@@ -287,8 +299,15 @@ impl Night {
             return Ok((Cluster::open(directory)?, Nodes::detached(directory, binary)?));
         }
         let places = self.places.map_or(DEFAULT_PLACES, |places| places as usize);
-        let shape = waypoint_local::Shape { nodes: self.nodes, places, capacity: None };
-        let throwaway = Throwaway::start(&binary, shape)?;
+        let throwaway = if self.wide_area {
+            let nodes = self.nodes.unwrap_or(DEFAULT_NODES * LOOPBACK_REGIONS);
+            let hosts =
+                Host::in_rig()?.unwrap_or_else(|| Host::on_loopback(nodes, LOOPBACK_REGIONS));
+            Throwaway::start_on(&binary, hosts, places)?
+        } else {
+            let nodes = self.nodes.unwrap_or(DEFAULT_NODES);
+            Throwaway::start(&binary, waypoint_local::Shape { nodes, places, capacity: None })?
+        };
         Ok((Cluster::open(throwaway.directory())?, Nodes::throwaway(throwaway)))
     }
 
@@ -330,6 +349,7 @@ impl Night {
             clerks: self.clerks,
             errands: self.errands,
             sleepers: self.sleepers,
+            wide_area: self.wide_area,
         };
         Workload::new(seed, self.agents.unwrap_or(default), depots, self.state, self.shape)
             .map(|workload| workload.vary(variant))

@@ -72,7 +72,11 @@ fn describe(mut status: api::Status, rows_max: usize) -> String {
     if status.token_exposed {
         summary += "WARNING: every node has held the operator's token. Replace it with `waypoint token rotate`\n";
     }
-    let halts = status.places.iter().filter_map(|it| Some((it.name.as_str(), it.halt.as_ref()?)));
+    let halts = status
+        .places
+        .iter()
+        .chain(&status.registries)
+        .filter_map(|it| Some((it.name.as_str(), it.halt.as_ref()?)));
     let map_halt = status.map_halt.iter().map(|halt| ("the cluster map", halt));
     for (name, halt) in map_halt.chain(halts).take(rows_max) {
         summary += &format!("{name} has HALTED: {halt}\n");
@@ -146,9 +150,12 @@ fn stalls(status: &api::Status, rows_max: usize) -> String {
     let stall = |place: &PlaceStatus| {
         let nodes = status.nodes.iter().filter(|node| place.replicas.contains(&node.name));
         let states: Vec<_> = nodes.map(|node| format!("{} {}", node.name, state(node))).collect();
-        format!("hops to {} wait, for it has no leader: {}\n", place.name, states.join(", "))
+        let what =
+            if status.registries.contains(place) { "launches claimed at" } else { "hops to" };
+        format!("{what} {} wait, for it has no leader: {}\n", place.name, states.join(", "))
     };
-    let leaderless = || status.places.iter().filter(|place| place.leader.is_none());
+    let leaderless =
+        || status.places.iter().chain(&status.registries).filter(|place| place.leader.is_none());
     let awaited = leaderless().filter_map(|place| awaited_node(status, place));
     let advice = BTreeSet::from_iter(awaited).into_iter().map(|name| {
         format!(

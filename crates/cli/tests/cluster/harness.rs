@@ -175,7 +175,7 @@ impl Cluster {
         Cluster::of(Throwaway::restore(Path::new(BINARY), nodes, backup).unwrap())
     }
 
-    fn of(nodes: Throwaway) -> Cluster {
+    pub fn of(nodes: Throwaway) -> Cluster {
         let cluster = Cluster { nodes, programs: TempDir::new().unwrap() };
         cluster.write("gates.py", GATES);
         cluster

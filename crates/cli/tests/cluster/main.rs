@@ -33,6 +33,7 @@ mod parking;
 mod paths;
 mod references;
 mod regions;
+mod registries;
 mod release;
 mod released;
 mod reports;

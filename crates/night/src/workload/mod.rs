@@ -4,6 +4,7 @@
 //! the agent's number, so two million agents cost no more memory than ten.
 
 mod cargo;
+mod regions;
 mod size;
 pub mod stock;
 mod zipf;
@@ -74,6 +75,8 @@ pub struct Variant {
     pub errands: Option<u32>,
     /// Other agents, which wait throughout.
     pub sleepers: Option<u64>,
+    /// Whether four hops in five stay in their region.
+    pub wide_area: bool,
 }
 
 impl Default for Variant {
@@ -90,6 +93,7 @@ impl Default for Variant {
             clerks: None,
             errands: None,
             sleepers: None,
+            wide_area: false,
         }
     }
 }
@@ -216,10 +220,11 @@ impl Workload {
     pub fn plan(&self, agent: u64) -> Plan {
         let mut random = self.random(Purpose::Agent, agent);
         let start = self.depot_odds.draw(&mut random);
-        let mut route: Vec<Stop> = Vec::new();
+        let (mut route, mut crossings_due): (Vec<Stop>, _) = (Vec::new(), 0);
         for _ in 0..random.usize(STOPS) {
             let previous = route.last().map_or(start, |stop| stop.depot);
-            route.push(self.stop_at(self.depot_after(previous, &mut random), &mut random));
+            let depot = self.next_depot(previous, &mut crossings_due, &mut random);
+            route.push(self.stop_at(depot, &mut random));
         }
         let cargo_bytes = self.state.draw(&mut random);
         Plan { start, route, cargo_bytes, cargo_seed: format!("{}/{agent}", self.seed) }

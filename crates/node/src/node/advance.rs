@@ -136,9 +136,12 @@ impl Node {
         let (now, queue) = (self.now.moment, self.scheduler.load().agents_under_way);
         let Some(length) = self.balancer.end_round(now, queue) else { return };
         let (view, mut leads) = (self.view(), Vec::<Lead>::new());
-        for mut replica in self.scheduler.led().iter().filter_map(|id| self.scheduler.lock(*id)) {
+        for id in self.scheduler.led() {
+            let Some(mut replica) = self.scheduler.lock(*id) else { continue };
             // A commit that has been pending for a whole round counts without waiting for it to finish.
-            if let Some(taken) = replica.pending_commit(now).filter(|taken| *taken >= length) {
+            if let Some(taken) = replica.pending_commit(now).filter(|taken| *taken >= length)
+                && !self.topology.map.spans_regions(id.place())
+            {
                 self.health.note_commit(taken);
             }
             leads.extend(replica.end_round(&view, length));

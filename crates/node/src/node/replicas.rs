@@ -214,6 +214,8 @@ impl Node {
             Output::ConfirmMap => self.freshness.want_confirmation(self.now.moment),
             Output::WantPermit(permit) => self.scheduler.want_permit(id, permit),
             Output::ReturnPermit(permit) => self.scheduler.return_permit(id, permit),
+            // Such a group's replicas are far apart on purpose, so its times would mislead.
+            Output::Event(Event::Committed(_)) if self.topology.map.spans_regions(id.place()) => {}
             Output::Event(event) => self.count(event),
         }
     }

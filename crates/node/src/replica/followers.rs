@@ -7,7 +7,7 @@
 //!
 //! A follower that needs entries which the leader no longer has gets a snapshot (`snapshot/`).
 
-use waypoint_map::{METADATA_GROUP, NodeId};
+use waypoint_map::NodeId;
 use waypoint_place::{Moment, Place};
 
 use super::interface::{Event, OutputQueue, Permit};
@@ -94,8 +94,10 @@ impl Follower {
             return false;
         }
         let progress = raft.progress(self.node);
-        // The metadata group's replicas are far apart on purpose, so their times would mislead.
-        if progress.flow != Flow::Replicate || outputs.group.place() == METADATA_GROUP {
+        // Some groups' replicas are far apart on purpose, so their times would mislead.
+        if progress.flow != Flow::Replicate
+            || view.topology.map.spans_regions(outputs.group.place())
+        {
             self.stopwatch = Stopwatch::default();
         } else if let Some(lap) =
             self.stopwatch.lap(view.now, progress.sent, progress.matched, SAMPLE_MAX)

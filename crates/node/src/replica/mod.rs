@@ -138,7 +138,7 @@ impl Replica {
             }
             None => {
                 let (place, tables) = (id.place(), map.first_tables(id.place()));
-                let first_places = (place != METADATA_GROUP).then_some(map.registrars);
+                let first_places = (place != METADATA_GROUP).then_some(map.first_places);
                 Ok(VersionedState::initial(place, map.first_capacity(place), &tables, first_places))
             }
         }

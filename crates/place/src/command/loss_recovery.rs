@@ -33,8 +33,8 @@ pub struct LossRecoveryOrder {
     /// The places that have been lost since the last loss recovery ended, and those that they answered for,
     /// each with the place that now takes its launches.
     pub lost: Vec<(PlaceId, PlaceId)>,
-    /// How many places are registrars.
-    pub registrars: u32,
+    /// See `Directory::registrars`.
+    pub registrars: std::ops::Range<u32>,
     /// For `Judge`: the batches that may have had launches of which no trace is left. After two losses
     /// they are all that any place named in its reply to `Report`. After a single one there are none, or
     /// only those that the lost place doubted as a stand-in.

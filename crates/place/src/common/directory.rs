@@ -2,6 +2,7 @@
 //! may be out of date.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,8 @@ pub enum Standing {
         /// later era.
         era: Era,
     },
+    /// It only keeps claims, and its replicas are in several regions. No agent can go there.
+    Registry,
 }
 
 /// The backup that is under way.
@@ -58,7 +61,9 @@ pub enum Restoration {
 #[repr(align(128))]
 pub struct Directory {
     listings: Vec<Listing>,
-    registrars: u32,
+    first_places: u32,
+    /// It is 0 unless the registrars are registries.
+    pub first_registrar: u32,
     era: Era,
     by_name: HashMap<String, PlaceId>,
     open_names_json: String,
@@ -69,11 +74,13 @@ pub struct Directory {
     pub audited: BTreeSet<PlaceId>,
     /// For each place, the numbers of the nodes that have its replicas.
     pub nodes: Vec<Vec<u32>>,
+    /// By place.
+    pub regions: Vec<Option<String>>,
 }
 
 impl Directory {
-    /// Launches' ids are claimed at the first `registrars` places: those that the cluster began with.
-    pub fn new(listings: Vec<Listing>, registrars: u32) -> Directory {
+    /// The cluster began with `first_places` of the listings.
+    pub fn new(listings: Vec<Listing>, first_places: u32) -> Directory {
         let by_name =
             listings.iter().zip(0..).map(|(each, id)| (each.name.clone(), PlaceId(id))).collect();
         let open = listings.iter().filter(|each| each.standing == Standing::Open);
@@ -81,12 +88,14 @@ impl Directory {
         open_names.sort_unstable();
         let open_names_json = serde_json::Value::from(open_names).to_string();
         let era = losses(&listings).map(|(_, era)| era).max().unwrap_or_default();
-        let (registrars, backup, restoration, nodes) = (registrars.max(1), None, None, Vec::new());
+        let (first_registrar, backup, restoration, nodes, regions) = Default::default();
         Directory {
             listings,
             cluster_version: super::version::VERSION,
             era,
-            registrars,
+            first_places: first_places.max(1),
+            first_registrar,
+            regions,
             by_name,
             open_names_json,
             backup,
@@ -97,7 +106,16 @@ impl Directory {
     }
 
     pub fn find(&self, name: &str) -> Option<PlaceId> {
+        self.find_place_or_registry(name).filter(|place| !self.is_registry(*place))
+    }
+
+    pub fn find_place_or_registry(&self, name: &str) -> Option<PlaceId> {
         self.by_name.get(name).copied()
+    }
+
+    /// That includes one that has been lost.
+    pub fn is_registry(&self, place: PlaceId) -> bool {
+        self.first_registrar > 0 && self.registrars().contains(&place.0)
     }
 
     pub fn listing(&self, place: PlaceId) -> Option<&Listing> {
@@ -116,7 +134,7 @@ impl Directory {
     pub fn resolve(&self, place: PlaceId) -> PlaceId {
         match self.standing(place) {
             Standing::Retired { successor } | Standing::Lost { successor, .. } => successor,
-            Standing::Open | Standing::Retiring => place,
+            Standing::Open | Standing::Retiring | Standing::Registry => place,
         }
     }
 
@@ -134,6 +152,11 @@ impl Directory {
         (0..self.listings.len() as u32).map(PlaceId).filter(|place| self.resolve(*place) == *place)
     }
 
+    /// The same, without the registries.
+    pub fn inhabitable(&self) -> impl Iterator<Item = PlaceId> + '_ {
+        self.living().filter(|place| !self.is_registry(*place))
+    }
+
     /// The other open places, beginning with the next one after `place`.
     pub fn open_after(&self, place: PlaceId) -> impl Iterator<Item = PlaceId> + '_ {
         let ring =
@@ -142,13 +165,21 @@ impl Directory {
     }
 
     /// The same places, with those first that share the fewest nodes with `place`, and so are least likely to be lost
-    /// with it.
+    /// with it. The regions take turns, so that one that is cut off is soon passed over.
     pub fn witnesses_of(&self, place: PlaceId) -> Vec<PlaceId> {
         let nodes = |of: PlaceId| self.nodes.get(of.0 as usize).map_or(&[][..], Vec::as_slice);
         let mut others: Vec<PlaceId> = self.open_after(place).collect();
         let is_shared = |node: &&u32| nodes(place).contains(node);
-        others.sort_by_cached_key(|other| nodes(*other).iter().filter(is_shared).count());
-        others
+        let region = |of: PlaceId| self.regions.get(of.0 as usize);
+        others.sort_by_cached_key(|other| {
+            (nodes(*other).iter().filter(is_shared).count(), region(*other) != region(place))
+        });
+        let mut turns = HashMap::default();
+        let with_turn =
+            |other| (*turns.entry(region(other)).and_modify(|it| *it += 1).or_insert(0), other);
+        let mut others: Vec<(u32, PlaceId)> = others.into_iter().map(with_turn).collect();
+        others.sort_by_key(|(turn, _)| *turn);
+        others.into_iter().map(|(_, other)| other).collect()
     }
 
     /// Every place that has ever existed. Retired and lost places are still the homes of launches.
@@ -156,15 +187,16 @@ impl Directory {
         (0..self.listings.len() as u32).map(PlaceId)
     }
 
-    /// The places at which ids are claimed, including any that have retired or been lost.
-    pub fn registrars(&self) -> impl ExactSizeIterator<Item = PlaceId> + Clone + use<> {
-        (0..self.registrars).map(PlaceId)
+    /// The numbers of the places at which ids are claimed, including any that have retired or been lost. The
+    /// places after them were added to the cluster later.
+    pub fn registrars(&self) -> Range<u32> {
+        self.first_registrar..self.first_places
     }
 
     /// The place where the launch's id is claimed. The answer never changes, so a repeated launch finds
     /// its earlier claim.
     pub fn registrar_of(&self, launch: &LaunchKey) -> PlaceId {
-        launch.registrar(self.registrars)
+        launch.registrar_among(&self.registrars())
     }
 
     /// The places to which the batch's launchers report. Its name chooses them among the registrars, as far
@@ -173,7 +205,7 @@ impl Directory {
     pub fn keepers_of(&self, batch: &Name) -> Vec<PlaceId> {
         let first = self.registrar_of(&LaunchKey { batch: batch.clone(), id: Name::default() });
         let count = self.registrars().len();
-        let from_first = self.registrars().cycle().skip(first.0 as usize);
+        let from_first = self.registrars().map(PlaceId).cycle().skip_while(|it| *it != first);
         let chosen = from_first.step_by((count / KEEPERS).max(1)).take(KEEPERS.min(count));
         let candidates = chosen.chain(self.places()).map(|place| self.resolve(place));
         let mut seen = BTreeSet::new();

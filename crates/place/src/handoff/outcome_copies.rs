@@ -58,10 +58,10 @@ pub enum CopyChange {
         list: ListId,
         end: u64,
     },
-    /// Drops the arguments of the launches that have these outcomes. So many places are registrars.
+    /// Drops the arguments of the launches that have these outcomes.
     Release {
         consignment: Consignment,
-        registrars: u32,
+        registrars: Range<u32>,
     },
 }
 

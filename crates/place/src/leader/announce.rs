@@ -112,7 +112,7 @@ fn tell_added_places(draft: &mut Draft, context: Context<'_>) {
         }
         return;
     }
-    let first = state.places_told.0.max(directory.registrars().len() as u32);
+    let first = state.places_told.0.max(directory.registrars().end);
     let untold: Vec<_> = (first..directory.places().len() as u32).map(PlaceId).collect();
     let is_among_oldest = || directory.living().take(TELLERS_MAX).any(|place| place == state.id);
     if !untold.is_empty() && !state.lifecycle.is_frozen() && is_among_oldest() {

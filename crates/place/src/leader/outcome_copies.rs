@@ -229,7 +229,7 @@ impl Leader {
     }
 
     fn release_arguments(&mut self, context: Context<'_>, consignment: Consignment) {
-        let registrars = context.directory.registrars().len() as u32;
+        let registrars = context.directory.registrars();
         self.change_copies(CopyChange::Release { consignment, registrars });
     }
 

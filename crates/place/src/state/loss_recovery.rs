@@ -296,13 +296,14 @@ impl State {
     ) -> Vec<(PlaceId, Letter)> {
         // An unconfirmed claim is left out. Its home may yet refuse it, and the id is then free again.
         let known: Vec<KnownLaunch> = self.accepted_launches().chain(seen).collect();
-        let is_added = |place: PlaceId| place.0 >= order.registrars;
+        let is_added = |place: PlaceId| place.0 >= order.registrars.end;
         let mut letters = Vec::new();
         for &(lost, stand_in) in &order.lost {
             if !is_added(lost) && is_added(stand_in) {
                 letters.push((stand_in, Letter::ClosedBatches(self.closed_batches())));
             }
-            let claims = known.iter().filter(|it| it.key.registrar(order.registrars) == lost);
+            let claims =
+                known.iter().filter(|it| it.key.registrar_among(&order.registrars) == lost);
             letters.extend(parts(claims).map(|part| (lost, Letter::Claims(part))));
             let records = known.iter().filter(|it| it.home == lost);
             letters.extend(parts(records).map(|part| (lost, Letter::LostRecords(part))));

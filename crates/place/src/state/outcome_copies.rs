@@ -188,7 +188,7 @@ impl State {
     fn release_arguments(
         &mut self,
         consignment: &Consignment,
-        registrars: u32,
+        registrars: Range<u32>,
         events: &mut Vec<Event>,
     ) {
         let ids: Vec<Name> = self.outcomes_in(consignment).map(|it| it.id.clone()).collect();
@@ -196,7 +196,7 @@ impl State {
         let Some(home) = self.home_of_mut(&consignment.list) else { return };
         for key in ids.into_iter().map(|id| LaunchKey { batch: batch.clone(), id }) {
             if home.copies.drop_arguments(batch, &key.id) >= RELEASED_BYTES_MIN {
-                by_registrar.entry(key.registrar(registrars)).or_default().push(key.id);
+                by_registrar.entry(key.registrar_among(&registrars)).or_default().push(key.id);
             }
         }
         for (registrar, ids) in by_registrar {

@@ -76,7 +76,8 @@ def main():
     world.unreachable = Some(B);
     world.pass(2.0);
     let (lost, batches) = (Vec::new(), None);
-    let order = LossRecoveryOrder { era: Era(0), phase: Phase::Part, lost, registrars: 1, batches };
+    let order =
+        LossRecoveryOrder { era: Era(0), phase: Phase::Part, lost, registrars: 0..1, batches };
     world.ask(A, Command::LossRecovery(order));
     world.unreachable = None;
     assert_eq!(result(&world.finish()), json!(CARGO_BYTES));

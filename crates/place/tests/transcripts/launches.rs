@@ -61,7 +61,7 @@ pub fn lose_with(world: &mut World, lost: &[PlaceId], mut before: impl FnMut(&mu
             era: Era(1),
             phase,
             lost,
-            registrars: 1,
+            registrars: 0..1,
             batches: Some(batches.clone()),
         };
         for place in survivors.clone() {
@@ -104,7 +104,7 @@ pub fn lose_but_for_one_replica(world: &mut World, place: PlaceId) {
 /// Tells a place of a phase of the recovery from the loss of `A`, ahead of `lose_with`.
 fn begin_early(world: &mut World, place: PlaceId, phase: Phase) {
     let (lost, batches) = (vec![(A, B)], None);
-    let order = LossRecoveryOrder { era: Era(1), phase, lost, registrars: 1, batches };
+    let order = LossRecoveryOrder { era: Era(1), phase, lost, registrars: 0..1, batches };
     world.ask(place, Command::LossRecovery(order));
 }
 
@@ -510,7 +510,7 @@ fn a_place_that_waits_in_a_later_phase_of_a_loss_recovery_has_finished_the_earli
     world.work(B);
     let mut is_over = |phase| {
         let (lost, batches) = (vec![(A, B)], None);
-        let order = LossRecoveryOrder { era: Era(1), phase, lost, registrars: 1, batches };
+        let order = LossRecoveryOrder { era: Era(1), phase, lost, registrars: 0..1, batches };
         matches!(world.ask(B, Command::LossRecovery(order)), Reply::Batches { .. })
     };
     assert!(is_over(Phase::Fence));
@@ -1137,7 +1137,7 @@ fn lose_the_stand_in(
             early.iter().for_each(|(replica, term)| salvage(world, replica, *term));
         }
         let (lost, batches) = (vec![(A, REGISTRAR), (B, REGISTRAR)], None);
-        let order = LossRecoveryOrder { era, phase, lost, registrars: 1, batches };
+        let order = LossRecoveryOrder { era, phase, lost, registrars: 0..1, batches };
         world.work(REGISTRAR);
         world.ask(REGISTRAR, Command::LossRecovery(order));
         world.pass(3.0);

@@ -42,7 +42,7 @@ pub fn lose_next(world: &mut World, lost: &[PlaceId], survivor: PlaceId) {
     lost.iter().for_each(|it| world.set_standing(*it, Standing::Lost { successor: survivor, era }));
     for phase in [Fence, Watch, List, Part, Report, Judge] {
         let lost = lost.iter().map(|place| (*place, survivor)).collect();
-        let order = LossRecoveryOrder { era, phase, lost, registrars: 1, batches: None };
+        let order = LossRecoveryOrder { era, phase, lost, registrars: 0..1, batches: None };
         world.work(survivor);
         world.ask(survivor, Command::LossRecovery(order));
         world.pass(3.0);

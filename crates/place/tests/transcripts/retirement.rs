@@ -153,7 +153,7 @@ fn a_successor_knows_which_batches_an_earlier_loss_has_put_in_doubt() {
             era: Era(1),
             phase,
             lost,
-            registrars: 1,
+            registrars: 0..1,
             batches,
         })
     };

@@ -188,7 +188,7 @@ pub fn lose(world: &mut World, lost: PlaceId, successor: PlaceId) {
     world.set_standing(lost, Standing::Lost { successor, era: Era(1) });
     for phase in [Fence, Watch, List, Part, Report, Judge] {
         let lost = vec![(lost, successor)];
-        let order = LossRecoveryOrder { era: Era(1), phase, lost, registrars: 1, batches: None };
+        let order = LossRecoveryOrder { era: Era(1), phase, lost, registrars: 0..1, batches: None };
         for place in [HOME, successor] {
             world.work(place);
             world.ask(place, Command::LossRecovery(order.clone()));

@@ -76,7 +76,7 @@ pub async fn read_place(
     Path((id, name)): Path<(u32, String)>,
     Query(Source { node, offset }): Query<Source>,
 ) -> Answered {
-    let (number, place) = (number_of(&call, id).await?, call.place(&name).await?);
+    let (number, place) = (number_of(&call, id).await?, call.place_or_registry(&name).await?);
     let map = call.gateway.node.map();
     let no_copy = || called_off(&format!("{node:.80} has no copy of {name} from the backup's cut"));
     let node = map.find_node(&node).filter(|node| map.members(place).any(|it| it == *node));
@@ -131,7 +131,7 @@ pub async fn read_program(
     Path((id, place, program)): Path<(u32, String, String)>,
     Query(Offset { offset }): Query<Offset>,
 ) -> Answered {
-    let (_, place) = (number_of(&call, id).await?, call.place(&place).await?);
+    let (_, place) = (number_of(&call, id).await?, call.place_or_registry(&place).await?);
     let modules = call.fetch_program(parse_name(&call, &program)?, place).await?;
     let (mut bytes, mut total_bytes) = (Vec::new(), 0);
     for module in &modules {

@@ -61,7 +61,7 @@ impl Call {
     /// This costs nothing if the node already knows all the names.
     pub async fn directory_with(&self, names: Vec<&str>) -> Result<Arc<Directory>, Problem> {
         let directory = self.directory();
-        match names.iter().all(|name| directory.find(name).is_some()) {
+        match names.iter().all(|name| directory.find_place_or_registry(name).is_some()) {
             true => Ok(directory),
             false => self.current_directory().await,
         }
@@ -70,6 +70,11 @@ impl Call {
     pub async fn place(&self, name: &str) -> Result<PlaceId, Problem> {
         let directory = self.directory_with(vec![name]).await?;
         directory.find(name).ok_or_else(|| Problem::no_such_place(name))
+    }
+
+    pub async fn place_or_registry(&self, name: &str) -> Result<PlaceId, Problem> {
+        let directory = self.directory_with(vec![name]).await?;
+        directory.find_place_or_registry(name).ok_or_else(|| Problem::no_such_place(name))
     }
 
     /// Asks every place that has replicas, including those that this node only learns of from the replies.

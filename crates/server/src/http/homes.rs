@@ -105,7 +105,7 @@ impl Call {
         loop {
             let directory = self.directory();
             let reply = self.ask(home, Command::cancelling(launch.clone(), reason)).await?;
-            let others = directory.open_after(directory.resolve(home)).zip(0..);
+            let others = directory.witnesses_of(directory.resolve(home)).into_iter().zip(0..);
             let tell = async |(place, turn)| {
                 sleep(WITNESS_INTERVAL * turn).await;
                 self.ask(place, Command::Witness(known.clone())).await

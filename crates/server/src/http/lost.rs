@@ -33,7 +33,7 @@ const ROUND_TIME_MAX: Duration = Duration::from_millis(500);
 pub async fn declare(call: Call, Path(name): Path<String>, mut body: Payload) -> Answered {
     let DeclareLost { force } =
         if body.bytes.is_empty() { DeclareLost::default() } else { body.parse().await? };
-    let place = call.place(&name).await?;
+    let place = call.place_or_registry(&name).await?;
     if call.directory().resolve(place) == place {
         check_a_successor_can_serve(&call, place, &name).await?;
     }
@@ -142,7 +142,7 @@ async fn wait_in_touch(call: &Call, mut left: Duration) -> Result<(), Problem> {
 async fn check_closed_names_survive(call: &Call, lost: PlaceId, name: &str) -> Result<(), Problem> {
     let directory = call.directory();
     let oldest = directory.living().find(|place| *place != lost);
-    if oldest.is_none_or(|oldest| directory.registrars().any(|first| first == oldest)) {
+    if oldest.is_none_or(|oldest| oldest.0 < directory.registrars().end) {
         return Ok(());
     }
     let call = Call { timeout: SERVING_TIMEOUT, ..call.clone() };

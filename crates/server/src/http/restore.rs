@@ -82,7 +82,7 @@ pub async fn piece(
 
 async fn load(call: &Call, place: &str, step: Load) -> Answered {
     let command = Command::Backup(BackupCommand::Load(step));
-    match call.ask(call.place(place).await?, command).await? {
+    match call.ask(call.place_or_registry(place).await?, command).await? {
         Reply::Done => Ok(json(&Loaded { next: None })),
         Reply::Backup(BackupReply::Wants(offset)) => Ok(json(&Loaded { next: Some(offset) })),
         _ => Err(unexpected().into()),

@@ -112,7 +112,7 @@ pub async fn pages(call: Call, Path(batch): Path<String>, mut payload: Payload) 
         return Err(Problem::new(api::Code::Invalid, "a home may have only one cursor").into());
     }
     let directory = call.directory_with(cursors.iter().map(|it| &*it.home).collect()).await?;
-    let find = |cursor: Cursor| match directory.find(&cursor.home) {
+    let find = |cursor: Cursor| match directory.find_place_or_registry(&cursor.home) {
         Some(place) => Ok((place, cursor)),
         None => Err(Problem::no_such_place(&cursor.home)),
     };

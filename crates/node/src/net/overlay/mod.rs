@@ -216,7 +216,8 @@ impl Overlay {
             _ => destination.volume.add(now, bytes),
         }
         let return_path = unexpired(&mut destination.return_path, now);
-        let return_path = return_path.filter(|_| matches!(role, Some(Role::Answer | Role::Counterquestion)));
+        let return_path =
+            return_path.filter(|_| matches!(role, Some(Role::Answer | Role::Counterquestion)));
         let detour = destination.detour;
         if detour.is_some() {
             // Only a search can show that the usual path works again.
@@ -308,7 +309,9 @@ impl Overlay {
         if matches!(role, Role::Answer | Role::Counterquestion) {
             self.hear_answer(now, from);
         }
-        if role != Role::Answer && let Some(destination) = self.destinations.get_or_default(from) {
+        if role != Role::Answer
+            && let Some(destination) = self.destinations.get_or_default(from)
+        {
             destination.return_path =
                 path.map(|path| (path.reversed(), now + RETURN_PATH_LASTS * self.slowdown));
         }

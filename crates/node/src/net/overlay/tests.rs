@@ -334,7 +334,7 @@ fn a_busy_pair_whose_own_link_is_cut_uses_the_relay_that_answers() {
 
 #[test]
 fn clocks_return_along_the_path_by_which_they_were_asked_for() {
-    use waypoint_place::{Clocks, Message, Options, Sequence, Timestamp};
+    use waypoint_place::{Clocks, Options, Timestamp};
     let item = |body| {
         let (from, to, sequence) = (PlaceId(0), PlaceId(4), Sequence(1));
         Item::Place { term: 1, message: Message { from, to, sequence, body, options: Options } }

@@ -109,7 +109,7 @@ impl Group {
             Some(_) => Replica::stored_state(&self.map, PLACE.into(), &stored).unwrap(),
             // This has today's version, so that the transcripts need not begin with the record that raises it.
             None => State::new(PLACE, self.map.initial_capacity, &self.map.first_tables(PLACE))
-                .in_cluster_of(self.map.registrars)
+                .in_cluster_of(self.map.first_places)
                 .into(),
         };
         let lost = self.host(node).lost.take();

@@ -32,6 +32,8 @@ pub struct Map {
     places: Vec<Place>,
     /// Launches' ids are claimed at this many of the first places.
     homes: u32,
+    /// The index in `places` of the first registry, or 0 if there is none.
+    first_registrar: u32,
 }
 
 #[derive(ToSchema)]
