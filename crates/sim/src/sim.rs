@@ -201,10 +201,15 @@ impl Sim {
 
     /// The initial places that last to the end of the run.
     pub fn places(&self) -> Vec<PlaceId> {
+        let mut places = self.places_and_registries();
+        places.retain(|place| !self.scenario.map.spans_regions(*place));
+        places
+    }
+
+    pub fn places_and_registries(&self) -> Vec<PlaceId> {
         self.scenario
             .map
             .place_ids()
-            .filter(|place| !self.scenario.map.spans_regions(*place))
             .filter(|place| !self.scenario.retiring.contains(place))
             .collect()
     }

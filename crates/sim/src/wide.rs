@@ -287,9 +287,14 @@ impl Trial {
         let ask = async |place, command| {
             let request = Request::Command { place, command };
             let is_stopped = |node: &&NodeId| **node == VICTIM && self.trouble.stop().is_some();
+            let is_cut_off = |node| {
+                self.trouble == Trouble::RegionCutOff
+                    && map.region_of_node(node) == map.region_of_node(VICTIM)
+            };
             let node = map
                 .replicas(place)
                 .iter()
+                .filter(|node| !(is_cut_off(**node) && map.spans_regions(place)))
                 .find(|node| place == courier.registrar || !is_stopped(node));
             sim.ask(*node.expect("a place has several replicas"), request, self.length + MARGIN)
                 .await

@@ -46,7 +46,9 @@ fn a_region_that_is_down_holds_up_no_launch_or_outcome_elsewhere_even_after_a_re
 fn claims_outlast_a_restore_and_the_loss_of_registries() {
     let mut cluster = start();
     cluster.launch(VISITOR, "b", &launches(COUNT, "depot-5"));
-    cluster.run(&["launch", "job.py", "--batch", "c"], &launches(1, "@registry-0")).fails(1, "");
+    cluster
+        .run(&["launch", "job.py", "--batch", "c"], &launches(1, "@registry-0"))
+        .fails(2, "no place");
     let backup = tempfile::tempdir().unwrap();
     cluster.run(&["backup", text(backup.path())], "").succeeds();
 

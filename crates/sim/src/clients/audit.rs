@@ -193,7 +193,8 @@ fn is_at_rest(sim: &Sim, statuses: &[Status]) -> bool {
         }
     }
     let added = map.place_ids().filter(|place| sim.is_added(*place)).count();
-    led_places == sim.places().len() + added && statuses.iter().all(|status| status.recovering == 0)
+    led_places == sim.places_and_registries().len() + added
+        && statuses.iter().all(|status| status.recovering == 0)
 }
 
 fn is_empty(summary: Summary) -> bool {
@@ -237,7 +238,7 @@ fn is_dropped(sim: &Sim, place: PlaceId) -> bool {
 
 /// Every replica has all of its place's log on its disk.
 fn is_level(sim: &Sim) -> bool {
-    sim.places().into_iter().all(|place| {
+    sim.places_and_registries().into_iter().all(|place| {
         let map = sim.map();
         let replicas = map.replicas(place).iter();
         let ends = replicas.map(|node| sim.world().host(*node).disk.last_index(place.into()));

@@ -104,7 +104,7 @@ pub(super) async fn replace_disk(mut strike: Strike<'_>, contents: Stored) -> Ch
     if sim.world().host(victim).life().is_none() || !is_within_the_fault_model(&strike) {
         return Ok(());
     }
-    for place in sim.places() {
+    for place in sim.places_and_registries() {
         let mut world = sim.world();
         let host = world.host(victim);
         if let Some(applied) = host.node().and_then(|it| it.with_replica(place, |index, _| index)) {
