@@ -15,6 +15,7 @@ mod plan;
 mod regions;
 mod registries;
 mod slots;
+mod spread;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -34,6 +35,7 @@ pub use founding::{DiskId, Founding};
 pub use ids::{Incarnation, NodeId, Position};
 pub use plan::PlannedPlace;
 pub use slots::SlotAssignment;
+pub use spread::Work;
 
 /// The first byte of an encoded packet. A node and a client talk only if they have the same one.
 pub const PROTOCOL_VERSION: u8 = waypoint_place::BASE_VERSION;
@@ -193,6 +195,9 @@ pub struct PlaceEntry {
     /// The region that holds all the place's replicas.
     #[serde(default)]
     pub region: Option<String>,
+    /// Whether the operator named the host that leads it, so that load does not move its first slot.
+    #[serde(default)]
+    pub has_chosen_host: bool,
 }
 
 impl PlaceEntry {
@@ -206,6 +211,7 @@ impl PlaceEntry {
             owes_copies,
             added_tables,
             region,
+            has_chosen_host: false,
         }
     }
 }
