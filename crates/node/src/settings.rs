@@ -33,6 +33,9 @@ pub struct Settings {
     pub busy_load: u64,
     /// Nor does a node with fewer agents under way than this, because it is keeping up.
     pub busy_agents: usize,
+    /// How long agents must queue at a busy node before replicas move to relieve it.
+    pub strained_after: Duration,
+    pub cores: u16,
     /// How often an unanswered recovery question, or a request for code or status, is
     /// repeated.
     pub ask_again_after: Duration,
@@ -89,7 +92,7 @@ pub struct Settings {
 
     /// Applied entries stay in memory for followers that lag, up to this size for the whole node.
     pub retained_bytes_max: usize,
-    /// Applied entries stay in memory for no longer than this, unless their place is large.
+    /// Applied entries stay in memory for no longer than this, unless their place is large and a replica may lack them.
     pub retained_age_max: Duration,
     pub snapshots_max: usize,
     /// The size of the pages of snapshots and backups. Only the simulator changes it.
@@ -143,8 +146,11 @@ pub struct Settings {
     pub replica_threads: usize,
     /// How many cores the host's workers may use for steps.
     pub step_cores: usize,
-    /// A smaller batch of replicas is not worth giving to another thread. Each replica and each of its
-    /// inputs counts as one.
+    /// How long a replica may go without running when it has only inputs that nothing waits for.
+    pub deferral_max: Duration,
+    /// Less work than this is not worth giving to another thread. Each replica and each of its inputs counts as one.
+    pub handed_over_cost_min: usize,
+    /// Work is not divided into smaller batches than this.
     pub batch_cost_min: usize,
     /// Bounds how long one batch takes, unless it has only one replica.
     pub batch_cost_max: usize,
@@ -193,20 +199,12 @@ impl Settings {
         (self.memory_bytes.unwrap_or(0) / MEMORY_BYTES_PER_PAGE).clamp(4, 16)
     }
 
-    /// How long a place of this size keeps entries for a replica that lacks them. A large one keeps them for as long
-    /// as that replica may return, because its snapshot is dear.
-    pub(crate) fn retention(&self, state_bytes: usize) -> Duration {
-        match state_bytes > waypoint_place::PAGE_BYTES {
-            true => self.retained_age_max.max(self.replace_after),
-            false => self.retained_age_max,
-        }
-    }
-
     /// The default settings for a node that has this many cores to itself. With one or two, the node's
     /// own thread runs all replicas, and the log and the network use the rest.
     pub fn for_cores(cores: usize) -> Settings {
         let (one, threads) = (Settings::default(), if cores <= 2 { 1 } else { cores });
         Settings {
+            cores: cores.try_into().unwrap_or(u16::MAX),
             replica_threads: threads,
             turns_per_run_max: threads.min(4),
             agents_under_way_min: one.agents_under_way_min * threads.div_ceil(3),
@@ -243,6 +241,8 @@ impl Default for Settings {
             transfers_max: 8,
             busy_load: 200_000,
             busy_agents: 100,
+            strained_after: Duration::from_secs(10),
+            cores: 1,
             ask_again_after: Duration::from_millis(300),
             presumed_dead_after: Duration::from_secs(10),
             exclude_after: Duration::from_millis(1500),
@@ -284,6 +284,8 @@ impl Default for Settings {
             uptimes: None,
             replica_threads: 1,
             step_cores: 1,
+            deferral_max: Duration::from_millis(250),
+            handed_over_cost_min: 12,
             batch_cost_min: 32,
             batch_cost_max: 512,
             batch_fuel_max: 20_000,

@@ -11,6 +11,7 @@ use crate::balance::Lead;
 use crate::disk::Room;
 use crate::interface::Output;
 use crate::now::Now;
+use crate::packet::LoadReport;
 use crate::replica::Input;
 
 impl Node {
@@ -136,16 +137,21 @@ impl Node {
         let (now, queue) = (self.now.moment, self.scheduler.load().agents_under_way);
         let Some(length) = self.balancer.end_round(now, queue) else { return };
         let (view, mut leads) = (self.view(), Vec::<Lead>::new());
-        for mut replica in self.scheduler.led().iter().filter_map(|id| self.scheduler.lock(*id)) {
+        for id in self.scheduler.led() {
+            let Some(mut replica) = self.scheduler.lock(*id) else { continue };
             // A commit that has been pending for a whole round counts without waiting for it to finish.
-            if let Some(taken) = replica.pending_commit(now).filter(|taken| *taken >= length) {
+            if let Some(taken) = replica.pending_commit(now).filter(|taken| *taken >= length)
+                && !self.topology.map.spans_regions(id.place())
+            {
                 self.health.note_commit(taken);
             }
             leads.extend(replica.end_round(&view, length));
         }
-        let load_reports = self.peers.load_reports();
+        let (mut load_reports, cores) = (self.peers.load_reports(), self.settings.cores);
+        load_reports.values_mut().for_each(|it| it.scale_to(cores));
         let evidence = self.balancer.evidence(&load_reports, &self.settings);
         self.balancer.health = self.health.end_round(evidence);
+        self.note_strain(&leads, length);
         // A node that is short of disk refuses arrivals, so it transfers every leadership that it can.
         let (unwanted, leads): (Vec<Lead>, _) = leads.into_iter().partition(|lead| {
             self.room != Room::Plenty || view.outgrown_node(lead.group.place()) == Some(view.me)
@@ -155,7 +161,7 @@ impl Node {
             _ => Vec::new(),
         };
         moves.extend(unwanted.iter().filter_map(|it| Some((it.group, *it.transferees.first()?))));
-        self.peers.set_load_report(self.balancer.load_report());
+        self.peers.set_load_report(LoadReport { cores, ..self.balancer.load_report() });
         for (id, transferee) in moves {
             self.scheduler.update(id, |replica| replica.transfer_leadership(transferee));
         }
@@ -194,6 +200,7 @@ impl Node {
         for replica in self.scheduler.ids().filter_map(|id| self.scheduler.lock(id)) {
             named.extend(replica.programs());
         }
+        named.extend(self.scheduler.stored_programs());
         self.code.sweep(self.now.moment, &mut self.writer, &named);
     }
 }
