@@ -8,6 +8,9 @@ use waypoint_compiler::{BuildError, Sources, build};
 use waypoint_conformance::{Mode, World};
 use waypoint_machine::{Budget, Program};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const FUEL: u64 = 3_000_000_000;
 
 fn main() -> ExitCode {

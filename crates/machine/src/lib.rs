@@ -19,7 +19,8 @@
 //!   (part of the program, and copied on write), *restored* (from an image) or *young*. `identity.rs` gives out ids,
 //!   `names.rs` gives classes and some other objects names that last through a message, `exports.rs` finds the views
 //!   that forbid a resize, and `dict/slots.rs` keeps sets of numbers in CPython's order.
-//! - `interpreter/`: `dispatch.rs` defines every opcode. `fast/` is a faster path for their common cases. Calls,
+//! - `interpreter/`: `dispatch.rs` defines every opcode. `common/` has the cases that need only the heap, and `fast/` runs
+//!   those, and calls, in a tighter loop. Calls,
 //!   attributes, operators, classes, generators and unwinding have a file each. `dropping.rs` closes the generators
 //!   that a program lets go of, which `heap/reach.rs` finds without counting references.
 //! - `agent/`: The Python module `waypoint`, *boundaries* (which mark the part of the stack that a hop takes along),
@@ -31,7 +32,7 @@
 //! - `library/`: Built-in types, and the modules that stand for CPython's C modules. Each has tables of *natives*
 //!   (functions written in Rust), and `.py` files for the functions that call back into the program. The files listed
 //!   in `library/mod.rs` form the *prelude*, the first module of every program. `shortcut.rs` lets Rust do the common
-//!   cases of any of the library's Python functions.
+//!   cases of any of the library's Python functions, and `quick/` those of natives.
 
 mod agent;
 pub mod bytecode;

@@ -5,7 +5,9 @@
 //! a `BigInt`, a short string is never on the heap), so for those equal bits mean equal values.
 //! Rust's `==` on values compares bits: it is the language's `is`.
 
-use bytemuck::{Pod, Zeroable};
+use std::num::NonZeroU64;
+
+use bytemuck::NoUninit;
 
 use crate::heap::Id;
 use crate::library::NativeId;
@@ -17,10 +19,12 @@ pub const SHORT_STR_BYTES_MAX: usize = 15;
 
 /// The first byte in memory is a tag. A short string fills the other fifteen; everything else has
 /// its payload in the second word. A float has its padding in the second byte.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Pod, Zeroable)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, NoUninit)]
 #[repr(C)]
 pub struct Value {
-    head: u64,
+    /// Because no tag is zero, an `Option` or a `Result` of a value is two words too, and a function returns it in
+    /// registers. Through memory it was written by words and read whole, which stalls the processor.
+    head: NonZeroU64,
     payload: u64,
 }
 
@@ -43,7 +47,6 @@ pub enum Unpacked<'a> {
 }
 
 mod tag {
-    pub const UNBOUND: u8 = 0;
     pub const EXHAUSTED: u8 = 1;
     pub const NONE: u8 = 2;
     pub const NOT_IMPLEMENTED: u8 = 3;
@@ -55,6 +58,7 @@ mod tag {
     pub const NATIVE: u8 = 9;
     pub const MODULE: u8 = 10;
     pub const OBJECT: u8 = 11;
+    pub const UNBOUND: u8 = 12;
     /// Plus the string's length.
     pub const SHORT_STR: u8 = 16;
 }
@@ -72,7 +76,18 @@ impl Value {
 
     #[inline]
     const fn new(tag: u8, payload: u64) -> Value {
-        Value { head: (tag as u64).to_le(), payload }
+        Value::of_words(tag as u64, payload)
+    }
+
+    /// The head's lowest byte is the tag.
+    #[inline(always)]
+    const fn of_words(head: u64, payload: u64) -> Value {
+        Value { head: NonZeroU64::new(head.to_le()).expect("no tag is zero"), payload }
+    }
+
+    #[inline(always)]
+    const fn of_short_str(bits: u128) -> Value {
+        Value::of_words(bits as u64 | tag::SHORT_STR as u64, ((bits >> 64) as u64).to_le())
     }
 
     #[inline]
@@ -99,24 +114,24 @@ impl Value {
     /// A float that JSON spelled as its `repr` and then so many zeros, as in `19.90`. Only storing or
     /// returning it shows the padding, and arithmetic never reads it.
     pub const fn padded_float(value: f64, zeros: u8) -> Value {
-        Value { head: (tag::FLOAT as u64 | (zeros as u64) << 8).to_le(), payload: value.to_bits() }
+        Value::of_words(tag::FLOAT as u64 | (zeros as u64) << 8, value.to_bits())
     }
 
     /// The zeros of [`Value::padded_float`]. Any other value has none.
     #[inline]
     pub fn padding(self) -> u8 {
-        self.as_float().map_or(0, |_| (u64::from_le(self.head) >> 8) as u8)
+        self.as_float().map_or(0, |_| (u64::from_le(self.head.get()) >> 8) as u8)
     }
 
     /// An unbound value that carries 56 bits and 64 more. It is the payload of a packed instance.
     #[inline(always)]
     pub const fn unbound_with([head, payload]: [u64; 2]) -> Value {
-        Value { head: (tag::UNBOUND as u64 | head << 8).to_le(), payload }
+        Value::of_words(tag::UNBOUND as u64 | head << 8, payload)
     }
 
     #[inline(always)]
     pub fn spare_bits(self) -> Option<[u64; 2]> {
-        self.is_unbound().then_some([u64::from_le(self.head) >> 8, self.payload])
+        self.is_unbound().then_some([u64::from_le(self.head.get()) >> 8, self.payload])
     }
 
     #[inline]
@@ -149,8 +164,7 @@ impl Value {
         let mut bytes = [0; 16];
         bytes[0] = tag::SHORT_STR + text.len() as u8;
         bytes.split_at_mut(1).1.split_at_mut(text.len()).0.copy_from_slice(text.as_bytes());
-        let bits = u128::from_le_bytes(bytes);
-        Value { head: (bits as u64).to_le(), payload: ((bits >> 64) as u64).to_le() }
+        Value::of_short_str(u128::from_le_bytes(bytes))
     }
 
     /// The same value. A copy through this is made a word at a time, as values are written, for one
@@ -164,7 +178,7 @@ impl Value {
     #[inline]
     pub fn scramble(self, seed: u64) -> u64 {
         const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
-        (self.head ^ self.payload.rotate_left(5) ^ seed).wrapping_mul(GOLDEN_RATIO)
+        (self.head.get() ^ self.payload.rotate_left(5) ^ seed).wrapping_mul(GOLDEN_RATIO)
     }
 
     /// [`Value::short_str`] for bytes, and `None` too unless they are ASCII.
@@ -186,7 +200,7 @@ impl Value {
 
     #[inline]
     fn from_packed(packed: u128, bytes: usize) -> Value {
-        bytemuck::cast((packed << 8 | u128::from(tag::SHORT_STR + bytes as u8)).to_le_bytes())
+        Value::of_short_str(packed << 8 | bytes as u128)
     }
 
     /// The first `length` of these bytes, if they are few enough and all ASCII. It is
@@ -197,14 +211,13 @@ impl Value {
             return None;
         }
         let text = u128::from_le_bytes(bytes) & ((1 << (8 * length)) - 1);
-        let whole = text << 8 | u128::from(tag::SHORT_STR + length as u8);
         let is_ascii = text & u128::from_le_bytes([0x80; 16]) == 0;
-        is_ascii.then(|| bytemuck::cast(whole.to_le_bytes()))
+        is_ascii.then(|| Value::from_packed(text, length))
     }
 
     #[inline]
     fn tag(self) -> u8 {
-        u64::from_le(self.head) as u8
+        u64::from_le(self.head.get()) as u8
     }
 
     #[inline]
@@ -224,7 +237,7 @@ impl Value {
 
     #[inline]
     pub fn is_short_ascii(self) -> bool {
-        self.is_short_str() && (self.head | self.payload) & u64::from_ne_bytes([0x80; 8]) == 0
+        self.is_short_str() && (self.head.get() | self.payload) & u64::from_ne_bytes([0x80; 8]) == 0
     }
 
     /// `None`, a `bool`, a number or a string that is not on the heap.
@@ -237,6 +250,13 @@ impl Value {
     #[inline]
     pub fn as_int(self) -> Option<i64> {
         (self.tag() == tag::INT).then_some(self.payload as i64)
+    }
+
+    /// The number in a value that is known to be such an `int`.
+    #[inline(always)]
+    pub fn known_int(&mut self) -> &mut i64 {
+        debug_assert_eq!(self.tag(), tag::INT);
+        bytemuck::cast_mut(&mut self.payload)
     }
 
     #[inline]
@@ -270,8 +290,8 @@ impl Value {
     /// which grows with its length.
     #[inline]
     pub fn short_str_rank(self) -> Option<u128> {
-        let bits =
-            u128::from(u64::from_be(self.head)) << 64 | u128::from(u64::from_be(self.payload));
+        let bits = u128::from(u64::from_be(self.head.get())) << 64
+            | u128::from(u64::from_be(self.payload));
         self.is_short_str().then_some(bits.rotate_left(8))
     }
 

@@ -10,6 +10,9 @@ use crate::scope::{CLASS_CELL, Home, ScopeKind};
 impl<'a> Generator<'a, '_> {
     pub fn call(&mut self, call: &'a ast::ExprCall) {
         let Arguments { args, keywords, .. } = &call.arguments;
+        if self.reading_call(call) {
+            return;
+        }
         self.expect_whole_reading(call);
         match (&*call.func, &**args) {
             (Expr::Attribute(method), _) if keywords.is_empty() && fits_on_stack(args) => {

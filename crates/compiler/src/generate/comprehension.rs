@@ -71,13 +71,13 @@ impl<'a> Generator<'a, '_> {
         }
     }
 
-    fn iterator(&mut self, clause: &'a Comprehension) {
+    pub fn iterator(&mut self, clause: &'a Comprehension) {
         self.iterable(&clause.iter);
         self.emit(Op::GetIter);
     }
 
     /// Nested loops, the first of them over the iterator on top. They leave by the returned label.
-    fn loops(&mut self, clauses: &'a [Comprehension], innermost: impl Fn(&mut Self)) -> Label {
+    pub fn loops(&mut self, clauses: &'a [Comprehension], innermost: impl Fn(&mut Self)) -> Label {
         let done = self.label();
         let mut next = done;
         for (index, clause) in clauses.iter().enumerate() {

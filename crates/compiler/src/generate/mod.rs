@@ -19,6 +19,7 @@ mod import;
 mod literal;
 mod name;
 mod pattern;
+mod reading;
 mod statement;
 mod target;
 
@@ -56,6 +57,7 @@ pub fn unit<'a>(
         ..Unit::default()
     };
     let mut generator = Generator {
+        is_read_at_once: false,
         file,
         scopes,
         gaps,
@@ -94,6 +96,8 @@ struct Generator<'a, 'r> {
     work: usize,
     is_too_large: bool,
     frame: Frame<'a>,
+    /// Whether the generator expression whose code comes next is one of those in `reading.rs`.
+    is_read_at_once: bool,
 }
 
 /// The code that is being written.

@@ -15,8 +15,8 @@ use crate::program::{ModuleId, Program, Serial};
 use crate::types::Type;
 use crate::value::Value;
 
-/// The cache has two to this power entries, which take 6 KiB once an agent uses a class.
-const ENTRY_BITS: u32 = 7;
+/// The cache has two to this power entries, which take 24 KiB once an agent uses a class.
+const ENTRY_BITS: u32 = 9;
 
 type Entries = Box<[Cell<Entry>; 1 << ENTRY_BITS]>;
 
@@ -157,9 +157,11 @@ impl ClassCache {
     }
 }
 
+/// The first of a pair of places. If entries could start in either, two of them would evict each other for ever,
+/// by passing a stale third to and fro.
 #[inline(always)]
 fn position(class: Id, name: Value) -> usize {
-    (name.scramble(class.to_bits().into()) >> (u64::BITS - ENTRY_BITS)) as usize
+    (name.scramble(class.to_bits().into()) >> (u64::BITS - ENTRY_BITS)) as usize & !1
 }
 
 impl Heap {
@@ -229,9 +231,16 @@ impl Heap {
     /// An instance's `__dict__`. One that has slots has none until it is needed.
     pub fn instance_dict(&self, instance: &Instance) -> Result<Option<Value>> {
         match self.has_slots(instance.class)? {
-            _ if instance.packed().is_some() => Ok(None),
-            true => Ok(self.lookup_bits(self.dict(instance.attributes)?, DICT)),
-            false => Ok(Some(instance.attributes)),
+            false if instance.packed().is_none() => Ok(Some(instance.attributes)),
+            _ => self.dict_beside_slots(instance),
+        }
+    }
+
+    #[inline(always)]
+    pub fn dict_beside_slots(&self, instance: &Instance) -> Result<Option<Value>> {
+        match instance.packed() {
+            Some(_) => Ok(None),
+            None => Ok(self.lookup_bits(self.dict(instance.attributes)?, DICT)),
         }
     }
 

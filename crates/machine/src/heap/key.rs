@@ -90,11 +90,17 @@ impl Heap {
 
     #[inline]
     pub fn check_hashable(&self, key: Value) -> Result<()> {
+        let is_leaf =
+            |it: &Value| it.is_immediate_data() || it.as_type().is_some() || self.is_free_key(*it);
         match self.peek(key) {
             None if is_simple(key) => Ok(()),
             Some(Object::Instance(it)) if it.is_self_contained() => Ok(()),
             Some(Object::Str { text, .. }) => self.charge_bytes(text.len()),
-            Some(Object::Tuple(parts)) if is_flat(parts) => self.charge(1 + parts.len()),
+            Some(Object::Tuple(parts))
+                if parts.len() < HASHED_PARTS_MAX && parts.iter().all(is_leaf) =>
+            {
+                self.charge(1 + parts.len())
+            }
             _ => self.charge_for_hashing(key, Heap::as_key, true),
         }
     }
@@ -194,7 +200,7 @@ impl Heap {
 
     /// Whether it is a string, a small number, or a short tuple of those.
     #[inline(always)]
-    fn is_usual_key(&self, key: Value) -> bool {
+    pub(super) fn is_usual_key(&self, key: Value) -> bool {
         match self.peek(key) {
             Some(Object::Tuple(parts)) => self.are_scalars(parts),
             _ => self.is_scalar(key),
@@ -316,7 +322,8 @@ impl Heap {
                 Ok(left == right)
             }
             (Some(Object::Tuple(left)), Some(Object::Tuple(right)))
-                if is_flat(left) && is_flat(right) =>
+                if is_flat(left) && is_flat(right)
+                    || left.len() < HASHED_PARTS_MAX && left == right =>
             {
                 self.charge(1 + left.len()).map(|()| left == right)
             }

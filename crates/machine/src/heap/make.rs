@@ -89,11 +89,14 @@ impl Heap {
 
     #[inline(always)]
     pub fn new_tuple(&mut self, items: impl AsRef<[Value]> + Into<Box<[Value]>>) -> Result<Value> {
-        let items = match *items.as_ref() {
-            [first, second] => [first.by_words(), second.by_words()].into(),
-            _ => items.into().into_vec().into(),
-        };
-        self.allocate(Object::Tuple(items))
+        if let [first, second] = *items.as_ref() {
+            let (first, second) = (first.by_words(), second.by_words());
+            self.grow(OBJECT_BYTES + 2 * VALUE_BYTES)?;
+            return Ok(
+                self.store_with(|| Object::Tuple(smallvec::SmallVec::from_buf([first, second])))
+            );
+        }
+        self.allocate(Object::Tuple(items.into().into_vec().into()))
     }
 
     pub fn new_dict(&mut self) -> Result<Value> {
@@ -115,7 +118,8 @@ impl Heap {
 
     pub fn new_instance(&mut self, class: Value, payload: Value) -> Result<Value> {
         let attributes = self.new_dict()?;
-        self.allocate(Object::Instance(Instance { class, attributes, payload }))
+        self.grow(OBJECT_BYTES)?;
+        Ok(self.store_with(|| Object::Instance(Instance { class, attributes, payload })))
     }
 
     /// The strings, one after another.
@@ -141,6 +145,16 @@ impl Heap {
         self.grow(VALUE_BYTES)?;
         self.list_mut(list)?.push(item);
         Ok(())
+    }
+
+    /// The same if that makes no collection due. One item is too small to cost fuel.
+    #[inline(always)]
+    pub fn append_freely(&mut self, list: Value, item: Value) -> Option<()> {
+        (self.used_bytes + VALUE_BYTES <= self.threshold_bytes).then_some(())?;
+        let Object::List(items) = self.peek_mut(list)? else { return None };
+        items.push(item.by_words());
+        self.used_bytes += VALUE_BYTES;
+        Some(())
     }
 
     /// `left + right` for two plain strings, in time proportional to `right` when `left` was itself

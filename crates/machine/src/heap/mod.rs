@@ -125,6 +125,7 @@ pub struct Heap {
     restored: Restored,
     module_state: module_state::ModuleState,
     class_cache: attributes::ClassCache,
+    hints: dict::Hints,
     pub decimal_context: memo::Memo<crate::library::modules::decimal::Context>,
     /// The objects that `move` has marked.
     pub marked_to_move: foldhash::HashSet<Id>,
@@ -158,6 +159,7 @@ impl Heap {
             restored: Restored::default(),
             module_state: Default::default(),
             class_cache,
+            hints: Default::default(),
             decimal_context: Default::default(),
             unyielding: Vec::new(),
             marked_to_move: Default::default(),
@@ -301,6 +303,14 @@ impl Heap {
         if index < self.young.len() { self.young.get_mut(index) } else { self.peek_old_mut(id) }
     }
 
+    /// Only for changing its position, of which nobody needs to be told.
+    #[inline(always)]
+    pub fn young_iterator(&mut self, value: Value) -> Option<&mut Iter> {
+        let object = self.young.get_mut(value.as_object()?.to_bits() as usize)?;
+        let Object::Iterator(state) = object else { return None };
+        Some(state)
+    }
+
     #[cold]
     #[inline(never)]
     fn peek_old_mut(&mut self, id: Id) -> Option<&mut Object> {
@@ -326,13 +336,19 @@ impl Heap {
 
     #[inline(always)]
     fn store(&mut self, object: Object) -> Value {
-        if let Some(id) = self.free.pop() {
-            // A free slot owns nothing, so there is no need to find out how to drop it.
-            std::mem::forget(std::mem::replace(&mut self.young[id.index()], object));
-            return Value::object(id);
-        }
-        self.young.push(object);
-        Value::object(Id::new(Region::Young, self.young.len() - 1))
+        self.store_with(|| object)
+    }
+
+    /// Making the object in its slot spares a copy, which would stall the processor (see [`Value::by_words`]).
+    #[inline(always)]
+    fn store_with(&mut self, make: impl FnOnce() -> Object) -> Value {
+        let id = self.free.pop().unwrap_or_else(|| {
+            self.young.push(Object::Free);
+            Id::new(Region::Young, self.young.len() - 1)
+        });
+        // A free slot owns nothing, so there is no need to find out how to drop it.
+        std::mem::forget(std::mem::replace(&mut self.young[id.index()], make()));
+        Value::object(id)
     }
 
     /// Makes room for about so many more objects at once, which is cheaper than growing by steps.
@@ -373,6 +389,12 @@ impl Heap {
     #[inline(always)]
     pub fn charge(&self, fuel: usize) -> Result<()> {
         if self.fuel.spend(fuel as u64) { Ok(()) } else { Err(exhausted(Resource::Fuel)) }
+    }
+
+    /// For after work that declines, rather than fails, when the fuel runs out.
+    #[inline(always)]
+    pub fn check_fuel(&self) -> Result<()> {
+        if self.fuel.left() > 0 { Ok(()) } else { Err(exhausted(Resource::Fuel)) }
     }
 
     /// Pays for copying, scanning or hashing so many bytes.

@@ -76,6 +76,6 @@ impl Heap {
     #[inline(always)]
     pub fn new_packed(&mut self, class: Value, packed: Packed, referent: Value) -> Option<Value> {
         self.grow(OBJECT_BYTES).ok()?;
-        Some(self.store(Object::Instance(Instance::of_packed(class, packed, referent))))
+        Some(self.store_with(|| Object::Instance(Instance::of_packed(class, packed, referent))))
     }
 }

@@ -80,6 +80,9 @@ impl Machine {
     /// What `object.__getattribute__` finds, or `type.__getattribute__` for a class.
     #[inline(always)]
     fn find_without_hook(&mut self, object: Value, name: Value) -> Result<Found> {
+        if let Some(native) = super::common::of_builtin_class(object, name) {
+            return Ok(Found::Value(native));
+        }
         let long;
         let key = self.heap.plain(name)?;
         let name = match name.as_short_str() {

@@ -7,7 +7,7 @@ use super::price::{NATIVE_CALL_FUEL, SPREAD_ARGUMENTS_PER_FUEL};
 use crate::bytecode::Op;
 use crate::error::{Result, fault, raise, type_error, unsupported};
 use crate::heap::{Heap, Object, View};
-use crate::library::{self, Args, NativeId, NativeKind, modules};
+use crate::library::{self, Args, NativeId, NativeKind};
 use crate::machine::Machine;
 use crate::stack::Role;
 use crate::types::Type;
@@ -43,6 +43,10 @@ impl Machine {
                     None => return self.instantiate(call),
                 },
                 View::Other(Object::Class(_)) => match self.heap.special(callee, "__call__")? {
+                    Some(method) if binds_as_method(&self.heap, method) => {
+                        call.callee = method;
+                        call.positional.insert(0, callee);
+                    }
                     Some(method) => call.callee = self.bound(method, callee)?,
                     None => return self.instantiate(call),
                 },
@@ -52,12 +56,6 @@ impl Machine {
                 }
                 View::Other(&Object::StaticMethod(function)) => call.callee = function,
                 _ => {
-                    if call.keywords.is_empty()
-                        && let Some(value) =
-                            modules::cache_hit(&mut self.heap, callee, &call.positional)?
-                    {
-                        return self.finish(op.effect().pops as usize, [value]);
-                    }
                     call.callee = match self.heap.special(callee, "__call__")? {
                         Some(method) if binds_as_method(&self.heap, method) => {
                             call.positional.insert(0, callee);
@@ -193,12 +191,6 @@ impl Machine {
             || self.heap.class_attribute(class, "__new__")?.is_some()
             || self.is_abstract(class)?
         {
-            if call.keywords.is_empty()
-                && let Some(made) = modules::named_tuple(&mut self.heap, class, &call.positional)?
-            {
-                self.pop_operands();
-                return self.finish(0, [made]);
-            }
             let positional = self.heap.new_tuple(call.positional.as_slice())?;
             let keywords = self.dict_of(&call.keywords)?;
             return self.delegate("_instantiate", &[class, positional, keywords]);
@@ -262,6 +254,6 @@ pub(super) fn sole_constructor(heap: &Heap, class: Value) -> Option<Value> {
 
 /// Whether it is a plain function, which takes the instance on which it is found as its first argument.
 #[inline]
-pub(super) fn binds_as_method(heap: &Heap, value: Value) -> bool {
+pub fn binds_as_method(heap: &Heap, value: Value) -> bool {
     matches!(heap.peek(value), Some(Object::Function(it)) if !heap.program().is_builtin_routine(it.routine))
 }

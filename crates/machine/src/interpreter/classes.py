@@ -179,9 +179,14 @@ def _forget_classes():
     _classes = None
 
 
+def _needs_init(instance, cls):
+    """Its shortcut also leaves out an `__init__` that would do nothing."""
+    return _inherits(_class_of(instance), cls)
+
+
 def _instantiate(cls, positional, keywords):
     instance = cls.__new__(cls, *positional, **keywords)
-    if _inherits(_class_of(instance), cls):
+    if _needs_init(instance, cls):
         if keywords and isinstance(instance, list) and cls.__init__ is list.__init__:
             # The keywords were for the class's own `__new__`, if it has one.
             keywords = keywords if cls.__new__ is list.__new__ else {}

@@ -22,6 +22,19 @@ impl Machine {
         let local = |slot: u32| base + slot as usize;
         let constant = |index: u32| routine.constants[index as usize];
         let pops = op.effect().pops as usize;
+        if self.answers.is_empty() && common::has_cases(op) {
+            match (op, common::attempt(&mut self.heap, op, &self.stack[self.stack.len() - pops..]))
+            {
+                (_, None) => self.heap.check_fuel()?,
+                (Op::ForIter(end), Some(Value::EXHAUSTED)) => return self.jump(1, [], end),
+                (_, Some(common::NO_VALUE)) => {
+                    return self.finish(pops - op.effect().pushes as usize, []);
+                }
+                (_, Some(value)) => {
+                    return self.finish(pops + 1 - op.effect().pushes as usize, [value]);
+                }
+            }
+        }
         let value = match op {
             Op::Const(index) => constant(index),
             Op::LoadLocal(slot) => bound(self.stack[local(slot)], routine, pc, slot)?,
@@ -72,13 +85,6 @@ impl Machine {
 
             Op::Unary(operator) => self.unary(operator, self.peek(0))?,
             Op::Not => Value::bool(!self.truth(self.peek(0))?),
-            Op::Binary(_) | Op::InPlace(_) | Op::Compare(_) | Op::Contains(_) | Op::GetItem
-                if self.answers.is_empty()
-                    && let (left, right) = (self.peek(1), self.peek(0))
-                    && let Some(value) = common::with_two(&mut self.heap, op, left, right) =>
-            {
-                value
-            }
             Op::Binary(operator) => self.binary(operator, self.peek(1), self.peek(0))?,
             Op::InPlace(operator) => self.in_place(operator, self.peek(1), self.peek(0))?,
             Op::Compare(comparison) => self.compare(comparison, self.peek(1), self.peek(0))?,
@@ -126,11 +132,6 @@ impl Machine {
                 let iterator = self.peek(0);
                 if self.is_generator(iterator)? {
                     return self.resume_generator(iterator, Resumption::Send(Value::NONE));
-                }
-                if self.answers.is_empty()
-                    && let Some(item) = self.heap.special_shortcut(iterator, NEXT)
-                {
-                    return self.finish(0, [item]);
                 }
                 return match self.next(iterator)? {
                     Some(item) => self.finish(0, [item]),

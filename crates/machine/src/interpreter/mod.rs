@@ -34,8 +34,14 @@ mod unwind;
 use std::sync::Arc;
 
 pub use arithmetic::SEQUENCE_MARK;
+pub use call::binds_as_method;
+pub use common::{
+    call as common_call, call_special, is_str, look_ahead, operate as common_case,
+    take_from_container, take_next,
+};
 pub use fast::{
-    Registers, look_ahead, plain_arithmetic, plain_arity, plain_attribute, plain_item, take_next,
+    Registers, is_plainly_concrete, lacks_attribute, plain_arithmetic, plain_arity,
+    plain_attribute, plain_comparison, plain_item, plain_method, plain_truth,
 };
 pub use generator::Resumption;
 pub use parameters::{missing_arguments, too_many_arguments};

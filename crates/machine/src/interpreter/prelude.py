@@ -227,6 +227,14 @@ def _exception_with_value(cls, value):
 # Generators
 
 
+def _leaving_generator(error):
+    """What becomes of an exception that leaves a generator expression for which the compiler has made no generator."""
+    if _inherits(_class_of(error), StopIteration):
+        cause, error = error, RuntimeError("generator raised StopIteration")
+        error.__context__ = error.__cause__ = cause
+    return error
+
+
 def _close(generator):
     if generator.gi_running:
         raise ValueError("generator already executing")

@@ -193,7 +193,8 @@ fn delete_item(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 fn iterate(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [receiver] = plain_arguments(machine, args)?;
-    container::builtin_iter(machine, receiver)?.ok_or_else(|| args.error("needs an iterable"))
+    container::builtin_iter(&mut machine.heap, receiver)?
+        .ok_or_else(|| args.error("needs an iterable"))
 }
 
 fn reversed(machine: &mut Machine, args: Args<'_>) -> Result<Value> {

@@ -10,6 +10,7 @@ pub mod modules;
 mod native;
 pub mod number;
 pub mod packed;
+mod quick;
 pub mod shortcut;
 pub mod text;
 

@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use foldhash::HashMap;
 
 use super::Args;
+use super::shortcut::Shortcut;
 use crate::error::Result;
 use crate::machine::Machine;
 use crate::types::Type;
@@ -82,6 +83,12 @@ impl NativeId {
         INDEX.all[usize::from(self.0)].1
     }
 
+    /// What does its commonest cases without the machine. See `quick/`.
+    #[inline(always)]
+    pub fn shortcut(self) -> Option<Shortcut> {
+        *INDEX.shortcuts.get(usize::from(self.0))?
+    }
+
     pub fn named(name: &str) -> Option<NativeId> {
         INDEX.by_name.get(name).copied()
     }
@@ -95,6 +102,7 @@ impl NativeId {
 struct Index {
     all: Vec<(&'static Native, Option<Type>)>,
     by_name: HashMap<&'static str, NativeId>,
+    shortcuts: Vec<Option<Shortcut>>,
     /// By the position of the class.
     members: Vec<HashMap<&'static str, NativeId>>,
     /// The methods with short names, each in the first free place from [`method_position`] on. Every
@@ -113,6 +121,10 @@ static INDEX: LazyLock<Index> = LazyLock::new(|| {
         ..Index::default()
     };
     super::tables().flatten().for_each(|native| index.add(native));
+    index.shortcuts = vec![None; index.all.len()];
+    for (name, shortcut) in super::quick::SHORTCUTS.iter().copied().flatten() {
+        index.shortcuts[usize::from(index.by_name[name].0)] = Some(*shortcut);
+    }
     index
 });
 

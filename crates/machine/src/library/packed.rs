@@ -4,7 +4,7 @@
 use std::cmp::Ordering;
 
 use super::modules::{datetime, decimal};
-use crate::bytecode::Op;
+use crate::bytecode::BinaryOp;
 use crate::heap::{Demand, Heap, Instance, Key, Packed};
 use crate::value::Value;
 
@@ -32,16 +32,11 @@ fn are_decimal(heap: &Heap, left: Value, right: Value) -> Option<bool> {
     Some(heap.packed(left).or_else(|| heap.packed(right))?.0.kind.is_decimal())
 }
 
-/// The value of an operator's instruction.
-#[inline]
-pub fn operate(heap: &mut Heap, op: Op, left: Value, right: Value) -> Option<Value> {
-    match op {
-        Op::Binary(op) | Op::InPlace(op) => match are_decimal(heap, left, right)? {
-            true => decimal::operate(heap, op, [left, right]),
-            false => datetime::operate(heap, op, left, right),
-        },
-        Op::Compare(op) => Some(Value::bool(op.holds(Some(order(heap, left, right)?)))),
-        _ => None,
+#[inline(always)]
+pub fn operate(heap: &mut Heap, op: BinaryOp, left: Value, right: Value) -> Option<Value> {
+    match are_decimal(heap, left, right)? {
+        true => decimal::operate(heap, op, left, right),
+        false => datetime::operate(heap, op, left, right),
     }
 }
 

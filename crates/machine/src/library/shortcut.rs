@@ -55,6 +55,8 @@ known! {
     NextOfMap "builtins" "_next_of_map",
     NextOr "builtins" "_next_or",
     FieldGetter "_records" "_FIELD_GETTER",
+    QuickInitializer "dataclasses" "_QUICK_INITIALIZER",
+    AbcMeta "abc" "ABCMeta",
     Registrations "_abc" "_registrations",
     Decimal "_pydecimal" "_decimal_class",
     DecimalTable "waypoint" "_DecimalTable",
@@ -66,6 +68,8 @@ known! {
     Utc "datetime" "_utc",
     IsoCalendarDate "datetime" "_IsoCalendarDate",
     Match "_sre" "Match",
+    Scanner "_sre" "_Scanner",
+    Cycle "itertools" "cycle",
     PatternCache "re" "_cache",
     RegexFlag "re" "RegexFlag",
     FieldLimit "_csv" "_field_limit",
@@ -95,7 +99,7 @@ impl Heap {
         let Object::Instance(instance) = self.peek(instance)? else { return None };
         let Object::Dict(table) = self.peek(instance.attributes)? else { return None };
         match Value::short_str(name) {
-            Some(name) => self.lookup_bits(table, name),
+            Some(name) => self.lookup_name(table, name),
             None => self.lookup_str(table, name).ok()?,
         }
     }

@@ -16,6 +16,7 @@
 mod by_hash;
 mod slots;
 
+use std::cell::Cell;
 use std::sync::OnceLock;
 
 use hashbrown::HashTable;
@@ -62,6 +63,15 @@ struct Extra {
 struct Indexed {
     hash: u64,
     position: u32,
+}
+
+/// Where each name was last found, whatever the table. Records and instances of one kind have their names in one order.
+pub(super) struct Hints([Cell<u8>; 256]);
+
+impl Default for Hints {
+    fn default() -> Hints {
+        Hints([const { Cell::new(0) }; 256])
+    }
 }
 
 impl Dict {
@@ -420,6 +430,28 @@ impl Heap {
         Some(dict.entries.get(self.find_bits(dict, key)?)?.1.by_words())
     }
 
+    /// The same for a key that is written in the program, and so is looked up in many tables.
+    #[inline(always)]
+    pub fn lookup_name(&self, dict: &Dict, name: Value) -> Option<Value> {
+        let hint = &self.hints.0[(name.scramble(0) >> 56) as usize];
+        match dict.entries.get(usize::from(hint.get())) {
+            Some((key, value)) if *key == name => Some(value.by_words()),
+            _ => self.lookup_and_hint(dict, name, hint).map(|value| value.by_words()),
+        }
+    }
+
+    #[inline(never)]
+    fn lookup_and_hint<'a>(
+        &self,
+        dict: &'a Dict,
+        name: Value,
+        hint: &Cell<u8>,
+    ) -> Option<&'a Value> {
+        let position = self.find_bits(dict, name)?;
+        hint.set(position as u8);
+        Some(&dict.entries.get(position)?.1)
+    }
+
     /// Sets a key that a dict has with these very bits, or else does nothing. It costs no fuel.
     #[inline(always)]
     pub fn replace_by_bits(&mut self, table: Value, key: Value, value: Value) -> Option<()> {
@@ -498,6 +530,28 @@ impl Heap {
         }
         let entries = pairs.iter().map(|[key, value]| (key.by_words(), value.by_words())).collect();
         Ok(Some(self.store(Object::Dict(Dict { entries, ..Dict::default() }))))
+    }
+
+    /// Gives a new dict all the entries of another at once, if both are plain and none of its keys can change.
+    pub fn copy_into_empty(&mut self, target: Value, source: Value) -> Result<bool> {
+        let (Some(Object::Dict(new)), Some(Object::Dict(old))) =
+            (self.peek(target), self.peek(source))
+        else {
+            return Ok(false);
+        };
+        if !new.entries.is_empty() || old.holes > 0 || !old.snapshots().is_empty() {
+            return Ok(false);
+        }
+        self.charge_for_index(old)?;
+        self.grow(old.size_bytes())?;
+        let Dict { entries, has_complex_keys, .. } = self.dict(source)?;
+        let copy = Dict {
+            entries: entries.clone(),
+            has_complex_keys: *has_complex_keys,
+            ..Dict::default()
+        };
+        *self.dict_mut(target)? = copy;
+        Ok(true)
     }
 
     /// Removes a key of the dict, set or class `table`, and returns its value.
@@ -608,6 +662,14 @@ impl Heap {
             Some(index) => index,
             None => self.build_index(dict)?,
         };
+        let Some(first) = index.find(hash, |it| it.hash == hash) else { return Ok(None) };
+        if dict.snapshots().is_empty()
+            && let Some((stored, _)) = dict.entries.get(first.position as usize)
+            && self.is_usual_key(*stored)
+            && matches(*stored)?
+        {
+            return Ok(Some(first.position as usize));
+        }
         // Keys that have changed may be equal, and comparing costs fuel. So the order in the index must not show.
         let candidates = index.iter_hash(hash).filter(|it| it.hash == hash);
         let mut positions = SmallVec::<[usize; 2]>::new();

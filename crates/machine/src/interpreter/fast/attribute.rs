@@ -41,16 +41,6 @@ impl Sprint<'_> {
             }
         }
     }
-
-    #[inline(always)]
-    pub(super) fn set_attribute(&mut self, name: Value) -> Option<()> {
-        let (value, object) = (self.peek(1)?, self.peek(0)?);
-        let Object::Instance(instance) = self.heap.peek(object)? else { return None };
-        require(
-            self.heap.access(instance.class, name) == Access::Write && instance.packed().is_none(),
-        )?;
-        self.insert(2, instance.attributes, name, value)
-    }
 }
 
 #[inline(always)]
@@ -69,7 +59,9 @@ fn of_instance(heap: &Heap, instance: &Instance, name: Value) -> Option<Attribut
     let own = match storage {
         Storage::Dict => own_in(instance.attributes)?,
         Storage::Slot => return own_in(instance.attributes)?.map(Attribute::Value),
-        Storage::BesideSlots => heap.instance_dict(instance).ok()?.map_or(Some(None), own_in)?,
+        Storage::BesideSlots => {
+            heap.dict_beside_slots(instance).ok()?.map_or(Some(None), own_in)?
+        }
     };
     let Some(inherited) = inherited else {
         return match own {
@@ -83,6 +75,12 @@ fn of_instance(heap: &Heap, instance: &Instance, name: Value) -> Option<Attribut
             Some(field.map_or(Attribute::Property(*get), Attribute::Value))
         }
         (Some(&Object::StaticMethod(inner)), None) => Some(Attribute::Value(inner)),
+        (Some(Object::Instance(it)), own)
+            if it.payload.is_unbound()
+                && heap.lacks(it.class, const { Value::name("__get__") }) =>
+        {
+            Some(Attribute::Value(own.unwrap_or(inherited)))
+        }
         (Some(Object::Function(function)), None) => {
             require(!heap.program().is_builtin_routine(function.routine))?;
             Some(Attribute::Method(inherited))
@@ -113,13 +111,25 @@ fn by_long_name(heap: &Heap, attributes: &Dict, name: Value) -> Option<Option<Va
     }
 }
 
+/// Whether an instance of a plain class surely has no such attribute.
+pub fn lacks_attribute(heap: &Heap, object: Value, name: Value) -> Option<()> {
+    let Object::Instance(instance) = heap.peek(object)? else { return None };
+    require(
+        heap.class(instance.class).ok()??.builtin == Type::Object
+            && !name.as_short_bytes()?.starts_with(b"__"),
+    )?;
+    require(heap.inherited_and_storage(instance.class, name)? == (None, Storage::Dict))?;
+    require(heap.lacks(instance.class, const { Value::name("__getattr__") }))?;
+    require(heap.lookup_bits(heap.dict(instance.attributes).ok()?, name).is_none())
+}
+
 /// An attribute that is found without running or making anything. Most are an instance's own.
 #[inline(always)]
 pub fn plain_attribute(heap: &Heap, object: Value, name: Value) -> Option<Value> {
     if let Some(Object::Instance(instance)) = heap.peek(object)
         && let Some(Object::Dict(attributes)) = heap.peek(instance.attributes)
         && heap.access(instance.class, name) >= Access::Read
-        && let Some(own) = heap.lookup_bits(attributes, name)
+        && let Some(own) = heap.lookup_name(attributes, name)
     {
         return Some(own);
     }
@@ -136,9 +146,10 @@ fn of_payload(heap: &Heap, instance: &Instance, name: Value) -> Option<Value> {
     library::own_method(heap.builtin_ancestor(instance.class).ok()?, name).map(Value::native)
 }
 
-#[inline(never)]
+#[inline(always)]
 fn of_class(heap: &Heap, class: Value, name: Value) -> Option<Attribute> {
-    require(!name.as_short_bytes()?.starts_with(b"__"))?;
+    let is_ordinary = heap.is_free_key(name) && !heap.exact_str(&name)?.starts_with(b"__");
+    require(is_ordinary || name == const { Value::name("__new__") })?;
     let found = heap.inherited(class, name).ok()??;
     match heap.peek(found) {
         Some(&Object::ClassMethod(inner)) => {
@@ -159,7 +170,7 @@ fn of_class(heap: &Heap, class: Value, name: Value) -> Option<Attribute> {
 /// A method along a chain of single bases.
 fn of_super(heap: &Heap, class: Value, receiver: Value, name: Value) -> Option<[Value; 2]> {
     let Object::Instance(instance) = heap.peek(receiver)? else { return None };
-    require(name.is_short_str() && heap.class(instance.class).ok()??.lineage.is_none())?;
+    require(heap.is_free_key(name) && heap.class(instance.class).ok()??.lineage.is_none())?;
     require(heap.is_subclass(instance.class, class).ok()?)?;
     let method = heap.inherited(heap.class(class).ok()??.base, name).ok()??;
     binds_as_method(heap, method).then_some([method, receiver])
@@ -185,7 +196,7 @@ pub(super) fn replace_attribute(
 
 /// The two operands that `LoadMethod` leaves.
 #[inline(never)]
-pub(super) fn method(heap: &Heap, object: Value, name: Value) -> Option<[Value; 2]> {
+pub fn method(heap: &Heap, object: Value, name: Value) -> Option<[Value; 2]> {
     if let Some(&Object::Super { class, receiver }) = heap.peek(object) {
         return of_super(heap, class, receiver, name);
     }
@@ -213,6 +224,9 @@ fn find_attribute(heap: &Heap, object: Value, name: Value) -> Option<Attribute> 
         Some(Object::Tuple(_)) => Type::Tuple,
         Some(Object::Bytes(_)) => Type::Bytes,
         None if object.is_short_str() => Type::Str,
+        None if object.as_type().is_some() => {
+            return common::of_builtin_class(object, name).map(Attribute::Value);
+        }
         _ => return of_module(heap, object, name).map(Attribute::Value),
     };
     Some(Attribute::Method(Value::native(library::own_method(class, name)?)))

@@ -3,7 +3,9 @@
 use super::question::special_function;
 use super::{FUEL_MARGIN, Sprint, require};
 use crate::bytecode::{Code, Op};
-use crate::heap::{Class, Function, GeneratorState, Heap, OBJECT_BYTES, Object, VALUE_BYTES};
+use crate::heap::{
+    Class, Function, Generator, GeneratorState, Heap, OBJECT_BYTES, Object, VALUE_BYTES,
+};
 use crate::interpreter::call::{binds_as_method, sole_constructor};
 use crate::program::{Routine, RoutineId};
 use crate::stack::{Frame, Role, SLOTS_PER_FUEL};
@@ -64,18 +66,21 @@ impl<'a> Sprint<'a> {
             Object::Method { function, receiver } => {
                 self.enter(function, Entry { receiver: Some(receiver), ..entry }, Role::Call)
             }
-            Object::Class(ref class) if class.builtin == Type::Object => {
-                require(class.metaclass().is_none() || is_plainly_concrete(self.heap, class))?;
+            Object::Class(ref class) if is_plainly_concrete(self.heap, class) => {
+                require(class.builtin == Type::Object)?;
                 self.instantiate(callee, entry)
             }
-            Object::Instance(ref instance) => {
-                require(self.heap.lacks(instance.class, const { Value::name("__is_cache__") }))?;
-                let method = self.heap.inherited(instance.class, const { Value::name("__call__") });
-                let method = method.ok()?.filter(|it| binds_as_method(self.heap, *it))?;
-                self.enter(method, Entry { receiver: Some(callee), ..entry }, Role::Call)
-            }
+            Object::Class(ref class) => self.call_by_class(class.metaclass()?, callee, entry),
+            Object::Instance(ref instance) => self.call_by_class(instance.class, callee, entry),
             _ => None,
         }
+    }
+
+    #[inline(never)]
+    fn call_by_class(&mut self, class: Value, callee: Value, entry: Entry) -> Option<()> {
+        let method = self.heap.inherited(class, const { Value::name("__call__") });
+        let method = method.ok()?.filter(|it| binds_as_method(self.heap, *it))?;
+        self.enter(method, Entry { receiver: Some(callee), ..entry }, Role::Call)
     }
 
     /// The commonest call, whose arguments are all there and already in their slots.
@@ -241,6 +246,9 @@ impl<'a> Sprint<'a> {
     fn leave_otherwise(&mut self) -> Option<()> {
         use Op::*;
         let (frame, caller, waiting) = self.frame_and_caller()?;
+        if let (Role::Generator, ForIter(end)) = (frame.role, waiting) {
+            return self.end_generator(caller, end);
+        }
         if frame.role == Role::Answer {
             return match waiting {
                 ForIter(end) => self.answer_with_item(caller, end),
@@ -265,6 +273,32 @@ impl<'a> Sprint<'a> {
         self.return_to(caller, 0, value)
     }
 
+    /// Only the general path can watch a generator.
+    #[inline(never)]
+    pub(super) fn make_generator(&mut self) -> Option<()> {
+        let (frame, caller, waiting) = self.frame_and_caller()?;
+        require(!self.program.has_cleanups && !self.routine.returns_slowly)?;
+        require(frame.role == Role::Call && matches!(waiting, Op::Call(_) | Op::CallMethod(_)))?;
+        let locals = self.stack.get(self.base..self.top)?;
+        let mut slots = Vec::with_capacity(locals.len() + 2);
+        slots.extend_from_slice(locals);
+        let (routine, pc) = (frame.routine, self.pc as u32);
+        let generator = Box::new(Generator { routine, state: GeneratorState::Created, pc, slots });
+        let generator = self.paying(|heap| heap.allocate(Object::Generator(generator)))?;
+        self.return_to(caller, 0, generator);
+        self.unless_collection_is_due()
+    }
+
+    #[inline(never)]
+    fn end_generator(&mut self, caller: Frame, end: u32) -> Option<()> {
+        let anchor = *self.stack.get(self.base - 1)?;
+        let Object::Generator(generator) = self.heap.peek_mut(anchor)? else { return None };
+        (generator.state, generator.slots) = (GeneratorState::Finished, Vec::new());
+        self.heap.identities.get_mut().generators.remove(anchor.as_object()?);
+        self.pop_frame(caller);
+        self.jump(1, end)
+    }
+
     #[inline(always)]
     pub(super) fn send(&mut self) -> Option<()> {
         self.resume(1, self.peek(1)?, self.peek(0)?)
@@ -280,10 +314,9 @@ impl<'a> Sprint<'a> {
         let room = self.stack.get_mut(anchor_at..anchor_at + count + 2)?;
         let Object::Generator(generator) = self.heap.peek_mut(value)? else { return None };
         (room[0], room[count + 1]) = (value, sent);
-        room[1..]
-            .iter_mut()
-            .zip(&generator.slots)
-            .for_each(|(slot, value)| *slot = value.by_words());
+        for (slot, value) in room[1..].iter_mut().zip(&generator.slots) {
+            *slot = *value;
+        }
         generator.slots.clear();
         generator.state = GeneratorState::Running;
         let (routine, pc) = (generator.routine, generator.pc + 1);
@@ -295,13 +328,16 @@ impl<'a> Sprint<'a> {
     #[inline(always)]
     pub(super) fn suspend(&mut self) -> Option<()> {
         let (frame, caller, waiting) = self.frame_and_caller()?;
-        require(frame.role == Role::Generator && matches!(waiting, Op::ForIter(_) | Op::Send(_)))?;
+        require(
+            frame.role == Role::Generator
+                && matches!(waiting, Op::ForIter(_) | Op::Send(_) | Op::Call(_)),
+        )?;
         require(self.heap.unyielding.is_empty())?;
         let (yielded, slots) = (self.peek(0)?, self.stack.get(self.base..self.top - 1)?);
         let anchor = *self.stack.get(self.base - 1)?;
         let Object::Generator(generator) = self.heap.peek_mut(anchor)? else { return None };
         generator.slots.clear();
-        generator.slots.extend(slots.iter().map(|value| value.by_words()));
+        generator.slots.extend_from_slice(slots);
         (generator.routine, generator.pc) = (frame.routine, self.pc as u32);
         generator.state = GeneratorState::Suspended;
         self.return_to(caller, 0, yielded)
@@ -309,8 +345,13 @@ impl<'a> Sprint<'a> {
 }
 
 /// Whether a class's metaclass has no say in calling it.
+#[inline(always)]
+pub fn is_plainly_concrete(heap: &Heap, class: &Class) -> bool {
+    class.metaclass().is_none() || has_passive_metaclass(heap, class)
+}
+
 #[inline(never)]
-fn is_plainly_concrete(heap: &Heap, class: &Class) -> bool {
+fn has_passive_metaclass(heap: &Heap, class: &Class) -> bool {
     let is_empty = |names| matches!(heap.peek(names), Some(Object::FrozenSet(it)) if it.is_empty());
     class.metaclass().is_some_and(|it| heap.lacks(it, const { Value::name("__call__") }))
         && heap

@@ -1,79 +1,180 @@
-//! The inner loop: it runs the register form, stays in one frame, and makes no object.
+//! The inner loop: it runs the register form, and stays in one frame.
 //!
-//! It is a loop of its own so that its few variables stay in the host's registers. In one loop with
-//! calls and allocation, the compiler kept even `pc` in memory.
+//! Its few variables must stay in the host's registers. So it is a function of its own, each instruction has
+//! only its commonest case in line, and all that may allocate is behind [`Context::pay`].
 
 use super::attribute::{method, plain_attribute, replace_attribute};
 use super::container::{item, replace_item};
-use super::iterate::take_next;
-use super::native::{COMMON_CALL_FUEL_MAX, append, common_call};
-use super::operator::{arithmetic, compare, field, truth};
-use super::registers::{Instruction, Jump, NO_ENTRY, Slot};
+use super::operator::{arithmetic, compare, truth};
+use super::registers::{Instruction, Jump, NO_ENTRY, Position, Registers, Slot};
 use super::{FUEL_MARGIN, Sprint, bound, require};
-use crate::bytecode::BinaryOp;
+use crate::bytecode::{BinaryOp, Comparison};
 use crate::heap::{Heap, Object};
+use crate::interpreter::common::{self, take_next};
 use crate::interpreter::stand_in::is_same_object;
 use crate::value::Value;
 
 /// The stack must have room for so many slots above the frame's base. Then no [`Slot`] is out of bounds.
 pub(super) const WINDOW_SLOTS: usize = 1 << Slot::BITS;
 
-/// The most that one op costs here.
-const OP_FUEL_MAX: u64 = 1 + COMMON_CALL_FUEL_MAX as u64;
+/// The most that one op costs here, unless it is a common case, after which we look at the fuel.
+const OP_FUEL_MAX: u64 = 2;
 
-struct Dash<'a> {
+/// What the inner loop knows of the common cases of the op at which it stopped.
+#[derive(Clone, Copy)]
+pub(super) enum Exit {
+    Untried,
+    Declined,
+    /// One has given this value, or has run out of fuel. Nothing but the heap shows that yet.
+    Finished(Option<Value>),
+}
+
+struct Dash<'a, 'b> {
     slots: &'a mut [Value; WINDOW_SLOTS],
     /// The index of the instruction.
     at: usize,
+    context: &'a mut Context<'b>,
+}
+
+/// What the loop can afford to keep in memory.
+struct Context<'a> {
+    heap: &'a mut Heap,
+    constants: &'a [Value],
+    registers: &'a Registers,
     /// The spare fuel plus the `pc`. Each op costs a unit, so this stays the same from one op to the next.
     credit: i64,
+    /// With this much the frame can run straight to its end, so only a jump looks at the fuel.
+    fuel_min: u64,
+    exit: Exit,
 }
 
 impl Sprint<'_> {
     /// Runs instructions until an op is for the outer loop.
     #[inline(always)]
-    pub(super) fn dash(&mut self) -> Option<()> {
+    pub(super) fn dash(&mut self) -> Exit {
         let registers = self.routine.registers();
-        let entry = *registers.entries.get(self.pc)?;
-        // With this much the frame can run straight to its end, so only a jump looks at the fuel.
-        let fuel_min = FUEL_MARGIN + registers.entries.len() as u64 * (1 + OP_FUEL_MAX);
-        if entry == NO_ENTRY || self.fuel < fuel_min {
-            return Some(());
-        }
-        let slots = self.stack.get_mut(self.base..)?.first_chunk_mut()?;
-        let credit = (self.fuel - fuel_min) as i64 + self.pc as i64;
-        let dash = Dash { slots, at: entry as usize, credit };
-        let (at, credit) = dash.run(&registers.code, self.heap, &self.routine.constants);
-        let (pc, top) = registers.positions[at];
+        let entry = registers.entries.get(self.pc).copied().unwrap_or(NO_ENTRY);
+        let fuel_min = 2 * FUEL_MARGIN + registers.entries.len() as u64 * (1 + OP_FUEL_MAX);
+        let slots = self.stack.get_mut(self.base..).and_then(<[Value]>::first_chunk_mut);
+        let Some(slots) = slots.filter(|_| entry != NO_ENTRY && self.fuel >= fuel_min) else {
+            return Exit::Untried;
+        };
+        let mut context = Context {
+            heap: self.heap,
+            constants: &self.routine.constants,
+            registers,
+            credit: (self.fuel - fuel_min) as i64 + self.pc as i64,
+            fuel_min,
+            exit: Exit::Untried,
+        };
+        let at = run(slots, &registers.code, entry as usize, &mut context);
+        let Position { pc, top, .. } = registers.positions[at];
         (self.top, self.pc) = (self.base + top as usize, pc as usize);
-        self.fuel = fuel_min.wrapping_add_signed(credit - i64::from(pc));
-        Some(())
+        self.fuel = fuel_min.wrapping_add_signed(context.credit - i64::from(pc));
+        context.exit
     }
 }
 
-impl Dash<'_> {
+#[inline(never)]
+fn run(
+    slots: &mut [Value; WINDOW_SLOTS],
+    code: &[Instruction],
+    at: usize,
+    context: &mut Context,
+) -> usize {
+    let mut dash = Dash { slots, at, context };
+    while let Some(instruction) = code.get(dash.at)
+        && dash.instruction(instruction).is_some()
+    {}
+    dash.at
+}
+
+impl Context<'_> {
+    /// Tries a common case at the heap's prices. Unless the loop may then go on, it says why not in `exit`.
     #[inline(always)]
-    fn run(mut self, code: &[Instruction], heap: &mut Heap, constants: &[Value]) -> (usize, i64) {
-        while let Some(instruction) = code.get(self.at)
-            && self.instruction(instruction, heap, constants).is_some()
-        {}
-        (self.at, self.credit)
+    fn pay(
+        &mut self,
+        at: usize,
+        work: impl FnOnce(&mut Heap, &Position) -> Option<Value>,
+    ) -> Option<Value> {
+        let position = self.registers.positions.get(at)?;
+        let before = self.fuel_min.wrapping_add_signed(self.credit - i64::from(position.after));
+        self.heap.fuel.slice.set(before);
+        let value = common::free_if_declined(self.heap, |heap| work(heap, position));
+        let after = self.heap.fuel.slice.get();
+        if value.is_some() && after >= self.fuel_min && !self.heap.wants_collection() {
+            self.credit += after.wrapping_sub(before) as i64;
+            return value;
+        }
+        let has_declined = value.is_none() && after > 0;
+        self.exit = if has_declined { Exit::Declined } else { Exit::Finished(value) };
+        None
     }
 
+    #[inline(never)]
+    fn operate(&mut self, at: usize, operands: &[Value]) -> Option<Value> {
+        self.pay(at, |heap, position| common::operate(heap, position.op, operands))
+    }
+
+    /// The operands may be locals, and so unbound.
+    #[inline(never)]
+    fn with_two(&mut self, at: usize, left: Value, right: Value) -> Option<Value> {
+        self.operate(at, &[bound(left)?, bound(right)?])
+    }
+
+    #[inline(never)]
+    fn binary(&mut self, at: usize, left: Value, right: Value) -> Option<Value> {
+        let (left, right) = (bound(left)?, bound(right)?);
+        self.pay(at, |heap, position| common::binary(heap, position.op, left, right))
+    }
+
+    #[inline(never)]
+    fn call(&mut self, at: usize, operands: &[Value]) -> Option<Value> {
+        self.pay(at, |heap, _| common::call_of(heap, operands))
+    }
+
+    #[inline(never)]
+    fn next(&mut self, at: usize, iterator: Value) -> Option<Value> {
+        self.pay(at, |heap, _| common::next(heap, iterator))
+    }
+
+    #[inline(never)]
+    fn set_item(&mut self, at: usize, operands: &[Value; 3]) -> Option<()> {
+        let [value, container, key] = *operands;
+        require(!value.is_unbound() && !key.is_unbound())?;
+        replace_item(self.heap, container, key, value)
+            .or_else(|| self.operate(at, operands).map(drop))
+    }
+
+    #[inline(never)]
+    fn set_attribute(&mut self, at: usize, &[value, object, name]: &[Value; 3]) -> Option<()> {
+        let value = bound(value)?;
+        replace_attribute(self.heap, object, name, value).or_else(|| {
+            self.pay(at, |heap, _| common::set_attribute(heap, object, name, value)).map(drop)
+        })
+    }
+
+    /// For a call or a loop that surely needs a frame.
     #[inline(always)]
-    fn instruction(
-        &mut self,
-        it: &Instruction,
-        heap: &mut Heap,
-        constants: &[Value],
-    ) -> Option<()> {
+    fn decline(&mut self) -> Option<()> {
+        self.exit = Exit::Declined;
+        None
+    }
+}
+
+impl Dash<'_, '_> {
+    #[inline(always)]
+    fn instruction(&mut self, it: &Instruction) -> Option<()> {
         use Instruction::*;
-        let constant = |index: u32| constants.get(index as usize).copied();
         match *it {
             Move(to, from) => self.set(to, self.bound(from)?),
-            Load(to, index) => self.set(to, constant(index)?),
-            Global(to, slot) => self.set(to, heap.global_or_builtin(slot)?),
-            Cell(to, cell) => match heap.peek(self.get(cell))? {
+            MoveAndGo(to, from, next) => {
+                self.set(to, self.bound(from)?).map(|()| self.at = next as usize)
+            }
+            Load(to, index) => self.set(to, self.constant(index)?),
+            Clear(slot) => self.set(slot, Value::UNBOUND),
+            Global(to, slot) => self.set(to, self.heap().global_or_builtin(slot)?),
+            Cell(to, cell) => match self.heap().peek(self.get(cell))? {
                 Object::Cell(value) => self.set(to, bound(*value)?),
                 _ => None,
             },
@@ -86,91 +187,150 @@ impl Dash<'_> {
             Add(to, a, b) => self.binary(to, BinaryOp::Add, a, self.get(b)),
             Subtract(to, a, b) => self.binary(to, BinaryOp::Subtract, a, self.get(b)),
             Multiply(to, a, b) => self.binary(to, BinaryOp::Multiply, a, self.get(b)),
-            Xor(to, a, b) => self.set(to, Value::int(self.int(a)? ^ self.int(b)?)),
+            Xor(to, a, b) => self.binary(to, BinaryOp::Xor, a, self.get(b)),
             Binary(to, op, a, b) => self.binary(to, op, a, self.get(b)),
-            AddInt(to, a, b) => self.binary(to, BinaryOp::Add, a, Value::int(b)),
-            SubtractInt(to, a, b) => self.binary(to, BinaryOp::Subtract, a, Value::int(b)),
-            MultiplyInt(to, a, b) => self.binary(to, BinaryOp::Multiply, a, Value::int(b)),
-            AndInt(to, a, b) => self.set(to, Value::int(self.int(a)? & b)),
-            ModuloInt(to, a, b) => self.set(to, Value::int(self.int(a)?.checked_rem_euclid(b)?)),
-            FloorDivideInt(to, a, b) => {
-                self.set(to, Value::int(self.int(a)?.checked_div_euclid(b)?))
-            }
-            ShiftRightInt(to, a, bits) => self.set(to, Value::int(self.int(a)? >> bits)),
-            BinaryConstant(to, op, a, b) => self.binary(to, op, a, constant(b)?),
+            WithInt(to, op, a, b) => match self.get(a).as_int().and_then(|a| op.apply(a, b)) {
+                Some(result) => self.set(to, Value::int(result)),
+                None => self
+                    .context
+                    .binary(self.at, self.get(a), Value::int(b))
+                    .and_then(|it| self.set(to, it)),
+            },
+            BinaryConstant(to, op, a, b) => self.binary(to, op, a, self.constant(b)?),
 
             Compare(to, op, a, b) => {
-                self.set(to, Value::bool(compare(heap, op, self.get(a), self.get(b))?))
+                let truth = self.compare(op, a, self.get(b))?;
+                self.set(to, Value::bool(truth))
             }
             CompareConstant(to, op, a, b) => {
-                self.set(to, Value::bool(compare(heap, op, self.get(a), constant(b)?)?))
+                let truth = self.compare(op, a, self.constant(b)?)?;
+                self.set(to, Value::bool(truth))
             }
             Jump(jump) => self.jump_if(true, jump),
-            If(when, a, jump) => self.jump_if(truth(heap, self.get(a))? == when, jump),
+            If(when, a, jump) => self.jump_if(truth(self.heap(), self.get(a))? == when, jump),
             IfNone(when, a, jump) => self.jump_if(self.bound(a)?.is_none() == when, jump),
             IfCompare(when, op, a, b, jump) => {
-                self.jump_if(compare(heap, op, self.get(a), self.get(b))? == when, jump)
+                let truth = self.compare(op, a, self.get(b))?;
+                self.jump_if(truth == when, jump)
             }
             IfCompareInt(when, op, a, b, jump) => {
-                self.jump_if(compare(heap, op, self.get(a), Value::int(b.into()))? == when, jump)
+                let truth = self.compare(op, a, Value::int(b.into()))?;
+                self.jump_if(truth == when, jump)
             }
             IfCompareConstant(when, op, a, b, jump) => {
-                self.jump_if(compare(heap, op, self.get(a), constant(b)?)? == when, jump)
+                let truth = self.compare(op, a, self.constant(b)?)?;
+                self.jump_if(truth == when, jump)
             }
-            Next(to, iterator) => self.next(heap, to, iterator),
+            Next(to, iterator, end) => {
+                let iterator = self.get(iterator);
+                if let Object::Generator(_) = self.heap().peek(iterator)? {
+                    return self.context.decline();
+                }
+                if self.take_next(to, iterator).is_some() {
+                    return Some(());
+                }
+                match self.context.next(self.at, iterator)? {
+                    Value::EXHAUSTED => self.jump_if(true, end),
+                    item => self.set(to, item),
+                }
+            }
             Loop(to, iterator, jump) => {
                 self.jump_if(true, jump)?;
-                self.next(heap, to, iterator)
+                self.take_next(to, self.get(iterator)).or(Some(()))
+            }
+            Spin(index) => {
+                let Context { heap, registers, credit, .. } = self.context;
+                self.at = registers.loops.get(index as usize)?.run(heap, self.slots, credit);
+                Some(())
             }
 
-            Item(to, a, key) => self.set(to, item(heap, self.get(a), self.get(key))?),
-            ItemConstant(to, a, key) => self.set(to, item(heap, self.get(a), constant(key)?)?),
+            Item(to, a, key) => self.item(to, self.get(a), self.get(key)),
+            ItemConstant(to, a, key) => {
+                let (container, key) = (self.get(a), self.constant(key)?);
+                if let Some(Object::Dict(dict)) = self.heap().peek(container)
+                    && key.is_short_str()
+                    && let Some(value) = self.heap().lookup_name(dict, key)
+                {
+                    return self.set(to, value);
+                }
+                self.item(to, container, key)
+            }
             SetItem(value, a, key) => {
-                replace_item(heap, self.get(a), self.get(key), self.bound(value)?)?;
+                self.context.set_item(self.at, &[self.get(value), self.get(a), self.get(key)])?;
                 self.pass()
             }
             SetItemConstant(value, a, key) => {
-                replace_item(heap, self.get(a), constant(key)?, self.bound(value)?)?;
+                self.context
+                    .set_item(self.at, &[self.get(value), self.get(a), self.constant(key)?])?;
                 self.pass()
             }
             Attribute(to, a, name) => {
-                self.set(to, plain_attribute(heap, self.get(a), constant(name)?)?)
+                self.set(to, plain_attribute(self.heap(), self.get(a), self.constant(name)?)?)
             }
             SetAttribute(value, a, name) => {
-                replace_attribute(heap, self.get(a), constant(name)?, self.bound(value)?)?;
+                let operands = [self.get(value), self.get(a), self.constant(name)?];
+                self.context.set_attribute(self.at, &operands)?;
                 self.pass()
             }
             Method(to, a, name) => {
-                let [function, receiver] = method(heap, self.get(a), constant(name)?)?;
-                self.slots[usize::from(to.wrapping_add(1))] = receiver;
-                self.set(to, function)
+                let [function, receiver] = method(self.heap(), self.get(a), self.constant(name)?)?;
+                self.slots[usize::from(to.wrapping_add(1))] = receiver.by_words();
+                self.set(to, function.by_words())
             }
-            Field(to, a, spec) => self.set(to, field(heap, self.get(a), constant(spec)?)?),
             UnpackPair(first, second, pair) => {
-                let Object::Tuple(items) = heap.peek(self.get(pair))? else { return None };
-                let [one, other] = **items else { return None };
+                let [one, other] = *common::unpacked(self.heap(), self.get(pair))? else {
+                    return None;
+                };
                 self.slots[usize::from(first)] = one.by_words();
                 self.set(second, other.by_words())
             }
+            Unpack(first, count) => {
+                let items = common::unpacked(self.context.heap, self.get(first))?;
+                require(items.len() == usize::from(count))?;
+                let slots = self.slots[usize::from(first)..].iter_mut();
+                slots.zip(items.iter().rev()).for_each(|(slot, item)| *slot = item.by_words());
+                self.pass()
+            }
             Append(list, item) => {
-                append(heap, self.get(list), self.bound(item)?).and_then(|()| self.pass())
+                let (list, item) = (self.get(list), self.bound(item)?);
+                self.context.heap.append_freely(list, item)?;
+                self.pass()
+            }
+            Common(to, first, count) => {
+                let operands = self.slots[usize::from(first)..].get(..usize::from(count))?;
+                match self.context.operate(self.at, operands)? {
+                    value if value.is_unbound() => self.pass(),
+                    value => self.set(to, value),
+                }
             }
             Call(to, callee, last) => {
-                require(self.get(callee).as_object().is_none())?;
-                // `LoadMethod` leaves a gap if there is no receiver.
-                let has_gap = self.get(callee.wrapping_add(1)).is_unbound();
-                let first = usize::from(callee) + 1 + usize::from(has_gap);
-                let arguments = self.slots.get(first..=usize::from(last))?;
-                let (value, fuel) = common_call(heap, self.get(callee), arguments)?;
-                self.credit -= fuel as i64;
-                self.set(to, value.by_words())
+                if let Some(Object::Function(it)) = self.heap().peek(self.get(callee))
+                    && self.heap().program().routine(it.routine).shortcut.is_none()
+                {
+                    return self.context.decline();
+                }
+                let operands = self.slots.get(usize::from(callee)..usize::from(last) + 1)?;
+                let value = self.context.call(self.at, operands)?;
+                self.set(to, value)
             }
-            Not(to, a) => self.set(to, Value::bool(!truth(heap, self.get(a))?)),
+            Not(to, a) => self.set(to, Value::bool(!truth(self.heap(), self.get(a))?)),
             IfSame(when, a, b, jump) => {
-                self.jump_if(is_same_object(heap, self.get(a), self.get(b)).ok()? == when, jump)
+                let (one, other) = (self.bound(a)?, self.bound(b)?);
+                let is_same = one == other || is_same_object(self.heap(), one, other).ok()?;
+                self.jump_if(is_same == when, jump)
             }
             Leave => None,
         }
+    }
+
+    #[inline(always)]
+    fn heap(&self) -> &Heap {
+        self.context.heap
+    }
+
+    #[inline(always)]
+    fn constant(&self, index: u32) -> Option<Value> {
+        self.context.constants.get(index as usize).copied()
     }
 
     #[inline(always)]
@@ -183,11 +343,6 @@ impl Dash<'_> {
     #[inline(always)]
     fn bound(&self, slot: Slot) -> Option<Value> {
         bound(self.get(slot))
-    }
-
-    #[inline(always)]
-    fn int(&self, slot: Slot) -> Option<i64> {
-        self.get(slot).as_int()
     }
 
     #[inline(always)]
@@ -204,24 +359,48 @@ impl Dash<'_> {
 
     #[inline(always)]
     fn binary(&mut self, to: Slot, op: BinaryOp, left: Slot, right: Value) -> Option<()> {
-        self.set(to, arithmetic(op, self.get(left), right)?)
+        let left = self.get(left);
+        let value = match require(!left.is_short_str()).and_then(|()| arithmetic(op, left, right)) {
+            Some(value) => value,
+            None => self.context.binary(self.at, left, right)?,
+        };
+        self.set(to, value)
     }
 
+    #[inline(always)]
+    fn compare(&mut self, op: Comparison, left: Slot, right: Value) -> Option<bool> {
+        match compare(self.heap(), op, self.get(left), right) {
+            None => Some(self.context.with_two(self.at, self.get(left), right)? == Value::TRUE),
+            truth => truth,
+        }
+    }
+
+    #[inline(always)]
+    fn item(&mut self, to: Slot, container: Value, key: Value) -> Option<()> {
+        let value = match item(self.heap(), container, key) {
+            Some(value) => value,
+            None => self.context.with_two(self.at, container, key)?,
+        };
+        self.set(to, value)
+    }
+
+    /// After a common case there is always credit.
     #[inline(always)]
     fn jump_if(&mut self, is_taken: bool, Jump { to, skipped }: Jump) -> Option<()> {
         if !is_taken {
             return self.pass();
         }
-        require(self.credit >= 0)?;
-        (self.at, self.credit) = (to as usize, self.credit + i64::from(skipped));
+        require(self.context.credit >= 0)?;
+        self.context.credit += i64::from(skipped);
+        self.at = to as usize;
         Some(())
     }
 
     #[inline(always)]
-    fn next(&mut self, heap: &mut Heap, to: Slot, iterator: Slot) -> Option<()> {
-        let item = take_next(heap, self.get(iterator))?;
+    fn take_next(&mut self, to: Slot, iterator: Value) -> Option<()> {
+        let item = take_next(self.context.heap, iterator)?;
         // Taking an item costs a unit, besides the op's.
-        self.credit -= 1;
+        self.context.credit -= 1;
         self.set(to, item)
     }
 }

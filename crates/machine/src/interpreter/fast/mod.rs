@@ -8,7 +8,7 @@
 //! before it declines, for nothing is kept there.
 //!
 //! There are two loops. The inner one, `dash`, runs the routine's register form (`registers.rs`).
-//! When it declines, the outer one tries one op with the frames and the heap at hand.
+//! That includes the common cases (`common/`). When it declines, the outer one tries one op with the frames at hand.
 //!
 //! [`Machine::step`] never comes here, which is how the tests hold the two tiers to each other.
 
@@ -17,6 +17,7 @@ mod bind;
 mod call;
 mod container;
 mod dash;
+mod integers;
 mod iterate;
 mod native;
 mod operator;
@@ -27,18 +28,20 @@ use std::ops::ControlFlow;
 
 use std::convert::Infallible;
 
-pub use attribute::plain_attribute;
-pub use call::plain_arity;
+pub use attribute::{lacks_attribute, method as plain_method, plain_attribute};
+pub use call::{is_plainly_concrete, plain_arity};
 pub use container::item as plain_item;
-pub use iterate::{look_ahead, take_next};
-pub use operator::arithmetic as plain_arithmetic;
+pub use operator::{
+    arithmetic as plain_arithmetic, compare as plain_comparison, truth as plain_truth,
+};
 pub use registers::Registers;
 
-use self::dash::WINDOW_SLOTS;
+use self::dash::{Exit, WINDOW_SLOTS};
 use super::common;
 use super::dispatch::function_in;
+use super::operator::unary_spelling;
 use super::stand_in::is_same_object;
-use crate::bytecode::{BinaryOp, Op};
+use crate::bytecode::Op;
 use crate::error::{Interrupt, Result};
 use crate::heap::{Heap, Object};
 use crate::library::shortcut::require;
@@ -65,6 +68,8 @@ struct Sprint<'a> {
     pc: usize,
     /// What is left of the current slice. The heap's own count is stale, except within [`Sprint::paying`].
     fuel: u64,
+    /// Whether the sprint ended before a call that is no common case, of something that is not an object.
+    is_before_native: bool,
     /// Set by an instruction that fails too late to decline.
     interrupt: &'a mut Option<Interrupt>,
 }
@@ -80,8 +85,8 @@ impl Machine {
             return Ok(ControlFlow::Continue(()));
         }
         while !self.heap.wants_collection() {
-            let op = self.sprint(program)?;
-            if self.heap.wants_collection() || !self.call_native_directly(op)? {
+            let Some(op) = self.sprint(program)? else { break };
+            if !self.call_native_directly(op)? {
                 break;
             }
             if self.has_loose_generators() || !self.heap.identities.get_mut().generators.has_built {
@@ -91,9 +96,9 @@ impl Machine {
         Ok(ControlFlow::Continue(()))
     }
 
-    /// Returns the instruction that it stopped before.
+    /// Returns the instruction that it stopped before, if that calls a native.
     #[inline]
-    fn sprint(&mut self, program: &Program) -> Result<Op> {
+    fn sprint(&mut self, program: &Program) -> Result<Option<Op>> {
         let frame = self.frame();
         let routine = program.routine(frame.routine);
         let (stack, len) = self.stack.parts(frame.base as usize + WINDOW_SLOTS);
@@ -109,11 +114,12 @@ impl Machine {
             base: frame.base as usize,
             routine,
             pc: frame.pc as usize,
+            is_before_native: false,
             interrupt: &mut interrupt,
         };
         sprint.run();
         let Sprint { top, pc, fuel, .. } = sprint;
-        let op = sprint.routine.code.ops[pc];
+        let op = sprint.is_before_native.then(|| sprint.routine.code.ops[pc]);
         *len = top;
         self.frame_mut().pc = pc as u32;
         self.heap.fuel.slice.set(fuel);
@@ -126,22 +132,52 @@ impl Sprint<'_> {
     #[inline(never)]
     fn run(&mut self) -> Option<Infallible> {
         loop {
-            self.dash()?;
-            match self.load_operands()? {
+            let exit = self.dash();
+            let op = self.load_operands()?;
+            match exit {
+                Exit::Declined => {}
+                Exit::Finished(value) => return self.finish_common_case(op, value).and(None),
+                Exit::Untried if common::has_cases(op) && self.try_common_case(op)? => continue,
+                Exit::Untried => {}
+            }
+            match op {
                 Op::Call(count) => self.call(count as usize),
                 Op::CallMethod(count) => self.call_method(count as usize),
                 Op::Return => self.leave(),
                 Op::Yield => self.suspend(),
-                Op::ForIter(_) => self.for_iter(),
+                Op::ForIter(end) => self.for_iter(end),
                 op => self.instruction(op),
             }?;
-            // A store is part of the group before it, so the inner loop cannot begin there.
-            if let Op::StoreLocal(slot) = *self.routine.code.ops.get(self.pc)?
-                && self.fuel > 0
-            {
-                self.store(slot)?;
-            }
         }
+    }
+
+    /// Says whether that has run the instruction.
+    #[inline(never)]
+    fn try_common_case(&mut self, op: Op) -> Option<bool> {
+        self.stack.get(self.top)?;
+        self.heap.fuel.slice.set(self.fuel - 1);
+        let operands = self.stack.get(self.top - op.effect().pops as usize..self.top)?;
+        match common::attempt(self.heap, op, operands) {
+            None if self.heap.fuel.left() > 0 => Some(false),
+            value => self.finish_common_case(op, value).and(Some(true)),
+        }
+    }
+
+    /// The heap has the fuel that is left after the instruction. With no value, that has run out.
+    #[inline(never)]
+    fn finish_common_case(&mut self, op: Op, value: Option<Value>) -> Option<()> {
+        self.fuel = self.heap.fuel.slice.get() + u64::from(value.is_some());
+        let (pops, pushes) = (op.effect().pops as usize, op.effect().pushes as usize);
+        match (op, value) {
+            (_, None) => {
+                *self.interrupt = self.heap.check_fuel().err();
+                None
+            }
+            (Op::ForIter(end), Some(Value::EXHAUSTED)) => self.jump(1, end),
+            (_, Some(common::NO_VALUE)) => self.finish(pops - pushes),
+            (_, Some(value)) => self.give(pops + 1 - pushes, value),
+        }?;
+        self.unless_collection_is_due()
     }
 
     /// Runs the loads with which a group begins, and returns the op after them.
@@ -205,44 +241,27 @@ impl Sprint<'_> {
                 self.finish(1)
             }
 
-            Op::Unary(op) => self.unary(op),
+            Op::Unary(op) => self.enter_special(0, Value::short_str(unary_spelling(op).1)?),
             Op::Not => self.decide(1, !operator::truth(self.heap, self.peek(0)?)?),
-            Op::Binary(BinaryOp::Add) | Op::InPlace(BinaryOp::Add) if self.has_two_strings() => {
-                self.concatenate()
-            }
             op @ (Op::Binary(_) | Op::InPlace(_) | Op::Compare(_)) => self.ask_overload(op),
             Op::Is(negated) => {
                 let is_same = is_same_object(self.heap, self.peek(1)?, self.peek(0)?).ok()?;
                 self.decide(2, is_same != negated)
             }
-            Op::Contains(_) => self.common_case(op),
 
-            Op::GetItem => self.get_item(),
-            Op::SetItem => self.set_item(),
-            Op::SetAttr(name) => self.set_attribute(self.constant(name)?),
-            Op::GetIter => self.get_iter(),
+            Op::GetItem => self.enter_special(1, const { Value::name("__getitem__") }),
             Op::GetAttr(name) => self.get_attribute(self.constant(name)?),
-
-            Op::BuildList(count) => self.build(count as usize, container::list),
-            Op::BuildTuple(count) => self.build(count as usize, container::tuple),
-            Op::BuildDict(pairs) => self.build(2 * pairs as usize, Heap::dict_of_pairs),
-            Op::BuildSlice => self.build_slice(),
-            Op::BuildString(count) => self.build(count as usize, Heap::join),
             Op::ListAppend(depth) => {
                 let (list, item) = (self.peek(depth as usize + 1)?, self.peek(0)?);
-                self.change(1, |heap| heap.append(list, item))
+                self.paying(|heap| heap.append(list, item))?;
+                self.finish(1);
+                self.unless_collection_is_due()
             }
-            Op::SetAdd(depth) => {
-                self.insert(1, self.peek(depth as usize + 1)?, self.peek(0)?, Value::NONE)
-            }
-            Op::DictSet(depth) => {
-                self.insert(2, self.peek(depth as usize + 2)?, self.peek(1)?, self.peek(0)?)
-            }
-            Op::Unpack(count) => self.unpack(count as usize),
 
             Op::CallKeywords(count) => self.call_keywords(count as usize),
             Op::CallSpread => self.call_spread(),
             Op::Shortcut(target) => self.take_shortcut(target),
+            Op::MakeGenerator => self.make_generator(),
             Op::Send(_) => self.send(),
             _ => None,
         }
@@ -330,38 +349,6 @@ impl Sprint<'_> {
         self.stack.get(self.top - pops)?;
         let value = self.paying(work)?;
         self.give(pops, value);
-        self.unless_collection_is_due()
-    }
-
-    /// The same for work that may decline. Then the general path tries again, and pays for it.
-    #[inline(always)]
-    fn attempt(
-        &mut self,
-        pops: usize,
-        work: impl FnOnce(&mut Heap) -> Option<Value>,
-    ) -> Option<()> {
-        self.stack.get(self.top - pops)?;
-        let (fuel, rest) = (self.fuel, self.heap.fuel.rest.get());
-        let Some(value) = self.paying(|heap| Ok(work(heap)))? else {
-            self.fuel = fuel;
-            self.heap.fuel.rest.set(rest);
-            return None;
-        };
-        self.give(pops, value);
-        self.unless_collection_is_due()
-    }
-
-    #[inline(always)]
-    fn common_case(&mut self, op: Op) -> Option<()> {
-        let (left, right) = (self.peek(1)?, self.peek(0)?);
-        self.attempt(2, |heap| common::with_two(heap, op, left, right))
-    }
-
-    /// An instruction that changes the heap, and leaves no value.
-    #[inline(always)]
-    fn change(&mut self, pops: usize, work: impl FnOnce(&mut Heap) -> Result<()>) -> Option<()> {
-        self.paying(work)?;
-        self.finish(pops);
         self.unless_collection_is_due()
     }
 

@@ -2,15 +2,14 @@
 
 use super::call::Entry;
 use super::{Sprint, require};
-use crate::bytecode::{BinaryOp, Comparison, Op, UnaryOp};
-use crate::heap::{BYTES_PER_FUEL, Heap, Object};
+use crate::bytecode::{BinaryOp, Comparison, Op};
+use crate::heap::{BYTES_PER_FUEL, Heap, Kind, Object};
 use crate::interpreter::SEQUENCE_MARK;
 use crate::interpreter::callback::QUESTION_SLOTS;
-use crate::interpreter::operator::{SPELLINGS, unary_spelling};
+use crate::interpreter::operator::SPELLINGS;
 use crate::library::modules::length_of_deque;
 use crate::library::number::small_binary;
 use crate::library::packed;
-use crate::library::text::short_decimal;
 use crate::stack::{Frame, Role};
 use crate::value::Value;
 
@@ -32,38 +31,10 @@ const COMPARISON_NAMES: [Value; 6] = {
 };
 
 impl Sprint<'_> {
-    #[inline(always)]
-    pub(super) fn has_two_strings(&self) -> bool {
-        let (Some(left), Some(right)) = (self.peek(1), self.peek(0)) else { return false };
-        is_str(self.heap, left) && is_str(self.heap, right)
-    }
-
-    #[inline(always)]
-    pub(super) fn concatenate(&mut self) -> Option<()> {
-        let (left, right) = (self.peek(1)?, self.peek(0)?);
-        self.make(2, |heap| heap.concatenate(left, right))
-    }
-
-    #[inline(always)]
-    pub(super) fn unary(&mut self, op: UnaryOp) -> Option<()> {
-        match unary(op, self.peek(0)?) {
-            Some(value) => self.give(1, value),
-            None => self.enter_special(0, Value::short_str(unary_spelling(op).1)?),
-        }
-    }
-
     /// Enters the special method of an operator, whose operands stay where they are.
     #[inline(never)]
     pub(super) fn ask_overload(&mut self, op: Op) -> Option<()> {
         let (left, right) = (self.peek(1)?, self.peek(0)?);
-        if self.heap.packed(left).is_some() || self.heap.packed(right).is_some() {
-            return self.common_case(op);
-        }
-        if let Op::Binary(op) | Op::InPlace(op) = op
-            && let Some(value) = arithmetic(op, left, right)
-        {
-            return self.give(2, value);
-        }
         let (name, method) = overload(self.heap, op, left, right)?;
         *self.stack.get_mut(self.top..)?.first_chunk_mut()? = [name, left];
         let anchor_at = self.top + QUESTION_SLOTS;
@@ -87,13 +58,6 @@ impl Sprint<'_> {
     }
 }
 
-/// A string or a small int in an f-string, with an empty spec.
-#[inline(always)]
-pub(super) fn field(heap: &Heap, value: Value, spec: Value) -> Option<Value> {
-    require(spec == EMPTY)?;
-    if is_str(heap, value) { Some(value) } else { short_decimal(value) }
-}
-
 /// The left operand's special method and its name, where the right operand has no claim to go first.
 #[inline(always)]
 fn overload(heap: &Heap, op: Op, left: Value, right: Value) -> Option<(Value, Value)> {
@@ -114,12 +78,6 @@ fn overload(heap: &Heap, op: Op, left: Value, right: Value) -> Option<(Value, Va
         _ => return None,
     };
     Some((name, heap.inherited(instance.class, name).ok()??))
-}
-
-#[inline(always)]
-fn is_str(heap: &Heap, value: Value) -> bool {
-    value.is_short_str()
-        || matches!(heap.peek(value), Some(Object::Str { .. } | Object::StrPrefix { .. }))
 }
 
 #[inline(always)]
@@ -150,17 +108,7 @@ fn real(value: Value) -> Option<f64> {
 }
 
 #[inline(always)]
-fn unary(op: UnaryOp, operand: Value) -> Option<Value> {
-    match (op, operand.as_int()) {
-        (UnaryOp::Negative, Some(number)) => number.checked_neg().map(Value::int),
-        (UnaryOp::Invert, Some(number)) => Some(Value::int(!number)),
-        (UnaryOp::Negative, None) => Some(Value::float(-operand.as_float()?)),
-        _ => None,
-    }
-}
-
-#[inline(always)]
-pub(super) fn compare(heap: &Heap, op: Comparison, left: Value, right: Value) -> Option<bool> {
+pub fn compare(heap: &Heap, op: Comparison, left: Value, right: Value) -> Option<bool> {
     if let (Some(left), Some(right)) = (left.as_int(), right.as_int()) {
         return Some(op.holds(Some(left.cmp(&right))));
     }
@@ -169,22 +117,26 @@ pub(super) fn compare(heap: &Heap, op: Comparison, left: Value, right: Value) ->
 
 #[inline(never)]
 fn compare_others(heap: &Heap, op: Comparison, left: Value, right: Value) -> Option<bool> {
+    if let Some((one, instance)) = heap.packed(left) {
+        if let (Kind::Date, Some((other, _))) = (one.kind, heap.packed(right)) {
+            return (other.kind == Kind::Date).then(|| op.holds(Some(one.high.cmp(&other.high))));
+        }
+        // Only a zone can make packed instances cost fuel to compare.
+        require(instance.is_self_contained())?;
+        return Some(op.holds(Some(packed::order(heap, left, right)?)));
+    }
     if let (Some(left), Some(right)) = (left.short_str_rank(), right.short_str_rank()) {
         return Some(op.holds(Some(left.cmp(&right))));
     }
     if let (Some(left), Some(right)) = (real(left), real(right)) {
         return Some(op.holds(left.partial_cmp(&right)));
     }
-    // Only a zone can make packed instances cost fuel to compare.
-    if heap.packed(left).is_some_and(|(_, it)| it.is_self_contained()) {
-        return Some(op.holds(Some(packed::order(heap, left, right)?)));
-    }
     let (left, right) = (heap.exact_str(&left)?, heap.exact_str(&right)?);
     (left.len().min(right.len()) < BYTES_PER_FUEL).then(|| op.holds(Some(left.cmp(right))))
 }
 
 #[inline(always)]
-pub(super) fn truth(heap: &Heap, value: Value) -> Option<bool> {
+pub fn truth(heap: &Heap, value: Value) -> Option<bool> {
     match value.as_int() {
         Some(number) => Some(number != 0),
         None if value == Value::TRUE => Some(true),
@@ -196,16 +148,33 @@ pub(super) fn truth(heap: &Heap, value: Value) -> Option<bool> {
 
 #[inline(never)]
 fn truth_of_object(heap: &Heap, value: Value) -> Option<bool> {
-    match heap.peek(value)? {
+    let Some(object) = heap.peek(value) else { return value.as_float().map(|it| it != 0.0) };
+    match object {
         Object::List(items) => Some(!items.is_empty()),
         Object::Tuple(items) => Some(!items.is_empty()),
-        Object::Dict(table) | Object::Set(table) => Some(!table.is_empty()),
-        Object::Str { .. } | Object::Function(_) => Some(true),
-        Object::Instance(instance) if instance.payload.is_unbound() => {
+        Object::Dict(table) | Object::Set(table) | Object::FrozenSet(table) => {
+            Some(!table.is_empty())
+        }
+        Object::Bytes(bytes) => Some(!bytes.is_empty()),
+        Object::Str { .. }
+        | Object::StrPrefix { .. }
+        | Object::Function(_)
+        | Object::Method { .. } => Some(true),
+        Object::Instance(instance) => {
+            if let Some(packed) = instance.packed().filter(|it| it.kind.is_decimal()) {
+                return Some(packed.low != 0 || packed.high != 0);
+            }
             let lacks = |name| heap.lacks(instance.class, name);
             let names = const { [Value::name("__bool__"), Value::name("__len__")] };
             require(lacks(names[0]))?;
-            if lacks(names[1]) { Some(true) } else { Some(length_of_deque(heap, value).ok()?? > 0) }
+            match heap.peek(instance.payload) {
+                _ if !lacks(names[1]) => Some(length_of_deque(heap, value).ok()?? > 0),
+                None if instance.payload.is_unbound() => Some(true),
+                Some(Object::Dict(_) | Object::List(_) | Object::Tuple(_)) => {
+                    truth_of_object(heap, instance.payload)
+                }
+                _ => None,
+            }
         }
         _ => None,
     }

@@ -6,7 +6,8 @@
 //! ops and one instruction. Between two groups the frame is exactly as the ops would leave it, and so nothing
 //! of this is in a module or an image.
 
-use crate::bytecode::{BinaryOp, Comparison, Conversion, Op};
+use super::integers::IntegerLoop;
+use crate::bytecode::{BinaryOp, Comparison, Op};
 use crate::program::Routine;
 use crate::value::Value;
 
@@ -17,10 +18,21 @@ type Constant = u32;
 
 pub struct Registers {
     pub(super) code: Box<[Instruction]>,
-    /// For each instruction, the `pc` of its first op, and how many slots are then in use.
-    pub(super) positions: Box<[(u32, u32)]>,
+    /// One for each instruction.
+    pub(super) positions: Box<[Position]>,
     /// For each op, the instruction that begins there. It is [`NO_ENTRY`] if the inner loop has nothing to do.
     pub(super) entries: Box<[u32]>,
+    pub(super) loops: Box<[IntegerLoop]>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Position {
+    /// That of the group's first op, and how many slots are then in use.
+    pub pc: u32,
+    pub top: u32,
+    /// The op that does the work, and the `pc` after it.
+    pub op: Op,
+    pub after: u32,
 }
 
 pub(super) const NO_ENTRY: u32 = u32::MAX;
@@ -32,11 +44,25 @@ pub(super) struct Jump {
     pub skipped: i32,
 }
 
+/// The constant of the last three is positive, and a shift is less than 64.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum IntOp {
+    Add,
+    Subtract,
+    Multiply,
+    And,
+    Modulo,
+    FloorDivide,
+    ShiftRight,
+}
+
 /// The slot for the result comes first.
 #[derive(Clone, Copy, Debug)]
 #[repr(u8)]
 pub(super) enum Instruction {
     Move(Slot, Slot),
+    /// It then goes on at this instruction, which is that of the next op.
+    MoveAndGo(Slot, Slot, u32),
     Load(Slot, Constant),
     Global(Slot, u32),
     Cell(Slot, Slot),
@@ -47,14 +73,7 @@ pub(super) enum Instruction {
     Multiply(Slot, Slot, Slot),
     Xor(Slot, Slot, Slot),
     Binary(Slot, BinaryOp, Slot, Slot),
-    AddInt(Slot, Slot, i64),
-    SubtractInt(Slot, Slot, i64),
-    MultiplyInt(Slot, Slot, i64),
-    AndInt(Slot, Slot, i64),
-    /// The integer of these three is positive, and a shift is less than 64.
-    ModuloInt(Slot, Slot, i64),
-    FloorDivideInt(Slot, Slot, i64),
-    ShiftRightInt(Slot, Slot, u8),
+    WithInt(Slot, IntOp, Slot, i64),
     BinaryConstant(Slot, BinaryOp, Slot, Constant),
 
     Compare(Slot, Comparison, Slot, Slot),
@@ -66,10 +85,12 @@ pub(super) enum Instruction {
     IfCompare(bool, Comparison, Slot, Slot, Jump),
     IfCompareInt(bool, Comparison, Slot, i32, Jump),
     IfCompareConstant(bool, Comparison, Slot, Constant, Jump),
-    /// Takes an item from an iterator. The outer loop deals with its end.
-    Next(Slot, Slot),
+    /// Takes an item from an iterator, or jumps at its end.
+    Next(Slot, Slot, Jump),
     /// A jump to a `Next`, and that instruction.
     Loop(Slot, Slot, Jump),
+    /// Runs this one of the [`Registers::loops`] for as long as it can. It stands for no op.
+    Spin(u32),
 
     Item(Slot, Slot, Slot),
     ItemConstant(Slot, Slot, Constant),
@@ -80,17 +101,53 @@ pub(super) enum Instruction {
     SetAttribute(Slot, Slot, Constant),
     /// Its two results are in consecutive slots.
     Method(Slot, Slot, Constant),
-    /// A field of an f-string, with its spec.
-    Field(Slot, Slot, Constant),
+    /// The iterable, and how many items it must have.
+    Unpack(Slot, u8),
+    Clear(Slot),
+    /// The common cases of an op, with its first operand and how many there are.
+    Common(Slot, Slot, u8),
     UnpackPair(Slot, Slot, Slot),
     /// The list, and the item.
     Append(Slot, Slot),
-    /// The callee and the last argument. The outer loop makes all but the commonest calls of natives.
+    /// The callee and the last argument.
     Call(Slot, Slot, Slot),
     Not(Slot, Slot),
     IfSame(bool, Slot, Slot, Jump),
     /// The op is for the outer loop.
     Leave,
+}
+
+impl Instruction {
+    fn jump_mut(&mut self) -> Option<&mut Jump> {
+        use Instruction::*;
+        match self {
+            Jump(jump) | If(.., jump) | IfNone(.., jump) | IfSame(.., jump) | Next(.., jump) => {
+                Some(jump)
+            }
+            IfCompare(.., jump) | IfCompareInt(.., jump) | IfCompareConstant(.., jump) => {
+                Some(jump)
+            }
+            _ => None,
+        }
+    }
+}
+
+impl IntOp {
+    #[inline(always)]
+    pub(super) fn apply(self, number: i64, constant: i64) -> Option<i64> {
+        match self {
+            IntOp::Add => number.checked_add(constant),
+            IntOp::Subtract => number.checked_sub(constant),
+            IntOp::Multiply => number.checked_mul(constant),
+            IntOp::And => Some(number & constant),
+            IntOp::Modulo if number >= 0 => {
+                Some((number as u64).checked_rem(constant as u64)? as i64)
+            }
+            IntOp::Modulo => number.checked_rem_euclid(constant),
+            IntOp::FloorDivide => number.checked_div_euclid(constant),
+            IntOp::ShiftRight => Some(number.wrapping_shr(constant as u32)),
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -121,32 +178,61 @@ impl Registers {
             let instruction = group.read();
             if op != Op::Pop {
                 code.push(instruction.unwrap_or(Instruction::Leave));
-                positions.push((pc as u32, top as u32));
+                let is_load = |op: &&Op| matches!(op, Op::LoadLocal(_) | Op::Const(_));
+                let loads = ops.iter().take_while(is_load).count().min(ops.len() - 1);
+                let after = (pc + loads + 1) as u32;
+                positions.push(Position { pc: pc as u32, top: top as u32, op: ops[loads], after });
             }
             pc = if instruction.is_some() { group.pc } else { pc + 1 };
         }
+        for jump in code.iter_mut().filter_map(Instruction::jump_mut) {
+            jump.to = entries[jump.to as usize];
+        }
+        let mut loops = Vec::new();
         for at in 0..code.len() {
             use Instruction::*;
-            if let Jump(jump)
-            | If(.., jump)
-            | IfNone(.., jump)
-            | IfSame(.., jump)
-            | IfCompare(.., jump)
-            | IfCompareInt(.., jump)
-            | IfCompareConstant(.., jump) = &mut code[at]
-            {
-                jump.to = entries[jump.to as usize];
-            }
-            if let Jump(jump) = code[at]
-                && let Some(&Next(item, iterator)) = code.get(jump.to as usize)
+            let head = code[at].jump_mut().map_or(usize::MAX, |jump| jump.to as usize);
+            if let Some(integers) = IntegerLoop::of(routine, &code, &positions, head..=at) {
+                let spin = code.len() as u32;
+                code[at].jump_mut().into_iter().for_each(|jump| jump.to = spin);
+                code.push(Spin(loops.len() as u32));
+                positions.push(positions[head]);
+                loops.push(integers);
+            } else if let (Jump(jump), Some(&Next(item, iterator, _))) = (code[at], code.get(head))
             {
                 code[at] = Loop(item, iterator, jump);
+            }
+        }
+        // A callee or a generator comes back into the middle of a group, to its store. That is done out of line.
+        for pc in 0..ops.len() - 1 {
+            if let Some((op @ Op::StoreLocal(local @ ..256), top @ ..256)) =
+                routine.slots_before(pc as u32)
+                && entries[pc] == NO_ENTRY
+                && entries[pc + 1] != NO_ENTRY
+            {
+                entries[pc] = code.len() as u32;
+                code.push(Instruction::MoveAndGo(
+                    local as Slot,
+                    (top - 1) as Slot,
+                    entries[pc + 1],
+                ));
+                positions.push(Position {
+                    pc: pc as u32,
+                    top: top as u32,
+                    op,
+                    after: pc as u32 + 1,
+                });
             }
         }
         let leaves =
             |entry: &&mut u32| matches!(code.get(**entry as usize), Some(Instruction::Leave));
         entries.iter_mut().filter(leaves).for_each(|entry| *entry = NO_ENTRY);
-        Registers { code: code.into(), positions: positions.into(), entries: entries.into() }
+        Registers {
+            code: code.into(),
+            positions: positions.into(),
+            entries: entries.into(),
+            loops: loops.into(),
+        }
     }
 }
 
@@ -210,7 +296,6 @@ impl Group<'_> {
         };
         // An op that has an instruction only if its second operand is a constant.
         let takes_constant = |ops: &[Op]| match *ops {
-            [Const(_), Format(Conversion::None), ..] => true,
             [Const(index), Is(_), JumpIfTrue(_) | JumpIfFalse(_), ..] => {
                 self.routine.constants[index as usize].is_none()
             }
@@ -270,7 +355,6 @@ impl Group<'_> {
             (Op::SetItem, Constant(key, _)) => {
                 SetItemConstant(self.top.try_into().ok()?, first, key)
             }
-            (Op::Format(_), Constant(spec, _)) => Field(self.result()?, first, spec),
             _ => return None,
         })
     }
@@ -311,9 +395,23 @@ impl Group<'_> {
                 IfSame(when != negated, top? - 1, top?, jump)
             }
             (Op::Jump(to), _) => Jump(self.jump(to)?),
-            (Op::ForIter(_), _) => Next(self.result()?, top?),
+            (Op::ForIter(end), _) => {
+                let end = self.jump(end)?;
+                Next(self.result()?, top?, end)
+            }
+            (Op::ClearLocal(local), _) => Clear(local.try_into().ok()?),
             (Op::Unpack(2), [Op::StoreLocal(..256), ..]) => {
                 UnpackPair(self.result()?, self.result()?, top?)
+            }
+            (Op::Unpack(count), _) => {
+                self.operand(0).and(Some(Unpack(top?, count.try_into().ok()?)))?
+            }
+            (op, _) if crate::interpreter::common::has_cases(op) => {
+                let (count, first) = (op.effect().pops, self.top - op.effect().pushes as usize);
+                let has_result = !matches!(op, Op::SetAdd(_) | Op::DictSet(_));
+                let to = if has_result { self.result()? } else { 0 };
+                Slot::try_from(first + count as usize).ok()?;
+                Common(to, first as Slot, count as u8)
             }
             _ => return None,
         })
@@ -322,6 +420,7 @@ impl Group<'_> {
 
 fn binary(to: Slot, op: BinaryOp, first: Slot, second: Operand) -> Instruction {
     use Instruction::*;
+    let with_int = |op, number| WithInt(to, op, first, number);
     match second {
         Operand::Slot(second) => match op {
             BinaryOp::Add => Add(to, first, second),
@@ -331,13 +430,13 @@ fn binary(to: Slot, op: BinaryOp, first: Slot, second: Operand) -> Instruction {
             _ => Binary(to, op, first, second),
         },
         Operand::Constant(index, value) => match (op, value.as_int()) {
-            (BinaryOp::Add, Some(number)) => AddInt(to, first, number),
-            (BinaryOp::Subtract, Some(number)) => SubtractInt(to, first, number),
-            (BinaryOp::Multiply, Some(number)) => MultiplyInt(to, first, number),
-            (BinaryOp::And, Some(number)) => AndInt(to, first, number),
-            (BinaryOp::Modulo, Some(number @ 1..)) => ModuloInt(to, first, number),
-            (BinaryOp::FloorDivide, Some(number @ 1..)) => FloorDivideInt(to, first, number),
-            (BinaryOp::ShiftRight, Some(bits @ 1..64)) => ShiftRightInt(to, first, bits as u8),
+            (BinaryOp::Add, Some(number)) => with_int(IntOp::Add, number),
+            (BinaryOp::Subtract, Some(number)) => with_int(IntOp::Subtract, number),
+            (BinaryOp::Multiply, Some(number)) => with_int(IntOp::Multiply, number),
+            (BinaryOp::And, Some(number)) => with_int(IntOp::And, number),
+            (BinaryOp::Modulo, Some(number @ 1..)) => with_int(IntOp::Modulo, number),
+            (BinaryOp::FloorDivide, Some(number @ 1..)) => with_int(IntOp::FloorDivide, number),
+            (BinaryOp::ShiftRight, Some(bits @ 1..64)) => with_int(IntOp::ShiftRight, bits),
             _ => BinaryConstant(to, op, first, index),
         },
     }

@@ -243,7 +243,7 @@ pub fn numbered(heap: &mut Heap, enumerate: Value, item: Value) -> Result<Value>
 
 fn next_of_zip(heap: &mut Heap, state: &Iter) -> Result<Option<Value>> {
     let width = heap.items(state.source)?.len();
-    let mut row = Vec::with_capacity(width);
+    let mut row = smallvec::SmallVec::with_capacity(width);
     for column in 0..width {
         match next_of_column(heap, state, column)? {
             Some(item) => row.push(item),
@@ -251,7 +251,7 @@ fn next_of_zip(heap: &mut Heap, state: &Iter) -> Result<Option<Value>> {
             None => return Ok(None),
         }
     }
-    if width == 0 { Ok(None) } else { heap.new_tuple(row).map(Some) }
+    if width == 0 { Ok(None) } else { heap.allocate(Object::Tuple(row)).map(Some) }
 }
 
 fn next_of_column(heap: &mut Heap, zip: &Iter, column: usize) -> Result<Option<Value>> {

@@ -86,7 +86,9 @@ pub fn update(
     keywords: &[(Value, Value)],
     result: Value,
 ) -> Result<Value> {
-    if let Some((twin, rest)) = update_natively(machine, target, source)? {
+    if !machine.heap.copy_into_empty(target, source)?
+        && let Some((twin, rest)) = update_natively(machine, target, source)?
+    {
         let keywords =
             machine.heap.allocate(Object::Dict(Dict::from_entries(keywords.to_vec())))?;
         return machine.delegate(twin, &[target, rest, keywords, result]);

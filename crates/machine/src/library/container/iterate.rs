@@ -32,7 +32,7 @@ use super::advance::{Step, advance, is_native, next_native};
 use crate::error::{Cause, Interrupt, Result, type_error};
 use crate::heap::{DictPart, Heap, Iter, Object, Range, VALUE_BYTES, View};
 use crate::library::modules::collections::unless_overridden;
-use crate::library::modules::itertools::inner_iterator;
+use crate::library::modules::itertools::{inner_iterator, take_run};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::types::Type;
@@ -56,8 +56,7 @@ pub fn range_iterator(heap: &mut Heap, range: Range) -> Result<Value> {
 }
 
 /// An iterator over a plain value, if it is iterable. An iterator or a generator is its own.
-pub fn builtin_iter(machine: &mut Machine, value: Value) -> Result<Option<Value>> {
-    let heap = &mut machine.heap;
+pub fn builtin_iter(heap: &mut Heap, value: Value) -> Result<Option<Value>> {
     let class = match heap.view(&value)? {
         View::List(_) => Type::ListIterator,
         View::Tuple(_) => Type::TupleIterator,
@@ -117,7 +116,7 @@ pub fn plain_iterable(heap: &Heap, value: Value) -> Result<Option<Value>> {
 pub fn native_iterator(machine: &mut Machine, iterable: Value) -> Result<Option<Value>> {
     let iterable = inner_iterator(&machine.heap, iterable).unwrap_or(iterable);
     let Some(plain) = plain_iterable(&machine.heap, iterable)? else { return Ok(None) };
-    let iterator = builtin_iter(machine, plain)?;
+    let iterator = builtin_iter(&mut machine.heap, plain)?;
     let iterator = iterator.ok_or_else(|| not_iterable(&machine.heap, iterable))?;
     Ok(is_native(&machine.heap, iterator)?.then_some(iterator))
 }
@@ -130,10 +129,16 @@ pub fn drain(machine: &mut Machine, iterable: Value) -> Result<Option<Vec<Value>
         return Ok(Some(items));
     }
     let Some(iterator) = native_iterator(machine, iterable)? else { return Ok(None) };
-    let mut items = Vec::new();
+    let (mut items, mut misses) = (Vec::new(), 0);
     while let Some(item) = next_native(&mut machine.heap, iterator)? {
         machine.heap.reserve((items.len() + 1) * VALUE_BYTES)?;
         items.push(item);
+        // An iterator that has no runs is soon not asked again.
+        if misses < 2 {
+            let before = items.len();
+            take_run(&mut machine.heap, iterator, &mut items);
+            misses += usize::from(items.len() == before);
+        }
     }
     Ok(Some(items))
 }
@@ -176,7 +181,8 @@ impl Machine {
             }
             return Ok(iterator);
         }
-        if let Some(iterator) = builtin_iter(self, self.heap.plain(value)?)? {
+        let plain = self.heap.plain(value)?;
+        if let Some(iterator) = builtin_iter(&mut self.heap, plain)? {
             return Ok(iterator);
         }
         // A C class that can be indexed, such as `re.Match`, is not therefore a sequence.
@@ -271,7 +277,10 @@ fn next(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let iterator = inner_iterator(&machine.heap, iterator).unwrap_or(iterator);
     // Without a default the caller must see the iterator's own `StopIteration`, and its value.
     match (machine.heap.object(iterator)?, default) {
-        (Some(Object::Generator(_)), None) => return machine.delegate("_next_sent", &[iterator]),
+        (Some(Object::Generator(_)), None) => {
+            let how = crate::interpreter::Resumption::Send(Value::NONE);
+            return Err(Cause::Resume { generator: iterator, how }.into());
+        }
         (Some(Object::Generator(_)), Some(default)) => {
             return machine.delegate("_next_or", &[iterator, default]);
         }

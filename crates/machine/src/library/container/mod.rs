@@ -23,7 +23,7 @@ mod wide_range;
 pub use advance::{ENTRY_BITS, Step, advance, is_native, next_native, numbered, state_mut};
 pub use compare::{Order, compare, incomparable, order, same};
 pub use item::{contains, delete_item, get_item, is_index, length, position, set_item};
-pub use iterate::{builtin_iter, new_iterator, range_iterator};
+pub use iterate::{builtin_iter, new_iterator};
 
 use super::Native;
 use crate::bytecode::BinaryOp;

@@ -306,9 +306,9 @@ def _initializer(cls, entries, signature, is_frozen, has_slots):
         if has_post_init:
             self.__post_init__(*[values[each] for each in passed_on])
 
-    if has_post_init or any([factory is not MISSING for factory in factories]):
+    if has_post_init or not all([any([it is plain for plain in (MISSING, list, dict, set)]) for it in factories]):
         return __init__
-    return _quick_initializer((signature, names, _FROM_FACTORY, is_frozen), __init__)
+    return _quick_initializer((signature, names, _FROM_FACTORY, is_frozen, factories), __init__)
 
 
 def _quick_initializer(plan, general):
@@ -317,6 +317,10 @@ def _quick_initializer(plan, general):
             general(self, *args, **kwargs)
 
     return __init__
+
+
+# `construct` in records.rs knows such an initializer by this one's code, and does its work from the plan.
+_QUICK_INITIALIZER = _quick_initializer(None, None)
 
 
 def _printer(names):

@@ -9,6 +9,7 @@ _ABSENT = object()
 _COUNT, _REPEAT, _CHAIN, _SLICE, _PAIRWISE, _PRODUCT, _COMBINATIONS, _MULTISETS, _PERMUTATIONS = range(9)
 # Each step checks all the sources, so a chain of more is not native.
 _SOURCES_MAX = 8
+_INDEX_MAX = 2**63 - 1
 
 
 class _Iterator:
@@ -37,7 +38,7 @@ class count(_Iterator):
     def __new__(cls, start=0, step=1):
         self = _new(cls)
         for number in start, step:
-            if not isinstance(number, complex) and not any([_special(number, it) for it in ("__index__", "__int__", "__float__")]):
+            if not isinstance(number, (int, complex)) and not any([_special(number, it) for it in ("__index__", "__int__", "__float__")]):
                 raise TypeError("a number is required")
         self._state__ = [+start if isinstance(start, int) and isinstance(step, int) and step == 1 else start, step]
         self._inner__ = _native_iterator(_COUNT, self._state__, ()) if type(start) is type(step) is int else None
@@ -132,24 +133,31 @@ class chain(_Iterator):
         return item
 
 
+def _bounds(*given):
+    span = slice(*[it if it is None or type(it) is int or _special(it, "__index__") is None else int(range(it).stop) for it in given])
+    start, stop, step = bounds = span.start, span.stop, span.step
+    for bound in bounds:
+        if bound is not None and not (type(bound) is int and 0 <= bound <= _INDEX_MAX):
+            raise ValueError("Indices for islice() must be None or an integer: 0 <= x <= sys.maxsize.")
+    if step == 0:
+        raise ValueError("Step for islice() must be a positive integer or None.")
+    return start or 0, stop, step or 1
+
+
 class islice(_Iterator):
     __c_slots__ = ("_source__", "_taken__", "_wanted__", "_stop__", "_step__", "_inner__")
     __has_inner__ = True
 
     def __new__(cls, iterable, first, /, *rest):
         self = _new(cls)
-        span = slice(*[it if _special(it, "__index__") is None else range(it).stop for it in (first, *rest)])
-        for bound in span.start, span.stop, span.step:
-            if bound is not None and not (isinstance(bound, int) and 0 <= bound < 2**63):
-                raise ValueError("Indices for islice() must be None or an integer: 0 <= x <= sys.maxsize.")
-        if span.step == 0:
-            raise ValueError("Step for islice() must be a positive integer or None.")
-        self._source__ = iter(iterable)
-        self._taken__, self._wanted__, self._stop__, self._step__ = 0, span.start or 0, span.stop, span.step or 1
-        state = [0, int(self._wanted__), None if span.stop is None else int(span.stop), int(self._step__)]
-        self._inner__ = _native_iterator(_SLICE, state, (self._source__,))
-        if self._inner__ is not None:
-            self._source__ = None
+        if not rest and type(first) is int and 0 <= first <= _INDEX_MAX:
+            start, stop, step = 0, first, 1
+        else:
+            start, stop, step = _bounds(first, *rest)
+        source = iter(iterable)
+        self._inner__ = _native_iterator(_SLICE, [0, start, stop, step], (source,))
+        if self._inner__ is None:
+            self._source__, self._taken__, self._wanted__, self._stop__, self._step__ = source, 0, start, stop, step
         return self
 
     def __next__(self):
@@ -268,10 +276,14 @@ class pairwise(_Iterator):
     def __next__(self):
         if self._inner__ is not None:
             return next(self._inner__)
-        source, last, self._source__, self._last__ = self._source__, self._last__, iter(()), _ABSENT
-        first = next(source) if last is _ABSENT else last
-        self._last__ = next(source)
-        self._source__ = source
+        # The source may advance this very iterator, and any exception ends it for good.
+        try:
+            if self._last__ is _ABSENT:
+                self._last__ = next(self._source__)
+            first, self._last__ = self._last__, next(self._source__)
+        except BaseException:
+            self._source__, self._last__ = iter(()), _ABSENT
+            raise
         return first, self._last__
 
 
@@ -335,6 +347,9 @@ class _grouper(_Iterator):
         self._parent__, self._number__ = parent, parent._group__
         return self
 
+    def _end__(self):
+        """Its shortcut declines unless `__next__` would just raise `StopIteration`, which spares a loop that exception."""
+
     def __next__(self):
         parent = self._parent__
         if parent._group__ != self._number__:
@@ -353,14 +368,21 @@ class _tee(_Iterator):
 
     def __new__(cls, source, link):
         self = _new(cls)
-        # A link is `[]` until it has been read, and then `[item, next link]`.
+        # A link is `[]` at first, `[None]` while it is being read, and then `[item, next link]`.
         self._source__, self._link__ = source, link
         return self
 
     def __next__(self):
         link = self._link__
-        if not link:
-            link += next(self._source__), []
+        if len(link) < 2:
+            if link:
+                raise RuntimeError("cannot re-enter the tee iterator")
+            link.append(None)
+            try:
+                item = next(self._source__)
+            finally:
+                link.pop()
+            link += item, []
         item, self._link__ = link
         return item
 

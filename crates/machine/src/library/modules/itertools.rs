@@ -5,8 +5,10 @@
 //! That one's `source` is a list with the state, its `extra` a tuple of the sources, and its `position` its kind.
 
 use crate::error::{Interrupt, Result, fault};
-use crate::heap::{Heap, Iter, Object};
-use crate::library::container::{is_native, new_iterator, next_native};
+use crate::heap::{Heap, Iter, Object, VALUE_BYTES};
+use crate::interpreter::take_from_container;
+use crate::library::container::{is_native, new_iterator, next_native, state_mut};
+use crate::library::shortcut::require;
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::types::Type;
@@ -65,6 +67,106 @@ fn native(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 #[cold]
 fn malformed() -> Interrupt {
     fault("the state of an iterator of `itertools` was damaged")
+}
+
+/// The next item of the simplest kinds, if it is simply there. Otherwise nothing has changed.
+#[inline(never)]
+pub fn take_plainly(heap: &mut Heap, iterator: Value) -> Option<Value> {
+    let (run, most) = plain_run(heap, iterator)?;
+    require(most > 0)?;
+    let item = match run.source {
+        Some(source) => take_from_container(heap, source)?,
+        None => run.first,
+    };
+    run.pass(heap, 1).and(Some(item))
+}
+
+/// Moves over all the next items that are already side by side in a list or a tuple, or are all the same.
+pub fn take_run(heap: &mut Heap, iterator: Value, items: &mut Vec<Value>) -> Option<()> {
+    let plain = plain_run(heap, iterator);
+    let (source, most) =
+        plain.map_or((Some(iterator), usize::MAX), |(run, most)| (run.source, most));
+    let mut pay = |heap: &Heap, count: usize| {
+        heap.reserve(items.len().checked_add(count)?.checked_mul(VALUE_BYTES)?).ok()?;
+        items.reserve(count);
+        heap.charge_bytes(count * VALUE_BYTES).ok()
+    };
+    let count = match (source, plain) {
+        (Some(source), _) => {
+            let Iter { class, source: sequence, position, .. } = *state_mut(heap, source).ok()?;
+            require(
+                matches!(class, Type::ListIterator | Type::TupleIterator) && !sequence.is_none(),
+            )?;
+            let rest = heap.items(sequence).ok()?.get(position as usize..)?;
+            let count = rest.len().min(most);
+            pay(heap, count)?;
+            items.extend_from_slice(&rest[..count]);
+            state_mut(heap, source).ok()?.position += count as i64;
+            count
+        }
+        (None, Some((Run { kind: Kind::Repeat, first, .. }, _))) => {
+            pay(heap, most)?;
+            items.resize(items.len() + most, first);
+            most
+        }
+        _ => return None,
+    };
+    plain?.0.pass(heap, count as i64)
+}
+
+#[derive(Clone, Copy)]
+struct Run {
+    kind: Kind,
+    state: Value,
+    /// The first value in the state.
+    first: Value,
+    source: Option<Value>,
+}
+
+/// Where an iterator's next items come from, and the most that it would pass on as they are.
+#[inline(always)]
+fn plain_run(heap: &mut Heap, iterator: Value) -> Option<(Run, usize)> {
+    let &Object::Iterator(Iter { class: Type::Itertool, source: state, extra, position }) =
+        heap.peek(iterator)?
+    else {
+        return None;
+    };
+    let (kind, Object::List(values)) = (*KINDS.get(position as usize)?, heap.peek_mut(state)?)
+    else {
+        return None;
+    };
+    let (source, most) = match (kind, &values[..]) {
+        (Kind::Count, [number, step]) => {
+            (None, number.as_int()?.checked_add(step.as_int()?).and(Some(1))?)
+        }
+        (Kind::Repeat, [_, left]) => (None, left.as_int()?),
+        (Kind::Chain, [current]) => (Some(current.as_int()? as usize), i64::MAX),
+        (Kind::Slice, &[taken, wanted, stop, step]) if taken == wanted && step == Value::int(1) => {
+            (Some(0), stop.as_int().unwrap_or(i64::MAX).checked_sub(taken.as_int()?)?)
+        }
+        _ => return None,
+    };
+    let (first, Object::Tuple(sources)) = (values[0], heap.peek(extra)?) else { return None };
+    let source = source.map_or(Some(None), |at| sources.get(at).copied().map(Some))?;
+    Some((Run { kind, state, first, source }, most.try_into().ok()?))
+}
+
+impl Run {
+    /// Notes that so many items have been given.
+    #[inline(always)]
+    fn pass(self, heap: &mut Heap, count: i64) -> Option<()> {
+        if self.kind == Kind::Chain {
+            return Some(());
+        }
+        let Object::List(values) = heap.peek_mut(self.state)? else { return None };
+        let [first, second] = values.first_chunk_mut()?;
+        match self.kind {
+            Kind::Count => *first = Value::int(first.as_int()? + second.as_int()?),
+            Kind::Repeat => *second = Value::int(second.as_int()? - count),
+            _ => [*first, *second] = [Value::int(first.as_int()? + count); 2],
+        }
+        Some(())
+    }
 }
 
 /// The next item, if the iterator has not ended before.
@@ -142,7 +244,7 @@ fn next_selection(heap: &mut Heap, kind: Kind, state: Value) -> Result<Option<Va
         .filter(|pools| pools.len() == indices.len())
         .ok_or_else(malformed)?;
     heap.charge(indices.len())?;
-    let mut selection = Vec::with_capacity(indices.len());
+    let mut selection = smallvec::SmallVec::with_capacity(indices.len());
     let mut places = smallvec::SmallVec::<[(usize, usize); 12]>::new();
     for (pool, index) in pools.iter().zip(indices) {
         let (pool, index) = (heap.items(*pool)?, index.as_int().ok_or_else(malformed)? as usize);
@@ -155,7 +257,7 @@ fn next_selection(heap: &mut Heap, kind: Kind, state: Value) -> Result<Option<Va
     if !has_next {
         state.clear();
     }
-    heap.new_tuple(selection).map(Some)
+    heap.allocate(Object::Tuple(selection)).map(Some)
 }
 
 /// Each place is its index and the size of its pool. Returns `false` if this was the last tuple.

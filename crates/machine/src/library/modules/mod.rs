@@ -14,13 +14,13 @@ mod itertools_steps;
 pub mod json;
 mod operator;
 mod random;
-mod records;
+pub mod records;
 mod shortcuts;
 mod sre;
 mod unicodedata;
 
 pub use collections::ring::{length_of_deque, next_of_deque};
-pub use shortcuts::{cache_hit, named_tuple};
+pub use shortcuts::{cache_hit, remembered_by_abc};
 
 use super::Native;
 
@@ -41,6 +41,7 @@ pub const NATIVES: &[&[Native]] = &[
 ];
 
 pub const SHORTCUTS: &[super::shortcut::Shortcuts] = &[
+    super::quick::PRELUDE_SHORTCUTS,
     copy::SHORTCUTS,
     csv::SHORTCUTS,
     csv::IO_SHORTCUTS,
@@ -50,6 +51,8 @@ pub const SHORTCUTS: &[super::shortcut::Shortcuts] = &[
     operator::SHORTCUTS,
     shortcuts::ABC_SHORTCUTS,
     shortcuts::COLLECTION_SHORTCUTS,
+    shortcuts::COUNTER_SHORTCUTS,
+    operator::FUNCTION_SHORTCUTS,
     shortcuts::RECORD_SHORTCUTS,
     sre::SHORTCUTS,
     sre::FUNCTION_SHORTCUTS,

@@ -1,14 +1,53 @@
-//! The shortcuts of `itemgetter` and `attrgetter`.
+//! The shortcuts of `operator`.
 
 use smallvec::SmallVec;
 
+use crate::bytecode::BinaryOp::*;
+use crate::bytecode::Comparison::*;
+use crate::bytecode::Op;
 use crate::heap::Heap;
-use crate::interpreter::{plain_attribute, plain_item};
-use crate::library::shortcut::Shortcuts;
+use crate::interpreter::{common_call, common_case, plain_attribute, plain_item, plain_method};
+use crate::library::shortcut::{Shortcuts, require};
 use crate::value::Value;
 
-pub const SHORTCUTS: Shortcuts =
-    ("_operator", &[("itemgetter.__call__", items), ("attrgetter.__call__", attributes)]);
+pub const SHORTCUTS: Shortcuts = (
+    "_operator",
+    &[
+        ("itemgetter.__call__", items),
+        ("attrgetter.__call__", attributes),
+        ("methodcaller.__call__", call_method),
+    ],
+);
+
+pub const FUNCTION_SHORTCUTS: Shortcuts = (
+    "operator",
+    &[
+        ("add", |heap, args| common_case(heap, Op::Binary(Add), args)),
+        ("sub", |heap, args| common_case(heap, Op::Binary(Subtract), args)),
+        ("mul", |heap, args| common_case(heap, Op::Binary(Multiply), args)),
+        ("truediv", |heap, args| common_case(heap, Op::Binary(Divide), args)),
+        ("eq", |heap, args| common_case(heap, Op::Compare(Equal), args)),
+        ("ne", |heap, args| common_case(heap, Op::Compare(NotEqual), args)),
+        ("lt", |heap, args| common_case(heap, Op::Compare(Less), args)),
+        ("le", |heap, args| common_case(heap, Op::Compare(LessOrEqual), args)),
+        ("gt", |heap, args| common_case(heap, Op::Compare(Greater), args)),
+        ("ge", |heap, args| common_case(heap, Op::Compare(GreaterOrEqual), args)),
+    ],
+);
+
+/// Of a built-in method.
+fn call_method(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    let &[caller, object] = args else { return None };
+    let &[name, given, keywords] = heap.items(heap.slot(caller, "_call")?).ok()? else {
+        return None;
+    };
+    require(name.is_short_str() && heap.dict(keywords).ok()?.is_empty())?;
+    let [function, receiver] = plain_method(heap, object, name)?;
+    require(function.as_native().is_some() && receiver == object)?;
+    let mut arguments = SmallVec::<[Value; 4]>::from_slice(&[receiver]);
+    arguments.extend_from_slice(heap.items(given).ok().filter(|it| it.len() < 4)?);
+    common_call(heap, function, &arguments)
+}
 
 pub fn items(heap: &mut Heap, args: &[Value]) -> Option<Value> {
     let &[getter, container] = args else { return None };

@@ -106,8 +106,8 @@ def namedtuple(typename, field_names, *, rename=False, defaults=None, module=Non
         "_fields": names,
         "_field_defaults": dict(zip(names[required:], defaults or ())),
         "__new__": (new := staticmethod(__new__)),
-        # `named_tuple` in shortcuts.rs does the work of this `__new__`, unless a subclass has its own.
-        "__plain_new__": (new, len(names)),
+        # `construct` in records.rs does the work of this `__new__`, unless a subclass has its own.
+        "__plain_new__": (new, len(names), signature),
         "_make": classmethod(_make),
         "_replace": _replace,
         "_asdict": _asdict,

@@ -8,7 +8,9 @@ use smallvec::{SmallVec, smallvec};
 use crate::bytecode::Origin;
 use crate::error::{Result, fault, type_error};
 use crate::heap::{Heap, Instance, Object};
+use crate::interpreter::is_plainly_concrete;
 use crate::interpreter::{missing_arguments, too_many_arguments};
+use crate::library::shortcut::{Known, require};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::types::Type;
@@ -41,13 +43,79 @@ fn bind(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 type Values = SmallVec<[Value; 8]>;
 
+/// A call of the class of a named tuple or of a dataclass, if the program has no say in it. The names are those of
+/// the last arguments.
+pub fn construct(
+    heap: &mut Heap,
+    class: Value,
+    arguments: &[Value],
+    names: &[Value],
+) -> Option<Value> {
+    let Object::Class(defined) = heap.peek(class)? else { return None };
+    let attribute = |name| heap.inherited(class, name).ok();
+    let (new, initializer) = (const { Value::name("__new__") }, const { Value::name("__init__") });
+    let (positional, named) =
+        arguments.split_at_checked(arguments.len().checked_sub(names.len())?)?;
+    let keywords = names.iter().copied().zip(named.iter().copied());
+    let Some(initializer) = attribute(initializer)? else {
+        let own = attribute(const { Value::name("__plain_new__") })??;
+        let &[own_new, count, ref signature @ ..] = heap.items(own).ok()? else { return None };
+        require(defined.builtin == Type::Tuple && is_plainly_concrete(heap, defined))?;
+        // With a value for each field, it does not matter whether the program has assigned other defaults.
+        require(attribute(new)? == Some(own_new) && count == Value::count(arguments.len()))?;
+        heap.pay(arguments.len() * FUEL_PER_FIELD)?;
+        let fields = match names {
+            [] => heap.new_tuple(arguments),
+            _ => heap.new_tuple(&bound(heap, *signature.first()?, positional, keywords).ok()?[..]),
+        };
+        return heap.new_instance(class, fields.ok()?).ok();
+    };
+    let [signature, fields, marker, is_frozen, factories] = *plan_of(heap, initializer)?;
+    require(defined.builtin == Type::Object && is_plainly_concrete(heap, defined))?;
+    require(attribute(new)?.is_none())?;
+    require(is_frozen == Value::TRUE || heap.lacks(class, const { Value::name("__setattr__") }))?;
+    let values = bound(heap, signature, positional, keywords).ok()?;
+    let mut entries = Vec::from_iter(heap.items(fields).ok()?.iter().copied().zip(values));
+    for (at, (name, value)) in entries.iter_mut().enumerate() {
+        require(!name.is_none() && heap.is_plain_field(class, *name).ok()?)?;
+        if *value == marker {
+            *value = super::shortcuts::empty(heap, *heap.items(factories).ok()?.get(at)?)?;
+        }
+    }
+    heap.with_slots(class, entries)
+}
+
+/// What `_quick_initializer` in `dataclasses.py` was given, if it made this function.
+fn plan_of(heap: &Heap, function: Value) -> Option<&[Value; 5]> {
+    let [Object::Function(function), Object::Function(model)] =
+        [heap.peek(function)?, heap.peek(heap.known(Known::QuickInitializer)?)?]
+    else {
+        return None;
+    };
+    require(function.routine == model.routine)?;
+    function.cells.iter().find_map(|cell| {
+        let Object::Cell(held) = heap.peek(*cell)? else { return None };
+        let Object::Tuple(plan) = heap.peek(*held)? else { return None };
+        plan.first_chunk()
+    })
+}
+
 fn bound_values(heap: &Heap, [signature, positional, keywords]: [Value; 3]) -> Result<Values> {
+    bound(heap, signature, heap.items(positional)?, heap.dict(keywords)?.iter())
+}
+
+fn bound(
+    heap: &Heap,
+    signature: Value,
+    positional: &[Value],
+    keywords: impl Iterator<Item = (Value, Value)>,
+) -> Result<Values> {
     let &[name, by_position, by_keyword, defaults, required] = heap.items(signature)? else {
         return Err(fault("a bad signature"));
     };
     let error =
         |problem: &str| type_error(format!("{}() {problem}", heap.str(&name).unwrap_or("")));
-    let (positional, by_position) = (heap.items(positional)?, heap.items(by_position)?);
+    let by_position = heap.items(by_position)?;
     let (defaults, by_keyword) = (heap.items(defaults)?, heap.dict(by_keyword)?);
     let default = |field: &Value| defaults.get(field.as_int()? as usize).copied();
     if positional.len() > by_position.len() {
@@ -64,7 +132,7 @@ fn bound_values(heap: &Heap, [signature, positional, keywords]: [Value; 3]) -> R
     for (field, value) in by_position.iter().zip(positional) {
         *slot(&mut values, *field)? = *value;
     }
-    for (keyword, value) in heap.dict(keywords)?.iter() {
+    for (keyword, value) in keywords {
         let problem = match heap.lookup(by_keyword, keyword)? {
             None => "got an unexpected keyword argument",
             Some(field) if std::mem::replace(slot(&mut values, field)?, value).is_unbound() => {
@@ -108,7 +176,7 @@ fn bound_values(heap: &Heap, [signature, positional, keywords]: [Value; 3]) -> R
 fn fill(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [object, plan, positional, keywords] = args.exactly()?;
     let heap = &mut machine.heap;
-    let &[signature, names, marker, is_frozen] = heap.items(plan)? else {
+    let &[signature, names, marker, is_frozen, ..] = heap.items(plan)? else {
         return Err(fault("a bad plan"));
     };
     let Some(instance) = unwatched(heap, object, is_frozen)? else { return Ok(Value::FALSE) };
@@ -171,19 +239,26 @@ fn store(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 /// `values(object, names)`: a tuple of these attributes, or `None` unless all are the object's own.
 fn values(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let [object, names] = args.exactly()?;
-    let heap = &machine.heap;
+    values_of(&mut machine.heap, args.exactly()?)
+}
+
+/// Its shortcut.
+pub fn own_values(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    values_of(heap, args.try_into().ok()?).ok()
+}
+
+fn values_of(heap: &mut Heap, [object, names]: [Value; 2]) -> Result<Value> {
     let Some(instance) = heap.instance(object)? else { return Ok(Value::NONE) };
     let (names, attributes) = (heap.items(names)?, heap.dict(instance.attributes)?);
     heap.charge(names.len() * FUEL_PER_FIELD)?;
-    let mut values = Vec::with_capacity(names.len());
+    let mut values = SmallVec::with_capacity(names.len());
     for name in names {
         match heap.lookup(attributes, *name)? {
             Some(value) if heap.is_plain_field(instance.class, *name)? => values.push(value),
             _ => return Ok(Value::NONE),
         }
     }
-    machine.heap.new_tuple(values)
+    heap.allocate(Object::Tuple(values))
 }
 
 /// `namespace(value)`: a new dict of the attributes that a class, instance or function itself holds.

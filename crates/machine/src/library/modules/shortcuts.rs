@@ -1,7 +1,7 @@
 //! Calls into the library's Python that are so common that they are answered natively where that is easy.
 //! Each gives `None`, having changed nothing, if the Python must run.
 
-use super::collections::ring;
+use super::collections::{self, ring};
 use crate::error::Result;
 use crate::heap::{Dict, Heap, Object};
 use crate::library::shortcut::{Known, Shortcuts, require};
@@ -12,8 +12,18 @@ pub const RECORD_SHORTCUTS: Shortcuts = ("_records", &[("_record", record)]);
 pub const ABC_SHORTCUTS: Shortcuts = ("_abc", &[("_abc_instancecheck", remembered_instance_check)]);
 pub const COLLECTION_SHORTCUTS: Shortcuts = (
     "_collections",
-    &[("defaultdict.__missing__", fill_in_default), ("deque.__getitem__", ring::item)],
+    &[
+        ("defaultdict.__missing__", fill_in_default),
+        ("deque.__getitem__", ring::item),
+        ("deque.__iter__", ring::forwards),
+        ("deque.extend", ring::fill),
+        ("deque.rotate", ring::turn),
+        ("_note_change", |heap, args| collections::note_change(heap, *args.first()?)),
+        ("OrderedDict.move_to_end", collections::move_to_back),
+    ],
 );
+pub const COUNTER_SHORTCUTS: Shortcuts =
+    ("collections", &[("Counter.__missing__", |_, _| Some(Value::int(0)))]);
 
 const FUEL: usize = 6;
 
@@ -57,28 +67,21 @@ pub fn cache_hit(heap: &mut Heap, wrapper: Value, arguments: &[Value]) -> Result
     Ok(Some(result))
 }
 
-/// A call of a named tuple's class with one positional argument for each field.
-pub fn named_tuple(heap: &mut Heap, class: Value, arguments: &[Value]) -> Result<Option<Value>> {
-    if heap.builtin_ancestor(class)? != Type::Tuple {
-        return Ok(None);
-    }
-    let attribute = |name| heap.inherited(class, name);
-    let Some(own) = attribute(const { Value::name("__plain_new__") })? else { return Ok(None) };
-    let is_plain = matches!(heap.items(own), Ok(&[new, count]) if count == Value::count(arguments.len())
-        && attribute(const { Value::name("__new__") })? == Some(new));
-    if !is_plain || attribute(const { Value::name("__init__") })?.is_some() {
-        return Ok(None);
-    }
-    heap.charge(FUEL)?;
-    let fields = heap.new_tuple(arguments)?;
-    heap.new_instance(class, fields).map(Some)
-}
-
 fn record(heap: &mut Heap, args: &[Value]) -> Option<Value> {
     let &[class, fields] = args else { return None };
     require(heap.class(class).ok()??.builtin == Type::Tuple)?;
     let fields = heap.new_tuple(heap.items(fields).ok()?.to_vec()).ok()?;
     heap.new_instance(class, fields).ok()
+}
+
+/// `isinstance`, if the class's metaclass is `ABCMeta` itself and has answered for the instance's class before.
+pub fn remembered_by_abc(heap: &mut Heap, class: Value, instance: Value) -> Option<Value> {
+    let metaclass = heap.class(class).ok()??.metaclass();
+    require(metaclass == heap.known(Known::AbcMeta))?;
+    let check = heap.class_attribute(metaclass?, "__instancecheck__").ok()??;
+    let Object::Function(check) = heap.peek(check)? else { return None };
+    require(heap.program().module_of(check.routine).name == "abc")?;
+    remembered_instance_check(heap, &[class, instance])
 }
 
 fn remembered_instance_check(heap: &mut Heap, args: &[Value]) -> Option<Value> {
@@ -100,13 +103,21 @@ fn fill_in_default(heap: &mut Heap, args: &[Value]) -> Option<Value> {
     let Object::Instance(instance) = *heap.peek(mapping)? else { return None };
     require(matches!(heap.peek(instance.payload)?, Object::Dict(_)))?;
     require(heap.lacks(instance.class, const { Value::name("__setitem__") }))?;
-    let value = match heap.slot(mapping, "_factory__")?.as_type()? {
-        Type::Int => Value::int(0),
-        Type::Float => Value::float(0.0),
-        Type::List => heap.new_list(Vec::new()).ok()?,
-        Type::Dict => heap.new_dict().ok()?,
-        Type::Set => heap.allocate(Object::Set(Dict::default())).ok()?,
-        _ => return None,
-    };
+    let value = empty(heap, heap.slot(mapping, "_factory__")?)?;
     heap.insert(instance.payload, key, value).ok().and(Some(value))
+}
+
+/// What one of the usual factories gives.
+pub(super) fn empty(heap: &mut Heap, factory: Value) -> Option<Value> {
+    if heap.known(Known::Decimal) == Some(factory) {
+        return crate::interpreter::common_call(heap, factory, &[]);
+    }
+    match factory.as_type()? {
+        Type::Int => Some(Value::int(0)),
+        Type::Float => Some(Value::float(0.0)),
+        Type::List => heap.new_list(Vec::new()).ok(),
+        Type::Dict => heap.new_dict().ok(),
+        Type::Set => heap.allocate(Object::Set(Dict::default())).ok(),
+        _ => None,
+    }
 }

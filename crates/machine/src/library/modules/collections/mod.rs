@@ -72,6 +72,29 @@ fn move_to_end(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     Ok(Value::TRUE)
 }
 
+/// The shortcut of `_note_change`, for all changes but the first.
+pub fn note_change(heap: &mut Heap, ordered: Value) -> Option<Value> {
+    let changes = heap.slot(ordered, "_changes__")?.as_int()?.checked_add(1)?;
+    heap.set_slot(ordered, "_changes__", Value::int(changes)).and(Some(Value::NONE))
+}
+
+/// The shortcut of `OrderedDict.move_to_end`.
+pub fn move_to_back(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    let &[ordered, key, Value::TRUE] = args else { return None };
+    let dict = heap.plain(ordered).ok()?;
+    let Object::Dict(table) = heap.peek(dict)? else { return None };
+    // Once the entry has been taken out, there must be room to put it back.
+    let position =
+        heap.find(table, key).ok()?.filter(|_| heap.has_room(2 * crate::heap::ENTRY_BYTES))?;
+    let table = heap.dict_mut(dict).ok()?;
+    table.drop_trailing_holes();
+    if position + 1 < table.entries().len() {
+        note_change(heap, ordered)?;
+        heap.move_to_back(dict, position).ok()?;
+    }
+    Some(Value::NONE)
+}
+
 /// `guarded(ordered, iterator)` makes a dict's new iterator notice the changes of an `OrderedDict`, and returns it.
 fn guarded(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let (heap, [ordered, iterator]) = (&mut machine.heap, args.exactly()?);

@@ -5,6 +5,7 @@
 
 use crate::error::{Result, fault, raise};
 use crate::heap::{Heap, Iter, Object, VALUE_BYTES};
+use crate::library::shortcut::require;
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::types::Type;
@@ -19,10 +20,14 @@ const CAPACITY_MIN: usize = 4;
 /// Only a method binds to an instance, and only a built-in class has native ones. So the five that
 /// must be quick belong to `object`, under names that no program can look up.
 pub const NATIVES: &[Native] = &[
-    Native::method("object._deque_append", |machine, args| push(machine, args, End::Right)),
-    Native::method("object._deque_appendleft", |machine, args| push(machine, args, End::Left)),
-    Native::method("object._deque_pop", |machine, args| pop(machine, args, End::Right)),
-    Native::method("object._deque_popleft", |machine, args| pop(machine, args, End::Left)),
+    Native::method("object._deque_append", |m, args| {
+        push(&mut m.heap, args.exactly()?, End::Right)
+    }),
+    Native::method("object._deque_appendleft", |m, args| {
+        push(&mut m.heap, args.exactly()?, End::Left)
+    }),
+    Native::method("object._deque_pop", |m, args| pop(&mut m.heap, args.exactly()?, End::Right)),
+    Native::method("object._deque_popleft", |m, args| pop(&mut m.heap, args.exactly()?, End::Left)),
     Native::method("object._deque_length", |machine, args| {
         let list = list_of(&machine.heap, args.exactly::<1>()?[0])?;
         Ok(Value::count(Ring::of(&machine.heap, list)?.length))
@@ -34,6 +39,14 @@ pub const NATIVES: &[Native] = &[
     Native::function("ring.slot", slot),
     Native::function("ring.items", items),
     Native::function("ring.rotate", rotate),
+];
+
+/// None of these changes anything before it fails.
+pub const SHORTCUTS: crate::library::quick::Table = &[
+    ("object._deque_append", |heap, args| push(heap, args.try_into().ok()?, End::Right).ok()),
+    ("object._deque_appendleft", |heap, args| push(heap, args.try_into().ok()?, End::Left).ok()),
+    ("object._deque_pop", |heap, args| pop(heap, args.try_into().ok()?, End::Right).ok()),
+    ("object._deque_popleft", |heap, args| pop(heap, args.try_into().ok()?, End::Left).ok()),
 ];
 
 #[derive(Clone, Copy)]
@@ -51,9 +64,7 @@ struct Ring {
     capacity: usize,
 }
 
-fn push(machine: &mut Machine, args: Args<'_>, end: End) -> Result<Value> {
-    let [deque, item] = args.exactly()?;
-    let heap = &mut machine.heap;
+fn push(heap: &mut Heap, [deque, item]: [Value; 2], end: End) -> Result<Value> {
     let list = list_of(heap, deque)?;
     let mut ring = Ring::of(heap, list)?;
     if ring.length == ring.capacity {
@@ -68,9 +79,7 @@ fn push(machine: &mut Machine, args: Args<'_>, end: End) -> Result<Value> {
     Ok(Value::NONE)
 }
 
-fn pop(machine: &mut Machine, args: Args<'_>, end: End) -> Result<Value> {
-    let [deque] = args.exactly()?;
-    let heap = &mut machine.heap;
+fn pop(heap: &mut Heap, [deque]: [Value; 1], end: End) -> Result<Value> {
     let list = list_of(heap, deque)?;
     let mut ring = Ring::of(heap, list)?;
     if ring.length == 0 {
@@ -123,8 +132,50 @@ pub fn length_of_deque(heap: &Heap, value: Value) -> Result<Option<usize>> {
 
 /// An iterator holds the ring, its version, and as its position how many items are left.
 fn iterator(machine: &mut Machine, args: Args<'_>, class: Type) -> Result<Value> {
-    let [source] = args.exactly()?;
-    let heap = &mut machine.heap;
+    iterator_over(&mut machine.heap, args.exactly::<1>()?[0], class)
+}
+
+/// The shortcut of `deque.__iter__`.
+pub fn forwards(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    iterator_over(heap, heap.slot(*args.first()?, "_ring__")?, Type::DequeIterator).ok()
+}
+
+/// The shortcut of `deque.extend`, for an empty one with no bound.
+pub fn fill(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    let &[deque, items] = args else { return None };
+    let ring = Ring::of(heap, heap.slot(deque, "_ring__")?).ok()?;
+    require(ring.length == 0 && ring.maxlen.is_none())?;
+    require(matches!(heap.peek(items)?, Object::List(_) | Object::Tuple(_)))?;
+    let length = Some(heap.items(items).ok()?.len()).filter(|it| *it > 0)?;
+    heap.grow(length * VALUE_BYTES).ok()?;
+    let mut filled =
+        [&heap.items(ring.list).ok()?[..HEADER_VALUES], heap.items(items).ok()?].concat();
+    Ring { length, head: 0, ..ring }.write_header(&mut filled);
+    *heap.list_mut(ring.list).ok()? = filled;
+    Some(Value::NONE)
+}
+
+/// The shortcut of `deque.rotate`.
+pub fn turn(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    rotate_by(heap, heap.slot(*args.first()?, "_ring__")?, args.get(1)?.as_int()?).ok()
+}
+
+/// The next item of a forward iterator, if there is one and the deque has not changed.
+#[inline(never)]
+pub fn take_plainly(heap: &mut Heap, iterator: Value) -> Option<Value> {
+    let &mut Object::Iterator(Iter { source, extra, position, .. }) = heap.peek_mut(iterator)?
+    else {
+        return None;
+    };
+    let Object::List(values) = heap.peek(source)? else { return None };
+    let ring = Ring::parse(source, values).filter(|_| values[VERSION] == extra && position > 0)?;
+    let item = values[ring.slot(ring.length.checked_sub(position as usize)?)];
+    let Object::Iterator(state) = heap.peek_mut(iterator)? else { return None };
+    state.position -= 1;
+    Some(item)
+}
+
+fn iterator_over(heap: &mut Heap, source: Value, class: Type) -> Result<Value> {
     let position = Ring::of(heap, source)?.length as i64;
     let extra = heap.items(source)?[VERSION];
     heap.allocate(Object::Iterator(Iter { class, source, extra, position }))
@@ -173,7 +224,10 @@ fn items(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 fn rotate(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [list, steps] = args.exactly()?;
     let steps = machine.index_i64(steps)?;
-    let heap = &mut machine.heap;
+    rotate_by(&mut machine.heap, list, steps)
+}
+
+fn rotate_by(heap: &mut Heap, list: Value, steps: i64) -> Result<Value> {
     let mut ring = Ring::of(heap, list)?;
     if ring.length > 1 {
         let right = steps.rem_euclid(ring.length as i64) as usize;
@@ -202,13 +256,15 @@ impl End {
 impl Ring {
     #[inline]
     fn of(heap: &Heap, list: Value) -> Result<Ring> {
-        let parse = |values: &[Value]| {
-            let ([length, _, maxlen, head], slots) = values.split_first_chunk()?;
-            let within = |it: &Value| Some(it.as_int()? as usize).filter(|it| *it <= slots.len());
-            let (length, head) = (within(length)?, within(head)?);
-            Some(Ring { list, length, maxlen: maxlen.as_int(), head, capacity: slots.len() })
-        };
-        parse(heap.items(list)?).ok_or_else(|| fault("a deque was damaged"))
+        Ring::parse(list, heap.items(list)?).ok_or_else(|| fault("a deque was damaged"))
+    }
+
+    #[inline(always)]
+    fn parse(list: Value, values: &[Value]) -> Option<Ring> {
+        let ([length, _, maxlen, head], slots) = values.split_first_chunk()?;
+        let within = |it: &Value| Some(it.as_int()? as usize).filter(|it| *it <= slots.len());
+        let (length, head) = (within(length)?, within(head)?);
+        Some(Ring { list, length, maxlen: maxlen.as_int(), head, capacity: slots.len() })
     }
 
     #[inline]

@@ -15,6 +15,8 @@ pub struct Context {
     pub(super) precision: Precision,
     /// The least and the greatest exponent of a first digit.
     pub(super) limits: [i64; 2],
+    /// A coefficient below this is within the precision and the limits, with any exponent that can be packed.
+    pub(super) exact_below: u64,
     object: Value,
     /// The greatest loss that is known to be flagged already, and not trapped.
     recorded: Loss,
@@ -72,10 +74,14 @@ impl Context {
         };
         let ([digits, mode, lowest, highest, clamp], shared) = attributes(heap, object, names)?;
         let digits = digits.as_int().filter(|digits| (1..MAGNITUDE_MAX).contains(digits))?;
+        let limits = [lowest.as_int()?, highest.as_int()?];
+        let is_wide = limits[0] <= i8::MIN.into() && limits[1] > 2 * i64::from(i8::MAX);
+        let exact_below = if is_wide { 10u64.pow(digits.min(19) as u32) } else { 0 };
         (clamp.as_int()? == 0).then_some(Context {
             class: shared[0],
             precision: Precision { digits, rounding: rounding(mode)? },
-            limits: [lowest.as_int()?, highest.as_int()?],
+            limits,
+            exact_below,
             object,
             recorded: Loss::Nothing,
         })

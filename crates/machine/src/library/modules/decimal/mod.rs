@@ -8,6 +8,7 @@
 mod arithmetic;
 mod context;
 mod keys;
+mod money;
 mod text;
 
 use std::cmp::Ordering;
@@ -297,8 +298,18 @@ fn read<C: Coefficient>(heap: &Heap, value: Value) -> Option<Finite<C>> {
 }
 
 /// An operator's instruction.
+#[inline(always)]
+pub fn operate(heap: &mut Heap, op: BinaryOp, left: Value, right: Value) -> Option<Value> {
+    match money::exact_result(heap, op, left, right) {
+        Some((class, packed)) => {
+            heap.new_packed(class, packed, Value::NONE).filter(|_| heap.pay(SMALL_FUEL).is_some())
+        }
+        None => operate_and_round(heap, op, [left, right]),
+    }
+}
+
 #[inline(never)]
-pub fn operate(heap: &mut Heap, op: BinaryOp, [left, right]: [Value; 2]) -> Option<Value> {
+fn operate_and_round(heap: &mut Heap, op: BinaryOp, [left, right]: [Value; 2]) -> Option<Value> {
     let numbers = [read_small(heap, left)?, read_small(heap, right)?];
     let class = class_of(heap, left).or_else(|| class_of(heap, right))?;
     let context = Context::of(heap, Value::NONE, class)?;

@@ -59,11 +59,6 @@ pub fn is_word(code: u32, is_unicode: bool) -> bool {
 /// The categories are numbered as `CHCODES` is in `re._constants`. Each odd one negates the one before it.
 #[inline(always)]
 fn in_category(category: u32, code: u32) -> bool {
-    /// For each ASCII character, a bit for each category.
-    static OF_ASCII: LazyLock<[u32; 128]> = LazyLock::new(|| {
-        let bit = |category, code| u32::from(look_up_category(category, code)) << category;
-        std::array::from_fn(|code| (0..u32::BITS).map(|category| bit(category, code as u32)).sum())
-    });
     match OF_ASCII.get(code as usize) {
         Some(categories) => categories.rotate_right(category) & 1 == 1,
         None => look_up_category(category, code),
@@ -128,4 +123,59 @@ fn in_any_part(code: Code, mut pc: usize, character: u32, steps: &mut usize) -> 
         }
         (pc, *steps) = (pc + length, *steps + 1);
     }
+}
+
+/// For each ASCII character, a bit for each category.
+static OF_ASCII: LazyLock<[u32; 128]> = LazyLock::new(|| {
+    let bit = |category, code| u32::from(look_up_category(category, code)) << category;
+    std::array::from_fn(|code| (0..u32::BITS).map(|category| bit(category, code as u32)).sum())
+});
+
+/// How many of these bytes are ASCII characters that the test at `pc` surely accepts, one after another.
+#[inline]
+pub fn ascii_run(code: Code, mut pc: usize, text: &[u8]) -> usize {
+    /// A set with more parts is left to [`in_set`].
+    const PARTS_MAX: usize = 6;
+    let from = |least: u32| u128::MAX.checked_shl(least).unwrap_or(0);
+    let between = |least, most: u32| from(least) & !from(most.saturating_add(1));
+    let (mut members, mut categories, mut is_negated) = (0u128, 0u32, code.word(pc) != op::IN);
+    match (code.word(pc), code.word(pc + 1)) {
+        (op::ANY, _) => members = 1 << b'\n',
+        (op::NOT_LITERAL, other) => members = between(other, other),
+        (op::IN, _) => {
+            pc += 2;
+            for part in 0.. {
+                let first = code.word(pc + 1);
+                let (more, length) = match code.word(pc) {
+                    0 => break,
+                    _ if part == PARTS_MAX => return 0,
+                    op::LITERAL => (between(first, first), 2),
+                    op::RANGE => (between(first, code.word(pc + 2)), 3),
+                    op::CHARSET => {
+                        ((0..4).map(|at| u128::from(code.word(pc + 1 + at)) << (32 * at)).sum(), 9)
+                    }
+                    op::CATEGORY => {
+                        categories |= 1u32.rotate_left(first);
+                        (0, 2)
+                    }
+                    op::NEGATE if part == 0 => {
+                        is_negated = true;
+                        (0, 1)
+                    }
+                    _ => return 0,
+                };
+                (members, pc) = (members | more, pc + length);
+            }
+        }
+        _ => return 0,
+    }
+    let (table, members) = (&*OF_ASCII, members.to_le_bytes());
+    let is_accepted = |byte: &&u8| {
+        table.get(usize::from(**byte)).is_some_and(|own| {
+            (own & categories != 0
+                || members[usize::from(**byte / 8 % 16)] >> (**byte % 8) & 1 == 1)
+                != is_negated
+        })
+    };
+    text.iter().take_while(is_accepted).count()
 }

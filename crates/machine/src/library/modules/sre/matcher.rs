@@ -6,7 +6,7 @@
 
 use smallvec::{SmallVec, smallvec};
 
-use super::classes::{Case, in_set, is_word};
+use super::classes::{Case, ascii_run, in_set, is_word};
 use super::{Code, Subject, op};
 use crate::error::Result;
 use crate::heap::Heap;
@@ -358,7 +358,11 @@ impl<'a> Matcher<'a> {
 
     /// Takes up to so many characters that the instruction matches. Returns their count, and where they end.
     fn take(&mut self, pc: usize, mut at: usize, most: u32) -> Result<(u32, usize)> {
-        let mut count = 0;
+        let rest = self.subject.bytes.get(at..).unwrap_or_default();
+        let rest = &rest[..rest.len().min(most as usize).min(STEPS_BETWEEN_CHECKS)];
+        let run = ascii_run(self.code, pc, rest);
+        let mut count = run as u32;
+        (at, self.steps) = (at + run, self.steps + run);
         while count < most
             && let Some(next) = self.one(pc, at)
         {

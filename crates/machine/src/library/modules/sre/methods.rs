@@ -128,6 +128,13 @@ fn piece(heap: &mut Heap, text: Value, span: [Value; 2], default: Value) -> Opti
     if span[0].as_int()? < 0 {
         return Some(default);
     }
+    if let Some(Object::Str { text, chars }) = heap.peek(text)
+        && *chars == text.len()
+        && let Some(short) =
+            Value::short_if_ascii(text.as_bytes().get(index(span[0])?..index(span[1])?)?)
+    {
+        return Some(short);
+    }
     part::<str>(heap, text, bytes_between(heap, text, span)?).ok()
 }
 

@@ -161,15 +161,17 @@ fn marks(
     matcher.pay()?;
     let Some((from, to)) = found? else { return Ok(None) };
     let base = start as i64 + subject.distance(heap, first, from)?;
-    let mut numbers = Marks::new();
-    for group in 0..=groups as u32 {
+    let mut numbers = Marks::from_elem(Value::int(-1), 2 * groups + 3);
+    for (group, pair) in (0u32..).zip(numbers.as_chunks_mut().0) {
         let span = group.checked_sub(1).map_or(Some((from, to)), |group| matcher.group(group));
-        for mark in [span.map(|it| it.0), span.map(|it| it.1)] {
-            let distance = mark.map(|mark| subject.distance(heap, from, mark)).transpose()?;
-            numbers.push(Value::int(distance.map_or(-1, |distance| base + distance)));
+        if let Some((start, end)) = span {
+            let position =
+                |mark| subject.distance(heap, from, mark).map(|it| Value::int(base + it));
+            *pair = [position(start)?, position(end)?];
         }
     }
-    numbers.push(matcher.last_group.map_or(Value::NONE, |group| Value::int(group.into())));
+    numbers[2 * groups + 2] =
+        matcher.last_group.map_or(Value::NONE, |group| Value::int(group.into()));
     Ok(Some(numbers))
 }
 

@@ -174,15 +174,15 @@ class Pattern:
                 parts = _parse_template(self, repl)
         search, left = _search(self, string, 0, _END), range(count).stop or _END
         text, pieces, done, count = search[2], [], 0, 0
-        for marks in _all_marks(search) if left > 0 else ():
+        following = _Scanner(search).search
+        while count < left and (found := following()) is not None:
+            marks = found._marks
             pieces.append(text[done:marks[0]])
             if not is_function:
                 pieces.append(repl if parts is None else _expand(parts, text, marks))
-            elif (piece := repl(_new_match(search, marks))) is not None:
+            elif (piece := repl(found)) is not None:
                 pieces.append(piece)
             done, count = marks[1], count + 1
-            if count == left:
-                break
         pieces.append(text[done:])
         return text[:0].join(pieces), count
 

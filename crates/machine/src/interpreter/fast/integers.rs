@@ -1,0 +1,298 @@
+//! Loops that only compute with small integers.
+//!
+//! Such a loop looks at the types of its slots once, and then works on their bare numbers. Each result also stays in
+//! an *accumulator*, which is one of the host's registers, so a step need not wait for the last one's store. Before
+//! anything unusual, such as an overflow or the loop's end, it stops, and the inner loop runs that instruction.
+
+use std::ops::RangeInclusive;
+
+use super::container::item;
+use super::dash::WINDOW_SLOTS;
+use super::registers::{Instruction, IntOp, Jump, Position, Slot};
+use super::require;
+use crate::bytecode::{BinaryOp, Comparison};
+use crate::heap::Heap;
+use crate::library::number::small_binary;
+use crate::program::Routine;
+use crate::types::Type;
+use crate::value::Value;
+
+/// A longer loop is not looked at, which keeps the search for loops linear.
+const INSTRUCTIONS_MAX: usize = 64;
+
+type Slots = [Value; WINDOW_SLOTS];
+
+pub(super) struct IntegerLoop {
+    steps: Box<[Step]>,
+    /// For each step, the instruction that it is part of; and then the one after the loop.
+    origins: Box<[u32]>,
+    /// The variables that it uses, which must all hold integers; and its operands, which hold nothing between turns.
+    variables: Box<[Slot]>,
+    operands: Box<[Slot]>,
+    /// That of a `for` loop, which must be over a range.
+    iterator: Option<Slot>,
+}
+
+/// The slot for the result comes first. The left operand is the accumulator.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+enum Step {
+    Read(Slot),
+    Write(Slot),
+    Constant(Slot, i64),
+    Global(Slot, u32),
+    /// The accumulator is the key, and this slot has the container.
+    Item(Slot, Slot),
+    Add(Slot, Slot),
+    Multiply(Slot, Slot),
+    Binary(Slot, BinaryOp, Slot),
+    AddConstant(Slot, i64),
+    MultiplyConstant(Slot, i64),
+    ModuloConstant(Slot, i64),
+    WithConstant(Slot, IntOp, i64),
+    BinaryConstant(Slot, BinaryOp, i64),
+    Next(Slot),
+    /// These jump to a step, unless that is [`OUTSIDE`].
+    Go(Jump),
+    If(bool, Comparison, Slot, Jump),
+    IfConstant(bool, Comparison, i32, Jump),
+    /// A jump to the first step, if that is a `Next` and the second a `Read`, and those two.
+    Again(Slot, Slot, i32),
+}
+
+const OUTSIDE: u32 = u32::MAX;
+
+impl IntegerLoop {
+    /// The last of these instructions jumps back to the first.
+    pub(super) fn of(
+        routine: &Routine,
+        code: &[Instruction],
+        positions: &[Position],
+        span: RangeInclusive<usize>,
+    ) -> Option<IntegerLoop> {
+        let head = *span.start();
+        let body = code.get(span).filter(|it| (1..=INSTRUCTIONS_MAX).contains(&it.len()))?;
+        let translated: Vec<_> =
+            body.iter().map(|it| translate(routine, *it)).collect::<Option<_>>()?;
+        let is_target =
+            |at| translated.iter().any(|(_, step)| { *step }.jump().is_some_and(|it| it.to == at));
+        let (mut steps, mut origins, mut used, mut held) = (vec![], vec![], vec![], None);
+        for (at, &(left, step)) in (head as u32..).zip(&translated) {
+            require(at == head as u32 || !matches!(step, Step::Next(_)))?;
+            held = held.filter(|_| !is_target(at));
+            steps.extend(left.filter(|_| left != held).map(Step::Read).into_iter().chain([step]));
+            origins.resize(steps.len(), at);
+            let [result, right] = step.slots();
+            held = result.or(left);
+            used.extend([result, left, right].into_iter().flatten());
+        }
+        require(
+            !steps
+                .iter()
+                .any(|it| matches!(it, Step::Item(_, container) if used.contains(container))),
+        )?;
+        for jump in steps.iter_mut().filter_map(Step::jump) {
+            jump.to = origins.iter().position(|it| *it == jump.to).map_or(OUTSIDE, |it| it as u32);
+        }
+        if let [Step::Next(to), Step::Read(from), .., ref mut last @ Step::Go(jump)] = steps[..] {
+            *last = Step::Again(to, from, jump.skipped);
+        }
+        origins.push((head + body.len()) as u32);
+        used.sort_unstable();
+        used.dedup();
+        let (variables, operands) =
+            used.split_at(used.partition_point(|it| u32::from(*it) < positions[head].top));
+        Some(IntegerLoop {
+            steps: steps.into(),
+            origins: origins.into(),
+            variables: variables.into(),
+            operands: operands.into(),
+            iterator: if let Instruction::Next(_, iterator, _) = body[0] {
+                Some(iterator)
+            } else {
+                None
+            },
+        })
+    }
+
+    /// Starts at the first instruction, and returns the one to run next. It keeps `credit` as the inner loop does.
+    #[inline(always)]
+    pub(super) fn run(&self, heap: &mut Heap, slots: &mut Slots, credit: &mut i64) -> usize {
+        let has_integers =
+            self.variables.iter().all(|it| slots[usize::from(*it)].as_int().is_some());
+        let step = if has_integers { self.enter(heap, slots, credit) } else { None };
+        self.origins[step.unwrap_or(0)] as usize
+    }
+
+    #[inline(never)]
+    fn enter(&self, heap: &mut Heap, slots: &mut Slots, credit: &mut i64) -> Option<usize> {
+        let iterator = self.iterator.map(|it| slots[usize::from(it)]);
+        let mut counter = Counter::default();
+        if let Some(iterator) = iterator {
+            let state =
+                heap.young_iterator(iterator).filter(|it| it.class == Type::RangeIterator)?;
+            let (stop, stride) = (state.source.as_int()?, state.extra.as_int()?);
+            require(stride > 0 && stop.checked_add(stride).is_some())?;
+            counter = Counter { next: state.position, stop, stride };
+        }
+        self.operands.iter().for_each(|it| slots[usize::from(*it)] = Value::int(0));
+        let mut turn = Turn { heap, slots, counter, credit: *credit, at: 0, accumulator: 0 };
+        while let Some(step) = self.steps.get(turn.at)
+            && turn.step(step).is_some()
+        {}
+        let Turn { counter, at, .. } = turn;
+        *credit = turn.credit;
+        if let Some(state) = iterator.and_then(|it| heap.young_iterator(it)) {
+            state.position = counter.next;
+        }
+        Some(at)
+    }
+}
+
+/// The slot of an instruction's left operand, and its step.
+fn translate(routine: &Routine, instruction: Instruction) -> Option<(Option<Slot>, Step)> {
+    use Instruction as I;
+    let constant = |index: u32| routine.constants[index as usize].as_int();
+    Some(match instruction {
+        I::Move(to, from) => (Some(from), Step::Write(to)),
+        I::Load(to, index) => (None, Step::Constant(to, constant(index)?)),
+        I::Global(to, slot) => (None, Step::Global(to, slot)),
+        I::Item(to, container, key) => (Some(key), Step::Item(to, container)),
+        I::Add(to, a, b) => (Some(a), Step::Add(to, b)),
+        I::Multiply(to, a, b) => (Some(a), Step::Multiply(to, b)),
+        I::Subtract(to, a, b) => (Some(a), Step::Binary(to, BinaryOp::Subtract, b)),
+        I::Xor(to, a, b) => (Some(a), Step::Binary(to, BinaryOp::Xor, b)),
+        I::Binary(_, BinaryOp::Divide, ..) | I::BinaryConstant(_, BinaryOp::Divide, ..) => {
+            return None;
+        }
+        I::Binary(to, op, a, b) => (Some(a), Step::Binary(to, op, b)),
+        I::WithInt(to, IntOp::Add, a, b) => (Some(a), Step::AddConstant(to, b)),
+        I::WithInt(to, IntOp::Multiply, a, b) => (Some(a), Step::MultiplyConstant(to, b)),
+        I::WithInt(to, IntOp::Modulo, a, b) => (Some(a), Step::ModuloConstant(to, b)),
+        I::WithInt(to, op, a, b) => (Some(a), Step::WithConstant(to, op, b)),
+        I::BinaryConstant(to, op, a, b) => (Some(a), Step::BinaryConstant(to, op, constant(b)?)),
+        I::Next(to, ..) => (None, Step::Next(to)),
+        I::Jump(jump) | I::Loop(.., jump) => (None, Step::Go(jump)),
+        I::If(when, a, jump) => (Some(a), Step::IfConstant(when, Comparison::NotEqual, 0, jump)),
+        I::IfCompare(when, op, a, b, jump) => (Some(a), Step::If(when, op, b, jump)),
+        I::IfCompareInt(when, op, a, b, jump) => (Some(a), Step::IfConstant(when, op, b, jump)),
+        _ => return None,
+    })
+}
+
+impl Step {
+    fn jump(&mut self) -> Option<&mut Jump> {
+        let (Step::Go(jump) | Step::If(.., jump) | Step::IfConstant(.., jump)) = self else {
+            return None;
+        };
+        Some(jump)
+    }
+
+    /// Those of its result and of its right operand.
+    fn slots(self) -> [Option<Slot>; 2] {
+        use Step::*;
+        match self {
+            Add(to, right) | Multiply(to, right) | Binary(to, _, right) | Again(to, right, _) => {
+                [Some(to), Some(right)]
+            }
+            Write(to) | Constant(to, _) | Global(to, _) | Item(to, _) | Next(to) => {
+                [Some(to), None]
+            }
+            AddConstant(to, _) | MultiplyConstant(to, _) | ModuloConstant(to, _) => {
+                [Some(to), None]
+            }
+            WithConstant(to, ..) | BinaryConstant(to, ..) => [Some(to), None],
+            Read(right) | If(_, _, right, _) => [None, Some(right)],
+            Go(_) | IfConstant(..) => [None, None],
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Counter {
+    next: i64,
+    stop: i64,
+    stride: i64,
+}
+
+struct Turn<'a> {
+    heap: &'a Heap,
+    slots: &'a mut Slots,
+    counter: Counter,
+    credit: i64,
+    at: usize,
+    accumulator: i64,
+}
+
+impl Turn<'_> {
+    #[inline(always)]
+    fn step(&mut self, step: &Step) -> Option<()> {
+        use Step::*;
+        let left = self.accumulator;
+        let (to, result) = match *step {
+            Read(from) => (from, *self.slot(from)),
+            Write(to) => (to, left),
+            Constant(to, number) => (to, number),
+            Global(to, slot) => (to, self.heap.global_or_builtin(slot)?.as_int()?),
+            Item(to, container) => {
+                (to, integer_item(self.heap, self.slots[usize::from(container)], left)?)
+            }
+            Add(to, right) => (to, left.checked_add(*self.slot(right))?),
+            Multiply(to, right) => (to, left.checked_mul(*self.slot(right))?),
+            Binary(to, op, right) => (to, small_binary(op, left, *self.slot(right))?.as_int()?),
+            AddConstant(to, right) => (to, IntOp::Add.apply(left, right)?),
+            MultiplyConstant(to, right) => (to, IntOp::Multiply.apply(left, right)?),
+            ModuloConstant(to, right) => (to, IntOp::Modulo.apply(left, right)?),
+            WithConstant(to, op, right) => (to, op.apply(left, right)?),
+            BinaryConstant(to, op, right) => (to, small_binary(op, left, right)?.as_int()?),
+            Next(to) => (to, self.count()?),
+            Go(jump) => return self.jump_if(true, jump),
+            If(when, op, right, jump) => {
+                let order = left.cmp(self.slot(right));
+                return self.jump_if(op.holds(Some(order)) == when, jump);
+            }
+            IfConstant(when, op, right, jump) => {
+                return self.jump_if(op.holds(Some(left.cmp(&right.into()))) == when, jump);
+            }
+            Again(to, from, skipped) => {
+                require(self.credit >= 0)?;
+                *self.slot(to) = self.count()?;
+                self.credit += i64::from(skipped);
+                (self.accumulator, self.at) = (*self.slot(from), 2);
+                return Some(());
+            }
+        };
+        (*self.slot(to), self.accumulator) = (result, result);
+        self.at += 1;
+        Some(())
+    }
+
+    #[inline(always)]
+    fn slot(&mut self, slot: Slot) -> &mut i64 {
+        self.slots[usize::from(slot)].known_int()
+    }
+
+    #[inline(always)]
+    fn count(&mut self) -> Option<i64> {
+        let number = self.counter.next;
+        require(number < self.counter.stop)?;
+        self.counter.next += self.counter.stride;
+        self.credit -= 1;
+        Some(number)
+    }
+
+    #[inline(always)]
+    fn jump_if(&mut self, is_taken: bool, Jump { to, skipped }: Jump) -> Option<()> {
+        if is_taken {
+            require(self.credit >= 0 && to != OUTSIDE)?;
+            self.credit += i64::from(skipped);
+        }
+        self.at = if is_taken { to as usize } else { self.at + 1 };
+        Some(())
+    }
+}
+
+#[inline(never)]
+fn integer_item(heap: &Heap, container: Value, key: i64) -> Option<i64> {
+    item(heap, container, Value::int(key))?.as_int()
+}

@@ -1,0 +1,106 @@
+//! Methods of lists, dicts and sets, and the prelude's helpers for displays, calls and `with`.
+
+use super::builtins::only;
+use crate::heap::{DictPart, Heap, Object, VALUE_BYTES};
+use crate::library::shortcut::{Shortcuts, require};
+use crate::types::Type;
+use crate::value::Value;
+
+pub const TABLE: super::Table = &[
+    ("dict.get", |heap, args| {
+        let (&[dict, key] | &[dict, key, _]) = args else { return None };
+        let found = heap.lookup(heap.dict(plain_dict(heap, dict)?).ok()?, key).ok()?;
+        Some(found.or(args.get(2).copied()).unwrap_or(Value::NONE))
+    }),
+    ("dict.setdefault", |heap, args| {
+        let &[dict, key, default] = args else { return None };
+        let dict = plain_dict(heap, dict)?;
+        let found = heap.lookup(heap.dict(dict).ok()?, key).ok()?;
+        found.or_else(|| heap.insert(dict, key, default).ok().and(Some(default)))
+    }),
+    ("dict.pop", |heap, args| {
+        let (&[dict, key] | &[dict, key, _]) = args else { return None };
+        heap.remove(plain_dict(heap, dict)?, key).ok()?.or(args.get(2).copied())
+    }),
+    ("dict.items", |heap, args| view(heap, args, DictPart::Items)),
+    ("dict.keys", |heap, args| view(heap, args, DictPart::Keys)),
+    ("dict.values", |heap, args| view(heap, args, DictPart::Values)),
+    ("list.append", |heap, args| {
+        let &[list, item] = args else { return None };
+        require(matches!(heap.peek(list)?, Object::List(_)))?;
+        heap.append_freely(list, item)
+            .or_else(|| heap.append(list, item).ok())
+            .and(Some(Value::NONE))
+    }),
+    ("list.pop", |heap, args| {
+        let Object::List(items) = heap.peek_mut(only(args)?)? else { return None };
+        items.pop()
+    }),
+    ("set.add", |heap, args| {
+        let &[set, member] = args else { return None };
+        require(matches!(heap.peek(set)?, Object::Set(_)))?;
+        heap.insert(set, member, Value::NONE).ok().and(Some(Value::NONE))
+    }),
+];
+
+pub const PRELUDE_SHORTCUTS: Shortcuts = (
+    "builtins",
+    &[
+        ("_extend", extend),
+        ("_merge", fill_empty_dict),
+        ("_merge_keywords", fill_empty_dict),
+        ("_needs_init", needs_no_init),
+        ("_with_methods", with_methods),
+    ],
+);
+
+/// A dict, or the one in an instance of a subclass.
+#[inline(always)]
+fn plain_dict(heap: &Heap, value: Value) -> Option<Value> {
+    match heap.peek(value)? {
+        Object::Dict(_) => Some(value),
+        Object::Instance(it) => {
+            matches!(heap.peek(it.payload)?, Object::Dict(_)).then_some(it.payload)
+        }
+        _ => None,
+    }
+}
+
+fn view(heap: &mut Heap, args: &[Value], part: DictPart) -> Option<Value> {
+    heap.allocate(Object::DictView { dict: plain_dict(heap, only(args)?)?, part }).ok()
+}
+
+fn extend(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    let &[list, more] = args else { return None };
+    require(matches!(heap.peek(more)?, Object::List(_) | Object::Tuple(_)))?;
+    heap.grow(heap.items(more).ok()?.len() * VALUE_BYTES).ok()?;
+    let more = smallvec::SmallVec::<[Value; 8]>::from_slice(heap.items(more).ok()?);
+    heap.list_mut(list).ok()?.extend_from_slice(&more);
+    Some(list)
+}
+
+fn fill_empty_dict(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    let &[target, source] = args else { return None };
+    heap.copy_into_empty(target, source).ok()?.then_some(target)
+}
+
+fn with_methods(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    let receiver = only(args)?;
+    let class = heap.instance(receiver).ok()??.class;
+    let mut bound = |name| {
+        let function = heap.inherited(class, name).ok()??;
+        require(crate::interpreter::binds_as_method(heap, function))?;
+        heap.allocate(Object::Method { function, receiver }).ok()
+    };
+    let methods =
+        [bound(const { Value::name("__enter__") })?, bound(const { Value::name("__exit__") })?];
+    heap.new_tuple(methods).ok()
+}
+
+fn needs_no_init(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    let class = heap.instance(*args.first()?).ok()??.class;
+    let builtin = heap.class(class).ok()??.builtin;
+    require(matches!(builtin, Type::Object | Type::Tuple | Type::Str | Type::Int | Type::Float))?;
+    require(!heap.lacks(class, const { Value::name("__new__") }))?;
+    heap.lacks(class, const { Value::name("__init__") }).then_some(Value::FALSE)
+}

@@ -1,0 +1,126 @@
+//! Methods of ASCII strings that are no longer than a line.
+
+use smallvec::SmallVec;
+
+use super::builtins::only;
+use crate::heap::{Heap, Object};
+use crate::library::shortcut::require;
+use crate::value::Value;
+
+const LINE_BYTES_MAX: usize = 256;
+const BYTES_PER_FUEL: usize = 8;
+
+type Line = SmallVec<[u8; 64]>;
+
+pub const TABLE: super::Table = &[
+    ("str.endswith", |heap, args| has_end(heap, args, <[u8]>::ends_with)),
+    ("str.startswith", |heap, args| has_end(heap, args, <[u8]>::starts_with)),
+    ("str.isalnum", |heap, args| are_all(heap, args, u8::is_ascii_alphanumeric)),
+    ("str.isalpha", |heap, args| are_all(heap, args, u8::is_ascii_alphabetic)),
+    ("str.isdigit", |heap, args| are_all(heap, args, u8::is_ascii_digit)),
+    ("str.isspace", |heap, args| are_all(heap, args, is_space)),
+    ("str.lower", |heap, args| convert(heap, args, <[u8]>::make_ascii_lowercase)),
+    ("str.upper", |heap, args| convert(heap, args, <[u8]>::make_ascii_uppercase)),
+    ("str.strip", |heap, args| strip(heap, args, [true, true])),
+    ("str.lstrip", |heap, args| strip(heap, args, [true, false])),
+    ("str.rstrip", |heap, args| strip(heap, args, [false, true])),
+    ("str.split", split),
+    ("str.join", join),
+];
+
+/// The text of such a string, once a pass over it has been paid for.
+#[inline(always)]
+fn line<'a>(heap: &'a Heap, value: &'a Value) -> Option<&'a [u8]> {
+    let text = match heap.peek(*value) {
+        None => value.as_short_bytes().filter(|_| value.is_short_ascii())?,
+        Some(Object::Str { text, chars }) if *chars == text.len() && *chars <= LINE_BYTES_MAX => {
+            text.as_bytes()
+        }
+        Some(_) => return None,
+    };
+    heap.pay(text.len() / BYTES_PER_FUEL).and(Some(text))
+}
+
+fn is_space(byte: &u8) -> bool {
+    matches!(byte, b'\t'..=b'\r' | 0x1c..=b' ')
+}
+
+#[inline(always)]
+fn has_end(heap: &Heap, args: &[Value], test: fn(&[u8], &[u8]) -> bool) -> Option<Value> {
+    let [text, end] = args else { return None };
+    let ends = match heap.peek(*end) {
+        Some(Object::Tuple(ends)) if ends.len() <= BYTES_PER_FUEL => ends,
+        _ => std::slice::from_ref(end),
+    };
+    let text = heap.exact_str(text)?;
+    for end in ends {
+        if test(text, end.as_short_bytes()?) {
+            return Some(Value::TRUE);
+        }
+    }
+    Some(Value::FALSE)
+}
+
+#[inline(always)]
+fn are_all(heap: &Heap, args: &[Value], test: fn(&u8) -> bool) -> Option<Value> {
+    line(heap, &only(args)?).map(|text| Value::bool(!text.is_empty() && text.iter().all(test)))
+}
+
+#[inline(always)]
+fn convert(heap: &mut Heap, args: &[Value], change: fn(&mut [u8])) -> Option<Value> {
+    let mut text = Line::from_slice(line(heap, &only(args)?)?);
+    change(&mut text);
+    heap.str_of(&text)
+}
+
+#[inline(always)]
+fn strip(heap: &mut Heap, args: &[Value], [at_start, at_end]: [bool; 2]) -> Option<Value> {
+    let (whole, set) = match args {
+        [text] => (line(heap, text)?, None),
+        [text, set] => (line(heap, text)?, Some(set.as_short_bytes()?)),
+        _ => return None,
+    };
+    let goes = |byte: &&u8| set.map_or_else(|| is_space(byte), |set| set.contains(byte));
+    let text = &whole[if at_start { whole.iter().take_while(goes).count() } else { 0 }..];
+    let text =
+        &text[..text.len() - if at_end { text.iter().rev().take_while(goes).count() } else { 0 }];
+    if text.len() == whole.len() {
+        return Some(args[0]);
+    }
+    match Value::short_if_ascii(text) {
+        None => heap.str_of(&Line::from_slice(text)),
+        short => short,
+    }
+}
+
+/// At each occurrence of one character, or at spaces.
+fn split(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    let (text, separator) = match args {
+        [text] => (text, None),
+        [text, separator] => {
+            (text, Some(<[u8; 1]>::try_from(separator.as_short_bytes()?).ok()?[0]))
+        }
+        _ => return None,
+    };
+    let (text, mut parts) = (Line::from_slice(line(heap, text)?), Vec::new());
+    for part in text.split(|byte| separator.map_or_else(|| is_space(byte), |it| it == *byte)) {
+        if separator.is_some() || !part.is_empty() {
+            parts.push(heap.str_of(part)?);
+        }
+    }
+    heap.pay(parts.len())?;
+    heap.new_list(parts).ok()
+}
+
+fn join(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    let [separator, parts] = args else { return None };
+    let Object::List(parts) = heap.peek(*parts)? else { return None };
+    let (separator, mut text) = (separator.as_short_bytes()?, Line::new());
+    require(parts.len() <= LINE_BYTES_MAX / BYTES_PER_FUEL)?;
+    for (at, part) in parts.iter().enumerate() {
+        let parts = [if at == 0 { &[] } else { separator }, part.as_short_bytes()?];
+        parts.into_iter().flatten().for_each(|byte| text.push(*byte));
+    }
+    heap.pay(parts.len())?;
+    heap.str_of(&text)
+}

@@ -1,0 +1,54 @@
+MODULUS = 1009
+
+
+def forecast(state, turns):
+    for turn in range(turns):
+        state = (state * 48271 + 11) % 2147483647
+        state ^= (state >> 7) + turn
+    return state
+
+
+def outgrows_a_word(number):
+    for turn in range(3, 200, 3):
+        number = number * 3 - turn
+    return number, turn
+
+
+def collatz(number):
+    steps = 0
+    while number != 1:
+        number = 3 * number + 1 if number & 1 else number // 2
+        steps += 1
+    return steps
+
+
+def weighted(weights, total=0):
+    for at in range(len(weights) + 1):
+        if at % 4 == 3:
+            continue
+        total = (weights[at] * at - total) % MODULUS
+        if total == 777:
+            break
+    return total
+
+
+def divides(start, stop, step):
+    total = 0
+    for number in range(start, stop, step):
+        total += (1000 // number) << 1
+    return total
+
+
+print(forecast(1, 60), forecast(-5, 9), forecast(True, 3), outgrows_a_word(7), outgrows_a_word(0.5))
+print(collatz(27), divides(9, 0, -1), divides(2**63 - 9, 2**63 - 1, 3))
+for attempt in (
+    lambda: weighted([5, -3, 8, 0, 2, 2.5, 7]),
+    lambda: weighted(dict.fromkeys(range(9), 2**62)),
+    lambda: weighted(b"pallets"),
+    lambda: divides(-9, 9, 1),
+):
+    try:
+        print(attempt())
+    except (LookupError, ZeroDivisionError) as error:
+        print(type(error).__name__)
+print(weighted([0, 1, 389]))
