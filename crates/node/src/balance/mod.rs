@@ -257,7 +257,9 @@ impl Balancer {
         mean: Load,
     ) -> Option<NodeId> {
         let (own, relief) = (self.load(), self.weigh(lead.load));
-        let is_too_large = lead.agents > SHED_AGENTS_MAX && self.health.status != Status::Slow;
+        // A place that is most of this node's load would make its next leader look just as slow.
+        let is_too_large = (lead.agents > SHED_AGENTS_MAX || relief > own / 2)
+            && self.health.status != Status::Slow;
         let must_stay = lead.is_tied || is_too_large || !self.pauses.is_over(lead.group);
         if must_stay || relief <= own / NEGLIGIBLE_DIVISOR || own < mean + relief / 2 {
             return None;

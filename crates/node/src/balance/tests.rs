@@ -44,6 +44,18 @@ fn a_busy_node_sheds_its_excess_and_no_more() {
 }
 
 #[test]
+fn a_node_keeps_the_place_that_is_most_of_its_load_and_sheds_the_others() {
+    assert_eq!(plan([900, 10, 20], &[(600, ME), (100, ME), (100, ME)], false), [(1, A), (2, B)]);
+}
+
+#[test]
+fn a_neighbour_with_fewer_cores_counts_as_busier() {
+    let mut report = LoadReport { cores: 2, ..load_report(100) };
+    report.scale_to(8);
+    assert_eq!((report.load, report.ceiling, report.weigh(10)), (400, Some(2000), 40));
+}
+
+#[test]
 fn a_passing_surge_moves_nothing_and_nor_does_a_load_without_a_queue() {
     let mut balancer = Balancer::default();
     let surges = [600, 600, 300, 600, 600].map(|load| (load, Status::Overloaded));
