@@ -36,6 +36,10 @@ def store_files(site: Site, node: str) -> set[Path]:
     return set((site._data(node) / "store" / "tables").iterdir())
 
 
+def stored_mb(site: Site) -> int:
+    return sum(it.stat().st_size for it in store_files(site, "n0") if it.exists()) // MB
+
+
 def value_of(key: str, size: int = 20_000) -> str:
     return hashlib.shake_128(key.encode()).hexdigest(size // 2)
 
@@ -119,19 +123,44 @@ def one_half_is_old() -> str:
         return f"{len(rows)} rows"
 
 
+def another_nodes_store() -> str:
+    """A node's store is replaced by a copy of another's, with the same checkpoints. It sets that aside."""
+    with Site(3, 1) as site:
+        rows: Rows = {}
+        add_rows(site, rows)
+        site.kill(*site.nodes)
+        shutil.rmtree(site._data("n0") / "store")
+        shutil.copytree(site._data("n1") / "store", site._data("n0") / "store")
+        site.heal()
+        require((site._data("n0") / "damaged-1" / "store").exists(), "n0 has accepted the store of n1")
+        require(site.dump("inventory") == rows, "the rows are wrong")
+        return "n0 caught up"
+
+
+def dropped_table() -> str:
+    """A table of half a million rows is dropped and made again. None comes back in a restart, but their space does."""
+    with Site(3, 1) as site:
+        site.load("inventory", [("depot-0", f"k{it}", value_of(str(it), 60)) for it in range(500_000)])
+        wait_until(lambda: stored_mb(site) > 10, "the rows are flushed")
+        site.command("table", "drop", "inventory", "--force")
+        site.command("table", "create", "inventory")
+        site.load("inventory", [("depot-0", "k7", "new")])
+        wait_until(lambda: stored_mb(site) < 2, "the store shrinks", 60)
+        site.kill(*site.nodes)
+        site.heal()
+        require(site.dump("inventory") == {("depot-0", "k7"): "new"}, "the new table has other rows")
+        return "all are gone"
+
+
 def space_returns() -> str:
     """Rows are deleted on a disk that has plenty of room. Most of their space comes back."""
     with Site(1, 1) as site:
         require(stock(site, "b", "depot-0", 100, is_random=True), "the rows were not written")
-
-        def stored_mb() -> int:
-            return sum(it.stat().st_size for it in store_files(site, "n0") if it.exists()) // MB
-
-        wait_until(lambda: stored_mb() > 50, "the rows are flushed")
+        wait_until(lambda: stored_mb(site) > 50, "the rows are flushed")
         keys = [f"s{shelf}/{row}" for shelf in range(2) for row in range(45)]
         require(site.transact("n0", "depot-0", deletes(keys), 30)[0] == 200, "the rows cannot be deleted")
-        wait_until(lambda: stored_mb() < 15, "the store shrinks", 60)
-        return f"{stored_mb()} MB are left"
+        wait_until(lambda: stored_mb(site) < 15, "the store shrinks", 60)
+        return f"{stored_mb(site)} MB are left"
 
 
 def pretend_hosts_of(site: Site, host_mb: int) -> None:
@@ -193,6 +222,8 @@ CASES: dict[str, Callable[[], str]] = {
     "power-cuts": power_cuts,
     "damage-while-running": damage_while_running,
     "one-half-is-old": one_half_is_old,
+    "another-nodes-store": another_nodes_store,
+    "dropped-table": dropped_table,
     "space-returns": space_returns,
     "rows-beyond-memory": rows_beyond_memory,
     "agents-beyond-memory": agents_beyond_memory,

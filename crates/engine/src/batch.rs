@@ -2,9 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lsm_tree::Slice;
-
-use crate::keys::{Space, join_tail, tail_of};
+use crate::keys::{HEAD_BYTES, Space, join_tail, tail_of};
 
 /// A smaller value is packed beside its key, which saves an allocation. A larger one is not copied twice.
 const PACKED_BYTES_MAX: usize = 1024;
@@ -12,14 +10,18 @@ const PACKED_BYTES_MAX: usize = 1024;
 #[derive(Default)]
 pub struct Batch {
     spaces: BTreeMap<Space, Changes>,
+    /// Prefixes of stored keys.
+    pub(crate) cleared: Vec<Vec<u8>>,
 }
 
 #[derive(Default)]
 struct Changes {
     /// Keys and values, as they are stored.
     packed: Vec<u8>,
-    large: Vec<Slice>,
+    large: Vec<Box<[u8]>>,
     changes: Vec<Change>,
+    /// They count as made before `changes`.
+    earlier: Vec<Change>,
 }
 
 struct Change {
@@ -36,10 +38,28 @@ enum Value {
 }
 
 impl Batch {
+    /// Deletes all the keys with this prefix that earlier batches have set, at a cost that does not depend on their
+    /// number. The prefix may have 4 KiB at most.
+    pub fn clear(&mut self, space: Space, prefix: &[u8]) {
+        assert!(prefix.len() <= HEAD_BYTES, "the keys with so long a prefix are not one range");
+        self.cleared.push(space.head(prefix));
+    }
+
+    /// Deletes a stored key, unless the batch sets it.
+    pub(crate) fn delete_first(&mut self, key: &[u8]) {
+        let Changes { packed, earlier, .. } = self.spaces.entry(Space::of(key)).or_default();
+        earlier.push(Change {
+            at: packed.len(),
+            key_bytes: key.len() as u16,
+            value: Value::Deleted,
+        });
+        packed.extend_from_slice(key);
+    }
+
     /// With `None` it deletes the key. Of two changes to one key, the later counts.
     pub fn set(&mut self, space: Space, key: &[u8], value: Option<&[u8]>) {
         let joined = tail_of(key).zip(value).map(|(tail, value)| join_tail(tail, value));
-        let Changes { packed, large, changes } = self.spaces.entry(space).or_default();
+        let Changes { packed, large, changes, .. } = self.spaces.entry(space).or_default();
         let at = packed.len();
         space.push_stored_key(key, packed);
         let key_bytes = (packed.len() - at) as u16;
@@ -57,8 +77,9 @@ impl Batch {
         changes.push(Change { at, key_bytes, value });
     }
 
-    pub(crate) fn sorted(&mut self) -> impl Iterator<Item = (Slice, Option<Slice>)> {
-        self.spaces.values_mut().flat_map(|Changes { packed, large, changes }| {
+    pub(crate) fn sorted(&mut self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+        self.spaces.values_mut().flat_map(|Changes { packed, large, changes, earlier }| {
+            changes.splice(..0, earlier.drain(..));
             let (packed, large) = (&*packed, &*large);
             let key = move |change: &Change| &packed[change.at..][..change.key_bytes.into()];
             // The sort is stable, and quick on the sorted runs that replicas add.
@@ -68,10 +89,10 @@ impl Batch {
                 let rest = &packed[change.at + usize::from(change.key_bytes)..];
                 let value = match change.value {
                     Value::Deleted => None,
-                    Value::Packed(bytes) => Some(rest[..bytes.into()].into()),
-                    Value::Large(position) => Some(large[position as usize].clone()),
+                    Value::Packed(bytes) => Some(&rest[..bytes.into()]),
+                    Value::Large(position) => Some(&large[position as usize][..]),
                 };
-                (key(change).into(), value)
+                (key(change), value)
             })
         })
     }

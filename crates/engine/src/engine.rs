@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::file::Folder;
-use crate::keys::Space;
+use crate::keys::{Space, end_of_prefix};
 use crate::merge::merge;
 use crate::policy::{self, Merge};
 use crate::shards::{Key, Shard, Shards};
@@ -19,6 +19,8 @@ use crate::writer::Writer;
 use crate::{Batch, Error, manifest};
 
 const FILES: &str = "tables";
+/// A smaller range is deleted key by key. That bounds the number of holes, which the manifest lists.
+const HOLE_BYTES_MIN: u64 = 128 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -26,19 +28,22 @@ pub struct Options {
     pub cache_bytes: u64,
     /// Of keys and values. A compaction usually needs room for two such files.
     pub file_bytes: u64,
+    /// Stands for the node. A store that was created with another number counts as damaged.
+    pub owner: u64,
 }
 
 impl Default for Options {
     fn default() -> Options {
-        Options { cache_bytes: 64 << 20, file_bytes: 64 << 20 }
+        Options { cache_bytes: 64 << 20, file_bytes: 64 << 20, owner: 0 }
     }
 }
 
-/// Any number of threads may flush and compact at once.
+/// One thread may flush while any number compact.
 pub struct Engine {
     path: PathBuf,
     folder: Arc<Folder>,
     file_bytes: u64,
+    owner: u64,
     /// Held while the manifest is replaced, which waits for syncs.
     committing: Mutex<()>,
     newest: Mutex<Snapshot>,
@@ -63,12 +68,12 @@ impl Engine {
             unlisted.extend(entry?.file_name().to_str().and_then(|it| it.parse::<u64>().ok()));
         }
         if unlisted.is_empty() && !manifest::exists(path)? {
-            manifest::write(path, &Shards::default())?;
+            manifest::write(path, options.owner, &Shards::default())?;
             fs::File::open(path.join(".."))?.sync_all()?;
         }
         let next_id = unlisted.last().map_or(0, |last| last + 1);
         let folder = Folder::new(path.join(FILES), options.cache_bytes, next_id);
-        let shards = manifest::read(path, &folder)?;
+        let shards = manifest::read(path, options.owner, &folder)?;
         // A killed process may have renamed the manifest, and a power cut would bring back the one before.
         fs::File::open(path)?.sync_all()?;
         shards.runs().for_each(|run| _ = unlisted.remove(&run.file.id()));
@@ -77,6 +82,7 @@ impl Engine {
             path: path.to_owned(),
             folder,
             file_bytes: options.file_bytes,
+            owner: options.owner,
             committing: Mutex::default(),
             newest: Mutex::new(Snapshot::new(shards)),
             compactions: Mutex::default(),
@@ -96,20 +102,46 @@ impl Engine {
 
     /// Stores the whole batch durably, or none of it.
     pub fn flush(&self, batch: &mut Batch) -> Result<(), Error> {
+        let holes = self.plan_clearing(batch)?;
         let starts = Vec::from_iter(self.snapshot().shards.0.iter().map(|it| it.from.clone()));
         let mut starts = starts.iter().peekable();
         let mut writer = Writer::new(&self.folder, false, self.file_bytes);
         for (key, value) in batch.sorted() {
-            while starts.next_if(|start| start[..] <= key[..]).is_some() {
+            while starts.next_if(|start| start[..] <= *key).is_some() {
                 writer.end_run();
             }
             writer.add(key, value)?;
         }
         let runs = writer.finish()?;
-        if runs.is_empty() {
+        if runs.is_empty() && holes.is_empty() {
             return Ok(());
         }
-        self.commit(|shards| runs.iter().for_each(|run| shards.push(run)))
+        self.commit(|shards| {
+            for prefix in holes {
+                shards.clear(&prefix, end_of_prefix(prefix.clone()).as_deref())?;
+            }
+            runs.iter().for_each(|run| shards.push(run));
+            Ok(())
+        })
+    }
+
+    /// Adds deletions to the batch for the small ranges that it clears, and gives the prefixes of the others.
+    fn plan_clearing(&self, batch: &mut Batch) -> Result<Vec<Vec<u8>>, Error> {
+        let (snapshot, mut large) = (self.snapshot(), Vec::new());
+        for prefix in batch.cleared.clone() {
+            let (end, mut keys, mut bytes) = (end_of_prefix(prefix.clone()), Vec::new(), 0);
+            let flow = snapshot.entries(&prefix, end.as_deref(), true, |key, value| {
+                keys.push(key.to_vec());
+                bytes += (key.len() + value.len()) as u64;
+                let is_small = bytes < HOLE_BYTES_MIN.min(self.file_bytes);
+                Ok(if is_small { Continue(()) } else { Break(()) })
+            })?;
+            match flow {
+                Break(()) => large.push(prefix),
+                Continue(()) => keys.iter().for_each(|key| batch.delete_first(key)),
+            }
+        }
+        Ok(large)
     }
 
     /// Compactions drop its keys from now on, so later snapshots may have any part of it. This is not stored.
@@ -158,11 +190,10 @@ impl Engine {
     }
 
     fn merge_all(&self, merges: &[Merge]) -> Result<(), Error> {
-        // Bases are most of the bytes, and are seldom rewritten, so only they are worth compressing.
         let (is_base, bytes) = (merges[0].first == 0, merges[0].bytes().max(self.file_bytes));
         let share =
             if is_base { bytes.div_ceil(bytes.div_ceil(self.file_bytes)) } else { u64::MAX };
-        let mut writer = Writer::new(&self.folder, is_base, share);
+        let mut writer = Writer::new(&self.folder, merges[0].compresses(self.file_bytes), share);
         let (forgotten, mut ends) = (self.forgotten.lock().clone(), vec![0]);
         for each in merges {
             let mut from = Some(Vec::new());
@@ -173,27 +204,27 @@ impl Engine {
                         return Ok(Break(()));
                     }
                     if value.is_some() || !is_base {
-                        writer.add(key.into(), value.map(Into::into))?;
+                        writer.add(key, value)?;
                     }
                     Ok(Continue(()))
                 })?;
             }
             ends.push(writer.end_run());
         }
-        let runs = writer.finish()?;
+        let mut runs = writer.finish()?;
         self.commit(|shards| {
-            for (each, ends) in merges.iter().zip(ends.windows(2)) {
-                shards.replace(&each.shard, each.first, &runs[ends[0]..ends[1]]);
-            }
+            merges.iter().zip(ends.windows(2)).try_for_each(|(each, ends)| {
+                shards.replace(&each.shard, each.first, &mut runs[ends[0]..ends[1]])
+            })
         })
     }
 
-    fn commit(&self, change: impl FnOnce(&mut Shards)) -> Result<(), Error> {
+    fn commit(&self, change: impl FnOnce(&mut Shards) -> Result<(), Error>) -> Result<(), Error> {
         let committing = self.committing.lock();
         let old = self.snapshot();
         let mut shards = Shards::clone(&old.shards);
-        change(&mut shards);
-        manifest::write(&self.path, &shards)?;
+        change(&mut shards)?;
+        manifest::write(&self.path, self.owner, &shards)?;
         let listed = BTreeSet::from_iter(shards.runs().map(|run| run.file.id()));
         old.shards.runs().for_each(|run| run.file.set_listed(listed.contains(&run.file.id())));
         let new = Snapshot::new(shards);

@@ -28,12 +28,3 @@ impl From<io::Error> for Error {
         }
     }
 }
-
-impl From<lsm_tree::Error> for Error {
-    fn from(error: lsm_tree::Error) -> Error {
-        match error {
-            lsm_tree::Error::Io(error) => error.into(),
-            other => Error::Damaged(format!("{other:?}")),
-        }
-    }
-}

@@ -1,49 +1,111 @@
-//! One sorted file, in `lsm-tree`'s format, with its index, filter and checksums. This uses parts of that
-//! crate which are public but undocumented, so its version is pinned.
+//! One sorted file: a tree of blocks, three deep.
+//!
+//! The *root* lists the *index blocks*, and each of those lists some blocks of data, with a filter for each. Every
+//! block is listed under its last key, by a [`Handle`] that has its checksum. The manifest has the root's handle, so
+//! a block from any other file or place is noticed. A very large value is a *lone* block: just its bytes.
 
+use std::cell::RefCell;
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use lsm_tree::table::filter::standard_bloom::Builder as Filter;
-use lsm_tree::table::{Block, BlockHandle, IndexBlock};
-use lsm_tree::{Cache, Checksum, CompressionType, DescriptorTable, InternalValue, SeqNo, Table};
-use twox_hash::XxHash3_128;
+use foldhash::quality::FixedState;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+use zstd::bulk::Decompressor;
 
-use crate::Error;
+use crate::block::{Block, take};
+use crate::{Error, filter};
 
-const READ_BYTES: usize = 1 << 20;
+const SCRUB_READ_BYTES: u64 = 1 << 20;
 const OPEN_FILES_MAX: usize = 384;
+const USUAL_BLOCK_BYTES: u64 = 8 << 10;
 
 /// The directory of the files, and what they share.
 pub struct Folder {
     pub path: PathBuf,
-    cache: Arc<Cache>,
-    descriptors: Arc<DescriptorTable>,
+    /// By file and offset.
+    blocks: Cache<(u64, u64), Arc<Block>, ByMemory, FixedState>,
+    descriptors: Cache<u64, Arc<fs::File>>,
     next_id: AtomicU64,
     pub written_bytes: AtomicU64,
 }
 
-pub struct File {
-    table: Table,
-    top_index: IndexBlock,
-    folder: Arc<Folder>,
+#[derive(Clone)]
+struct ByMemory;
+
+impl<K> Weighter<K, Arc<Block>> for ByMemory {
+    fn weight(&self, _: &K, block: &Arc<Block>) -> u64 {
+        block.memory_bytes() as u64
+    }
 }
 
-/// Where a block is, and its last key.
-pub struct Located {
-    pub handle: BlockHandle,
-    pub last_key: Vec<u8>,
+pub struct File {
+    id: u64,
+    root_handle: Handle,
+    root: Block,
+    folder: Arc<Folder>,
+    is_listed: AtomicBool,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Handle {
+    pub offset: u64,
+    pub stored_bytes: usize,
+    /// Its size before compression, if it is compressed.
+    pub plain_bytes: Option<usize>,
+    pub checksum: [u8; 8],
+    pub is_lone: bool,
+    /// Of the file's keys and values, up to this block's last.
+    pub total_bytes: u64,
+}
+
+impl Handle {
+    pub fn end(&self) -> u64 {
+        self.offset + self.stored_bytes as u64
+    }
+
+    /// An entry of the root or of an index block, and its filter.
+    pub fn listed_in(index: &Block, at: usize) -> Result<(Handle, &[u8]), Error> {
+        let mut rest = index.value(at).unwrap_or_default();
+        let garbled = || Error::Damaged("an index is garbled".to_owned());
+        Ok((take(&mut rest).ok_or_else(garbled)?, rest))
+    }
+}
+
+/// The last bytes that one reader has read from a file. It reads ahead, so that several blocks take one request.
+#[derive(Default)]
+pub struct Window {
+    range: Range<u64>,
+    bytes: Vec<u8>,
+    /// How far the next read should go.
+    pub wanted_end: u64,
+}
+
+impl Window {
+    pub fn len(&self) -> u64 {
+        self.bytes.len() as u64
+    }
 }
 
 impl Folder {
     pub fn new(path: PathBuf, cache_bytes: u64, next_id: u64) -> Arc<Folder> {
+        let blocks = (cache_bytes / USUAL_BLOCK_BYTES).max(1) as usize;
         Arc::new(Folder {
             path,
-            cache: Arc::new(Cache::with_capacity_bytes(cache_bytes)),
-            descriptors: Arc::new(DescriptorTable::new(OPEN_FILES_MAX)),
+            blocks: Cache::with(
+                blocks,
+                cache_bytes,
+                ByMemory,
+                FixedState::default(),
+                <_>::default(),
+            ),
+            descriptors: Cache::new(OPEN_FILES_MAX),
             next_id: next_id.into(),
             written_bytes: AtomicU64::default(),
         })
@@ -56,98 +118,174 @@ impl Folder {
     pub fn path_of(&self, id: u64) -> PathBuf {
         self.path.join(id.to_string())
     }
+
+    fn descriptor(&self, id: u64) -> Result<Arc<fs::File>, Error> {
+        if let Some(opened) = self.descriptors.get(&id) {
+            return Ok(opened);
+        }
+        let opened = Arc::new(fs::File::open(self.path_of(id))?);
+        // Readers know better than the kernel how far to read ahead.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&*opened, 0, None, rustix::fs::Advice::Random);
+        self.descriptors.insert(id, opened.clone());
+        Ok(opened)
+    }
+
+    fn damaged(&self, id: u64, how: &str) -> Error {
+        Error::Damaged(format!("{} {how}", self.path_of(id).display()))
+    }
+
+    /// Checks a block, and gives where it is in the window.
+    fn fetch(&self, id: u64, at: &Handle, window: &mut Window) -> Result<Range<usize>, Error> {
+        if at.offset < window.range.start || window.range.end < at.end() {
+            window.range = at.offset..window.wanted_end.max(at.end());
+            window.bytes.resize((window.range.end - at.offset) as usize, 0);
+            self.descriptor(id)?.read_exact_at(&mut window.bytes, at.offset)?;
+        }
+        let start = (at.offset - window.range.start) as usize;
+        let range = start..start + at.stored_bytes;
+        let is_sound = checksum(&window.bytes[range.clone()]) == at.checksum;
+        is_sound.then_some(range).ok_or_else(|| self.damaged(id, "has the wrong checksum"))
+    }
+
+    fn read(&self, id: u64, at: &Handle, window: &mut Window) -> Result<Vec<u8>, Error> {
+        thread_local!(static ZSTD: RefCell<Decompressor<'static>> = RefCell::default());
+        let range = self.fetch(id, at, window)?;
+        match at.plain_bytes {
+            None if range.len() == window.bytes.len() => Ok(std::mem::take(window).bytes),
+            None => Ok(window.bytes[range].to_vec()),
+            Some(bytes) => ZSTD
+                .with_borrow_mut(|zstd| zstd.decompress(&window.bytes[range], bytes))
+                .map_err(|_| self.damaged(id, "cannot be decompressed")),
+        }
+    }
+
+    fn read_block(&self, id: u64, at: &Handle, window: &mut Window) -> Result<Block, Error> {
+        Block::decode(self.read(id, at, window)?).ok_or_else(|| self.damaged(id, "is garbled"))
+    }
+}
+
+pub fn checksum(stored: &[u8]) -> [u8; 8] {
+    XxHash3_64::oneshot(stored).to_le_bytes()
 }
 
 impl File {
-    pub fn open(folder: &Arc<Folder>, id: u64, checksum: u128) -> Result<Arc<File>, Error> {
-        let (path, checksum) = (folder.path_of(id), Checksum::from_raw(checksum));
-        let (cache, descriptors) = (folder.cache.clone(), Some(folder.descriptors.clone()));
-        let table = Table::recover(path, checksum, 0, 0, cache, descriptors, false, false)?;
-        if table.id() != id {
-            return Err(Error::Damaged(format!("{} is another file", table.path.display())));
-        }
-        let opened = fs::File::open(&*table.path)?;
-        let top_index = Block::from_file(&opened, table.regions.tli, CompressionType::None)?;
-        Ok(Arc::new(File { table, top_index: IndexBlock::new(top_index), folder: folder.clone() }))
+    pub fn open(folder: &Arc<Folder>, id: u64, root_handle: Handle) -> Result<Arc<File>, Error> {
+        let root = folder.read_block(id, &root_handle, &mut Window::default())?;
+        Ok(Arc::new(File { id, root_handle, root, folder: folder.clone(), is_listed: true.into() }))
     }
 
     pub fn id(&self) -> u64 {
-        self.table.id()
+        self.id
     }
 
-    pub fn checksum(&self) -> u128 {
-        self.table.checksum().into_u128()
+    pub fn root_handle(&self) -> Handle {
+        self.root_handle
     }
 
     pub fn disk_bytes(&self) -> u64 {
-        let last = self.table.regions.metadata;
-        *last.offset() + u64::from(last.size())
+        self.root_handle.end()
     }
 
     /// An unlisted file is deleted once nothing reads it.
     pub fn set_listed(&self, is_listed: bool) {
-        self.table.is_deleted.store(!is_listed, Ordering::Release);
+        self.is_listed.store(is_listed, Ordering::Release);
     }
 
-    pub fn get(&self, key: &[u8]) -> Result<Option<InternalValue>, Error> {
-        Ok(self.table.get(key, SeqNo::MAX, Filter::get_hash(key))?)
+    /// `None` if it has no entry for the key, and `Some(None)` if that is a deletion.
+    pub fn get(&self, key: &[u8]) -> Result<Option<Option<Vec<u8>>>, Error> {
+        let Some((_, index, at)) = self.locate(key, true)? else { return Ok(None) };
+        let ((handle, filter), window) = (Handle::listed_in(&index, at)?, &mut Window::default());
+        if handle.is_lone && index.key(at) == key {
+            return Ok(Some(Some(self.read_lone(&handle)?)));
+        }
+        if handle.is_lone || !filter::may_have(filter, filter::hash(key)) {
+            return Ok(None);
+        }
+        let block = self.cached(&handle).map_or_else(|| self.read(&handle, window, true), Ok)?;
+        let at = block.count_before(key);
+        Ok((at < block.len() && block.key(at) == key).then(|| block.value(at).map(<[u8]>::to_vec)))
     }
 
-    /// The first block that has this key or a greater one.
-    pub fn locate(&self, key: &[u8]) -> Result<Option<Located>, Error> {
-        let Some(part) = find(&self.top_index, key) else { return Ok(None) };
-        Ok(find(&IndexBlock::new(self.read(part.handle, CompressionType::None, true)?), key))
+    /// Finds the first block that has this key or a greater one. Gives the number of its index block, that block, and
+    /// its position there.
+    pub fn locate(
+        &self,
+        key: &[u8],
+        caches: bool,
+    ) -> Result<Option<(usize, Arc<Block>, usize)>, Error> {
+        let number = self.root.count_before(key);
+        let Some(index) = self.index_block(number, caches)? else { return Ok(None) };
+        let at = index.count_before(key);
+        Ok(Some((number, index, at)))
     }
 
-    pub fn read_data(&self, handle: BlockHandle, caches: bool) -> Result<Block, Error> {
-        self.read(handle, self.table.metadata.data_block_compression, caches)
+    pub fn index_block(&self, number: usize, caches: bool) -> Result<Option<Arc<Block>>, Error> {
+        if number == self.root.len() {
+            return Ok(None);
+        }
+        let (handle, _) = Handle::listed_in(&self.root, number)?;
+        let cached = caches.then(|| self.cached(&handle)).flatten();
+        cached.map_or_else(|| self.read(&handle, &mut Window::default(), caches), Ok).map(Some)
+    }
+
+    /// Of the keys and values before this key, to within a block.
+    pub fn bytes_before(&self, key: &[u8]) -> Result<u64, Error> {
+        Ok(match self.locate(key, true)? {
+            None => self.root_handle.total_bytes,
+            Some((0, _, 0)) => 0,
+            Some((number, _, 0)) => Handle::listed_in(&self.root, number - 1)?.0.total_bytes,
+            Some((_, index, at)) => Handle::listed_in(&index, at - 1)?.0.total_bytes,
+        })
+    }
+
+    pub fn cached(&self, at: &Handle) -> Option<Arc<Block>> {
+        self.folder.blocks.get(&(self.id, at.offset))
+    }
+
+    pub fn read(
+        &self,
+        at: &Handle,
+        window: &mut Window,
+        caches: bool,
+    ) -> Result<Arc<Block>, Error> {
+        window.wanted_end = window.wanted_end.min(self.disk_bytes());
+        let block = Arc::new(self.folder.read_block(self.id, at, window)?);
+        if caches {
+            self.folder.blocks.insert((self.id, at.offset), block.clone());
+        }
+        Ok(block)
+    }
+
+    pub fn read_lone(&self, at: &Handle) -> Result<Vec<u8>, Error> {
+        self.folder.read(self.id, at, &mut Window::default())
     }
 
     /// Reads it all from the disk.
     pub fn check(&self) -> Result<(), Error> {
-        let path = &*self.table.path;
-        let mut file = BufReader::with_capacity(READ_BYTES, fs::File::open(path)?);
-        let mut hasher = XxHash3_128::new();
-        while let bytes @ [_, ..] = file.fill_buf()? {
-            hasher.write(bytes);
-            let length = bytes.len();
-            file.consume(length);
-        }
-        match hasher.finish_128() == self.checksum() {
-            true => Ok(()),
-            false => Err(Error::Damaged(format!("{} has the wrong checksum", path.display()))),
-        }
-    }
-
-    fn read(
-        &self,
-        at: BlockHandle,
-        packing: CompressionType,
-        caches: bool,
-    ) -> Result<Block, Error> {
-        let (Folder { cache, descriptors, .. }, id) = (&*self.folder, (0, self.id()).into());
-        if let Some(block) = caches.then(|| cache.get_block(id, at.offset())).flatten() {
-            return Ok(block);
-        }
-        let file = match descriptors.access_for_table(&id) {
-            Some(file) => file,
-            None => {
-                let file = Arc::new(fs::File::open(&*self.table.path)?);
-                descriptors.insert_for_table(id, file.clone());
-                file
+        // An open descriptor would hide that the file has been deleted or replaced.
+        self.folder.descriptors.remove(&self.id);
+        let (mut window, mut number) = (Window::default(), 0);
+        self.folder.fetch(self.id, &self.root_handle, &mut window)?;
+        while let Some(index) = self.index_block(number, false)? {
+            for at in 0..index.len() {
+                let (handle, _) = Handle::listed_in(&index, at)?;
+                window.wanted_end = self.disk_bytes().min(handle.offset + SCRUB_READ_BYTES);
+                self.folder.fetch(self.id, &handle, &mut window)?;
             }
-        };
-        let block = Block::from_file(&file, at, packing)?;
-        if caches {
-            cache.insert_block(id, at.offset(), block.clone());
+            number += 1;
         }
-        Ok(block)
+        Ok(())
     }
 }
 
-fn find(index: &IndexBlock, key: &[u8]) -> Option<Located> {
-    let mut entries = index.iter();
-    let entry = entries.seek(key, SeqNo::MAX).then(|| entries.next())??;
-    let last_key = index.as_slice()[entry.end_key.0..entry.end_key.1].to_vec();
-    Some(Located { handle: BlockHandle::new(entry.offset, entry.size), last_key })
+impl Drop for File {
+    fn drop(&mut self) {
+        if !*self.is_listed.get_mut() {
+            self.folder.blocks.retain(|(file, _), _| *file != self.id);
+            self.folder.descriptors.remove(&self.id);
+            // What cannot be removed now is removed at the next start.
+            let _ = fs::remove_file(self.folder.path_of(self.id));
+        }
+    }
 }

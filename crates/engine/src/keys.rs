@@ -5,7 +5,7 @@
 //! group | generation | a long key's head | hash of its tail  → length of the tail | tail | value
 //! ```
 //!
-//! A file takes keys of 65,535 bytes at most, and copies them into its indexes. So a long key is cut
+//! A file copies keys into its indexes. So a long key is cut
 //! into a *head* and a *tail*. Keys with one head lie together, but in the order of their hashes.
 
 use crate::Error;

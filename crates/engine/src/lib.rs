@@ -5,12 +5,10 @@
 //! [`Engine::compact`]. Readers use a [`Snapshot`], which takes no lock, and holds back only the
 //! deletion of the files that it reads.
 //!
-//! The sorted files, their filters and the cache are `lsm-tree`'s. How they are arranged is ours, because
-//! that crate's compaction cannot be replaced (journal/decisions/166-shards.md).
-//!
 //! - `shards`, `manifest`: which files hold which keys, and how that is stored.
 //! - `policy`: what to compact. `engine`: carrying out flushes and compactions.
-//! - `file`, `writer`, `cursor`, `merge`, `snapshot`: writing and reading. `keys`: spaces and long keys.
+//! - `file`, `block`, `filter`, `file_writer`: one sorted file (journal/decisions/280-sorted-files.md).
+//! - `writer`, `cursor`, `merge`, `snapshot`: writing and reading. `keys`: spaces and long keys.
 //!
 //! Invariants:
 //!
@@ -22,10 +20,13 @@
 //! It cannot tell that its whole directory is an old copy. The host must compare that with its log.
 
 mod batch;
+mod block;
 mod cursor;
 mod engine;
 mod error;
 mod file;
+mod file_writer;
+mod filter;
 mod keys;
 mod manifest;
 mod merge;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
 use crate::Error;
-use crate::file::{File, Folder};
+use crate::file::{File, Folder, Handle};
 use crate::shards::{Extent, Key, Run, Shard, Shards};
 
 const CURRENT: &str = "current";
@@ -20,8 +20,9 @@ const NEXT: &str = "next";
 
 #[derive(Serialize, Deserialize)]
 struct Listing {
+    owner: u64,
     /// By id.
-    checksums: Vec<(u64, u128)>,
+    roots: Vec<(u64, Handle)>,
     shards: Vec<(Key, Vec<(u64, Extent)>)>,
 }
 
@@ -29,15 +30,19 @@ pub fn exists(directory: &Path) -> Result<bool, Error> {
     Ok(fs::exists(directory.join(CURRENT))?)
 }
 
-pub fn read(directory: &Path, folder: &Arc<Folder>) -> Result<Shards, Error> {
+pub fn read(directory: &Path, owner: u64, folder: &Arc<Folder>) -> Result<Shards, Error> {
     let damaged = || Error::Damaged("its manifest has the wrong checksum".to_owned());
     let bytes = fs::read(directory.join(CURRENT))?;
     let is_sound =
         |(body, sum): &(&[u8], &[u8; 16])| XxHash3_128::oneshot(body).to_le_bytes() == **sum;
     let (body, _) = bytes.split_last_chunk().filter(is_sound).ok_or_else(damaged)?;
-    let Listing { checksums, shards } = postcard::from_bytes(body).map_err(|_| damaged())?;
-    let open = |(id, checksum)| Ok((id, File::open(folder, id, checksum)?));
-    let files = checksums.into_iter().map(open).collect::<Result<BTreeMap<_, _>, Error>>()?;
+    let Listing { owner: found, roots, shards } =
+        postcard::from_bytes(body).map_err(|_| damaged())?;
+    if found != owner {
+        return Err(Error::Damaged("it belongs to another node".to_owned()));
+    }
+    let open = |(id, root)| Ok((id, File::open(folder, id, root)?));
+    let files = roots.into_iter().map(open).collect::<Result<BTreeMap<_, _>, Error>>()?;
     let run = |(id, extent)| Run { file: files[&id].clone(), extent };
     let shard =
         |(from, runs): (Key, Vec<_>)| Shard { from, runs: runs.into_iter().map(run).collect() };
@@ -45,11 +50,12 @@ pub fn read(directory: &Path, folder: &Arc<Folder>) -> Result<Shards, Error> {
 }
 
 /// If the disk is full, the old manifest stands.
-pub fn write(directory: &Path, shards: &Shards) -> Result<(), Error> {
+pub fn write(directory: &Path, owner: u64, shards: &Shards) -> Result<(), Error> {
     let files = shards.files();
     let runs = |it: &Shard| it.runs.iter().map(|run| (run.file.id(), run.extent.clone())).collect();
     let listing = Listing {
-        checksums: files.iter().map(|file| (file.id(), file.checksum())).collect(),
+        owner,
+        roots: files.iter().map(|file| (file.id(), file.root_handle())).collect(),
         shards: shards.0.iter().map(|shard| (shard.from.clone(), runs(shard))).collect(),
     };
     let mut bytes = postcard::to_stdvec(&listing).expect("writing to a vector cannot fail");

@@ -1,5 +1,6 @@
 //! Reading several runs as one.
 
+use std::cmp::Ordering;
 use std::ops::ControlFlow;
 
 use crate::Error;
@@ -16,33 +17,44 @@ pub fn merge(
     caches: bool,
     mut visit: impl FnMut(&[u8], Option<&[u8]>) -> Flow,
 ) -> Flow {
-    // In the order in which their entries are due. The newest run has the least age.
-    let mut cursors = Vec::with_capacity(runs.len());
-    for (age, Run { file, extent }) in runs.iter().rev().enumerate() {
-        let to = to.map_or(&extent.to[..], |to| to.min(&extent.to));
-        let cursor = Cursor::open(file, from.max(&extent.from), to, caches)?;
-        cursors.extend(cursor.map(|cursor| (cursor, age)));
+    // `order` has positions in `cursors`, by their present keys, of which no two are equal.
+    let (mut cursors, mut order) = (Vec::with_capacity(runs.len()), Vec::with_capacity(runs.len()));
+    for run in runs {
+        if let Some(cursor) = Cursor::open(run, from, to.unwrap_or(&run.extent.to), caches)? {
+            order.insert(0, cursors.len());
+            cursors.push(cursor);
+            reorder(&mut cursors, &mut order)?;
+        }
     }
-    cursors.sort_by(|a, b| a.0.key().cmp(b.0.key()));
-    while let Some(((first, _), others)) = cursors.split_first_mut() {
-        let (key, value) = first.value()?;
+    while let Some(&first) = order.first() {
+        let (key, value) = cursors[first].entry()?;
         if visit(key, value)?.is_break() {
             return Ok(ControlFlow::Break(()));
         }
-        let hidden = others.iter().take_while(|other| other.0.key() == key).count();
-        for position in (0..=hidden).rev() {
-            if !cursors[position].0.advance()? {
-                cursors.remove(position);
-                continue;
-            }
-            for at in position..cursors.len() - 1 {
-                let [(moved, age), (next, next_age)] = [&cursors[at], &cursors[at + 1]];
-                if (moved.key(), age) < (next.key(), next_age) {
-                    break;
-                }
-                cursors.swap(at, at + 1);
-            }
+        match cursors[first].advance()? {
+            true => reorder(&mut cursors, &mut order)?,
+            false => _ = order.remove(0),
         }
     }
     Ok(ControlFlow::Continue(()))
+}
+
+/// Moves the first of `order` to its place. Of two cursors at one key, the older passes over it.
+#[inline]
+fn reorder(cursors: &mut [Cursor<'_>], order: &mut Vec<usize>) -> Result<(), Error> {
+    for at in 1..order.len() {
+        let (moved, next) = (order[at - 1], order[at]);
+        match cursors[moved].key().cmp(cursors[next].key()) {
+            Ordering::Less => break,
+            Ordering::Greater => order.swap(at - 1, at),
+            Ordering::Equal => {
+                (order[at - 1], order[at]) = (moved.max(next), moved.min(next));
+                if !cursors[order[at]].advance()? {
+                    order.remove(at);
+                    break;
+                }
+            }
+        }
+    }
+    Ok(())
 }

@@ -11,6 +11,8 @@ const RUNS_MAX: usize = 5;
 const BASE_DIVISOR: u64 = 2;
 /// A file of which less than this share is still used is emptied, so that it can be deleted.
 const USED_DIVISOR: u64 = 2;
+/// A run of this share of a file is compressed.
+const COMPRESSED_DIVISOR: u64 = 8;
 
 /// Of a shard's runs from `first` on.
 pub struct Merge {
@@ -26,9 +28,14 @@ impl Merge {
     pub fn bytes(&self) -> u64 {
         bytes_of(self.runs())
     }
+
+    /// Bases and large runs are most of the bytes, and are seldom rewritten, so only they are worth compressing.
+    pub fn compresses(&self, file_bytes: u64) -> bool {
+        self.first == 0 || self.bytes() >= file_bytes / COMPRESSED_DIVISOR
+    }
 }
 
-/// The deepest shard that is due. Unless that rewrites a base, later ones share its file, and so its syncs.
+/// The deepest shard that is due. If that merge is small, later ones share its file, and so its syncs.
 pub fn choose(shards: &Shards, is_free: impl Fn(&Shard) -> bool, file_bytes: u64) -> Vec<Merge> {
     let mut used = BTreeMap::<u64, u64>::new();
     shards.runs().for_each(|run| *used.entry(run.file.id()).or_default() += run.extent.bytes);
@@ -42,9 +49,9 @@ pub fn choose(shards: &Shards, is_free: impl Fn(&Shard) -> bool, file_bytes: u64
     };
     let mut later = due.drain(deepest..);
     let mut chosen = Vec::from_iter(later.next());
-    if chosen[0].first > 0 {
+    if !chosen[0].compresses(file_bytes) {
         let mut bytes = chosen[0].bytes();
-        chosen.extend(later.filter(|merge| merge.first > 0).take_while(|merge| {
+        chosen.extend(later.filter(|merge| !merge.compresses(file_bytes)).take_while(|merge| {
             bytes += merge.bytes();
             bytes < file_bytes
         }));

@@ -4,11 +4,15 @@
 //! a range of one file. The oldest is its *base*. A flush writes one file for many shards, so it needs
 //! few syncs. Each shard is compacted by itself, so that needs little room, and busy keys cost idle ones
 //! nothing.
+//!
+//! A large range is deleted by noting it as a *hole* in each run that it meets.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Error;
 use crate::file::File;
 
 pub type Key = Arc<[u8]>;
@@ -19,7 +23,7 @@ pub struct Run {
     pub extent: Extent,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Extent {
     pub from: Key,
     /// Excluded.
@@ -30,6 +34,49 @@ pub struct Extent {
     pub deletions: u64,
     /// The `bytes` of all the runs that the file began with.
     pub file_bytes: u64,
+    /// The ranges that have been deleted, oldest first. `bytes` leaves them out.
+    pub holes: Vec<Range<Key>>,
+}
+
+impl Extent {
+    pub fn has(&self, key: &[u8]) -> bool {
+        (&self.from[..]..&self.to[..]).contains(&key) && self.hole_around(key).is_none()
+    }
+
+    /// The parts of a range that it has, in order.
+    pub fn spans<'a>(
+        &'a self,
+        from: &'a [u8],
+        to: &'a [u8],
+    ) -> impl Iterator<Item = Range<&'a [u8]>> {
+        let (mut from, to) = (from.max(&self.from), to.min(&self.to));
+        std::iter::from_fn(move || {
+            while let Some(hole) = self.hole_around(from) {
+                from = &hole.end;
+            }
+            let later = self.holes.iter().map(|hole| &hole.start[..]).filter(|it| *it > from);
+            let end = later.fold(to, Ord::min);
+            (from < end).then(|| std::mem::replace(&mut from, end)..end)
+        })
+    }
+
+    fn hole_around(&self, key: &[u8]) -> Option<&Range<Key>> {
+        self.holes.iter().find(|hole| (&hole.start[..]..&hole.end[..]).contains(&key))
+    }
+}
+
+impl Run {
+    /// With no `to`, the range has no end.
+    fn clear(&mut self, from: &[u8], to: Option<&[u8]>) -> Result<(), Error> {
+        let Run { file, extent } = self;
+        let spans = extent.spans(from, to.unwrap_or(&extent.to));
+        for hole in Vec::from_iter(spans.map(|it| Key::from(it.start)..Key::from(it.end))) {
+            let bytes = file.bytes_before(&hole.end)? - file.bytes_before(&hole.start)?;
+            extent.bytes = extent.bytes.saturating_sub(bytes);
+            extent.holes.push(hole);
+        }
+        Ok(())
+    }
 }
 
 #[derive(Clone, Default)]
@@ -73,7 +120,7 @@ impl Shards {
 
     /// Puts it on top of each shard that it reaches. That is one, unless it has split meanwhile.
     pub fn push(&mut self, run: &Run) {
-        let Extent { from, to, bytes, entries, deletions, file_bytes } = &run.extent;
+        let Extent { from, to, bytes, entries, deletions, file_bytes, holes } = &run.extent;
         let reached = self.position_of(from)..self.0.partition_point(|shard| shard.from < *to);
         let count = reached.len() as u64;
         for position in reached {
@@ -84,17 +131,32 @@ impl Shards {
                 entries: entries.div_ceil(count),
                 deletions: deletions.div_ceil(count),
                 file_bytes: *file_bytes,
+                holes: holes.clone(),
             };
             Arc::make_mut(&mut self.0[position]).runs.push(Run { file: run.file.clone(), extent });
         }
     }
 
+    /// Deletes a range. With no `to`, it has no end.
+    pub fn clear(&mut self, from: &[u8], to: Option<&[u8]>) -> Result<(), Error> {
+        let first = self.position_of(from);
+        let reached =
+            self.0[first..].iter_mut().take_while(|it| to.is_none_or(|to| *it.from < *to));
+        reached.flat_map(|it| &mut Arc::make_mut(it).runs).try_for_each(|run| run.clear(from, to))
+    }
+
     /// Replaces `old`'s runs from `first` on with what merging them gave, beneath any that have come since.
     /// If that took in its base, each new run begins a shard.
-    pub fn replace(&mut self, old: &Shard, first: usize, merged: &[Run]) {
+    pub fn replace(&mut self, old: &Shard, first: usize, merged: &mut [Run]) -> Result<(), Error> {
         let position = self.position_of(&old.from);
         let runs = &mut Arc::make_mut(&mut self.0[position]).runs;
         let newer = runs.split_off(old.runs.len());
+        // The merge has kept what was cleared while it ran.
+        for (now, then) in runs.iter().zip(&old.runs).skip(first) {
+            for hole in &now.extent.holes[then.extent.holes.len()..] {
+                merged.iter_mut().try_for_each(|run| run.clear(&hole.start, Some(&hole.end)))?;
+            }
+        }
         runs.truncate(first);
         if first == 0 {
             let begin = |run: &Run| Arc::new(Shard { from: run.extent.from.clone(), runs: vec![] });
@@ -104,5 +166,6 @@ impl Shards {
         if position > 0 && self.0[position].runs.is_empty() {
             self.0.remove(position);
         }
+        Ok(())
     }
 }

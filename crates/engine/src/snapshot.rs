@@ -1,6 +1,7 @@
 //! Reading the store as it was at one moment. A snapshot holds its files, and takes no lock.
 
 use std::ops::ControlFlow::{Break, Continue};
+use std::ops::Range;
 use std::sync::Arc;
 
 use waypoint_place::{Base, Visitor};
@@ -25,14 +26,13 @@ impl Snapshot {
     pub fn get(&self, space: Space, key: &[u8]) -> Result<Option<Vec<u8>>, Error> {
         let stored = &space.stored_key(key)[..];
         let runs = self.shards.0[self.shards.position_of(stored)].runs.iter().rev();
-        for run in runs.filter(|it| (&it.extent.from[..]..&it.extent.to[..]).contains(&stored)) {
+        for run in runs.filter(|it| it.extent.has(stored)) {
             return match run.file.get(stored)? {
                 None => continue,
-                Some(entry) if entry.is_tombstone() => Ok(None),
-                Some(entry) if tail_of(key).is_some() => {
-                    Ok(Some(split_tail(&entry.value)?.1.to_vec()))
+                Some(Some(joined)) if tail_of(key).is_some() => {
+                    Ok(Some(split_tail(&joined)?.1.to_vec()))
                 }
-                Some(entry) => Ok(Some(entry.value.to_vec())),
+                Some(value) => Ok(value),
             };
         }
         Ok(None)
@@ -46,10 +46,32 @@ impl Snapshot {
         from: &[u8],
         visit: &mut Visitor<'_>,
     ) -> Result<(), Error> {
+        self.scan_keys(space, prefix, from, true, visit)
+    }
+
+    /// As [`Base::scan_once`].
+    pub fn scan_once(
+        &self,
+        space: Space,
+        prefix: &[u8],
+        from: &[u8],
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), Error> {
+        self.scan_keys(space, prefix, from, false, visit)
+    }
+
+    fn scan_keys(
+        &self,
+        space: Space,
+        prefix: &[u8],
+        from: &[u8],
+        caches: bool,
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), Error> {
         let from = from.max(prefix);
         let (mut next, end) = (Some(space.head(from)), end_of_prefix(space.head(prefix)));
         while let Some(start) = next.take() {
-            let _ = self.entries(&start, end.as_deref(), |stored, value| {
+            let _ = self.entries(&start, end.as_deref(), caches, |stored, value| {
                 let key = &stored[SPACE_BYTES..];
                 if key.len() <= HEAD_BYTES {
                     // The head of a long `from` may be a key too.
@@ -74,7 +96,7 @@ impl Snapshot {
     pub fn spaces(&self) -> Result<Vec<Space>, Error> {
         let (mut spaces, mut next) = (Vec::new(), Some(Vec::new()));
         while let Some(start) = next.take() {
-            let _ = self.entries(&start, None, |stored, _| {
+            let _ = self.entries(&start, None, true, |stored, _| {
                 spaces.push(Space::of(stored));
                 next = Space::of(stored).end();
                 Ok(Break(()))
@@ -93,10 +115,16 @@ impl Snapshot {
         self.shards.files().iter().try_for_each(|file| file.check())
     }
 
-    /// Checks one file, and gives where to go on, until all have been. A round begins at 0.
-    pub fn scrub_from(&self, at: u64) -> Result<Option<u64>, Error> {
-        let file = self.shards.files().into_iter().find(|file| file.id() >= at);
-        file.map(|file| file.check().map(|()| file.id() + 1)).transpose()
+    /// Checks the next file of a `round`, which is the ids that are left. If none is, it begins another round. That
+    /// leaves out the files that come later, or a busy store would never return to its old ones.
+    pub fn scrub_next(&self, round: &mut Range<u64>) -> Result<(), Error> {
+        let files = self.shards.files();
+        if !files.iter().any(|file| round.contains(&file.id())) {
+            *round = 0..files.last().map_or(0, |file| file.id() + 1);
+        }
+        let Some(file) = files.iter().find(|it| round.contains(&it.id())) else { return Ok(()) };
+        round.start = file.id() + 1;
+        file.check()
     }
 
     pub fn disk_bytes(&self) -> u64 {
@@ -112,7 +140,7 @@ impl Snapshot {
     fn long_keys(&self, space: Space, head: &[u8]) -> Result<Vec<Vec<u8>>, Error> {
         let (from, to) = (successor(&space.head(head)), end_of_prefix(space.head(head)));
         let mut keys = Vec::new();
-        let _ = self.entries(&from, to.as_deref(), |_, value| {
+        let _ = self.entries(&from, to.as_deref(), true, |_, value| {
             keys.push([head, split_tail(value)?.0].concat());
             Ok(Continue(()))
         })?;
@@ -121,15 +149,16 @@ impl Snapshot {
     }
 
     /// Visits each stored key that has not been deleted.
-    fn entries(
+    pub(crate) fn entries(
         &self,
         from: &[u8],
         to: Option<&[u8]>,
+        caches: bool,
         mut visit: impl FnMut(&[u8], &[u8]) -> Flow,
     ) -> Flow {
         let shards = self.shards.0[self.shards.position_of(from)..].iter();
         for shard in shards.take_while(|shard| to.is_none_or(|to| &shard.from[..] < to)) {
-            let flow = merge(&shard.runs, from, to, true, |key, value| {
+            let flow = merge(&shard.runs, from, to, caches, |key, value| {
                 value.map_or(Ok(Continue(())), |value| visit(key, value))
             })?;
             if flow.is_break() {
@@ -147,6 +176,10 @@ struct SpaceBase {
 }
 
 impl Base for SpaceBase {
+    fn damaged(&self, reason: &str) -> ! {
+        (self.stop)(Error::Damaged(reason.to_owned()))
+    }
+
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
         self.snapshot.get(self.space, key).unwrap_or_else(|error| (self.stop)(error))
     }

@@ -88,6 +88,7 @@ fn checksum(text: &str) -> String {
 pub struct DataDirectory {
     path: PathBuf,
     locked: File,
+    owner: u64,
     copies: Copies,
     /// The identity to write in place of an older release's, once all that release's data has been read.
     upgraded_identity: Option<Identity>,
@@ -115,8 +116,10 @@ impl DataDirectory {
             return Err(ServeError::DataInUse { path: path.to_owned() });
         }
 
+        let owner =
+            XxHash3_64::oneshot(format!("{} {}", identity.cluster, identity.node).as_bytes());
         let mut directory =
-            DataDirectory { path: path.to_owned(), locked, copies, upgraded_identity: None };
+            DataDirectory { path: path.to_owned(), locked, owner, copies, upgraded_identity: None };
         let found = match fs::read(path.join(IDENTITY_FILE)) {
             Ok(bytes) => Identity::decode(&bytes),
             Err(error) if error.kind() == ErrorKind::NotFound => None,
@@ -147,6 +150,11 @@ impl DataDirectory {
 
     pub fn store_path(&self) -> PathBuf {
         self.path.join(STORE_DIRECTORY)
+    }
+
+    /// A number that stands for this node of this cluster.
+    pub fn owner(&self) -> u64 {
+        self.owner
     }
 
     pub fn copies(&self) -> Copies {

@@ -74,7 +74,8 @@ fn start_from_log(
         data.check_release(release, &reason)?;
     }
     let unreadable = |source| ServeError::StoreUnreadable { path: data.store_path(), source };
-    let store = DiskStore::open(&data.store_path(), settings.cache_bytes, data.copies());
+    let store =
+        DiskStore::open(&data.store_path(), data.owner(), settings.cache_bytes, data.copies());
     let store = store.map_err(unreadable)?;
     stored.open_states(&store)?;
     // A log that has been set aside shows that the node has run, as well as the watermark does.

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use fastrand::Rng;
-use waypoint_engine::{Batch, Engine, Space};
+use waypoint_engine::{Batch, Engine, Options, Space};
 use waypoint_place::{Base, MemoryBase};
 
 use crate::ledger::{self, SMALL, space};
@@ -43,6 +43,11 @@ fn both_bases_agree_with_a_map_and_old_copies_stay_as_they_were() {
         let mut copies: Vec<(Arc<dyn Base>, Model)> = Vec::new();
         for _ in 0..10 {
             let mut batch = Batch::default();
+            let prefix = key(&mut random);
+            let prefix = &prefix[..prefix.len().min(random.usize(1..4))];
+            batch.clear(space(1), prefix);
+            memory.clear(prefix);
+            model.retain(|key, _| !key.starts_with(prefix));
             for _ in 0..random.usize(..150) {
                 let (key, value) = (key(&mut random), vec![random.u8(..); random.usize(..40)]);
                 let value = (random.u8(..4) > 0).then_some(value);
@@ -146,4 +151,47 @@ fn flushes_stay_whole_while_several_threads_split_their_shards() {
     ledger::compact(&engine).unwrap();
     assert!(engine.snapshot().depth() <= 5);
     assert_eq!(ledger::check(&engine.snapshot()).unwrap(), 60);
+}
+
+#[test]
+fn cleared_ranges_stay_empty_through_the_compactions_that_overlap_them() {
+    let (folder, mut random) = (tempfile::tempdir().unwrap(), Rng::with_seed(1));
+    let engine = Engine::open(folder.path(), Options { file_bytes: 1 << 20, ..SMALL }).unwrap();
+    let mut flush = |model: &mut Model, round: u8| {
+        let (mut batch, prefix) = (Batch::default(), [random.u8(..6)]);
+        batch.clear(space(1), &prefix);
+        model.retain(|key, _| !key.starts_with(&prefix));
+        for _ in 0..1000 {
+            let bytes = if random.u16(..300) == 0 { random.usize(..100_000) } else { 300 };
+            let key = vec![random.u8(..6), random.u8(..8), random.u8(..)];
+            batch.set(space(1), &key, Some(&vec![round; bytes]));
+            model.insert(key, vec![round; bytes]);
+        }
+        engine.flush(&mut batch).unwrap();
+        let (base, mut expected) =
+            (engine.snapshot().base(space(1), |it| panic!("{it}")), model.iter());
+        base.scan(&[], &[], &mut |key, value| {
+            assert!(expected.next().is_some_and(|it| it.0 == key && it.1 == value));
+            ControlFlow::Continue(())
+        });
+        assert!(expected.next().is_none());
+        for key in (0..=255).map(|last| vec![prefix[0], 0, last]) {
+            assert!(base.get(&key).as_ref() == model.get(&key));
+        }
+    };
+    std::thread::scope(|scope| {
+        let mut model = Model::new();
+        let flusher = scope.spawn(move || (0..60).for_each(|round| flush(&mut model, round)));
+        while !flusher.is_finished() {
+            if !engine.compact().unwrap() && !engine.purge().unwrap() {
+                std::thread::sleep(std::time::Duration::from_millis(3));
+            }
+        }
+    });
+    let mut batch = Batch::default();
+    batch.clear(space(1), &[]);
+    let written_bytes = engine.written_bytes();
+    engine.flush(&mut batch).unwrap();
+    ledger::compact(&engine).unwrap();
+    assert_eq!((engine.snapshot().disk_bytes(), engine.written_bytes()), (0, written_bytes));
 }

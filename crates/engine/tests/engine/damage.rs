@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use waypoint_engine::{Engine, Error};
+use waypoint_engine::{Engine, Error, Options};
 
 use crate::ledger::{self, SMALL};
 
@@ -69,4 +69,25 @@ fn a_file_that_is_missing_or_cut_short_is_noticed() {
             assert_eq!(is_noticed(folder.path()), length < sound.len(), "{}", file.display());
         }
     }
+}
+
+#[test]
+fn a_store_of_another_owner_is_refused_and_left_as_it_was() {
+    let folder = filled();
+    let opened = Engine::open(folder.path(), Options { owner: SMALL.owner + 1, ..SMALL });
+    assert!(matches!(opened, Err(Error::Damaged(reason)) if reason.contains("another node")));
+    assert!(!is_noticed(folder.path()));
+}
+
+#[test]
+fn scrubbing_returns_to_an_old_file_although_new_ones_keep_coming() {
+    let (folder, mut round) = (tempfile::tempdir().unwrap(), 0..0);
+    let engine = Engine::open(folder.path(), SMALL).unwrap();
+    let mut flush_and_scrub = |number| {
+        ledger::flush(&engine, number).unwrap();
+        engine.snapshot().scrub_next(&mut round)
+    };
+    flush_and_scrub(1).unwrap();
+    fs::write(folder.path().join("tables/0"), "").unwrap();
+    assert!(matches!((2..20).try_for_each(flush_and_scrub), Err(Error::Damaged(_))));
 }

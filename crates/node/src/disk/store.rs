@@ -48,8 +48,13 @@ pub trait Store {
     /// The space as it is now. Later writes, and forgetting it, do not change what this base has.
     fn base(&self, space: Space) -> Arc<dyn Base>;
 
-    /// Stores all the changes that `give` makes durably, or none of them.
-    fn write(&mut self, give: &mut dyn FnMut(&mut SpaceSetter<'_>)) -> Result<(), DiskFull>;
+    /// Deletes the keys with the `cleared` prefixes, and then makes the changes that `give` does. It stores all of that
+    /// durably, or nothing.
+    fn write(
+        &mut self,
+        cleared: &[(Space, Vec<u8>)],
+        give: &mut dyn FnMut(&mut SpaceSetter<'_>),
+    ) -> Result<(), DiskFull>;
 
     /// Lets the space's keys vanish, at any time and in any order.
     fn forget(&mut self, space: Space);
@@ -91,7 +96,12 @@ impl Store for MemoryStore {
         Arc::new(self.0.get(&space).cloned().unwrap_or_default())
     }
 
-    fn write(&mut self, give: &mut dyn FnMut(&mut SpaceSetter<'_>)) -> Result<(), DiskFull> {
+    fn write(
+        &mut self,
+        cleared: &[(Space, Vec<u8>)],
+        give: &mut dyn FnMut(&mut SpaceSetter<'_>),
+    ) -> Result<(), DiskFull> {
+        cleared.iter().for_each(|(space, prefix)| self.0.entry(*space).or_default().clear(prefix));
         give(&mut |space, key, value| self.0.entry(space).or_default().set(key, value));
         Ok(())
     }

@@ -70,6 +70,10 @@ impl Content {
         }
     }
 
+    fn cleared_prefixes(&self) -> Vec<Vec<u8>> {
+        if let Content::State { state, .. } = self { state.cleared_prefixes() } else { Vec::new() }
+    }
+
     /// Returns the size of a state's header.
     fn give(&self, space: Space, old: &dyn Base, set: &mut SpaceSetter<'_>) -> usize {
         match self {
@@ -106,7 +110,10 @@ impl Flush {
     pub fn run(self, store: &mut dyn Store) -> FlushDone {
         let old_bases: Vec<_> = self.parts.iter().map(|(space, _)| store.base(*space)).collect();
         let mut header_sizes = Vec::new();
-        let written = store.write(&mut |set| {
+        let cleared = self.parts.iter().flat_map(|(space, content)| {
+            content.iter().flat_map(Content::cleared_prefixes).map(|prefix| (*space, prefix))
+        });
+        let written = store.write(&Vec::from_iter(cleared), &mut |set| {
             for ((space, content), old) in self.parts.iter().zip(&old_bases) {
                 space.set_position(content.as_ref().and_then(Content::position), set);
                 header_sizes.push(content.as_ref().map_or(0, |it| it.give(*space, &**old, set)));

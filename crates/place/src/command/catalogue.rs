@@ -8,7 +8,7 @@ use crate::ids::Name;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum CatalogueCommand {
     List,
-    /// Drops the table if it is empty. With `deletes_rows`, it first deletes a page of rows. It does nothing unless
+    /// Drops the table if it is empty, or with `deletes_rows` whatever it holds. It does nothing unless
     /// the catalogue still has this `edition`, so a late copy cannot harm a new table of the same name.
     Drop {
         name: Name,

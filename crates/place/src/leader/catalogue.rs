@@ -1,24 +1,17 @@
-//! Listing and dropping tables. Rows are deleted a page at a time, so that a large table holds up no other work.
+//! Listing and dropping tables.
 
 use super::Leader;
 use crate::command::{Catalogue, CatalogueCommand, Reply};
 use crate::record::Change;
 
-const ROWS_DELETED_AT_ONCE_MAX: usize = 4096;
-
 impl Leader {
     pub(super) fn perform_on_catalogue(&mut self, command: CatalogueCommand) -> Reply {
         if let CatalogueCommand::Drop { name, deletes_rows, edition } = command
             && edition == self.catalogue().edition
+            && self.catalogue().rows_of(&name).is_some_and(|rows| rows == 0 || deletes_rows)
         {
-            let count = if deletes_rows { ROWS_DELETED_AT_ONCE_MAX } else { 0 };
-            for deletion in self.draft.tables().first_deletions(&name, count) {
-                self.draft.change(Change::Write(deletion));
-            }
-            if self.catalogue().rows_of(&name) == Some(0) {
-                self.tables_dropped += 1;
-                self.draft.change(Change::DropTable(name));
-            }
+            self.tables_dropped += 1;
+            self.draft.change(Change::DropTable(name));
         }
         Reply::Catalogue(self.catalogue())
     }

@@ -13,7 +13,12 @@ use crate::store::pages::{Layered, PageReader};
 use crate::store::{header, keys};
 
 impl VersionedState {
-    /// Gives the changes to `old`, which is the base that the last flush left. Returns the size of the header.
+    /// The prefixes of the keys that a flush must delete first.
+    pub fn cleared_prefixes(&self) -> Vec<Vec<u8>> {
+        self.current().map(State::cleared_prefixes).unwrap_or_default()
+    }
+
+    /// Gives the other changes to `old`, which is the base that the last flush left. Returns the size of the header.
     pub fn flush(&self, old: &dyn Base, set: &mut Setter<'_>) -> usize {
         let mut header_bytes = 0;
         let mut set = |key: &[u8], value: Option<&[u8]>| match value {
@@ -26,7 +31,7 @@ impl VersionedState {
         match &self.0 {
             Version::V10(state) => set(keys::HEADER, Some(&state.encode())),
             Version::Current(state) => {
-                state.loaded_pages().flush(&mut set);
+                state.loaded_pages().flush(&self.cleared_prefixes(), &mut set);
                 state.flush(&mut set);
             }
         }
@@ -36,6 +41,7 @@ impl VersionedState {
     /// This encodes all that has changed since the last flush, so call it on a worker thread.
     pub fn pages(&self) -> PageReader {
         let mut whole = Layered::on(self.current().and_then(State::base));
+        whole.cleared.extend(self.cleared_prefixes());
         self.flush(&*whole.beneath, &mut |key, value| {
             whole.changes.insert(Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice));
         });

@@ -200,7 +200,7 @@ pub enum Change {
     },
     Outside(Box<OutsideChange>),
     Retry(Box<crate::command::hold::RetryChange>),
-    /// The table is empty.
+    /// With all its rows.
     DropTable(Name),
 
     /// Does nothing. It stays last, so that it changes no other variant's number.

@@ -82,7 +82,14 @@ impl State {
         self.storage.base.clone()
     }
 
-    /// Gives each key that has changed since the last flush.
+    /// The prefixes of the keys that have been dropped since the last flush. A flush deletes those first.
+    pub fn cleared_prefixes(&self) -> Vec<Vec<u8>> {
+        let of_collections =
+            self.collections().flat_map(|(prefix, it)| it.cleared_prefixes(prefix));
+        self.tables.cleared_prefixes().chain(of_collections).collect()
+    }
+
+    /// Gives each other key that has changed since the last flush.
     pub fn flush(&self, set: &mut Setter<'_>) {
         let mut header = self.clone();
         let tables = std::mem::take(&mut header.tables);
@@ -130,8 +137,7 @@ impl State {
     }
 
     pub(super) fn drop_home(&mut self, mut home: Home) {
-        let count = home.size_bytes() / crate::common::sizes::OUTCOME as u64;
-        home.maps_mut().for_each(|(_, map)| map.drop_all(count));
+        home.maps_mut().for_each(|(_, map)| map.drop_all());
         self.storage.dropped_homes.push(home);
     }
 

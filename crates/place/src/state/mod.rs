@@ -437,7 +437,7 @@ impl State {
                 (self.capacity, self.capacity_session) = (capacity, session)
             }
             Change::CreateTable(name) => self.tables.create(name),
-            Change::DropTable(name) => self.tables.drop_empty(name),
+            Change::DropTable(name) => self.tables.remove(name),
             Change::Publish(document) => self.document = document,
             Change::Launchers(launchers) => self.learn_launchers(launchers),
             Change::OpenSession => self.sessions.open(self.clock, self.time_of_day()),

@@ -51,8 +51,9 @@ impl LoadedPages {
     }
 
     /// Call this first in a flush, because any other change to a key is later.
-    pub fn flush(&self, set: &mut Setter<'_>) {
-        self.pairs().for_each(|(key, value)| set(key, Some(value)));
+    pub fn flush(&self, cleared: &[Vec<u8>], set: &mut Setter<'_>) {
+        let kept = self.pairs().filter(|(key, _)| !cleared.iter().any(|it| key.starts_with(it)));
+        kept.for_each(|(key, value)| set(key, Some(value)));
     }
 
     fn rebase(&mut self, flushed: &LoadedPages) {

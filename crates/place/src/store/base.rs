@@ -20,6 +20,16 @@ pub trait Base: Send + Sync {
     /// Visits in order the keys that begin with `prefix`, and are not less than `from`.
     fn scan(&self, prefix: &[u8], from: &[u8], visit: &mut Visitor<'_>);
 
+    /// Like `scan`, for keys that are not worth caching.
+    fn scan_once(&self, prefix: &[u8], from: &[u8], visit: &mut Visitor<'_>) {
+        self.scan(prefix, from, visit);
+    }
+
+    /// Is called if what the base has given is not what any flush wrote. The host treats that as a failed read.
+    fn damaged(&self, reason: &str) -> ! {
+        panic!("the base is damaged: {reason}")
+    }
+
     /// Tables of this size in all stay in memory after a flush.
     fn small_tables_bytes(&self) -> u64 {
         SMALL_TABLES_BYTES_MAX
@@ -31,6 +41,14 @@ pub trait Base: Send + Sync {
 pub struct MemoryBase(OrdMap<Arc<[u8]>, Arc<[u8]>>);
 
 impl MemoryBase {
+    /// Deletes every key with this prefix.
+    pub fn clear(&mut self, prefix: &[u8]) {
+        self.clone().scan(prefix, prefix, &mut |key, _| {
+            self.set(key, None);
+            ControlFlow::Continue(())
+        });
+    }
+
     /// With `None` it deletes the key.
     pub fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
         match value {

@@ -20,6 +20,7 @@ use crate::ids::Name;
 /// Passing over so many rows costs about as much as a new search of the base.
 const PASSED_ROWS_MAX: usize = if cfg!(test) { 2 } else { 32 };
 const GAPS_MAX: usize = 256;
+const NOT_TEXT: &str = "a row is not text";
 
 /// The key before which a range ends, or `None` if it runs to the end of the table.
 type End = Option<Name>;
@@ -53,7 +54,7 @@ impl Beneath {
             return None;
         }
         let value = self.stored.base.get(&self.stored.key(key))?;
-        Some(String::from_utf8(value).expect("only text was flushed"))
+        Some(String::from_utf8(value).unwrap_or_else(|_| self.stored.base.damaged(NOT_TEXT)))
     }
 
     /// The row must be there.
@@ -108,6 +109,11 @@ impl Stored {
         [&self.prefix, key.as_bytes()].concat()
     }
 
+    #[inline]
+    fn text<'a>(&self, bytes: &'a [u8]) -> &'a str {
+        simdutf8::basic::from_utf8(bytes).unwrap_or_else(|_| self.base.damaged(NOT_TEXT))
+    }
+
     fn gaps(&self) -> MutexGuard<'_, BTreeMap<Name, End>> {
         self.gaps.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -128,9 +134,9 @@ impl Stored {
         };
         let (mut flow, mut first) = (Continue(()), End::None);
         self.base.scan(&self.prefix, &self.key(start), &mut |key, value| {
-            let key = text(&key[self.prefix.len()..]);
+            let key = self.text(&key[self.prefix.len()..]);
             first.get_or_insert_with(|| key.into());
-            flow = visit(key, text(value));
+            flow = visit(key, self.text(value));
             if flow.is_break() { Break(()) } else { Continue(()) }
         });
         if gap.is_none() && is_before(from, &first) {
@@ -146,10 +152,6 @@ impl Stored {
 
 fn is_before(key: &str, end: &End) -> bool {
     end.as_deref().is_none_or(|end| key < end)
-}
-
-fn text(bytes: &[u8]) -> &str {
-    std::str::from_utf8(bytes).expect("only text was flushed")
 }
 
 impl fmt::Debug for Beneath {

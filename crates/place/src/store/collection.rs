@@ -14,7 +14,12 @@ use crate::common::encoding::{self, FORMAT_VERSION, Malformed};
 
 /// A part of a state that has keys of its own.
 pub trait Collection: Any {
-    /// Gives the changes that make the base equal to it.
+    /// The prefixes of the keys that a flush must delete from the base first.
+    fn cleared_prefixes(&self, _: Prefix) -> Vec<Vec<u8>> {
+        Vec::new()
+    }
+
+    /// Gives the other changes that make the base equal to it.
     fn flush(&self, prefix: Prefix, set: &mut Setter<'_>);
 
     /// That of the values which a flush would take out of memory.

@@ -44,7 +44,7 @@ pub enum Kind {
     HeldLaunch = 48,
 }
 
-/// What the keys of one collection begin with. It is also the key of the collection's list of dropped groups.
+/// What the keys of one collection begin with.
 pub type Prefix = [u8; 5];
 
 impl Kind {

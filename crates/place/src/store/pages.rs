@@ -7,7 +7,7 @@
 //! The keys come in order, except that the header's come last. The stream may be cut into pages anywhere, so
 //! each end holds a page and one value, however large the state is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
@@ -27,13 +27,20 @@ pub type Pair = (Bytes, Bytes);
 pub struct Layered {
     /// With `None` for a key that is deleted.
     pub changes: BTreeMap<Bytes, Option<Bytes>>,
+    /// The keys of `beneath` with these prefixes are deleted. None begins with another.
+    pub cleared: BTreeSet<Vec<u8>>,
     pub beneath: Arc<dyn Base>,
 }
 
 impl Layered {
     pub fn on(beneath: Option<Arc<dyn Base>>) -> Layered {
         let beneath = beneath.unwrap_or_else(|| Arc::new(MemoryBase::default()));
-        Layered { changes: BTreeMap::new(), beneath }
+        Layered { changes: BTreeMap::new(), cleared: BTreeSet::new(), beneath }
+    }
+
+    fn is_cleared(&self, key: &[u8]) -> bool {
+        let mut earlier = self.cleared.range::<[u8], _>((Bound::Unbounded, Bound::Included(key)));
+        earlier.next_back().is_some_and(|prefix| key.starts_with(prefix))
     }
 }
 
@@ -41,8 +48,13 @@ impl Base for Layered {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
         match self.changes.get(key) {
             Some(changed) => changed.as_deref().map(<[u8]>::to_vec),
+            None if self.is_cleared(key) => None,
             None => self.beneath.get(key),
         }
+    }
+
+    fn damaged(&self, reason: &str) -> ! {
+        self.beneath.damaged(reason)
     }
 
     fn scan(&self, prefix: &[u8], from: &[u8], visit: &mut Visitor<'_>) {
@@ -61,7 +73,12 @@ impl Base for Layered {
                 give(earlier, value.as_deref())?;
             }
             let changed = changes.next_if(|(changed, _)| changed[..] == *key);
-            give(key, changed.map_or(Some(value), |(_, value)| value.as_deref()))
+            give(
+                key,
+                changed.map_or((!self.is_cleared(key)).then_some(value), |(_, value)| {
+                    value.as_deref()
+                }),
+            )
         });
         let _ = changes.try_for_each(|(key, value)| give(key, value.as_deref()));
     }
@@ -169,7 +186,12 @@ mod tests {
         for page_bytes in 1..300 {
             let (mut base, mut changes) = (MemoryBase::default(), BTreeMap::new());
             let mut expected = BTreeMap::new();
+            let (prefix, mut cleared) = (vec![random.u8(..3), random.u8(..3)], BTreeSet::new());
             for step in 0..40 {
+                if step == 20 {
+                    expected.retain(|(_, key): &(bool, Bytes), _| !key.starts_with(&prefix));
+                    cleared.insert(prefix.clone());
+                }
                 let key = Bytes::from_iter((0..random.u8(1..4)).map(|_| random.u8(..3)));
                 let value =
                     (random.u8(..4) > 0).then(|| Bytes::from(vec![step; random.usize(..50)]));
@@ -179,7 +201,7 @@ mod tests {
                 }
                 expected.insert((key.starts_with(HEADER), key), value);
             }
-            let mut reader = PageReader::new(Layered { changes, beneath: Arc::new(base) });
+            let mut reader = PageReader::new(Layered { changes, cleared, beneath: Arc::new(base) });
             let (mut splitter, mut pairs) = (PageSplitter::default(), Vec::new());
             while !reader.is_done() {
                 let page = reader.next_page(page_bytes);

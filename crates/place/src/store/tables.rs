@@ -4,6 +4,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{Break, Continue};
+use std::ops::{Add, Sub};
 use std::sync::Arc;
 
 use imbl::OrdMap;
@@ -13,8 +14,8 @@ use waypoint_machine::{Answer, Clause, Problem, Rows, TableOperation, add_json};
 use crate::common::sizes;
 use crate::ids::Name;
 use crate::store::base::{Base, SMALL_TABLES_BYTES_MAX, Setter};
-use crate::store::clauses;
 use crate::store::table::{Table, Totals, size};
+use crate::store::{clauses, keys};
 
 /// The most that one scan may return.
 const SCAN_BYTES_MAX: usize = 512 << 20;
@@ -31,25 +32,66 @@ pub const TABLE_NAME_BYTES_MAX: usize = 256;
 const ANSWERS_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "Vec<(Name, Table)>", into = "Vec<(Name, Table)>")]
 pub struct Tables {
     /// Values are JSON text.
-    #[serde(deserialize_with = "crate::common::encoding::read_map")]
-    tables: OrdMap<Name, Table>,
-    /// The tables that have been dropped. They are empty, but the base may not have heard of their last deletions.
-    #[serde(skip)]
-    dropped: OrdMap<Name, Table>,
+    tables: OrdMap<Name, Listed>,
+    sums: Sums,
     /// Counts the changes to this copy and to the copies that it came from. Replicas need not agree on
     /// it.
-    #[serde(skip)]
     version: u64,
-    /// The version at each table's last change.
-    #[serde(skip)]
-    changed_at: OrdMap<Name, u64>,
+    /// Counts the drops in the same way.
+    drops: u64,
+    last_drop_version: u64,
+    /// The dropped tables whose rows the base may still have, each with the number of its last drop.
+    dropped: OrdMap<Name, u64>,
+}
+
+#[derive(Clone, Debug)]
+struct Listed {
+    table: Arc<Table>,
+    /// The version at its last change.
+    changed_at: u64,
+}
+
+/// Over some tables.
+#[derive(Clone, Copy, Debug, Default)]
+struct Sums {
+    rows: u64,
+    size_bytes: u64,
+    memory_bytes: u64,
+    /// The part of that which is of tables that are all in memory.
+    whole_bytes: u64,
+}
+
+impl Sums {
+    fn combine(&mut self, table: &Table, operator: impl Fn(u64, u64) -> u64) {
+        let (Totals { rows, bytes }, memory_bytes) = (table.totals(), table.memory_bytes());
+        self.rows = operator(self.rows, rows);
+        self.size_bytes = operator(self.size_bytes, bytes);
+        self.memory_bytes = operator(self.memory_bytes, memory_bytes);
+        self.whole_bytes =
+            operator(self.whole_bytes, memory_bytes * u64::from(table.is_all_in_memory()));
+    }
 }
 
 impl PartialEq for Tables {
     fn eq(&self, other: &Tables) -> bool {
-        self.tables == other.tables
+        self.iter().eq(other.iter())
+    }
+}
+
+impl From<Vec<(Name, Table)>> for Tables {
+    fn from(list: Vec<(Name, Table)>) -> Tables {
+        let mut tables = Tables::default();
+        list.into_iter().for_each(|(name, table)| tables.put(name, table.into()));
+        tables
+    }
+}
+
+impl From<Tables> for Vec<(Name, Table)> {
+    fn from(tables: Tables) -> Self {
+        tables.iter().map(|(name, table)| (name.clone(), table.clone())).collect()
     }
 }
 
@@ -66,37 +108,41 @@ pub struct Write {
 
 impl Tables {
     pub fn create(&mut self, name: Name) {
-        self.tables.entry(name.clone()).or_insert(self.dropped.remove(&name).unwrap_or_default());
-        self.version += 1;
-        self.changed_at.insert(name, self.version);
+        if !self.exists(&name) {
+            self.version += 1;
+            self.put(name, Arc::default());
+        }
     }
 
-    pub fn drop_empty(&mut self, name: Name) {
-        self.dropped.extend(self.tables.remove_with_key(&name));
+    /// Drops a table with all its rows.
+    pub fn remove(&mut self, name: Name) {
+        let Some(Listed { table, .. }) = self.tables.remove(&name) else { return };
+        self.sums.combine(&table, u64::sub);
         self.version += 1;
-        self.changed_at.insert(name, self.version);
+        self.drops += 1;
+        self.last_drop_version = self.version;
+        self.dropped.insert(name, self.drops);
     }
 
-    /// The writes that delete the table's first rows: so many, or about a megabyte of keys.
-    pub fn first_deletions(&self, name: &Name, count: usize) -> Vec<Write> {
-        let (mut writes, mut key_bytes) = (Vec::new(), 0);
-        let Some(table) = self.tables.get(name) else { return writes };
-        let _ = table.scan("", |key, value| {
-            if writes.len() == count || key_bytes >= 1 << 20 {
-                return Break(());
-            }
-            key_bytes += key.len();
-            let old_bytes = Some(size(key, Some(value)));
-            writes.push(Write { table: name.clone(), key: key.into(), value: None, old_bytes });
-            Continue(())
-        });
-        writes
+    /// Adds a table, or replaces it by one with the same rows.
+    fn put(&mut self, name: Name, table: Arc<Table>) {
+        let old = self.tables.get(&name).inspect(|old| self.sums.combine(&old.table, u64::sub));
+        let changed_at = old.map_or(self.version, |old| old.changed_at);
+        self.sums.combine(&table, u64::add);
+        self.tables.insert(name, Listed { table, changed_at });
+    }
+
+    fn get(&self, name: &str) -> Option<&Table> {
+        self.tables.get(name).map(|listed| &*listed.table)
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (&Name, &Table)> {
+        self.tables.iter().map(|(name, listed)| (name, &*listed.table))
     }
 
     /// A copy that has only this table.
     pub fn only(&self, name: &Name) -> Option<Tables> {
-        let tables = OrdMap::unit(name.clone(), self.tables.get(name)?.clone());
-        Some(Tables { tables, ..Tables::default() })
+        Some(vec![(name.clone(), self.get(name)?.clone())].into())
     }
 
     pub fn names(&self) -> impl Iterator<Item = &Name> {
@@ -112,31 +158,34 @@ impl Tables {
     }
 
     pub fn has_changed_since(&self, table: &str, version: u64) -> bool {
-        self.changed_at.get(table).is_some_and(|changed_at| *changed_at > version)
+        self.tables.get(table).map_or(self.last_drop_version, |it| it.changed_at) > version
     }
 
     pub fn rows(&self) -> u64 {
-        self.tables.values().map(|rows| rows.totals().rows).sum()
+        self.sums.rows
     }
 
     pub fn size_bytes(&self) -> u64 {
-        self.tables.values().map(|rows| rows.totals().bytes).sum()
+        self.sums.size_bytes
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        self.tables.values().map(Table::memory_bytes).sum()
+        self.sums.memory_bytes
     }
 
     /// The memory that a flush would free.
     pub fn unflushed_bytes(&self) -> u64 {
-        let whole = self.tables.values().filter(|table| table.is_all_in_memory());
+        if self.sums.whole_bytes <= SMALL_TABLES_BYTES_MAX {
+            return self.sums.memory_bytes - self.sums.whole_bytes;
+        }
+        let whole = self.iter().map(|(_, table)| table).filter(|table| table.is_all_in_memory());
         let keep =
             |room: u64, table: &Table| room.checked_sub(table.memory_bytes()).unwrap_or(room);
         self.memory_bytes() - (SMALL_TABLES_BYTES_MAX - whole.fold(SMALL_TABLES_BYTES_MAX, keep))
     }
 
     pub fn size_bytes_of(&self, table: &str) -> u64 {
-        self.tables.get(table).map_or(0, |rows| rows.totals().bytes)
+        self.get(table).map_or(0, |rows| rows.totals().bytes)
     }
 
     /// How much larger the table would be if this row were set.
@@ -159,14 +208,14 @@ impl Tables {
     }
 
     fn row_bytes(&self, table: &str, key: &str) -> Option<u64> {
-        Some(size(key, self.tables.get(table)?.get(key).as_deref()))
+        Some(size(key, self.get(table)?.get(key).as_deref()))
     }
 
     pub fn try_for_each_row<E>(
         &self,
         mut visit: impl FnMut(&str, &str, &str) -> Result<(), E>,
     ) -> Result<(), E> {
-        self.tables.iter().try_for_each(|(table, rows)| {
+        self.iter().try_for_each(|(table, rows)| {
             let flow =
                 rows.scan("", |key, value| visit(table, key, value).map_or_else(Break, Continue));
             flow.break_value().map_or(Ok(()), Err)
@@ -182,7 +231,7 @@ impl Tables {
         bytes_max: usize,
     ) -> Option<(String, Option<String>)> {
         let mut json = String::from("[");
-        let next_key = self.tables.get(name)?.scan(first_key, |key, value| {
+        let next_key = self.get(name)?.scan(first_key, |key, value| {
             // A byte of the key can take six when it is escaped.
             let most_bytes = json.len() + 6 * key.len() + value.len() + r#",["",]]"#.len();
             if json.len() > 1 && most_bytes > bytes_max {
@@ -199,41 +248,55 @@ impl Tables {
         let room = &mut base.small_tables_bytes();
         let table =
             |(name, totals): (Name, _)| (name.clone(), Table::flushed(&name, totals, base, room));
-        Tables { tables: totals.into_iter().map(table).collect(), ..Tables::default() }
+        Vec::from_iter(totals.into_iter().map(table)).into()
     }
 
     pub fn totals(&self) -> Vec<(Name, Totals)> {
-        self.tables.iter().map(|(name, table)| (name.clone(), table.totals())).collect()
+        self.iter().map(|(name, table)| (name.clone(), table.totals())).collect()
+    }
+
+    pub fn cleared_prefixes(&self) -> impl Iterator<Item = Vec<u8>> {
+        self.dropped.keys().map(|name| keys::rows_of(name))
     }
 
     pub fn flush(&self, set: &mut Setter<'_>) {
-        self.tables.iter().chain(&self.dropped).for_each(|(name, table)| table.flush(name, set));
+        self.iter().for_each(|(name, table)| table.flush(name, set));
     }
 
     pub fn rebase(&mut self, copy: &Tables, base: &Arc<dyn Base>) {
+        let dropped = std::mem::take(&mut self.dropped).into_iter();
+        self.dropped = dropped.filter(|(_, number)| *number > copy.drops).collect();
         let room = &mut base.small_tables_bytes();
-        for (name, copy) in copy.tables.iter().chain(&copy.dropped) {
-            let own = self.tables.get_mut(name).or_else(|| self.dropped.get_mut(name));
-            own.expect("a dropped table is kept").rebase(name, copy, base, room);
+        for (name, copied) in copy.iter() {
+            // A table that has been dropped since still takes its room, so that a leader's two states decide alike.
+            let own = self.get(name).filter(|_| !self.dropped.contains_key(name));
+            let mut table = own.unwrap_or(copied).clone();
+            table.rebase(name, copied, base, room);
+            if own.is_some() {
+                self.put(name.clone(), table.into());
+            }
         }
     }
 
     pub fn repack(&mut self) {
-        self.tables =
-            self.tables.iter().map(|(name, rows)| (name.clone(), rows.repacked())).collect();
+        self.clone()
+            .iter()
+            .for_each(|(name, table)| self.put(name.clone(), table.repacked().into()));
     }
 
-    /// Replaces this copy's pages with those of `other`, to save memory. Both must have the same rows.
+    /// Replaces this copy's pages with those of `other`, to save memory. Both must have had the same changes.
     pub fn share_pages_of(&mut self, other: &Tables) {
         debug_assert!(self == other, "tables that differ would share their pages");
-        self.tables = other.tables.clone();
+        other.tables.iter().for_each(|(name, it)| self.put(name.clone(), it.table.clone()));
     }
 
     pub fn write(&mut self, Write { table, key, value, old_bytes }: Write) {
-        let Some(rows) = self.tables.get_mut(&table) else { return };
-        rows.set(key, value, old_bytes);
+        let Some(Listed { table, changed_at }) = self.tables.get_mut(&table) else { return };
+        self.sums.combine(table, u64::sub);
+        Arc::make_mut(table).set(key, value, old_bytes);
+        self.sums.combine(table, u64::add);
         self.version += 1;
-        self.changed_at.insert(table, self.version);
+        *changed_at = self.version;
     }
 }
 
@@ -329,7 +392,8 @@ impl<'a> Transaction<'a> {
         operation: &TableOperation,
         scan_bytes_max: usize,
     ) -> Option<Answer> {
-        let Some((name, rows)) = self.tables.tables.get_key_value(name) else {
+        let Some((name, Listed { table: rows, .. })) = self.tables.tables.get_key_value(name)
+        else {
             return Some(no_such_table(name));
         };
         Some(match operation {
@@ -504,4 +568,50 @@ pub fn operation_bytes(operation: &TableOperation) -> usize {
         }
     };
     sizes::TABLE_OPERATION + contents
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::base::MemoryBase;
+
+    /// Creates a table, drops it, or writes a row, as the seed decides.
+    fn change(tables: &mut Tables, seed: u64) {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let (table, key) = (random.u8(..2).to_string().into(), random.u8(..30).to_string().into());
+        let value = (random.u8(..5) > 0).then(|| seed.to_string().into());
+        match random.u8(..30) {
+            0 => tables.remove(table),
+            1..10 => tables.create(table),
+            _ => tables.write(Write { table, key, value, old_bytes: None }),
+        }
+    }
+
+    #[test]
+    fn no_row_outlives_its_table_however_drops_and_flushes_overlap() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let [mut committed, mut ahead, mut unflushed] = [(); 3].map(|()| Tables::default());
+        let (mut memory, mut log) = (MemoryBase::default(), Vec::new());
+        for _ in 0..3000 {
+            let copy = committed.clone();
+            for _ in 0..random.usize(..20) {
+                let seed = random.u64(..);
+                [&mut ahead, &mut unflushed].into_iter().for_each(|it| change(it, seed));
+                log.push(seed);
+            }
+            log.drain(..random.usize(..=log.len())).for_each(|seed| change(&mut committed, seed));
+            if random.u8(..4) > 0 {
+                copy.cleared_prefixes().for_each(|prefix| memory.clear(&prefix));
+                copy.flush(&mut |key, value| memory.set(key, value));
+                let base: Arc<dyn Base> = Arc::new(memory.clone());
+                [&mut committed, &mut ahead].into_iter().for_each(|it| it.rebase(&copy, &base));
+                assert_eq!(Tables::flushed(copy.totals(), &base), copy);
+            }
+            assert_eq!((&ahead, ahead.size_bytes()), (&unflushed, unflushed.size_bytes()));
+            assert_eq!(
+                ahead.memory_bytes(),
+                ahead.iter().map(|it| it.1.memory_bytes()).sum::<u64>()
+            );
+        }
+    }
 }

@@ -71,6 +71,7 @@ impl Flushing {
     }
 
     fn write(&mut self, copy: &State) -> Arc<dyn Base> {
+        copy.cleared_prefixes().iter().for_each(|prefix| self.stored.keys.clear(prefix));
         copy.flush(&mut |key, value| {
             self.written_bytes += key.len() + value.map_or(0, <[u8]>::len);
             self.stored.keys.set(key, value)

@@ -50,8 +50,10 @@ pub async fn drop_table(
     if let Some(size) = sizes(&call).await?.get(&name).filter(|size| size.rows > 0 && !force) {
         return Err(has_rows(format!("the table `{name}` has {} rows", size.rows)).into());
     }
+    // It goes on if the client leaves.
+    let task = tokio::spawn(async move { drop_everywhere(&call, &name, force).await });
     Ok(lines(stream::once(async move {
-        let dropped = drop_everywhere(&call, &name, force).await;
+        let dropped = task.await.unwrap_or_else(|_| Err(unexpected()));
         dropped.map_or_else(|error| line(&Refusal { error }), |()| line(&Done {}))
     })))
 }

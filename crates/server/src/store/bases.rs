@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use waypoint_engine::{Engine, Snapshot};
+use waypoint_engine::{Engine, Error, Snapshot};
 use waypoint_node::{DiskFull, Space};
 use waypoint_place::{Base, Visitor};
 
@@ -92,6 +92,15 @@ impl SpaceBase {
 }
 
 impl Base for SpaceBase {
+    fn damaged(&self, reason: &str) -> ! {
+        self.failure.stop(Error::Damaged(reason.to_owned()))
+    }
+
+    fn scan_once(&self, prefix: &[u8], from: &[u8], visit: &mut Visitor<'_>) {
+        let scanned = self.snapshot().scan_once(self.space, prefix, from, visit);
+        scanned.unwrap_or_else(|error| self.failure.stop(error));
+    }
+
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
         self.snapshot().get(self.space, key).unwrap_or_else(|error| self.failure.stop(error))
     }

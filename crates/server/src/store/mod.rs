@@ -46,13 +46,18 @@ pub struct DiskStore {
 }
 
 impl DiskStore {
-    pub fn open(path: &Path, cache_bytes: u64, copies: Copies) -> Result<DiskStore, Error> {
+    pub fn open(
+        path: &Path,
+        owner: u64,
+        cache_bytes: u64,
+        copies: Copies,
+    ) -> Result<DiskStore, Error> {
         let failure = Arc::new(Failure::check(path, copies)?);
         let disk = path.parent().and_then(measure);
         let whole_bytes = disk.map_or(u64::MAX, |it| it.f_blocks.saturating_mul(it.f_frsize));
         let file_bytes =
             (whole_bytes / FILES_PER_DISK_MIN).clamp(FILE_BYTES_MIN, Options::default().file_bytes);
-        let engine = Arc::new(Engine::open(path, Options { cache_bytes, file_bytes })?);
+        let engine = Arc::new(Engine::open(path, Options { cache_bytes, file_bytes, owner })?);
         let bases = Arc::new(Bases::new(Arc::clone(&engine), Arc::clone(&failure)));
         let (path, meters) = (path.to_owned(), Arc::default());
         let store = DiskStore { path, file_bytes, meters, engine, bases, failure };
@@ -120,8 +125,16 @@ impl Store for DiskStore {
         self.bases.current(space)
     }
 
-    fn write(&mut self, give: &mut dyn FnMut(&mut SpaceSetter<'_>)) -> Result<(), DiskFull> {
+    fn write(
+        &mut self,
+        cleared: &[(Space, Vec<u8>)],
+        give: &mut dyn FnMut(&mut SpaceSetter<'_>),
+    ) -> Result<(), DiskFull> {
         let (mut batch, mut spaces, mut bytes) = (Batch::default(), Vec::new(), 0);
+        for (space, prefix) in cleared {
+            batch.clear(in_engine(*space), prefix);
+            spaces.push(*space);
+        }
         give(&mut |space, key, value| {
             batch.set(in_engine(space), key, value);
             spaces.extend((spaces.last() != Some(&space)).then_some(space));

@@ -14,7 +14,7 @@ fn space(group: u32, generation: u32) -> Space {
 }
 
 fn open(root: &tempfile::TempDir) -> DiskStore {
-    DiskStore::open(&root.path().join("store"), 1 << 20, Copies::OnlyHere).unwrap()
+    DiskStore::open(&root.path().join("store"), 0, 1 << 20, Copies::OnlyHere).unwrap()
 }
 
 fn assert_has(base: &dyn Base, expected: &Keys) {
@@ -33,6 +33,8 @@ fn keeps_the_contract(store: &mut dyn Store, upkeep: impl Fn()) {
     let mut bases = Vec::new();
     for round in 0..60u8 {
         let changed = &in_use[random.usize(..3)..];
+        let cleared = [(changed[0], vec![random.u8(..30); (round % 7).min(1).into()])];
+        model.entry(changed[0]).or_default().retain(|key, _| !key.starts_with(&cleared[0].1));
         let mut give = |set: &mut SpaceSetter<'_>| {
             for _ in 0..20 {
                 let (space, key) = (*random.choice(changed).unwrap(), vec![random.u8(..30)]);
@@ -43,7 +45,7 @@ fn keeps_the_contract(store: &mut dyn Store, upkeep: impl Fn()) {
                 keys.extend(value.map(|value| (key, value)));
             }
         };
-        store.write(&mut give).unwrap();
+        store.write(&cleared, &mut give).unwrap();
         let chosen = &mut in_use[random.usize(..3)];
         bases.push((store.base(*chosen), model.get(chosen).cloned().unwrap_or_default()));
         if round % 10 == 0 {
@@ -75,10 +77,10 @@ fn the_base_of_an_idle_place_holds_no_old_files() {
     let root = tempfile::tempdir().unwrap();
     let (mut store, idle, busy) = (open(&root), space(1, 1), space(2, 1));
     store
-        .write(&mut |set| [idle, busy].into_iter().for_each(|it| set(it, b"k", Some(b"0"))))
+        .write(&[], &mut |set| [idle, busy].into_iter().for_each(|it| set(it, b"k", Some(b"0"))))
         .unwrap();
     let (of_idle, of_busy) = (store.base(idle), store.base(busy));
-    store.write(&mut |set| set(busy, b"k", None)).unwrap();
+    store.write(&[], &mut |set| set(busy, b"k", None)).unwrap();
     assert!(store.bases.refresh());
     drop(of_busy);
     assert!(!store.bases.refresh());

@@ -6,6 +6,7 @@
 //! - A *scrub* reads and checks the files in turn, so that damage is repaired before another replica has some too.
 
 use std::fs::{self, File};
+use std::ops::Range;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -45,7 +46,7 @@ pub struct Upkeep {
     flushed_at: Instant,
     next_purge: Instant,
     next_scrub: Instant,
-    scrub_position: u64,
+    scrub_round: Range<u64>,
 }
 
 impl Upkeep {
@@ -60,7 +61,7 @@ impl Upkeep {
             flushed_at: now,
             next_purge: now,
             next_scrub: now + SCRUB_INTERVAL,
-            scrub_position: 0,
+            scrub_round: 0..0,
         }
     }
 
@@ -158,9 +159,8 @@ impl Upkeep {
     }
 
     fn scrub(&mut self) {
-        match self.store.engine.snapshot().scrub_from(self.scrub_position) {
-            Ok(next) => self.scrub_position = next.unwrap_or(0),
-            Err(error) => self.store.failure.handle_failed_scrub(error),
+        if let Err(error) = self.store.engine.snapshot().scrub_next(&mut self.scrub_round) {
+            self.store.failure.handle_failed_scrub(error);
         }
         self.next_scrub = Instant::now() + SCRUB_INTERVAL;
     }

@@ -7,10 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use elsa::sync::FrozenMap;
 use imbl::{OrdMap, OrdSet};
-use serde::de::DeserializeOwned;
 
-use super::dropped::Dropped;
-use super::{ENTRY_BYTES, TOUCH_BYTES_MAX, Value, weigh};
+use super::{Dropped, ENTRY_BYTES, TOUCH_BYTES_MAX, Value, weigh};
 use crate::store::base::Base;
 use crate::store::collection::{Weight, decode_value};
 use crate::store::key::{Key, decode_key, encode_key};
@@ -68,8 +66,9 @@ impl<K, V> Clone for Cache<K, V> {
     }
 }
 
-pub fn read<V: DeserializeOwned>(stored: &[u8]) -> V {
-    decode_value(stored).expect("the base has only what was flushed")
+/// The dropped group of a key, which is given without the map's prefix.
+pub fn dropped_head<'a>(dropped: &'a Dropped, key: &[u8]) -> Option<&'a Vec<u8>> {
+    dropped.get_prev(key).filter(|head| key.starts_with(head))
 }
 
 impl<K: Key, V: Value> Beneath<K, V> {
@@ -102,7 +101,11 @@ impl<K: Key, V: Value> Beneath<K, V> {
     }
 
     pub fn fetch(&self, key: &K) -> Option<V> {
-        self.base.get(&encode_key(&self.prefix, key)).map(|stored| read(&stored))
+        self.base.get(&encode_key(&self.prefix, key)).map(|stored| self.decode(&stored))
+    }
+
+    pub fn decode(&self, stored: &[u8]) -> V {
+        decode_value(stored).unwrap_or_else(|error| self.base.damaged(&error.to_string()))
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
@@ -147,22 +150,25 @@ impl<K: Key, V: Value> Beneath<K, V> {
         &'a self,
         head: &H,
         from: Option<&K>,
-        dropped: &'a [Dropped],
+        dropped: &'a Dropped,
     ) -> impl Iterator<Item = (K, Vec<u8>)> + use<'a, K, V, H> {
         let head = encode_key(&self.prefix, head);
         let mut next = match from {
             Some(from) => (!self.ends_before(from)).then(|| encode_key(&self.prefix, from)),
-            None => Some(successor(&self.prefix)),
+            None => Some(self.prefix.to_vec()),
         };
         let mut count = 1;
         let pages = std::iter::from_fn(move || {
             let (mut page, mut bytes) = (Vec::new(), 0);
             self.base.scan(&head, &next.take()?, &mut |key, value| {
-                if !dropped.iter().any(|it| it.contains(key)) {
-                    let typed = decode_key(key).expect("the base has only what was flushed");
-                    page.push((typed, value.to_vec()));
-                    bytes += value.len();
+                if let Some(head) = dropped_head(dropped, &key[self.prefix.len()..]) {
+                    let group = u64::read(&mut &head[..]);
+                    next = group.map(|group| encode_key(&self.prefix, &(group + 1)));
+                    return ControlFlow::Break(());
                 }
+                let typed = decode_key(key).unwrap_or_else(|it| self.base.damaged(&it.to_string()));
+                page.push((typed, value.to_vec()));
+                bytes += value.len();
                 if page.len() < count && bytes < READ_AHEAD_BYTES_MAX {
                     return ControlFlow::Continue(());
                 }
@@ -175,7 +181,7 @@ impl<K: Key, V: Value> Beneath<K, V> {
         pages.flatten()
     }
 
-    pub fn first_key(&mut self, dropped: &[Dropped]) -> Option<&K> {
+    pub fn first_key(&mut self, dropped: &Dropped) -> Option<&K> {
         while self.front.keys.pop_front_if(|key| self.removed.contains(key)).is_some() {}
         if self.front.keys.is_empty()
             && let Rest::From(from) = &self.front.rest
@@ -203,6 +209,6 @@ impl<K: Clone> Front<K> {
 }
 
 /// The least key after this one.
-pub fn successor(key: &[u8]) -> Vec<u8> {
+fn successor(key: &[u8]) -> Vec<u8> {
     [key, &[0]].concat()
 }

@@ -6,8 +6,8 @@
 use std::any::Any;
 use std::sync::Arc;
 
-use super::beneath::{Beneath, Rest};
-use super::{ENTRY_BYTES, Entry, Map, Value, dropped};
+use super::beneath::{Beneath, Rest, dropped_head};
+use super::{ENTRY_BYTES, Entry, Map, Value};
 use crate::common::encoding::Malformed;
 use crate::store::base::{Base, Setter};
 use crate::store::collection::{Collection, Weight, encode_value};
@@ -15,10 +15,13 @@ use crate::store::key::{Key, encode_key};
 use crate::store::keys::Prefix;
 
 impl<K: Key, V: Value> Collection for Map<K, V> {
+    fn cleared_prefixes(&self, prefix: Prefix) -> Vec<Vec<u8>> {
+        self.dropped.iter().map(|head| [&prefix, &head[..]].concat()).collect()
+    }
+
     fn flush(&self, prefix: Prefix, set: &mut Setter<'_>) {
         if let Some(beneath) = &self.beneath {
             assert_eq!(beneath.prefix, prefix, "a map has moved to other keys");
-            dropped::flush(&self.dropped, prefix, &*beneath.base, set);
             beneath.removed.iter().for_each(|key| set(&encode_key(&prefix, key), None));
         }
         for (key, Entry { value, .. }) in &self.changed {
@@ -40,18 +43,14 @@ impl<K: Key, V: Value> Collection for Map<K, V> {
 
     fn open(&mut self, prefix: Prefix, base: &Arc<dyn Base>) -> Result<(), Malformed> {
         self.beneath = Some(Beneath::new(prefix, base));
-        self.dropped = dropped::open(prefix, &**base);
         Ok(())
     }
 
     fn rebase(&mut self, prefix: Prefix, copy: &dyn Any, base: &Arc<dyn Base>) {
         let copy: &Self = copy.downcast_ref().expect("a kind of key has one type");
         self.fetch_what_changed_in(copy);
-        self.dropped.retain(|own| copy.dropped.iter().all(|it| it.head != own.head));
+        copy.dropped.iter().for_each(|head| _ = self.dropped.remove(head));
         let Some(mut beneath) = copy.beneath_after_flush(prefix, base) else { return };
-        if !copy.dropped.is_empty() {
-            self.dropped.extend(dropped::open(prefix, &**base));
-        }
         let was_deleted = |key: &K| copy.beneath.iter().any(|it| it.removed.contains(key));
         if let Some(mut earlier) = self.beneath.take() {
             beneath.note_reads_of(&mut earlier);
@@ -83,7 +82,9 @@ impl<K: Key, V: Value> Map<K, V> {
         let Some(beneath) = &copy.beneath else { return };
         let replaced = copy.changed.iter().filter(|(_, it)| it.is_stored);
         for key in replaced.map(|(key, _)| key).chain(beneath.removed.iter()) {
-            if !self.dropped.iter().any(|it| it.contains(&encode_key(&beneath.prefix, key))) {
+            if self.dropped.is_empty()
+                || dropped_head(&self.dropped, &encode_key(&[], key)).is_none()
+            {
                 self.fetch(key);
             }
         }

@@ -4,10 +4,9 @@
 //! the base. A read of the base takes microseconds even if it finds nothing, so the map remembers the greatest key that
 //! it has flushed, and its callers say when they know that a key is new.
 //!
-//! A *group* is the keys with one first field. It can be dropped at once, however large it is (`dropped.rs`).
+//! A *group* is the keys with one first field. It can be dropped at once, however large it is.
 
 mod beneath;
-mod dropped;
 mod flush;
 #[cfg(test)]
 mod tests;
@@ -17,12 +16,11 @@ use std::borrow::Cow;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::beneath::Beneath;
-use self::dropped::Dropped;
 pub use self::whole::{Page, Paged};
 use super::collection::Weight;
 use super::key::{Key, encode_key};
@@ -65,8 +63,11 @@ pub struct Map<K: Key, V: Value> {
     weight: Weight,
     /// `None` while nothing of the map has been flushed.
     beneath: Option<Box<Beneath<K, V>>>,
-    dropped: Vec<Dropped>,
+    dropped: Dropped,
 }
+
+/// The groups that have been dropped since the last flush, each as what its keys have after the map's prefix.
+type Dropped = OrdSet<Vec<u8>>;
 
 #[derive(Clone)]
 struct Entry<V> {
@@ -92,7 +93,12 @@ impl<V: Value> Entry<V> {
 
 impl<K: Key, V: Value> Default for Map<K, V> {
     fn default() -> Self {
-        Map { changed: OrdMap::new(), weight: Weight::default(), beneath: None, dropped: vec![] }
+        Map {
+            changed: OrdMap::new(),
+            weight: Weight::default(),
+            beneath: None,
+            dropped: Dropped::new(),
+        }
     }
 }
 
@@ -186,7 +192,9 @@ impl<K: Key, V: Value> Map<K, V> {
         let mut changed = self.changed.range(later).take_while(move |it| has_head(it.0)).peekable();
         std::iter::from_fn(move || {
             match stored.next_if(|(key, _)| changed.peek().is_none_or(|other| key < other.0)) {
-                Some((key, value)) => Some((key, Cow::Owned(beneath::read(&value)))),
+                Some((key, value)) => {
+                    Some((key, Cow::Owned(self.beneath.as_ref()?.decode(&value))))
+                }
                 None => changed.next().map(|(key, it)| (key.clone(), Cow::Borrowed(&it.value))),
             }
         })
@@ -219,7 +227,7 @@ impl<K: Key + Default, V: Value> Map<(u64, K), V> {
         }
         self.beneath.iter_mut().for_each(|it| it.front.rewind());
         if count > 0 {
-            self.dropped.push(Dropped::new(encode_key(&[], &group), count));
+            self.dropped.insert(encode_key(&[], &group));
         }
     }
 }

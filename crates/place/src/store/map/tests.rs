@@ -25,6 +25,10 @@ struct Store {
 }
 
 impl Base for Store {
+    fn damaged(&self, _: &str) -> ! {
+        panic!("the host is told")
+    }
+
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
         self.reads.fetch_add(1, Relaxed);
         self.keys.get(key)
@@ -40,6 +44,7 @@ impl Base for Store {
 
 impl Store {
     fn flush(&mut self, copy: &Texts) -> Arc<dyn Base> {
+        copy.cleared_prefixes(PREFIX).iter().for_each(|prefix| self.keys.clear(prefix));
         copy.flush(PREFIX, &mut |key, value| self.keys.set(key, value));
         Arc::new(self.clone())
     }
@@ -149,13 +154,12 @@ fn as_a_queue_it_reads_each_key_only_a_few_times() {
 }
 
 #[test]
-fn a_group_is_dropped_without_a_read_and_leaves_the_base_a_part_at_a_time() {
+fn a_group_is_dropped_without_a_read_and_leaves_the_base_in_one_flush() {
     let (mut map, mut store) = flushed(1600);
     map.drop_group(0, 1600);
     assert_eq!(store.reads.load(Relaxed), 0);
+    assert_eq!((map.starting_at(None).count(), store.reads.load(Relaxed)), (0, 1));
     store.flush_and_rebase(&mut map);
-    assert_eq!((store.len(), map.starting_at(None).count()), (1501, 0));
-    (0..16).for_each(|_| store.flush_and_rebase(&mut map));
     assert_eq!((store.len(), map.weight()), (0, Weight::default()));
 }
 
@@ -195,4 +199,13 @@ fn a_map_that_runs_ahead_of_the_one_that_is_flushed_keeps_its_own_values() {
         assert_eq!((ahead.first_key(), &ahead), (never_flushed.first_key(), &never_flushed));
         copy = behind.clone();
     }
+}
+
+#[test]
+#[should_panic = "the host is told"]
+fn a_value_that_cannot_be_decoded_is_reported_as_damage() {
+    let (mut map, mut store) = flushed(1);
+    store.keys.set(&encode_key(&PREFIX, &key(0)), Some(&[0xff]));
+    store.flush_and_rebase(&mut map);
+    map.get(&key(0));
 }

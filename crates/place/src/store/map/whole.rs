@@ -5,8 +5,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::dropped::Dropped;
-use super::{ENTRY_BYTES, Map, Value};
+use super::{Dropped, ENTRY_BYTES, Map, Value};
 use crate::common::encoding::Malformed;
 use crate::store::collection::{Collection, decode_value, encode_value};
 use crate::store::key::Key;
@@ -28,8 +27,8 @@ pub trait Paged: Collection {
 
     fn add_page(&mut self, page: &Page) -> Result<(), Malformed>;
 
-    /// Drops about `count` keys, which are all that it has. It must never be used again.
-    fn drop_all(&mut self, count: u64);
+    /// Drops all its keys. It must never be used again.
+    fn drop_all(&mut self);
 }
 
 impl<K: Key, V: Value> Paged for Map<K, V> {
@@ -54,8 +53,8 @@ impl<K: Key, V: Value> Paged for Map<K, V> {
         decode_value(&page.entries).map(|entries| self.extend(entries))
     }
 
-    fn drop_all(&mut self, count: u64) {
-        let dropped = vec![Dropped::new(Vec::new(), count)];
+    fn drop_all(&mut self) {
+        let dropped = Dropped::unit(Vec::new());
         *self = Map { beneath: self.beneath.take(), dropped, ..Map::default() };
     }
 }

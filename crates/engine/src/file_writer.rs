@@ -1,0 +1,157 @@
+//! Writing one sorted file. `file.rs` describes its layout.
+
+use std::fs;
+use std::io::{BufWriter, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use zstd::bulk::Compressor;
+
+use crate::block::{BlockBuilder, put};
+use crate::file::{File, Folder, Handle, checksum};
+use crate::{Error, filter};
+
+/// A value of this size or more has a block to itself, so that reading its neighbours does not read it.
+const BLOCK_BYTES: usize = 8 << 10;
+/// Such a value is never cached, and is read only when it is asked for.
+const LONE_BYTES_MIN: usize = 64 << 10;
+const INDEX_BLOCK_ENTRIES: usize = 32;
+const BUFFER_BYTES: usize = 256 << 10;
+const ZSTD_LEVEL: i32 = 1;
+/// A block stays plain unless compression saves this share of it.
+const SAVING_DIVISOR: usize = 8;
+
+pub struct FileWriter {
+    folder: Arc<Folder>,
+    id: u64,
+    data: BlockBuilder,
+    /// Of the keys in `data`.
+    hashes: Vec<u64>,
+    tree: Tree,
+    unfinished: Unfinished,
+}
+
+/// The blocks that have been written, and the lists of them that have not.
+struct Tree {
+    output: BufWriter<fs::File>,
+    compressor: Option<Compressor<'static>>,
+    offset: u64,
+    total_bytes: u64,
+    index: BlockBuilder,
+    root: BlockBuilder,
+}
+
+/// Deletes this file when it is dropped.
+struct Unfinished(Option<PathBuf>);
+
+impl FileWriter {
+    pub fn create(folder: &Arc<Folder>, compresses: bool) -> Result<FileWriter, Error> {
+        let id = folder.new_id();
+        let compressor = compresses.then(|| Compressor::new(ZSTD_LEVEL)).transpose()?;
+        let file = fs::File::create_new(folder.path_of(id))?;
+        let output = BufWriter::with_capacity(BUFFER_BYTES, file);
+        let (data, index, root, hashes) = Default::default();
+        let tree = Tree { output, compressor, offset: 0, total_bytes: 0, index, root };
+        let unfinished = Unfinished(Some(folder.path_of(id)));
+        Ok(FileWriter { folder: folder.clone(), id, data, hashes, tree, unfinished })
+    }
+
+    /// Of keys and values.
+    pub fn bytes(&self) -> u64 {
+        self.tree.total_bytes
+    }
+
+    /// With `None` it deletes the key.
+    pub fn add(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Error> {
+        let bytes = key.len() + value.map_or(0, <[u8]>::len);
+        if self.data.bytes().max(bytes) >= BLOCK_BYTES {
+            self.end_block()?;
+        }
+        self.tree.total_bytes += bytes as u64;
+        if let Some(lone) = value.filter(|it| it.len() >= LONE_BYTES_MIN) {
+            return self.tree.add(key, lone, None);
+        }
+        self.data.add(key, value);
+        self.hashes.push(filter::hash(key));
+        Ok(())
+    }
+
+    /// The file is then durable, but unlisted.
+    pub fn finish(mut self) -> Result<Arc<File>, Error> {
+        self.end_block()?;
+        let root = self.tree.finish()?;
+        fs::File::open(&self.folder.path)?.sync_all()?;
+        let file = File::open(&self.folder, self.id, root)?;
+        file.set_listed(false);
+        self.unfinished.0 = None;
+        self.folder.written_bytes.fetch_add(file.disk_bytes(), Ordering::Relaxed);
+        Ok(file)
+    }
+
+    fn end_block(&mut self) -> Result<(), Error> {
+        if self.data.len() == 0 {
+            return Ok(());
+        }
+        let (block, filter) = (self.data.finish(), filter::build(&self.hashes));
+        self.hashes.clear();
+        self.tree.add(self.data.last_key(), &block, Some(&filter))
+    }
+}
+
+impl Tree {
+    /// A lone block has no filter.
+    fn add(&mut self, last_key: &[u8], block: &[u8], filter: Option<&[u8]>) -> Result<(), Error> {
+        let compressed = self.compressor.as_mut().map(|it| it.compress(block)).transpose()?;
+        let handle = match compressed {
+            Some(less) if less.len() < block.len() - block.len() / SAVING_DIVISOR => {
+                Handle { plain_bytes: Some(block.len()), ..self.write(&less)? }
+            }
+            _ => self.write(block)?,
+        };
+        let mut entry = Vec::with_capacity(size_of::<Handle>() + filter.map_or(0, <[u8]>::len));
+        put(&mut entry, Handle { is_lone: filter.is_none(), ..handle });
+        entry.extend_from_slice(filter.unwrap_or_default());
+        self.index.add(last_key, Some(&entry));
+        if self.index.len() == INDEX_BLOCK_ENTRIES { self.end_index_block() } else { Ok(()) }
+    }
+
+    fn end_index_block(&mut self) -> Result<(), Error> {
+        let (block, mut entry) = (self.index.finish(), Vec::new());
+        put(&mut entry, self.write(&block)?);
+        self.root.add(self.index.last_key(), Some(&entry));
+        Ok(())
+    }
+
+    fn finish(&mut self) -> Result<Handle, Error> {
+        if self.index.len() > 0 {
+            self.end_index_block()?;
+        }
+        let root = self.root.finish();
+        let root = self.write(&root)?;
+        self.output.flush()?;
+        self.output.get_ref().sync_all()?;
+        Ok(root)
+    }
+
+    fn write(&mut self, stored: &[u8]) -> Result<Handle, Error> {
+        self.output.write_all(stored)?;
+        let handle = Handle {
+            offset: self.offset,
+            stored_bytes: stored.len(),
+            plain_bytes: None,
+            checksum: checksum(stored),
+            is_lone: false,
+            total_bytes: self.total_bytes,
+        };
+        self.offset = handle.end();
+        Ok(handle)
+    }
+}
+
+impl Drop for Unfinished {
+    fn drop(&mut self) {
+        // What cannot be removed now is removed at the next start.
+        let _ = self.0.as_ref().map(fs::remove_file);
+    }
+}
