@@ -5,8 +5,10 @@
 //! rather than stored to fail every agent that meets them.
 
 use std::fmt;
+use std::sync::LazyLock;
 
-use memchr::{memchr, memchr2, memmem};
+use memchr::memmem::Finder;
+use memchr::{memchr, memchr2};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -96,7 +98,10 @@ pub fn from_slice<T: DeserializeOwned>(text: &[u8]) -> Result<T, serde_json::Err
 /// Edits the text that ends with each key that is the reserved name, or that name followed by
 /// underscores, however it is spelled. Returns `None` if there is no such key.
 fn rename_reserved_keys(text: &[u8], edit: fn(&mut Vec<u8>)) -> Option<Vec<u8>> {
-    memmem::find(text, RESERVED_KEY.as_bytes()).or_else(|| memmem::find(text, br"\u00"))?;
+    static SIGNS: LazyLock<[Finder<'_>; 2]> =
+        LazyLock::new(|| [RESERVED_KEY, r"\u00"].map(Finder::new));
+    memchr2(b'$', b'\\', text)?;
+    SIGNS.iter().find_map(|sign| sign.find(text))?;
     let is_reserved = |quoted: &[u8]| {
         (quoted.starts_with(br#""$"#) || quoted.starts_with(br#""\u0024"#))
             && serde_json::from_slice::<String>(quoted)

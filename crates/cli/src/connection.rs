@@ -12,7 +12,10 @@ use crate::error::Error;
 use crate::progress::Bar;
 
 /// The main thread may block on standard output, so connections have threads of their own.
-const RUNTIME_THREADS: usize = 2;
+const RUNTIME_THREADS_MIN: usize = 2;
+/// A load encodes its requests on them.
+const RUNTIME_THREADS_MAX: usize = 6;
+const CORES_PER_THREAD: usize = 4;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -85,7 +88,9 @@ pub async fn connect_as(directory: &Path, token: Option<Token>) -> Result<Client
 
 pub fn block_on<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let runtime = builder.worker_threads(RUNTIME_THREADS).enable_all().build();
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = (cores / CORES_PER_THREAD).clamp(RUNTIME_THREADS_MIN, RUNTIME_THREADS_MAX);
+    let runtime = builder.worker_threads(threads).enable_all().build();
     let runtime = runtime.map_err(|error| Error::Work(format!("cannot start threads: {error}")))?;
     let result = runtime.block_on(work);
     // Dropping it would wait for any lookup of a host's name.

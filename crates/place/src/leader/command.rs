@@ -335,6 +335,7 @@ impl Leader {
         let mut transaction = Transaction::new(self.draft.tables());
         let mut answers = perform_once(&mut transaction, &name, operations);
         let mut writes = transaction.into_writes();
+        self.draft.tables().measure_all(&mut writes);
         // A failure is remembered too, or a stray copy of the write could succeed later.
         let error = answers.iter().find(|answer| matches!(answer, Answer::Error(..))).cloned();
         if !self.draft.tables().exists(&name) {

@@ -24,6 +24,7 @@ pub mod keys;
 pub mod map;
 pub mod mirror;
 pub mod pages;
+mod row_page;
 pub mod rows;
 pub mod table;
 pub mod tables;

@@ -1,13 +1,14 @@
 //! The rows that a table has in memory: an ordered map from text to text that is cheap to copy.
 //!
 //! Most rows are a few dozen bytes, and an entry in a tree would take several times that. So
-//! neighbouring rows are packed end to end into a *page*, and pages are listed in *volumes* of one or
-//! two thousand rows. Copies of the map share their volumes and pages. A copy costs one pointer per
-//! volume, and a write to a copy duplicates one page and one volume's list. Large rows are stored
+//! neighbouring rows are packed into *pages*, which are the leaves of a B-tree. Copies of the map share
+//! its nodes, and a write to a copy duplicates only the path to one page. Large rows are stored
 //! separately, so that a write to a neighbouring row never has to move them.
 //!
 //! The boundaries between pages depend on the order of the writes, and have no meaning.
 
+use std::cmp::Ordering;
+use std::iter::Peekable;
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -16,31 +17,46 @@ use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
+use super::row_page::{PAGE_ROWS_MAX, PAGED_ROW_BYTES_MAX, Page};
 use crate::ids::Name;
 
-const VOLUME_PAGES_MAX: usize = if cfg!(test) { 4 } else { 64 };
-const PAGE_ROWS_MAX: usize = 32;
-const PAGED_ROW_BYTES_MAX: usize = 256;
-const _: () = assert!(PAGE_ROWS_MAX * PAGED_ROW_BYTES_MAX <= u16::MAX as usize);
-
-/// A sorted list of non-empty pages or volumes. Each except the first is listed with the lowest key
-/// that it may hold.
-type Parts<T> = Vec<(Name, Arc<T>)>;
+/// To copy a branch touches each of its children.
+const CHILDREN_MAX: usize = if cfg!(test) { 4 } else { 16 };
 
 #[derive(Clone, Debug, Default)]
 pub struct Rows {
-    volumes: Parts<Parts<Page>>,
+    root: Option<Arc<Node>>,
     paged_count: usize,
     large: OrdMap<Name, Name>,
     bytes: u64,
 }
 
-#[derive(Clone, Debug, Default)]
-struct Page {
-    text: String,
-    /// Where each row's key begins, and where its value does.
-    starts: SmallVec<[(u16, u16); PAGE_ROWS_MAX]>,
+/// It is never empty.
+#[derive(Clone, Debug)]
+enum Node {
+    Page(Page),
+    Branch(Vec<Child>),
 }
+
+/// Each except a branch's first is listed with the lowest key that it may hold.
+type Child = (Name, Arc<Node>);
+
+/// A position among the paged rows.
+struct Cursor<'a> {
+    /// At each level, the children that come after the one that it is in.
+    later: SmallVec<[&'a [Child]; 8]>,
+    /// `None` at the end.
+    page: Option<&'a Page>,
+    at: usize,
+}
+
+/// A position among all the rows.
+struct Iter<'a, Large: Iterator> {
+    paged: Cursor<'a>,
+    large: Peekable<Large>,
+}
+
+type Row<'a> = (&'a str, &'a str);
 
 impl Rows {
     pub fn len(&self) -> usize {
@@ -53,29 +69,23 @@ impl Rows {
     }
 
     pub fn get(&self, key: &str) -> Option<&str> {
-        let paged = self.pages_from(key).next();
-        let paged = paged.and_then(|page| Some(page.row(page.search(key).ok()?).1));
-        paged.or_else(|| self.large.get(key).map(Name::as_str))
+        self.get_paged(key).or_else(|| self.large.get(key).map(Name::as_str))
     }
 
-    /// The pages in order, starting with the page where this key belongs.
-    fn pages_from<'a>(&'a self, key: &str) -> impl Iterator<Item = &'a Page> + use<'a> {
-        let mut volumes = self.volumes[find(&self.volumes, key)..].iter();
-        let first = volumes.next().map_or(&[][..], |(_, volume)| &volume[find(volume, key)..]);
-        first.iter().chain(volumes.flat_map(|(_, volume)| volume.iter())).map(|(_, page)| &**page)
+    fn get_paged(&self, key: &str) -> Option<&str> {
+        let page = self.root.as_ref()?.page_for(key, |_| ());
+        Some(page.row(page.search(key).ok()?).1)
     }
 
     /// In order, from this key on.
-    pub fn starting_at<'a>(&'a self, key: &str) -> impl Iterator<Item = (&'a str, &'a str)> {
-        let mut pages = self.pages_from(key).peekable();
-        let passed = pages.peek().map_or(0, |page| page.search(key).unwrap_or_else(|at| at));
-        let mut paged = pages.flat_map(Page::rows).skip(passed).peekable();
+    pub fn starting_at<'a>(&'a self, key: &str) -> impl Iterator<Item = Row<'a>> {
+        self.iter(key)
+    }
+
+    fn iter<'a>(&'a self, key: &str) -> Iter<'a, impl Iterator<Item = Row<'a>> + use<'a>> {
         let large = self.large.range::<_, str>((Bound::Included(key), Bound::Unbounded));
-        let mut large = large.map(|(key, value)| (key.as_str(), value.as_str())).peekable();
-        std::iter::from_fn(move || {
-            let is_next = |row: &(&str, &str)| paged.peek().is_none_or(|other| row.0 < other.0);
-            large.next_if(is_next).or_else(|| paged.next())
-        })
+        let large = large.map(|(key, value)| (key.as_str(), value.as_str())).peekable();
+        Iter { paged: Cursor::new(self.root.as_deref(), key), large }
     }
 
     /// In order, each key whose row differs from that in `earlier`, with its value now.
@@ -83,19 +93,18 @@ impl Rows {
         &'a self,
         earlier: &'a Rows,
     ) -> impl Iterator<Item = (&'a str, Option<&'a str>)> {
-        let (mut now, mut then) =
-            (self.starting_at("").peekable(), earlier.starting_at("").peekable());
+        let (mut now, mut then) = (self.iter(""), earlier.iter(""));
         std::iter::from_fn(move || {
             loop {
-                let next = now.peek().map(|(key, _)| *key);
-                if let Some((gone, _)) =
-                    then.next_if(|(key, _)| next.is_none_or(|next| *key < next))
-                {
-                    return Some((gone, None));
-                }
-                let (key, value) = now.next()?;
-                if then.next_if(|old| old.0 == key).is_none_or(|old| old.1 != value) {
-                    return Some((key, Some(value)));
+                now.paged.pass_pages_shared_with(&mut then.paged);
+                let order = match (now.peek(), then.peek()) {
+                    (Some(new), Some(old)) => new.0.cmp(old.0),
+                    (new, _) => new.map_or(Ordering::Greater, |_| Ordering::Less),
+                };
+                let old = if order.is_ge() { Some(then.next()?) } else { None };
+                let new = if order.is_le() { now.next() } else { None };
+                if new.map(|it| it.1) != old.map(|it| it.1) {
+                    return Some((new.or(old)?.0, new.map(|it| it.1)));
                 }
             }
         })
@@ -109,7 +118,7 @@ impl Rows {
         }
         self.bytes += value.as_ref().map_or(0, |value| row_bytes(&key, value));
         let paged_bytes = match value {
-            Some(value) if is_paged(&key, &value) => self.put(key, &value),
+            Some(value) if is_paged(&key, &value) => self.put(&key, &value),
             large => {
                 let paged_bytes = self.remove_paged(&key);
                 self.large.extend(large.map(|value| (key, value)));
@@ -120,68 +129,165 @@ impl Rows {
         large_bytes + paged_bytes
     }
 
-    /// A copy that shares no page with this map, and has no unused capacity.
-    pub fn repacked(&self) -> Rows {
-        let page =
-            |(lowest, page): &(Name, Arc<Page>)| (lowest.clone(), Arc::new(Page::clone(page)));
-        let volume = |(lowest, volume): &(Name, Arc<Parts<Page>>)| {
-            (lowest.clone(), Arc::new(volume.iter().map(page).collect()))
-        };
-        let volumes = self.volumes.iter().map(volume).collect();
-        Rows { volumes, large: self.large.clone(), ..*self }
+    /// Like `set`, for text that is not shared.
+    pub fn insert(&mut self, key: &str, value: &str) {
+        if !is_paged(key, value) || self.large.contains_key(key) {
+            return _ = self.set(key.into(), Some(value.into()));
+        }
+        self.bytes += row_bytes(key, value);
+        self.bytes -= self.put(key, value);
     }
 
-    fn put(&mut self, key: Name, value: &str) -> u64 {
-        if self.volumes.is_empty() {
-            self.volumes.push((key.clone(), Arc::new(vec![(key.clone(), Arc::default())])));
+    /// A copy that shares no page with this map, and has little unused capacity.
+    pub fn repacked(&self) -> Rows {
+        Rows { root: self.root.as_deref().map(Node::repacked), large: self.large.clone(), ..*self }
+    }
+
+    fn put(&mut self, key: &str, value: &str) -> u64 {
+        let root = self.root.get_or_insert_with(|| Node::Page(Page::default()).into());
+        let (old_bytes, upper) = Arc::make_mut(root).put(key, value);
+        if let Some(upper) = upper {
+            *root = Node::Branch(vec![(Name::default(), root.clone()), upper]).into();
         }
-        let in_rows = find(&self.volumes, &key);
-        let volume = Arc::make_mut(&mut self.volumes[in_rows].1);
-        let in_volume = find(volume, &key);
-        let page = Arc::make_mut(&mut volume[in_volume].1);
-        match page.search(&key) {
-            Ok(at) => {
-                let old_bytes = row_bytes(&key, page.row(at).1);
-                page.replace(at, value);
-                old_bytes
-            }
-            Err(at) if page.starts.len() < PAGE_ROWS_MAX => {
-                page.insert(at, &key, value);
-                self.paged_count += 1;
-                0
-            }
-            Err(at) => {
-                // When appending, start an empty page, so that rows which arrive in order leave full
-                // pages.
-                let upper =
-                    page.split_off(if at == PAGE_ROWS_MAX { at } else { PAGE_ROWS_MAX / 2 });
-                let lowest = upper.rows().next().map_or_else(|| key.clone(), |row| row.0.into());
-                volume.insert(in_volume + 1, (lowest, Arc::new(upper)));
-                if volume.len() >= VOLUME_PAGES_MAX {
-                    let upper = volume.split_off(VOLUME_PAGES_MAX / 2);
-                    self.volumes.insert(in_rows + 1, (upper[0].0.clone(), Arc::new(upper)));
-                }
-                self.put(key, value)
-            }
-        }
+        self.paged_count += usize::from(old_bytes == 0);
+        old_bytes
     }
 
     fn remove_paged(&mut self, key: &str) -> u64 {
-        let in_rows = find(&self.volumes, key);
-        let Some((_, volume)) = self.volumes.get_mut(in_rows) else { return 0 };
-        let in_volume = find(volume, key);
-        let page = &volume[in_volume].1;
-        let Ok(at) = page.search(key) else { return 0 };
-        let old_bytes = row_bytes(key, page.row(at).1);
+        let Some(old_bytes) = self.get_paged(key).map(|old| row_bytes(key, old)) else { return 0 };
         self.paged_count -= 1;
-        if page.starts.len() > 1 {
-            Arc::make_mut(&mut Arc::make_mut(volume)[in_volume].1).remove(at);
-        } else if volume.len() > 1 {
-            Arc::make_mut(volume).remove(in_volume);
-        } else {
-            self.volumes.remove(in_rows);
-        }
+        self.root.take_if(|root| Arc::make_mut(root).remove(key));
         old_bytes
+    }
+}
+
+impl Node {
+    /// `pass` is given the children that come after each one on the way.
+    fn page_for<'a>(&'a self, key: &str, mut pass: impl FnMut(&'a [Child])) -> &'a Page {
+        let mut node = self;
+        loop {
+            let children = match node {
+                Node::Page(page) => return page,
+                Node::Branch(children) => &children[find(children, key)..],
+            };
+            pass(&children[1..]);
+            node = &children[0].1;
+        }
+    }
+
+    /// Gives the size of the row that was there, and the node's upper part if it has split.
+    fn put(&mut self, key: &str, value: &str) -> (u64, Option<Child>) {
+        let children = match self {
+            Node::Page(page) => return put_in_page(page, key, value),
+            Node::Branch(children) => children,
+        };
+        let at = find(children, key);
+        let (old_bytes, upper) = Arc::make_mut(&mut children[at].1).put(key, value);
+        upper.into_iter().for_each(|upper| children.insert(at + 1, upper));
+        let upper = (children.len() == CHILDREN_MAX).then(|| children.split_off(CHILDREN_MAX / 2));
+        (old_bytes, upper.map(|upper| (upper[0].0.clone(), Node::Branch(upper).into())))
+    }
+
+    /// The row must be there. Returns whether the node is now empty.
+    fn remove(&mut self, key: &str) -> bool {
+        match self {
+            Node::Page(page) => {
+                page.remove(page.search(key).expect("the row was just found"));
+                page.len() == 0
+            }
+            Node::Branch(children) => {
+                let at = find(children, key);
+                if Arc::make_mut(&mut children[at].1).remove(key) {
+                    children.remove(at);
+                }
+                children.is_empty()
+            }
+        }
+    }
+
+    fn repacked(&self) -> Arc<Node> {
+        let repack = |(lowest, child): &Child| (lowest.clone(), child.repacked());
+        Arc::new(match self {
+            Node::Page(page) => Node::Page(page.clone()),
+            Node::Branch(children) => Node::Branch(children.iter().map(repack).collect()),
+        })
+    }
+}
+
+fn put_in_page(page: &mut Page, key: &str, value: &str) -> (u64, Option<Child>) {
+    let at = match page.search(key) {
+        Ok(at) => {
+            let old_bytes = row_bytes(key, page.row(at).1);
+            page.replace(at, value);
+            return (old_bytes, None);
+        }
+        Err(at) => at,
+    };
+    if page.len() < PAGE_ROWS_MAX {
+        page.insert(at, key, value);
+        return (0, None);
+    }
+    // When appending, start an empty page, so that rows which arrive in order leave full pages.
+    let kept = if at == PAGE_ROWS_MAX { at } else { PAGE_ROWS_MAX / 2 };
+    let mut upper = page.split_off(kept);
+    match at.checked_sub(kept) {
+        Some(at) => upper.insert(at, key, value),
+        None => page.insert(at, key, value),
+    }
+    (0, Some((upper.row(0).0.into(), Node::Page(upper).into())))
+}
+
+impl<'a> Cursor<'a> {
+    fn new(root: Option<&'a Node>, key: &str) -> Cursor<'a> {
+        let mut later = SmallVec::new();
+        let page = root.map(|root| root.page_for(key, |children| later.push(children)));
+        let at = page.map_or(0, |page| page.search(key).unwrap_or_else(|at| at));
+        let mut cursor = Cursor { later, page, at };
+        cursor.advance_by(0);
+        cursor
+    }
+
+    #[inline]
+    fn advance_by(&mut self, rows: usize) {
+        self.at += rows;
+        if self.page.is_some_and(|page| self.at == page.len()) {
+            self.next_page();
+        }
+    }
+
+    fn next_page(&mut self) {
+        (self.page, self.at) = (None, 0);
+        while let Some(children) = self.later.pop() {
+            let Some(((_, next), rest)) = children.split_first() else { continue };
+            self.later.push(rest);
+            self.page = Some(next.page_for("", |children| self.later.push(children)));
+            break;
+        }
+    }
+
+    fn pass_pages_shared_with(&mut self, other: &mut Cursor<'a>) {
+        while self.at == other.at && self.page.zip(other.page).is_some_and(|(a, b)| std::ptr::eq(a, b)) {
+            self.next_page();
+            other.next_page();
+        }
+    }
+}
+
+impl<'a, Large: Iterator<Item = Row<'a>>> Iter<'a, Large> {
+    fn peek(&mut self) -> Option<Row<'a>> {
+        let paged = self.paged.page.map(|page| page.row(self.paged.at));
+        self.large.peek().copied().into_iter().chain(paged).min_by_key(|row| row.0)
+    }
+}
+
+impl<'a, Large: Iterator<Item = Row<'a>>> Iterator for Iter<'a, Large> {
+    type Item = Row<'a>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Row<'a>> {
+        let paged = self.paged.page.map(|page| page.row(self.paged.at));
+        let large = self.large.next_if(|row| paged.is_none_or(|other| row.0 < other.0));
+        large.or_else(|| paged.inspect(|_| self.paged.advance_by(1)))
     }
 }
 
@@ -194,78 +300,9 @@ pub fn row_bytes(key: &str, value: &str) -> u64 {
     (overhead + key.len() + value.len()) as u64
 }
 
-/// The position of the part that holds this key, if any does.
-fn find<T>(parts: &[(Name, T)], key: &str) -> usize {
-    parts.get(1..).unwrap_or_default().partition_point(|(lowest, _)| lowest.as_str() <= key)
-}
-
-impl Page {
-    fn of(rows: &[(&str, &str)]) -> Page {
-        let size_bytes = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
-        let mut page = Page { text: String::with_capacity(size_bytes), starts: SmallVec::new() };
-        for (key, value) in rows {
-            page.starts.push((page.text.len() as u16, (page.text.len() + key.len()) as u16));
-            page.text.extend([*key, *value]);
-        }
-        page
-    }
-
-    /// Where a row begins, or for the one after the last, where the text ends.
-    fn start(&self, at: usize) -> usize {
-        self.starts.get(at).map_or(self.text.len(), |(key, _)| usize::from(*key))
-    }
-
-    fn row(&self, at: usize) -> (&str, &str) {
-        let (key, value) = (usize::from(self.starts[at].0), usize::from(self.starts[at].1));
-        (&self.text[key..value], &self.text[value..self.start(at + 1)])
-    }
-
-    fn rows(&self) -> impl Iterator<Item = (&str, &str)> {
-        (0..self.starts.len()).map(|at| self.row(at))
-    }
-
-    fn search(&self, key: &str) -> Result<usize, usize> {
-        let key_of = |(key, value): (u16, u16)| &self.text.as_bytes()[key.into()..value.into()];
-        self.starts.binary_search_by(|starts| key_of(*starts).cmp(key.as_bytes()))
-    }
-
-    fn replace(&mut self, at: usize, value: &str) {
-        self.splice(self.starts[at].1.into(), at + 1, value);
-    }
-
-    fn insert(&mut self, at: usize, key: &str, value: &str) {
-        let start = self.start(at);
-        self.splice(start, at, key);
-        self.splice(start + key.len(), at, value);
-        self.starts.insert(at, (start as u16, (start + key.len()) as u16));
-    }
-
-    fn remove(&mut self, at: usize) {
-        self.splice(self.start(at), at + 1, "");
-        self.starts.remove(at);
-    }
-
-    /// Replaces the text from byte `start` up to the row `next`.
-    fn splice(&mut self, start: usize, next: usize, text: &str) {
-        let (end, length) = (self.start(next), self.text.len());
-        if length - (end - start) + text.len() > self.text.capacity() {
-            // Doubling the capacity would waste a third of all the memory that tables take.
-            self.text.reserve_exact(text.len() + length / 8);
-        }
-        self.text.replace_range(start..end, text);
-        let moved = |byte: u16| (usize::from(byte) - end + start + text.len()) as u16;
-        for (key, value) in &mut self.starts[next..] {
-            (*key, *value) = (moved(*key), moved(*value));
-        }
-    }
-
-    fn split_off(&mut self, at: usize) -> Page {
-        let start = self.start(at) as u16;
-        let starts = self.starts.drain(at..).map(|(key, value)| (key - start, value - start));
-        let upper = Page { starts: starts.collect(), text: self.text.split_off(start.into()) };
-        self.text.shrink_to_fit();
-        upper
-    }
+/// The position of the child that holds this key, if any does.
+fn find(children: &[Child], key: &str) -> usize {
+    children[1..].partition_point(|(lowest, _)| lowest.as_bytes() <= key.as_bytes())
 }
 
 impl PartialEq for Rows {
@@ -284,18 +321,13 @@ impl Serialize for Rows {
 
 impl<'de> Deserialize<'de> for Rows {
     fn deserialize<D: Deserializer<'de>>(bytes: D) -> Result<Rows, D::Error> {
-        let mut rows = Vec::<(&str, &str)>::deserialize(bytes)?;
-        if !rows.is_sorted_by(|a, b| a.0 < b.0) {
+        let list = Vec::<(&str, &str)>::deserialize(bytes)?;
+        if !list.is_sorted_by(|a, b| a.0 < b.0) {
             return Err(serde::de::Error::custom("a table's rows are out of order"));
         }
-        let bytes = rows.iter().map(|(key, value)| row_bytes(key, value)).sum();
-        let large = rows.extract_if(.., |(key, value)| !is_paged(key, value)).collect();
-        let page = |rows: &[(&str, &str)]| (rows[0].0.into(), Arc::new(Page::of(rows)));
-        let volume = |rows: &[(&str, &str)]| {
-            (rows[0].0.into(), Arc::new(rows.chunks(PAGE_ROWS_MAX).map(page).collect()))
-        };
-        let volumes = rows.chunks(PAGE_ROWS_MAX * VOLUME_PAGES_MAX / 2).map(volume).collect();
-        Ok(Rows { volumes, paged_count: rows.len(), large, bytes })
+        let mut rows = Rows::default();
+        list.into_iter().for_each(|(key, value)| rows.insert(key, value));
+        Ok(rows)
     }
 }
 
@@ -346,9 +378,12 @@ mod tests {
         }
         let repacked = rows.repacked();
         assert_eq!((&repacked, repacked.len()), (&rows, 1000));
-        for (_, volume) in &rows.volumes {
-            assert_eq!(Arc::strong_count(volume), 1);
-            assert!(volume.iter().all(|(_, page)| Arc::strong_count(page) == 1));
+        let mut nodes = Vec::from_iter(&rows.root);
+        while let Some(node) = nodes.pop() {
+            assert_eq!(Arc::strong_count(node), 1);
+            if let Node::Branch(children) = &**node {
+                nodes.extend(children.iter().map(|(_, child)| child));
+            }
         }
     }
 }

@@ -2,6 +2,7 @@
 //! *overlay* in memory: the rows that have been written since the last flush.
 
 use std::borrow::Cow;
+use std::cmp::Ordering::{Equal, Less};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -54,7 +55,7 @@ impl Table {
         };
         *room_bytes = left_bytes;
         let _ = beneath.scan("", |key, value| {
-            rows.set(key.into(), Some(value.into()));
+            rows.insert(key, value);
             ControlFlow::<()>::Continue(())
         });
         Table { rest: Rest::Nothing { flushed: rows.clone() }, rows }
@@ -110,19 +111,21 @@ impl Table {
         from: &str,
         mut visit: impl FnMut(&str, &str) -> ControlFlow<Stop>,
     ) -> ControlFlow<Stop> {
-        let mut overlay = self.rows.starting_at(from).peekable();
+        let mut overlay = self.rows.starting_at(from);
+        let mut newer = overlay.next();
         if let Some(beneath) = self.beneath() {
             beneath.scan(from, |key, value| {
-                while let Some((newer_key, newer_value)) = overlay.next_if(|(it, _)| *it <= key) {
+                while let Some((newer_key, newer_value)) = newer && let order @ (Less | Equal) = newer_key.cmp(key) {
+                    newer = overlay.next();
                     visit(newer_key, newer_value)?;
-                    if newer_key == key {
+                    if order == Equal {
                         return ControlFlow::Continue(());
                     }
                 }
                 visit(key, value)
             })?;
         }
-        overlay.try_for_each(|(key, value)| visit(key, value))
+        newer.into_iter().chain(overlay).try_for_each(|(key, value)| visit(key, value))
     }
 
     /// Gives the changes that make the base equal to this table.
@@ -154,11 +157,12 @@ impl Table {
         let mut beneath = Beneath::new(name, base);
         let both = self.beneath().zip(copy.beneath()).into_iter();
         let deleted = both.flat_map(|(own, copied)| own.deleted.changes_since(&copied.deleted));
-        for (key, _) in self.rows.changes_since(&copy.rows).chain(deleted) {
+        let deleted = deleted.map(|(key, _)| (key, None));
+        for (key, value) in self.rows.changes_since(&copy.rows).chain(deleted) {
             // A row that only the copy has touched may still be here, in the old base: this table may have
             // changed it and changed it back before the last flush.
-            match self.get(key) {
-                Some(value) => _ = rows.set(key.into(), Some(Name::from(&*value))),
+            match value.map(Cow::Borrowed).or_else(|| self.get(key)) {
+                Some(value) => rows.insert(key, &value),
                 None if beneath.get(key).is_some() => beneath.delete(key.into()),
                 None => {}
             }

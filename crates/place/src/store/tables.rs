@@ -22,10 +22,13 @@ const SCAN_BYTES_MAX: usize = 512 << 20;
 /// A larger scan takes too long to run inline.
 pub const QUICK_SCAN_BYTES_MAX: usize = 128 << 10;
 /// A scan begins with room for so many rows of this size.
-const EXPECTED_ROWS: usize = 64;
+const EXPECTED_ROWS: usize = 256;
 const EXPECTED_ROW_BYTES: usize = 128;
 /// What a write counts for, besides its key and value.
 const WRITE_BYTES: usize = 72;
+/// To scan so much costs about as much as to look up one row, and to begin a scan as much as a few lookups.
+const LOOKUP_BYTES: usize = 2 << 10;
+const MEASURED_TOGETHER_MIN: usize = 16;
 /// No table has a longer name.
 pub const TABLE_NAME_BYTES_MAX: usize = 256;
 /// A client's transaction may not go on once its answers have passed this.
@@ -205,6 +208,31 @@ impl Tables {
         let measured = || self.row_bytes(&write.table, &write.key);
         debug_assert!(write.old_bytes.is_none() || write.old_bytes == measured());
         write.old_bytes = write.old_bytes.or_else(measured);
+    }
+
+    /// The same for writes to one table, in the order of their keys. Neighbours share one scan.
+    pub fn measure_all(&self, mut writes: &mut [Write]) {
+        while let Some(Write { table, key, .. }) = writes.first()
+            && let Some(table) = self.get(table).filter(|_| writes.len() >= MEASURED_TOGETHER_MIN)
+        {
+            let (from, mut count, mut passed_bytes) = (key.clone(), 0, 0);
+            let flow = table.scan(&from, |key, value| {
+                while let Some(write) = writes.get_mut(count).filter(|it| *it.key <= *key) {
+                    write.old_bytes = Some(size(key, (write.key == key).then_some(value)));
+                    count += 1;
+                }
+                passed_bytes += key.len() + value.len();
+                let is_worthwhile = count < writes.len() && passed_bytes < count * LOOKUP_BYTES;
+                if is_worthwhile { Continue(()) } else { Break(()) }
+            });
+            writes = &mut writes[count..];
+            if flow.is_continue() {
+                return writes.iter_mut().for_each(|write| write.old_bytes = Some(0));
+            }
+            let apart = writes.split_off_mut(..writes.len().min(MEASURED_TOGETHER_MIN));
+            apart.into_iter().flatten().for_each(|write| self.measure(write));
+        }
+        writes.iter_mut().for_each(|write| self.measure(write));
     }
 
     fn row_bytes(&self, table: &str, key: &str) -> Option<u64> {
@@ -584,6 +612,23 @@ mod tests {
             0 => tables.remove(table),
             1..10 => tables.create(table),
             _ => tables.write(Write { table, key, value, old_bytes: None }),
+        }
+    }
+
+    #[test]
+    fn writes_that_are_measured_together_get_the_sizes_of_their_own_rows() {
+        let (mut random, mut tables) = (fastrand::Rng::with_seed(1), Tables::default());
+        tables.create("t".into());
+        for round in 0..100 {
+            let odds = random.choice([1, 2, 40]).unwrap();
+            let mut writes = Vec::from_iter((0..20 * round).filter_map(|key| {
+                let value = random.bool().then(|| "7".repeat(random.usize(1..600)).into());
+                let write = Write { table: "t".into(), key: format!("{key:04}").into(), value, old_bytes: None };
+                (random.u8(..odds) == 0).then_some(write)
+            }));
+            tables.measure_all(&mut writes);
+            assert!(writes.iter().all(|it| it.old_bytes == tables.row_bytes("t", &it.key)));
+            writes.into_iter().for_each(|write| tables.write(write));
         }
     }
 

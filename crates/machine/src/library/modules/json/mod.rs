@@ -7,6 +7,7 @@
 mod check;
 mod digits;
 mod read;
+mod rows;
 mod scan;
 mod write;
 

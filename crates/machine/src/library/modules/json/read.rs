@@ -11,7 +11,6 @@ use smallvec::SmallVec;
 
 use super::scan::{Number, Scanned, Scanner};
 use super::{check_nesting, digits};
-use crate::agent::Rows;
 use crate::error::{Result, fault, value_error};
 use crate::heap::{Dict, Heap, Object, VALUE_BYTES};
 use crate::library::modules::decimal;
@@ -19,12 +18,9 @@ use crate::library::number::{DECIMAL_DIGITS_MAX, too_many_digits};
 use crate::value::Value;
 
 /// Reading a value costs about as much as this many instructions.
-const FUEL_PER_VALUE: usize = 4;
+pub const FUEL_PER_VALUE: usize = 4;
 /// Scanning is slower than copying.
 const BYTES_PER_FUEL: usize = 4;
-const ROW_BYTES_PER_FUEL: usize = 8;
-/// A tuple, a dict, and a long string or a decimal or two.
-const OBJECTS_PER_ROW: usize = 4;
 /// Besides its digits.
 const DECIMAL_BYTES_MAX: usize = 512;
 /// So many fields are read without a look at the memory budget.
@@ -41,15 +37,15 @@ pub enum Fractions {
 }
 
 pub struct Reader<'h, 't> {
-    heap: &'h mut Heap,
-    scanner: Scanner<'t>,
+    pub(super) heap: &'h mut Heap,
+    pub(super) scanner: Scanner<'t>,
     open: SmallVec<[Open; 4]>,
     /// The items, or the keys and values in turn, of every open container.
     waiting: SmallVec<[Value; 16]>,
     /// Records repeat their keys. Sharing them also makes equal keys equal in their bits.
     long_keys: HashMap<Cow<'t, str>, Value>,
     /// The keys of the last object that had no key twice.
-    distinct_keys: SmallVec<[Value; 8]>,
+    pub(super) distinct_keys: SmallVec<[Value; 8]>,
     fractions: Fractions,
     /// For a program with hooks, a list to fill instead of building containers: a step's name and
     /// its operand in turn, in the order in which values are completed.
@@ -97,30 +93,12 @@ impl<'h, 't> Reader<'h, 't> {
         Ok(value)
     }
 
-    /// The scanner must have the rows' text.
-    pub fn read_rows(&mut self, rows: &'t Rows) -> Scanned<Value> {
-        self.heap.charge(rows.text().len() / ROW_BYTES_PER_FUEL)?;
-        self.heap.expect_objects(OBJECTS_PER_ROW * rows.len())?;
-        let mut pairs = Vec::with_capacity(rows.len());
-        for at in 0..rows.len() {
-            let (key, json) = rows.get(at).ok_or_else(|| fault("a scan's rows are damaged"))?;
-            // Only an object or an array surely ends with its row. The text after it lets more strings be read whole.
-            self.scanner = match json.starts_with(['{', '[']) {
-                true => Scanner::new(rows.text(), rows.start_of_json(at), true),
-                false => Scanner::new(json.trim_ascii_start(), 0, true),
-            };
-            let pair = [self.heap.new_str(key)?, self.read_paid_value()?];
-            pairs.push(self.heap.new_tuple(pair)?);
-        }
-        Ok(self.heap.new_list(pairs)?)
-    }
-
     pub fn read_value(&mut self) -> Scanned<Value> {
         self.heap.charge(self.scanner.remaining_bytes() / BYTES_PER_FUEL)?;
         self.read_paid_value()
     }
 
-    fn read_paid_value(&mut self) -> Scanned<Value> {
+    pub(super) fn read_paid_value(&mut self) -> Scanned<Value> {
         loop {
             self.heap.charge(FUEL_PER_VALUE)?;
             let mut completed = self.begin()?;
@@ -257,7 +235,7 @@ impl<'h, 't> Reader<'h, 't> {
         Ok(container)
     }
 
-    fn number(&mut self, kind: Number, text: &str) -> Result<Value> {
+    pub(super) fn number(&mut self, kind: Number, text: &str) -> Result<Value> {
         if self.steps.is_some() {
             let step = match kind {
                 Number::Int => "int",

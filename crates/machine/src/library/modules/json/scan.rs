@@ -51,7 +51,7 @@ impl<'t> Scanner<'t> {
     }
 
     #[inline]
-    fn rest(&self) -> &'t [u8] {
+    pub fn rest(&self) -> &'t [u8] {
         self.text.as_bytes().get(self.position..).unwrap_or_default()
     }
 
