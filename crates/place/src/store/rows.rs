@@ -132,7 +132,8 @@ impl Rows {
     /// Like `set`, for text that is not shared.
     pub fn insert(&mut self, key: &str, value: &str) {
         if !is_paged(key, value) || self.large.contains_key(key) {
-            return _ = self.set(key.into(), Some(value.into()));
+            self.set(key.into(), Some(value.into()));
+            return;
         }
         self.bytes += row_bytes(key, value);
         self.bytes -= self.put(key, value);
@@ -266,7 +267,9 @@ impl<'a> Cursor<'a> {
     }
 
     fn pass_pages_shared_with(&mut self, other: &mut Cursor<'a>) {
-        while self.at == other.at && self.page.zip(other.page).is_some_and(|(a, b)| std::ptr::eq(a, b)) {
+        while self.at == other.at
+            && self.page.zip(other.page).is_some_and(|(a, b)| std::ptr::eq(a, b))
+        {
             self.next_page();
             other.next_page();
         }

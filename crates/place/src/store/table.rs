@@ -115,7 +115,9 @@ impl Table {
         let mut newer = overlay.next();
         if let Some(beneath) = self.beneath() {
             beneath.scan(from, |key, value| {
-                while let Some((newer_key, newer_value)) = newer && let order @ (Less | Equal) = newer_key.cmp(key) {
+                while let Some((newer_key, newer_value)) = newer
+                    && let order @ (Less | Equal) = newer_key.cmp(key)
+                {
                     newer = overlay.next();
                     visit(newer_key, newer_value)?;
                     if order == Equal {

@@ -623,7 +623,12 @@ mod tests {
             let odds = random.choice([1, 2, 40]).unwrap();
             let mut writes = Vec::from_iter((0..20 * round).filter_map(|key| {
                 let value = random.bool().then(|| "7".repeat(random.usize(1..600)).into());
-                let write = Write { table: "t".into(), key: format!("{key:04}").into(), value, old_bytes: None };
+                let write = Write {
+                    table: "t".into(),
+                    key: format!("{key:04}").into(),
+                    value,
+                    old_bytes: None,
+                };
                 (random.u8(..odds) == 0).then_some(write)
             }));
             tables.measure_all(&mut writes);
