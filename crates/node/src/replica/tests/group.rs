@@ -289,7 +289,9 @@ impl Group {
                 .map(|it| it.incarnation)
                 .unwrap_or_default(),
             nonce: Incarnation::default(),
+            lineage: Incarnation::default(),
             now: self.now,
+            synced: Default::default(),
             wall_clock,
             uptimes: None,
             wall_clocks_heard: Some([wall_clock; 2]),
