@@ -156,8 +156,9 @@ pub struct LoadReport {
     /// The load at which the node last shed a place, unless it has been idle since.
     pub ceiling: Option<u32>,
     /// The node's slow score, minus the neutral 100%. `load` has already been multiplied by the score.
-    pub slow_score_percent: u16,
+    pub slow_score_percent: i16,
     pub commit_time_ms: u16,
+    pub cores: u16,
 }
 
 /// Identifies a client's request. The incarnation keeps a later run of the node from taking the reply
@@ -189,6 +190,7 @@ pub enum Item {
         nonce: Incarnation,
         /// Whether the operator has accepted the loss of entries that the replica had.
         has_accepted_loss: bool,
+        lineage: Incarnation,
     },
     Answer {
         group: GroupId,
@@ -270,6 +272,8 @@ pub enum Item {
 
     /// Asks the coordinator to survey the nodes, because one has been down for long or has returned.
     WantSurvey,
+    /// Tells the coordinator that agents keep queueing at the sender.
+    Strained,
     WantReport,
     Report(Report),
     /// The only answer that a removed node gets.
@@ -307,6 +311,16 @@ pub enum Item {
     },
     /// See `node/uptimes.rs`.
     Uptimes(Vec<Uptime>),
+    Lineage(LineageNews),
+}
+
+/// See `node/lineage.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LineageNews {
+    /// The sender has begun this lineage.
+    Begun(Incarnation),
+    /// The receiver has had a later lineage than this.
+    Superseded(Incarnation),
 }
 
 /// A message between the replicas of a group. `held_by_all` is the index up to which every replica has

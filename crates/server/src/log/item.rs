@@ -29,15 +29,8 @@ pub enum Part {
 }
 
 impl Key {
-    fn entry(group: GroupId, index: u64) -> Key {
+    pub fn entry(group: GroupId, index: u64) -> Key {
         Key::Group(group, Part::Entry(index))
-    }
-
-    pub fn group(self) -> Option<GroupId> {
-        match self {
-            Key::Group(group, _) => Some(group),
-            Key::Blob(_) => None,
-        }
     }
 
     pub fn group_of_entry(self) -> Option<GroupId> {
@@ -49,7 +42,7 @@ impl Key {
 }
 
 pub fn draft_of(writes: &[Write]) -> Draft {
-    let mut draft = Draft::default();
+    let mut draft = Draft::with_capacity(writes.len());
     writes.iter().for_each(|write| add(&mut draft, write));
     draft
 }
