@@ -129,7 +129,7 @@ mod tests {
         state.load(Load::Piece { offset: 0, bytes: PageReader::new(backup).next_page(1000) });
 
         let mut base = MemoryBase::default();
-        state.loaded_pages().flush(&mut |key, value| base.set(key, value));
+        state.loaded_pages().flush(&[], &mut |key, value| base.set(key, value));
         state.flush(&mut |key, value| match value {
             Some(value) if key == keys::HEADER => {
                 header::write(value, &base.clone(), &mut |key, value| base.set(key, value));
