@@ -218,7 +218,7 @@ fn assemble(
         node,
         cluster: cluster.clone(),
         data_path: data.path().to_owned(),
-        event_log: EventLog::new(clock.now().moment),
+        event_log: EventLog::new(clock.now().moment, watermark.writing.clone()),
         uptimes: UptimeWriter::start(data.path(), clock),
         clock,
         store: StoreThreads::start(store, cores)?,

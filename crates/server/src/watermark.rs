@@ -17,8 +17,10 @@ use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
+use parking_lot::Mutex;
 use twox_hash::XxHash3_64;
 use waypoint_config::Cluster;
 use waypoint_node::{Watermark, Write};
@@ -37,7 +39,11 @@ type Origin = (SystemTime, Vec<u8>);
 #[derive(Clone, Copy)]
 pub struct RunId(pub u64);
 
+/// The watermark's path, for as long as it is being written.
+pub type Writing = Arc<Mutex<Option<PathBuf>>>;
+
 pub struct WatermarkFile {
+    pub writing: Writing,
     pub run: RunId,
     origin_path: PathBuf,
     usual_path: PathBuf,
@@ -56,6 +62,7 @@ impl WatermarkFile {
     pub fn new(cluster: &Cluster, node: &str, data: &Path) -> WatermarkFile {
         let data = std::path::absolute(data).unwrap_or_else(|_| data.to_owned());
         WatermarkFile {
+            writing: Writing::default(),
             run: RunId(RandomState::new().hash_one(node)),
             origin_path: data.join("origin"),
             usual_path: cluster.dir().join(format!("{node}.started")),
@@ -195,7 +202,10 @@ impl WatermarkFile {
 
     fn write(&mut self, is_exact: bool, must_sync: bool) {
         (self.watermark.is_exact, self.written_at) = (is_exact, Instant::now());
-        let Err(error) = self.try_write(must_sync) else { return };
+        *self.writing.lock() = (!self.has_failed).then(|| self.usual_path.clone());
+        let written = self.try_write(must_sync);
+        *self.writing.lock() = None;
+        let Err(error) = written else { return };
         // An earlier watermark must not pass for a current one.
         let _ = self.file.as_ref().map(|file| file.set_len(0).and_then(|()| file.sync_data()));
         self.warn(&error);

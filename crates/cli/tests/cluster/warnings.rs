@@ -218,3 +218,24 @@ fn an_idle_node_whose_disk_hangs_says_so_and_loses_its_places_until_the_disk_res
     wait_until("it is ready again", || probe(&cluster, 0, "/readyz") == Some(200));
     wait_until("n0 leads again", || leader() == "n0");
 }
+
+#[test]
+#[ignore = "freezes a file system of its own, which needs root on Linux"]
+fn a_node_names_the_clusters_directory_if_that_is_what_hangs() {
+    let (disk, mut cluster) = (LoopDisk::mount(), Cluster::stopped(3, 1));
+    cluster.start_nodes([1, 2]);
+    let original = cluster.directory();
+    assert!(
+        disk.run(&format!("cp -a '{0}/cluster.json' '{0}/credentials' mount", original.display()))
+    );
+    let mut serve = Command::new(BINARY);
+    serve.arg("serve").arg(disk.0.path().join("mount")).args(["n0", "--log-format", "json"]);
+    let node = Running::start(serve.arg("--data").arg(original.join("n0")));
+    cluster.run(&["status", "--wait-healthy"], "").succeeds();
+
+    let _frozen = disk.freeze();
+    let row = json!({"place": "depot-0", "key": "k", "value": 1}).to_string();
+    cluster.run(&["table", "load", "inventory"], &row).succeeds();
+    wait_until("it logs why", || !events(&node, "disk_hung").is_empty());
+    assert!(node.stderr().contains("mount/n0.started does not complete"), "{}", node.stderr());
+}
