@@ -31,3 +31,8 @@ for attempt in (
         attempt()
     except Exception as error:
         print(type(error).__name__, repr(error.__cause__))
+try:
+    pass
+finally:
+    print(sum(n for n in range(3)))
+print(type(n for n in ()).__name__)

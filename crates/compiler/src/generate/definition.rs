@@ -166,7 +166,7 @@ impl<'a> Generator<'a, '_> {
             self.bind(declined);
         }
         self.make_cells();
-        let is_read_at_once = std::mem::take(&mut self.is_read_at_once);
+        let is_read_at_once = self.read_at_once == Some(scope);
         if self.scope().is_generator && !self.scope().is_async && !is_read_at_once {
             self.emit_all([Op::MakeGenerator, Op::Pop]);
         }

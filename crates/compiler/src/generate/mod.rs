@@ -57,7 +57,7 @@ pub fn unit<'a>(
         ..Unit::default()
     };
     let mut generator = Generator {
-        is_read_at_once: false,
+        read_at_once: None,
         file,
         scopes,
         gaps,
@@ -96,8 +96,8 @@ struct Generator<'a, 'r> {
     work: usize,
     is_too_large: bool,
     frame: Frame<'a>,
-    /// Whether the generator expression whose code comes next is one of those in `reading.rs`.
-    is_read_at_once: bool,
+    /// The latest of the generator expressions that `reading.rs` has written.
+    read_at_once: Option<ScopeId>,
 }
 
 /// The code that is being written.

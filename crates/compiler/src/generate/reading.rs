@@ -72,7 +72,7 @@ impl<'a> Generator<'a, '_> {
     fn read(&mut self, source: &'a ast::ExprGenerator, reader: Reader<'a>) {
         let parameters = Parameters { positional: 1, positional_only: 1, ..Parameters::default() };
         self.no_defaults();
-        self.is_read_at_once = true;
+        self.read_at_once = Some(self.scopes.of(source));
         self.make_function(self.scopes.of(source), parameters, None, |this| {
             this.reading_loop(source, reader)
         });
