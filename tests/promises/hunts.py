@@ -9,11 +9,11 @@ import campaign
 RUNS_MAX = 3
 HUNTS = {
     "keep-a-deleted-row": ("rapid", "store"),
-    "outgrow-memory-alone": ("rapid", "tides"),
-    "take-a-page-after-a-gap": ("snapshots", "rebuilt"),
+    "outgrow-memory-alone": ("flushes", "tides"),
+    "drop-a-repeated-page": ("snapshots", "rebuilt"),
     "trim-before-the-flush": ("power", "no crash"),
     "leave-the-manifest-unsynced": ("power", "no crash"),
-    "acknowledge-before-the-sync": ("power", "durable"),
+    "acknowledge-before-the-sync": ("power", "no crash"),
     "commit-a-long-step-unchecked": ("threads", "isolation"),
     "interrupt-a-handler": ("rapid", "unwinding"),
     "hold-no-agent": ("rapid", "hold"),

@@ -48,6 +48,7 @@ BASE = {
     "tellers": 6,
     "grants_share": 0.5,  # Of runs, those in which tokens are granted and revoked all the time.
     "row_bytes": 2000,
+    "tide_places": 2,
     "has_database": False,
     "has_nights": False,  # They take the place of the waves.
 }
@@ -137,6 +138,10 @@ PROFILES = {
     # Power cuts of one node, several or all, among everything else.
     "power": {"power_cuts": True, "nodes": 4, "places": 9, "tolerated_share": 0}
     | {"outages_s": [0, 0, 0.2, 0.8, 1.5], "fault_gap_s": 1.2, "waves_max": 6},
+    # Every place flushes as often as it can, and leaders last for several flushes.
+    "flushes": {"nodes": 3, "places": 12, "lasting_places": 1, "tide_places": 12, "acts": ["wipe"]}
+    | {"power_cuts": True, "tolerated_share": 0, "waves_max": 1, "tellers": 1, "disk_share": 0.3}
+    | {"fault_gap_s": 6, "storms_s": [8], "outages_s": [0, 0.2, 0.8]},
     # An empty disk in every episode, which is filled over connections that keep breaking.
     "snapshots": {"nodes": 3, "places": 6, "acts": [], "always": ["wipe_behind_brittle_links"]}
     | {"tolerated_share": 0, "waves_max": 3, "fault_gap_s": 3, "replace_after_s": 600},

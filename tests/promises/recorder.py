@@ -28,6 +28,10 @@ from waves import Waves
 
 def audit(nodes, places, waves, clerks, episodes):
     """After every node has been killed at once: is all still there, and nothing else?"""
+    if len(nodes.nodes) >= 3:  # Reads come from leaders, so let some followers lead.
+        nodes.kill(nodes.status()["places"][0]["leader"])
+        for look in clerks.last_looks:
+            look()
     nodes.note("kill all")
     nodes.kill(*nodes.nodes)
     episodes.heal()

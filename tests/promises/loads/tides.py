@@ -11,7 +11,6 @@ from . import batches
 
 LEVELS = [1 << 16, 1 << 18, 1 << 18, 1 << 18, 1 << 18, 1 << 20]
 STEPS = 150
-PLACES = 3
 KEPT_ONE_IN = 3
 
 
@@ -24,10 +23,11 @@ def rows_by_place(text):
 
 
 def keep_running(clerks, stop):
-    rng, nodes, places = clerks.rng("tides"), clerks.nodes, clerks.places.lasting
+    rng, nodes = clerks.rng("tides"), clerks.nodes
+    places = clerks.places.lasting[-nodes.settings["tide_places"] :]
 
     def dump(table, role="tide dump"):
-        for place in places[-PLACES:]:
+        for place in places:
             args = ["table", "dump", table, "--place", place]
             nodes.run(role, *args, parse=rows_by_place, table=table, place=place)
 
@@ -38,7 +38,7 @@ def keep_running(clerks, stop):
         nodes.run("operate", "table", "create", table, parse=str.splitlines)
         launches = [
             {"id": it, "place": it, "args": [table, rng.getrandbits(32), rng.choice(LEVELS), STEPS]}
-            for it in places[-PLACES:]
+            for it in places
         ]
         batches.Batch(nodes, table, "tide.py", launches).read("tide", table=table)
         dump(table)
