@@ -20,7 +20,11 @@ def as_rows(text):
 
 
 def finish_restored(nodes, backup, events):
-    """`nodes` have been restored from `backup`, and `events` is the history of the original."""
+    """Restores `nodes` from `backup`. `events` is the history of the original."""
+    try:
+        nodes.create(backup["args"][1])
+    except harness.Failed as error:
+        return nodes.history.write("not restored", text=str(error))
 
     def run(role, *args, **options):
         return nodes.run(PREFIX + role, *args, timeout_s=CALM_S, **options)
@@ -129,6 +133,8 @@ def judge(events, check, judge_clients):
             done["status"] == 0,
             f"{done['args']} gave {done['status']}: {harness.last_line(done['err'])}",
         )
+    for event in events["not restored"]:
+        check("backup", False, event["text"])
     first = {}
     for done in events[PREFIX + "still"]:
         check(

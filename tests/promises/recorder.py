@@ -158,7 +158,6 @@ def record(settings, path):
                 restored = clusters.enter_context(
                     watched_nodes(settings | {"nodes": 3}, history, logs / "restored")
                 )
-                restored.create(backup["args"][1])
                 backups.finish_restored(restored, backup, read(path))
         except Stalled:
             time.sleep(settings.get("hold_s", 0))
