@@ -12,7 +12,9 @@ pub const FRAMES_MAX: usize = 10_000 + 50;
 /// Setting up so many slots of a frame costs one unit of fuel.
 pub const SLOTS_PER_FUEL: usize = 8;
 /// Room for a few calls, so that a shallow stack does not grow at each.
-pub const SPARE_SLOTS_MIN: usize = 32;
+const SPARE_SLOTS_MIN: usize = 32;
+/// A restored stack begins with that, and with the 256 slots that the inner loop can address in a frame.
+pub const RESTORED_SPARE_SLOTS: usize = SPARE_SLOTS_MIN + 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Frame {

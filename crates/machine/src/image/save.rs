@@ -22,7 +22,7 @@ use crate::value::Value;
 
 /// Each save earns the tracing of one object for every so many bytes of the image, and a few more.
 const BYTES_PER_CREDIT: usize = 2048;
-const CREDIT_PER_SAVE: usize = 40;
+const CREDIT_PER_SAVE: usize = 6;
 
 /// A guess that spares a first save most regrowths of its buffer. Records shrink about this much.
 const SIZE_PER_ENCODED_BYTE: usize = 4;
