@@ -311,6 +311,11 @@ impl Resident {
         if let Wait::Over(wakeup) = &self.wait { wakeup.size_bytes() } else { 0 }
     }
 
+    /// Whether [`Resident::begin_wait`] is sure to change nothing.
+    pub fn has_begun_wait(&self, clock: Timestamp) -> bool {
+        self.since == Some(clock) && self.held.is_none() && self.refusals.is_none()
+    }
+
     /// Notes that the resident has begun a new wait, which may end its series of refusals.
     pub fn begin_wait(&mut self, clock: Timestamp) {
         self.end_hold();

@@ -61,9 +61,10 @@ pub enum Held {
 #[derive(Default)]
 struct Record {
     changes: Vec<Change>,
-    /// The deltas that are stored instead of some of the changes, by position. The leader applies the
-    /// original changes, so that it need not rebuild an image that it already has.
-    deltas: BTreeMap<usize, Change>,
+    writer: stored::Writer,
+    /// The positions of the changes that are stored as deltas. The leader applies the original changes, so that it
+    /// need not rebuild an image that it already has.
+    deltas: SmallVec<[usize; 2]>,
     /// The size of the original changes, which measures the work of applying them.
     bytes: usize,
     /// Sorted, and nearly always one.
@@ -78,9 +79,9 @@ struct Record {
 
 impl Record {
     fn encode(&mut self, version: u8) -> Bytes {
-        let mut changes: SmallVec<[&mut Change; 16]> = self.changes.iter_mut().collect();
-        self.deltas.iter_mut().for_each(|(at, resident_delta)| changes[*at] = resident_delta);
-        stored::encode(version, &self.programs, &mut changes)
+        let changes = self.changes.iter().enumerate();
+        let whole = changes.filter(|(at, _)| self.deltas.binary_search(at).is_err());
+        std::mem::take(&mut self.writer).finish(version, &self.programs, whole.map(|it| it.1))
     }
 }
 
@@ -268,8 +269,15 @@ impl Draft {
             && let Some(earlier) = self.state.residents.get(*id)
             && let Some(resident_delta) = ResidentDelta::between(earlier, resident)
         {
-            let put_delta = Change::PutDelta { id: *id, resident_delta: Box::new(resident_delta) };
-            self.open.deltas.insert(self.open.changes.len(), put_delta);
+            let resident_delta = Box::new(resident_delta);
+            self.open.writer.push(&mut Change::PutDelta { id: *id, resident_delta });
+            self.open.deltas.push(self.open.changes.len());
+        } else {
+            self.open.writer.push(&mut change);
+        }
+        if let Change::Put { resident, .. } = &mut change {
+            // Otherwise each state would copy the resident to set this.
+            Arc::make_mut(resident).since = Some(self.state.clock);
         }
         self.open.bytes += change.size_bytes();
         let (row, version) = (self.recent_writes.row_of(&change), self.tables().version());

@@ -13,6 +13,8 @@ pub mod stored;
 pub use backup::{BackupChange, CutStage};
 pub use outside::OutsideChange;
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, Encoding, ProgramHash};
@@ -53,7 +55,8 @@ pub enum Change {
     /// is in doubt from here on.
     Put {
         id: ResidentId,
-        resident: Box<Resident>,
+        /// A leader's two states share it.
+        resident: Arc<Resident>,
     },
     /// A `Put` that replaces a resident, stored as the differences from the earlier one.
     PutDelta {

@@ -19,6 +19,8 @@
 //! Applying a change must never depend on an image, not even on its length, or replicas would come to
 //! differ in more than their images.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -34,6 +36,10 @@ use crate::record::Change;
 /// A decoded image can share the record's buffer, but that keeps the whole record in memory. So an
 /// image is copied out unless it is at least one part in this many of the record.
 const SHARED_FRACTION_MIN: usize = 4;
+/// Room for the changes of a visit that writes ten rows.
+const USUAL_BYTES: usize = 2 << 10;
+/// Room for an entry of the contents, or for a record's few other numbers.
+const FIELDS_BYTES_MAX: usize = 20;
 
 type Contents = SmallVec<[(ResidentId, usize); 4]>;
 
@@ -93,14 +99,14 @@ impl Stored<'_> {
     pub fn into_change(self) -> Result<Change, Malformed> {
         match self {
             Stored::Change(change) => Ok(change),
-            Stored::Departure(it) => Ok(Change::Put { id: it.id, resident: it.resident()? }),
+            Stored::Departure(it) => Ok(Change::Put { id: it.id, resident: it.resident()?.into() }),
         }
     }
 }
 
 impl Departure<'_> {
-    pub fn resident(&self) -> Result<Box<Resident>, Malformed> {
-        let mut resident: Box<Resident> = postcard::from_bytes(self.resident)?;
+    pub fn resident(&self) -> Result<Resident, Malformed> {
+        let mut resident: Resident = postcard::from_bytes(self.resident)?;
         resident.form = Form::Image(keep(self.record, self.image));
         Ok(resident)
     }
@@ -113,9 +119,15 @@ fn keep(record: &Bytes, image: &[u8]) -> Bytes {
     }
 }
 
-fn image_of(change: &mut Change) -> Option<(ResidentId, &mut Bytes)> {
+fn image_of(change: &Change) -> Option<(ResidentId, &Bytes)> {
     let Change::Put { id, resident } = change else { return None };
-    let Form::Image(image) = &mut resident.form else { return None };
+    let Form::Image(image) = &resident.form else { return None };
+    Some((*id, image))
+}
+
+fn image_slot(change: &mut Change) -> Option<(ResidentId, &mut Bytes)> {
+    let Change::Put { id, resident } = change else { return None };
+    let Form::Image(image) = &mut Arc::make_mut(resident).form else { return None };
     Some((*id, image))
 }
 
@@ -125,52 +137,56 @@ fn checksum(contents: &Contents, changes: &[u8]) -> [u8; 8] {
     contents.iter().fold(XxHash3_64::oneshot(changes), add).to_le_bytes()
 }
 
-/// Encodes a record. Each image is taken out of its change for a moment.
-pub fn encode(version: u8, programs: &[ProgramHash], changes: &mut [&mut Change]) -> Bytes {
-    let size_bytes = changes.iter().map(|change| change.size_bytes()).sum();
-    let with_images = changes.iter_mut().filter_map(|change| image_of(change));
-    let contents: Contents = with_images.map(|(id, image)| (id, image.len())).collect();
-    let mut record = encoding::encode(FORMAT_VERSION, &contents, size_bytes);
-    let hashes: SmallVec<[_; 1]> = programs.iter().map(|hash| hash.0).collect();
-    let write = |record: &mut Vec<u8>| {
-        encoding::append(record, &Heading { version, programs: hashes.as_flattened() });
-        changes.iter_mut().for_each(|change| append_change(record, change));
-    };
-    prefixed(&mut record, write, |written| checksum(&contents, written));
-    let with_images = changes.iter_mut().filter_map(|change| image_of(change));
-    with_images.for_each(|(_, image)| record.extend_from_slice(image));
-    record.into()
-}
+/// Encodes a record one change at a time, while each is still in the CPU's cache.
+#[derive(Default)]
+pub struct Writer(Vec<u8>);
 
-/// Appends what `write` does, after a prefix that depends on it.
-fn prefixed<const N: usize>(
-    record: &mut Vec<u8>,
-    write: impl FnOnce(&mut Vec<u8>),
-    prefix: impl FnOnce(&[u8]) -> [u8; N],
-) {
-    let start = record.len();
-    record.extend_from_slice(&[0; N]);
-    write(record);
-    let (slot, written) = record[start..].split_at_mut(N);
-    slot.copy_from_slice(&prefix(written));
-}
-
-fn append_change(record: &mut Vec<u8>, change: &mut Change) {
-    let image = image_of(change).map(|(_, image)| std::mem::take(image));
-    match &*change {
-        Change::Put { id, resident }
-            if image.is_some()
-                && let Some(to) = resident.leaves_whole_for() =>
-        {
-            let batch = &resident.terms.launch.batch;
-            encoding::append(record, &Lead::Departure { id: *id, to, batch });
-            let length = |it: &[u8]| (it.len() as u32).to_le_bytes();
-            prefixed(record, |record| encoding::append(record, resident), length);
+impl Writer {
+    /// The change's image is taken out of it for a moment.
+    pub fn push(&mut self, change: &mut Change) {
+        let bytes = &mut self.0;
+        bytes.reserve(USUAL_BYTES.saturating_sub(bytes.len()));
+        let image = image_slot(change).map(|(_, image)| std::mem::take(image));
+        match &*change {
+            Change::Put { id, resident }
+                if image.is_some()
+                    && let Some(to) = resident.leaves_whole_for() =>
+            {
+                let batch = &resident.terms.launch.batch;
+                encoding::append(bytes, &(Lead::Departure { id: *id, to, batch }, [0u8; 4]));
+                let start = bytes.len();
+                encoding::append(bytes, resident);
+                let length = u32::try_from(bytes.len() - start).expect("a step's size is bounded");
+                bytes[start - 4..start].copy_from_slice(&length.to_le_bytes());
+            }
+            change => encoding::append(bytes, &(Lead::Change, change)),
         }
-        change => encoding::append(record, &(Lead::Change, change)),
+        if let Some((image, (_, slot))) = image.zip(image_slot(change)) {
+            *slot = image;
+        }
     }
-    if let Some((image, (_, slot))) = image.zip(image_of(change)) {
-        *slot = image;
+
+    /// `changes` are those that were pushed.
+    pub fn finish<'a>(
+        self,
+        version: u8,
+        programs: &[ProgramHash],
+        changes: impl Iterator<Item = &'a Change>,
+    ) -> Bytes {
+        let images: SmallVec<[_; 4]> = changes.filter_map(image_of).collect();
+        let contents: Contents = images.iter().map(|(id, image)| (*id, image.len())).collect();
+        let hashes: SmallVec<[_; 1]> = programs.iter().map(|hash| hash.0).collect();
+        let programs = hashes.as_flattened();
+        let of_images: usize = contents.iter().map(|(_, length)| FIELDS_BYTES_MAX + length).sum();
+        let size_bytes = FIELDS_BYTES_MAX + programs.len() + self.0.len() + of_images;
+        let mut record = encoding::encode(FORMAT_VERSION, &(&contents, [0u8; 8]), size_bytes);
+        let start = record.len();
+        encoding::append(&mut record, &Heading { version, programs });
+        record.extend(self.0);
+        let checksum = checksum(&contents, &record[start..]);
+        record[start - 8..start].copy_from_slice(&checksum);
+        images.iter().for_each(|(_, image)| record.extend_from_slice(image));
+        record.into()
     }
 }
 
@@ -215,7 +231,7 @@ pub fn read<'a>(
             (Lead::Change, after) => {
                 let mut change;
                 (change, rest) = postcard::take_from_bytes(after)?;
-                if let Some((id, slot)) = image_of(&mut change) {
+                if let Some((id, slot)) = image_slot(&mut change) {
                     *slot = keep(record, next_image(id).ok_or_else(mismatch)?);
                 }
                 Stored::Change(change)

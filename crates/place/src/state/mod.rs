@@ -314,7 +314,7 @@ impl State {
             Change::Put { id, resident } => self.put(id, resident, events),
             Change::PutDelta { id, resident_delta } => {
                 let earlier = self.residents.get(id).expect("only a resident is revised");
-                self.put(id, Box::new(resident_delta.apply(earlier)), events);
+                self.put(id, resident_delta.apply(earlier).into(), events);
             }
             Change::KeepState { id, state } => self.keep_state(id, *state),
             Change::Remove { id } => drop(self.take(id)),

@@ -55,18 +55,19 @@ impl Parked {
         if self.is_empty() { None } else { Some(self.all.get(&id)?) }
     }
 
-    pub(super) fn insert(&mut self, id: ResidentId, resident: Resident) {
+    pub(super) fn insert(&mut self, id: ResidentId, resident: Arc<Resident>) {
         *self.programs.entry(resident.terms.program).or_default() += 1;
         self.bytes.add(resident.terms.launch.owner(), resident.size_bytes());
         self.hollow.extend(resident.is_hollow().then_some(id));
-        let mut outline = Outline { resident: resident.clone(), size_bytes: resident.size_bytes() };
+        let mut outline =
+            Outline { resident: Resident::clone(&resident), size_bytes: resident.size_bytes() };
         *outline.resident.form.bytes_mut() = Bytes::new();
         outline.resident.boundaries.iter_mut().for_each(|it| it.inbox = Default::default());
         self.outlines.insert_new((resident.terms.launch.clone(), id), Arc::new(outline));
-        self.all.insert_new(id, Arc::new(resident));
+        self.all.insert_new(id, resident);
     }
 
-    pub(super) fn remove(&mut self, id: ResidentId) -> Option<Resident> {
+    pub(super) fn remove(&mut self, id: ResidentId) -> Option<Arc<Resident>> {
         let resident = if self.is_empty() { None } else { self.all.remove(&id) }?;
         self.outlines.remove(&(resident.terms.launch.clone(), id));
         self.bytes.subtract(resident.terms.launch.owner(), resident.size_bytes());
@@ -75,7 +76,7 @@ impl Parked {
             Some(count @ 2..) => *count -= 1,
             _ => _ = self.programs.remove(&resident.terms.program),
         }
-        Some(Arc::unwrap_or_clone(resident))
+        Some(resident)
     }
 
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {

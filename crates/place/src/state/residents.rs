@@ -1,6 +1,7 @@
 //! The machines that are at this place, and what ends their waits.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, RefusalReason};
@@ -15,9 +16,8 @@ use crate::store::mirror::Mirror;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Residents {
-    /// Those that are not parked. Boxed, since the oldest is usually the one to leave, and the tree then moves all
-    /// the others.
-    pub(crate) active: Mirror<ResidentId, Box<Resident>>,
+    /// Those that are not parked.
+    pub(crate) active: Mirror<ResidentId, Arc<Resident>>,
     pub(crate) parked: Parked,
     pub(crate) next_id: ResidentId,
     /// No earlier resident's image is elided any more, because a failed agent's state may have been made from it.
@@ -70,7 +70,7 @@ impl Totals {
 
 impl Residents {
     pub fn get(&self, id: ResidentId) -> Option<&Resident> {
-        self.active.get(&id).map(Box::as_ref).or_else(|| self.parked.get(id))
+        self.active.get(&id).map(Arc::as_ref).or_else(|| self.parked.get(id))
     }
 
     /// Those that can run, are in doubt, or have a short wait.
@@ -98,19 +98,19 @@ impl Residents {
     }
 
     /// There must be none with this id.
-    pub(crate) fn insert(&mut self, id: ResidentId, resident: Box<Resident>) {
+    pub(crate) fn insert(&mut self, id: ResidentId, resident: Arc<Resident>) {
         self.totals.count(&resident, true);
         match resident.wait.is_long() {
-            true => self.parked.insert(id, *resident),
+            true => self.parked.insert(id, resident),
             false => self.active.insert(id, resident),
         }
     }
 
-    fn remove(&mut self, id: ResidentId) -> Option<Box<Resident>> {
+    fn remove(&mut self, id: ResidentId) -> Option<Arc<Resident>> {
         if id >= self.next_id {
             return None;
         }
-        let resident = self.active.remove(&id).or_else(|| self.parked.remove(id).map(Box::new))?;
+        let resident = self.active.remove(&id).or_else(|| self.parked.remove(id))?;
         self.totals.count(&resident, false);
         Some(resident)
     }
@@ -192,7 +192,7 @@ impl State {
     fn hollow_out(&mut self, ids: &[ResidentId]) {
         for id in ids {
             if let Some(mut resident) = self.residents.remove(*id) {
-                resident.hollow_out();
+                Arc::make_mut(&mut resident).hollow_out();
                 self.residents.insert(*id, resident);
             }
         }
@@ -202,7 +202,7 @@ impl State {
     pub(super) fn put(
         &mut self,
         id: ResidentId,
-        mut resident: Box<Resident>,
+        mut resident: Arc<Resident>,
         events: &mut Vec<Event>,
     ) {
         let earlier = self.take(id);
@@ -210,17 +210,20 @@ impl State {
             !earlier.is_some_and(|earlier| matches!(earlier.wait, Wait::Hop { .. })),
             "an agent in doubt has taken a step"
         );
-        resident.begin_wait(self.clock);
+        if !resident.has_begun_wait(self.clock) {
+            Arc::make_mut(&mut resident).begin_wait(self.clock);
+        }
         if let Some(wakeup) = self.interruption_of(&resident) {
-            resident.wait = Wait::Over(wakeup);
+            Arc::make_mut(&mut resident).wait = Wait::Over(wakeup);
         }
         if let Wait::Sleep { until, is_time_of_day } = resident.wait
             && self.steady_time(until, is_time_of_day) <= self.clock
         {
-            resident.wait = Wait::Over(Wakeup::Answer(Answer::Done));
+            Arc::make_mut(&mut resident).wait = Wait::Over(Wakeup::Answer(Answer::Done));
         }
         if matches!(resident.wait, Wait::Hop { to, .. } if self.loss_recovery.is_lost(to)) {
-            resident.wait = Wait::Over(Wakeup::Answer(Answer::Refused(RefusalReason::Retired)));
+            Arc::make_mut(&mut resident).wait =
+                Wait::Over(Wakeup::Answer(Answer::Refused(RefusalReason::Retired)));
         }
         self.loss_recovery.notice(&resident);
         match resident.wait {
@@ -229,7 +232,11 @@ impl State {
             Wait::Sleep { until, is_time_of_day } => {
                 self.alarms_by(is_time_of_day).set((until, id));
             }
-            Wait::Outside(ref mut wait) => self.pass_call_on(id, wait, events),
+            Wait::Outside(_) => {
+                if let Wait::Outside(wait) = &mut Arc::make_mut(&mut resident).wait {
+                    self.pass_call_on(id, wait, events)
+                }
+            }
             Wait::Home { .. } | Wait::Table { .. } => {}
         }
         let residents = &mut self.residents;
@@ -237,7 +244,7 @@ impl State {
         residents.insert(id, resident);
     }
 
-    pub(super) fn take(&mut self, id: ResidentId) -> Option<Box<Resident>> {
+    pub(super) fn take(&mut self, id: ResidentId) -> Option<Arc<Resident>> {
         let resident = self.residents.remove(id)?;
         if let Wait::Sleep { until, is_time_of_day } = resident.wait {
             self.alarms_by(is_time_of_day).clear(&(until, id));
@@ -247,7 +254,7 @@ impl State {
 
     pub(super) fn wake(&mut self, id: ResidentId, wakeup: Wakeup, events: &mut Vec<Event>) {
         if let Some(mut resident) = self.take(id) {
-            resident.wait = Wait::Over(wakeup);
+            Arc::make_mut(&mut resident).wait = Wait::Over(wakeup);
             self.put(id, resident, events);
         }
     }
@@ -271,23 +278,22 @@ impl State {
         let in_doubt = self.take(id).filter(|resident| matches!(resident.wait, Wait::Hop { .. }));
         let mut resident = in_doubt.expect("a verdict is for an agent in doubt");
         if verdict == Verdict::Refused(RefusalReason::Full) {
-            resident.count_refusal();
+            Arc::make_mut(&mut resident).count_refusal();
         }
         let wakeup = match verdict {
             Verdict::Refused(reason) => Wakeup::Answer(Answer::Refused(reason)),
             // The innermost agent has left. The resident remains only if it holds that agent's caller.
-            Verdict::Accepted => match resident.boundaries.pop() {
-                Some(traveller) if !resident.boundaries.is_empty() => {
-                    Wakeup::Parted(traveller.agent)
-                }
-                _ => return,
-            },
+            Verdict::Accepted if resident.boundaries.len() < 2 => return,
+            Verdict::Accepted => {
+                let traveller = Arc::make_mut(&mut resident).boundaries.pop();
+                Wakeup::Parted(traveller.expect("there are several").agent)
+            }
         };
-        resident.wait = Wait::Over(wakeup);
+        Arc::make_mut(&mut resident).wait = Wait::Over(wakeup);
         self.put(id, resident, events);
         // A verdict is recorded without the time, so the clock may still show when the hop began.
         if let Some(mut resident) = self.residents.active.remove(&id) {
-            resident.since = None;
+            Arc::make_mut(&mut resident).since = None;
             self.residents.active.insert(id, resident);
         }
     }

@@ -102,7 +102,7 @@ impl State {
             let mut resident = departure.resident()?;
             resident.begin_wait(since);
             self.outbox.items.insert((departure.to, sequence), Item::Hop(departure.id));
-            self.residents.insert(departure.id, resident);
+            self.residents.insert(departure.id, resident.into());
         }
         Ok(())
     }

@@ -32,7 +32,7 @@ impl Leader {
         // Update the clock, so that the resident records when it began to run.
         self.draft.change(Change::Clock(self.clock.now()));
         self.take_events();
-        self.draft.change(Change::Put { id, resident: Box::new(resident) });
+        self.draft.change(Change::Put { id, resident: resident.into() });
         // The only event says that the agent is runnable. Discard it, because the inline attempt has
         // been made.
         self.draft.drain_events().for_each(drop);

@@ -77,7 +77,7 @@ impl Leader {
         self.draft.change(if has_ended {
             Change::Remove { id }
         } else {
-            Change::Put { id, resident: Box::new(resident) }
+            Change::Put { id, resident: resident.into() }
         });
         // The posts come after the resident, because a home that is this place answers them at once.
         if let Some(posts) = posts {
@@ -85,7 +85,7 @@ impl Leader {
         }
         for resident in spawned {
             let id = self.draft.state().residents.next_id();
-            self.draft.change(Change::Put { id, resident: Box::new(resident) });
+            self.draft.change(Change::Put { id, resident: resident.into() });
         }
     }
 }

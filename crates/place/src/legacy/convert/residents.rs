@@ -12,7 +12,9 @@ impl Convert for v10::state::residents::Residents {
     fn convert(self) -> Residents {
         let (next_id, first_elidable) = (self.next_id, self.first_elidable);
         let mut residents = Residents { next_id, first_elidable, ..Residents::default() };
-        self.all.into_iter().for_each(|(id, resident)| residents.insert(id, resident.convert()));
+        self.all
+            .into_iter()
+            .for_each(|(id, resident)| residents.insert(id, (*resident).convert().into()));
         residents
     }
 }
