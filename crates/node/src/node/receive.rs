@@ -197,7 +197,10 @@ impl Node {
                 if self.topology.directory.listing(message.from).is_none() => {}
             Item::Place { term, message } => {
                 self.router.hear(now, from, self.topology.directory.resolve(message.from), term);
-                self.post_to_place(from, message.to, Input::Message { from, term, message });
+                if let Some(message) = self.scheduler.defer_verdict(now, message.to.into(), message)
+                {
+                    self.post_to_place(from, message.to, Input::Message { from, term, message });
+                }
             }
             Item::Command { call, at, command } => {
                 self.load.note_command(&command);

@@ -91,6 +91,11 @@ pub enum Input {
         from: NodeId,
         at: Moment,
     },
+    /// A verdict that has waited in the queue since that time.
+    Verdict {
+        at: Moment,
+        message: Message,
+    },
     /// Answers [`Output::AwaitSync`].
     Synced(u64),
     /// Answers [`Output::WantPermit`].

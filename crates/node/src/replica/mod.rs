@@ -416,28 +416,30 @@ impl Replica {
 
     fn apply(&mut self, view: &View, entries: Vec<(Position, Bytes)>) {
         let (mut cost, mut total) = (0, waypoint_place::Counters::default());
+        let mut run = Vec::new();
         for (Position { term, index }, record) in entries {
             self.checkpoints.note_applied(view.now, size_of::<Entry>() + record.len());
             if record.is_empty() {
                 // An empty entry begins each term. Any later one is a barrier.
                 if self.raft.is_leader() && term == self.raft.term() && self.tenure.is_none() {
+                    self.follow(&std::mem::take(&mut run));
                     self.begin_tenure(view);
                 }
                 continue;
             }
             self.record_term = term;
-            // Skipping a record would make this replica differ from the others for ever.
-            let counters =
-                self.place.handle_committed(view.context(), &record).unwrap_or_else(|error| {
-                    panic!("entry {index} of {:?} is committed, but {error}", self.outputs.group)
-                });
-            total += counters;
             cost += balance::replica_cost(record.len());
-            if let Some(tenure) = &mut self.tenure {
-                let entry = (index, record.len());
-                cost += tenure.note_applied(view.now, &mut self.outputs, entry, counters);
-            }
+            let Some(tenure) = &mut self.tenure else {
+                run.push(record);
+                continue;
+            };
+            let counters = (self.place.handle_committed(view.context(), &record))
+                .expect("a leader does not decode its own records");
+            total += counters;
+            cost +=
+                tenure.note_applied(view.now, &mut self.outputs, (index, record.len()), counters);
         }
+        self.follow(&run);
         // If this disk becomes the place's last, it must show that these outcomes were committed.
         if total.launches_ended > 0 && self.tenure.is_some() {
             let hard_state = self.raft.take_hard_state();
@@ -445,6 +447,16 @@ impl Replica {
         }
         if cost > 0 {
             self.outputs.note(Event::Applied { cost, counters: total });
+        }
+    }
+
+    fn follow(&mut self, records: &[Bytes]) {
+        // Skipping a record would make this replica differ from the others for ever.
+        if !records.is_empty()
+            && let Err(error) = self.place.follow(records)
+        {
+            let (group, index) = (self.outputs.group, self.raft.applied().index);
+            panic!("the entries of {group:?} up to {index} are committed, but {error}")
         }
     }
 

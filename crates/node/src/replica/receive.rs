@@ -2,7 +2,9 @@
 
 use waypoint_machine::ProgramHash;
 use waypoint_map::NodeId;
-use waypoint_place::{BackupCommand, Command, Message, Place, PlaceId, SteadyClock, Timestamp};
+use waypoint_place::{
+    BackupCommand, Command, Context, Message, Place, PlaceId, SteadyClock, Timestamp,
+};
 
 use super::election::Candidate;
 use super::interface::{Input, Output};
@@ -47,6 +49,11 @@ impl Replica {
             }
             Input::Suspended => self.handle_suspended(view),
             Input::AcceptLoss => self.accept_loss(view),
+            Input::Verdict { .. } if self.leading_term().is_none() => {}
+            Input::Verdict { at, message } => {
+                self.place.handle_message(Context { now: at, ..view.context() }, message);
+                self.request_turn();
+            }
             Input::Message { from, term, message } => {
                 self.handle_message(view, from, term, message)
             }

@@ -86,6 +86,7 @@ impl Input {
             }
             Input::Command { command, .. } => !matches!(command, Command::Backup(_)),
             Input::Message { .. }
+            | Input::Verdict { .. }
             | Input::Synced(_)
             | Input::Stepped(_)
             | Input::Stored(_)

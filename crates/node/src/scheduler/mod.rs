@@ -16,6 +16,7 @@
 
 mod alarms;
 mod defer;
+mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::{replace, take};

@@ -61,6 +61,9 @@ pub struct Advice {
     pub is_impaired: bool,
     /// How much room the destination had when it last judged copies of outcomes.
     pub free_mib: i32,
+    /// Set if the cargo was accepted, and all that its source must do is to delete it. It is how many agents the cargo
+    /// counts as there (`leader/admission.rs`).
+    pub unawaited_weight: Option<u8>,
 }
 
 /// What a handoff delivers. The variants are boxed, or they would set the size of every item in a
@@ -99,6 +102,12 @@ impl Cargo {
 }
 
 impl Message {
+    /// See [`Advice::unawaited_weight`].
+    pub fn unawaited_weight(&self) -> Option<usize> {
+        let Body::Verdict { advice, .. } = self.body else { return None };
+        advice.unawaited_weight.map(usize::from)
+    }
+
     /// The programs that the destination's node must have before it passes this message to the place.
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
         let (of_agent, letter) = match &self.body {

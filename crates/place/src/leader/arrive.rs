@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use waypoint_machine::RefusalReason;
 
-use super::admission::is_crowded;
+use super::admission::{is_crowded, weight};
 use super::draft::Held;
 use super::{Input, Leader};
 use crate::common::version::Options;
@@ -20,6 +20,9 @@ use crate::state::State;
 /// How long an arrival's record waits for the step that a worker is finishing, so that the hop takes only one commit.
 const STEP_PATIENCE: Duration = Duration::from_millis(8);
 
+/// The source of a larger cargo should free its memory at once.
+const UNAWAITED_BYTES_MAX: usize = 32 << 10;
+
 /// What this place remembers about the offer with the message's sequence number.
 pub(super) fn known(state: &State, message: &Message) -> Option<Known> {
     Some(inbound(state, message)?.known(message.from, message.sequence))
@@ -33,6 +36,17 @@ pub(super) fn inbound<'a>(state: &'a State, offer: &Message) -> Option<&'a Inbou
 
 pub(super) fn answer(to: &Message, body: Body) -> Message {
     Message { from: to.to, to: to.from, sequence: to.sequence, body, options: Options }
+}
+
+/// See [`Advice::unawaited_weight`].
+fn unawaited_weight(offer: &Message) -> Option<u8> {
+    let Body::Offer { cargo, .. } = &offer.body else { return None };
+    let size_bytes = Some(cargo.size_bytes()).filter(|it| *it <= UNAWAITED_BYTES_MAX)?;
+    match cargo {
+        Cargo::Agent(it) if !it.may_be_awaited() => weight(size_bytes).try_into().ok(),
+        Cargo::Letter(it) if matches!(**it, Letter::Posts(_) | Letter::Wakeup { .. }) => Some(0),
+        _ => None,
+    }
 }
 
 impl Leader {
@@ -124,6 +138,7 @@ impl Leader {
         let advice = Advice {
             is_crowded: is_crowded(self.draft.state()),
             free_mib: self.copier.free_mib,
+            unawaited_weight: unawaited_weight(offer).filter(|_| verdict == Verdict::Accepted),
             ..Advice::default()
         };
         self.draft.hold(Held::Verdict(answer(offer, Body::Verdict { verdict, advice })));
