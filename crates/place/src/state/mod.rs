@@ -314,7 +314,7 @@ impl State {
             Change::Put { id, resident } => self.put(id, resident, events),
             Change::PutDelta { id, resident_delta } => {
                 let earlier = self.residents.get(id).expect("only a resident is revised");
-                self.put(id, Box::new(resident_delta.apply(earlier)), events);
+                self.put(id, resident_delta.apply(earlier).into(), events);
             }
             Change::KeepState { id, state } => self.keep_state(id, *state),
             Change::Remove { id } => drop(self.take(id)),
@@ -400,7 +400,7 @@ impl State {
                 (self.capacity, self.capacity_session) = (capacity, session)
             }
             Change::CreateTable(name) => self.tables.create(name),
-            Change::DropTable(name) => self.tables.drop_empty(name),
+            Change::DropTable(name) => self.tables.remove(name),
             Change::Publish(document) => self.document = document,
             Change::Launchers(launchers) => self.learn_launchers(launchers),
             Change::OpenSession => self.sessions.open(self.clock, self.time_of_day()),
