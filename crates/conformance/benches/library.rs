@@ -16,7 +16,7 @@ use waypoint_compiler::{Sources, build};
 use waypoint_machine::{Answer, Budget, Machine, Output, Program, Request, Rows, Stop};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const BUDGET: Budget = Budget { fuel: u64::MAX, memory_bytes: 1 << 30 };
 const ROWS: u32 = 200;

@@ -14,7 +14,7 @@ use waypoint_conformance::repository_path;
 use waypoint_machine::{Answer, Budget, Machine, Program, Request, Rows, Stop, TableOperation};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const SIZES: [usize; 3] = [4 << 10, 128 << 10, 4 << 20];
 const CARGO_BYTES_IN_ALL: usize = 64 << 20;

@@ -9,7 +9,7 @@ use waypoint_conformance::{Mode, World};
 use waypoint_machine::{Budget, Program};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const FUEL: u64 = 3_000_000_000;
 

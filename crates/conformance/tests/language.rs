@@ -66,6 +66,7 @@ fn oracle_trials() -> Vec<Trial> {
         ("subclasses", "subclasses.py"),
         ("shortcuts", "shortcuts.py"),
         ("formats", "formats.py"),
+        ("common_cases", "common_cases.py"),
     ];
     for (name, script) in scripts {
         trials.push(Trial::test(format!("oracle::{name}"), move || {

@@ -1,5 +1,6 @@
 import bisect
 import heapq
+import re
 from array import array
 from collections import OrderedDict
 
@@ -33,3 +34,8 @@ except RuntimeError as error:
 ordered = OrderedDict()
 ordered[1] = ordered.values()
 print(ordered)
+
+buffer = bytearray(b"sku 40")
+found = re.search(rb"(\w+) (\d+)", buffer)
+buffer[:] = b"lot"
+print(found[0], found.groups())

@@ -435,8 +435,8 @@ impl Heap {
     pub fn lookup_name(&self, dict: &Dict, name: Value) -> Option<Value> {
         let hint = &self.hints.0[(name.scramble(0) >> 56) as usize];
         match dict.entries.get(usize::from(hint.get())) {
-            Some((key, value)) if *key == name => Some(value.by_words()),
-            _ => self.lookup_and_hint(dict, name, hint).map(|value| value.by_words()),
+            Some((key, value)) if *key == name => Some(*value),
+            _ => self.lookup_and_hint(dict, name, hint).copied(),
         }
     }
 

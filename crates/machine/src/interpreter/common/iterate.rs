@@ -140,7 +140,7 @@ pub fn take_next(heap: &mut Heap, iterator: Value) -> Option<Value> {
         return take_other(heap, iterator);
     }
     let Object::List(items) = heap.peek(source)? else { return None };
-    let item = items.get(at as usize)?.by_words();
+    let item = *items.get(at as usize)?;
     heap.young_iterator(iterator)?.position = at + 1;
     Some(item)
 }
@@ -148,9 +148,11 @@ pub fn take_next(heap: &mut Heap, iterator: Value) -> Option<Value> {
 #[inline(never)]
 fn take_other(heap: &mut Heap, iterator: Value) -> Option<Value> {
     match heap.peek(iterator)? {
-        Object::Iterator(Iter { class: Type::Itertool, .. }) => {
-            itertools::take_plainly(heap, iterator)
-        }
+        Object::Iterator(Iter {
+            class: Type::Itertool,
+            position: ..itertools::PLAIN_KINDS,
+            ..
+        }) => itertools::take_plainly(heap, iterator),
         Object::Iterator(Iter { class: Type::DequeIterator, .. }) => {
             ring::take_plainly(heap, iterator)
         }

@@ -5,13 +5,14 @@
 
 use super::attribute::{method, plain_attribute, replace_attribute};
 use super::container::{item, replace_item};
-use super::operator::{arithmetic, compare, truth};
+use super::operator::{compare, float_arithmetic, truth};
 use super::registers::{Instruction, Jump, NO_ENTRY, Position, Registers, Slot};
 use super::{FUEL_MARGIN, Sprint, bound, require};
 use crate::bytecode::{BinaryOp, Comparison};
 use crate::heap::{Heap, Object};
 use crate::interpreter::common::{self, take_next};
 use crate::interpreter::stand_in::is_same_object;
+use crate::library::number::small_binary;
 use crate::value::Value;
 
 /// The stack must have room for so many slots above the frame's base. Then no [`Slot`] is out of bounds.
@@ -360,10 +361,15 @@ impl Dash<'_, '_> {
     #[inline(always)]
     fn binary(&mut self, to: Slot, op: BinaryOp, left: Slot, right: Value) -> Option<()> {
         let left = self.get(left);
-        let value = match require(!left.is_short_str()).and_then(|()| arithmetic(op, left, right)) {
-            Some(value) => value,
-            None => self.context.binary(self.at, left, right)?,
-        };
+        if let (Some(left), Some(right)) = (left.as_int(), right.as_int())
+            && let Some(value) = small_binary(op, left, right)
+        {
+            return self.set(to, value);
+        }
+        if let Some(value) = float_arithmetic(op, left, right) {
+            return self.set(to, value);
+        }
+        let value = self.context.binary(self.at, left, right)?;
         self.set(to, value)
     }
 

@@ -58,6 +58,8 @@ enum Step {
     IfConstant(bool, Comparison, i32, Jump),
     /// A jump to the first step, if that is a `Next` and the second a `Read`, and those two.
     Again(Slot, Slot, i32),
+    /// The same, if the accumulator already has what would be read.
+    AgainAsItIs(Slot, i32),
 }
 
 const OUTSIDE: u32 = u32::MAX;
@@ -83,7 +85,7 @@ impl IntegerLoop {
             steps.extend(left.filter(|_| left != held).map(Step::Read).into_iter().chain([step]));
             origins.resize(steps.len(), at);
             let [result, right] = step.slots();
-            held = result.or(left);
+            held = result.or(left).or(held);
             used.extend([result, left, right].into_iter().flatten());
         }
         require(
@@ -95,7 +97,10 @@ impl IntegerLoop {
             jump.to = origins.iter().position(|it| *it == jump.to).map_or(OUTSIDE, |it| it as u32);
         }
         if let [Step::Next(to), Step::Read(from), .., ref mut last @ Step::Go(jump)] = steps[..] {
-            *last = Step::Again(to, from, jump.skipped);
+            *last = match held == Some(from) {
+                true => Step::AgainAsItIs(to, jump.skipped),
+                false => Step::Again(to, from, jump.skipped),
+            };
         }
         origins.push((head + body.len()) as u32);
         used.sort_unstable();
@@ -203,7 +208,7 @@ impl Step {
             }
             WithConstant(to, ..) | BinaryConstant(to, ..) => [Some(to), None],
             Read(right) | If(_, _, right, _) => [None, Some(right)],
-            Go(_) | IfConstant(..) => [None, None],
+            Go(_) | IfConstant(..) | AgainAsItIs(..) => [None, None],
         }
     }
 }
@@ -255,12 +260,9 @@ impl Turn<'_> {
                 return self.jump_if(op.holds(Some(left.cmp(&right.into()))) == when, jump);
             }
             Again(to, from, skipped) => {
-                require(self.credit >= 0)?;
-                *self.slot(to) = self.count()?;
-                self.credit += i64::from(skipped);
-                (self.accumulator, self.at) = (*self.slot(from), 2);
-                return Some(());
+                return self.again(to, skipped).map(|()| self.accumulator = *self.slot(from));
             }
+            AgainAsItIs(to, skipped) => return self.again(to, skipped),
         };
         (*self.slot(to), self.accumulator) = (result, result);
         self.at += 1;
@@ -270,6 +272,14 @@ impl Turn<'_> {
     #[inline(always)]
     fn slot(&mut self, slot: Slot) -> &mut i64 {
         self.slots[usize::from(slot)].known_int()
+    }
+
+    #[inline(always)]
+    fn again(&mut self, to: Slot, skipped: i32) -> Option<()> {
+        require(self.credit >= 0)?;
+        *self.slot(to) = self.count()?;
+        (self.credit, self.at) = (self.credit + i64::from(skipped), 2);
+        Some(())
     }
 
     #[inline(always)]

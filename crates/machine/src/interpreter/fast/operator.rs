@@ -89,6 +89,12 @@ pub fn arithmetic(op: BinaryOp, left: Value, right: Value) -> Option<Value> {
         require(op == BinaryOp::Add)?;
         return left.short_concatenation(right);
     }
+    float_arithmetic(op, left, right)
+}
+
+#[inline(always)]
+pub(super) fn float_arithmetic(op: BinaryOp, left: Value, right: Value) -> Option<Value> {
+    left.as_float().or(right.as_float())?;
     let (left, right) = (real(left)?, real(right)?);
     let result = match op {
         BinaryOp::Add => left + right,

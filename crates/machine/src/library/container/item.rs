@@ -78,7 +78,9 @@ pub fn delete_item(machine: &mut Machine, container: Value, key: Value) -> Resul
 /// it. May ask.
 fn refuse_change(machine: &mut Machine, container: Value, key: Value, problem: &str) -> Result<()> {
     let has_length = length(machine, container)?.is_some();
-    if (has_length || machine.heap.may_override(container)?)
+    let is_of_program =
+        machine.heap.may_override(container)? && machine.heap.packed(container).is_none();
+    if (has_length || is_of_program)
         && is_index(&machine.heap, key)?
         && machine.index(key)?.as_int().is_none()
     {

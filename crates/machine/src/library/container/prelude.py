@@ -63,7 +63,13 @@ def _compare_as_sets(symbol, left, right):
 
 
 def _list_of(iterable):
-    return [item for item in iterable]
+    if not _class_defines(_class_of(iterable), "_rest__"):
+        return [item for item in iterable]
+    try:
+        iterable._rest__(items := [])
+    except StopIteration:
+        pass
+    return items
 
 
 def _list_of_map(function, source):

@@ -1,7 +1,12 @@
-"""`itertools`. These are classes, for a generator could not go on after an exception as they do."""
+"""`itertools`. These are classes, for a generator could not go on after an exception as they do.
+
+An item from `__next__` costs two calls. So `list` and its like call `_rest__` instead, if the class itself has one,
+which appends all the items to a list, and may end by raising `StopIteration`.
+"""
 
 _native_iterator = _native("itertools.native")
 
+_for_loops = _native("itertools.for_loops")
 _with_slots = _native("records.instance")
 _new = object.__new__
 _ABSENT = object()
@@ -179,6 +184,18 @@ class islice(_Iterator):
             self._wanted__ = self._stop__
         return item
 
+    def _rest__(self, items):
+        items.append(next(self))
+        if self._inner__ is None and self._step__ == 1 and self._stop__ is not None:
+            source, self._source__ = self._source__, None
+            if left := self._stop__ - self._taken__:
+                for item in _for_loops(source):
+                    items.append(item)
+                    if not (left := left - 1):
+                        break
+        while True:
+            items.append(next(self))
+
 
 class accumulate(_Iterator):
     __c_slots__ = ("_source__", "_function__", "_initial__", "_total__")
@@ -214,6 +231,11 @@ class starmap(_Mapped):
     def __next__(self):
         return self._function__(*next(self._source__))
 
+    def _rest__(self, items):
+        function = self._function__
+        for arguments in _for_loops(self._source__):
+            items.append(function(*arguments))
+
 
 class filterfalse(_Mapped):
     __c_slots__ = ()
@@ -224,6 +246,12 @@ class filterfalse(_Mapped):
             if not (item if self._function__ is None else self._function__(item)):
                 return item
 
+    def _rest__(self, items):
+        function = self._function__
+        for item in _for_loops(self._source__):
+            if not (item if function is None else function(item)):
+                items.append(item)
+
 
 class takewhile(_Mapped):
     __c_slots__ = ()
@@ -233,6 +261,13 @@ class takewhile(_Mapped):
             return item
         self._has_switched__ = True
         raise StopIteration
+
+    def _rest__(self, items):
+        for item in () if self._has_switched__ else _for_loops(self._source__):
+            if not self._function__(item):
+                self._has_switched__ = True
+                break
+            items.append(item)
 
 
 class dropwhile(_Mapped):

@@ -14,7 +14,10 @@ use crate::machine::Machine;
 use crate::types::Type;
 use crate::value::Value;
 
-pub const NATIVES: &[Native] = &[Native::function("itertools.native", native)];
+pub const NATIVES: &[Native] = &[
+    Native::function("itertools.native", native),
+    Native::function("itertools.for_loops", for_loops),
+];
 
 /// In the order of `_COUNT` and the rest in `itertools.py`. Each comment says what the state is.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,6 +38,9 @@ enum Kind {
     Multisets,
     Permutations,
 }
+
+/// So many of the first kinds may just pass items on.
+pub const PLAIN_KINDS: i64 = Kind::Pairwise as i64;
 
 const KINDS: [Kind; 9] = {
     use Kind::*;
@@ -62,6 +68,17 @@ fn native(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let sources = heap.new_tuple(sources)?;
     let iterator = new_iterator(heap, Type::Itertool, state, sources, kind.as_int().unwrap_or(0))?;
     Ok(if is_native(heap, iterator)? { iterator } else { Value::NONE })
+}
+
+/// `for_loops(iterator)`: the same iterator, on which `for` does not call the program's `__iter__` once more.
+fn for_loops(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let (heap, [iterator]) = (&mut machine.heap, args.exactly()?);
+    match inner_iterator(heap, iterator) {
+        None if heap.may_override(iterator)? => {
+            new_iterator(heap, Type::SequenceIterator, iterator, Value::TRUE, 0)
+        }
+        inner => Ok(inner.unwrap_or(iterator)),
+    }
 }
 
 #[cold]

@@ -51,6 +51,14 @@ pub const TABLE: super::Table = &[
     }),
     ("int()", int),
     ("isinstance", is_instance),
+    ("issubclass", |heap, args| {
+        let &[class, ancestor] = args else { return None };
+        require(
+            ancestor.as_type().is_some()
+                && (class.as_type().is_some() || heap.class(class).ok()?.is_some()),
+        )?;
+        heap.is_subclass(class, ancestor).ok().map(Value::bool)
+    }),
     ("iter", |heap, args| {
         require(!heap.may_override(only(args)?).ok()?)?;
         builtin_iter(heap, args[0]).ok()?
@@ -105,6 +113,16 @@ pub const TABLE: super::Table = &[
         let class = heap.class_of(args[0]).ok()?;
         heap.lacks(class, const { Value::name("__stand_in__") }).then_some(class)
     }),
+    ("_class_defines", |heap, args| {
+        let &[class, name] = args else { return None };
+        match heap.class(class).ok()? {
+            Some(class) => Some(Value::bool(heap.find(&class.attributes, name).ok()?.is_some())),
+            // No built-in class has a name with just one underscore before it.
+            None => {
+                matches!(name.as_short_bytes()?, [b'_', b'a'..=b'z', ..]).then_some(Value::FALSE)
+            }
+        }
+    }),
     ("_class_of", |heap, args| heap.class_of(only(args)?).ok()),
     ("_plain", |heap, args| heap.plain(only(args)?).ok()),
     ("_slots_of", |heap, args| Some(heap.instance(only(args)?).ok()??.attributes)),
@@ -123,7 +141,7 @@ fn copy_of_items(heap: &Heap, args: &[Value]) -> Option<Vec<Value>> {
 
 fn attribute(heap: &Heap, args: &[Value]) -> Option<Value> {
     let &[object, name] = args else { return None };
-    require(name.is_short_str())?;
+    require(is_str(heap, name) && heap.is_free_key(name))?;
     plain_attribute(heap, object, name)
 }
 

@@ -26,6 +26,8 @@ pub const TABLE: super::Table = &[
     ("str.rstrip", |heap, args| strip(heap, args, [false, true])),
     ("str.split", split),
     ("str.join", join),
+    ("str.partition", |heap, args| partition(heap, args, false)),
+    ("str.rpartition", |heap, args| partition(heap, args, true)),
 ];
 
 /// The text of such a string, once a pass over it has been paid for.
@@ -123,4 +125,25 @@ fn join(heap: &mut Heap, args: &[Value]) -> Option<Value> {
     }
     heap.pay(parts.len())?;
     heap.str_of(&text)
+}
+
+/// At one character.
+fn partition(heap: &mut Heap, args: &[Value], is_from_end: bool) -> Option<Value> {
+    const EMPTY: Value = Value::name("");
+    let &[whole, separator] = args else { return None };
+    let (text, [byte]) = (Line::from_slice(line(heap, &whole)?), separator.as_short_bytes()?)
+    else {
+        return None;
+    };
+    let is_it = |it: &u8| it == byte;
+    let parts = match if is_from_end {
+        text.iter().rposition(is_it)
+    } else {
+        text.iter().position(is_it)
+    } {
+        Some(at) => [heap.str_of(&text[..at])?, separator, heap.str_of(&text[at + 1..])?],
+        None if is_from_end => [EMPTY, EMPTY, whole],
+        None => [whole, EMPTY, EMPTY],
+    };
+    heap.new_tuple(parts).ok()
 }

@@ -229,6 +229,22 @@ def _new_match(search, marks):
 _new = object.__new__
 
 
+class _Buffer:
+    """A match reads a `bytearray` as it is by then, and not as it was searched."""
+
+    def __init__(self, buffer):
+        self._buffer = buffer
+
+    def __getitem__(self, span):
+        with memoryview(self._buffer) as view, view.cast("B") as octets, octets[span] as part:
+            return part.tobytes()
+
+
+def _text_now(match):
+    _, string, text, _, _ = match._search
+    return text if string is text or isinstance(string, (str, bytes)) else _Buffer(string)
+
+
 def _first_mark(match, group):
     pattern = match._search[0]
     if type(group) is not int:
@@ -257,16 +273,16 @@ class Match:
 
     def __getitem__(self, group):
         marks, first = self._marks, _first_mark(self, group)
-        return None if marks[first] < 0 else self._search[2][marks[first]:marks[first + 1]]
+        return None if marks[first] < 0 else _text_now(self)[marks[first]:marks[first + 1]]
 
     def group(self, first=0, /, *more):
         return tuple([self[each] for each in (first, *more)]) if more else self[first]
 
     def groups(self, default=None):
-        return tuple(_group_texts(self._search[2], self._marks, default))
+        return tuple(_group_texts(_text_now(self), self._marks, default))
 
     def groupdict(self, default=None):
-        texts = _group_texts(self._search[2], self._marks, default)
+        texts = _group_texts(_text_now(self), self._marks, default)
         return {name: texts[number - 1] for name, number in self.re._numbers.items()}
 
     def start(self, group=0, /):
@@ -280,7 +296,7 @@ class Match:
         return self._marks[first:first + 2]
 
     def expand(self, template):
-        return _expand(_parse_template(self.re, template), self._search[2], self._marks)
+        return _expand(_parse_template(self.re, template), _text_now(self), self._marks)
 
     def __reduce__(self):
         raise TypeError("cannot pickle 're.Match' object")

@@ -48,6 +48,8 @@ _WORD = f"[{_LETTERS}][-.0-9{_LETTERS}]*"
 _NAME = f"{_WORD}(?::{_WORD})?"
 _EQUALS = f"{_GAP}*={_GAP}*"
 _ATTRIBUTE = re.compile(f"""{_GAP}+({_NAME}){_EQUALS}("[^<"]*"|'[^<']*')""")
+_PLAIN_ATTRIBUTES = re.compile(f"""((?: {_NAME}="[^<&"\0-\x1f\ufffe\uffff]*")*+) ?(/?)>""")
+_PLAIN_ATTRIBUTE = re.compile(' ([^=]+)="([^"]*)"')
 _START = re.compile(f"<({_NAME})")
 _START_END = re.compile(f"{_GAP}*(/?)>")
 _END = re.compile(f"</({_NAME}){_GAP}*>")
@@ -235,16 +237,16 @@ class XMLParserType:
     def _flush(self) -> None:
         if self._buffer:
             text, self._buffer, self.buffer_used = "".join(self._buffer), [], 0
-            if handler := vars(self)["CharacterDataHandler"]:
+            if handler := self.CharacterDataHandler:
                 handler(text)
 
     def _report(self, name: str, written: str, *arguments: object) -> None:
         """Calls a handler, or else gives the default one the token as it was written."""
-        handlers = vars(self)
-        if handler := handlers.get(name):
-            self._flush()
+        if name and (handler := getattr(self, name)):
+            if self._buffer:
+                self._flush()
             handler(*arguments)
-        elif written and (handler := handlers["DefaultHandlerExpand"] or handlers["DefaultHandler"]):
+        elif written and (handler := self.DefaultHandlerExpand or self.DefaultHandler):
             self._flush()
             *earlier, last = _converted_pieces(written) if self._is_converted else (written,)
             for piece in earlier:
@@ -264,7 +266,7 @@ class XMLParserType:
         return end
 
     def _report_text(self, written: str, text: str) -> None:
-        if self._buffer_text and vars(self)["CharacterDataHandler"]:
+        if self._buffer_text and self.CharacterDataHandler:
             size = len(text) if text.isascii() else len(text.encode())
             if self.buffer_used + size > self._buffer_size:
                 self._flush()
@@ -394,6 +396,11 @@ class XMLParserType:
     def _read_start(self, text: str, tag: re.Match[str]) -> int:
         if self._has_root and not self._open:
             self._fail("JUNK_AFTER_DOC_ELEMENT", tag.start())
+        # Most tags have nothing to check or to replace in their values.
+        if plain := _PLAIN_ATTRIBUTES.match(text, tag.end()):
+            pairs = _PLAIN_ATTRIBUTE.findall(plain[1]) if plain[1] else ()
+            if len(attributes := {name: value for name, value in pairs}) == len(pairs):
+                return self._end_start_tag(tag, attributes, plain.end(), plain[2])
         at, written, attributes = tag.end(), [], {}
         while found := _ATTRIBUTE.match(text, at):
             written.append(found)
@@ -407,15 +414,17 @@ class XMLParserType:
             if found[1] in attributes:
                 self._fail("DUPLICATE_ATTRIBUTE", found.start(1))
             attributes[found[1]] = self._value(found.start(2) + 1, found.end(2) - 1)
+        return self._end_start_tag(tag, attributes, ending.end(), ending[1])
+
+    def _end_start_tag(self, tag: re.Match[str], attributes: dict[str, str], end: int, slash: str) -> int:
         if self._doctype:
             self._doctype.complete(tag[1], attributes)
-        has_end_handler = ending[1] and vars(self)["EndElementHandler"]
-        whole = "" if has_end_handler else text[tag.start() : ending.end()]
-        self._start_element(tag[1], attributes, whole)
-        if ending[1]:
-            self._at = ending.end() if vars(self)["StartElementHandler"] else self._at
+        is_handled = self.StartElementHandler or slash and self.EndElementHandler
+        self._start_element(tag[1], attributes, "" if is_handled else self._text[self._at : end])
+        if slash:
+            self._at = end if self.StartElementHandler else self._at
             self._end_element("")
-        return ending.end()
+        return end
 
     def _value(self, start: int, end: int) -> str:
         value = self._text[start:end]
@@ -430,7 +439,9 @@ class XMLParserType:
     def _start_element(self, name: str, attributes: dict[str, str], written: str) -> None:
         outer, shown, self._has_root = self._namespaces, name, True
         prefixes: list[str | None] = []
-        if self._separator is not None:
+        if self._separator is not None and not any(":" in key or key == "xmlns" for key in attributes):
+            shown = self._expand(name)
+        elif self._separator is not None:
             for key in [it for it in attributes if it.partition(":")[0] == "xmlns"]:
                 prefix, uri = key[len("xmlns:") :] or None, attributes.pop(key)
                 is_odd = prefix in ("xml", "xmlns") or uri in _RESERVED or prefix and not uri
@@ -444,8 +455,7 @@ class XMLParserType:
                 self._fail("DUPLICATE_ATTRIBUTE", self._at)
             attributes, shown = expanded, self._expand(name)
         self._open.append((name, shown, prefixes, outer))
-        listed = [part for pair in attributes.items() for part in pair]
-        given = listed if self._ordered_attributes else attributes
+        given = [part for pair in attributes.items() for part in pair] if self._ordered_attributes else attributes
         self._report("StartElementHandler", written, shown, given)
 
     def _end_element(self, written: str) -> None:
