@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use waypoint_machine::{Module, ModuleError, Program, ProgramHash};
-use waypoint_place::{Fault, LaunchKey, Step, Stepped};
+use waypoint_place::{Fault, LaunchKey, Step, Stepped, Urgency};
 
 use crate::disk::GroupId;
 use crate::linker::Linker;
@@ -69,9 +69,8 @@ impl Job {
         matches!(&self.0, Work::Step(_, step) if step.is_short())
     }
 
-    /// See [`Step::holds_lock`].
-    pub fn holds_lock(&self) -> bool {
-        matches!(&self.0, Work::Step(_, step) if step.holds_lock())
+    pub fn urgency(&self) -> Urgency {
+        if let Work::Step(_, step) = &self.0 { step.urgency() } else { Urgency::default() }
     }
 
     /// Whether the job runs an agent, and so may last as long as the agent's fuel. A host should not

@@ -213,6 +213,7 @@ impl Settings {
             agents_under_way_max: one.agents_under_way_max * threads.div_ceil(2),
             unsynced_bytes_max: one.unsynced_bytes_max * threads.div_ceil(4),
             retained_bytes_max: one.retained_bytes_max * threads.div_ceil(4),
+            paused_bytes_max: one.paused_bytes_max * threads.div_ceil(4),
             ..one
         }
     }

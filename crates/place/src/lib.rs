@@ -135,7 +135,7 @@ pub use common::version::{BASE_VERSION, Options, SUPPORTED_VERSIONS, VERSION};
 pub use handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 pub use home::Verdict;
 pub use host::exchange::{Exchange, Task};
-pub use host::long::{Step, Stepped};
+pub use host::long::{Step, Stepped, Urgency};
 pub use host::{
     Context, Counters, FreeDisk, Headroom, MapFreshness, Output, Proposal, Room, Uptime, Uptimes,
 };

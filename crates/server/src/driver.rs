@@ -27,7 +27,7 @@ use crate::keepalive::{self, Keepalive};
 use crate::log::LogWriter;
 use crate::logging::{self, EventLog};
 use crate::pace::Pace;
-use crate::pool::{Order, Pool};
+use crate::pool::Pool;
 use crate::process;
 use crate::set_aside::set_aside;
 use crate::store::StoreThreads;
@@ -37,8 +37,10 @@ use crate::uptimes::UptimeWriter;
 /// Bounds a round, so that a flood of inputs cannot delay the node's pings and acknowledgements.
 const INPUTS_PER_ADVANCE_MAX: usize = 1024;
 
-/// Long steps run at a lower priority than checkpoints and the threads that keep the node alive.
-const STEP_NICENESS: i32 = 5;
+/// Steps run at a lower priority than checkpoints and the threads that keep the node alive. So on a busy machine it is
+/// they that queue, and not commits or clients' requests.
+const SHORT_STEP_NICENESS: i32 = 5;
+const STEP_NICENESS: i32 = 7;
 const CHECKPOINT_NICENESS: i32 = 1;
 const CHECKPOINT_THREADS_MAX: usize = 2;
 
@@ -82,7 +84,7 @@ impl Workers {
         Workers {
             supervisor,
             replicas: Pool::new("replicas", replica_threads, 0),
-            short_steps: Pool::new("short step", step_threads.short, 0),
+            short_steps: Pool::new("short step", step_threads.short, SHORT_STEP_NICENESS),
             steps: Pool::with_spare_threads(
                 "step",
                 step_threads.long,
@@ -111,9 +113,7 @@ impl Workers {
         let pool = if job.is_step() { &self.steps } else { &self.checkpoints };
         let pool = if job.is_short_step() { &self.short_steps } else { pool };
         let tenant = job.owners_work().map_or("", |(launch, _)| launch.tenant()).into();
-        let order =
-            if job.is_short_step() && job.holds_lock() { Order::Urgent } else { Order::Usual };
-        pool.run_for(tenant, order, move || hand_in(supervisor.run_watched(job), inbox));
+        pool.run_for(tenant, job.urgency(), move || hand_in(supervisor.run_watched(job), inbox));
     }
 }
 

@@ -24,7 +24,8 @@ const CACHE_BYTES_MIN: u64 = 16 << 20;
 const CACHE_BYTES_MAX: u64 = 512 << 20;
 /// A node flushes once its changes take this part of its memory. It may hold a few times as much meanwhile.
 const FLUSH_FRACTION: u64 = 24;
-/// The parts that it may use for entries that followers lack, and for writes that wait for a sync.
+/// The parts that it may use for entries that followers lack, and for writes that wait for a sync. Paused steps
+/// get as much as those.
 const RETAINED_FRACTION: u64 = 6;
 const UNSYNCED_FRACTION: u64 = 16;
 const PART_BYTES_MIN: usize = 16 << 20;
@@ -80,6 +81,7 @@ fn divide_bytes(host_bytes: u64, settings: Settings, nodes: u64, cache: Option<u
         flush_bytes: part(FLUSH_FRACTION, settings.flush_bytes),
         retained_bytes_max: part(RETAINED_FRACTION, settings.retained_bytes_max),
         unsynced_bytes_max: part(UNSYNCED_FRACTION, settings.unsynced_bytes_max),
+        paused_bytes_max: part(UNSYNCED_FRACTION, settings.paused_bytes_max),
         ..settings
     }
 }

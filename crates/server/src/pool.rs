@@ -14,24 +14,20 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use waypoint_place::Name;
+use waypoint_place::{Moment, Name, Urgency};
 
 use crate::process;
 
 /// How long a thread waits for more work before it ends.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
+/// A queue is searched for awaited tasks so often that this many are looked at for each one that is taken.
+const LOOKS_PER_TASK: usize = 16;
 
 type Task = Box<dyn FnOnce() + Send>;
-
-/// A tenant's urgent tasks and its others take turns, so a few urgent ones pass a long queue.
-#[derive(Clone, Copy)]
-pub enum Order {
-    Urgent,
-    Usual,
-}
 
 pub struct Pool {
     shared: Arc<Shared>,
@@ -57,23 +53,41 @@ struct State {
 
 #[derive(Default)]
 struct Tenant {
-    /// By [`Order`].
-    waiting: [VecDeque<Task>; 2],
-    was_last_urgent: bool,
+    /// By [`Urgency::since`], and then in the order of their coming.
+    waiting: BTreeMap<(Moment, u64), Waiting>,
+    awaited: VecDeque<Task>,
+    tasks_pushed: u64,
+    pops_since_search: usize,
     running: usize,
     /// How long its tasks have run. A newcomer begins with the least that another has had.
     served: Duration,
 }
 
+struct Waiting {
+    task: Task,
+    is_awaited: Option<Arc<AtomicBool>>,
+}
+
 impl Tenant {
     fn is_waiting(&self) -> bool {
-        self.waiting.iter().any(|tasks| !tasks.is_empty())
+        !self.waiting.is_empty() || !self.awaited.is_empty()
+    }
+
+    fn push(&mut self, Urgency { since, is_awaited }: Urgency, task: Task) {
+        self.tasks_pushed += 1;
+        self.waiting.insert((since, self.tasks_pushed), Waiting { task, is_awaited });
     }
 
     fn pop(&mut self) -> Option<Task> {
-        let [urgent, usual] = &mut self.waiting;
-        self.was_last_urgent = !urgent.is_empty() && (!self.was_last_urgent || usual.is_empty());
-        if self.was_last_urgent { urgent.pop_front() } else { usual.pop_front() }
+        self.pops_since_search += 1;
+        if self.pops_since_search * LOOKS_PER_TASK >= self.waiting.len() {
+            self.pops_since_search = 0;
+            let found = self.waiting.extract_if(.., |_, waiting| {
+                waiting.is_awaited.as_ref().is_some_and(|flag| flag.load(Relaxed))
+            });
+            self.awaited.extend(found.map(|(_, waiting)| waiting.task));
+        }
+        self.awaited.pop_front().or_else(|| Some(self.waiting.pop_first()?.1.task))
     }
 }
 
@@ -93,14 +107,14 @@ impl Pool {
     }
 
     pub fn run(&self, task: impl FnOnce() + Send + 'static) {
-        self.run_for(Name::default(), Order::Usual, task);
+        self.run_for(Name::default(), Urgency::default(), task);
     }
 
-    pub fn run_for(&self, tenant: Name, order: Order, task: impl FnOnce() + Send + 'static) {
+    pub fn run_for(&self, tenant: Name, urgency: Urgency, task: impl FnOnce() + Send + 'static) {
         let mut state = self.shared.state.lock();
         let served = state.tenants.values().map(|it| it.served).min().unwrap_or_default();
         let tenant = state.tenants.entry(tenant).or_insert(Tenant { served, ..Tenant::default() });
-        tenant.waiting[order as usize].push_back(Box::new(task));
+        tenant.push(urgency, Box::new(task));
         if self.shared.next_to_start(&state).is_none() {
             return;
         }
@@ -190,10 +204,10 @@ mod tests {
         let _closed = gate.lock();
         for _ in 0..10 {
             let gate = Arc::clone(&gate);
-            pool.run_for("greedy".into(), Order::Usual, move || drop(gate.lock()));
+            pool.run_for("greedy".into(), Urgency::default(), move || drop(gate.lock()));
         }
         let (done, finished) = mpsc::channel();
-        pool.run_for("modest".into(), Order::Usual, move || done.send(()).unwrap());
+        pool.run_for("modest".into(), Urgency::default(), move || done.send(()).unwrap());
         finished.recv_timeout(Duration::from_secs(60)).unwrap();
     }
 
@@ -203,7 +217,7 @@ mod tests {
         let (closed, (done, finished)) = (gate.lock(), mpsc::channel());
         for tenant in ["greedy", "greedy", "greedy", "modest"] {
             let (gate, done) = (Arc::clone(&gate), done.clone());
-            pool.run_for(tenant.into(), Order::Usual, move || {
+            pool.run_for(tenant.into(), Urgency::default(), move || {
                 drop(gate.lock());
                 done.send(tenant).unwrap();
             });
@@ -212,6 +226,20 @@ mod tests {
         // A task that outlived the channel would panic, and so abort every other test too.
         let order: Vec<&str> = finished.iter().take(4).collect();
         assert_eq!(order, ["greedy", "modest", "greedy", "greedy"]);
+    }
+
+    #[test]
+    fn a_task_that_comes_to_be_awaited_goes_first_and_then_the_oldest() {
+        let (mut tenant, (done, finished)) = (Tenant::default(), mpsc::channel());
+        let flags = [3, 1, 4, 2].map(|since| {
+            let (flag, done) = (Arc::new(AtomicBool::new(false)), done.clone());
+            let urgency = Urgency { since: Moment(since), is_awaited: Some(flag.clone()) };
+            tenant.push(urgency, Box::new(move || done.send(since).unwrap()));
+            flag
+        });
+        flags[2].store(true, Relaxed);
+        std::iter::from_fn(|| tenant.pop()).for_each(|task| task());
+        assert_eq!(Vec::from_iter(finished.try_iter()), [4, 1, 2, 3]);
     }
 
     #[test]

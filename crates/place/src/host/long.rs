@@ -2,6 +2,8 @@
 //! series of agents' steps, a read of many rows, or an inspect query on large agents. Each piece of work has
 //! its own copy of the data that it reads, so it sees a consistent view however long it takes.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use waypoint_machine::{Answer, TableOperation};
@@ -11,7 +13,7 @@ use crate::command::Ticket;
 use crate::command::view::View;
 use crate::common::backstop::Fault;
 use crate::handoff::message::Message;
-use crate::ids::{LaunchKey, Name};
+use crate::ids::{LaunchKey, Moment, Name};
 use crate::inspect::PendingDump;
 use crate::step::{Effects, Series, SeriesDone, Tier};
 use crate::store::tables::{Tables, Transaction, too_large};
@@ -33,6 +35,15 @@ pub struct Step {
 pub struct Stepped {
     pub(crate) tenure: u64,
     pub(crate) done: Done,
+}
+
+/// Says in which order a host should run one tenant's work. The default comes first.
+#[derive(Default)]
+pub struct Urgency {
+    /// The oldest goes first. So steps that have queued for their rows do not then hold them in a second queue.
+    pub since: Moment,
+    /// Once this is set, a client or another step waits for the work, and it should go before all else.
+    pub is_awaited: Option<Arc<AtomicBool>>,
 }
 
 pub enum Work {
@@ -92,9 +103,11 @@ impl Step {
         matches!(&self.work, Work::Agents(series) if series.tier == Tier::Short)
     }
 
-    /// Whether other steps or clients may be waiting for it.
-    pub fn holds_lock(&self) -> bool {
-        matches!(&self.work, Work::Agents(series) if series.gives_way.is_some())
+    pub fn urgency(&self) -> Urgency {
+        match &self.work {
+            Work::Agents(it) => Urgency { since: it.since, is_awaited: it.gives_way.clone() },
+            _ => Urgency::default(),
+        }
     }
 
     /// The arguments for [`Backstop::watch`](crate::Backstop::watch), if the work runs or decodes an

@@ -1,8 +1,6 @@
 //! The destination's end of a handoff: deciding one verdict for each offer, and committing the verdict
 //! before sending it.
 
-use std::time::Duration;
-
 use waypoint_machine::RefusalReason;
 
 use super::admission::is_crowded;
@@ -16,9 +14,6 @@ use crate::host::{Context, Output};
 use crate::ids::{Era, Sequence};
 use crate::record::{Change, Lifecycle};
 use crate::state::State;
-
-/// How long an arrival's record waits for the step that a worker is finishing, so that the hop takes only one commit.
-const STEP_PATIENCE: Duration = Duration::from_millis(8);
 
 /// What this place remembers about the offer with the message's sequence number.
 pub(super) fn known(state: &State, message: &Message) -> Option<Known> {
@@ -136,6 +131,18 @@ impl Leader {
         }
     }
 
+    /// Decides a hop whose step has begun (`schedule/arrivals.rs`), and returns whether this has accepted it.
+    pub(super) fn decide_after_step(&mut self, context: Context<'_>, offer: &Message) -> bool {
+        self.scanned_offers.remove(&(offer.from, offer.sequence));
+        let Body::Offer { floor, .. } = offer.body else { return false };
+        if self.is_halted() || self.is_audited || !self.is_undecided(offer) {
+            return false;
+        }
+        let verdict = self.judge(context, offer, CargoKind::Hop);
+        self.record_verdict(offer, floor, CargoKind::Hop, verdict);
+        verdict == Verdict::Accepted
+    }
+
     /// Decides an offer that has reached the front of the input queue.
     pub(super) fn decide(&mut self, context: Context<'_>, mut message: Message) {
         let was_queued = self.queued_offers.remove(&(message.to, message.from, message.sequence));
@@ -189,16 +196,19 @@ impl Leader {
             let Some(admitted) = admitted else { return };
             verdict = admitted;
         }
-        let due = self.draft.due();
+        if let Body::Offer { cargo: Cargo::Agent(traveller), .. } = &message.body
+            && verdict == Verdict::Accepted
+            && self.expects_worker(context)
+        {
+            let resident = traveller.clone().arrive(message.from);
+            return self.run_before_verdict(context, message, resident);
+        }
         self.record_verdict(&message, floor, counted_as, verdict);
         match message.body {
             // A letter that is refused is read all the same, without its bulk.
             _ if verdict != Verdict::Accepted && kind != CargoKind::Letter => {}
             Body::Offer { cargo: Cargo::Agent(traveller), .. } => {
-                let is_paused = self.receive_agent(context, traveller.arrive(message.from));
-                if is_paused {
-                    self.draft.put_off(due, context.now + STEP_PATIENCE);
-                }
+                self.receive_agent(context, traveller.arrive(message.from))
             }
             Body::Offer { cargo: Cargo::Launch(claimed), .. } => {
                 self.draft.change(Change::Clock(self.clock.now()));

@@ -6,6 +6,7 @@ use waypoint_machine::{Answer, TableOperation};
 
 use super::Leader;
 use super::cancel::still_unheard;
+use super::scan::read_committed;
 use crate::agent::cancellation::Cancellation::{Killed, Requested};
 use crate::agent::cancellation::Kill;
 use crate::command::{Command, LossRecoveryOrder, Once, Phase, Read, Rejection, Reply, Ticket};
@@ -88,6 +89,10 @@ impl Leader {
             Command::Table { name, operations, once: None }
                 if self.can_read(at, &name, &operations) =>
             {
+                if let Some(result) = read_committed(committed, &name, &operations) {
+                    let reply = result.unwrap_or_else(Reply::Rejected).within(bytes_max);
+                    return self.outputs.push_back(Output::ReplyIfLeading { ticket, reply });
+                }
                 let Some(result) = self.read(ticket, name, operations, bytes_max) else { return };
                 result
             }

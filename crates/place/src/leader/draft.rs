@@ -227,16 +227,6 @@ impl Draft {
         }
     }
 
-    /// When the open record must be proposed, if it has anything in it.
-    pub fn due(&self) -> Option<Moment> {
-        self.due
-    }
-
-    /// Lets what was added since the record was due at `earlier` wait until `latest`, for more to share the record.
-    pub fn put_off(&mut self, earlier: Option<Moment>, latest: Moment) {
-        self.due = Some(earlier.map_or(latest, |due| due.min(latest)));
-    }
-
     /// Switches the place to the cluster's version, unless it has that already.
     pub fn raise_version(&mut self, version: u8) {
         if self.state.version < version {

@@ -93,14 +93,15 @@ impl Locks {
         !self.released_steps.is_empty() || !self.released_inputs.is_empty()
     }
 
-    /// Whether a series that is running would make it useless to start another for these rows.
-    pub fn excludes(&self, claimant: Claimant, rows: &Footprint) -> bool {
-        self.held.iter().any(|lock @ Lock { claimant: holder, .. }| {
+    /// A series that is running, and would make it useless to start another for these rows.
+    pub fn excluding(&self, claimant: Claimant, rows: &Footprint) -> Option<SeriesId> {
+        let found = self.held.iter().find(|lock @ Lock { claimant: holder, .. }| {
             (holder.is_exclusive || claimant.is_exclusive)
                 && (holder.tenant == claimant.tenant || holder.rank < claimant.rank)
                 && lock.binds(Some(claimant.tenant))
                 && lock.rows.overlaps(rows)
-        })
+        });
+        found.map(|lock| lock.series)
     }
 
     pub fn is_awaited(&self, rows: &Footprint) -> bool {
@@ -164,9 +165,10 @@ impl Locks {
     ) -> Option<&'a Write> {
         let rank = self.of(series).map_or(u64::MAX, |own| own.claimant.rank);
         let mut older = self.held.iter().filter(|lock| lock.claimant.rank < rank).peekable();
-        let writer = older.peek().map(|_| Tenant::of(launch));
+        older.peek()?;
+        let (writer, extent) = (Some(Tenant::of(launch)), Footprint::around(writes));
         older
-            .filter(|lock| lock.binds(writer))
+            .filter(|lock| lock.binds(writer) && lock.rows.overlaps(&extent))
             .find_map(|lock| writes.iter().find(|it| lock.rows.has(&it.table, &it.key)))
     }
 

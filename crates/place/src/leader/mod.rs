@@ -99,8 +99,9 @@ pub struct Leader {
     queued_offers: BTreeSet<(PlaceId, PlaceId, Sequence)>,
     /// How many of those are launches.
     queued_launches: usize,
-    /// How many scans worker threads are running. `scanned_offers` lists the offers that wait for one.
+    /// How many scans worker threads are running.
     long_scans: usize,
+    /// The offers that wait for such a scan, or for their agent's step.
     scanned_offers: BTreeSet<(PlaceId, Sequence)>,
     snapshots: scan::Snapshots,
     saving: saving::TableSaving,
@@ -271,7 +272,7 @@ impl Leader {
                 Input::Offer(message) => message.programs().collect::<Vec<_>>(),
                 Input::Command { command, .. } => command.program().into_iter().collect(),
             });
-        of_inputs.chain(self.draft.open_programs())
+        of_inputs.chain(self.draft.open_programs()).chain(self.scheduler.arrivals.programs())
     }
 
     pub fn handle_message(&mut self, committed: &State, context: Context<'_>, message: Message) {
@@ -562,6 +563,7 @@ impl Leader {
             work.filter(|_| self.can_work()),
             self.draft.next_deadline(now),
             self.blocked.next_deadline(),
+            self.scheduler.arrivals.next_deadline().filter(|_| self.can_work()),
             self.shortage.next_deadline(&self.blocked),
             self.credit_reviews.next_deadline().map(|due| due.max(now)),
             self.next_survey().map(|due| due.max(now)),

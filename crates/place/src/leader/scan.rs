@@ -80,6 +80,17 @@ impl Snapshots {
     }
 }
 
+/// A small read, which then need wait for no record. Nobody can know yet of a write that is not committed.
+pub(super) fn read_committed(
+    committed: &crate::state::State,
+    name: &str,
+    operations: &[TableOperation],
+) -> Option<CommandResult> {
+    let tables =
+        Some(&committed.tables).filter(|it| it.exists(name) && !committed.lifecycle.is_frozen())?;
+    Transaction::new(tables).perform_all(name, operations, QUICK_SCAN_BYTES_MAX).map(answered)
+}
+
 impl Leader {
     /// Whether the operations only read, from a table that this place has and can serve.
     pub(super) fn can_read(&self, at: PlaceId, name: &str, operations: &[TableOperation]) -> bool {

@@ -119,6 +119,8 @@ pub struct TableCall {
 #[derive(Default)]
 pub struct Reads {
     pub rows: Footprint,
+    /// What its first wide scan is sure to read, from the moment at which it asks for that.
+    pub first_scan: Footprint,
     /// The version of the place's tables that the step's copy was made from.
     pub version: u64,
     /// Set if the copy also has the writes of this series' earlier steps.
@@ -171,11 +173,11 @@ impl AgentStep {
             let posts = resident.ask_for_credit();
             return Some(Effects { resident, posts, ..self.no_effects() });
         }
-        let (paused, mut rows) = (self.paused.take(), std::mem::take(&mut self.reads.rows));
+        let (paused, mut reads) = (self.paused.take(), std::mem::take(&mut self.reads));
         // Catch panics, so that a bug in the interpreter cannot crash each new leader in turn.
         let ran =
-            catch_unwind(AssertUnwindSafe(|| run::run(self, paused, tier, &mut rows, fuel_spent)));
-        self.reads.rows = rows;
+            catch_unwind(AssertUnwindSafe(|| run::run(self, paused, tier, &mut reads, fuel_spent)));
+        self.reads = reads;
         match ran.unwrap_or_else(|_| Err(failure::dropped("MachineFault", "the machine panicked")))
         {
             Ok(done) => Some(done),

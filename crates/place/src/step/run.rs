@@ -12,14 +12,14 @@ use super::clock::AgentClock;
 use super::failure::{SAVED_BYTES_MAX, dropped};
 use super::join::Joins;
 use super::pause::{Paused, Pending};
-use super::{AgentStep, Dropped, Effects, MapUse, TableCall, Tier};
+use super::{AgentStep, Dropped, Effects, MapUse, Reads, TableCall, Tier};
 use crate::agent::post::{Awaited, End, Post};
 use crate::agent::report::Report;
 use crate::agent::resident::{Boundary, Form, Resident, Wait, Wakeup};
 use crate::common::directory::Standing;
 use crate::common::version::Options;
 use crate::ids::{AgentId, Timestamp};
-use crate::store::footprint::{ABSENT_TABLES, Footprint};
+use crate::store::footprint::ABSENT_TABLES;
 use crate::store::tables::{
     Buffer, TABLE_NAME_BYTES_MAX, Transaction, answer_bytes, no_such_table, operation_bytes,
 };
@@ -43,7 +43,7 @@ pub(super) struct Run<'a> {
     pub machine: Machine,
     pub effects: Effects,
     pub transaction: Transaction<'a>,
-    read_rows: &'a mut Footprint,
+    reads: &'a mut Reads,
     /// How many boundaries there were when the step began.
     pub first_depth: usize,
     pub meters: Meters,
@@ -82,7 +82,7 @@ pub(super) fn run(
     step: &AgentStep,
     paused: Option<Box<Paused>>,
     tier: Tier,
-    read_rows: &mut Footprint,
+    reads: &mut Reads,
     fuel_spent: &mut u64,
 ) -> Result<Effects, Dropped> {
     let Paused { machine, effects, buffer, meters, pending, .. } = match paused {
@@ -91,7 +91,7 @@ pub(super) fn run(
     };
     let transaction = Transaction::resume(&step.tables, buffer);
     let first_depth = step.resident.boundaries.len();
-    let mut run = Run { step, tier, machine, effects, transaction, read_rows, first_depth, meters };
+    let mut run = Run { step, tier, machine, effects, transaction, reads, first_depth, meters };
     let spent_before = run.fuel_spent();
     let outcome = run.until_wait(pending);
     *fuel_spent += run.fuel_spent().saturating_sub(spent_before);
@@ -110,7 +110,7 @@ pub(super) fn run(
             drop(run);
             let mut again = Box::new(begin(step)?);
             again.meters.joins.passed_max = passed_max;
-            self::run(step, Some(again), tier, read_rows, fuel_spent)
+            self::run(step, Some(again), tier, reads, fuel_spent)
         }
         Err(dropped) => Err(dropped),
     }
@@ -501,6 +501,9 @@ impl Run<'_> {
             self.machine.resume(no_such_table(&name));
             return Next::Continue;
         }
+        if self.reads.first_scan.is_empty() && is_wide_scan(&operation) {
+            self.reads.first_scan.add_coming_read(&name, &operation);
+        }
         let answer = match self.tier.allowance() {
             // Even finding a scan's first row may take a read from the disk.
             _ if self.tier == Tier::Preview && is_wide_scan(&operation) => None,
@@ -511,8 +514,8 @@ impl Run<'_> {
         let bytes = operation_bytes(&operation) + answer_bytes(&answer);
         self.charge((bytes / BYTES_PER_FUEL) as u64);
         match answer {
-            Answer::Error(Problem::NoSuchResource, _) => self.read_rows.add_table(ABSENT_TABLES),
-            _ => self.read_rows.add_read(&name, &operation, last_key_of(&operation, &answer)),
+            Answer::Error(Problem::NoSuchResource, _) => self.reads.rows.add_table(ABSENT_TABLES),
+            _ => self.reads.rows.add_read(&name, &operation, last_key_of(&operation, &answer)),
         }
         self.machine.resume(answer);
         Next::Continue

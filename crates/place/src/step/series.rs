@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use super::{AgentStep, Effects, Reads, Tier};
-use crate::ids::ResidentId;
+use crate::ids::{Moment, ResidentId};
 use crate::store::tables::Tables;
 
 /// Numbers the series of one leader.
@@ -17,6 +17,8 @@ pub struct SeriesId(pub u64);
 pub struct Series {
     pub(crate) id: SeriesId,
     pub(crate) tier: Tier,
+    /// When its first step was first attempted.
+    pub(crate) since: Moment,
     /// All of one tenant. Only the first may have been paused.
     pub(crate) steps: Vec<AgentStep>,
     pub(crate) tables: Tables,
@@ -39,7 +41,7 @@ pub enum Attempt {
 
 impl Series {
     pub fn run(self) -> SeriesDone {
-        let Series { id, tier, steps, mut tables, gives_way } = self;
+        let Series { id, tier, steps, mut tables, gives_way, .. } = self;
         let (count, version, mut fuel_spent) = (steps.len(), tables.version(), 0);
         let mut attempts = Vec::with_capacity(count);
         for mut step in steps {

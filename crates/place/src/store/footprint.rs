@@ -1,6 +1,7 @@
 //! A set of rows, such as those that a step has read or would have read if they existed.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::ops::Bound::{Included, Unbounded};
 
 use smallvec::SmallVec;
@@ -22,8 +23,15 @@ pub struct Footprint {
     tables: SmallVec<[(Name, Spans); 1]>,
 }
 
+#[derive(Clone)]
+enum Spans {
+    /// The usual case, which needs no allocation.
+    One(Name, End),
+    Many(Tree),
+}
+
 #[derive(Clone, Default)]
-struct Spans {
+struct Tree {
     /// The end of each span, by its first key. None overlap.
     ends: BTreeMap<Name, End>,
     bytes: usize,
@@ -59,7 +67,41 @@ fn first_of_scan(prefix: &str, after: Option<&str>) -> Name {
 }
 
 impl Spans {
+    fn iter(&self) -> impl Iterator<Item = (&Name, &End)> {
+        let (one, many) = match self {
+            Spans::One(first, end) => (Some((first, end)), Default::default()),
+            Spans::Many(tree) => (None, tree.ends.iter()),
+        };
+        one.into_iter().chain(many)
+    }
+
+    fn len(&self) -> usize {
+        if let Spans::Many(tree) = self { tree.ends.len() } else { 1 }
+    }
+
     /// The first span that ends after this key.
+    fn at_or_after(&self, key: &str) -> Option<(&Name, &End)> {
+        match self {
+            Spans::One(first, end) => (key.as_bytes() < &end[..]).then_some((first, end)),
+            Spans::Many(tree) => tree.at_or_after(key),
+        }
+    }
+
+    fn add(&mut self, first: Name, end: End) {
+        match self {
+            Spans::One(own_first, own_end) if *own_first <= first && end <= *own_end => {}
+            Spans::One(own_first, own_end) => {
+                let mut tree = Tree::default();
+                tree.add(take(own_first), take(own_end));
+                tree.add(first, end);
+                *self = Spans::Many(tree);
+            }
+            Spans::Many(tree) => tree.add(first, end),
+        }
+    }
+}
+
+impl Tree {
     fn at_or_after(&self, key: &str) -> Option<(&Name, &End)> {
         let earlier = self.ends.range::<str, _>((Unbounded, Included(key))).next_back();
         let around = earlier.filter(|(_, end)| key.as_bytes() < &end[..]);
@@ -92,13 +134,24 @@ impl Footprint {
         rows
     }
 
+    /// One span for each table, from the first of these rows to the last. They must be in order, as a step's are.
+    pub fn around(writes: &[Write]) -> Footprint {
+        debug_assert!(writes.is_sorted_by_key(|write| (&write.table, &write.key)));
+        let mut rows = Footprint::default();
+        for writes in writes.chunk_by(|one, next| one.table == next.table) {
+            let (first, last) = (&writes[0], &writes[writes.len() - 1]);
+            rows.add(Span { table: &first.table, first: &first.key, end: &end_of(&last.key, 0) });
+        }
+        rows
+    }
+
     pub fn is_empty(&self) -> bool {
         self.tables.is_empty()
     }
 
     pub fn spans(&self) -> impl Iterator<Item = Span<'_>> {
         self.tables.iter().flat_map(|(table, spans)| {
-            spans.ends.iter().map(move |(first, end)| Span { table, first, end })
+            spans.iter().map(move |(first, end)| Span { table, first, end })
         })
     }
 
@@ -106,11 +159,11 @@ impl Footprint {
         if !span.reaches(span.first) {
             return;
         }
-        let at = self.position(span.table).unwrap_or_else(|at| {
-            self.tables.insert(at, (span.table.into(), Spans::default()));
-            at
-        });
-        self.tables[at].1.add(span.first.into(), End::from_slice(span.end));
+        let (first, end) = (span.first.into(), End::from_slice(span.end));
+        match self.position(span.table) {
+            Ok(at) => self.tables[at].1.add(first, end),
+            Err(at) => self.tables.insert(at, (span.table.into(), Spans::One(first, end))),
+        }
     }
 
     pub fn add_key(&mut self, table: &str, key: &str) {
@@ -173,8 +226,21 @@ impl Footprint {
         self.span_around(table, key).is_some()
     }
 
+    /// A busy place compares each step with all its lanes and locks, which nearly always have one span.
+    #[inline]
     pub fn overlaps(&self, other: &Footprint) -> bool {
-        let count = |it: &Footprint| it.tables.iter().map(|(_, it)| it.ends.len()).sum::<usize>();
+        match (&self.tables[..], &other.tables[..]) {
+            ([(table, Spans::One(first, end))], [(its_table, Spans::One(its_first, its_end))]) => {
+                first.as_bytes() < &its_end[..]
+                    && its_first.as_bytes() < &end[..]
+                    && table == its_table
+            }
+            _ => self.has_any_span_in(other),
+        }
+    }
+
+    fn has_any_span_in(&self, other: &Footprint) -> bool {
+        let count = |it: &Footprint| it.tables.iter().map(|(_, it)| it.len()).sum::<usize>();
         let (few, many) = if count(self) <= count(other) { (self, other) } else { (other, self) };
         few.spans().any(|span| {
             many.at_or_after(span.table, span.first).is_some_and(|it| span.reaches(it.first))

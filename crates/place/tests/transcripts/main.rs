@@ -2,6 +2,7 @@
 //! arrives when, and which record is committed. The simulator finds orders that nobody thought of,
 //! and these pin down the ones that somebody did.
 
+mod arrivals;
 mod audits;
 mod backstop;
 mod boundaries;

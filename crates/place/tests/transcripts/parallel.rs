@@ -58,6 +58,18 @@ fn after_one_conflict_the_steps_for_those_rows_follow_each_other_on_one_worker()
 }
 
 #[test]
+fn steps_that_are_known_to_rewrite_what_they_scan_queue_without_a_conflict() {
+    let mut world = visits("['a', None, *'bbbcc']");
+    world.unpark_and_keep_parking(A);
+    world.pass(1.0);
+    for _ in 0..2 {
+        assert!(world.parked.len() <= 2, "two steps have one aisle at once");
+        world.unpark_and_keep_parking(A);
+    }
+    assert_eq!(result(&world.finish()), json!([0, 0, 1, 2, 0, 1]));
+}
+
+#[test]
 fn a_series_gives_way_to_a_client_and_to_another_owner_after_its_first_step() {
     let mut world = lane_of_six();
     let write = add_one(&mut world, "a client's");

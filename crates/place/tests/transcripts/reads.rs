@@ -1,7 +1,7 @@
 //! A read is current, and writes nothing.
 
-use waypoint_machine::TableOperation;
-use waypoint_place::{Command, InspectQuery};
+use waypoint_machine::{Answer, TableOperation};
+use waypoint_place::{Command, InspectQuery, Once, Reply};
 
 use crate::world::{HOME, World};
 
@@ -60,4 +60,19 @@ fn a_read_waits_for_the_record_that_it_saw_whose_commit_does_not_confirm_it() {
         world.work(HOME);
         assert!(tickets.iter().all(|ticket| world.reply(*ticket).is_none() == lacks_quorums));
     }
+}
+
+#[test]
+fn a_read_of_a_row_neither_waits_for_an_uncommitted_write_nor_sees_it() {
+    let mut world = World::new();
+    let Reply::Session(session) = world.ask(HOME, Command::OpenSession) else { panic!() };
+    let command = |it, once| Command::Table { name: "stock".into(), operations: vec![it], once };
+    let put = TableOperation::Put { key: "k".into(), value: "1".into() };
+    world.tell(HOME, command(put, Some(Once { session, number: 1 })));
+    let read = world.tell(HOME, command(TableOperation::Get { key: "k".into() }, None));
+    assert_eq!(world.reply(read), Some(Reply::Answers(vec![Answer::Missing].into())));
+
+    world.lacks_quorums = true;
+    let read = world.tell(HOME, command(TableOperation::Get { key: "k".into() }, None));
+    assert_eq!(world.reply(read), None);
 }

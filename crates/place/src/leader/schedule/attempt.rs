@@ -1,6 +1,7 @@
 //! Beginning a step in the place's turn, and taking it to the gate if it ends there.
 
-use super::gate::{Discarded, Finished};
+use super::arrivals::Accepted;
+use super::gate::Finished;
 use crate::agent::cancellation::Cancellation;
 use crate::agent::resident::Resident;
 use crate::host::long::{Done, Step, Stepped, Work};
@@ -8,8 +9,7 @@ use crate::host::{Context, Output};
 use crate::ids::ResidentId;
 use crate::leader::Leader;
 use crate::leader::fair::Tenant;
-use crate::record::Change;
-use crate::step::{AgentStep, Reads, Tier};
+use crate::step::{AgentStep, Effects, Reads, Tier};
 
 /// Once a turn's steps have spent this much, the others leave their scans to the workers.
 const QUIET_TURN_FUEL: u64 = 20_000;
@@ -19,65 +19,64 @@ const CHEAP_STEP_FUEL: u64 = 4_000;
 const INLINE_BYTES_MAX: usize = 6 << 20;
 
 impl Leader {
-    /// Runs the first step of an agent that has arrived. If the step finishes inline, only the state
-    /// after it is stored. Otherwise the agent is stored as it arrived, and its step runs later. Returns whether
-    /// the step is on its way to a worker, and may well be back in a moment.
-    pub(in crate::leader) fn receive_agent(
-        &mut self,
-        context: Context<'_>,
-        resident: Resident,
-    ) -> bool {
+    /// Runs the first step of an agent that has been accepted. If the step finishes inline, only the state
+    /// after it is stored. Otherwise the agent is stored as it arrived, and its step runs later.
+    pub(in crate::leader) fn receive_agent(&mut self, context: Context<'_>, resident: Resident) {
         let id = self.draft.state().residents.next_id();
-        let Some((why, resident)) = self.try_step(context, id, resident) else { return false };
-        // Update the clock, so that the resident records when it began to run.
-        self.draft.change(Change::Clock(self.clock.now()));
-        self.take_events();
-        self.draft.change(Change::Put { id, resident: Box::new(resident) });
-        // The only event says that the agent is runnable. Discard it, because the inline attempt has
-        // been made.
-        self.draft.drain_events().for_each(drop);
-        let is_paused = matches!(&why, Discarded::Unfinished(step) if step.is_paused());
-        self.put_off(context, id, why);
-        is_paused
+        self.try_step(context, id, resident, false);
     }
 
     pub(super) fn run_inline(&mut self, context: Context<'_>, id: ResidentId) {
         let (tenant, earlier_bytes) = (self.tenant_of(id), self.draft.open_bytes());
-        match self.try_step(context, id, self.runnable(id).clone()) {
-            Some((why, _)) => self.put_off(context, id, why),
-            None => self.draft.count_step(tenant, earlier_bytes),
-        }
+        self.try_step(context, id, self.runnable(id).clone(), true);
+        self.draft.count_step(tenant, earlier_bytes);
     }
 
-    /// Records the resident's step if it finishes inline. Otherwise gives the resident back unchanged.
+    /// Records the step if it finishes inline, and otherwise queues it. `is_kept` says whether the agent is among
+    /// the residents or the arrivals.
     fn try_step(
         &mut self,
         context: Context<'_>,
         id: ResidentId,
         resident: Resident,
-    ) -> Option<(Discarded, Resident)> {
-        let fuel_before = self.scheduler.inline_fuel;
+        is_kept: bool,
+    ) {
         let tier = self.inline_tier(context, id, &resident);
         let mut step = self.prepare(context, id, resident);
-        let (seed, cancellation, fuel) =
-            (step.seed, step.cancellation, &mut self.scheduler.inline_fuel);
-        let discarded = match tier.and_then(|it| step.watched_attempt(context.backstop, it, fuel)) {
-            Some(effects) => {
-                self.scheduler.note_fuel_of_step(self.scheduler.inline_fuel - fuel_before);
-                // Drop the step's copy of the tables first, so that its writes need not copy any pages.
-                let AgentStep { tables, resident, .. } = step;
-                drop(tables);
-                let step = Finished { id, before: &resident, effects, copy: None };
-                (self.try_commit(context, step).err()?, resident)
-            }
-            None => {
-                self.draft.recent_writes.watch(&step.tables);
-                let resident = step.resident.clone();
-                (Discarded::Unfinished(Box::new(step)), resident)
-            }
+        let (seed, cancellation) = (step.seed, step.cancellation);
+        let Some(effects) = tier.and_then(|tier| self.attempt(context, &mut step, tier)) else {
+            self.draft.recent_writes.watch(&step.tables);
+            self.store(Accepted { id, unstored: (!is_kept).then(|| step.resident.clone()) });
+            self.scheduler.note_attempt(context.now, id, seed, cancellation);
+            return self.move_on(context, Box::new(step), Tier::Inline);
         };
-        self.scheduler.note_attempt(id, seed, cancellation);
-        Some(discarded)
+        // Drop the step's copy of the tables first, so that its writes need not copy any pages.
+        let AgentStep { tables, resident, reads, .. } = step;
+        drop(tables);
+        let Some(Accepted { id, unstored }) = self.accept(context, id) else { return };
+        let step = Finished { id, before: &resident, effects, reads, series: None };
+        if let Err(why) = self.try_commit(context, step) {
+            self.store(Accepted { id, unstored: unstored.or((!is_kept).then_some(resident)) });
+            self.scheduler.note_attempt(context.now, id, seed, cancellation);
+            self.put_off(context, id, why);
+        }
+    }
+
+    fn attempt(
+        &mut self,
+        context: Context<'_>,
+        step: &mut AgentStep,
+        tier: Tier,
+    ) -> Option<Effects> {
+        let mut fuel = 0;
+        let effects = step.watched_attempt(context.backstop, tier, &mut fuel);
+        self.scheduler.inline_fuel += fuel;
+        effects.inspect(|_| self.scheduler.note_fuel_of_step(fuel))
+    }
+
+    /// Whether the step of an agent that arrives now may well go on at a worker.
+    pub(in crate::leader) fn expects_worker(&self, context: Context<'_>) -> bool {
+        self.scheduler.usual_fuel > CHEAP_STEP_FUEL && context.has_room_for_paused_steps
     }
 
     /// How far the step may get in this turn, if it may begin at all.

@@ -23,7 +23,7 @@ use crate::ids::ResidentId;
 use crate::leader::Leader;
 use crate::leader::fair::Tenant;
 use crate::leader::rest::HEAVY_ITEMS_MIN;
-use crate::step::{AgentStep, Effects, MapUse, Reads, SeriesId, Tier};
+use crate::step::{Effects, MapUse, Reads, SeriesId};
 use crate::store::footprint::Footprint;
 
 /// A leader that finds itself too small for an agent's step waits this long for a larger one to take
@@ -35,15 +35,13 @@ pub struct Finished<'a> {
     pub id: ResidentId,
     pub before: &'a Resident,
     pub effects: Effects,
-    /// For a step on a worker: its series, and what it has read from its copy of the tables. Nothing can change under
-    /// an inline step.
-    pub copy: Option<(SeriesId, Reads)>,
+    pub reads: Reads,
+    /// Only for a step on a worker. Nothing can change under an inline one.
+    pub series: Option<SeriesId>,
 }
 
 /// Why an attempt at a step was not recorded.
 pub enum Discarded {
-    /// It did not finish inline.
-    Unfinished(Box<AgentStep>),
     /// It is heavy, and its owner is resting.
     Postponed,
     /// It ran inline, and a lock forbids some of these writes.
@@ -71,7 +69,7 @@ impl From<Blocked> for Discarded {
 
 impl Finished<'_> {
     fn is_from_worker(&self) -> bool {
-        self.copy.is_some()
+        self.series.is_some()
     }
 
     fn is_heavy(&self) -> bool {
@@ -98,7 +96,10 @@ impl Leader {
         }
         self.scheduler.note_step(step.id);
         self.shortage.note_step(step.id);
-        self.draft.recent_writes.writer = step.copy.map(|(series, _)| series);
+        if !step.reads.first_scan.is_empty() {
+            self.scheduler.habits.note(step.tenant(), &step.reads.first_scan, &step.effects.writes);
+        }
+        self.draft.recent_writes.writer = step.series;
         self.record_step(context, step.id, step.effects);
         self.draft.recent_writes.writer = None;
         Ok(())
@@ -141,12 +142,12 @@ impl Leader {
 
     fn check_rows(&self, step: &Finished<'_>) -> Result<(), Discarded> {
         let Effects { writes, posts, .. } = &step.effects;
-        let series = step.copy.as_ref().map(|(series, _)| *series);
+        let Finished { series, ref reads, .. } = *step;
         let forbidden = self.locks.first_forbidden(series, &step.before.terms.launch, writes);
-        let Some((_, reads)) = &step.copy else {
+        if series.is_none() {
             return forbidden
                 .map_or(Ok(()), |_| Err(Discarded::Locked(Footprint::of_writes(writes))));
-        };
+        }
         let lock = self.locks.of(series);
         let has_lapsed = lock.is_some_and(|lock| lock.has_lapsed);
         // A step that writes no row counts as having run when its copy was made. If it sends a message, that then
@@ -202,7 +203,6 @@ impl Leader {
     pub(super) fn put_off(&mut self, context: Context<'_>, id: ResidentId, why: Discarded) {
         let tenant = self.tenant_of(id);
         match why {
-            Discarded::Unfinished(step) => self.move_on(context, step, Tier::Inline),
             Discarded::Postponed => {
                 self.scheduler.workers.postponed.insert(id, tenant);
                 self.scheduler.queue_of(id).push_front(tenant, id);

@@ -1,9 +1,11 @@
-//! Lanes: the queues for rows over which a tenant's steps have lately conflicted.
+//! Lanes: the queues for rows over which a tenant's steps are likely to conflict.
 //!
-//! A step first runs with no lock, because most steps at a place have nothing to do with each other. A conflict shows
-//! where that is wrong, and makes a *lane* for the span of rows that it was over. For a while, the tenant's steps that
-//! come to read those rows then wait in the lane, and leave it in series that lock them. So a hot range costs a few
-//! wasted steps every few seconds, and rows that everybody only reads keep nobody waiting.
+//! Steps wait in a *lane* for a span of rows, and leave it in series that lock those. A lane is made in two ways:
+//!
+//! - If a tenant's steps here usually write into the range that they scan first, two that scan the same range are sure
+//!   to conflict. So each such range has a lane for as long as a step wants it, and no work is wasted.
+//! - Any other step first runs with no lock, so rows that everybody only reads keep nobody waiting. A conflict shows
+//!   where that is wrong, and makes a lane that lasts for a while.
 //!
 //! Lanes that turn out to overlap become one. They expire, so that they can come apart again.
 
@@ -12,11 +14,16 @@ use std::time::Duration;
 
 use crate::ids::{Moment, ResidentId};
 use crate::leader::fair::Tenant;
+use crate::step::SeriesId;
 use crate::store::footprint::Footprint;
+use crate::store::tables::Write;
 
 const LIFETIME: Duration = Duration::from_secs(2);
 /// For each tenant. Further contested rows are added to the lane that has waited longest.
-const OPEN_LANES_MAX: usize = 128;
+const OPEN_LANES_MAX: usize = 512;
+/// While a place has this many lanes, only conflicts make more.
+const FORESEEN_LANES_MAX: usize = 384;
+const HABITS_MAX: usize = 8;
 
 pub struct Lane {
     pub tenant: Tenant,
@@ -26,8 +33,38 @@ pub struct Lane {
     pub steps: VecDeque<ResidentId>,
     /// It takes no new steps from then on.
     closes_at: Moment,
-    /// It was found unable to start, and no lock has ended since.
-    pub is_stalled: bool,
+    /// Whether it stays until then, even with no steps.
+    is_lasting: bool,
+    pub stall: Option<Stall>,
+}
+
+/// Why a lane is not worth trying.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Stall {
+    Lock(SeriesId),
+    /// Another lane, or a writer, must have the rows first.
+    Turn,
+}
+
+/// For a few tenants, newest first: one bit for each of their last scanning steps, set if it wrote what it had scanned.
+#[derive(Default)]
+pub struct Habits(Vec<(Tenant, u8)>);
+
+impl Habits {
+    pub fn note(&mut self, tenant: Tenant, scanned: &Footprint, writes: &[Write]) {
+        let rewrites = writes.iter().any(|write| scanned.has(&write.table, &write.key));
+        match self.0.iter_mut().find(|(known, _)| *known == tenant) {
+            Some((_, history)) => *history = *history << 1 | u8::from(rewrites),
+            None => {
+                self.0.truncate(HABITS_MAX - 1);
+                self.0.insert(0, (tenant, if rewrites { u8::MAX } else { 0 }));
+            }
+        }
+    }
+
+    pub fn rewrites(&self, tenant: Tenant) -> bool {
+        self.0.iter().any(|(it, history)| *it == tenant && history.count_ones() > u8::BITS / 2)
+    }
 }
 
 /// The lane that has waited longest is first.
@@ -35,6 +72,11 @@ pub struct Lane {
 pub struct Lanes(Vec<Lane>);
 
 impl Lane {
+    fn new(now: Moment, tenant: Tenant) -> Lane {
+        let (rows, is_exclusive, steps, is_lasting, stall) = Default::default();
+        Lane { tenant, rows, is_exclusive, steps, closes_at: now + LIFETIME, is_lasting, stall }
+    }
+
     fn is_open_to(&self, now: Moment, tenant: Tenant) -> bool {
         self.tenant == tenant && now < self.closes_at
     }
@@ -57,9 +99,22 @@ impl Lanes {
         self.0.iter().map(|lane| (lane.tenant, lane.steps.len()))
     }
 
-    /// The lane for a step that reads these rows, if there is one.
-    pub fn find(&mut self, now: Moment, tenant: Tenant, rows: &Footprint) -> Option<&mut Lane> {
-        self.0.iter_mut().rfind(|lane| lane.is_open_to(now, tenant) && lane.rows.overlaps(rows))
+    /// The lane for a step that reads these rows. If there is none, it gets one for the rows that it is expected to write.
+    pub fn find(
+        &mut self,
+        now: Moment,
+        tenant: Tenant,
+        rows: &Footprint,
+        own_rows: Option<&Footprint>,
+    ) -> Option<&mut Lane> {
+        let is_wanted = |lane: &Lane| lane.is_open_to(now, tenant) && lane.rows.overlaps(rows);
+        if let Some(position) = self.0.iter().rposition(is_wanted) {
+            return Some(&mut self.0[position]);
+        }
+        let rows =
+            own_rows.filter(|it| !it.is_empty() && self.0.len() < FORESEEN_LANES_MAX)?.clone();
+        self.0.push(Lane { rows, is_exclusive: true, ..Lane::new(now, tenant) });
+        self.0.last_mut()
     }
 
     /// The lane that has these rows from now on.
@@ -70,19 +125,13 @@ impl Lanes {
         let is_full = self.0.iter().filter(|lane| is_open(lane)).count() >= OPEN_LANES_MAX;
         let oldest = || self.0.iter().position(is_open).filter(|_| is_full);
         let position = self.0.iter().position(is_touched).or_else(oldest).unwrap_or_else(|| {
-            self.0.push(Lane {
-                tenant,
-                rows: Footprint::default(),
-                is_exclusive: false,
-                steps: VecDeque::new(),
-                closes_at: now + LIFETIME,
-                is_stalled: false,
-            });
+            self.0.push(Lane::new(now, tenant));
             self.0.len() - 1
         });
         let others: Vec<Lane> = self.0.extract_if(position + 1.., |it| is_touched(it)).collect();
-        self.unstall();
+        self.unstall(None);
         let lane = &mut self.0[position];
+        lane.is_lasting = true;
         lane.rows.add_all(rows);
         for other in others {
             lane.rows.add_all(&other.rows);
@@ -93,17 +142,29 @@ impl Lanes {
     }
 
     pub fn expire(&mut self, now: Moment) {
-        self.0.retain(|lane| now < lane.closes_at || !lane.steps.is_empty());
+        self.0.retain(|lane| {
+            let is_wanted = lane.is_lasting || lane.stall.is_some();
+            (is_wanted && now < lane.closes_at) || !lane.steps.is_empty()
+        });
     }
 
-    pub fn unstall(&mut self) {
-        self.0.iter_mut().for_each(|lane| lane.is_stalled = false);
+    /// Call this when the order of the lanes has changed, or with a series whose lock has ended.
+    pub fn unstall(&mut self, released: Option<SeriesId>) {
+        for lane in &mut self.0 {
+            lane.stall.take_if(|stall| {
+                *stall == Stall::Turn || Some(*stall) == released.map(Stall::Lock)
+            });
+        }
+    }
+
+    pub fn unstall_all(&mut self) {
+        self.0.iter_mut().for_each(|lane| lane.stall = None);
     }
 
     /// The position of the first lane that is worth trying. `may_go` is given a tenant and a lane's first step.
     pub fn next(&self, may_go: impl Fn(Tenant, ResidentId) -> bool) -> Option<usize> {
         self.0.iter().position(|lane| {
-            !lane.is_stalled && lane.steps.front().is_some_and(|id| may_go(lane.tenant, *id))
+            lane.stall.is_none() && lane.steps.front().is_some_and(|id| may_go(lane.tenant, *id))
         })
     }
 
@@ -117,7 +178,9 @@ impl Lanes {
         })
     }
 
-    pub fn move_to_back(&mut self, position: usize) {
+    /// Returns its new position.
+    pub fn move_to_back(&mut self, position: usize) -> usize {
         self.0[position..].rotate_left(1);
+        self.0.len() - 1
     }
 }

@@ -13,6 +13,7 @@
 //! `attempt.rs` runs a step inline, and `workers.rs` elsewhere. `gate.rs` decides whether it may commit, and
 //! `record.rs` then makes its changes. One that may not commit yet waits in `blocked.rs`, or for a lock (`locks.rs`).
 
+mod arrivals;
 mod attempt;
 mod blocked;
 mod confirm;
@@ -23,8 +24,9 @@ mod workers;
 
 use std::collections::{BTreeMap, VecDeque};
 
+use self::arrivals::Arrivals;
 pub use self::blocked::{Blocked, BlockedSteps};
-use self::lanes::Lanes;
+use self::lanes::{Habits, Lanes};
 use self::workers::{Pool, Workers};
 use super::Leader;
 use super::draft::Draft;
@@ -63,6 +65,8 @@ pub struct Scheduler {
     long: FairQueue,
     isolated: VecDeque<ResidentId>,
     lanes: Lanes,
+    habits: Habits,
+    pub(super) arrivals: Arrivals,
     workers: Workers,
 }
 
@@ -71,6 +75,8 @@ struct Retry {
     seed: [u8; 32],
     /// Older steps have lower ones.
     rank: u64,
+    /// When it was first attempted.
+    since: Moment,
     /// Whether it has outgrown the threads for short steps.
     is_long: bool,
     /// The rows over which it has met conflicts.
@@ -121,7 +127,7 @@ impl Scheduler {
     }
 
     pub fn paused_bytes(&self) -> usize {
-        self.workers.paused_bytes()
+        self.workers.paused_bytes() + self.arrivals.bytes()
     }
 
     /// Frees the memory that empty queues keep.
@@ -160,20 +166,13 @@ impl Scheduler {
         self.lanes.next(|tenant, id| self.workers.has_room(draft, self.pool_of(id), tenant, id))
     }
 
-    /// The next step outside the lanes that there is room for. One whose launch is isolated changes queues here.
-    fn next_for_worker(
-        &mut self,
-        draft: &Draft,
-        is_isolated: impl Fn(ResidentId) -> bool,
-    ) -> Option<(ResidentId, Pool)> {
+    /// The next step outside the lanes that there is room for.
+    fn next_for_worker(&mut self, draft: &Draft) -> Option<(ResidentId, Pool)> {
         for (queue, pool) in [(&mut self.long, Pool::Long), (&mut self.short, Pool::Short)] {
-            while let Some(id) =
+            if let Some(id) =
                 queue.pop(|tenant, id| self.workers.has_room(draft, pool, tenant, *id))
             {
-                if !is_isolated(id) {
-                    return Some((id, pool));
-                }
-                self.isolated.push_back(id);
+                return Some((id, pool));
             }
         }
         self.can_start_isolated().then(|| self.isolated.pop_front())?.map(|id| (id, Pool::Isolated))
@@ -196,10 +195,17 @@ impl Scheduler {
         self.retries.get(&id).map_or(seed, |retry| retry.seed)
     }
 
-    fn note_attempt(&mut self, id: ResidentId, seed: [u8; 32], cancellation: Option<Cancellation>) {
+    fn note_attempt(
+        &mut self,
+        now: Moment,
+        id: ResidentId,
+        seed: [u8; 32],
+        cancellation: Option<Cancellation>,
+    ) {
         let first = || Retry {
             seed,
             rank: self.steps,
+            since: now,
             is_long: false,
             contested: Footprint::default(),
             read: Footprint::default(),
@@ -264,7 +270,8 @@ impl Leader {
     }
 
     fn runnable(&self, id: ResidentId) -> &Resident {
-        let resident = self.draft.state().residents.get(id);
+        let resident =
+            self.scheduler.arrivals.get(id).or_else(|| self.draft.state().residents.get(id));
         let resident = resident.filter(|resident| matches!(resident.wait, Wait::Over(_)));
         resident.expect("only its own step changes a machine whose wait is over")
     }

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use super::arrivals::Accepted;
 use super::gate::Finished;
+use super::lanes::Stall;
 use crate::agent::cancellation::Cancellation;
 use crate::host::Context;
 use crate::host::long::Work;
@@ -13,14 +15,14 @@ use crate::leader::Leader;
 use crate::leader::draft::Draft;
 use crate::leader::fair::Tenant;
 use crate::leader::locks::{Claimant, LAPSE_TIME, Lock};
-use crate::step::{AgentStep, Attempt, Series, SeriesDone, SeriesId, Tier};
+use crate::step::{AgentStep, Attempt, Reads, Series, SeriesDone, SeriesId, Tier};
 use crate::store::footprint::Footprint;
 
 /// How many series each tenant may have under way. The host decides how many of them really run at once.
 /// A short one spends most of its time on the way to its worker and back.
 const SHORT_SERIES_MAX: usize = 64;
 const LONG_SERIES_MAX: usize = 8;
-const SERIES_STEPS_MAX: usize = 64;
+const SERIES_STEPS_MAX: usize = 32;
 /// The images of a series' steps, besides the last.
 const SERIES_BYTES_MAX: usize = 1 << 20;
 /// A step that has been overtaken this often gets a lock that does not lapse.
@@ -132,17 +134,17 @@ impl Leader {
         let retry = self.scheduler.retries.get_mut(&id).expect("it has been attempted");
         retry.is_long |= !tier.is_inline() || !step.is_paused();
         let mut is_kept = step.is_paused() && context.has_room_for_paused_steps;
+        let own_rows = self.scheduler.habits.rewrites(tenant).then_some(&step.reads.first_scan);
         if !retry.contested.is_empty() {
             let lane = self.scheduler.lanes.open(context.now, tenant, &retry.contested);
             lane.steps.push_front(id);
         // A long step would hold up a whole lane, so it joins one only after a conflict of its own.
         } else if !retry.is_long
-            && let Some(lane) = self.scheduler.lanes.find(context.now, tenant, &step.wanted_rows())
+            && let Some(lane) =
+                self.scheduler.lanes.find(context.now, tenant, &step.wanted_rows(), own_rows)
         {
-            let claimant = Claimant { tenant, rank: retry.rank, is_exclusive: lane.is_exclusive };
             // The steps before it are going to change what it has read.
-            is_kept &= !lane.is_exclusive
-                || (lane.steps.is_empty() && !self.locks.excludes(claimant, &lane.rows));
+            is_kept &= !lane.is_exclusive || (lane.steps.is_empty() && lane.stall.is_none());
             lane.steps.push_back(id);
         } else {
             self.scheduler.queue_of(id).push(tenant, id);
@@ -160,11 +162,12 @@ impl Leader {
         {
             self.start_lane(context, position);
         }
-        while let Some((id, pool)) = self.scheduler.next_for_worker(&self.draft, |id| {
-            let resident = self.draft.state().residents.get(id);
-            resident.is_some_and(|it| context.backstop.is_isolated(&it.terms.launch))
-        }) {
-            if self.may_leave_for_worker(context, id) {
+        while let Some((id, pool)) = self.scheduler.next_for_worker(&self.draft) {
+            if pool != Pool::Isolated
+                && context.backstop.is_isolated(&self.runnable(id).terms.launch)
+            {
+                self.scheduler.isolated.push_back(id);
+            } else if self.may_leave_for_worker(context, id) {
                 self.start_series(context, pool, vec![id], None);
             }
         }
@@ -174,7 +177,10 @@ impl Leader {
     fn may_leave_for_worker(&mut self, context: Context<'_>, id: ResidentId) -> bool {
         let Err(reason) = self.check_outbox(context, self.runnable(id), true) else { return true };
         self.scheduler.workers.take_paused(id);
-        self.put_off(context, id, reason.into());
+        if let Some(accepted) = self.accept(context, id) {
+            let id = self.store(accepted);
+            self.put_off(context, id, reason.into());
+        }
         false
     }
 
@@ -185,8 +191,11 @@ impl Leader {
         let (first, pool) = (&retries[&lane.steps[0]], self.scheduler.pool_of(lane.steps[0]));
         let claimant =
             Claimant { tenant: lane.tenant, rank: first.rank, is_exclusive: lane.is_exclusive };
-        if self.locks.excludes(claimant, &lane.rows) || lanes.is_behind_another(position) {
-            return self.scheduler.lanes.get_mut(position).is_stalled = true;
+        let stall = self.locks.excluding(claimant, &lane.rows).map(Stall::Lock);
+        if let Some(stall) =
+            stall.or_else(|| lanes.is_behind_another(position).then_some(Stall::Turn))
+        {
+            return self.scheduler.lanes.get_mut(position).stall = Some(stall);
         }
         let count_max = if lane.is_exclusive && !first.is_long { SERIES_STEPS_MAX } else { 1 };
         let (mut rows, mut count, mut bytes) = (lane.rows.clone(), 0, 0);
@@ -199,16 +208,18 @@ impl Leader {
         }
         let lane = self.scheduler.lanes.get_mut(position);
         if self.locks.is_awaited(&rows) {
-            return lane.is_stalled = true;
+            return lane.stall = Some(Stall::Turn);
         }
         let rows = [lane.rows.clone(), rows];
         let mut ids: Vec<_> = lane.steps.drain(..count).collect();
-        self.scheduler.lanes.move_to_back(position);
+        let position = self.scheduler.lanes.move_to_back(position);
         ids.retain(|id| self.may_leave_for_worker(context, *id));
-        match ids.is_empty() {
-            true => self.scheduler.lanes.unstall(),
-            false => self.start_series(context, pool, ids, Some((claimant, rows))),
+        if ids.is_empty() {
+            return self.scheduler.lanes.unstall(None);
         }
+        let series = self.start_series(context, pool, ids, Some((claimant, rows)));
+        self.scheduler.lanes.get_mut(position).stall =
+            claimant.is_exclusive.then_some(Stall::Lock(series));
     }
 
     fn start_series(
@@ -217,7 +228,7 @@ impl Leader {
         pool: Pool,
         ids: Vec<ResidentId>,
         lock: Option<(Claimant, [Footprint; 2])>,
-    ) {
+    ) -> SeriesId {
         let stop = (pool != Pool::Short).then(Arc::default);
         let mut steps = Vec::with_capacity(ids.len());
         for &id in &ids {
@@ -232,7 +243,7 @@ impl Leader {
                 Some(step) => *step,
                 None => self.prepare(context, id, self.runnable(id).clone()),
             };
-            self.scheduler.note_attempt(id, step.seed, step.cancellation);
+            self.scheduler.note_attempt(context.now, id, step.seed, step.cancellation);
             steps.push(AgentStep { stop: stop.clone(), ..step });
         }
         self.scheduler.steps += 1;
@@ -254,17 +265,19 @@ impl Leader {
             flag
         });
         let (version, paused_bytes) = (steps[0].reads.version, steps[0].paused_bytes());
-        let tenant = self.tenant_of(ids[0]);
+        let (tenant, since) = (self.tenant_of(ids[0]), self.scheduler.retries[&ids[0]].since);
         let running = Running { pool, tenant, steps: ids, version, paused_bytes, stop };
         self.scheduler.workers.add(id, running);
         let tier = if pool == Pool::Short { Tier::Short } else { Tier::Long };
-        self.run_elsewhere(Work::Agents(Series { id, tier, steps, tables, gives_way }));
+        self.run_elsewhere(Work::Agents(Series { id, tier, since, steps, tables, gives_way }));
+        id
     }
 
     fn is_out_of_date(&self, step: &AgentStep) -> bool {
         let tables = self.draft.tables();
         tables.version() != step.reads.version && {
-            let reads = crate::step::Reads { rows: step.wanted_rows(), ..step.reads };
+            let reads =
+                Reads { rows: step.wanted_rows(), first_scan: Footprint::default(), ..step.reads };
             self.draft.recent_writes.first_changed(&reads, tables).is_some()
         }
     }
@@ -297,7 +310,7 @@ impl Leader {
             steps[settled..].iter().rev().for_each(|id| lane.steps.push_front(*id));
         }
         if self.locks.release(done.id) {
-            self.scheduler.lanes.unstall();
+            self.scheduler.lanes.unstall(Some(done.id));
         }
     }
 
@@ -309,17 +322,27 @@ impl Leader {
         id: ResidentId,
         attempt: Attempt,
     ) -> bool {
+        let has_missed_cancellation = self.has_missed_cancellation(context, id);
+        let Some(accepted) = self.accept(context, id) else { return false };
         match attempt {
-            _ if self.has_missed_cancellation(context, id) => self.scheduler.wake(id),
-            Attempt::Unfinished(step) => self.move_on(context, step, Tier::Short),
+            _ if has_missed_cancellation => {
+                let id = self.store(accepted);
+                self.scheduler.wake(id);
+            }
+            Attempt::Unfinished(mut step) => {
+                step.id = self.store(accepted);
+                self.move_on(context, step, Tier::Short);
+            }
             Attempt::Finished(finished) => {
-                let (tenant, earlier_bytes) = (self.tenant_of(id), self.draft.open_bytes());
-                let ((effects, reads), before) = (*finished, &self.runnable(id).clone());
-                let step = Finished { id, before, effects, copy: Some((series, reads)) };
+                let (Accepted { id, unstored }, (effects, reads)) = (accepted, *finished);
+                let (is_stored, earlier_bytes) = (unstored.is_none(), self.draft.open_bytes());
+                let before = unstored.unwrap_or_else(|| self.runnable(id).clone());
+                let step = Finished { id, before: &before, effects, reads, series: Some(series) };
                 let Err(why) = self.try_commit(context, step) else {
-                    self.draft.count_step(tenant, earlier_bytes);
+                    self.draft.count_step(Tenant::of(&before.terms.launch), earlier_bytes);
                     return true;
                 };
+                self.store(Accepted { id, unstored: (!is_stored).then_some(before) });
                 self.put_off(context, id, why);
             }
         }
@@ -328,9 +351,10 @@ impl Leader {
 
     /// Stops the long steps that must begin again, and finishes those that have waited for the time.
     pub(in crate::leader) fn review_workers(&mut self, context: Context<'_>) {
+        self.decide_overdue_arrivals(context);
         self.scheduler.lanes.expire(context.now);
         if self.locks.advance(context.now) {
-            self.scheduler.lanes.unstall();
+            self.scheduler.lanes.unstall_all();
         }
         for Running { stop, steps, .. } in self.scheduler.workers.running.values() {
             if let Some(stop) = stop

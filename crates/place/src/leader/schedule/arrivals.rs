@@ -1,0 +1,146 @@
+//! Arrivals whose first step runs before their offer is decided.
+//!
+//! A hop costs one record if that has both the verdict and the state after the agent's next step. So where steps
+//! usually go to workers, the leader leaves the offer undecided until the step is back. A step changes nothing by
+//! itself, so it can simply be dropped if the verdict is then a refusal, or has been given in another way.
+//!
+//! Meanwhile the agent has a *provisional* id, which only the scheduler knows. If the step takes long, the offer is
+//! decided without it, and the agent is stored as it arrived. Its step keeps the provisional id until it is in no queue.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use waypoint_machine::ProgramHash;
+
+use crate::agent::resident::Resident;
+use crate::handoff::message::Message;
+use crate::host::Context;
+use crate::ids::{Moment, ResidentId};
+use crate::leader::Leader;
+use crate::record::Change;
+
+/// How long a verdict waits for its agent's step. The source would soon begin to probe.
+const STEP_PATIENCE: Duration = Duration::from_millis(250);
+/// No place has ever had so many residents.
+const FIRST_PROVISIONAL_ID: u64 = 1 << 63;
+
+#[derive(Default)]
+pub struct Arrivals {
+    all: BTreeMap<ResidentId, Box<Arrival>>,
+    /// Those with lower ids have been decided.
+    first_undecided: u64,
+    bytes: usize,
+}
+
+struct Arrival {
+    resident: Resident,
+    standing: Standing,
+    decide_by: Moment,
+}
+
+enum Standing {
+    Undecided(Message),
+    Stored(ResidentId),
+    TurnedAway,
+}
+
+/// An agent that is, or is about to be, a resident.
+pub struct Accepted {
+    pub id: ResidentId,
+    /// Present if only its verdict is in the open record. That must get either its step or [`Leader::store`].
+    pub unstored: Option<Resident>,
+}
+
+impl Arrivals {
+    pub fn get(&self, id: ResidentId) -> Option<&Resident> {
+        (id.0 >= FIRST_PROVISIONAL_ID).then(|| &self.all[&id].resident)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
+        self.all.values().map(|arrival| arrival.resident.terms.program)
+    }
+
+    fn oldest_undecided(&self) -> Option<(ResidentId, Moment)> {
+        let (id, arrival) = self.all.range(ResidentId(self.first_undecided)..).next()?;
+        Some((*id, arrival.decide_by))
+    }
+
+    pub fn next_deadline(&self) -> Option<Moment> {
+        Some(self.oldest_undecided()?.1)
+    }
+}
+
+impl Leader {
+    /// Begins the step of an agent whose offer would be accepted now.
+    pub(in crate::leader) fn run_before_verdict(
+        &mut self,
+        context: Context<'_>,
+        offer: Message,
+        resident: Resident,
+    ) {
+        self.scheduler.steps += 1;
+        let id = ResidentId(FIRST_PROVISIONAL_ID + self.scheduler.steps);
+        self.scheduler.arrivals.bytes += resident.size_bytes();
+        self.scanned_offers.insert((offer.from, offer.sequence));
+        let (standing, decide_by) = (Standing::Undecided(offer), context.now + STEP_PATIENCE);
+        self.scheduler.arrivals.all.insert(id, Box::new(Arrival { resident, standing, decide_by }));
+        self.run_inline(context, id);
+    }
+
+    /// Exchanges a provisional id for a real one, and decides the offer if need be. The step must be in no queue.
+    /// With `None` the agent stays at its source, and its step is forgotten.
+    pub(super) fn accept(&mut self, context: Context<'_>, id: ResidentId) -> Option<Accepted> {
+        let Some(arrival) = self.scheduler.arrivals.all.remove(&id) else {
+            return Some(Accepted { id, unstored: None });
+        };
+        let (Arrival { resident, standing, .. }, retry) =
+            (*arrival, self.scheduler.retries.remove(&id));
+        self.scheduler.arrivals.bytes -= resident.size_bytes();
+        let accepted = match standing {
+            Standing::Undecided(offer) if self.decide_after_step(context, &offer) => {
+                Accepted { id: self.draft.state().residents.next_id(), unstored: Some(resident) }
+            }
+            Standing::Stored(id) => Accepted { id, unstored: None },
+            Standing::Undecided(_) | Standing::TurnedAway => return None,
+        };
+        self.scheduler.retries.extend(retry.map(|retry| (accepted.id, retry)));
+        Some(accepted)
+    }
+
+    /// Records the agent as it arrived, unless that has been done. Its step is the caller's to queue.
+    pub(super) fn store(&mut self, Accepted { id, unstored }: Accepted) -> ResidentId {
+        if let Some(resident) = unstored {
+            // Update the clock, so that the resident records when it began to run.
+            self.draft.change(Change::Clock(self.clock.now()));
+            self.take_events();
+            self.draft.change(Change::Put { id, resident: Box::new(resident) });
+            // The only event says that the agent is runnable.
+            self.draft.drain_events().for_each(drop);
+        }
+        id
+    }
+
+    pub(super) fn decide_overdue_arrivals(&mut self, context: Context<'_>) {
+        while let Some((provisional, due)) = self.scheduler.arrivals.oldest_undecided()
+            && due <= context.now
+            && self.can_work()
+        {
+            self.scheduler.arrivals.first_undecided = provisional.0 + 1;
+            let mut arrival =
+                self.scheduler.arrivals.all.remove(&provisional).expect("it was seen");
+            arrival.standing = match &arrival.standing {
+                Standing::Undecided(offer) if self.decide_after_step(context, offer) => {
+                    let id = self.draft.state().residents.next_id();
+                    let unstored = Some(arrival.resident.clone());
+                    Standing::Stored(self.store(Accepted { id, unstored }))
+                }
+                _ => Standing::TurnedAway,
+            };
+            self.scheduler.arrivals.all.insert(provisional, arrival);
+        }
+    }
+}
