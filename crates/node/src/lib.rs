@@ -23,6 +23,7 @@
 //! | `flush` | what goes to the store together, and what it may delete |
 //! | `health` | whether the node is healthy, slow or overloaded, and which neighbours are slow |
 //! | `code` | which programs the node holds, and how it gets those that it lacks |
+//! | `fairness` | how much of the node's cores each owner's steps may take |
 //! | `load` | how many agents may be under way, by how long commits take |
 //! | `balance` | which leaderships a busy node transfers to other nodes |
 //! | `coordinator` | which commands carry out retirements and loss recovery |
@@ -90,6 +91,7 @@ mod coordinator;
 mod disk;
 mod encoded;
 pub mod exclusion;
+mod fairness;
 mod flush;
 mod freshness;
 pub mod halt;

@@ -140,7 +140,6 @@ fn main() {
         room: Default::default(),
         is_short_of_disk: false,
         is_impaired: false,
-        fuel_ration: None,
         owners_load_percent: &[],
         is_thread_busy: false,
         has_room_for_paused_steps: true,

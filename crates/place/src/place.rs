@@ -111,6 +111,16 @@ impl Place {
         self.leader.as_ref().map_or(0, |leader| leader.inline_fuel())
     }
 
+    /// About how many microseconds of CPU each owner's steps have cost since the last call.
+    pub fn take_costs(&mut self) -> OwnerCounts {
+        self.leader.as_mut().map(|leader| leader.take_costs()).unwrap_or_default()
+    }
+
+    /// A throttled owner's agents begin no step here. A new leader throttles nobody.
+    pub fn set_throttled(&mut self, owner: crate::Tenant, is_throttled: bool) {
+        self.leader.iter_mut().for_each(|leader| leader.set_throttled(owner, is_throttled));
+    }
+
     /// Whether this replica leads, and began to while its cluster was loading a backup.
     pub fn is_loading(&self) -> bool {
         self.leader.as_ref().is_some_and(|leader| leader.is_loading())

@@ -25,6 +25,7 @@ impl Node {
         self.fire_timers();
         self.balance();
         self.load.advance(now.moment, self.scheduler.under_way(), &self.settings);
+        self.share_cores();
         self.transfer_leaderships_if_stopping();
         self.advance_map_and_tasks();
         self.release_early_packets();
@@ -59,6 +60,7 @@ impl Node {
             has_work.then_some(now),
             self.scheduler.next_deadline(now),
             self.requests.next_deadline(now),
+            self.fairness.next_deadline(),
             self.coordinator_deadline(),
             self.survey_deadline(),
             self.freshness.next_deadline(),
@@ -79,6 +81,13 @@ impl Node {
     fn is_recovering_or_has_no_replicas(&self) -> bool {
         let has_no_replicas = self.scheduler.is_empty() && self.topology.map.nodes.len() > 1;
         self.scheduler.recovering().len() > 0 || has_no_replicas
+    }
+
+    fn share_cores(&mut self) {
+        let (now, cores) = (self.now.moment, self.settings.cores);
+        for (id, owner) in self.fairness.advance(now, self.scheduler.under_way(), cores) {
+            self.scheduler.post(id, Input::Throttle(owner, false));
+        }
     }
 
     fn watch_disk(&mut self) {

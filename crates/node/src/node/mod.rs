@@ -139,6 +139,7 @@ pub struct Node {
     balancer: Balancer,
     strain: strain::Strain,
     load: crate::load::LoadLimit,
+    fairness: crate::fairness::Fairness,
     counters: Counters,
     history: History,
 }
@@ -228,6 +229,7 @@ impl Node {
             balancer: Balancer::default(),
             strain: Default::default(),
             load: Default::default(),
+            fairness: Default::default(),
             counters: Counters::default(),
             history: History::new(now),
             configured: settings.clone(),

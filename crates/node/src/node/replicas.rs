@@ -49,7 +49,6 @@ impl Node {
                 disk: self.room,
                 load_percent: self.load_percent(),
                 is_thread_busy: false,
-                fuel_ration: self.scheduler.fuel_ration(),
                 is_full_of_paused_steps: self.scheduler.load().paused_bytes
                     >= self.settings.paused_bytes_max,
                 is_short_of_room: self.is_short_of_room(),
@@ -166,6 +165,11 @@ impl Node {
         let mut buffers = batch.finish();
         for (id, count, summary) in buffers.done.drain(..) {
             buffers.outputs.drain(..count).for_each(|output| self.carry_out(id, output));
+            for (owner, micros) in summary.costs.iter() {
+                if self.fairness.charge(id, owner, micros) {
+                    self.scheduler.post(id, Input::Throttle(owner, true));
+                }
+            }
             let leading_term = summary.leading_term;
             let led_before = self.scheduler.end_run(self.now.moment, id, summary, &self.writer);
             if led_before != leading_term {

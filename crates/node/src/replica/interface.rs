@@ -96,6 +96,8 @@ pub enum Input {
     /// Answers [`Output::WantPermit`].
     Permit(Permit),
     Stepped(Box<Stepped>),
+    /// Whether the place must throttle this owner. See `fairness.rs`.
+    Throttle(waypoint_place::Tenant, bool),
     PagesRead(Box<PageRead>),
 
     /// See [`Node::handle_suspended`](crate::Node::handle_suspended).
@@ -201,6 +203,8 @@ pub struct RunSummary {
     pub has_backlog: bool,
     /// What the place's inline steps have spent in this run.
     pub fuel: u64,
+    /// See [`Place::take_costs`](waypoint_place::Place::take_costs).
+    pub costs: waypoint_place::OwnerCounts,
     /// The term in which the place acts as leader.
     pub leading_term: Option<u64>,
     pub lazy_follower: Option<NodeId>,

@@ -283,6 +283,7 @@ impl Replica {
             may_defer_sync: !self.raft.is_held_up_by_sync(),
             has_backlog: turn.is_some_and(|due| due <= view.now),
             fuel,
+            costs: self.place.take_costs(),
             leading_term: self.leading_term(),
             lazy_follower: self
                 .followers

@@ -86,6 +86,7 @@ impl Replica {
                 self.place.handle_stepped(view.context_at(&self.outputs), *stepped);
                 self.request_turn();
             }
+            Input::Throttle(owner, is_throttled) => self.place.set_throttled(owner, is_throttled),
             Input::PagesRead(read) => self.handle_pages_read(*read),
 
             Input::PeerRestarted(peer) => self.forget_peer(peer),

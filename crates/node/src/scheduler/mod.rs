@@ -35,8 +35,6 @@ use crate::writer::{Held, Writer};
 
 /// About how many steps a place takes in a turn, if it has that many to take.
 const STEPS_PER_TURN: usize = 32;
-/// What one owner's woken agents may spend on each thread before every place has had a run. It takes some milliseconds.
-const FUEL_PER_THREAD: u64 = 1_000_000;
 /// To apply this much of stored entries takes about as long as to handle an input.
 const STORED_BYTES_PER_COST: usize = 8 << 10;
 /// A queue keeps room for this many inputs between runs.
@@ -67,8 +65,6 @@ pub struct Scheduler {
     /// The sum of all the replicas' loads.
     load: Totals,
     under_way: OwnerCounts,
-    /// How many places had work left after their last run.
-    backlogs: usize,
     led: BTreeSet<GroupId>,
     /// The replicas whose disk cannot be relied on yet. One that has caught up stays here until the
     /// given batch of writes is synced, because a power cut would lose its new entries.
@@ -177,7 +173,6 @@ impl Scheduler {
             retained: VecDeque::new(),
             load: Totals::default(),
             under_way: OwnerCounts::default(),
-            backlogs: 0,
             led: BTreeSet::new(),
             recovering: BTreeMap::new(),
             readmitting: BTreeSet::new(),
@@ -225,7 +220,6 @@ impl Scheduler {
         self.alarms.cancel(id);
         queue.summary.under_way.iter().for_each(|(it, count)| self.under_way.subtract(it, count));
         self.load.replace(queue.summary.load, Totals::default());
-        self.backlogs -= usize::from(queue.summary.has_backlog);
         self.led.remove(&id);
         self.recovering.remove(&id);
         self.readmitting.remove(&id);
@@ -273,13 +267,6 @@ impl Scheduler {
 
     pub fn under_way(&self) -> &OwnerCounts {
         &self.under_way
-    }
-
-    /// Agents that loop are not held back by admission control. If they did all that they could at each of many places,
-    /// another owner's every hop would wait for all of that.
-    pub fn fuel_ration(&self) -> Option<u64> {
-        let fuel = FUEL_PER_THREAD * self.settings.replica_threads as u64;
-        (self.under_way.iter().count() > 1).then(|| fuel / self.backlogs.max(1) as u64)
     }
 
     pub fn replica_count(&self) -> usize {
@@ -535,8 +522,6 @@ impl Scheduler {
         let queue = self.queues[id.slot()].as_mut().expect("a running replica has a queue");
         let before = replace(&mut queue.summary, summary.clone());
         summary.under_way.iter().for_each(|(it, count)| self.under_way.add(it, count));
-        self.backlogs =
-            self.backlogs + usize::from(summary.has_backlog) - usize::from(before.has_backlog);
         before.under_way.iter().for_each(|(it, count)| self.under_way.subtract(it, count));
         queue.is_running = false;
         queue.restarted.clear();

@@ -66,8 +66,6 @@ pub struct Context<'a> {
     pub slowdown: u32,
     /// Whether other replicas wait for the thread that runs this one. If so, steps leave their scans to workers.
     pub is_thread_busy: bool,
-    /// What each owner's woken agents may spend inline at this moment, if the node must share its threads among owners.
-    pub fuel_ration: Option<u64>,
     /// Whether the node has memory for more of [`Place::paused_bytes`](crate::Place::paused_bytes). If not, a step that
     /// moves to a worker begins again there.
     pub has_room_for_paused_steps: bool,

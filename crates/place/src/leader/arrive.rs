@@ -198,7 +198,7 @@ impl Leader {
         }
         if let Body::Offer { cargo: Cargo::Agent(traveller), .. } = &message.body
             && verdict == Verdict::Accepted
-            && self.expects_worker(context)
+            && self.expects_worker(context, &traveller.terms.launch)
         {
             let resident = traveller.clone().arrive(message.from);
             return self.run_before_verdict(context, message, resident);

@@ -102,6 +102,8 @@ pub struct Draft {
     /// See [`Draft::can_answer`].
     pub roomy_bytes_max: u64,
     pub rests: Rests,
+    /// The owners that take no step for now. See `schedule/cost.rs`.
+    pub throttled: Vec<Tenant>,
     pub recent_writes: RecentWrites,
 }
 
@@ -120,6 +122,7 @@ impl Draft {
             step_bytes_max: usize::MAX,
             roomy_bytes_max: u64::MAX,
             rests: Rests::default(),
+            throttled: Vec::new(),
             recent_writes: RecentWrites::default(),
         }
     }
@@ -197,6 +200,7 @@ impl Draft {
 
     pub fn has_room_for(&self, tenant: Tenant) -> bool {
         self.step_bytes.get(&tenant).is_none_or(|bytes| *bytes < self.step_bytes_max)
+            && !self.throttled.contains(&tenant.owner())
     }
 
     pub fn starting_agents(&self) -> &OwnerCounts {

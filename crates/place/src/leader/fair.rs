@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 pub use crate::common::tenant::Tenant;
 use crate::ids::ResidentId;
 
+const SPARE_ITEMS_MAX: usize = 4;
+
 #[derive(Clone)]
 pub struct FairQueue<T = ResidentId> {
     /// No queue is empty.
@@ -12,11 +14,18 @@ pub struct FairQueue<T = ResidentId> {
     /// The keys of `queues`, with the next to be served first.
     turns: VecDeque<Tenant>,
     len: usize,
+    /// A small queue that has become empty, so that a quiet place need not allocate for each item.
+    spare: VecDeque<T>,
 }
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        FairQueue { queues: BTreeMap::new(), turns: VecDeque::new(), len: 0 }
+        FairQueue {
+            queues: BTreeMap::new(),
+            turns: VecDeque::new(),
+            len: 0,
+            spare: VecDeque::new(),
+        }
     }
 }
 
@@ -26,7 +35,7 @@ impl<T> FairQueue<T> {
     }
 
     pub fn push(&mut self, tenant: Tenant, item: T) {
-        let queue = self.queues.entry(tenant).or_default();
+        let queue = self.queues.entry(tenant).or_insert_with(|| std::mem::take(&mut self.spare));
         self.turns.extend(queue.is_empty().then_some(tenant));
         queue.push_back(item);
         self.len += 1;
@@ -61,7 +70,13 @@ impl<T> FairQueue<T> {
         let queue = self.queues.get_mut(&tenant)?;
         let item = queue.pop_front();
         match queue.is_empty() {
-            true => drop(self.queues.remove(&tenant)),
+            true => {
+                self.spare = self
+                    .queues
+                    .remove(&tenant)
+                    .filter(|it| it.capacity() <= SPARE_ITEMS_MAX)
+                    .unwrap_or_default()
+            }
             false => self.turns.push_back(tenant),
         }
         self.len -= 1;

@@ -70,7 +70,7 @@ fn a_read_of_a_row_neither_waits_for_an_uncommitted_write_nor_sees_it() {
     let put = TableOperation::Put { key: "k".into(), value: "1".into() };
     world.tell(HOME, command(put, Some(Once { session, number: 1 })));
     let read = world.tell(HOME, command(TableOperation::Get { key: "k".into() }, None));
-    assert_eq!(world.reply(read), Some(Reply::Answers(vec![Answer::Missing].into())));
+    assert_eq!(world.reply(read), Some(Reply::Answers(vec![Answer::Missing])));
 
     world.lacks_quorums = true;
     let read = world.tell(HOME, command(TableOperation::Get { key: "k".into() }, None));

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use serde_json::json;
 use waypoint_machine::TableOperation;
-use waypoint_place::{Command, Kill, LaunchKey, Limits, NewLaunch, Once, Outcome, Reply, Terms};
+use waypoint_place::{
+    Command, Kill, LaunchKey, Limits, NewLaunch, Once, Outcome, Reply, Tenant, Terms,
+};
 
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
 
@@ -275,34 +277,46 @@ fn one_owners_load_does_not_keep_anothers_launches_from_starting() {
 }
 
 #[test]
-fn an_owners_looping_agents_take_only_their_ration_of_each_round() {
-    let mut world = World::new();
+fn a_throttled_owners_agents_arrive_and_wake_but_take_no_step_and_others_pass_them() {
+    let (mut world, bob) = (World::new(), Tenant::of_owner("bob").unwrap());
     let source = "
-def spin():
+def visit():
+    travel('b')
     sleep(1)
-    for _ in range(50):
-        for _ in range(20): bytes(32_000)
-        stock.add('bob', 1)
-        sleep(0)
+    travel('a')
+    stock.add('bob', 1)
 def main():
-    for _ in range(20): spawn(spin)
+    spawn(visit)
+    sleep(1)
+    stock.add('bob', 1)
 ";
     launch_at_a(&mut world, "@bob/batch", source);
-    launch_at_a(
-        &mut world,
-        "@ann/batch",
-        "def main(): sleep(1.1); stock.put('ann', stock.get('bob'))",
-    );
-    world.pass(0.995);
-    world.set_fuel_ration(Some(10_000));
-    for _ in 0..20 {
-        world.commit_time = Duration::from_millis(10);
-        world.take_turn(A);
-        world.take_turn(A);
+    world.pass(0.5);
+    world.place(A).set_throttled(bob, true);
+    launch_for_ann(&mut world, "sleep(0.7); stock.put('ann', 1)");
+    assert_eq!((world.summary(A).agents, world.summary(B).in_doubt), (2, 0));
+    assert_eq!(["ann", "bob"].map(|key| world.row(A, key)), [Some(json!(1)), None]);
+    world.place(A).set_throttled(bob, false);
+    world.pass(0.1);
+    assert_eq!(world.row(A, "bob"), Some(json!(2)));
+}
+
+#[test]
+fn an_owner_is_charged_for_fuel_on_any_thread_and_for_bytes_and_for_rows() {
+    let millis = |body: &str| {
+        let mut world = World::new();
+        launch_for_ann(&mut world, body);
+        world.place(A).take_costs().of(Tenant::of_owner("ann").unwrap()) / 1000
+    };
+    assert_eq!(millis("pass"), 0);
+    for body in [
+        "for _ in range(2_000_000): pass",
+        "for _ in range(200): sleep(0)",
+        "cargo = bytes(1_000_000); sleep(0); return len(cargo)",
+        "for row in range(1000): stock.put(str(row), 0)",
+    ] {
+        assert!((4..40).contains(&millis(body)), "{body}: {}", millis(body));
     }
-    world.set_fuel_ration(None);
-    world.pass(1.0);
-    assert_eq!(["ann", "bob"].map(|key| world.row(A, key).unwrap()), [json!(11), json!(1000)]);
 }
 
 fn launch_at_a(world: &mut World, batch: &str, source: &str) {

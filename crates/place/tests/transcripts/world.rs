@@ -73,7 +73,6 @@ struct Surroundings {
     now: Moment,
     hints: Hints,
     load_percent: usize,
-    fuel_ration: Option<u64>,
     owners_load_percent: Vec<(waypoint_place::Tenant, usize)>,
     does_without_witnesses: bool,
     slowdown: u32,
@@ -120,7 +119,6 @@ impl Surroundings {
             hints: &self.hints,
             load_percent: self.load_percent,
             is_impaired: false,
-            fuel_ration: self.fuel_ration,
             owners_load_percent: &self.owners_load_percent,
             is_thread_busy: false,
             has_room_for_paused_steps: true,
@@ -176,7 +174,6 @@ impl World {
                 now: Moment(0),
                 hints: Hints::default(),
                 load_percent: 0,
-                fuel_ration: None,
                 owners_load_percent: Vec::new(),
                 does_without_witnesses: false,
                 slowdown: 1,
@@ -497,8 +494,8 @@ impl World {
         self.around.slowdown = slowdown;
     }
 
-    pub fn set_fuel_ration(&mut self, fuel: Option<u64>) {
-        self.around.fuel_ration = fuel;
+    pub fn place(&mut self, at: PlaceId) -> &mut Place {
+        &mut self.places[at.0 as usize]
     }
 
     pub fn set_load_percent_of(&mut self, owner: &str, percent: usize) {

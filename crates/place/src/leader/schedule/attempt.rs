@@ -6,7 +6,7 @@ use crate::agent::cancellation::Cancellation;
 use crate::agent::resident::Resident;
 use crate::host::long::{Done, Step, Stepped, Work};
 use crate::host::{Context, Output};
-use crate::ids::ResidentId;
+use crate::ids::{LaunchKey, ResidentId};
 use crate::leader::Leader;
 use crate::leader::fair::Tenant;
 use crate::step::{AgentStep, Effects, Reads, Tier};
@@ -23,6 +23,10 @@ impl Leader {
     /// after it is stored. Otherwise the agent is stored as it arrived, and its step runs later.
     pub(in crate::leader) fn receive_agent(&mut self, context: Context<'_>, resident: Resident) {
         let id = self.draft.state().residents.next_id();
+        if self.is_throttled(&resident.terms.launch) {
+            self.store(Accepted { id, unstored: Some(resident) });
+            return self.scheduler.wake(id);
+        }
         self.try_step(context, id, resident, false);
     }
 
@@ -70,13 +74,19 @@ impl Leader {
     ) -> Option<Effects> {
         let mut fuel = 0;
         let effects = step.watched_attempt(context.backstop, tier, &mut fuel);
-        self.scheduler.inline_fuel += fuel;
+        self.scheduler.charge_inline_fuel(&step.resident.terms.launch, fuel);
         effects.inspect(|_| self.scheduler.note_fuel_of_step(fuel))
     }
 
     /// Whether the step of an agent that arrives now may well go on at a worker.
-    pub(in crate::leader) fn expects_worker(&self, context: Context<'_>) -> bool {
-        self.scheduler.usual_fuel > CHEAP_STEP_FUEL && context.has_room_for_paused_steps
+    pub(in crate::leader) fn expects_worker(
+        &self,
+        context: Context<'_>,
+        launch: &LaunchKey,
+    ) -> bool {
+        self.scheduler.usual_fuel > CHEAP_STEP_FUEL
+            && context.has_room_for_paused_steps
+            && !self.is_throttled(launch)
     }
 
     /// How far the step may get in this turn, if it may begin at all.

@@ -6,17 +6,20 @@
 //! a step commits if nobody has written what it read since its copy was made.
 //!
 //! Steps wait in queues that serve each tenant in turn (`fair.rs`). A tenant loses its turn while it has a few
-//! megabytes of steps uncommitted, so that the others' records do not wait behind more. Steps that are likely to
+//! megabytes of steps uncommitted, so that the others' records do not wait behind more, and while
+//! the host throttles its owner (`cost.rs`). Steps that are likely to
 //! conflict wait in `lanes.rs` instead. Those that the host's backstop isolates have their own queue and run one
 //! at a time, so that they do not delay other agents' long steps.
 //!
 //! `attempt.rs` runs a step inline, and `workers.rs` elsewhere. `gate.rs` decides whether it may commit, and
 //! `record.rs` then makes its changes. One that may not commit yet waits in `blocked.rs`, or for a lock (`locks.rs`).
+//! `arrivals.rs` lets a visit's step come before the verdict on its hop.
 
 mod arrivals;
 mod attempt;
 mod blocked;
 mod confirm;
+mod cost;
 mod gate;
 mod lanes;
 mod record;
@@ -40,9 +43,6 @@ use crate::state::State;
 use crate::step::MapUse;
 use crate::store::footprint::Footprint;
 
-/// Restoring, saving and recording even the smallest step take about as long as this much fuel.
-const STEP_FUEL: u64 = 10_000;
-
 #[derive(Default)]
 pub struct Scheduler {
     /// Tells this leader's steps from those of an earlier one on the same node.
@@ -53,8 +53,8 @@ pub struct Scheduler {
     inline_fuel: u64,
     /// A moving average of what a step spends.
     usual_fuel: u64,
-    /// What each owner has spent of its [`Context::fuel_ration`], and at which moment.
-    rationed: (Moment, OwnerCounts),
+    /// What the host has yet to hear of.
+    costs: OwnerCounts,
     /// The steps that were not recorded after their first inline attempt.
     retries: BTreeMap<ResidentId, Box<Retry>>,
     /// The residents that have yet to be sorted into `runnable`.
@@ -244,24 +244,11 @@ impl Leader {
         } else if let Some(id) = self.blocked.next_drained(self.draft.state()) {
             self.blocked.remove(id);
             self.run_inline(context, id);
+        } else if let Some(id) = self.scheduler.runnable.pop(|it, _| self.draft.has_room_for(it)) {
+            self.run_inline(context, id);
         } else {
-            return self.run_woken(context);
+            return false;
         }
-        true
-    }
-
-    fn run_woken(&mut self, context: Context<'_>) -> bool {
-        let Scheduler { runnable, rationed: (moment, spent), .. } = &mut self.scheduler;
-        if std::mem::replace(moment, context.now) != context.now {
-            *spent = OwnerCounts::default();
-        }
-        let has_fuel = |tenant| context.fuel_ration.is_none_or(|it| spent.of(tenant) as u64 <= it);
-        let next = runnable.pop(|tenant, _| self.draft.has_room_for(tenant) && has_fuel(tenant));
-        let Some(id) = next else { return false };
-        let (tenant, fuel_before) = (self.tenant_of(id), self.scheduler.inline_fuel);
-        self.run_inline(context, id);
-        let fuel = STEP_FUEL + self.scheduler.inline_fuel - fuel_before;
-        self.scheduler.rationed.1.add(tenant, fuel as usize);
         true
     }
 

@@ -293,6 +293,7 @@ impl Leader {
         }
         let Running { tenant, steps, .. } = self.scheduler.workers.remove(done.id);
         self.scheduler.note_fuel_of_step(done.fuel_spent / done.attempts.len() as u64);
+        self.scheduler.charge_fuel(tenant, done.fuel_spent);
         let mut settled = 0;
         for (id, attempt) in done.attempts {
             assert_eq!(id, steps[settled], "a series has changed its order");

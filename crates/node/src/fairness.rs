@@ -1,0 +1,197 @@
+//! Sharing a node's cores among owners, whichever places and threads their steps run on.
+//!
+//! After each run a place says what each owner's steps have cost there, with their records. An owner has a *ceiling* on
+//! that while it has *rivals*: owners that use less than it does, and have agents waiting at this node. The ceiling
+//! falls as those agents become more, down to about a third of the node. So a few small agents slow nobody. The owner
+//! that uses least is never held back, and takes all that is left until it has caught up with another.
+//!
+//! An owner that has spent beyond its ceiling is *throttled* at the place where it did, and takes no step there until
+//! time has paid for that. Its places thus go on one by one, in the order in which they were stopped.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use waypoint_place::{Moment, OwnerCounts, Tenant};
+
+use crate::disk::GroupId;
+
+const REVIEW_INTERVAL: Duration = Duration::from_millis(2);
+/// Use and waiting agents are averaged over about this long.
+const MEMORY: Duration = Duration::from_millis(200);
+/// The lowest ceiling, as a part of the node's cores. The node has work of its own too, which is nobody's cost.
+const CEILING_MIN: f64 = 0.3;
+/// Rivals press the ceiling that low once they have so many agents waiting.
+const CROWD_PER_CORE: f64 = 2.5;
+const CROWD_MIN: f64 = 16.0;
+/// An owner can save up for this long, and be in debt for this long.
+const CREDIT_MAX: Duration = Duration::from_millis(10);
+const DEBT_MAX: Duration = Duration::from_secs(5);
+/// An owner is forgotten once its cores and its agents add up to less.
+const NEGLIGIBLE: f64 = 0.001;
+
+#[derive(Default)]
+pub struct Fairness {
+    owners: BTreeMap<Tenant, Owner>,
+    reviewed_at: Moment,
+}
+
+/// Costs are in seconds of one core.
+#[derive(Default)]
+struct Owner {
+    spent: f64,
+    spent_at_review: f64,
+    /// How much of `spent` time has paid for.
+    paid: f64,
+    /// The averages.
+    cores: f64,
+    agents: f64,
+    has_ceiling: bool,
+    /// Where it is throttled, oldest first. Each place goes on when `paid` has reached its figure.
+    queue: VecDeque<(f64, GroupId)>,
+    throttled: BTreeSet<GroupId>,
+}
+
+impl Fairness {
+    /// Returns whether the place must now throttle the owner.
+    pub fn charge(&mut self, place: GroupId, owner: Tenant, micros: usize) -> bool {
+        let owner = self.owners.entry(owner).or_default();
+        owner.spent += micros as f64 / 1e6;
+        let is_stopped =
+            owner.has_ceiling && owner.spent > owner.paid && owner.throttled.insert(place);
+        owner.queue.extend(is_stopped.then_some((owner.spent, place)));
+        is_stopped
+    }
+
+    pub fn next_deadline(&self) -> Option<Moment> {
+        let is_awaited = self.owners.values().any(|owner| !owner.queue.is_empty());
+        is_awaited.then_some(self.reviewed_at + REVIEW_INTERVAL)
+    }
+
+    /// Returns the places at which an owner is no longer throttled.
+    pub fn advance(
+        &mut self,
+        now: Moment,
+        under_way: &OwnerCounts,
+        cores: u16,
+    ) -> Vec<(GroupId, Tenant)> {
+        let (elapsed, mut freed) = (now.since(self.reviewed_at), Vec::new());
+        if elapsed < REVIEW_INTERVAL {
+            return freed;
+        }
+        self.reviewed_at = now;
+        self.update_averages(elapsed, under_way);
+
+        let mut owners = Vec::from_iter(&mut self.owners);
+        owners.sort_by(|(_, one), (_, other)| one.cores.total_cmp(&other.cores));
+        let crowd = (CROWD_PER_CORE * f64::from(cores)).max(CROWD_MIN);
+        let mut rivals_agents = 0.0;
+        for (tenant, owner) in owners {
+            let ceiling = (rivals_agents >= 1.0).then(|| {
+                let slack = f64::max(crowd / rivals_agents, 1.0);
+                CEILING_MIN * f64::from(cores) * slack * slack
+            });
+            owner.pay(elapsed, ceiling);
+            while let Some((_, place)) = owner.queue.pop_front_if(|(due, _)| *due <= owner.paid) {
+                owner.throttled.remove(&place);
+                freed.push((place, *tenant));
+            }
+            rivals_agents += owner.agents;
+        }
+        self.owners.retain(|_, it| it.cores + it.agents >= NEGLIGIBLE || !it.queue.is_empty());
+        freed
+    }
+
+    fn update_averages(&mut self, elapsed: Duration, under_way: &OwnerCounts) {
+        let weight = elapsed.div_duration_f64(elapsed + MEMORY);
+        for owner in self.owners.values_mut() {
+            let spent = owner.spent - std::mem::replace(&mut owner.spent_at_review, owner.spent);
+            owner.cores += weight * (spent / elapsed.as_secs_f64() - owner.cores);
+            owner.agents *= 1.0 - weight;
+        }
+        // A node that was idle until a moment ago has had these agents only for that moment.
+        let weight = weight.min(10.0 * REVIEW_INTERVAL.div_duration_f64(MEMORY));
+        for (tenant, agents) in under_way.iter() {
+            self.owners.entry(tenant).or_default().agents += weight * agents as f64;
+        }
+    }
+}
+
+impl Owner {
+    fn pay(&mut self, elapsed: Duration, ceiling: Option<f64>) {
+        self.has_ceiling = ceiling.is_some();
+        self.paid = ceiling.map_or(self.spent, |cores| {
+            let [earned, credit, debt] =
+                [elapsed, CREDIT_MAX, DEBT_MAX].map(|it| it.as_secs_f64() * cores);
+            (self.paid + earned).clamp(self.spent - debt, self.spent + credit)
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CORES: u16 = 10;
+    const PLACES: usize = 100;
+
+    /// Each owner is given as its waiting agents, the µs of a step, and the most steps that it wants in a millisecond.
+    /// The node runs one step of each in turn, which by itself favours dear steps. Returns each one's part, in percent.
+    fn parts<const OWNERS: usize>(owners: [(usize, usize, usize); OWNERS]) -> [usize; OWNERS] {
+        let tenant = |owner: usize| Tenant::of_owner(&owner.to_string()).unwrap();
+        let under_way = (0..OWNERS).map(|it| (tenant(it), owners[it].0)).collect();
+        let places = || VecDeque::from_iter((1..=PLACES).map(GroupId::of_slot));
+        let mut free = BTreeMap::from_iter((0..OWNERS).map(|it| (tenant(it), places())));
+        let (mut fairness, mut used, mut time_left) = (Fairness::default(), [0; OWNERS], 0);
+        for millis in 0..10_000 {
+            for (place, owner) in fairness.advance(Moment(1000 * millis), &under_way, CORES) {
+                free.get_mut(&owner).unwrap().push_back(place);
+            }
+            time_left = time_left.min(0) + 1000 * i64::from(CORES);
+            for (turn, owner) in (0..100).flat_map(|turn| (0..OWNERS).map(move |it| (turn, it))) {
+                let ((_, micros, wanted), places) =
+                    (owners[owner], free.get_mut(&tenant(owner)).unwrap());
+                let Some(place) = places.pop_front_if(|_| turn < wanted && time_left > 0) else {
+                    continue;
+                };
+                (used[owner], time_left) = (used[owner] + micros, time_left - micros as i64);
+                places.extend((!fairness.charge(place, tenant(owner), micros)).then_some(place));
+            }
+        }
+        used.map(|micros| micros / 1_000_000)
+    }
+
+    const TRAVELLER: (usize, usize, usize) = (1000, 100, 100);
+
+    #[test]
+    fn an_owner_keeps_half_beside_one_with_far_dearer_steps() {
+        for micros in [1000, 25_000, 100_000] {
+            let [modest, greedy] = parts([TRAVELLER, (2000, micros, 100)]);
+            assert!(modest >= 47 && greedy >= 47, "{micros}: {modest} and {greedy}");
+        }
+    }
+
+    #[test]
+    fn a_few_small_agents_slow_nobody() {
+        assert!(parts([(4, 100, 1), (2000, 1000, 100)])[1] >= 98);
+    }
+
+    #[test]
+    fn greedy_owners_leave_no_core_idle() {
+        let parts = parts([(500, 1000, 100), (500, 5000, 100), (500, 5000, 100)]);
+        assert!(parts.iter().sum::<usize>() >= 98 && parts.iter().all(|it| *it >= 25), "{parts:?}");
+    }
+
+    #[test]
+    fn every_place_goes_on_once_the_rival_has_left() {
+        let [ann, bob] = ["ann", "bob"].map(|name| Tenant::of_owner(name).unwrap());
+        let (mut fairness, mut now, mut freed) = (Fairness::default(), Moment(1_000_000), 0);
+        fairness.charge(GroupId::of_slot(1), bob, 1_000_000);
+        fairness.advance(now, &[(ann, 1000)].into_iter().collect(), CORES);
+        assert!((1..=PLACES).all(|slot| fairness.charge(GroupId::of_slot(slot), bob, 150_000)));
+        while let Some(due) = fairness.next_deadline() {
+            now = due;
+            freed += fairness.advance(now, &OwnerCounts::default(), CORES).len();
+        }
+        assert!(freed == PLACES && now < Moment(2_000_000), "{freed} at {now:?}");
+    }
+}
