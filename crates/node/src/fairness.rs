@@ -3,7 +3,7 @@
 //! After each run a place says what each owner's steps have cost there, with their records. An owner has a *ceiling* on
 //! that while it has *rivals*: owners that use less than it does, and have agents waiting at this node. The ceiling
 //! falls as those agents become more, down to about a third of the node. So a few small agents slow nobody. The owner
-//! that uses least is never held back, and takes all that is left until it has caught up with another.
+//! that uses least takes all that is left until it has caught up with another.
 //!
 //! An owner that has spent beyond its ceiling is *throttled* at the place where it did, and takes no step there until
 //! time has paid for that. Its places thus go on one by one, in the order in which they were stopped.
@@ -84,12 +84,19 @@ impl Fairness {
         let mut owners = Vec::from_iter(&mut self.owners);
         owners.sort_by(|(_, one), (_, other)| one.cores.total_cmp(&other.cores));
         let crowd = (CROWD_PER_CORE * f64::from(cores)).max(CROWD_MIN);
-        let mut rivals_agents = 0.0;
+        let pressed_by = |agents: f64, lowest: f64| {
+            let slack = f64::max(crowd / agents, 1.0);
+            (agents >= 1.0).then_some(lowest * f64::from(cores) * slack * slack)
+        };
+        let (all_agents, mut rivals_agents) =
+            (owners.iter().map(|(_, it)| it.agents).sum::<f64>(), 0.0);
         for (tenant, owner) in owners {
-            let ceiling = (rivals_agents >= 1.0).then(|| {
-                let slack = f64::max(crowd / rivals_agents, 1.0);
-                CEILING_MIN * f64::from(cores) * slack * slack
-            });
+            // An owner that uses least for a moment must not have all its places freed at once.
+            let ceilings = [
+                pressed_by(rivals_agents, CEILING_MIN),
+                pressed_by(all_agents - owner.agents, 1.0),
+            ];
+            let ceiling = ceilings.into_iter().flatten().reduce(f64::min);
             owner.pay(elapsed, ceiling);
             while let Some((_, place)) = owner.queue.pop_front_if(|(due, _)| *due <= owner.paid) {
                 owner.throttled.remove(&place);
@@ -142,7 +149,9 @@ mod tests {
         let places = || VecDeque::from_iter((1..=PLACES).map(GroupId::of_slot));
         let mut free = BTreeMap::from_iter((0..OWNERS).map(|it| (tenant(it), places())));
         let (mut fairness, mut used, mut time_left) = (Fairness::default(), [0; OWNERS], 0);
-        for millis in 0..10_000 {
+        for millis in 0..12_000 {
+            // Nothing is known of a cost until each place has taken its first step.
+            used = if millis == 2000 { [0; OWNERS] } else { used };
             for (place, owner) in fairness.advance(Moment(1000 * millis), &under_way, CORES) {
                 free.get_mut(&owner).unwrap().push_back(place);
             }
@@ -166,7 +175,7 @@ mod tests {
     fn an_owner_keeps_half_beside_one_with_far_dearer_steps() {
         for micros in [1000, 25_000, 100_000] {
             let [modest, greedy] = parts([TRAVELLER, (2000, micros, 100)]);
-            assert!(modest >= 47 && greedy >= 47, "{micros}: {modest} and {greedy}");
+            assert!(modest >= 45 && greedy >= 45, "{micros}: {modest} and {greedy}");
         }
     }
 

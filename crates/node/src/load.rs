@@ -2,25 +2,29 @@
 //!
 //! More agents make larger batches, which cost less for each hop. But they also make every round longer, and a client's
 //! request waits for a few rounds. How many agents that takes depends on what their steps do, so the limit follows the
-//! measured delay: it shrinks while commits take much longer than the quickest one lately, and grows while they do not.
+//! measured delay: it shrinks while commits take much longer than the disk and the distance explain, and grows while they do not.
 //! The delay that is allowed is short only while there are *bystanders*: clients that use tables, or a second owner.
 //!
 //! Homes turn an owner's load into a gap between its launches (`place/src/leader/admission.rs`).
 
 use std::time::Duration;
 
-use waypoint_place::{Command, Moment, OwnerCounts, Read};
+use waypoint_place::{Command, Moment, OwnerCounts};
 
+use crate::disk::WriteNumber;
 use crate::settings::Settings;
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
-/// A commit is *late* if it takes longer than this many of the quickest, and one of the delays below.
+/// A commit is *late* if it takes longer than this many of the quickest, a usual sync, and one of the delays below.
 const QUICKEST_COMMITS: u32 = 3;
 const DELAY_WITH_BYSTANDERS: Duration = Duration::from_millis(6);
 const DELAY_ALONE: Duration = Duration::from_millis(150);
 const BYSTANDER_MEMORY: Duration = Duration::from_secs(3);
 /// A disk or a link may have become slower, so the quickest commit is forgotten after one or two of these.
 const QUICKEST_MEMORY: Duration = Duration::from_secs(5);
+
+/// With bystanders, the limit is at most this many times what has been tried. Agents that have started cannot be taken back.
+const UNTRIED_FACTOR_MAX: usize = 3;
 
 #[derive(Default)]
 pub struct LoadLimit {
@@ -31,18 +35,30 @@ pub struct LoadLimit {
     commits: usize,
     late_commits: usize,
     has_had_client: bool,
+    /// At the last review.
+    had_bystanders: bool,
     bystanders_until: Option<Moment>,
     /// In the last period and in this one.
     quickest: [Option<Duration>; 2],
     next_period: Moment,
+    /// The one batch of writes that is being timed, and a moving average of such times.
+    timed_write: Option<(WriteNumber, Moment)>,
+    usual_sync: Duration,
 }
 
 impl LoadLimit {
     pub fn note_command(&mut self, command: &Command) {
-        self.has_had_client |= match command {
-            Command::Read { read, .. } => matches!(**read, Read::Table { .. }),
-            command => matches!(command, Command::Table { .. }),
-        };
+        self.has_had_client |= command.reads_table() || matches!(command, Command::Table { .. });
+    }
+
+    pub fn note_write(&mut self, now: Moment, number: WriteNumber) {
+        self.timed_write.get_or_insert((number, now));
+    }
+
+    pub fn note_synced(&mut self, now: Moment, number: WriteNumber) {
+        if let Some((_, since)) = self.timed_write.take_if(|(timed, _)| *timed <= number) {
+            self.usual_sync = (7 * self.usual_sync + now.since(since)) / 8;
+        }
     }
 
     pub fn note_commit(&mut self, taken: Duration) {
@@ -50,11 +66,13 @@ impl LoadLimit {
         let quickest = self.quickest.into_iter().flatten().fold(taken, Duration::min);
         let delay = self.bystanders_until.map_or(DELAY_ALONE, |_| DELAY_WITH_BYSTANDERS);
         self.commits += 1;
-        self.late_commits += usize::from(taken > quickest * QUICKEST_COMMITS + delay);
+        self.late_commits +=
+            usize::from(taken > quickest * QUICKEST_COMMITS + self.usual_sync + delay);
     }
 
     pub fn advance(&mut self, now: Moment, under_way: &OwnerCounts, settings: &Settings) {
-        if now < self.next_review {
+        let has_bystanders = self.has_had_client || under_way.as_slice().len() > 1;
+        if now < self.next_review && (self.had_bystanders || !has_bystanders) {
             return;
         }
         self.next_review = now + REVIEW_INTERVAL;
@@ -65,30 +83,31 @@ impl LoadLimit {
         let fewest = settings.agents_under_way_min.min(most);
         // So few agents are not the reason for any delay.
         let is_quiet = agents < fewest / 4;
-        let has_bystanders =
-            std::mem::take(&mut self.has_had_client) || under_way.iter().count() > 1;
+        (self.had_bystanders, self.has_had_client) = (has_bystanders, false);
         let renewed = (has_bystanders && !is_quiet).then_some(now + BYSTANDER_MEMORY);
         self.bystanders_until = renewed.or(self.bystanders_until.filter(|until| now < *until));
 
         let limit = self.agents.unwrap_or(most);
         let limit =
             match (std::mem::take(&mut self.late_commits), std::mem::take(&mut self.commits)) {
+                _ if is_quiet && self.bystanders_until.is_none() => most,
                 (0, _) => limit + limit / 4,
                 (late, all) if is_quiet || 4 * late <= all => limit + limit / 16,
                 // Launches begin to slow down at half of the limit.
                 _ => limit.min(2 * agents) * 4 / 5,
             };
+        let limit = if has_bystanders { limit.min(UNTRIED_FACTOR_MAX * agents) } else { limit };
         self.agents = Some(limit.clamp(fewest, most));
     }
 
-    /// Each owner's agents under way, as a percentage of its share of the limit.
+    /// Each owner's agents under way, as a percentage of its share of the limit: an equal one, or all that the others leave.
     pub fn percents(&self, under_way: &OwnerCounts, settings: &Settings) -> OwnerCounts {
         let (owners, total) = (under_way.iter().count(), under_way.total());
         let most = settings.agents_under_way_max;
         let percent = |own| {
             // Agents that others have spawned cannot be held back, and this owner must not pay for their delay.
             let limit = self.agents.unwrap_or(most).max(total - own).min(most);
-            100 * own * owners / limit
+            100 * own / limit.div_ceil(owners).max(limit.saturating_sub(total - own))
         };
         under_way.iter().map(|(owner, own)| (owner, percent(own))).collect()
     }
@@ -125,6 +144,30 @@ mod tests {
         {
             assert_eq!(settled(least, per_agent, has_clients), 1400);
         }
+    }
+
+    #[test]
+    fn a_night_beside_clients_begins_with_few_agents_and_one_alone_with_many() {
+        let (mut limit, settings, none) =
+            (LoadLimit::default(), Settings::default(), OwnerCounts::default());
+        limit.advance(Moment(0), &none, &settings);
+        limit.has_had_client = true;
+        limit.advance(Moment(1), &none, &settings);
+        assert_eq!(limit.agents, Some(settings.agents_under_way_min));
+        limit.advance(Moment(1) + REVIEW_INTERVAL, &none, &settings);
+        assert_eq!(limit.agents, Some(settings.agents_under_way_max));
+    }
+
+    #[test]
+    fn a_commit_is_not_late_if_the_disk_is_as_slow() {
+        let (mut limit, slow) = (LoadLimit::default(), Duration::from_secs(1));
+        limit.note_commit(Duration::from_millis(1));
+        for _ in 0..20 {
+            limit.note_write(Moment(0), WriteNumber::default());
+            limit.note_synced(Moment(0) + slow, WriteNumber::default());
+        }
+        [slow, 2 * slow].into_iter().for_each(|taken| limit.note_commit(taken));
+        assert_eq!(limit.late_commits, 1);
     }
 
     #[test]

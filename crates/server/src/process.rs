@@ -7,6 +7,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 use std::{env, io};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -16,6 +17,9 @@ use crate::logging::write_last_lines;
 
 /// Plenty for a connection to each node and many clients, and below what any system allows at most.
 const WANTED_OPEN_FILES: u64 = 65_536;
+
+/// Linux's usual one is 0.7 to 3 ms, and a thread with a shorter one goes first.
+const SHORT_TIME_SLICE: Duration = Duration::from_micros(500);
 
 /// The usual stack size of a main thread. Pages that are never touched cost no memory.
 const STACK_BYTES: usize = 8 << 20;
@@ -95,10 +99,39 @@ fn exit(status: i32, reason: impl Display) -> ! {
 
 /// Makes the calling thread yield to the others. Only Linux gives each thread its own priority.
 pub fn lower_thread_priority(niceness: i32) {
-    if cfg!(target_os = "linux") {
+    if cfg!(target_os = "linux") && niceness > 0 {
         let _ = rustix::process::nice(niceness);
+        set_time_slice(None);
     }
 }
+
+/// Lets the calling thread, and those that it starts, interrupt a step as soon as they wake. A commit passes a dozen
+/// threads, and each would otherwise wait for a step's time slice to end (journal/decisions/272-clerks-beside-a-night.md).
+pub fn prefer_quick_wakeups() {
+    set_time_slice(Some(SHORT_TIME_SLICE));
+}
+
+/// With `None` it is the usual one. Linux ignores this before 6.12.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn set_time_slice(slice: Option<Duration>) {
+    let Ok(sched_nice) = rustix::process::getpriority_process(None) else { return };
+    let mut attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: 0,
+        sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+        sched_nice,
+        sched_priority: 0,
+        sched_runtime: slice.unwrap_or_default().as_nanos() as u64,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the kernel uses only `size` bytes at the pointer, and only during the call.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw mut attributes, 0) };
+}
+
+#[cfg(not(target_os = "linux"))]
+fn set_time_slice(_: Option<Duration>) {}
 
 static IS_TOLD_TO_STOP: AtomicBool = AtomicBool::new(false);
 

@@ -46,6 +46,7 @@ impl Node {
         if self.writer.has_open_batch() || probe_at.is_some_and(|due| due <= now) {
             let (number, writes) = self.writer.issue();
             self.peers.note_batch_of_writes();
+            self.load.note_write(now, number);
             self.outputs.push(Output::Store { number, writes });
         }
         self.counters.packets_sent += self.peers.flush(self.now, &mut self.outputs.for_host);

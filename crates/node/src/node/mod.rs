@@ -314,6 +314,7 @@ impl Node {
     /// Reports that every batch up to and including this one is on disk.
     pub fn handle_synced(&mut self, now: Now, number: WriteNumber) {
         self.handle_disk_progress(now);
+        self.load.note_synced(now.moment, number);
         self.bookmarks.handle_synced(number);
         self.outputs.push(Output::Bookmark(self.bookmarks.synced()));
         for held in self.writer.handle_synced(number) {

@@ -88,6 +88,7 @@ impl Input {
             Input::Message { .. }
             | Input::Synced(_)
             | Input::Stepped(_)
+            | Input::Throttle(..)
             | Input::Stored(_)
             | Input::Acknowledged { .. } => true,
             _ => false,

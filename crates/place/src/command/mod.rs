@@ -232,6 +232,10 @@ impl From<LauncherCommand> for Command {
 }
 
 impl Command {
+    pub fn reads_table(&self) -> bool {
+        matches!(self, Command::Read { read, .. } if matches!(**read, Read::Table { .. }))
+    }
+
     /// The command that unwinds or kills one launch, as this reason does.
     pub fn cancelling(launch: LaunchKey, reason: Cancellation) -> Command {
         if reason.kills() { Command::Kill(Kill::Launch(launch)) } else { Command::Cancel(launch) }

@@ -145,11 +145,14 @@ enum Input {
 }
 
 impl Input {
-    fn is_hop(&self) -> bool {
-        matches!(
-            self,
-            Input::Offer(Message { body: Body::Offer { cargo: Cargo::Agent(_), .. }, .. })
-        )
+    /// Whether it leaves the leader calm, unless it makes a change that is not routine.
+    fn is_routine(&self) -> bool {
+        match self {
+            Input::Offer(message) => {
+                matches!(message.body, Body::Offer { cargo: Cargo::Agent(_), .. })
+            }
+            Input::Command { command, .. } => command.reads_table(),
+        }
     }
 
     fn tenant(&self) -> Tenant {
@@ -324,7 +327,9 @@ impl Leader {
     }
 
     pub fn handle_command(&mut self, ticket: Ticket, at: PlaceId, command: Command) {
-        self.stir();
+        if !command.reads_table() {
+            self.stir();
+        }
         if let Command::Audit(command) = command {
             let reply = self.perform_audit(command);
             return self.reply(ticket, Ok(reply), usize::MAX);
@@ -457,7 +462,7 @@ impl Leader {
         let Some(input) = self.locks.pop_released_input().or_else(|| self.pop_input()) else {
             return false;
         };
-        if !input.is_hop() {
+        if !input.is_routine() {
             self.stir();
         }
         match self.locks.admit(input) {
