@@ -3,7 +3,7 @@
 
 use waypoint_machine::RefusalReason;
 
-use super::admission::is_crowded;
+use super::admission::{is_crowded, weight};
 use super::draft::Held;
 use super::{Input, Leader};
 use crate::common::version::Options;
@@ -14,6 +14,9 @@ use crate::host::{Context, Output};
 use crate::ids::{Era, Sequence};
 use crate::record::{Change, Lifecycle};
 use crate::state::State;
+
+/// The source of a larger cargo should free its memory at once.
+const UNAWAITED_BYTES_MAX: usize = 32 << 10;
 
 /// What this place remembers about the offer with the message's sequence number.
 pub(super) fn known(state: &State, message: &Message) -> Option<Known> {
@@ -28,6 +31,17 @@ pub(super) fn inbound<'a>(state: &'a State, offer: &Message) -> Option<&'a Inbou
 
 pub(super) fn answer(to: &Message, body: Body) -> Message {
     Message { from: to.to, to: to.from, sequence: to.sequence, body, options: Options }
+}
+
+/// See [`Advice::unawaited_weight`].
+fn unawaited_weight(offer: &Message) -> Option<u8> {
+    let Body::Offer { cargo, .. } = &offer.body else { return None };
+    let size_bytes = Some(cargo.size_bytes()).filter(|it| *it <= UNAWAITED_BYTES_MAX)?;
+    match cargo {
+        Cargo::Agent(it) if !it.may_be_awaited() => weight(size_bytes).try_into().ok(),
+        Cargo::Letter(it) if matches!(**it, Letter::Posts(_) | Letter::Wakeup { .. }) => Some(0),
+        _ => None,
+    }
 }
 
 impl Leader {
@@ -119,6 +133,7 @@ impl Leader {
         let advice = Advice {
             is_crowded: is_crowded(self.draft.state()),
             free_mib: self.copier.free_mib,
+            unawaited_weight: unawaited_weight(offer).filter(|_| verdict == Verdict::Accepted),
             ..Advice::default()
         };
         self.draft.hold(Held::Verdict(answer(offer, Body::Verdict { verdict, advice })));

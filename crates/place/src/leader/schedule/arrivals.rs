@@ -117,7 +117,7 @@ impl Leader {
             // Update the clock, so that the resident records when it began to run.
             self.draft.change(Change::Clock(self.clock.now()));
             self.take_events();
-            self.draft.change(Change::Put { id, resident: Box::new(resident) });
+            self.draft.change(Change::Put { id, resident: resident.into() });
             // The only event says that the agent is runnable.
             self.draft.drain_events().for_each(drop);
         }
