@@ -35,6 +35,7 @@ slice(-9, 1); Point(1, 'x'); Line(1); Row(x=1); Counter('xx'); defaultdict(list)
 OrderedDict(x=1, y=2); Decimal('1.50'); Decimal('-1.5'); Decimal('-0'); Decimal(2**62);
 date(2026, 1, 2); date(2025, 3, 4); datetime(2026, 1, 2); State.OPEN"""
 USES = """a + b; a - b; a == b; a != b; a < b; a >= b; -a; a in b; a[b]; operator.setitem(a, b, 7);
+operator.delitem(a, b); a / b; a // b; a & b; dict(zip(a, b)); list(enumerate(a, b));
 operator.iadd(a, b); operator.lt(a, b); a * Decimal('0.1'); {a: b for _ in 'x'}; f'{a}';
 [it for it in a]; [it for it in enumerate(a)]; [it for it in zip(a, b)]; [*a]; {**a}; not a;
 [it for it in map(str, a)]; abs(a); bool(a); float(a); int(a); str(a); len(a); list(a); tuple(a);

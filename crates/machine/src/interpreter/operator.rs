@@ -99,7 +99,7 @@ impl Machine {
         left: Value,
         right: Value,
     ) -> Result<Option<Value>> {
-        if let Some(value) = number::binary(self, op, left, right)? {
+        if let Some(value) = number::binary(&mut self.heap, op, left, right)? {
             return Ok(Some(value));
         }
         if let Some(value) = text::binary(self, op, left, right)? {

@@ -500,6 +500,20 @@ impl Heap {
             self.dict_mut(table)?.set_value_at(position, value);
             return Ok(false);
         }
+        // This is how an instance or a record gets its fields.
+        if key.is_short_str()
+            && dict.holes == 0
+            && dict.extra.get().is_none()
+            && !(value.is_none() && dict.entries.is_empty())
+        {
+            self.grow(ENTRY_BYTES)?;
+            self.charge(NEW_KEY_FUEL)?;
+            let dict = self.dict_mut(table)?;
+            dict.entries.push((key, value));
+            // Another agent's thread may have just indexed the frozen table of which this is a copy.
+            dict.extra.take();
+            return Ok(true);
+        }
         let snapshot = self.snapshot_of(key)?;
         self.add_entry(table, [key, value, key], snapshot)?;
         Ok(true)

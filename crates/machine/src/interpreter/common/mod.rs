@@ -31,7 +31,10 @@ pub const NO_VALUE: Value = Value::UNBOUND;
 pub fn has_cases(op: Op) -> bool {
     use Op::*;
     matches!(op, Binary(_) | InPlace(_) | Compare(_) | Unary(_) | Contains(_) | Format(_))
-        || matches!(op, GetItem | SetItem | SetAdd(_) | DictSet(_) | GetIter | ForIter(_))
+        || matches!(
+            op,
+            GetItem | SetItem | DeleteItem | SetAdd(_) | DictSet(_) | GetIter | ForIter(_)
+        )
         || matches!(op, BuildList(_) | BuildTuple(_) | BuildDict(_) | BuildString(_) | BuildSlice)
         || matches!(op, Call(_) | CallMethod(_) | CallKeywords(_) | CallSpread)
 }
@@ -69,6 +72,10 @@ pub fn operate(heap: &mut Heap, op: Op, operands: &[Value]) -> Option<Value> {
         (Op::SetItem, &[value, container, key]) => {
             let dict = plain_dict(heap, container, const { Value::name("__setitem__") })?;
             insert(heap, dict, key, value)
+        }
+        (Op::DeleteItem, &[container, key]) => {
+            let dict = plain_dict(heap, container, const { Value::name("__delitem__") })?;
+            heap.remove(dict, key).ok()?.and(Some(NO_VALUE))
         }
         (Op::SetAdd(_), &[set, .., member]) => insert(heap, set, member, Value::NONE),
         (Op::DictSet(_), &[dict, .., key, value]) => insert(heap, dict, key, value),
@@ -110,10 +117,20 @@ pub fn binary(heap: &mut Heap, op: Op, left: Value, right: Value) -> Option<Valu
         (Some(Object::Instance(_)), _) | (_, Some(Object::Instance(_))) => {
             packed::operate(heap, operator, left, right)
         }
-        (None, None) if let Some(value) = plain_arithmetic(operator, left, right) => Some(value),
+        (None | Some(Object::BigInt(_)), None | Some(Object::BigInt(_)))
+            if !left.is_short_str() =>
+        {
+            of_numbers(heap, operator, left, right)
+        }
         _ if operator == BinaryOp::Add => concatenation(heap, op, left, right),
         _ => None,
     }
+}
+
+#[inline(never)]
+fn of_numbers(heap: &mut Heap, op: BinaryOp, left: Value, right: Value) -> Option<Value> {
+    plain_arithmetic(op, left, right)
+        .or_else(|| library::number::binary(heap, op, left, right).ok()?)
 }
 
 #[inline(never)]

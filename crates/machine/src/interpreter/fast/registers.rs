@@ -408,7 +408,7 @@ impl Group<'_> {
             }
             (op, _) if crate::interpreter::common::has_cases(op) => {
                 let (count, first) = (op.effect().pops, self.top - op.effect().pushes as usize);
-                let has_result = !matches!(op, Op::SetAdd(_) | Op::DictSet(_));
+                let has_result = !matches!(op, Op::DeleteItem | Op::SetAdd(_) | Op::DictSet(_));
                 let to = if has_result { self.result()? } else { 0 };
                 Slot::try_from(first + count as usize).ok()?;
                 Common(to, first as Slot, count as u8)

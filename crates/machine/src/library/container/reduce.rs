@@ -42,7 +42,7 @@ fn sum(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     while let Some(item) = next_native(&mut machine.heap, iterator)? {
         total = match add_small_numbers(total, item) {
             Some(sum) => sum,
-            None => match number::binary(machine, BinaryOp::Add, total, item)? {
+            None => match number::binary(&mut machine.heap, BinaryOp::Add, total, item)? {
                 Some(sum) => sum,
                 None => return machine.delegate("_sum_resume", &[iterator, total, item]),
             },

@@ -109,7 +109,8 @@ def dataclass(cls=None, /, *, init=True, repr=True, eq=True, order=False, unsafe
 
 def _named_by(text, cls):
     """What the start of a quoted annotation means in the class's module. Like CPython, we look no further."""
-    words = text.partition("[")[0].replace(".", " . ").split()
+    end = min([at for at, char in enumerate(text) if not (char.isalnum() or char.isspace() or char in "_.")], default=None)
+    words = text[:end].replace(".", " . ").split()
     value = _modules.get(cls.__module__)
     for name in words[:3:2] if words[1:2] == ["."] else words[:1]:
         if _class_of(value) is not _class_of(_main_module()):

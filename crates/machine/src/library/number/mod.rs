@@ -120,13 +120,7 @@ impl<'a> Number<'a> {
 }
 
 /// An operator on two plain values, or `None` unless both are numbers that have it.
-pub fn binary(
-    machine: &mut Machine,
-    op: BinaryOp,
-    left: Value,
-    right: Value,
-) -> Result<Option<Value>> {
-    let heap = &mut machine.heap;
+pub fn binary(heap: &mut Heap, op: BinaryOp, left: Value, right: Value) -> Result<Option<Value>> {
     let (left_view, right_view) = (heap.view(&left)?, heap.view(&right)?);
     let (Some(left_number), Some(right_number)) = (Number::of(left_view), Number::of(right_view))
     else {

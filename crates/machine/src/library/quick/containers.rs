@@ -2,11 +2,26 @@
 
 use super::builtins::only;
 use crate::heap::{DictPart, Heap, Object, VALUE_BYTES};
+use crate::library::container::{builtin_iter, new_iterator};
 use crate::library::shortcut::{Shortcuts, require};
 use crate::types::Type;
 use crate::value::Value;
 
 pub const TABLE: super::Table = &[
+    ("enumerate()", |heap, args| {
+        let (&[iterable] | &[iterable, _]) = args else { return None };
+        let start = args.get(1).map_or(Some(0), |it| it.as_int())?;
+        require(!heap.may_override(iterable).ok()?)?;
+        let source = builtin_iter(heap, iterable).ok()??;
+        new_iterator(heap, Type::Enumerate, source, Value::int(start), 0).ok()
+    }),
+    ("zip()", |heap, args| {
+        let &[left, right] = args else { return None };
+        require(!heap.may_override(left).ok()? && !heap.may_override(right).ok()?)?;
+        let sources = [builtin_iter(heap, left).ok()??, builtin_iter(heap, right).ok()??];
+        let sources = heap.new_tuple(sources).ok()?;
+        new_iterator(heap, Type::Zip, sources, Value::FALSE, 0).ok()
+    }),
     ("dict.get", |heap, args| {
         let (&[dict, key] | &[dict, key, _]) = args else { return None };
         let found = heap.lookup(heap.dict(plain_dict(heap, dict)?).ok()?, key).ok()?;

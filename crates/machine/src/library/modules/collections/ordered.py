@@ -68,7 +68,7 @@ class OrderedDict(dict):
         return _guarded(self, reversed(_plain(self)))
 
     def __delitem__(self, key):
-        dict.__delitem__(self, key)
+        del _plain(self)[key]
         _note_change(self)
 
     def clear(self):
