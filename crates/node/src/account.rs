@@ -18,8 +18,10 @@ const MEMORY_RESERVED_FRACTION: u64 = 3;
 const MEMORY_COPIES: u64 = 3;
 /// A stored byte may have an older copy, in the store or the log, that has yet to be deleted.
 const DISK_COPIES: u64 = 2;
-/// A node is behind once its unflushed changes would fill this many flushes.
-const FLUSHES_BEHIND_MAX: u64 = 3;
+/// A node is behind once its unflushed changes take this part of its memory, within these numbers of flushes. One that
+/// keeps up with a heavy load holds between two and three.
+const MEMORY_BEHIND_FRACTION: u64 = 10;
+const FLUSHES_BEHIND: [u64; 2] = [3, 8];
 /// Each byte that is on its way exists about six times, so only this part of the memory may be.
 const MEMORY_MOVING_FRACTION: u64 = 40;
 /// A letter is copied into a packet, into its destination's inputs, and into a record there.
@@ -97,8 +99,10 @@ impl Account {
             let slack_bytes = (it.usable_bytes / CRAMPED_FRACTION).min(CRAMPED_BYTES_MAX);
             it.free_bytes < held.unflushed_bytes + reserved_bytes + slack_bytes
         });
+        let [least, most] = FLUSHES_BEHIND.map(|count| count * settings.flush_bytes as u64);
+        let behind_bytes = settings.memory_bytes.unwrap_or(0) / MEMORY_BEHIND_FRACTION;
         // Nobody waits for flushes that have no room. The log will soon have none either.
-        let is_behind = held.unflushed_bytes > FLUSHES_BEHIND_MAX * settings.flush_bytes as u64
+        let is_behind = held.unflushed_bytes > behind_bytes.clamp(least, most)
             && disk.is_none_or(|it| it.free_bytes > held.unflushed_bytes);
         let moves_much = |all| held.moving_bytes > all / MEMORY_MOVING_FRACTION;
         Account {
