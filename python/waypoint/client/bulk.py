@@ -5,6 +5,7 @@ import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
+from gc import is_tracked
 from itertools import islice, repeat
 from json.encoder import encode_basestring
 from operator import itemgetter
@@ -39,7 +40,7 @@ def _flat_encoder() -> Callable[[object, int], Iterable[str]]:
 
 
 def load(sessions: Sessions, table: str, rows: Iterable[tuple[str, str, object]]) -> int:
-    encode_flat, abandoned = _flat_encoder(), threading.Event()
+    encode_flat, join, abandoned = _flat_encoder(), "".join, threading.Event()
     backlog: dict[str, list[bytes]] = {}
     writing: Background[None] | None = None
 
@@ -55,8 +56,9 @@ def load(sessions: Sessions, table: str, rows: Iterable[tuple[str, str, object]]
                 puts = backlog[_check_place(sessions.nodes, count, place)] = []
             put = b""
             try:
-                if is_flat(value):
-                    text = "".join(encode_flat(value, 0))
+                # An untracked dict holds no dict, list or spelled float. `join` checks its keys.
+                if (type(value) is dict and not is_tracked(value) and join(value)) or is_flat(value):
+                    text = join(encode_flat(value, 0))
                     put = f'{{"put":{{"key":{encode_basestring(key)},"value":{text}}}}}'.encode()
             except (TypeError, ValueError):
                 pass
