@@ -17,6 +17,7 @@ mod exports;
 mod fuel;
 mod hash;
 mod identity;
+mod in_place;
 mod key;
 mod make;
 mod memo;

@@ -78,7 +78,9 @@ impl Page {
     pub fn split_off(&mut self, at: usize) -> Page {
         let start = self.start(at) as u16;
         let starts = self.starts.drain(at..).map(|(key, value)| (key - start, value - start));
-        let upper = Page { starts: starts.collect(), text: self.text.split_off(start.into()) };
+        let mut upper = Page { starts: starts.collect(), text: self.text.split_off(start.into()) };
+        // Rows that arrive in order will fill it.
+        upper.text.reserve_exact(if upper.len() == 0 { self.text.len() } else { 0 });
         self.text.shrink_to_fit();
         upper
     }

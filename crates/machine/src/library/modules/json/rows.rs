@@ -8,12 +8,11 @@ use super::scan::{Scanned, Scanner};
 use super::verbatim_length;
 use crate::agent::Rows;
 use crate::error::{Result, fault};
-use crate::heap::{Dict, Object};
 use crate::value::Value;
 
 const ROW_BYTES_PER_FUEL: usize = 8;
-/// A tuple, a dict, a long key, and two long strings or decimals.
-const OBJECTS_PER_ROW: usize = 5;
+/// A tuple, a dict, a long key, two long strings or decimals, and a few that the program will compute from those.
+const OBJECTS_PER_ROW: usize = 9;
 
 struct Field {
     key: Value,
@@ -45,12 +44,13 @@ impl<'t> Reader<'_, 't> {
         self.heap.charge(rows.text().len() / ROW_BYTES_PER_FUEL)?;
         self.heap.expect_objects(OBJECTS_PER_ROW * rows.len())?;
         let (mut pairs, mut fields, mut misses) = (Vec::with_capacity(rows.len()), Vec::new(), 0);
+        let is_ascii = rows.text().is_ascii();
         for at in 0..rows.len() {
             let (key, json) = rows.get(at).ok_or_else(|| fault("a scan's rows are damaged"))?;
-            let (key, start) = (self.heap.new_str(key)?, rows.start_of_json(at));
+            let key = if is_ascii { self.heap.new_ascii(key)? } else { self.heap.new_str(key)? };
             // Only an object or an array surely ends with its row. The text after it lets more strings be read whole.
             self.scanner = match json.as_bytes().first() {
-                Some(b'{' | b'[') => Scanner::new(rows.text(), start, true),
+                Some(b'{' | b'[') => Scanner::new(rows.text(), rows.start_of_json(at), true),
                 _ => Scanner::new(json.trim_ascii_start(), 0, true),
             };
             let start = self.scanner.position;
@@ -66,7 +66,7 @@ impl<'t> Reader<'_, 't> {
                     value
                 }
             };
-            pairs.push(self.heap.new_tuple([key, value])?);
+            pairs.push(self.heap.new_pair(key, value)?);
         }
         Ok(self.heap.new_list(pairs)?)
     }
@@ -95,33 +95,30 @@ impl<'t> Reader<'_, 't> {
                 return Ok(None);
             }
             self.scanner.position += field.label.len();
-            entries.push((field.key, self.read_field()?));
+            entries.push((field.key, self.read_field()?.by_words()));
         }
         if fields.is_empty() || !self.scanner.take("}") {
             return Ok(None);
         }
         self.heap.charge(FUEL_PER_VALUE * (1 + fields.len()))?;
-        Ok(Some(self.heap.allocate(Object::Dict(Dict::from_entries(entries)))?))
+        Ok(Some(self.heap.new_record(entries)?))
     }
 
     #[inline(always)]
     fn read_field(&mut self) -> Scanned<Value> {
-        Ok(match self.scanner.peek() {
-            Some(b'"') => match self.scanner.short_string() {
-                Some(short) => short,
-                None => self.heap.new_str(self.scanner.string()?)?,
-            },
-            Some(b'-' | b'0'..=b'9') => match self.scanner.small_int() {
-                Some(small) => small,
-                None => {
-                    let (kind, text) = self.scanner.number()?;
-                    self.number(kind, text)?
-                }
-            },
-            _ => {
-                self.scanner.skip_space();
-                self.read_paid_value()?
+        if self.scanner.peek() == Some(b'"') {
+            if let Some(short) = self.scanner.short_string() {
+                return Ok(short);
+            } else if let Some(text) = self.scanner.plain_string() {
+                return Ok(self.heap.new_ascii(text)?);
             }
-        })
+        } else if let Some(small) = self.scanner.small_int() {
+            return Ok(small);
+        } else if let Some(b'-' | b'0'..=b'9') = self.scanner.peek() {
+            let (kind, text) = self.scanner.number()?;
+            return Ok(self.number(kind, text)?);
+        }
+        self.scanner.skip_space();
+        self.read_paid_value()
     }
 }

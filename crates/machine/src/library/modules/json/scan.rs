@@ -93,6 +93,18 @@ impl<'t> Scanner<'t> {
         Some(value)
     }
 
+    /// Passes the string whose opening quote is next, if it is plain ASCII and not too near the end.
+    #[inline(always)]
+    pub fn plain_string(&mut self) -> Option<&'t str> {
+        let (start, (words, _)) = (self.position + 1, self.rest().get(1..)?.as_chunks());
+        let counts = words.iter().map(|word| plain_bytes(u64::from_le_bytes(*word)));
+        let (whole, more) = counts.enumerate().find(|(_, count)| *count < 8)?;
+        let end =
+            Some(start + 8 * whole + more).filter(|end| self.text.as_bytes()[*end] == b'"')?;
+        self.position = end + 1;
+        Some(&self.text[start..end])
+    }
+
     /// Passes an integer that surely fits 64 bits.
     #[inline(always)]
     pub fn small_int(&mut self) -> Option<Value> {
