@@ -8,7 +8,7 @@
 //! - `shards`, `manifest`: which files hold which keys, and how that is stored.
 //! - `policy`: what to compact. `engine`: carrying out flushes and compactions.
 //! - `file`, `block`, `filter`, `file_writer`: one sorted file (journal/decisions/280-sorted-files.md).
-//! - `writer`, `cursor`, `merge`, `snapshot`: writing and reading. `keys`: spaces and long keys.
+//! - `writer`, `cursor`, `merge`, `gaps`, `snapshot`: writing and reading. `keys`: spaces and long keys.
 //!
 //! Invariants:
 //!
@@ -27,6 +27,7 @@ mod error;
 mod file;
 mod file_writer;
 mod filter;
+mod gaps;
 mod keys;
 mod manifest;
 mod merge;

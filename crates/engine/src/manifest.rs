@@ -44,8 +44,11 @@ pub fn read(directory: &Path, owner: u64, folder: &Arc<Folder>) -> Result<Shards
     let open = |(id, root)| Ok((id, File::open(folder, id, root)?));
     let files = roots.into_iter().map(open).collect::<Result<BTreeMap<_, _>, Error>>()?;
     let run = |(id, extent)| Run { file: files[&id].clone(), extent };
-    let shard =
-        |(from, runs): (Key, Vec<_>)| Shard { from, runs: runs.into_iter().map(run).collect() };
+    let shard = |(from, runs): (Key, Vec<_>)| Shard {
+        from,
+        runs: runs.into_iter().map(run).collect(),
+        ..Shard::default()
+    };
     Ok(Shards(shards.into_iter().map(shard).map(Arc::new).collect()))
 }
 

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::file::File;
+use crate::gaps::Gaps;
 
 pub type Key = Arc<[u8]>;
 
@@ -84,6 +85,7 @@ pub struct Shard {
     pub from: Key,
     /// Oldest first.
     pub runs: Vec<Run>,
+    pub gaps: Gaps,
 }
 
 /// In order. The first begins at the empty key. A copy is cheap.
@@ -159,7 +161,8 @@ impl Shards {
         }
         runs.truncate(first);
         if first == 0 {
-            let begin = |run: &Run| Arc::new(Shard { from: run.extent.from.clone(), runs: vec![] });
+            let begin =
+                |run: &Run| Arc::new(Shard { from: run.extent.from.clone(), ..Shard::default() });
             self.0.splice(position + 1..position + 1, merged.iter().skip(1).map(begin));
         }
         merged.iter().chain(&newer).for_each(|run| self.push(run));

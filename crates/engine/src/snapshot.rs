@@ -8,7 +8,7 @@ use waypoint_place::{Base, Visitor};
 
 use crate::Error;
 use crate::keys::{HEAD_BYTES, SPACE_BYTES, Space, end_of_prefix, split_tail, successor, tail_of};
-use crate::merge::{Flow, merge};
+use crate::merge::Flow;
 use crate::shards::Shards;
 
 #[derive(Clone, Default)]
@@ -158,9 +158,7 @@ impl Snapshot {
     ) -> Flow {
         let shards = self.shards.0[self.shards.position_of(from)..].iter();
         for shard in shards.take_while(|shard| to.is_none_or(|to| &shard.from[..] < to)) {
-            let flow = merge(&shard.runs, from, to, caches, |key, value| {
-                value.map_or(Ok(Continue(())), |value| visit(key, value))
-            })?;
+            let flow = shard.scan(from, to, caches, &mut visit)?;
             if flow.is_break() {
                 return Ok(flow);
             }

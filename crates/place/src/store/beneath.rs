@@ -1,14 +1,12 @@
 //! The rows that a table has in the base, less those that were deleted since the last flush.
 //!
 //! A table that serves as a queue is scanned from its start again and again, while deleted rows pile up
-//! there. So a scan jumps over them: over recent ones by `hidden`, and over the tombstones that the base
-//! itself keeps for a while by `gaps`.
+//! there. So a scan jumps over them.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Bound::{Included, Unbounded};
 use std::ops::ControlFlow::{self, Break, Continue};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 
 use imbl::OrdMap;
 
@@ -19,7 +17,6 @@ use crate::ids::Name;
 
 /// Passing over so many rows costs about as much as a new search of the base.
 const PASSED_ROWS_MAX: usize = if cfg!(test) { 2 } else { 32 };
-const GAPS_MAX: usize = 256;
 const NOT_TEXT: &str = "a row is not text";
 
 /// The key before which a range ends, or `None` if it runs to the end of the table.
@@ -34,18 +31,14 @@ pub struct Beneath {
     hidden: OrdMap<Name, End>,
 }
 
-/// It never changes, so all copies of a table share what any of them learns.
 struct Stored {
     base: Arc<dyn Base>,
     prefix: Vec<u8>,
-    /// Ranges at the start of recent scans, in which the base had no row.
-    gaps: Mutex<BTreeMap<Name, End>>,
 }
 
 impl Beneath {
     pub fn new(table: &str, base: &Arc<dyn Base>) -> Beneath {
-        let stored =
-            Stored { base: base.clone(), prefix: keys::rows_of(table), gaps: Mutex::default() };
+        let stored = Stored { base: base.clone(), prefix: keys::rows_of(table) };
         Beneath { stored: Arc::new(stored), deleted: Rows::default(), hidden: OrdMap::new() }
     }
 
@@ -114,38 +107,17 @@ impl Stored {
         simdutf8::basic::from_utf8(bytes).unwrap_or_else(|_| self.base.damaged(NOT_TEXT))
     }
 
-    fn gaps(&self) -> MutexGuard<'_, BTreeMap<Name, End>> {
-        self.gaps.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     fn scan<Stop>(
         &self,
         from: &str,
         mut visit: impl FnMut(&str, &str) -> ControlFlow<Stop>,
     ) -> ControlFlow<Stop> {
-        let gap = self
-            .gaps()
-            .range::<str, _>((Unbounded, Included(from)))
-            .next_back()
-            .map(|it| it.1.clone());
-        let gap = gap.filter(|end| is_before(from, end));
-        let Some(start) = gap.as_ref().map_or(Some(from), End::as_deref) else {
-            return Continue(());
-        };
-        let (mut flow, mut first) = (Continue(()), End::None);
-        self.base.scan(&self.prefix, &self.key(start), &mut |key, value| {
+        let mut flow = Continue(());
+        self.base.scan(&self.prefix, &self.key(from), &mut |key, value| {
             let key = self.text(&key[self.prefix.len()..]);
-            first.get_or_insert_with(|| key.into());
             flow = visit(key, self.text(value));
             if flow.is_break() { Break(()) } else { Continue(()) }
         });
-        if gap.is_none() && is_before(from, &first) {
-            let mut gaps = self.gaps();
-            if gaps.len() == GAPS_MAX {
-                gaps.clear();
-            }
-            gaps.insert(from.into(), first);
-        }
         flow
     }
 }

@@ -285,7 +285,7 @@ mod tests {
         assert_eq!(changes, [(b"\x01\x01t5".to_vec(), true), (b"\x01\x01t6".to_vec(), false)]);
     }
 
-    /// It counts what its reads pass. An empty value is a tombstone, which it passes and does not show.
+    /// It counts what its reads pass.
     #[derive(Default)]
     struct CountingBase {
         memory: MemoryBase,
@@ -295,20 +295,20 @@ mod tests {
     impl Base for CountingBase {
         fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
             self.passed.fetch_add(1, Relaxed);
-            self.memory.get(key).filter(|value| !value.is_empty())
+            self.memory.get(key)
         }
 
         fn scan(&self, prefix: &[u8], from: &[u8], visit: &mut Visitor<'_>) {
             self.memory.scan(prefix, from, &mut |key, value| {
                 self.passed.fetch_add(1, Relaxed);
-                if value.is_empty() { ControlFlow::Continue(()) } else { visit(key, value) }
+                visit(key, value)
             });
         }
     }
 
     fn flush(table: &mut Table, earlier: &CountingBase, mut room_bytes: u64) -> Arc<CountingBase> {
         let mut memory = earlier.memory.clone();
-        table.flush("t", &mut |key, value| memory.set(key, value.or(Some(b""))));
+        table.flush("t", &mut |key, value| memory.set(key, value));
         let base = Arc::new(CountingBase { memory, passed: earlier.passed.load(Relaxed).into() });
         table.rebase("t", &table.clone(), &(base.clone() as Arc<dyn Base>), &mut room_bytes);
         base
