@@ -124,7 +124,10 @@ mod tests {
                 assert_eq!((scanned.unwrap(), expected.next()), (Continue(()), None));
             }
             let end = shard.gaps.end_of(&stored(first + 100));
-            assert!(round % 3 != 1 || end.is_some_and(|end| *end > *stored(first + 999)));
+            assert!(
+                round % 3 != 1
+                    || end.is_some_and(|end| *end > *stored(first + 1000 - PASSED_MAX as u16))
+            );
         }
     }
 }
