@@ -5,10 +5,11 @@ use std::fs;
 use std::ops::ControlFlow::{Break, Continue};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
 
+use crate::codec::Codec;
 use crate::file::Folder;
 use crate::keys::{Space, end_of_prefix};
 use crate::merge::merge;
@@ -44,6 +45,7 @@ pub struct Engine {
     folder: Arc<Folder>,
     file_bytes: u64,
     owner: u64,
+    is_thrifty: AtomicBool,
     /// Held while the manifest is replaced, which waits for syncs.
     committing: Mutex<()>,
     newest: Mutex<Snapshot>,
@@ -83,6 +85,7 @@ impl Engine {
             folder,
             file_bytes: options.file_bytes,
             owner: options.owner,
+            is_thrifty: false.into(),
             committing: Mutex::default(),
             newest: Mutex::new(Snapshot::new(shards)),
             compactions: Mutex::default(),
@@ -105,7 +108,7 @@ impl Engine {
         let holes = self.plan_clearing(batch)?;
         let starts = Vec::from_iter(self.snapshot().shards.0.iter().map(|it| it.from.clone()));
         let mut starts = starts.iter().peekable();
-        let mut writer = Writer::new(&self.folder, false, self.file_bytes);
+        let mut writer = Writer::new(&self.folder, None, self.file_bytes);
         for (key, value) in batch.sorted() {
             while starts.next_if(|start| start[..] <= *key).is_some() {
                 writer.end_run();
@@ -147,6 +150,11 @@ impl Engine {
     /// Compactions drop its keys from now on, so later snapshots may have any part of it. This is not stored.
     pub fn forget(&self, space: Space) {
         self.forgotten.lock().insert(space);
+    }
+
+    /// Says whether compactions should spend time, their own and that of later reads, to save room.
+    pub fn set_thrifty(&self, is_thrifty: bool) {
+        self.is_thrifty.store(is_thrifty, Ordering::Relaxed);
     }
 
     /// Does one compaction, if any is due. Returns whether it did.
@@ -193,7 +201,9 @@ impl Engine {
         let (is_base, bytes) = (merges[0].first == 0, merges[0].bytes().max(self.file_bytes));
         let share =
             if is_base { bytes.div_ceil(bytes.div_ceil(self.file_bytes)) } else { u64::MAX };
-        let mut writer = Writer::new(&self.folder, merges[0].compresses(self.file_bytes), share);
+        let codec = if self.is_thrifty.load(Ordering::Relaxed) { Codec::Zstd } else { Codec::Lz4 };
+        let codec = merges[0].compresses(self.file_bytes).then_some(codec);
+        let mut writer = Writer::new(&self.folder, codec, share);
         let (forgotten, mut ends) = (self.forgotten.lock().clone(), vec![0]);
         for each in merges {
             let mut from = Some(Vec::new());

@@ -4,7 +4,6 @@
 //! block is listed under its last key, by a [`Handle`] that has its checksum. The manifest has the root's handle, so
 //! a block from any other file or place is noticed. A very large value is a *lone* block: just its bytes.
 
-use std::cell::RefCell;
 use std::fs;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -17,9 +16,9 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
-use zstd::bulk::Decompressor;
 
 use crate::block::{Block, take};
+use crate::codec::Codec;
 use crate::{Error, filter};
 
 const SCRUB_READ_BYTES: u64 = 1 << 20;
@@ -57,8 +56,8 @@ pub struct File {
 pub struct Handle {
     pub offset: u64,
     pub stored_bytes: usize,
-    /// Its size before compression, if it is compressed.
-    pub plain_bytes: Option<usize>,
+    /// With its size before compression.
+    pub codec: Option<(Codec, usize)>,
     pub checksum: [u8; 8],
     pub is_lone: bool,
     /// Of the file's keys and values, up to this block's last.
@@ -139,7 +138,7 @@ impl Folder {
     fn fetch(&self, id: u64, at: &Handle, window: &mut Window) -> Result<Range<usize>, Error> {
         if at.offset < window.range.start || window.range.end < at.end() {
             window.range = at.offset..window.wanted_end.max(at.end());
-            window.bytes.resize((window.range.end - at.offset) as usize, 0);
+            window.bytes = vec![0; (window.range.end - at.offset) as usize];
             self.descriptor(id)?.read_exact_at(&mut window.bytes, at.offset)?;
         }
         let start = (at.offset - window.range.start) as usize;
@@ -149,14 +148,13 @@ impl Folder {
     }
 
     fn read(&self, id: u64, at: &Handle, window: &mut Window) -> Result<Vec<u8>, Error> {
-        thread_local!(static ZSTD: RefCell<Decompressor<'static>> = RefCell::default());
         let range = self.fetch(id, at, window)?;
-        match at.plain_bytes {
+        match at.codec {
             None if range.len() == window.bytes.len() => Ok(std::mem::take(window).bytes),
             None => Ok(window.bytes[range].to_vec()),
-            Some(bytes) => ZSTD
-                .with_borrow_mut(|zstd| zstd.decompress(&window.bytes[range], bytes))
-                .map_err(|_| self.damaged(id, "cannot be decompressed")),
+            Some((codec, bytes)) => codec
+                .decompress(&window.bytes[range], bytes)
+                .ok_or_else(|| self.damaged(id, "cannot be decompressed")),
         }
     }
 

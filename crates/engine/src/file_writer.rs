@@ -6,9 +6,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use zstd::bulk::Compressor;
-
 use crate::block::{BlockBuilder, put};
+use crate::codec::Codec;
 use crate::file::{File, Folder, Handle, checksum};
 use crate::{Error, filter};
 
@@ -18,9 +17,6 @@ const BLOCK_BYTES: usize = 8 << 10;
 const LONE_BYTES_MIN: usize = 64 << 10;
 const INDEX_BLOCK_ENTRIES: usize = 32;
 const BUFFER_BYTES: usize = 256 << 10;
-const ZSTD_LEVEL: i32 = 1;
-/// A block stays plain unless compression saves this share of it.
-const SAVING_DIVISOR: usize = 8;
 
 pub struct FileWriter {
     folder: Arc<Folder>,
@@ -35,7 +31,7 @@ pub struct FileWriter {
 /// The blocks that have been written, and the lists of them that have not.
 struct Tree {
     output: BufWriter<fs::File>,
-    compressor: Option<Compressor<'static>>,
+    codec: Option<Codec>,
     offset: u64,
     total_bytes: u64,
     index: BlockBuilder,
@@ -46,13 +42,12 @@ struct Tree {
 struct Unfinished(Option<PathBuf>);
 
 impl FileWriter {
-    pub fn create(folder: &Arc<Folder>, compresses: bool) -> Result<FileWriter, Error> {
+    pub fn create(folder: &Arc<Folder>, codec: Option<Codec>) -> Result<FileWriter, Error> {
         let id = folder.new_id();
-        let compressor = compresses.then(|| Compressor::new(ZSTD_LEVEL)).transpose()?;
         let file = fs::File::create_new(folder.path_of(id))?;
         let output = BufWriter::with_capacity(BUFFER_BYTES, file);
         let (data, index, root, hashes) = Default::default();
-        let tree = Tree { output, compressor, offset: 0, total_bytes: 0, index, root };
+        let tree = Tree { output, codec, offset: 0, total_bytes: 0, index, root };
         let unfinished = Unfinished(Some(folder.path_of(id)));
         Ok(FileWriter { folder: folder.clone(), id, data, hashes, tree, unfinished })
     }
@@ -102,12 +97,9 @@ impl FileWriter {
 impl Tree {
     /// A lone block has no filter.
     fn add(&mut self, last_key: &[u8], block: &[u8], filter: Option<&[u8]>) -> Result<(), Error> {
-        let compressed = self.compressor.as_mut().map(|it| it.compress(block)).transpose()?;
-        let handle = match compressed {
-            Some(less) if less.len() < block.len() - block.len() / SAVING_DIVISOR => {
-                Handle { plain_bytes: Some(block.len()), ..self.write(&less)? }
-            }
-            _ => self.write(block)?,
+        let handle = match self.codec.and_then(|codec| codec.compress(block)) {
+            Some(less) => Handle { codec: self.codec.zip(Some(block.len())), ..self.write(&less)? },
+            None => self.write(block)?,
         };
         let mut entry = Vec::with_capacity(size_of::<Handle>() + filter.map_or(0, <[u8]>::len));
         put(&mut entry, Handle { is_lone: filter.is_none(), ..handle });
@@ -139,7 +131,7 @@ impl Tree {
         let handle = Handle {
             offset: self.offset,
             stored_bytes: stored.len(),
-            plain_bytes: None,
+            codec: None,
             checksum: checksum(stored),
             is_lone: false,
             total_bytes: self.total_bytes,

@@ -7,7 +7,7 @@
 //!
 //! - `shards`, `manifest`: which files hold which keys, and how that is stored.
 //! - `policy`: what to compact. `engine`: carrying out flushes and compactions.
-//! - `file`, `block`, `filter`, `file_writer`: one sorted file (journal/decisions/280-sorted-files.md).
+//! - `file`, `block`, `filter`, `codec`, `file_writer`: one sorted file (journal/decisions/280-sorted-files.md).
 //! - `writer`, `cursor`, `merge`, `gaps`, `snapshot`: writing and reading. `keys`: spaces and long keys.
 //!
 //! Invariants:
@@ -21,6 +21,7 @@
 
 mod batch;
 mod block;
+mod codec;
 mod cursor;
 mod engine;
 mod error;

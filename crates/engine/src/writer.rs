@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use crate::Error;
+use crate::codec::Codec;
 use crate::file::Folder;
 use crate::file_writer::FileWriter;
 use crate::keys::successor;
@@ -11,7 +12,7 @@ use crate::shards::{Extent, Run};
 /// Whatever it has written is deleted, unless a manifest comes to list it.
 pub struct Writer {
     folder: Arc<Folder>,
-    compresses: bool,
+    codec: Option<Codec>,
     file_bytes: u64,
     file: Option<FileWriter>,
     /// Of the unfinished file.
@@ -23,10 +24,10 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub fn new(folder: &Arc<Folder>, compresses: bool, file_bytes: u64) -> Writer {
+    pub fn new(folder: &Arc<Folder>, codec: Option<Codec>, file_bytes: u64) -> Writer {
         let (folder, (file, extents, extent, last_key, runs)) =
             (folder.clone(), Default::default());
-        Writer { folder, compresses, file_bytes, file, extents, extent, last_key, runs }
+        Writer { folder, codec, file_bytes, file, extents, extent, last_key, runs }
     }
 
     /// With `None` it deletes the key.
@@ -39,7 +40,7 @@ impl Writer {
         key.clone_into(&mut self.last_key);
         let file = match &mut self.file {
             Some(file) => file,
-            none => none.insert(FileWriter::create(&self.folder, self.compresses)?),
+            none => none.insert(FileWriter::create(&self.folder, self.codec)?),
         };
         file.add(key, value)?;
         if file.bytes() >= self.file_bytes { self.end_file() } else { Ok(()) }

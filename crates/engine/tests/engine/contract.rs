@@ -62,6 +62,7 @@ fn both_bases_agree_with_a_map_and_old_copies_stay_as_they_were() {
                 };
             }
             engine.flush(&mut batch).unwrap();
+            engine.set_thrifty(random.bool());
             ledger::compact(&engine).unwrap();
             let on_disk = engine.snapshot().base(space(1), |error| panic!("{error}"));
             copies.extend([(on_disk, model.clone()), (Arc::new(memory.clone()), model.clone())]);

@@ -33,6 +33,8 @@ const FILES_PER_DISK_MIN: u64 = 128;
 const FILE_BYTES_MIN: u64 = 1 << 20;
 /// A flush leaves this much for the log, which would otherwise find the disk full for a moment.
 const SPARED_BYTES: u64 = 1 << 20;
+/// With less room than this, the engine compresses harder.
+const FREE_PER_STORED_BYTE: u64 = 4;
 
 /// Clones refer to the same store. Only one of them may write.
 #[derive(Clone)]
@@ -81,6 +83,7 @@ impl DiskStore {
     /// Returns whether readers still hold old files.
     fn note_change(&self) -> bool {
         let are_some_held = self.bases.refresh();
+        self.engine.set_thrifty(self.free_bytes() < FREE_PER_STORED_BYTE * self.disk_bytes());
         self.meters.measure_store(self.disk_bytes(), self.engine.written_bytes());
         are_some_held
     }
