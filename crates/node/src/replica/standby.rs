@@ -86,8 +86,10 @@ impl Input {
             }
             Input::Command { command, .. } => !matches!(command, Command::Backup(_)),
             Input::Message { .. }
+            | Input::Verdict { .. }
             | Input::Synced(_)
             | Input::Stepped(_)
+            | Input::Throttle(..)
             | Input::Stored(_)
             | Input::Acknowledged { .. } => true,
             _ => false,

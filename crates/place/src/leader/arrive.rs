@@ -1,11 +1,9 @@
 //! The destination's end of a handoff: deciding one verdict for each offer, and committing the verdict
 //! before sending it.
 
-use std::time::Duration;
-
 use waypoint_machine::RefusalReason;
 
-use super::admission::is_crowded;
+use super::admission::{is_crowded, weight};
 use super::draft::Held;
 use super::{Input, Leader};
 use crate::common::version::Options;
@@ -17,8 +15,8 @@ use crate::ids::{Era, Sequence};
 use crate::record::{Change, Lifecycle};
 use crate::state::State;
 
-/// How long an arrival's record waits for the step that a worker is finishing, so that the hop takes only one commit.
-const STEP_PATIENCE: Duration = Duration::from_millis(8);
+/// The source of a larger cargo should free its memory at once.
+const UNAWAITED_BYTES_MAX: usize = 32 << 10;
 
 /// What this place remembers about the offer with the message's sequence number.
 pub(super) fn known(state: &State, message: &Message) -> Option<Known> {
@@ -33,6 +31,17 @@ pub(super) fn inbound<'a>(state: &'a State, offer: &Message) -> Option<&'a Inbou
 
 pub(super) fn answer(to: &Message, body: Body) -> Message {
     Message { from: to.to, to: to.from, sequence: to.sequence, body, options: Options }
+}
+
+/// See [`Advice::unawaited_weight`].
+fn unawaited_weight(offer: &Message) -> Option<u8> {
+    let Body::Offer { cargo, .. } = &offer.body else { return None };
+    let size_bytes = Some(cargo.size_bytes()).filter(|it| *it <= UNAWAITED_BYTES_MAX)?;
+    match cargo {
+        Cargo::Agent(it) if !it.may_be_awaited() => weight(size_bytes).try_into().ok(),
+        Cargo::Letter(it) if matches!(**it, Letter::Posts(_) | Letter::Wakeup { .. }) => Some(0),
+        _ => None,
+    }
 }
 
 impl Leader {
@@ -124,6 +133,7 @@ impl Leader {
         let advice = Advice {
             is_crowded: is_crowded(self.draft.state()),
             free_mib: self.copier.free_mib,
+            unawaited_weight: unawaited_weight(offer).filter(|_| verdict == Verdict::Accepted),
             ..Advice::default()
         };
         self.draft.hold(Held::Verdict(answer(offer, Body::Verdict { verdict, advice })));
@@ -134,6 +144,18 @@ impl Leader {
             (CargoKind::Letter, _) => counters.letters += 1,
             (CargoKind::Launch, _) => {}
         }
+    }
+
+    /// Decides a hop whose step has begun (`schedule/arrivals.rs`), and returns whether this has accepted it.
+    pub(super) fn decide_after_step(&mut self, context: Context<'_>, offer: &Message) -> bool {
+        self.scanned_offers.remove(&(offer.from, offer.sequence));
+        let Body::Offer { floor, .. } = offer.body else { return false };
+        if self.is_halted() || self.is_audited || !self.is_undecided(offer) {
+            return false;
+        }
+        let verdict = self.judge(context, offer, CargoKind::Hop);
+        self.record_verdict(offer, floor, CargoKind::Hop, verdict);
+        verdict == Verdict::Accepted
     }
 
     /// Decides an offer that has reached the front of the input queue.
@@ -189,16 +211,19 @@ impl Leader {
             let Some(admitted) = admitted else { return };
             verdict = admitted;
         }
-        let due = self.draft.due();
+        if let Body::Offer { cargo: Cargo::Agent(traveller), .. } = &message.body
+            && verdict == Verdict::Accepted
+            && self.expects_worker(context, &traveller.terms.launch)
+        {
+            let resident = traveller.clone().arrive(message.from);
+            return self.run_before_verdict(context, message, resident);
+        }
         self.record_verdict(&message, floor, counted_as, verdict);
         match message.body {
             // A letter that is refused is read all the same, without its bulk.
             _ if verdict != Verdict::Accepted && kind != CargoKind::Letter => {}
             Body::Offer { cargo: Cargo::Agent(traveller), .. } => {
-                let is_paused = self.receive_agent(context, traveller.arrive(message.from));
-                if is_paused {
-                    self.draft.put_off(due, context.now + STEP_PATIENCE);
-                }
+                self.receive_agent(context, traveller.arrive(message.from))
             }
             Body::Offer { cargo: Cargo::Launch(claimed), .. } => {
                 self.draft.change(Change::Clock(self.clock.now()));

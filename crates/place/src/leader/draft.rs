@@ -61,9 +61,10 @@ pub enum Held {
 #[derive(Default)]
 struct Record {
     changes: Vec<Change>,
-    /// The deltas that are stored instead of some of the changes, by position. The leader applies the
-    /// original changes, so that it need not rebuild an image that it already has.
-    deltas: BTreeMap<usize, Change>,
+    writer: stored::Writer,
+    /// The positions of the changes that are stored as deltas. The leader applies the original changes, so that it
+    /// need not rebuild an image that it already has.
+    deltas: SmallVec<[usize; 2]>,
     /// The size of the original changes, which measures the work of applying them.
     bytes: usize,
     /// Sorted, and nearly always one.
@@ -78,9 +79,9 @@ struct Record {
 
 impl Record {
     fn encode(&mut self, version: u8) -> Bytes {
-        let mut changes: SmallVec<[&mut Change; 16]> = self.changes.iter_mut().collect();
-        self.deltas.iter_mut().for_each(|(at, resident_delta)| changes[*at] = resident_delta);
-        stored::encode(version, &self.programs, &mut changes)
+        let changes = self.changes.iter().enumerate();
+        let whole = changes.filter(|(at, _)| self.deltas.binary_search(at).is_err());
+        std::mem::take(&mut self.writer).finish(version, &self.programs, whole.map(|it| it.1))
     }
 }
 
@@ -102,6 +103,8 @@ pub struct Draft {
     /// See [`Draft::can_answer`].
     pub roomy_bytes_max: u64,
     pub rests: Rests,
+    /// The owners that take no step for now. See `schedule/cost.rs`.
+    pub throttled: Vec<Tenant>,
     pub recent_writes: RecentWrites,
 }
 
@@ -120,6 +123,7 @@ impl Draft {
             step_bytes_max: usize::MAX,
             roomy_bytes_max: u64::MAX,
             rests: Rests::default(),
+            throttled: Vec::new(),
             recent_writes: RecentWrites::default(),
         }
     }
@@ -197,6 +201,7 @@ impl Draft {
 
     pub fn has_room_for(&self, tenant: Tenant) -> bool {
         self.step_bytes.get(&tenant).is_none_or(|bytes| *bytes < self.step_bytes_max)
+            && !self.throttled.contains(&tenant.owner())
     }
 
     pub fn starting_agents(&self) -> &OwnerCounts {
@@ -231,16 +236,6 @@ impl Draft {
         }
     }
 
-    /// When the open record must be proposed, if it has anything in it.
-    pub fn due(&self) -> Option<Moment> {
-        self.due
-    }
-
-    /// Lets what was added since the record was due at `earlier` wait until `latest`, for more to share the record.
-    pub fn put_off(&mut self, earlier: Option<Moment>, latest: Moment) {
-        self.due = Some(earlier.map_or(latest, |due| due.min(latest)));
-    }
-
     /// Switches the place to the cluster's version, unless it has that already.
     pub fn raise_version(&mut self, version: u8) {
         if self.state.version < version {
@@ -268,8 +263,15 @@ impl Draft {
             && let Some(earlier) = self.state.residents.get(*id)
             && let Some(resident_delta) = ResidentDelta::between(earlier, resident)
         {
-            let put_delta = Change::PutDelta { id: *id, resident_delta: Box::new(resident_delta) };
-            self.open.deltas.insert(self.open.changes.len(), put_delta);
+            let resident_delta = Box::new(resident_delta);
+            self.open.writer.push(&mut Change::PutDelta { id: *id, resident_delta });
+            self.open.deltas.push(self.open.changes.len());
+        } else {
+            self.open.writer.push(&mut change);
+        }
+        if let Change::Put { resident, .. } = &mut change {
+            // Otherwise each state would copy the resident to set this.
+            Arc::make_mut(resident).since = Some(self.state.clock);
         }
         self.open.bytes += change.size_bytes();
         let (row, version) = (self.recent_writes.row_of(&change), self.tables().version());
