@@ -111,7 +111,7 @@ impl ClusterMap {
             }
         }
         let first_slots = self.first_slots();
-        for (place, cost) in leading {
+        for (place, cost) in leading.into_iter().filter(|(it, _)| !self.spans_regions(*it)) {
             let Some(entry) = self.places.get(place.0 as usize) else { continue };
             for (slot, &node) in entry.replicas.iter().enumerate() {
                 let Some(host) = hosts.get_mut(&*self.nodes[node.0 as usize].host) else {

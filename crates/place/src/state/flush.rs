@@ -50,29 +50,7 @@ impl State {
         QueuedLaunch => queue.waiting,
     }
 
-    /// About how much memory the state takes. Replicas differ in this.
-    pub fn memory_bytes(&self) -> u64 {
-        if self.backup.loading_bytes() > 0 {
-            return self.loaded_pages().memory_bytes();
-        }
-        let of_homes: u64 = self.homes.values().map(Home::size_bytes).sum();
-        let flushable = self.tables.size_bytes() + self.residents.parked.bytes.total() + of_homes;
-        let in_memory = self.tables.memory_bytes() + self.weight().memory_bytes;
-        self.size_bytes().saturating_sub(flushable) + in_memory
-    }
-
-    /// About how much memory a flush would free. Replicas differ in this.
-    pub fn unflushed_bytes(&self) -> u64 {
-        self.tables.unflushed_bytes() + self.weight().unflushed_bytes
-    }
-
-    /// The size of the large values that are in constant use. Like the header, each flush may write them again.
-    pub fn busy_bytes(&self) -> u64 {
-        let weight = self.weight();
-        weight.memory_bytes.saturating_sub(weight.unflushed_bytes)
-    }
-
-    fn weight(&self) -> Weight {
+    pub(super) fn weigh_collections(&self) -> Weight {
         let own = self.own_collections().map(|(_, it)| it.weight());
         own.chain(self.stored_homes().chain(&self.storage.dropped_homes).map(Home::weight)).sum()
     }
@@ -82,7 +60,14 @@ impl State {
         self.storage.base.clone()
     }
 
-    /// Gives each key that has changed since the last flush.
+    /// The prefixes of the keys that have been dropped since the last flush. A flush deletes those first.
+    pub fn cleared_prefixes(&self) -> Vec<Vec<u8>> {
+        let of_collections =
+            self.collections().flat_map(|(prefix, it)| it.cleared_prefixes(prefix));
+        self.tables.cleared_prefixes().chain(of_collections).collect()
+    }
+
+    /// Gives each other key that has changed since the last flush.
     pub fn flush(&self, set: &mut Setter<'_>) {
         let mut header = self.clone();
         let tables = std::mem::take(&mut header.tables);
@@ -130,8 +115,7 @@ impl State {
     }
 
     pub(super) fn drop_home(&mut self, mut home: Home) {
-        let count = home.size_bytes() / crate::common::sizes::OUTCOME as u64;
-        home.maps_mut().for_each(|(_, map)| map.drop_all(count));
+        home.maps_mut().for_each(|(_, map)| map.drop_all());
         self.storage.dropped_homes.push(home);
     }
 
