@@ -148,3 +148,7 @@ pub use waypoint_map::{
     NodeEntry, NodeId, PlaceEntry, SlotAssignment, Stage,
 };
 pub use waypoint_map::{Backup, BackupEdit, Role as TokenRole, TokenTerms};
+
+/// An experiment's setting.
+#[macro_export]
+macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::OnceLock<Option<usize>> = std::sync::OnceLock::new(); V.get_or_init(|| std::env::var($n).ok().map(|it| it.parse().unwrap())).unwrap_or($d) }} }

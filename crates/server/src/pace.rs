@@ -63,9 +63,9 @@ impl Pace {
         let window = now - self.window_began_at;
         if window >= self.busy_round * ROUNDS_PER_WINDOW {
             let rounds = window.div_duration_f64(self.busy_round) as usize;
-            self.is_busy = self.window_items / rounds >= BUSY_ITEMS_PER_ROUND_MIN;
+            self.is_busy = self.window_items / rounds >= waypoint_node::knob!("I",BUSY_ITEMS_PER_ROUND_MIN);
             let peers = self.window_senders.count_ones().min(PEERS_COUNTED_MAX);
-            self.busy_round_min = BUSY_ROUND_MIN_PER_PEER * (1 + peers);
+            self.busy_round_min = Duration::from_micros(waypoint_node::knob!("R",300) as u64) * (1 + peers);
             (self.window_began_at, self.window_items, self.window_senders) = (now, 0, 0);
         }
     }

@@ -75,6 +75,7 @@ pub fn serve(
     let (settings, nodes) =
         (Settings { step_cores, ..Settings::for_cores(cores) }, nodes_on_host(cluster.map(), id));
     let settings = configuration.apply(crate::memory_limit::divide(settings, nodes, cache_bytes));
+    let settings = Settings { replica_threads: waypoint_node::knob!("T", settings.replica_threads), batch_cost_min: waypoint_node::knob!("C",32), handed_over_cost_min: waypoint_node::knob!("H",12), batch_cost_max: waypoint_node::knob!("M",512), ..settings };
     configuration.log(&settings, cores);
     let runtime = network_runtime(cores)?;
     let outcome = runtime.block_on(run(&cluster, id, &data, &settings, cores, release));
@@ -249,7 +250,7 @@ fn nodes_on_host(map: &ClusterMap, id: NodeId) -> usize {
 
 /// With a core or two to itself, a node does its networking on the thread that called `serve`.
 fn network_runtime(cores: usize) -> io::Result<Runtime> {
-    match cores.div_ceil(2).min(NETWORK_THREADS_MAX) {
+    match cores.div_ceil(2).min(waypoint_node::knob!("N",NETWORK_THREADS_MAX)) {
         1 => runtime::Builder::new_current_thread().enable_all().build(),
         threads => runtime::Builder::new_multi_thread()
             .worker_threads(threads)

@@ -26,7 +26,7 @@ impl Node {
         };
         let bytes = entries.iter().map(Entry::size_bytes).sum();
         let standby = self.scheduler.standby(group).filter(|standby| {
-            standby.leader == sender
+            crate::knob!("S",1) == 1 && standby.leader == sender
                 && bytes <= APPEND_BYTES_MAX
                 && entries.iter().flat_map(|it| &it.programs).all(|hash| self.code.has(*hash))
                 && standby.accepts(&message)
