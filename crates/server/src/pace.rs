@@ -3,7 +3,7 @@
 //! A round ends with a sync and with a packet to most peers, which cost about the same however
 //! little they carry. If the thread started a round for every input, it would make many small
 //! rounds, and waste the time of the log and network threads. So while the node is *busy*, which
-//! means that its peers are sending it many items, the thread sleeps between rounds and lets
+//! means that several peers are sending it many items, the thread sleeps between rounds and lets
 //! inputs accumulate. When the node is not busy, the next input starts a round at once.
 //!
 //! The pause grows with the time that commits take anyway. It is therefore a small part of a hop's
@@ -13,10 +13,8 @@ use std::time::{Duration, Instant};
 
 use waypoint_node::NodeId;
 
-/// The least time from the start of one round to the start of the next, in a node that is busy, is this for its sync
-/// and as much again for each peer that it is talking to.
-const BUSY_ROUND_MIN_PER_PEER: Duration = Duration::from_micros(300);
-const PEERS_COUNTED_MAX: u32 = 4;
+/// The least time from the start of one round to the start of the next, in a node that is busy.
+const BUSY_ROUND_MIN: Duration = Duration::from_micros(1500);
 /// A busy round lasts a fraction of the commit time, up to this limit. A commit waits for about two
 /// rounds, which is fewer than `ROUNDS_PER_COMMIT`, so rounds and commits cannot keep lengthening
 /// each other.
@@ -24,6 +22,9 @@ const BUSY_ROUND_MAX: Duration = Duration::from_millis(8);
 const ROUNDS_PER_COMMIT: u32 = 5;
 /// The node is busy only if a round of the busy length would average this many items from peers.
 const BUSY_ITEMS_PER_ROUND_MIN: usize = 16;
+/// The node is busy only if this many peers are sending. With fewer, a round makes few packets
+/// anyway.
+const BUSY_SENDERS_MIN: u32 = 4;
 const ROUNDS_PER_WINDOW: u32 = 8;
 
 pub struct Pace {
@@ -32,7 +33,6 @@ pub struct Pace {
     rounds_per_input: u32,
     round_began_at: Instant,
     busy_round: Duration,
-    busy_round_min: Duration,
     window_began_at: Instant,
     window_items: usize,
     /// One bit for each peer that has sent something. In a large cluster, several peers share a
@@ -47,8 +47,7 @@ impl Pace {
         Pace {
             rounds_per_input: if replica_threads > 1 { 2 } else { 1 },
             round_began_at: now,
-            busy_round: BUSY_ROUND_MAX,
-            busy_round_min: BUSY_ROUND_MIN_PER_PEER,
+            busy_round: BUSY_ROUND_MIN,
             window_began_at: now,
             window_items: 0,
             window_senders: 0,
@@ -57,15 +56,13 @@ impl Pace {
     }
 
     pub fn begin_round(&mut self, now: Instant, commit_time: Duration) {
-        self.busy_round =
-            (commit_time / ROUNDS_PER_COMMIT).clamp(self.busy_round_min, BUSY_ROUND_MAX);
+        self.busy_round = (commit_time / ROUNDS_PER_COMMIT).clamp(BUSY_ROUND_MIN, BUSY_ROUND_MAX);
         self.round_began_at = now;
         let window = now - self.window_began_at;
         if window >= self.busy_round * ROUNDS_PER_WINDOW {
             let rounds = window.div_duration_f64(self.busy_round) as usize;
-            self.is_busy = self.window_items / rounds >= BUSY_ITEMS_PER_ROUND_MIN;
-            let peers = self.window_senders.count_ones().min(PEERS_COUNTED_MAX);
-            self.busy_round_min = BUSY_ROUND_MIN_PER_PEER * (1 + peers);
+            self.is_busy = self.window_items / rounds >= BUSY_ITEMS_PER_ROUND_MIN
+                && self.window_senders.count_ones() >= BUSY_SENDERS_MIN;
             (self.window_began_at, self.window_items, self.window_senders) = (now, 0, 0);
         }
     }
@@ -105,7 +102,7 @@ mod tests {
     fn only_a_busy_node_pauses_and_never_when_it_has_work_due() {
         let pace = &mut Pace::new(Instant::now(), 1);
         assert_eq!(pause_after_a_while_of(5, pace), Duration::ZERO);
-        assert_eq!(pause_after_a_while_of(100, pace), Duration::from_micros(1500));
+        assert_eq!(pause_after_a_while_of(100, pace), BUSY_ROUND_MIN);
         assert_eq!(pace.pause(pace.round_began_at, Some(pace.round_began_at)), Duration::ZERO);
         assert_eq!(pause_after_a_while_of(5, pace), Duration::ZERO);
     }
