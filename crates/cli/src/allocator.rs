@@ -5,8 +5,57 @@
 //! still in the cache. It can also return the free pages that lie between blocks in use, which
 //! matters to a host that runs hundreds of nodes.
 
+use std::alloc::{GlobalAlloc, Layout};
+
+use tikv_jemallocator::Jemalloc;
+
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+static ALLOCATOR: Allocator = Allocator;
+
+/// Blocks up to this size come from the thread's own cache.
+const CACHED_BYTES_MAX: usize = 32 << 10;
+
+/// `jemalloc`, except that a small block is resized by allocating, copying and freeing. Those have fast paths, and its
+/// `realloc` has none (journal/decisions/262-the-allocator-again.md).
+struct Allocator;
+
+/// The same with the trait's own `realloc`.
+struct Copying;
+
+#[allow(unsafe_code)]
+// SAFETY: Each method passes its arguments unchanged to `Jemalloc`, under the same contract.
+unsafe impl GlobalAlloc for Copying {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        unsafe { Jemalloc.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { Jemalloc.dealloc(block, layout) }
+    }
+}
+
+#[allow(unsafe_code)]
+// SAFETY: Likewise. `Copying` and `Jemalloc` share one heap, so either may resize a block from the other.
+unsafe impl GlobalAlloc for Allocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        unsafe { Jemalloc.alloc(layout) }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        unsafe { Jemalloc.alloc_zeroed(layout) }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { Jemalloc.dealloc(block, layout) }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
+        match layout.size().max(bytes) <= CACHED_BYTES_MAX {
+            true => unsafe { Copying.realloc(block, layout, bytes) },
+            false => unsafe { Jemalloc.realloc(block, layout, bytes) },
+        }
+    }
+}
 
 // Huge pages are off. On two cores they made a hop take 135 to 141 µs of CPU instead of 162 to 180,
 // in two pairs of short nights on a busy machine (journal/decisions/110-replicas-on-any-thread.md). They are
@@ -16,6 +65,8 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 /// Without a background thread, free memory is returned only while the process allocates, so an
 /// idle node would keep its peak. Transparent huge pages would keep 2 MiB resident for one block.
 /// Free pages are kept for 2 s and not 10, in which a node that moves large values frees a gigabyte.
+/// With an arena for each thread, one would return pages to the system while another took new ones. A thread's cache is
+/// trimmed after each 2 MiB that it allocates, and not after every few images.
 /// The environment variable `_RJEM_MALLOC_CONF` overrides these settings.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
@@ -23,4 +74,5 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 // pointer to a string that ends with a zero byte.
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static SETTINGS: &u8 =
-    &b"background_thread:true,max_background_threads:1,thp:never,dirty_decay_ms:2000\0"[0];
+    &b"background_thread:true,max_background_threads:1,thp:never,dirty_decay_ms:2000,\
+       narenas:4,tcache_gc_incr_bytes:2097152\0"[0];
