@@ -29,7 +29,11 @@ pub struct Encoded {
 
 impl Encoded {
     pub fn of(mut packet: Packet) -> Encoded {
-        let (mut slots, mut bodies, mut slot) = (Vec::new(), Vec::new(), 0u32);
+        let (mut slots, mut bodies, mut slot) = (
+            Vec::with_capacity(packet.item_count()),
+            Vec::with_capacity(packet.item_count()),
+            0u32,
+        );
         visit_strings(&mut packet, |string| {
             if string.len() >= BODY_BYTES_MIN {
                 slots.push(slot);

@@ -275,7 +275,7 @@ pub enum Item {
     /// Tells the coordinator that agents keep queueing at the sender.
     Strained,
     WantReport,
-    Report(Report),
+    Report(Box<Report>),
     /// The only answer that a removed node gets.
     Removed,
 
@@ -504,7 +504,8 @@ impl Packet {
     /// Appends the encoded packet to the buffer.
     pub fn encode_into(&self, buffer: &mut Vec<u8>) {
         buffer.push(PROTOCOL_VERSION);
-        postcard::to_io(self, buffer).expect("writing to a vector cannot fail");
+        *buffer = postcard::to_extend(self, std::mem::take(buffer))
+            .expect("writing to a vector cannot fail");
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Packet, MalformedPacket> {

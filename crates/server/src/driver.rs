@@ -33,6 +33,7 @@ use crate::set_aside::set_aside;
 use crate::store::StoreThreads;
 use crate::transport::{Event, Transport};
 use crate::uptimes::UptimeWriter;
+use crate::usage::process_cpu_time;
 
 /// Bounds a round, so that a flood of inputs cannot delay the node's pings and acknowledgements.
 const INPUTS_PER_ADVANCE_MAX: usize = 1024;
@@ -232,7 +233,7 @@ impl Driver {
                 self.node.handle_suspended(began, due.elapsed(), was_paused);
             }
             self.keepalive.begin_round(|| self.node.pings());
-            self.pace.begin_round(Instant::now(), self.node.commit_time());
+            self.pace.begin_round(Instant::now(), self.node.commit_time(), process_cpu_time);
             let now = self.clock.now();
             let mut moment = began.moment;
             for input in batch.drain(..) {

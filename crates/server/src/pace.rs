@@ -8,6 +8,8 @@
 //!
 //! The pause grows with the time that commits take anyway. It is therefore a small part of a hop's
 //! latency in a busy cluster, and adds nothing in a quiet one.
+//!
+//! With few peers a pause saves less, so such a node pauses only briefly, and only while it is using most of its cores.
 
 use std::time::{Duration, Instant};
 
@@ -22,15 +24,18 @@ const BUSY_ROUND_MAX: Duration = Duration::from_millis(8);
 const ROUNDS_PER_COMMIT: u32 = 5;
 /// The node is busy only if a round of the busy length would average this many items from peers.
 const BUSY_ITEMS_PER_ROUND_MIN: usize = 16;
-/// The node is busy only if this many peers are sending. With fewer, a round makes few packets
-/// anyway.
-const BUSY_SENDERS_MIN: u32 = 4;
+/// With fewer peers than this sending, a round makes few packets anyway.
+const MANY_SENDERS_MIN: u32 = 4;
+const BUSY_ROUND_WITH_FEW_SENDERS: Duration = Duration::from_micros(1000);
 const ROUNDS_PER_WINDOW: u32 = 8;
 
 pub struct Pace {
     /// How many rounds an input takes to become outputs: two if other threads run the replicas, because
     /// their results wait for the next round. The rounds are shorter in proportion.
     rounds_per_input: u32,
+    cores: u32,
+    window_began_at_cpu: Duration,
+    has_many_senders: bool,
     round_began_at: Instant,
     busy_round: Duration,
     window_began_at: Instant,
@@ -43,8 +48,11 @@ pub struct Pace {
 }
 
 impl Pace {
-    pub fn new(now: Instant, replica_threads: usize) -> Pace {
+    pub fn new(now: Instant, replica_threads: usize, cores: usize) -> Pace {
         Pace {
+            cores: cores as u32,
+            window_began_at_cpu: Duration::ZERO,
+            has_many_senders: false,
             rounds_per_input: if replica_threads > 1 { 2 } else { 1 },
             round_began_at: now,
             busy_round: BUSY_ROUND_MIN,
@@ -55,14 +63,24 @@ impl Pace {
         }
     }
 
-    pub fn begin_round(&mut self, now: Instant, commit_time: Duration) {
+    /// `cpu_time` gives what the whole process has used so far.
+    pub fn begin_round(
+        &mut self,
+        now: Instant,
+        commit_time: Duration,
+        cpu_time: impl FnOnce() -> Duration,
+    ) {
         self.busy_round = (commit_time / ROUNDS_PER_COMMIT).clamp(BUSY_ROUND_MIN, BUSY_ROUND_MAX);
         self.round_began_at = now;
         let window = now - self.window_began_at;
         if window >= self.busy_round * ROUNDS_PER_WINDOW {
             let rounds = window.div_duration_f64(self.busy_round) as usize;
+            let cpu_before = std::mem::replace(&mut self.window_began_at_cpu, cpu_time());
+            let is_short_of_cpu =
+                self.window_began_at_cpu.saturating_sub(cpu_before) * 2 > window * self.cores;
+            self.has_many_senders = self.window_senders.count_ones() >= MANY_SENDERS_MIN;
             self.is_busy = self.window_items / rounds >= BUSY_ITEMS_PER_ROUND_MIN
-                && self.window_senders.count_ones() >= BUSY_SENDERS_MIN;
+                && (self.has_many_senders || is_short_of_cpu);
             (self.window_began_at, self.window_items, self.window_senders) = (now, 0, 0);
         }
     }
@@ -77,11 +95,9 @@ impl Pace {
     /// for nearly every millisecond. Such a timer may therefore fire one round late.
     pub fn pause(&self, now: Instant, deadline: Option<Instant>) -> Duration {
         let may_pause = self.is_busy && deadline.is_none_or(|deadline| deadline > now);
-        let due = if may_pause {
-            self.round_began_at + self.busy_round / self.rounds_per_input
-        } else {
-            now
-        };
+        let round =
+            if self.has_many_senders { self.busy_round } else { BUSY_ROUND_WITH_FEW_SENDERS };
+        let due = if may_pause { self.round_began_at + round / self.rounds_per_input } else { now };
         due.saturating_duration_since(now)
     }
 }
@@ -92,15 +108,35 @@ mod tests {
 
     fn pause_after_a_while_of(items_per_millisecond: usize, pace: &mut Pace) -> Duration {
         for round in 0..30 {
-            pace.begin_round(pace.round_began_at + Duration::from_millis(1), Duration::ZERO);
+            pace.begin_round(
+                pace.round_began_at + Duration::from_millis(1),
+                Duration::ZERO,
+                Duration::default,
+            );
             pace.count(NodeId(round % 8), items_per_millisecond);
         }
         pace.pause(pace.round_began_at, None)
     }
 
     #[test]
+    fn a_node_with_few_peers_pauses_only_while_it_uses_most_of_its_cores() {
+        let pause_when_using = |cores: u32| {
+            let (mut pace, millisecond) =
+                (Pace::new(Instant::now(), 1, 10), Duration::from_millis(1));
+            for round in 0..30 {
+                pace.begin_round(pace.round_began_at + millisecond, Duration::ZERO, || {
+                    millisecond * round * cores
+                });
+                pace.count(NodeId(round % 2), 100);
+            }
+            pace.pause(pace.round_began_at, None)
+        };
+        assert_eq!([4, 6].map(pause_when_using), [Duration::ZERO, BUSY_ROUND_WITH_FEW_SENDERS]);
+    }
+
+    #[test]
     fn only_a_busy_node_pauses_and_never_when_it_has_work_due() {
-        let pace = &mut Pace::new(Instant::now(), 1);
+        let pace = &mut Pace::new(Instant::now(), 1, 1);
         assert_eq!(pause_after_a_while_of(5, pace), Duration::ZERO);
         assert_eq!(pause_after_a_while_of(100, pace), BUSY_ROUND_MIN);
         assert_eq!(pace.pause(pace.round_began_at, Some(pace.round_began_at)), Duration::ZERO);

@@ -57,7 +57,7 @@ impl Meters {
     }
 
     pub fn usage(&self, traffic: Traffic) -> Usage {
-        let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        let cpu = process_cpu_time();
         Usage {
             cpu_micros: cpu.as_micros() as u64,
             memory_bytes: process_status_bytes("VmRSS:").unwrap_or(0),
@@ -86,4 +86,8 @@ fn process_status_bytes(label: &str) -> Option<u64> {
     let line = status.lines().find_map(|line| line.strip_prefix(label))?;
     let kibibytes: u64 = line.split_whitespace().next()?.parse().ok()?;
     Some(kibibytes * 1024)
+}
+
+pub fn process_cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default()
 }

@@ -171,7 +171,7 @@ impl Node {
             is_short_of_disk: self.room != Room::Plenty || self.account().is_disk_tight(),
             work: self.work(),
         };
-        self.send_once_synced(self.writer.latest(), from, Item::Report(report));
+        self.send_once_synced(self.writer.latest(), from, Item::Report(Box::new(report)));
     }
 
     pub(super) fn handle_report(&mut self, from: NodeId, report: Report) {

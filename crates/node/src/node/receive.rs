@@ -267,7 +267,7 @@ impl Node {
             Item::WantSurvey => self.handle_want_survey(),
             Item::Strained => self.handle_strained(),
             Item::WantReport => self.handle_want_report(from),
-            Item::Report(report) => self.handle_report(from, report),
+            Item::Report(report) => self.handle_report(from, *report),
             Item::Removed => self.learn_removals(&[self.me]),
             Item::PathPong { padding, .. } if !padding.is_empty() => self.handle_padded_pong(from),
             Item::PathPing { .. } | Item::PathPong { .. } => {}

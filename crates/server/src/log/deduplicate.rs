@@ -14,6 +14,7 @@
 //! Any thread may deduplicate, so a segment may be freed and overwritten while it is being read. Its
 //! number is never used again, and the log's thread checks those numbers before it writes a draft.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -38,6 +39,10 @@ const LOOK_BACK_BYTES: usize = 4 * STRIDE_BYTES;
 /// cache.
 const FIRST_READ_BYTES: usize = 8 << 10;
 const READ_BYTES_MAX: usize = 64 << 10;
+
+thread_local! {
+    static READ_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// Describes how to rebuild a deduplicated value. It is stored first, and is followed by all the
 /// bytes that no reference covers.
@@ -92,7 +97,7 @@ impl Deduplicator {
     /// the anchors of the bytes that remain, with offsets from the start of the draft's values.
     pub fn deduplicate(&self, draft: &mut Draft, entry_bytes_min: usize) -> Vec<Anchor> {
         let referable = self.0.lock().clone();
-        let (mut anchors, mut offset, mut buffer) = (Vec::new(), 0, Vec::new());
+        let (mut anchors, mut offset, mut buffer) = (Vec::new(), 0, READ_BUFFER.take());
         let puts = draft.changes.iter_mut().filter(|change| change.value().is_some());
         for (change, parts) in puts.zip(draft.parts.as_chunks_mut::<2>().0) {
             if let Change::Put { key, value } = *change
@@ -113,6 +118,7 @@ impl Deduplicator {
             }
             offset += parts[0].len() + parts[1].len();
         }
+        READ_BUFFER.set(buffer);
         anchors
     }
 }
