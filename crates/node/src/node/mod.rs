@@ -139,6 +139,7 @@ pub struct Node {
     balancer: Balancer,
     strain: strain::Strain,
     load: crate::load::LoadLimit,
+    fairness: crate::fairness::Fairness,
     counters: Counters,
     history: History,
 }
@@ -228,6 +229,7 @@ impl Node {
             balancer: Balancer::default(),
             strain: Default::default(),
             load: Default::default(),
+            fairness: Default::default(),
             counters: Counters::default(),
             history: History::new(now),
             configured: settings.clone(),
@@ -312,6 +314,7 @@ impl Node {
     /// Reports that every batch up to and including this one is on disk.
     pub fn handle_synced(&mut self, now: Now, number: WriteNumber) {
         self.handle_disk_progress(now);
+        self.load.note_synced(now.moment, number);
         self.bookmarks.handle_synced(number);
         self.outputs.push(Output::Bookmark(self.bookmarks.synced()));
         for held in self.writer.handle_synced(number) {
