@@ -5,57 +5,8 @@
 //! still in the cache. It can also return the free pages that lie between blocks in use, which
 //! matters to a host that runs hundreds of nodes.
 
-use std::alloc::{GlobalAlloc, Layout};
-
-use tikv_jemallocator::Jemalloc;
-
 #[global_allocator]
-static ALLOCATOR: Allocator = Allocator;
-
-/// Blocks up to this size come from the thread's own cache.
-const CACHED_BYTES_MAX: usize = 32 << 10;
-
-/// `jemalloc`, except that a small block is resized by allocating, copying and freeing. Those have fast paths, and its
-/// `realloc` has none (journal/decisions/262-the-allocator-again.md).
-struct Allocator;
-
-/// The same with the trait's own `realloc`.
-struct Copying;
-
-#[allow(unsafe_code)]
-// SAFETY: Each method passes its arguments unchanged to `Jemalloc`, under the same contract.
-unsafe impl GlobalAlloc for Copying {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unsafe { Jemalloc.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unsafe { Jemalloc.dealloc(block, layout) }
-    }
-}
-
-#[allow(unsafe_code)]
-// SAFETY: Likewise. `Copying` and `Jemalloc` share one heap, so either may resize a block from the other.
-unsafe impl GlobalAlloc for Allocator {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unsafe { Jemalloc.alloc(layout) }
-    }
-
-    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unsafe { Jemalloc.alloc_zeroed(layout) }
-    }
-
-    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unsafe { Jemalloc.dealloc(block, layout) }
-    }
-
-    unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
-        match layout.size().max(bytes) <= CACHED_BYTES_MAX {
-            true => unsafe { Copying.realloc(block, layout, bytes) },
-            false => unsafe { Jemalloc.realloc(block, layout, bytes) },
-        }
-    }
-}
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 // Huge pages are off. On two cores they made a hop take 135 to 141 µs of CPU instead of 162 to 180,
 // in two pairs of short nights on a busy machine (journal/decisions/110-replicas-on-any-thread.md). They are

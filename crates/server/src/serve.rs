@@ -36,8 +36,6 @@ use crate::watermark::WatermarkFile;
 
 /// With 32 cores, twice as many were no faster. One connection can use only one of them at a time.
 const NETWORK_THREADS_MAX: usize = 4;
-/// Threads that share a runtime wake each other, so each that is not needed costs CPU.
-const CORES_PER_TRANSPORT_THREAD: usize = 5;
 /// Nodes that share a machine are not equally busy. So each may run steps on twice its share, or on this many cores.
 const BORROWED_CORES_MIN: usize = 8;
 /// After a reboot or a move, a cluster's only node keeps its clients waiting for this long. Its
@@ -188,12 +186,9 @@ fn assemble(
     // The ports open only now, so that peers and clients turn elsewhere while a long log is read.
     let (inbox, meters) = (Arc::new(Inbox::default()), Arc::clone(&store.meters));
     let sink = Arc::clone(&inbox);
-    let runtime = transport_runtime(cores)?;
-    let entered = runtime.enter();
     let transport = Arc::new(Transport::start(cluster, id, settings.dead_after, move |event| {
         sink.push(Input::Transport(event))
     })?);
-    drop(entered);
     let api = Api::bind(cluster, id)?;
     let handle = NodeHandle::new(Parts {
         id,
@@ -262,16 +257,4 @@ fn network_runtime(cores: usize) -> io::Result<Runtime> {
             .enable_all()
             .build(),
     }
-}
-
-/// A larger node gives its peers threads of their own, so that no packet waits while a client's request is parsed.
-/// They last as long as the process.
-fn transport_runtime(cores: usize) -> io::Result<runtime::Handle> {
-    if cores <= 2 {
-        return Ok(runtime::Handle::current());
-    }
-    let threads = cores.div_ceil(CORES_PER_TRANSPORT_THREAD).min(NETWORK_THREADS_MAX);
-    let mut builder = runtime::Builder::new_multi_thread();
-    let runtime = builder.worker_threads(threads).thread_name("transport").enable_all().build()?;
-    Ok(Box::leak(Box::new(runtime)).handle().clone())
 }
