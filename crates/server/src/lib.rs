@@ -45,6 +45,7 @@
 //! - `crates/server/console/`: The web console (`docs/console.md`): plain ES modules and CSS, which `http/console.rs`
 //!   builds into the binary. `main.js` chooses a page, `feed.js` polls the API, and `dom.js` draws.
 
+macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::OnceLock<Option<usize>> = std::sync::OnceLock::new(); V.get_or_init(|| std::env::var($n).ok().map(|it| it.parse().unwrap())).unwrap_or($d) }} }
 mod backstop;
 mod bookmark;
 mod clock;

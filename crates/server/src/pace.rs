@@ -96,7 +96,7 @@ impl Pace {
     pub fn pause(&self, now: Instant, deadline: Option<Instant>) -> Duration {
         let may_pause = self.is_busy && deadline.is_none_or(|deadline| deadline > now);
         let round =
-            if self.has_many_senders { self.busy_round } else { BUSY_ROUND_WITH_FEW_SENDERS };
+            if self.has_many_senders { self.busy_round } else { Duration::from_micros(knob!("R",1000) as u64) };
         let due = if may_pause { self.round_began_at + round / self.rounds_per_input } else { now };
         due.saturating_duration_since(now)
     }

@@ -77,6 +77,7 @@ pub fn serve(
     let (settings, nodes) =
         (Settings { step_cores, ..Settings::for_cores(cores) }, nodes_on_host(cluster.map(), id));
     let settings = configuration.apply(crate::memory_limit::divide(settings, nodes, cache_bytes));
+    let settings = Settings { replica_threads: knob!("T", settings.replica_threads), batch_cost_min: knob!("C",32), handed_over_cost_min: knob!("H",12), batch_cost_max: knob!("M",512), ..settings };
     configuration.log(&settings, cores);
     let runtime = network_runtime(cores)?;
     let outcome = runtime.block_on(run(&cluster, id, &data, &settings, cores, release));
@@ -267,11 +268,11 @@ fn network_runtime(cores: usize) -> io::Result<Runtime> {
 /// A larger node gives its peers threads of their own, so that no packet waits while a client's request is parsed.
 /// They last as long as the process.
 fn transport_runtime(cores: usize) -> io::Result<runtime::Handle> {
-    if cores <= 2 {
+    if cores <= 2 || knob!("N",1) == 0 {
         return Ok(runtime::Handle::current());
     }
     let threads = cores.div_ceil(CORES_PER_TRANSPORT_THREAD).min(NETWORK_THREADS_MAX);
     let mut builder = runtime::Builder::new_multi_thread();
-    let runtime = builder.worker_threads(threads).thread_name("transport").enable_all().build()?;
+    let runtime = builder.worker_threads(knob!("N",threads)).thread_name("transport").enable_all().build()?;
     Ok(Box::leak(Box::new(runtime)).handle().clone())
 }
