@@ -309,6 +309,18 @@ fn two_builds_of_one_source_give_the_same_modules() {
 }
 
 #[test]
+fn another_module_cannot_silently_replace_the_reader_of_a_generator_expression() {
+    let result = |main: &str| {
+        let rules =
+            ("rules.py", "def sum(items): return 'own'\ndef f(): return any(n for n in [1])");
+        result_of(&built(&[("main.py", main), rules]).unwrap())
+    };
+    assert_eq!(result("from rules import *\ndef main(): return sum(n for n in [1])"), r#""own""#);
+    let hidden = result("import rules\ndef main():\n rules.any = list\n return rules.f()");
+    assert!(hidden.contains("not supported"), "{hidden}");
+}
+
+#[test]
 fn a_package_reads_its_own_files_by_path_and_nothing_else() {
     let result = |expression: &str| {
         let package = format!(

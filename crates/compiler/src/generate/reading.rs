@@ -18,6 +18,19 @@ enum Reader<'a> {
     Search(bool),
 }
 
+impl Reader<'_> {
+    fn name(self) -> &'static str {
+        match self {
+            Reader::List => "list",
+            Reader::Set => "set",
+            Reader::Dict(..) => "dict",
+            Reader::Sum => "sum",
+            Reader::Search(true) => "any",
+            Reader::Search(false) => "all",
+        }
+    }
+}
+
 impl<'a> Generator<'a, '_> {
     /// Writes the call if it is one of these, and says whether it was.
     pub fn reading_call(&mut self, call: &'a ast::ExprCall) -> bool {
@@ -47,13 +60,17 @@ impl<'a> Generator<'a, '_> {
             }
             _ => return self.joining_call(&call.func, source),
         };
+        // A module's constants say which builtins another module must not hide from it.
+        self.expression(&call.func);
+        self.emit(Op::Pop);
         self.read(source, reader);
         true
     }
 
-    /// The text of `eval` and the body of a class may find other things under the names of builtins.
+    /// A module with `import *` or `globals()`, the text of `eval`, and the body of a class may find other things under the names of builtins.
     fn has_plain_builtins(&self) -> bool {
-        self.file.mode == crate::unit::Mode::Module
+        !self.scopes.shadows_builtins
+            && self.file.mode == crate::unit::Mode::Module
             && self.scope().kind != crate::scope::ScopeKind::Class
     }
 
@@ -71,7 +88,9 @@ impl<'a> Generator<'a, '_> {
 
     fn read(&mut self, source: &'a ast::ExprGenerator, reader: Reader<'a>) {
         let parameters = Parameters { positional: 1, positional_only: 1, ..Parameters::default() };
-        self.no_defaults();
+        // This default is never used. It names the reader, so that corrected code with another cannot take a loop over.
+        self.push_names([reader.name()].into_iter());
+        self.push(Constant::None);
         self.read_at_once = Some(self.scopes.of(source));
         self.make_function(self.scopes.of(source), parameters, None, |this| {
             this.reading_loop(source, reader)

@@ -163,3 +163,9 @@ fn what_cannot_be_matched_for_certain_is_refused_with_its_frame() {
         "def main():\n    f = lambda: «1¦2\n    g = lambda: 3»\n    sleep(0)",
     );
 }
+
+#[test]
+fn a_generator_expression_keeps_its_reader() {
+    gives("[30]", "def main(): return [sum(sleep(0) or «n¦10 * n» for n in (1, 2))]");
+    refuses("has changed the call", "def main(): return [«any¦all»(sleep(0) for n in (1, 2))]");
+}
