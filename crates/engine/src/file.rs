@@ -11,7 +11,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use foldhash::HashSet;
 use foldhash::quality::FixedState;
+use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
@@ -24,12 +26,16 @@ use crate::{Error, filter};
 const SCRUB_READ_BYTES: u64 = 1 << 20;
 const OPEN_FILES_MAX: usize = 384;
 const USUAL_BLOCK_BYTES: u64 = 8 << 10;
+/// The cache is searched for the blocks of deleted files once they may take this share of it.
+const STALE_DIVISOR: u64 = 8;
 
 /// The directory of the files, and what they share.
 pub struct Folder {
     pub path: PathBuf,
     /// By file and offset.
     blocks: Cache<(u64, u64), Arc<Block>, ByMemory, FixedState>,
+    /// The deleted files that may have blocks in the cache, and at most how large those are.
+    deleted: Mutex<(HashSet<u64>, u64)>,
     descriptors: Cache<u64, Arc<fs::File>>,
     next_id: AtomicU64,
     pub written_bytes: AtomicU64,
@@ -50,6 +56,8 @@ pub struct File {
     root: Block,
     folder: Arc<Folder>,
     is_listed: AtomicBool,
+    /// Of all the blocks that it has put in the cache.
+    cached_bytes: AtomicU64,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -104,6 +112,7 @@ impl Folder {
                 FixedState::default(),
                 <_>::default(),
             ),
+            deleted: Mutex::default(),
             descriptors: Cache::new(OPEN_FILES_MAX),
             next_id: next_id.into(),
             written_bytes: AtomicU64::default(),
@@ -128,6 +137,16 @@ impl Folder {
         let _ = rustix::fs::fadvise(&*opened, 0, None, rustix::fs::Advice::Random);
         self.descriptors.insert(id, opened.clone());
         Ok(opened)
+    }
+
+    fn note_deleted(&self, id: u64, cached_bytes: u64) {
+        let (ids, bytes) = &mut *self.deleted.lock();
+        ids.extend((cached_bytes > 0).then_some(id));
+        *bytes += cached_bytes;
+        if *bytes > self.blocks.capacity() / STALE_DIVISOR {
+            self.blocks.retain(|(file, _), _| !ids.contains(file));
+            (*ids, *bytes) = Default::default();
+        }
     }
 
     fn damaged(&self, id: u64, how: &str) -> Error {
@@ -170,7 +189,14 @@ pub fn checksum(stored: &[u8]) -> [u8; 8] {
 impl File {
     pub fn open(folder: &Arc<Folder>, id: u64, root_handle: Handle) -> Result<Arc<File>, Error> {
         let root = folder.read_block(id, &root_handle, &mut Window::default())?;
-        Ok(Arc::new(File { id, root_handle, root, folder: folder.clone(), is_listed: true.into() }))
+        Ok(Arc::new(File {
+            id,
+            root_handle,
+            root,
+            folder: folder.clone(),
+            is_listed: true.into(),
+            cached_bytes: 0.into(),
+        }))
     }
 
     pub fn id(&self) -> u64 {
@@ -250,6 +276,7 @@ impl File {
         window.wanted_end = window.wanted_end.min(self.disk_bytes());
         let block = Arc::new(self.folder.read_block(self.id, at, window)?);
         if caches {
+            self.cached_bytes.fetch_add(block.memory_bytes() as u64, Ordering::Relaxed);
             self.folder.blocks.insert((self.id, at.offset), block.clone());
         }
         Ok(block)
@@ -280,7 +307,7 @@ impl File {
 impl Drop for File {
     fn drop(&mut self) {
         if !*self.is_listed.get_mut() {
-            self.folder.blocks.retain(|(file, _), _| *file != self.id);
+            self.folder.note_deleted(self.id, *self.cached_bytes.get_mut());
             self.folder.descriptors.remove(&self.id);
             // What cannot be removed now is removed at the next start.
             let _ = fs::remove_file(self.folder.path_of(self.id));

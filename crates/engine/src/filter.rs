@@ -14,7 +14,7 @@ pub fn build(hashes: &[u64]) -> Vec<u8> {
         let (word, bits) = place(hash, words.len());
         words[word] |= bits;
     }
-    words.into_iter().flat_map(u64::to_le_bytes).collect()
+    Vec::from_iter(words.into_iter().map(u64::to_le_bytes)).into_flattened()
 }
 
 pub fn may_have(filter: &[u8], hash: u64) -> bool {
