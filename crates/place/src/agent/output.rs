@@ -19,7 +19,7 @@ use crate::agent::report::Outcome;
 use crate::common::sizes;
 use crate::ids::{AgentId, Stamp};
 
-const OUTPUT_BYTES_MAX: usize = 64 << 20;
+pub(crate) const OUTPUT_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Printed {
@@ -140,21 +140,26 @@ impl Printed {
             .scan(0, |start, it| Some((*it, std::mem::replace(start, it.end)..it.end)))
     }
 
-    /// Returns whether there was room for the text.
-    pub(crate) fn print(&mut self, machine: AgentId, stamp: Stamp, text: &str) -> bool {
-        let has_room = self.text.len() <= OUTPUT_BYTES_MAX;
-        if has_room {
+    fn print(&mut self, machine: AgentId, stamp: Stamp, text: &str) {
+        if self.text.len() <= OUTPUT_BYTES_MAX {
             self.append(machine, stamp, text);
         }
-        has_room
     }
 
-    fn append(&mut self, machine: AgentId, stamp: Stamp, text: &str) {
+    pub(crate) fn append(&mut self, machine: AgentId, stamp: Stamp, text: &str) {
         if !text.is_empty() {
             self.text += text;
             self.pieces.pop_if(|last| (last.machine, last.stamp) == (machine, stamp));
             self.pieces.push(Piece { machine, stamp, end: self.text.len() });
         }
+    }
+
+    /// Adds the output that has followed. Only that may have had losses.
+    pub(crate) fn extend(&mut self, later: &Printed) {
+        for (piece, span) in later.spans() {
+            self.append(piece.machine, piece.stamp, later.text.get(span).unwrap_or_default());
+        }
+        self.losses.clone_from(&later.losses);
     }
 
     /// Notes that a machine was lost after a letter with this stamp.

@@ -5,6 +5,7 @@
 
 pub const ANSWER_RUN: usize = 64;
 pub const CLAIM: usize = 64;
+pub const CORRESPONDENT: usize = 96;
 pub const FRAME: usize = 104;
 pub const HOLDER: usize = 88;
 pub const KNOWN_LAUNCH: usize = 88;

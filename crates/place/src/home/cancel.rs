@@ -2,6 +2,7 @@
 
 use super::launch::{Effects, Launch};
 use super::mailbox::{Member, Wants};
+use super::parts::LaunchMut;
 use crate::agent::cancellation::Cancellation;
 use crate::agent::resident::Wakeup;
 use crate::ids::AgentId;
@@ -19,7 +20,9 @@ impl Launch {
     pub fn owners_cancellation(&self) -> Option<Cancellation> {
         self.cancellation.filter(|it| it.as_kill() == Cancellation::Killed)
     }
+}
 
+impl LaunchMut<'_> {
     /// Cancels every agent of the launch. The agents that wait here are told at once. The others may be
     /// at any place, so the cancellation has to be announced.
     pub fn cancel(&mut self, asked: Cancellation, effects: &mut Effects) {
@@ -44,7 +47,7 @@ impl Launch {
         // Once no agent is left to call it, a server will come to wait here and needs no announcement.
         // The exception is a server that is still working for a caller that has failed.
         let will_all_come = cancellation == Cancellation::LaunchEnded
-            && !self.members.values().any(Member::is_serving);
+            && !self.members().iter().any(|(_, member)| member.is_serving());
         if !is_everyone && !will_all_come {
             // A place kills an agent that cannot unwind by itself. So only for the sake of servers does a launch
             // of a cancelled batch need an announcement of its own.
@@ -57,28 +60,28 @@ impl Launch {
     pub(super) fn interruption_of(&self, agent: AgentId, is_call: bool) -> Option<Cancellation> {
         self.cancellation.filter(|cancellation| {
             let is_due = |member: &Member| !is_call && !member.is_server && !member.is_unwinding;
-            cancellation.kills() || self.members.get(&agent).is_some_and(is_due)
+            cancellation.kills() || self.members().get(agent).is_some_and(is_due)
         })
     }
 
     /// Returns how many waits it has ended.
     fn interrupt_waiters(&mut self, effects: &mut Effects) -> u64 {
-        let interrupted = Vec::from_iter(self.members.iter().filter_map(|(agent, member)| {
+        let interrupted = Vec::from_iter(self.members().iter().filter_map(|(agent, member)| {
             let waiter = member.waiter.as_ref()?;
             if let Wants::Retry(_) = waiter.wants {
-                return Some((*agent, self.cancellation?));
+                return Some((agent, self.cancellation?));
             }
-            let machine = self.machines.get(&waiter.machine);
-            let is_call = machine.is_some_and(|it| it.calling.is_some());
-            Some((*agent, self.interruption_of(*agent, is_call)?))
+            Some((agent, self.interruption_of(agent, self.is_calling(waiter.machine))?))
         }));
         for (agent, cancellation) in &interrupted {
             self.wake(*agent, Wakeup::Cancelled(*cancellation), effects);
-            self.members.entry(*agent).and_modify(|member| member.joins = None);
+            self.members_mut().update(*agent, |member| member.joins = None);
         }
         // A join that was interrupted must not answer a handler's later wait.
         let goes_on = |it: &AgentId| interrupted.binary_search_by_key(it, |each| each.0).is_err();
-        self.members.values_mut().for_each(|member| member.joiners.retain(goes_on));
+        for joined in self.members().those_that(|member| !member.joiners.iter().all(goes_on)) {
+            self.members_mut().update(joined, |member| member.joiners.retain(goes_on));
+        }
         self.owed.retain(|_, joins| {
             joins.retain(|(joiner, _)| goes_on(joiner));
             !joins.is_empty()
@@ -93,8 +96,8 @@ impl Launch {
         unwinding: Option<AgentId>,
         effects: &mut Effects,
     ) {
-        if let Some(member) = unwinding.and_then(|agent| self.members.get_mut(&agent)) {
-            member.is_unwinding = true;
+        if let Some(agent) = unwinding {
+            self.members_mut().update(agent, |member| member.is_unwinding = true);
         }
         self.cancel(reason, effects);
     }
@@ -113,8 +116,7 @@ impl Launch {
         let reason = Cancellation::MainFailed;
         self.cancel(if was_lost { reason.as_kill() } else { reason }, effects);
         let is_joiner = |it: &Member| it.is_waiting() && it.joins == Some(AgentId::FIRST);
-        let joiners = self.members.iter().filter(|(_, member)| is_joiner(member));
-        for joiner in Vec::from_iter(joiners.map(|(agent, _)| *agent)) {
+        for joiner in self.members().those_that(is_joiner) {
             self.join(joiner, AgentId::FIRST, effects);
         }
     }
@@ -123,11 +125,11 @@ impl Launch {
         if self.live_agents > 0 || self.live_servers == 0 || self.is_killed() {
             return;
         }
-        let has_used_a_server = |agent| self.members.get(&agent).is_some_and(Member::has_called);
+        let has_used_a_server = |agent| self.members().get(agent).is_some_and(Member::has_called);
         let may_hold_work_of = |agent| self.has_living_child(agent) || has_used_a_server(agent);
         let reason = match self.cancellation {
             Some(cancellation) => cancellation.as_kill(),
-            None if self.failures.iter().any(|report| may_hold_work_of(report.agent)) => {
+            None if self.failures().any(|report| may_hold_work_of(report.agent)) => {
                 Cancellation::EndedWithFailures
             }
             None => Cancellation::LaunchEnded,
@@ -136,6 +138,6 @@ impl Launch {
     }
 
     fn has_living_child(&self, parent: AgentId) -> bool {
-        (1..).map_while(|number| self.members.get(&parent.child(number))).any(Member::has_mailbox)
+        (1..).map_while(|number| self.members().get(parent.child(number))).any(Member::has_mailbox)
     }
 }

@@ -9,16 +9,19 @@
 //! machine could go on even so: because its own messages overfill a mailbox, or the launch holds the most that one
 //! may. Counting each sender's own messages makes that independent of which sender was quicker.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 use waypoint_machine::Answer;
 
 use super::launch::{Effects, Launch};
 use super::mailbox::stored_bytes;
+use super::parts::{LaunchMut, Parts, Whole};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::credit::{Mail, Need, ShareNews, Stall};
 use crate::agent::resident::Wakeup;
+use crate::common::sizes;
 use crate::ids::{AgentId, PlaceId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -27,8 +30,6 @@ pub struct Credits {
     pub(super) askers: BTreeMap<AgentId, Asker>,
     /// What is in the mailboxes, by sending machine and receiver. None is zero.
     unreceived: BTreeMap<(AgentId, AgentId), Mail>,
-    /// Who sent each mailbox's messages, as runs of one sender. A message from an earlier release has no sender.
-    senders: BTreeMap<AgentId, VecDeque<(Option<AgentId>, u64)>>,
     /// What places have last reported. It may be out of date.
     stalls: BTreeMap<PlaceId, Stall>,
 }
@@ -69,36 +70,16 @@ pub enum CreditDecision {
 }
 
 impl Credits {
-    /// For mailboxes that hold so many messages from unknown senders.
-    pub(crate) fn with_unknown_senders(
-        counts: impl Iterator<Item = (AgentId, u64)>,
-    ) -> Option<Box<Credits>> {
-        let runs = counts.filter(|it| it.1 > 0).map(|(to, count)| (to, [(None, count)].into()));
-        let senders = BTreeMap::from_iter(runs);
-        (!senders.is_empty()).then(|| Box::new(Credits { senders, ..Credits::default() }))
+    pub(super) fn size_bytes(&self) -> usize {
+        (self.askers.len() + self.unreceived.len()) * sizes::SENDER
     }
 
     pub(super) fn note_sent(&mut self, from: AgentId, to: AgentId, message: &[u8]) {
         self.unreceived.entry((from, to)).or_default().add(message);
-        let runs = self.senders.entry(to).or_default();
-        match runs.back_mut() {
-            Some((sender, count)) if *sender == Some(from) => *count += 1,
-            _ => runs.push_back((Some(from), 1)),
-        }
     }
 
-    /// Notes that the oldest message has left a mailbox.
-    pub(super) fn note_taken(&mut self, to: AgentId, message: &[u8]) {
-        let Some(runs) = self.senders.get_mut(&to) else { return };
-        let Some(&(sender, count)) = runs.front() else { return };
-        match (count, runs.len()) {
-            (..=1, 1) => drop(self.senders.remove(&to)),
-            (..=1, _) => drop(runs.pop_front()),
-            _ => runs[0].1 -= 1,
-        }
-        if let Some(from) = sender
-            && let Some(mail) = self.unreceived.get_mut(&(from, to))
-        {
+    pub(super) fn note_taken(&mut self, from: AgentId, to: AgentId, message: &[u8]) {
+        if let Some(mail) = self.unreceived.get_mut(&(from, to)) {
             mail.messages = mail.messages.saturating_sub(1);
             mail.bytes = mail.bytes.saturating_sub(message.len() as u64);
             if mail.messages == 0 {
@@ -122,7 +103,9 @@ impl Launch {
             it.askers.len() + it.stalls.values().map(|it| it.blocked.len()).sum::<usize>()
         })
     }
+}
 
+impl<R: Deref<Target = Launch>, P: Deref<Target = Parts>> Whole<R, P> {
     /// What should happen now, if anything.
     pub fn decide_credit(&self, home: PlaceId, fills: Fills) -> Option<CreditDecision> {
         let credits = self.credits.as_deref()?;
@@ -148,7 +131,7 @@ impl Launch {
         }
         if stalls.iter().any(|(_, it)| it.need == Need::Memory) {
             let waiters =
-                self.members.values().filter_map(|it| Some(it.waiter.as_ref()?.address.place));
+                self.members().iter().filter_map(|(_, it)| Some(it.waiter.as_ref()?.address.place));
             let places = waiters.chain(stalls.iter().map(|it| it.0)).chain([home]);
             return Some(CreditDecision::Announce(places.collect()));
         }
@@ -185,7 +168,8 @@ impl Launch {
     /// If the launch is at a standstill, the stalls that are part of it. A machine that waits here has no letter in
     /// flight, and nor has a blocked one whose letters have all been read.
     fn standstill<'a>(&self, credits: &'a Credits) -> Option<Vec<(PlaceId, &'a Stall)>> {
-        let all_wait = |others| self.untimed_waiters as usize + others >= self.machines.len();
+        let all_wait =
+            |others: usize| self.untimed_waiters + others as u64 >= self.machines.count();
         if !all_wait(self.credit_waiters()) || !self.owed.is_empty() {
             return None;
         }
@@ -196,7 +180,9 @@ impl Launch {
         let blocked = BTreeSet::from_iter(stalls.iter().flat_map(|(_, it)| &it.blocked));
         all_wait(credits.askers.len() + blocked.len()).then_some(stalls)
     }
+}
 
+impl LaunchMut<'_> {
     pub fn apply_credit(&mut self, decision: CreditDecision, effects: &mut Effects) {
         match decision {
             CreditDecision::Renew(agents) => agents

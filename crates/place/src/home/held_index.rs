@@ -72,7 +72,7 @@ impl Home {
         let (released, retried) = (held.released, held.retried_by(selection.request));
         let (mut page, mut bytes) = (HeldPage { released, retried, ..HeldPage::default() }, 0);
         if let Some(id) = &selection.id {
-            let launch = self.launch(&selection.key(id));
+            let launch = self.whole_launch(&selection.key(id));
             page.launches.extend(launch.and_then(|it| it.describe_holds(id, selection, detail)));
             return page;
         }
@@ -81,7 +81,7 @@ impl Home {
                 page.next = Some((cause, id));
                 break;
             }
-            if let Some(launch) = self.launch(&selection.key(&id))
+            if let Some(launch) = self.whole_launch(&selection.key(&id))
                 && launch.selected_holds(selection).next().is_some_and(|first| first.0 == cause)
                 && let Some(described) = launch.describe_holds(&id, selection, detail)
             {
@@ -101,7 +101,7 @@ impl Home {
                 example =
                     self.held_from(name, (cause, Name::default())).next().and_then(|(_, id)| {
                         let key = LaunchKey { batch: name.clone(), id };
-                        self.launch(&key)?.example_of_hold(&key.id, cause)
+                        self.whole_launch(&key)?.example_of_hold(&key.id, cause)
                     });
             }
             let cause = if count < CAUSES_MAX { cause } else { CauseId::OTHERS };

@@ -1,6 +1,7 @@
 //! The held agents of a launch, as its home knows them. See `agent/hold.rs`.
 
 use std::collections::BTreeMap;
+use std::ops::Deref;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -8,6 +9,7 @@ use waypoint_machine::{Answer, ProgramHash, program_named_in};
 
 use super::launch::{Effects, Launch};
 use super::mailbox::Wants;
+use super::parts::{LaunchMut, Parts, Whole};
 use crate::agent::hold::Hold;
 use crate::agent::post::Address;
 use crate::agent::resident::Wakeup;
@@ -64,26 +66,6 @@ impl Launch {
         self.holds.as_ref().is_some_and(|holds| !holds.all.is_empty())
     }
 
-    pub(super) fn begin_hold(&mut self, agent: AgentId, hold: Arc<Hold>, effects: &mut Effects) {
-        let (holds, cause) =
-            (self.holds.get_or_insert_default(), CauseId::of(&hold.report.failure));
-        effects.holds.push(holds.news(cause, true));
-        holds.bytes += hold.report.size_bytes();
-        holds.last_number += 1;
-        holds.all.insert((cause, agent), (holds.last_number, hold));
-    }
-
-    /// Forgets the agent's hold, if that is the wait which has ended.
-    pub(super) fn end_hold(&mut self, agent: AgentId, wanted: Wants, effects: &mut Effects) {
-        if let Wants::Retry(cause) = wanted
-            && let Some(holds) = &mut self.holds
-            && let Some((_, hold)) = holds.all.remove(&(cause, agent))
-        {
-            holds.bytes = holds.bytes.saturating_sub(hold.report.size_bytes());
-            effects.holds.push(holds.news(cause, false));
-        }
-    }
-
     /// The holds that are selected, in the order of their causes, each with its number.
     pub(crate) fn selected_holds<'a>(
         &'a self,
@@ -96,17 +78,29 @@ impl Launch {
             .filter(|(.., hold)| selection.has_error(&hold.report.failure.kind))
     }
 
+    /// The agents that this retry would resume.
+    pub(crate) fn agents_to_retry(
+        &self,
+        selection: &Selection,
+        retry: &LaunchRetry,
+    ) -> Vec<AgentId> {
+        let holds = self.selected_holds(selection).filter(|(_, number, _)| *number <= retry.number);
+        holds.map(|(.., hold)| hold.report.agent).collect()
+    }
+}
+
+impl<R: Deref<Target = Launch>, P: Deref<Target = Parts>> Whole<R, P> {
     pub(crate) fn example_of_hold(&self, id: &Name, cause: CauseId) -> Option<Failed> {
         let report = &self.holds.as_ref()?.first_of(cause)?.report;
         Some(Failed::new(
             id.clone(),
             report,
-            self.members.get(&report.agent)?.waiter.as_ref()?.since,
+            self.members().get(report.agent)?.waiter.as_ref()?.since,
         ))
     }
 
-    fn address_of(&self, agent: AgentId) -> Option<Address> {
-        Some(self.members.get(&agent)?.waiter.as_ref()?.address)
+    pub(super) fn address_of(&self, agent: AgentId) -> Option<Address> {
+        Some(self.members().get(agent)?.waiter.as_ref()?.address)
     }
 
     /// Returns `None` if no hold is selected.
@@ -134,7 +128,7 @@ impl Launch {
             } else {
                 Ok(Vec::new())
             },
-            output: if in_full { self.output().to_owned() } else { String::new() },
+            output: if in_full { self.output_from(0) } else { String::new() },
         })
     }
 
@@ -142,11 +136,11 @@ impl Launch {
     /// nothing that names the old program can come until that hold has ended.
     fn values_to_translate(&self) -> Result<Values, String> {
         let values = self.values().collect();
-        let obstacle = if self.machines.len() > 1 {
+        let obstacle = if self.machines.count() > 1 {
             "it has other living agents or servers"
-        } else if self.messages().any(|(_, message)| program_named_in(message).is_some()) {
+        } else if self.messages().any(|(_, message)| program_named_in(&message).is_some()) {
             "messages from its agents wait in a mailbox"
-        } else if !self.failures.is_empty() {
+        } else if self.counts.failures > 0 {
             "one of its agents has failed for good"
         } else if values_bytes(&values) > VALUES_BYTES_MAX {
             "its children have returned over 16 MiB"
@@ -155,26 +149,38 @@ impl Launch {
         };
         Err(format!("{obstacle}, so it cannot take new code"))
     }
+}
+
+impl LaunchMut<'_> {
+    pub(super) fn begin_hold(&mut self, agent: AgentId, hold: Arc<Hold>, effects: &mut Effects) {
+        let (holds, cause) =
+            (self.holds.get_or_insert_default(), CauseId::of(&hold.report.failure));
+        effects.holds.push(holds.news(cause, true));
+        holds.bytes += hold.report.size_bytes();
+        holds.last_number += 1;
+        holds.all.insert((cause, agent), (holds.last_number, hold));
+    }
+
+    /// Forgets the agent's hold, if that is the wait which has ended.
+    pub(super) fn end_hold(&mut self, agent: AgentId, wanted: Wants, effects: &mut Effects) {
+        if let Wants::Retry(cause) = wanted
+            && let Some(holds) = &mut self.holds
+            && let Some((_, hold)) = holds.all.remove(&(cause, agent))
+        {
+            holds.bytes = holds.bytes.saturating_sub(hold.report.size_bytes());
+            effects.holds.push(holds.news(cause, false));
+        }
+    }
 
     fn change_program(&mut self, program: ProgramHash, values: Values) {
         self.program = program;
         for (agent, value) in values {
-            self.members.entry(agent).and_modify(|member| member.end = Some(Answer::Parcel(value)));
+            self.members_mut().update(agent, |member| member.end = Some(Answer::Parcel(value)));
         }
         // These are only messages to agents that had returned, and a report can show those of only one program.
         if self.leftovers.take().is_some() {
             self.leftovers().is_partial = true;
         }
-    }
-
-    /// The agents that this retry would resume.
-    pub(crate) fn agents_to_retry(
-        &self,
-        selection: &Selection,
-        retry: &LaunchRetry,
-    ) -> Vec<AgentId> {
-        let holds = self.selected_holds(selection).filter(|(_, number, _)| *number <= retry.number);
-        holds.map(|(.., hold)| hold.report.agent).collect()
     }
 
     pub(crate) fn retry(

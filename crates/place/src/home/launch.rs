@@ -7,6 +7,7 @@
 //! the launch has ended by counting the agents that were born and the agents that ended.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Deref;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,12 +18,13 @@ use super::credits::Credits;
 use super::holds::{HoldNews, Holds};
 use super::loss_check::LossCheck;
 use super::mailbox::Member;
+use super::parts::{LaunchMut, LaunchRef, PartCounts, Parts, Roster, Whole};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::credit::ShareNews;
 use crate::agent::fingerprint::Fingerprint;
 use crate::agent::launch::{Limits, NewLaunch};
 use crate::agent::leftovers::{Leftover, LeftoverKind, Leftovers};
-use crate::agent::output::{Mark, Printed, Sorted, announced};
+use crate::agent::output::{Mark, OUTPUT_BYTES_MAX, Printed, Sorted, announced};
 use crate::agent::post::{Address, End, Post, Posts};
 use crate::agent::report::{Outcome, Report};
 use crate::agent::resident::Wakeup;
@@ -31,6 +33,7 @@ use crate::command::view::Failed;
 use crate::common::sizes;
 use crate::common::version::Options;
 use crate::ids::{AgentId, Name, PlaceId, Stamp, Timestamp};
+use crate::store::map::Value;
 
 /// The budget of children applies to each agent, so it cannot stop a deep tree of agents. The launch as
 /// a whole may therefore have only this many living agents more than one agent's budget.
@@ -43,6 +46,8 @@ const KEPT_BYTES_HEADROOM: u64 = 64 << 20;
 /// message.
 const WHOLE_FAILURES_BYTES_MAX: u64 = 128 << 20;
 const GIST_BYTES_MAX: usize = 80;
+/// The output is copied when it is sorted for the outcome.
+const OUTPUT_COPIES: usize = 2;
 /// What a living child takes besides its resident and its member: the slack of the trees that hold those, its
 /// alarm, its copy of the terms, and a part of the report that a cancel would make.
 pub const CHILD_BYTES: usize = 384;
@@ -50,12 +55,14 @@ pub const CHILD_BYTES: usize = 384;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Launch {
     pub(crate) limits: Limits,
+    /// See `parts.rs`, which also has the rest of the arguments, the agents, the output and the failures.
+    pub(crate) counts: PartCounts,
     /// The launch's arguments, for the report on a lost agent of which nothing newer survives.
-    pub(crate) arguments: Bytes,
+    pub(crate) short_arguments: Bytes,
     pub(crate) fingerprint: Fingerprint,
     /// The launch's machines, by their outermost agents.
-    pub(crate) machines: BTreeMap<AgentId, Correspondent>,
-    pub(crate) members: BTreeMap<AgentId, Member>,
+    pub(crate) machines: Roster<Correspondent>,
+    pub(crate) members: Roster<Member>,
     pub(crate) cancellation: Option<Cancellation>,
     /// False once its program is known to have no `Cancelled`.
     pub(crate) can_unwind: bool,
@@ -73,13 +80,15 @@ pub struct Launch {
     pub(crate) is_rebuilt: bool,
     pub(crate) live_agents: u64,
     pub(crate) live_servers: u64,
-    pub(crate) output: Printed,
+    pub(crate) newest_output: Printed,
     pub(crate) has_dropped_output: bool,
     pub(crate) trace: Option<Box<Trace>>,
     pub(crate) result: Option<Result<String, Box<Report>>>,
     /// The program that can show the values which children have returned.
     pub(crate) program: ProgramHash,
-    pub(crate) failures: Vec<Report>,
+    /// The children that were lost or stopped, and so could tell nobody. Each has the reason for cancelling those who
+    /// wait for it.
+    pub(crate) silenced: Vec<(AgentId, Cancellation)>,
     pub(crate) failures_bytes: u64,
     pub(crate) saved_bytes: u64,
     /// The size of the values and reports of the agents that have ended.
@@ -104,6 +113,7 @@ pub struct Correspondent {
     /// That of the last letter that was read, or else of the machine's birth.
     pub(crate) stamp: Stamp,
     pub(crate) early: BTreeMap<u64, Unread>,
+    pub(crate) early_bytes: usize,
     /// The server whose reply it waits for.
     pub calling: Option<AgentId>,
 }
@@ -119,6 +129,41 @@ pub struct Unread {
 impl Correspondent {
     pub fn last_unread(&self) -> Option<u64> {
         self.early.keys().next_back().copied()
+    }
+
+    pub(crate) fn add_letter(&mut self, number: u64, letter: Unread) {
+        self.early_bytes += posts_bytes(&letter.posts);
+        self.early.insert(number, letter);
+    }
+
+    /// Takes its next letter, if that can be read. It comes with the machine's stamp before it.
+    fn take_letter(&mut self) -> Option<(Stamp, Unread)> {
+        let Unread { posts, .. } = self.early.get(&self.letters_read)?;
+        if !self.is_announced || posts.last() == Some(&Post::Interrupted) {
+            return None;
+        }
+        let letter = self.early.remove(&self.letters_read)?;
+        self.letters_read += 1;
+        self.early_bytes = self.early_bytes.saturating_sub(posts_bytes(&letter.posts));
+        if self.early.is_empty() {
+            // An emptied tree keeps its root, which is larger than all the rest of a small agent.
+            self.early = BTreeMap::new();
+        }
+        Some((std::mem::replace(&mut self.stamp, letter.stamp), letter))
+    }
+}
+
+impl Value for Correspondent {
+    fn memory_bytes(&self) -> usize {
+        sizes::CORRESPONDENT + self.early_bytes
+    }
+}
+
+impl Value for Launch {
+    fn memory_bytes(&self) -> usize {
+        let of_main = self.members.first.as_ref().map_or(0, Value::memory_bytes)
+            + self.machines.first.as_ref().map_or(0, Value::memory_bytes);
+        self.own_bytes() + of_main + self.credits.as_ref().map_or(0, |it| it.size_bytes())
     }
 }
 
@@ -159,7 +204,7 @@ impl Launch {
     pub fn new(NewLaunch { terms, arguments, fingerprint, .. }: &NewLaunch) -> Launch {
         Launch {
             limits: terms.limits,
-            arguments: arguments.clone(),
+            short_arguments: arguments.clone(),
             fingerprint: *fingerprint,
             trace: Trace::new(terms.tracing),
             ..Launch::blank()
@@ -169,10 +214,11 @@ impl Launch {
     fn blank() -> Launch {
         Launch {
             limits: Limits::default(),
-            arguments: Bytes::new(),
+            counts: PartCounts::default(),
+            short_arguments: Bytes::new(),
             fingerprint: Fingerprint::default(),
-            machines: BTreeMap::new(),
-            members: BTreeMap::new(),
+            machines: Roster::default(),
+            members: Roster::default(),
             cancellation: None,
             can_unwind: true,
             dead_letters: 0,
@@ -184,12 +230,12 @@ impl Launch {
             is_rebuilt: false,
             live_agents: 1,
             live_servers: 0,
-            output: Printed::default(),
+            newest_output: Printed::default(),
             has_dropped_output: false,
             trace: None,
             result: None,
             program: ProgramHash::default(),
-            failures: Vec::new(),
+            silenced: Vec::new(),
             failures_bytes: 0,
             saved_bytes: 0,
             kept_bytes: 0,
@@ -205,61 +251,34 @@ impl Launch {
     /// is reported alive.
     pub fn rebuilt() -> Launch {
         let mut launch = Launch { is_rebuilt: true, ..Launch::blank() };
-        launch.list_living_agents(false);
+        // Its only agent is `main`, which needs no parts.
+        Whole { record: &mut launch, parts: &mut Parts::default() }.list_living_agents(false);
         launch
     }
 
-    /// About how much memory the record takes.
+    /// About how much memory the record would take with all its parts.
     pub fn size_bytes(&self) -> usize {
+        let of_agents = self.members.count() as usize * sizes::MEMBER_ENTRY
+            + self.live().saturating_sub(1) as usize * CHILD_BYTES
+            + (self.kept_bytes + self.saved_bytes) as usize;
+        let texts = self.counts.argument_bytes + OUTPUT_COPIES * self.counts.output_bytes;
+        self.own_bytes() + texts + of_agents + self.mail_bytes
+    }
+
+    fn own_bytes(&self) -> usize {
         let of_main = match &self.result {
             Some(Ok(json)) => json.len(),
             Some(Err(report)) => report.saved_bytes(),
             None => 0,
         };
-        let of_agents = self.members.len() * sizes::MEMBER_ENTRY
-            + self.live().saturating_sub(1) as usize * CHILD_BYTES
-            + self.holds.as_ref().map_or(0, |holds| holds.size_bytes())
-            + (self.kept_bytes + self.saved_bytes) as usize;
-        // Copies of the state share nearly everything, but not the output.
-        let texts = self.arguments.len() + 2 * self.output.size_bytes();
-        let of_mail = self.mail_bytes + self.leftovers.as_ref().map_or(0, |it| it.size_bytes());
-        sizes::LAUNCH + texts + of_main + of_agents + of_mail
+        let texts = self.short_arguments.len() + OUTPUT_COPIES * self.newest_output.size_bytes();
+        let kept = self.holds.as_ref().map_or(0, |holds| holds.size_bytes())
+            + self.leftovers.as_ref().map_or(0, |it| it.size_bytes());
+        sizes::LAUNCH + texts + of_main + kept
     }
 
-    pub fn arguments(&self) -> &Bytes {
-        &self.arguments
-    }
-
-    pub fn restore_arguments(&mut self, arguments: Bytes, fingerprint: Fingerprint) {
-        self.fingerprint = self.fingerprint.or(fingerprint);
-        if self.arguments.is_empty() {
-            self.arguments = arguments;
-        }
-    }
-
-    /// What readers may see of the output so far.
-    pub fn output(&self) -> &str {
-        self.output.streamed()
-    }
-
-    /// The output, and which letters it covers.
-    pub fn printed(&self) -> Printed {
-        let mut printed = self.output.clone();
-        printed.stop_at(self.marks());
-        printed
-    }
-
-    pub(super) fn marks(&self) -> BTreeMap<AgentId, Mark> {
-        let announced = self.machines.iter().filter(|(_, it)| it.is_announced);
-        let living =
-            announced.map(|(id, it)| (*id, Mark { letters: it.letters_read, stamp: it.stamp }));
-        let ended = self.members.iter().filter(|(_, it)| !it.has_mailbox());
-        living.chain(ended.map(|(id, _)| (*id, Mark::ENDED))).collect()
-    }
-
-    /// Leaves out what has been printed since this record was `earlier`.
-    pub fn take_back_output(&mut self, earlier: Option<&Launch>) {
-        self.output = earlier.map_or_else(|| Launch::blank().printed(), Launch::printed);
+    fn output_length(&self) -> usize {
+        self.counts.output_length + self.newest_output.text.len()
     }
 
     pub fn trace(&self) -> Option<&Trace> {
@@ -279,13 +298,51 @@ impl Launch {
         Some(self.result.clone()?.map_or_else(End::Failed, End::Json))
     }
 
+    pub fn live(&self) -> u64 {
+        self.live_agents + self.live_servers
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.live() == 0
+    }
+
+    pub fn mailboxes(&self) -> u64 {
+        if self.members.count() == 0 { 0 } else { self.live() }
+    }
+
+    pub fn is_rebuilt(&self) -> bool {
+        self.is_rebuilt
+    }
+
+    /// Whether so many agents live that births should wait, lest the launch reach its limit.
+    pub(super) fn is_crowded(&self) -> bool {
+        self.live() > self.limits.children.saturating_add(AGENTS_HEADROOM / 2)
+    }
+}
+
+impl<R: Deref<Target = Launch>, P: Deref<Target = Parts>> Whole<R, P> {
+    /// The output, and which letters it covers.
+    pub fn printed(&self) -> Printed {
+        let mut printed = self.all_output();
+        printed.stop_at(self.marks());
+        printed
+    }
+
+    pub(super) fn marks(&self) -> BTreeMap<AgentId, Mark> {
+        let announced = self.machines().iter().filter(|(_, it)| it.is_announced);
+        let living =
+            announced.map(|(id, it)| (id, Mark { letters: it.letters_read, stamp: it.stamp }));
+        let ended = self.members().those_that(|it| !it.has_mailbox());
+        living.chain(ended.into_iter().map(|id| (id, Mark::ENDED))).collect()
+    }
+
     /// A report with the value of each child that has returned. If `main` is lost, no other state need have it.
     pub fn returned_children(&self, home: PlaceId) -> impl Iterator<Item = Report> {
         self.values().map(move |(agent, value)| self.report_on_value(agent, value, home))
     }
 
     pub(super) fn values(&self) -> impl Iterator<Item = (AgentId, Bytes)> {
-        self.members.iter().filter_map(|(agent, member)| Some((*agent, member.value()?.clone())))
+        self.members().iter().filter_map(|(agent, member)| Some((agent, member.value()?.clone())))
     }
 
     fn report_on_value(&self, agent: AgentId, value: Bytes, home: PlaceId) -> Report {
@@ -296,65 +353,76 @@ impl Launch {
 
     /// The messages that would be its leftovers if it ended now.
     pub fn unreceived(&self) -> impl Iterator<Item = Leftover> {
-        let message =
-            |(to, it): (_, &Bytes)| Leftover::parcel(LeftoverKind::Message, to, it.clone());
+        let message = |(to, it)| Leftover::parcel(LeftoverKind::Message, to, it);
         let dead = self.leftovers.iter().flat_map(|it| it.items()).cloned();
         dead.chain(self.messages().map(message))
     }
 
     /// The letters that cannot be read yet.
-    pub fn unread(&self) -> impl Iterator<Item = (AgentId, &[Post])> {
-        self.machines.iter().flat_map(|(id, it)| it.early.values().map(|it| (*id, &it.posts[..])))
+    pub fn unread(&self) -> impl Iterator<Item = (AgentId, Vec<Post>)> {
+        self.machines()
+            .iter()
+            .flat_map(|(id, it)| Vec::from_iter(it.early.values().map(|it| (id, it.posts.clone()))))
+    }
+
+    pub(super) fn letters_read(&self, machine: AgentId) -> Option<u64> {
+        self.machines().get(machine).filter(|it| it.is_announced).map(|it| it.letters_read)
+    }
+}
+
+impl LaunchMut<'_> {
+    pub fn restore_arguments(&mut self, arguments: Bytes, fingerprint: Fingerprint) {
+        self.fingerprint = self.fingerprint.or(fingerprint);
+        if self.arguments().is_empty() {
+            self.short_arguments = arguments;
+        }
+    }
+
+    /// Notes that the home stops reading letters in order, and returns all of the output.
+    pub(super) fn stop_output(&mut self) -> &mut Printed {
+        let marks = self.marks();
+        self.all_output_mut().stop_at(marks);
+        &mut self.newest_output
+    }
+
+    /// Leaves out what has been printed since this record was `earlier`.
+    pub fn take_back_output(&mut self, earlier: Option<LaunchRef<'_>>) {
+        *self.all_output_mut() = earlier.map(|it| it.printed()).unwrap_or_default();
+        self.newest_output.stop_at(BTreeMap::new());
     }
 
     /// Keeps the values of children, for a launch in which an agent has failed. If `main` is lost, they all
     /// count, and each gets a report while there is room for those.
-    fn keep_values(&mut self, home: PlaceId) {
+    fn keep_values(&mut self, home: PlaceId, failures: &mut Vec<Report>) {
         let is_lost = self.main_failure().is_some_and(Report::may_be_stale);
         for (agent, value) in self.values().collect::<Vec<_>>() {
             let report = is_lost.then(|| self.report_on_value(agent, value.clone(), home));
             self.failures_bytes += report.as_ref().map_or(0, Report::size_bytes) as u64;
             if let Some(report) = report.filter(|_| self.failures_bytes <= WHOLE_FAILURES_BYTES_MAX)
             {
-                self.failures.push(report);
-            } else if is_lost || !self.members[&agent].is_joined() {
+                failures.push(report);
+            } else if is_lost || !self.members().get(agent).is_some_and(Member::is_joined) {
                 self.keep(LeftoverKind::Result, agent, value, usize::MAX);
             }
         }
     }
 
-    /// The reports on its other agents, in the order in which they came.
-    pub fn failures(&self) -> &[Report] {
-        &self.failures
-    }
-
-    pub fn live(&self) -> u64 {
-        self.live_agents + self.live_servers
-    }
-
-    pub fn has_ended(&self) -> bool {
-        self.live() == 0
-    }
-
-    pub fn mailboxes(&self) -> u64 {
-        if self.members.is_empty() { 0 } else { self.live() }
-    }
-
     /// If the launch ended without a result, the home miscounted its agents. That is reported as a
     /// failure of this launch, so that the place's other launches can continue.
-    pub fn into_outcome(mut self, id: Name, home: PlaceId) -> Outcome {
+    pub fn take_outcome(&mut self, id: Name, home: PlaceId) -> Outcome {
         let has_failures = !matches!(self.result, Some(Ok(_)))
-            || !self.failures.is_empty()
+            || self.counts.failures > 0
             || self.has_dropped_output;
+        let mut failures = Vec::from_iter(self.failures());
         if has_failures {
-            self.keep_values(home);
+            self.keep_values(home, &mut failures);
         }
         let leftovers = self.leftovers.take().filter(|it| has_failures && !it.is_blank());
         let (leftovers, has_dropped_output) = (leftovers.map(Arc::from), self.has_dropped_output);
         let message = "the launch's home lost count of its agents";
         let miscounted = || Err(Box::new(Report::bare("MachineFault", message, home)));
-        let Launch { result, output, failures, dead_letters, trace, .. } = self;
-        let result = match result.unwrap_or_else(miscounted) {
+        let (dead_letters, trace) = (self.dead_letters, self.trace.take());
+        let result = match self.result.take().unwrap_or_else(miscounted) {
             // `main` may return before the cancellation reaches it, or before a child prints.
             Ok(json) if self.has_dropped_output => {
                 let (kind, message) = Cancellation::TooMuchOutput.describe();
@@ -362,7 +430,8 @@ impl Launch {
             }
             result => result,
         };
-        let Sorted { output, after_gap_bytes, arrival } = output.into_sorted();
+        let Sorted { output, after_gap_bytes, arrival } =
+            std::mem::take(self.all_output_mut()).into_sorted();
         Outcome {
             id,
             result,
@@ -378,29 +447,27 @@ impl Launch {
         }
     }
 
-    pub fn is_rebuilt(&self) -> bool {
-        self.is_rebuilt
-    }
-
     /// Ends a rebuilt launch with the outcome that it had before its home was lost.
     pub fn end_with(&mut self, outcome: Outcome, effects: &mut Effects) {
         effects.failed_children.extend(outcome.failed_children(effects.clock));
-        let output = Printed::of_outcome(&outcome);
+        let (newest_output, short_arguments) = (Printed::of_outcome(&outcome), self.arguments());
         let Outcome { result, failures, dead_letters, trace, .. } = outcome;
         let (result, live_agents) = (Some(result), 0);
-        *self = Launch {
+        self.drop_parts();
+        *self.record = Launch {
+            counts: self.parts.new_counts(),
             has_dropped_output: outcome.has_dropped_output,
             leftovers: outcome.leftovers.map(|it| Box::new(Arc::unwrap_or_clone(it))),
             result,
-            output,
-            failures,
+            newest_output,
             dead_letters,
             trace,
             live_agents,
-            arguments: std::mem::take(&mut self.arguments),
+            short_arguments,
             fingerprint: self.fingerprint,
             ..Launch::blank()
         };
+        failures.into_iter().for_each(|report| self.add_failure(report));
     }
 
     pub fn abandon(&mut self, report: Report, effects: &mut Effects) {
@@ -411,9 +478,9 @@ impl Launch {
     /// Creates the entries for the first agent. That is put off until they are needed, because most
     /// launches send nothing until they end.
     pub(super) fn meet_first_agent(&mut self) {
-        if self.members.is_empty() {
-            self.members.insert(AgentId::FIRST, Member::new(false));
-            self.machines.entry(AgentId::FIRST).or_default().is_announced = true;
+        if self.members.count() == 0 {
+            self.members.first = Some(Arc::new(Member::new(false)));
+            self.machines_mut().upsert(AgentId::FIRST, |it| it.is_announced = true);
         }
     }
 
@@ -422,20 +489,24 @@ impl Launch {
         if self.has_lost_letters {
             // The launch must wait for an agent that was born after the loss recovery had counted them.
             births(&letter.posts).for_each(|agent| self.admit_if_unknown(agent, effects));
-            self.output.read_later(letter.machine, letter.number, letter.stamp, &letter.posts);
+            self.all_output_mut().read_later(
+                letter.machine,
+                letter.number,
+                letter.stamp,
+                &letter.posts,
+            );
             return self.read_after_gap(letter.address, letter.posts, effects);
         }
         self.mail_bytes += posts_bytes(&letter.posts);
-        let correspondent = self.machines.entry(letter.machine).or_default();
-        let Posts { stamp, address, posts, .. } = letter;
-        correspondent.early.insert(letter.number, Unread { stamp, address, posts });
+        let Posts { stamp, address, posts, number, .. } = letter;
+        let unread = Unread { stamp, address, posts };
+        self.machines_mut().upsert(letter.machine, |it| it.add_letter(number, unread));
         // One letter may let those of several machines be read. They are merged by stamp.
         let mut ready = BTreeSet::from([(stamp, letter.machine)]);
         while let Some((_, machine)) = ready.pop_first() {
-            let Some((earlier, Unread { stamp, address, posts })) = self.next_letter(machine)
-            else {
-                continue;
-            };
+            let next = self.machines_mut().update(machine, Correspondent::take_letter).flatten();
+            let Some((earlier, Unread { stamp, address, posts })) = next else { continue };
+            self.mail_bytes = self.mail_bytes.saturating_sub(posts_bytes(&posts));
             for (child, is_spawned) in announced(&posts) {
                 self.announce(child, if is_spawned { stamp } else { earlier });
                 ready.extend(self.first_unread(child));
@@ -452,38 +523,34 @@ impl Launch {
     /// Whether the home has yet to read some of the first `sent` letters of a machine that has not
     /// ended.
     pub(super) fn lacks_letters(&self, machine: AgentId, sent: u64) -> bool {
-        let has_ended = self.members.get(&machine).is_some_and(|member| !member.has_mailbox());
-        !has_ended
-            && self
-                .machines
-                .get(&machine)
-                .is_none_or(|each| !each.is_announced || each.letters_read < sent)
-    }
-
-    pub(super) fn letters_read(&self, machine: AgentId) -> Option<u64> {
-        self.machines.get(&machine).filter(|it| it.is_announced).map(|it| it.letters_read)
+        !self.has_seen_end_of(machine) && self.letters_read(machine).is_none_or(|read| read < sent)
     }
 
     pub(super) fn has_unread_letters(&self, machine: AgentId) -> bool {
-        self.machines.get(&machine).is_some_and(|each| !each.early.is_empty())
+        self.machines().get(machine).is_some_and(|each| !each.early.is_empty())
     }
 
     /// The agents whose births are in unread letters, other than each machine's first `counted` ones.
     pub(super) fn unread_births(&self, counted: &BTreeMap<AgentId, u64>) -> Vec<AgentId> {
-        let letters = self
-            .machines
-            .iter()
-            .flat_map(|(id, machine)| machine.early.range(counted.get(id).copied().unwrap_or(0)..));
-        letters.flat_map(|(_, it)| births(&it.posts)).collect()
+        let mut agents = Vec::new();
+        for (id, machine) in self.machines().iter() {
+            let letters = machine.early.range(counted.get(&id).copied().unwrap_or(0)..);
+            agents.extend(letters.flat_map(|(_, it)| births(&it.posts)));
+        }
+        agents
     }
 
     /// Stops reading letters in order, and reads those that wait behind one that will never come.
     pub(super) fn read_all_after_gap(&mut self, effects: &mut Effects) {
-        self.output.stop_at(self.marks());
+        self.stop_output();
         let mut unread = Vec::new();
-        for (id, machine) in &mut self.machines {
-            for (number, letter) in std::mem::take(&mut machine.early) {
-                self.output.read_later(*id, number, letter.stamp, &letter.posts);
+        for id in self.machines().those_that(|it| !it.early.is_empty()) {
+            let early = self.machines_mut().update(id, |machine| {
+                machine.early_bytes = 0;
+                std::mem::take(&mut machine.early)
+            });
+            for (number, letter) in early.unwrap_or_default() {
+                self.newest_output.read_later(id, number, letter.stamp, &letter.posts);
                 unread.push(letter);
             }
         }
@@ -493,30 +560,12 @@ impl Launch {
     /// Lets a new machine's letters be read. A caller that has waited for credit announces it twice.
     fn announce(&mut self, machine: AgentId, stamp: Stamp) {
         if !self.has_seen_end_of(machine) && self.letters_read(machine).is_none() {
-            let correspondent = self.machines.entry(machine).or_default();
-            (correspondent.is_announced, correspondent.stamp) = (true, stamp);
+            self.machines_mut().upsert(machine, |it| (it.is_announced, it.stamp) = (true, stamp));
         }
     }
 
     fn first_unread(&self, machine: AgentId) -> Option<(Stamp, AgentId)> {
-        Some((self.machines.get(&machine)?.early.first_key_value()?.1.stamp, machine))
-    }
-
-    /// Takes the machine's next letter, if it can be read. It comes with the machine's stamp before it.
-    fn next_letter(&mut self, machine: AgentId) -> Option<(Stamp, Unread)> {
-        let correspondent = self.machines.get_mut(&machine).filter(|each| each.is_announced)?;
-        let Unread { posts, .. } = correspondent.early.get(&correspondent.letters_read)?;
-        if posts.last() == Some(&Post::Interrupted) {
-            return None;
-        }
-        let letter = correspondent.early.remove(&correspondent.letters_read)?;
-        correspondent.letters_read += 1;
-        if correspondent.early.is_empty() {
-            // An emptied tree keeps its root, which is larger than all the rest of a small agent.
-            correspondent.early = BTreeMap::new();
-        }
-        self.mail_bytes = self.mail_bytes.saturating_sub(posts_bytes(&letter.posts));
-        Some((std::mem::replace(&mut correspondent.stamp, letter.stamp), letter))
+        Some((self.machines().get(machine)?.early.first_key_value()?.1.stamp, machine))
     }
 
     fn read_post(
@@ -528,7 +577,8 @@ impl Launch {
         effects: &mut Effects,
     ) {
         match post {
-            Post::Output(text) if self.output.print(machine, stamp, &text) => {
+            Post::Output(text) if self.output_length() <= OUTPUT_BYTES_MAX => {
+                self.newest_output.append(machine, stamp, &text);
                 effects.has_news = true
             }
             Post::Output(_) => {
@@ -557,7 +607,7 @@ impl Launch {
                 }
                 // The value of a child is still here.
                 inbox.extend(
-                    answer.filter(|_| !self.members.get(&agent).is_some_and(Member::has_joined)),
+                    answer.filter(|_| !self.members().get(agent).is_some_and(Member::has_joined)),
                 );
                 self.end(agent, end, inbox, effects);
                 self.count_kept(kept_bytes, effects);
@@ -574,26 +624,22 @@ impl Launch {
     }
 
     fn note(&mut self, note: Note, address: Address, effects: &mut Effects) {
+        let output_length = self.output_length() as u64;
         if let Some(trace) = &mut self.trace {
-            trace.file(note, address.place, self.output.text.len() as u64);
+            trace.file(note, address.place, output_length);
             effects.has_news = true;
         }
     }
 
     /// Counts an agent whose birth may have been lost, so that the launch waits for its report.
     pub(super) fn admit_if_unknown(&mut self, agent: AgentId, effects: &mut Effects) {
-        if !self.members.contains_key(&agent) {
+        if !self.knows(agent) {
             self.admit(agent, false, effects);
         }
     }
 
-    /// Whether so many agents live that births should wait, lest the launch reach its limit.
-    pub(super) fn is_crowded(&self) -> bool {
-        self.live() > self.limits.children.saturating_add(AGENTS_HEADROOM / 2)
-    }
-
     fn admit(&mut self, agent: AgentId, is_server: bool, effects: &mut Effects) {
-        self.members.insert(agent, Member::new(is_server));
+        self.members_mut().upsert(agent, |it| (it.is_server, it.end) = (is_server, None));
         *(if is_server { &mut self.live_servers } else { &mut self.live_agents }) += 1;
         if self.live_agents + self.live_servers
             > self.limits.children.saturating_add(AGENTS_HEADROOM)
@@ -611,7 +657,7 @@ impl Launch {
     ) {
         let Some(is_server) = self.close_mailbox(agent, &end, inbox, effects) else { return };
         *(if is_server { &mut self.live_servers } else { &mut self.live_agents }) -= 1;
-        self.machines.remove(&agent);
+        self.machines_mut().remove(agent);
         match end {
             End::Failed(report) if agent == AgentId::FIRST => {
                 let was_lost = report.may_be_stale();
@@ -639,16 +685,14 @@ impl Launch {
                 || (saved.encoding == Encoding::Machine && agent == AgentId::FIRST))
         {
             let saved = report.failure.saved.take();
-            report = report.with_arguments(&self.arguments);
+            report = report.with_arguments(&self.arguments());
             report.failure.saved = saved;
         }
         let lacks_state = report.failure.frames.is_empty() && report.failure.saved.is_none();
-        match lacks_state
-            && !self.arguments.is_empty()
-            && (agent == AgentId::FIRST || report.may_be_stale())
-        {
-            true => report.with_arguments(&self.arguments),
-            false => report,
+        let is_due = lacks_state && (agent == AgentId::FIRST || report.may_be_stale());
+        match is_due.then(|| self.arguments()).filter(|it| !it.is_empty()) {
+            Some(arguments) => report.with_arguments(&arguments),
+            None => report,
         }
     }
 
@@ -665,7 +709,14 @@ impl Launch {
         if !report.is_cancellation() {
             effects.failed_children.push(Failed::new(Name::default(), &report, effects.clock));
         }
-        self.failures.push(report);
+        self.add_failure(report);
+    }
+
+    pub(crate) fn add_failure(&mut self, report: Report) {
+        let reasons = [Cancellation::WaitsForLostAgent, Cancellation::WaitsForStoppedAgent];
+        let reasons = reasons.into_iter().filter(|it| report.failure.kind == it.describe().0);
+        self.silenced.extend(reasons.map(|reason| (report.agent, reason)));
+        self.store_failure(report);
     }
 }
 
@@ -687,16 +738,20 @@ mod tests {
     /// A snapshot that is readable but false can cause this.
     #[test]
     fn a_launch_that_ends_without_a_result_fails_and_does_not_stop_its_home() {
-        let launch = Launch { live_agents: 0, ..Launch::blank() };
+        let (mut record, mut parts) =
+            (Launch { live_agents: 0, ..Launch::blank() }, Parts::default());
+        let mut launch = Whole { record: &mut record, parts: &mut parts };
         assert!(launch.has_ended());
-        let outcome = launch.into_outcome("a".into(), PlaceId(0));
+        let outcome = launch.take_outcome("a".into(), PlaceId(0));
         assert_eq!(outcome.result.unwrap_err().failure.kind, "MachineFault");
     }
 
     #[test]
     fn the_reports_on_children_that_had_returned_stay_within_the_limit_for_reports() {
         let failures_bytes = WHOLE_FAILURES_BYTES_MAX - 10_000;
-        let mut launch = Launch { failures_bytes, ..Launch::blank() };
+        let (mut record, mut parts) =
+            (Launch { failures_bytes, ..Launch::blank() }, Parts::default());
+        let mut launch = Whole { record: &mut record, parts: &mut parts };
         let effects = &mut Effects::new(Timestamp(0));
         launch.meet_first_agent();
         for child in (1..=100).map(|number| AgentId::FIRST.child(number)) {
@@ -704,7 +759,7 @@ mod tests {
             launch.end(child, End::Parcel("17".into(), launch.program), Vec::new(), effects);
         }
         launch.abandon(Report::bare("PlaceLost", "", PlaceId(0)), effects);
-        let Outcome { failures, leftovers, .. } = launch.into_outcome("a".into(), PlaceId(0));
+        let Outcome { failures, leftovers, .. } = launch.take_outcome("a".into(), PlaceId(0));
         assert!(failures.iter().map(Report::size_bytes).sum::<usize>() <= 10_000);
         assert_eq!(failures.len() + leftovers.unwrap().items().len(), 100);
     }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::Remains;
 use super::launch::{Effects, Launch};
 use super::mailbox::LEFTOVERS_BYTES_MAX;
+use super::parts::LaunchMut;
 use crate::agent::cancellation::Cancellation;
 use crate::agent::leftovers::LeftoverKind;
 use crate::agent::post::{Address, End, LiveAgents, Post};
@@ -33,45 +34,6 @@ impl Launch {
         }
     }
 
-    /// Takes the copies of agents from the replicas of a lost place, if those agents may have been lost there.
-    /// One that the home does not know may never have been born, because a replica's last entries may not have
-    /// committed. So it counts only if its birth may have been lost, in which case the launch fails anyway.
-    pub fn hear_of_salvaged(&mut self, Remains { agents, printed }: Remains) {
-        let mut reports: Vec<Report> = agents.into_values().collect();
-        let Some(loss_check) = self.loss_check.as_deref() else { return };
-        let LossCheck { unseen, seen, stranded, .. } = loss_check;
-        let may_lack_births =
-            self.has_gap(loss_check) || (self.is_rebuilt && unseen.contains(&AgentId::FIRST));
-        let is_unknown = |agent| !seen.contains(&agent) && !self.members.contains_key(&agent);
-        reports
-            .retain(|it| unseen.contains(&it.agent) || (may_lack_births && is_unknown(it.agent)));
-        // An older copy may have a short form where this one has none.
-        for report in reports.iter_mut().filter(|it| it.failure.frames.is_empty()) {
-            let older = stranded.get(&report.agent).map(|older| older.failure.frames.clone());
-            report.failure.frames = older.unwrap_or_default();
-        }
-        reports.into_iter().for_each(|report| self.hear_of_stranded(report.agent, report));
-        if may_lack_births && self.is_rebuilt {
-            self.output.stop_at(self.marks());
-            self.output.merge(printed);
-        }
-    }
-
-    pub fn list_living_agents(&mut self, is_unstarted: bool) {
-        self.meet_first_agent();
-        let living =
-            self.members.iter().filter(|(_, member)| member.has_mailbox() && !is_unstarted);
-        let unseen = living.map(|(agent, _)| *agent).collect();
-        // If the post that announced a machine was lost, the machine may have ended long ago. Its
-        // unread letters are then the only sign of it.
-        let unread =
-            self.machines.iter().filter_map(|(id, each)| Some((*id, each.last_unread()? + 1)));
-        let letters_sent = unread.collect();
-        let loss_check = self.loss_check.get_or_insert_default();
-        (loss_check.unseen, loss_check.letters_sent) = (unseen, letters_sent);
-        loss_check.seen.clear();
-    }
-
     pub fn handle_live_agents(&mut self, live_agents: LiveAgents) {
         let Some(loss_check) = &mut self.loss_check else { return };
         for (machine, live_agent) in live_agents {
@@ -92,6 +54,45 @@ impl Launch {
     /// Whether a rebuilt launch has gone on at its stand-in, so that no replica's word on its end is needed.
     pub fn has_outlived_its_home(&self) -> bool {
         self.was_seen_alive() || self.has_ended()
+    }
+}
+
+impl LaunchMut<'_> {
+    /// Takes the copies of agents from the replicas of a lost place, if those agents may have been lost there.
+    /// One that the home does not know may never have been born, because a replica's last entries may not have
+    /// committed. So it counts only if its birth may have been lost, in which case the launch fails anyway.
+    pub fn hear_of_salvaged(&mut self, Remains { agents, printed }: Remains) {
+        let mut reports: Vec<Report> = agents.into_values().collect();
+        let Some(loss_check) = self.loss_check.as_deref() else { return };
+        let LossCheck { unseen, seen, stranded, .. } = loss_check;
+        let may_lack_births =
+            self.has_gap(loss_check) || (self.is_rebuilt && unseen.contains(&AgentId::FIRST));
+        let is_unknown = |agent| !seen.contains(&agent) && !self.knows(agent);
+        reports
+            .retain(|it| unseen.contains(&it.agent) || (may_lack_births && is_unknown(it.agent)));
+        // An older copy may have a short form where this one has none.
+        for report in reports.iter_mut().filter(|it| it.failure.frames.is_empty()) {
+            let older = stranded.get(&report.agent).map(|older| older.failure.frames.clone());
+            report.failure.frames = older.unwrap_or_default();
+        }
+        reports.into_iter().for_each(|report| self.hear_of_stranded(report.agent, report));
+        if may_lack_births && self.is_rebuilt {
+            self.stop_output().merge(printed);
+        }
+    }
+
+    pub fn list_living_agents(&mut self, is_unstarted: bool) {
+        self.meet_first_agent();
+        let living = self.members().those_that(|member| member.has_mailbox() && !is_unstarted);
+        let unseen = living.into_iter().collect();
+        // If the post that announced a machine was lost, the machine may have ended long ago. Its
+        // unread letters are then the only sign of it.
+        let unread =
+            self.machines().iter().filter_map(|(id, each)| Some((id, each.last_unread()? + 1)));
+        let letters_sent = unread.collect();
+        let loss_check = self.loss_check.get_or_insert_default();
+        (loss_check.unseen, loss_check.letters_sent) = (unseen, letters_sent);
+        loss_check.seen.clear();
     }
 
     /// Whether any of the launch's letters were lost. A lost letter may have held a message or a birth,
@@ -117,7 +118,7 @@ impl Launch {
             seen.extend(self.unread_births(&loss_check.letters_sent));
         }
         // If an agent's birth was lost, the copy that it left behind may be the only sign of it.
-        let is_unknown = |it: &&AgentId| !self.members.contains_key(it) && !seen.contains(it);
+        let is_unknown = |it: &&AgentId| !self.knows(**it) && !seen.contains(it);
         let unknown = loss_check.stranded.keys().filter(is_unknown);
         let unseen: Vec<AgentId> = loss_check.unseen.iter().chain(unknown).copied().collect();
         let cancellation = match (std::mem::take(&mut self.is_rebuilt), has_gap) {
@@ -169,8 +170,8 @@ impl Launch {
         if let Some(known) = own.or(copy) {
             report = report.with_state_of(known);
         }
-        if let Some(machine) = self.machines.get(&agent) {
-            self.output.note_gap(machine.stamp);
+        if let Some(stamp) = self.machines().get(agent).map(|machine| machine.stamp) {
+            self.all_output_mut().note_gap(stamp);
         }
         self.end(agent, End::Failed(Box::new(report)), Vec::new(), effects);
     }
@@ -213,11 +214,11 @@ impl Launch {
     /// A machine that waits here has no letter in flight. So once every machine is in a wait with no timeout, only
     /// a message from outside can wake one. `main` may wait for that if the program has joined each such agent.
     pub(super) fn stop_if_deadlocked_by_loss(&mut self, effects: &mut Effects) {
-        let all_wait = self.untimed_waiters == self.machines.len() as u64 && self.owed.is_empty();
+        let all_wait = self.untimed_waiters == self.machines.count() && self.owed.is_empty();
         let may_be_awaited = |reason: Cancellation| {
-            let mut reports =
-                self.failures.iter().filter(|it| it.failure.kind == reason.describe().0);
-            reports.any(|report| !self.awaits_owner_without(report.agent))
+            self.silenced
+                .iter()
+                .any(|(agent, it)| *it == reason && !self.awaits_owner_without(*agent))
         };
         if self.has_lost_an_agent
             && all_wait
@@ -230,7 +231,7 @@ impl Launch {
             if may_be_awaited(reason) {
                 self.cancel(reason, effects);
                 // None of the waits could be interrupted.
-                if self.untimed_waiters == self.machines.len() as u64 {
+                if self.untimed_waiters == self.machines.count() {
                     self.cancel(reason.as_kill(), effects);
                 }
             }

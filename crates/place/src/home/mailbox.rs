@@ -4,7 +4,7 @@
 //! or another agent's result asks its home and gives its own address, and it cannot move until the home
 //! answers. So messages never have to be forwarded to a moving agent, and a hop costs the home nothing.
 
-use std::collections::VecDeque;
+use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,6 +13,7 @@ use waypoint_machine::{Answer, Problem};
 
 use super::credits::Asker;
 use super::launch::{Effects, Launch};
+use super::parts::{LaunchMut, Parts, Whole};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::credit::Mail;
 use crate::agent::joins::{Ends, Siblings};
@@ -24,6 +25,7 @@ use crate::command::view::{Cause, Seen, Waited};
 use crate::common::ledger::SMALL_ANSWER_BYTES_MAX;
 use crate::common::sizes;
 use crate::ids::{AgentId, PlaceId, Timestamp};
+use crate::store::map::Value;
 
 /// A receiver is given up to this much at once, to save a round trip for each message.
 const HANDED_MESSAGES_MAX: usize = 32;
@@ -38,7 +40,8 @@ const SAMPLE_BYTES_MAX: usize = 1 << 20;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Member {
     pub(crate) is_server: bool,
-    pub(crate) messages: VecDeque<Bytes>,
+    /// The positions of the messages that wait for it.
+    pub(crate) messages: Range<u64>,
     pub(crate) message_bytes: u64,
     /// An earlier release has dropped messages for it, so it is being stopped.
     pub(crate) has_overflowed: bool,
@@ -46,8 +49,8 @@ pub struct Member {
     pub(crate) is_unwinding: bool,
     /// Whether it has ever called a server.
     pub(crate) has_called: bool,
-    /// The calls that wait for this server, each with its caller.
-    pub(crate) calls: VecDeque<(AgentId, Bytes)>,
+    /// Those of the calls that wait for this server.
+    pub(crate) calls: Range<u64>,
     /// The caller of the call that is running.
     pub(crate) serving: Option<AgentId>,
     pub(crate) waiter: Option<Waiter>,
@@ -58,6 +61,27 @@ pub struct Member {
     pub(crate) joins: Option<AgentId>,
     /// Whether a step that was given its value has been committed.
     pub(crate) is_joined: bool,
+}
+
+/// A message or a call that waits.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parcel {
+    /// The machine that has sent it, or the agent that calls. A message from an earlier release has none.
+    from: Option<AgentId>,
+    bytes: Bytes,
+}
+
+impl Value for Parcel {
+    fn memory_bytes(&self) -> usize {
+        sizes::MESSAGE + self.bytes.len()
+    }
+}
+
+impl Value for Member {
+    fn memory_bytes(&self) -> usize {
+        let of_end = self.end.as_ref().map_or(0, answer_bytes);
+        sizes::MEMBER + of_end + self.joiners.len() * sizes::AGENT_ID
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -131,28 +155,16 @@ impl Member {
     fn wants(&self) -> Option<Wants> {
         self.waiter.as_ref().map(|waiter| waiter.wants)
     }
-
-    fn take_messages(&mut self) -> Vec<Bytes> {
-        let (mut handed, mut bytes) = (Vec::new(), 0);
-        while handed.len() < HANDED_MESSAGES_MAX
-            && let Some(message) = self
-                .messages
-                .pop_front_if(|next| handed.is_empty() || bytes + next.len() <= HANDED_BYTES_MAX)
-        {
-            bytes += message.len();
-            handed.push(message);
-        }
-        self.message_bytes -= bytes as u64;
-        handed
-    }
-}
-
-fn mail_bytes(parcel: &Bytes) -> usize {
-    sizes::MESSAGE + parcel.len()
 }
 
 pub(super) fn stored_bytes(mail: Mail) -> u64 {
     mail.bytes + mail.messages * sizes::MESSAGE as u64
+}
+
+/// Returns the position that it has added.
+fn append(positions: &mut Range<u64>) -> u64 {
+    positions.end += 1;
+    positions.end - 1
 }
 
 fn gone() -> Answer {
@@ -160,19 +172,29 @@ fn gone() -> Answer {
 }
 
 impl Launch {
+    /// The places where a join waits for [`LaunchMut::answer_join`].
+    pub fn owed_places(&self) -> impl Iterator<Item = PlaceId> {
+        self.owed.keys().copied()
+    }
+}
+
+impl<R: Deref<Target = Launch>, P: Deref<Target = Parts>> Whole<R, P> {
     pub fn members_from(&self, first: AgentId) -> impl Iterator<Item = AgentId> {
-        self.members.range(first..).map(|(agent, _)| *agent)
+        self.members().starting_at(first).map(|(agent, _)| agent)
     }
 
     /// The messages that wait, each with the agent that it is for.
-    pub fn messages(&self) -> impl Iterator<Item = (AgentId, &Bytes)> {
-        self.members.iter().flat_map(|(agent, it)| it.messages.iter().map(|each| (*agent, each)))
+    pub fn messages(&self) -> impl Iterator<Item = (AgentId, Bytes)> {
+        let all = self.parts.messages.group(self.counts.number, Default::default());
+        all.take(self.counts.messages as usize).map(|((to, _), it)| (to, it.bytes.clone()))
     }
 
     pub(super) fn mail_for(&self, agent: AgentId) -> Mail {
-        let mail =
-            |it: &Member| Mail { messages: it.messages.len() as u64, bytes: it.message_bytes };
-        self.members.get(&agent).map(mail).unwrap_or_default()
+        let mail = |it: &Member| Mail {
+            messages: it.messages.end - it.messages.start,
+            bytes: it.message_bytes,
+        };
+        self.members().get(agent).map(mail).unwrap_or_default()
     }
 
     pub fn mailbox_bytes(&self, agent: AgentId) -> u64 {
@@ -180,25 +202,28 @@ impl Launch {
     }
 
     pub fn knows(&self, agent: AgentId) -> bool {
-        self.members.contains_key(&agent)
+        self.members().get(agent).is_some()
     }
 
     pub fn has_seen_end_of(&self, agent: AgentId) -> bool {
-        self.members.get(&agent).is_some_and(|member| member.end.is_some())
+        self.members().get(agent).is_some_and(|member| member.end.is_some())
+    }
+
+    pub(super) fn is_calling(&self, machine: AgentId) -> bool {
+        self.machines().get(machine).is_some_and(|it| it.calling.is_some())
     }
 
     /// For display: an agent that waits here.
     pub fn waiter(&self, agent: AgentId, now: Timestamp) -> Option<Seen> {
-        let Member { is_server, waiter, .. } = self.members.get(&agent)?;
+        let Member { is_server, waiter, .. } = self.members().get(agent)?;
         let waiter = waiter.as_ref()?;
-        let is_calling =
-            || self.machines.get(&waiter.machine).is_some_and(|it| it.calling.is_some());
+
         let (cause, due) = match waiter.wants {
             Wants::Message { due } => (Cause::Message, due),
             Wants::Call => (Cause::Call, None),
             Wants::Credit => (Cause::Credit, None),
             Wants::Retry(_) => (Cause::Held, None),
-            Wants::Other if is_calling() => (Cause::Reply, None),
+            Wants::Other if self.is_calling(waiter.machine) => (Cause::Reply, None),
             Wants::Other | Wants::Ends(_) => (Cause::Join, None),
         };
         let left = due.map(|due| due.since(now));
@@ -206,11 +231,14 @@ impl Launch {
         let seen = Seen::new(agent, waiter.address.place, wait);
         Some(Seen { is_server: *is_server, ..seen })
     }
+}
 
+impl LaunchMut<'_> {
     /// Ends an agent's wait, if it is waiting.
     pub(super) fn wake(&mut self, agent: AgentId, wakeup: Wakeup, effects: &mut Effects) {
-        let Some(member) = self.members.get_mut(&agent) else { return };
-        let Some(waiter) = member.waiter.take() else { return };
+        let Some(Some(waiter)) = self.members_mut().update(agent, |it| it.waiter.take()) else {
+            return;
+        };
         self.untimed_waiters -= u64::from(waiter.is_untimed());
         self.end_hold(agent, waiter.wants, effects);
         if let Wants::Message { due: Some(due) } = waiter.wants {
@@ -219,8 +247,8 @@ impl Launch {
         if let Some(credits) = &mut self.credits {
             credits.askers.remove(&agent);
         }
-        if let Some(machine) = self.machines.get_mut(&waiter.machine) {
-            machine.calling = None;
+        if self.is_calling(waiter.machine) {
+            self.machines_mut().update(waiter.machine, |it| it.calling = None);
         }
         effects.wakeups.push((waiter.address, wakeup));
     }
@@ -243,18 +271,15 @@ impl Launch {
             self.note_progress(agent);
             self.interruption_of(agent, matches!(awaited, Awaited::Reply { .. }))
         };
-        let Some(member) = self.members.get_mut(&agent) else { return };
-        match awaited {
-            _ if interruption.is_some() => {}
-            Awaited::End { agent: other } => member.joins = Some(other),
-            Awaited::Ends(siblings) => member.joins = Some(agent.child(siblings.number)),
-            _ => {}
-        }
+        let joins = match awaited {
+            _ if interruption.is_some() => None,
+            Awaited::End { agent: other } => Some(other),
+            Awaited::Ends(siblings) => Some(agent.child(siblings.number)),
+            _ => None,
+        };
         let wants = match awaited {
             Awaited::Message { timeout_seconds } => {
-                let due = timeout_seconds.map(|seconds| effects.clock.after_seconds(seconds));
-                effects.alarms.extend(due.map(|due| (agent, due, true)));
-                Wants::Message { due }
+                Wants::Message { due: timeout_seconds.map(|it| effects.clock.after_seconds(it)) }
             }
             Awaited::Call => Wants::Call,
             Awaited::End { .. } | Awaited::Reply { .. } => Wants::Other,
@@ -262,13 +287,22 @@ impl Launch {
             Awaited::Retry(ref hold) => Wants::Retry(CauseId::of(&hold.report.failure)),
             Awaited::Ends(siblings) => Wants::Ends(siblings),
         };
-        member.has_called |= matches!(awaited, Awaited::Reply { .. });
         let waiter = Waiter { machine, address, wants, since: effects.clock };
-        self.untimed_waiters += u64::from(waiter.is_untimed());
-        let earlier = member.waiter.replace(waiter);
+        let is_untimed = waiter.is_untimed();
+        let Some((earlier, has_overflowed)) = self.members_mut().update(agent, |member| {
+            member.joins = joins.or(member.joins);
+            member.has_called |= matches!(awaited, Awaited::Reply { .. });
+            (member.waiter.replace(waiter), member.has_overflowed)
+        }) else {
+            return;
+        };
+        if let Wants::Message { due: Some(due) } = wants {
+            effects.alarms.push((agent, due, true));
+        }
+        self.untimed_waiters += u64::from(is_untimed);
         self.untimed_waiters -= u64::from(earlier.is_some_and(|it| it.is_untimed()));
         if let Some(cancellation) =
-            interruption.or(member.has_overflowed.then_some(Cancellation::MailboxFull))
+            interruption.or(has_overflowed.then_some(Cancellation::MailboxFull))
         {
             return self.wake(agent, Wakeup::Cancelled(cancellation), effects);
         }
@@ -289,12 +323,14 @@ impl Launch {
 
     /// Notes that the agent has taken a step since its latest wait, and so has what it waited for.
     fn note_progress(&mut self, agent: AgentId) {
-        let joined = self.members.get_mut(&agent).and_then(|member| member.joins.take());
-        joined.inspect(|other| self.note_joined(*other));
+        if let Some(other) = self.members().get(agent).and_then(|member| member.joins) {
+            self.members_mut().update(agent, |member| member.joins = None);
+            self.note_joined(other);
+        }
     }
 
     pub(super) fn note_joined(&mut self, agent: AgentId) {
-        self.members.entry(agent).and_modify(|member| member.is_joined = true);
+        self.members_mut().update(agent, |member| member.is_joined = true);
     }
 
     /// Adds something that was meant for `agent`, or that it has returned, to the leftovers. They stay within
@@ -308,7 +344,7 @@ impl Launch {
     ) {
         let is_flood =
             matches!(self.cancellation, Some(Cancellation::OutOfRoom | Cancellation::Flooded))
-                || self.members.get(&agent).is_some_and(|member| member.has_overflowed);
+                || self.members().get(agent).is_some_and(|member| member.has_overflowed);
         let bytes_max = if is_flood { SAMPLE_BYTES_MAX } else { bytes_max };
         self.leftovers().push(Leftover::parcel(kind, agent, parcel), bytes_max);
     }
@@ -319,45 +355,79 @@ impl Launch {
 
     /// Gives a waiting member the message or the call that it wants, if there is one.
     fn hand_over(&mut self, agent: AgentId, effects: &mut Effects) {
-        let Some(member) = self.members.get_mut(&agent) else { return };
+        let Some(member) = self.members().get(agent) else { return };
         match member.wants() {
             Some(Wants::Message { .. }) if !member.messages.is_empty() => {
-                let messages = member.take_messages();
-                self.discount_messages(agent, &messages);
-                self.wake(agent, Wakeup::Messages(messages), effects);
+                let (mut handed, mut bytes) = (Vec::new(), 0);
+                for position in member.messages.clone().take(HANDED_MESSAGES_MAX) {
+                    let next = self.parts.messages.get(&(self.counts.number, (agent, position)));
+                    let more_bytes = next.map_or(0, |it| it.bytes.len());
+                    if !handed.is_empty() && bytes + more_bytes > HANDED_BYTES_MAX {
+                        break;
+                    }
+                    bytes += more_bytes;
+                    handed.extend(self.take_message(agent, position));
+                }
+                self.members_mut().update(agent, |member| {
+                    member.messages.start += handed.len() as u64;
+                    member.message_bytes -= bytes as u64;
+                });
+                self.wake(agent, Wakeup::Messages(handed), effects);
             }
-            Some(Wants::Call) => {
-                let Some((caller, call)) = member.calls.pop_front() else { return };
-                member.serving = Some(caller);
-                self.discount_mail([&call]);
-                self.answer(agent, Answer::Parcel(call), effects);
+            Some(Wants::Call) if !member.calls.is_empty() => {
+                let Some(call) = self.take_call(agent, member.calls.start) else { return };
+                self.members_mut().update(agent, |member| {
+                    member.calls.start += 1;
+                    member.serving = call.from;
+                });
+                self.answer(agent, Answer::Parcel(call.bytes), effects);
             }
             _ => {}
         }
     }
 
-    /// Notes that these, the oldest messages for `to`, have left its mailbox.
-    fn discount_messages<'a>(
-        &mut self,
-        to: AgentId,
-        messages: impl IntoIterator<Item = &'a Bytes>,
-    ) {
-        for message in messages {
-            self.discount_mail([message]);
-            self.credits.iter_mut().for_each(|it| it.note_taken(to, message));
-        }
+    /// Puts a message in a member's mailbox.
+    pub(crate) fn add_message(&mut self, from: Option<AgentId>, to: AgentId, bytes: Bytes) {
+        let Some(position) = self.members_mut().update(to, |member| {
+            member.message_bytes += bytes.len() as u64;
+            append(&mut member.messages)
+        }) else {
+            return;
+        };
+        from.inspect(|from| self.credits.get_or_insert_default().note_sent(*from, to, &bytes));
+        let parcel = Parcel { from, bytes };
+        self.mail_bytes += parcel.memory_bytes();
+        self.counts.messages += 1;
+        self.parts.messages.insert_new((self.record.counts.number, (to, position)), parcel);
     }
 
-    fn discount_mail<'a>(&mut self, mail: impl IntoIterator<Item = &'a Bytes>) {
-        self.mail_bytes = self.mail_bytes.saturating_sub(mail.into_iter().map(mail_bytes).sum());
+    pub(crate) fn add_call(&mut self, caller: AgentId, to: AgentId, bytes: Bytes) {
+        let Some(position) = self.members_mut().update(to, |it| append(&mut it.calls)) else {
+            return;
+        };
+        let parcel = Parcel { from: Some(caller), bytes };
+        self.mail_bytes += parcel.memory_bytes();
+        self.counts.calls += 1;
+        self.parts.calls.insert_new((self.record.counts.number, (to, position)), parcel);
     }
 
-    pub fn translate_timeouts(&mut self, translate: impl Fn(Timestamp) -> Timestamp) {
-        for waiter in self.members.values_mut().filter_map(|member| member.waiter.as_mut()) {
-            if let Wants::Message { due: Some(due) } = &mut waiter.wants {
-                *due = translate(*due);
-            }
+    /// The caller must take the position out of the member's mailbox.
+    fn take_message(&mut self, to: AgentId, position: u64) -> Option<Bytes> {
+        let parcel = self.parts.messages.remove(&(self.record.counts.number, (to, position)))?;
+        self.counts.messages -= 1;
+        self.mail_bytes = self.mail_bytes.saturating_sub(parcel.memory_bytes());
+        if let Some((credits, from)) = self.credits.as_mut().zip(parcel.from) {
+            credits.note_taken(from, to, &parcel.bytes);
         }
+        Some(parcel.bytes)
+    }
+
+    /// Likewise.
+    fn take_call(&mut self, to: AgentId, position: u64) -> Option<Parcel> {
+        let parcel = self.parts.calls.remove(&(self.record.counts.number, (to, position)))?;
+        self.counts.calls -= 1;
+        self.mail_bytes = self.mail_bytes.saturating_sub(parcel.memory_bytes());
+        Some(parcel)
     }
 
     pub fn time_out(&mut self, agent: AgentId, effects: &mut Effects) {
@@ -371,13 +441,11 @@ impl Launch {
         message: Bytes,
         effects: &mut Effects,
     ) {
-        let open = self
-            .members
-            .get_mut(&to)
-            .filter(|member| member.end.is_none() && !member.has_overflowed);
+        let open =
+            self.members().get(to).filter(|member| member.end.is_none() && !member.has_overflowed);
         let Some(member) = open else {
             self.dead_letters += 1;
-            let has_failed = self.members.get(&to).is_some_and(Member::has_failed);
+            let has_failed = self.members().get(to).is_some_and(Member::has_failed);
             let bytes_max = if has_failed { LEFTOVERS_BYTES_MAX } else { SAMPLE_BYTES_MAX };
             return self.keep(LeftoverKind::Message, to, message, bytes_max);
         };
@@ -385,31 +453,23 @@ impl Launch {
         if let Some(Wants::Message { .. }) = member.wants() {
             return self.wake(to, Wakeup::Messages(vec![message]), effects);
         }
-        self.credits.get_or_insert_default().note_sent(from, to, &message);
-        self.mail_bytes += mail_bytes(&message);
-        member.message_bytes += message.len() as u64;
-        member.messages.push_back(message);
+        self.add_message(Some(from), to, message);
     }
 
     pub(super) fn join(&mut self, agent: AgentId, other: AgentId, effects: &mut Effects) {
-        match self.members.get_mut(&other) {
+        match self.members().get(other) {
             Some(Member { end: Some(end), .. }) if answer_bytes(end) <= SMALL_ANSWER_BYTES_MAX => {
                 let end = end.clone();
                 self.give_end(agent, end, effects);
             }
             Some(Member { end: Some(_), .. }) => {
-                if let Some(waiter) = self.members.get(&agent).and_then(|it| it.waiter.as_ref()) {
-                    self.owed.entry(waiter.address.place).or_default().push_back((agent, other));
+                if let Some(address) = self.address_of(agent) {
+                    self.owed.entry(address.place).or_default().push_back((agent, other));
                 }
             }
-            Some(member) => member.joiners.push(agent),
+            Some(_) => _ = self.members_mut().update(other, |member| member.joiners.push(agent)),
             None => self.answer(agent, gone(), effects),
         }
-    }
-
-    /// The places where a join waits for [`Launch::answer_join`].
-    pub fn owed_places(&self) -> impl Iterator<Item = PlaceId> {
-        self.owed.keys().copied()
     }
 
     /// Gives a large result to the agent that has waited longest for one at the place `to`. The leader
@@ -421,7 +481,7 @@ impl Launch {
             self.owed.remove(&to);
         }
         if let Some((agent, other)) = next
-            && let Some(end) = self.members.get(&other).and_then(|it| it.end.clone())
+            && let Some(end) = self.members().get(other).and_then(|it| it.end.clone())
         {
             self.give_end(agent, end, effects);
         }
@@ -429,13 +489,13 @@ impl Launch {
 
     /// Ends the agent's `join`, and adds the ends of the siblings that it has asked for.
     fn give_end(&mut self, agent: AgentId, answer: Answer, effects: &mut Effects) {
-        let Some(Wants::Ends(siblings)) = self.members.get(&agent).and_then(Member::wants) else {
+        let Some(Wants::Ends(siblings)) = self.members().get(agent).and_then(Member::wants) else {
             return self.answer(agent, answer, effects);
         };
         let (mut of_siblings, mut bytes) = (Vec::new(), 0);
         for sibling in siblings.numbers().map(|number| agent.child(number)) {
             if let Some(Member { end: Some(end), is_joined: false, .. }) =
-                self.members.get(&sibling)
+                self.members().get(sibling)
             {
                 let more_bytes = (sizes::AGENT_ID + answer_bytes(end)) as u64;
                 if bytes + more_bytes > siblings.bytes_max {
@@ -470,26 +530,22 @@ impl Launch {
     ) {
         // A call that would form a cycle is always rejected, so this walk ends.
         let mut chain =
-            std::iter::successors(Some(server), |each| self.machines.get(each)?.calling);
+            std::iter::successors(Some(server), |each| self.machines().get(*each)?.calling);
         if chain.any(|each| each == machine) {
             let message = "the server is itself waiting for this caller".to_owned();
             return self.answer(agent, Answer::Error(Problem::Deadlock, message), effects);
         }
-        let Some(member) =
-            self.members.get_mut(&server).filter(|each| each.is_server && each.end.is_none())
-        else {
+        if !self.members().get(server).is_some_and(|it| it.is_server && it.has_mailbox()) {
             return self.answer(agent, gone(), effects);
-        };
-        self.mail_bytes += mail_bytes(&call);
-        member.calls.push_back((agent, call));
-        self.machines.entry(machine).or_default().calling = Some(server);
+        }
+        self.add_call(agent, server, call);
+        self.machines_mut().upsert(machine, |it| it.calling = Some(server));
         self.hand_over(server, effects);
     }
 
     pub(super) fn reply(&mut self, server: AgentId, reply: Bytes, effects: &mut Effects) {
-        if let Some(caller) = self.members.get_mut(&server).and_then(|member| member.serving.take())
-        {
-            match self.members.get(&caller).is_some_and(Member::is_waiting) {
+        if let Some(Some(caller)) = self.members_mut().update(server, |it| it.serving.take()) {
+            match self.members().get(caller).is_some_and(Member::is_waiting) {
                 true => self.answer(caller, Answer::Parcel(reply), effects),
                 false => self.keep(LeftoverKind::Message, caller, reply, LEFTOVERS_BYTES_MAX),
             }
@@ -515,26 +571,29 @@ impl Launch {
         if !matches!(end, End::Failed(report) if !report.failure.is_exception) {
             self.note_progress(agent);
         }
-        let member = self.members.get_mut(&agent).filter(|member| member.end.is_none())?;
+        let member = self.members().get(agent).filter(|member| member.end.is_none())?;
         let ended = Member {
             end: Some(answer),
             has_called: member.has_called,
             has_overflowed: member.has_overflowed,
             ..Member::new(member.is_server)
         };
-        let member = std::mem::replace(member, ended);
-        self.discount_messages(agent, &member.messages);
-        self.discount_mail(member.calls.iter().map(|it| &it.1));
+        let member = self.members_mut().update(agent, |it| std::mem::replace(it, ended))?;
         self.credits.iter_mut().for_each(|it| _ = it.askers.remove(&agent));
-        self.dead_letters += member.messages.len() as u64;
+        self.dead_letters += member.messages.end - member.messages.start;
         let bytes_max = match end {
             // The home has had room for them so far, and the launch is about to end.
             End::Failed(_) if agent == AgentId::FIRST || self.is_cancelled() => usize::MAX,
             End::Failed(_) => LEFTOVERS_BYTES_MAX,
             _ => SAMPLE_BYTES_MAX,
         };
-        for message in inbox.into_iter().chain(member.messages) {
+        for message in inbox {
             self.keep(LeftoverKind::Message, agent, message, bytes_max);
+        }
+        for position in member.messages {
+            if let Some(message) = self.take_message(agent, position) {
+                self.keep(LeftoverKind::Message, agent, message, bytes_max);
+            }
         }
         member.waiter.iter().for_each(|waiter| self.end_hold(agent, waiter.wants, effects));
         self.untimed_waiters -= u64::from(member.waiter.is_some_and(|it| it.is_untimed()));
@@ -542,9 +601,8 @@ impl Launch {
         if agent != AgentId::FIRST || !matches!(end, End::Failed(_)) {
             member.joiners.iter().for_each(|joiner| self.join(*joiner, agent, effects));
         }
-        for caller in
-            member.serving.into_iter().chain(member.calls.iter().map(|(caller, _)| *caller))
-        {
+        let callers = member.calls.filter_map(|position| self.take_call(agent, position)?.from);
+        for caller in Vec::from_iter(member.serving.into_iter().chain(callers)) {
             self.answer(caller, gone(), effects);
         }
         Some(member.is_server)

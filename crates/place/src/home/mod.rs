@@ -13,6 +13,7 @@ pub mod launch;
 pub mod loss_check;
 pub mod mailbox;
 pub mod outcomes;
+mod parts;
 mod records;
 mod saved;
 mod sent;
@@ -31,6 +32,8 @@ pub use self::credits::{CreditDecision, Fill, Fills};
 pub use self::inbound::{Inbound, Known, Verdict};
 pub use self::launch::{CHILD_BYTES, Effects, Launch};
 pub use self::outcomes::{OutcomeStore, Outcomes};
+pub use self::parts::LaunchMut;
+use self::parts::Parts;
 pub use self::witnessed::ListId;
 use self::witnessed::Witnessed;
 use crate::agent::cancellation::Cancellation;
@@ -64,6 +67,7 @@ pub struct Home {
     pub batches: BTreeMap<Name, Batch>,
     /// By the number of their batch's list of outcomes.
     pub(crate) records: Map<(u64, Name), Arc<Launch>>,
+    pub(crate) parts: Parts,
     pub outcome_store: OutcomeStore,
     /// Likewise: the whole states that other homes had no room for (`state/left.rs`), and those that came after their
     /// outcomes.
@@ -102,7 +106,7 @@ pub struct Home {
     pub bytes: Ledger,
     /// The part of `bytes` that is the states of failed agents, in outcomes.
     pub saved_bytes: Ledger,
-    /// The launches in which a join waits for [`Launch::answer_join`].
+    /// The launches in which a join waits for [`LaunchMut::answer_join`].
     pub owing: BTreeSet<LaunchKey>,
     /// The launches in which a machine waits for credit.
     pub asking: BTreeSet<LaunchKey>,
@@ -137,6 +141,13 @@ impl Home {
         Timeout => timeouts.all,
         Sender => senders,
         HeldLaunch => held,
+        Member => parts.members,
+        Machine => parts.machines,
+        Message => parts.messages,
+        Call => parts.calls,
+        Failure => parts.failures,
+        Output => parts.output,
+        Arguments => parts.arguments,
     }
 
     /// The home's clock, given that of the place.
@@ -258,9 +269,12 @@ impl Home {
         self.unshown.remove(name);
         self.uncopied.remove(name);
         self.promised.retain(|key, _| key.batch != *name);
+        for key in Vec::from_iter(self.records_in(name, Name::default()).map(|(key, _)| key)) {
+            self.remove_record(&key, |_| ());
+        }
         let Some(batch) = self.batches.remove(name) else { return };
         self.outcome_store.drop_list(batch.outcomes);
-        self.records.drop_group(batch.outcomes.number, batch.running);
+
         self.senders.drop_group(batch.outcomes.number, batch.senders);
         self.left.drop_group(batch.outcomes.number, batch.left);
         self.bytes.subtract(owner_of(name), batch.counted_bytes);
@@ -281,7 +295,7 @@ impl Home {
         let recorded = self.batches.iter().flat_map(move |(name, batch)| {
             let running =
                 self.records_in(name, Name::default()).map(move |(key, launch)| KnownLaunch {
-                    arguments: launch.arguments().clone(),
+                    arguments: self.with_parts(&launch).arguments(),
                     cancellation: launch.owners_cancellation(),
                     fingerprint: launch.fingerprint,
                     ..KnownLaunch::new(key, id)
@@ -381,9 +395,8 @@ impl Home {
             outcome,
         };
         let batch = self.batches.get(&key.batch)?;
-        if let Some(launch) = self.launch(key) {
-            let output = launch.output().get(from as usize..).unwrap_or_default();
-            return Some(reply(output.to_owned(), launch.trace(), None));
+        if let Some(launch) = self.whole_launch(key) {
+            return Some(reply(launch.output_from(from as usize), launch.trace(), None));
         }
         let Some(outcome) = self.outcomes(&key.batch).get(&key.id) else {
             return batch.awaited.contains(&key.id).then(|| reply(String::new(), None, None));

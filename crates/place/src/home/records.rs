@@ -2,15 +2,9 @@
 
 use std::sync::Arc;
 
+use super::parts::{LaunchMut, LaunchRef, Whole};
 use super::{Batch, Home, Launch};
 use crate::ids::{LaunchKey, Name};
-use crate::store::map::Value;
-
-impl Value for Launch {
-    fn memory_bytes(&self) -> usize {
-        self.size_bytes()
-    }
-}
 
 impl Home {
     fn key_of_record(&self, key: &LaunchKey) -> Option<(u64, Name)> {
@@ -22,8 +16,19 @@ impl Home {
         Some(self.records.get(&self.key_of_record(key)?)?)
     }
 
+    pub fn whole_launch(&self, key: &LaunchKey) -> Option<LaunchRef<'_>> {
+        Some(self.with_parts(self.launch(key)?))
+    }
+
+    /// The record must be one of this home's.
+    pub fn with_parts<'a>(&'a self, record: &'a Launch) -> LaunchRef<'a> {
+        Whole { record, parts: &self.parts }
+    }
+
     /// The launch must not have a record already.
-    pub fn add_record(&mut self, key: &LaunchKey, record: Launch) -> &mut Batch {
+    pub fn add_record(&mut self, key: &LaunchKey, mut record: Launch) -> &mut Batch {
+        record.counts = self.parts.new_counts();
+        Whole { record: &mut record, parts: &mut self.parts }.store_long_texts();
         let (number, bytes) = (self.batch_mut(&key.batch).outcomes.number, record.size_bytes());
         self.bytes.add(key.owner(), bytes);
         self.reindex(key, Marks::default(), Marks::of(&record));
@@ -36,22 +41,33 @@ impl Home {
     pub fn update_record<T>(
         &mut self,
         key: &LaunchKey,
-        act: impl FnOnce(&mut Launch) -> T,
+        act: impl FnOnce(&mut LaunchMut<'_>) -> T,
     ) -> Option<T> {
         let (old, result, new) = self.records.update(&self.key_of_record(key)?, |record| {
-            (Marks::of(record), act(Arc::make_mut(record)), Marks::of(record))
+            let mut launch = Whole { record: Arc::make_mut(record), parts: &mut self.parts };
+            let (old, result) = (Marks::of(&launch), act(&mut launch));
+            launch.store_long_texts();
+            (old, result, Marks::of(&launch))
         })?;
         self.recount(&key.batch, old.bytes, new.bytes, 0);
         self.reindex(key, old, new);
         Some(result)
     }
 
-    pub fn remove_record(&mut self, key: &LaunchKey) -> Option<Launch> {
-        let record = self.records.remove(&self.key_of_record(key)?)?;
+    /// `take` may take anything out of it first.
+    pub fn remove_record<T>(
+        &mut self,
+        key: &LaunchKey,
+        take: impl FnOnce(&mut LaunchMut<'_>) -> T,
+    ) -> Option<T> {
+        let mut record = self.records.remove(&self.key_of_record(key)?)?;
         self.batch_mut(&key.batch).running -= 1;
         self.recount(&key.batch, record.size_bytes(), 0, 0);
         self.reindex(key, Marks::of(&record), Marks::default());
-        Some(Arc::unwrap_or_clone(record))
+        let mut launch = Whole { record: Arc::make_mut(&mut record), parts: &mut self.parts };
+        let taken = take(&mut launch);
+        launch.drop_parts();
+        Some(taken)
     }
 
     fn reindex(&mut self, key: &LaunchKey, old: Marks, new: Marks) {

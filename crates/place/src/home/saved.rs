@@ -20,8 +20,10 @@ impl Value for SavedState {
 impl Home {
     /// The report on a launch's `main`, or on the failed child at this position.
     pub fn report(&self, key: &LaunchKey, child: Option<usize>) -> Option<Report> {
-        match self.launch(key) {
-            Some(it) => child.map_or(it.main_failure(), |at| it.failures().get(at)).cloned(),
+        match self.whole_launch(key) {
+            Some(it) => {
+                child.map_or_else(|| it.main_failure().cloned(), |at| it.failure(at as u64))
+            }
             None => self.outcomes(&key.batch).report(&key.id, child),
         }
     }

@@ -1,9 +1,12 @@
 //! A launch record's part in a message from outside: `main`'s mailbox takes it like any other.
 
+use std::ops::Deref;
+
 use bytes::Bytes;
 
 use super::launch::{Effects, Launch};
 use super::mailbox::Wants;
+use super::parts::{LaunchMut, Parts, Whole};
 use crate::agent::credit::Mail;
 use crate::command::Rejection;
 use crate::ids::AgentId;
@@ -11,7 +14,7 @@ use crate::ids::AgentId;
 /// Stands for the owner where a mailbox counts its messages by sender.
 const OWNER: AgentId = AgentId(u128::MAX);
 
-impl Launch {
+impl<R: Deref<Target = Launch>, P: Deref<Target = Parts>> Whole<R, P> {
     /// Whether `main` can be sent this now.
     pub fn check_owner_message(&self, json: &[u8]) -> Result<(), Rejection> {
         if self.has_seen_end_of(AgentId::FIRST) || self.has_ended() || self.is_killed() {
@@ -29,7 +32,9 @@ impl Launch {
             false => Ok(()),
         }
     }
+}
 
+impl LaunchMut<'_> {
     pub fn take_owner_message(&mut self, json: Bytes, effects: &mut Effects) {
         self.meet_first_agent();
         self.deposit(OWNER, AgentId::FIRST, json, effects);
@@ -37,8 +42,8 @@ impl Launch {
 
     /// Whether `main` waits for a message, although the program has learned of this agent's end.
     pub(super) fn awaits_owner_without(&self, ended: AgentId) -> bool {
-        let waiter = self.members.get(&AgentId::FIRST).and_then(|main| main.waiter.as_ref());
+        let waiter = self.members().get(AgentId::FIRST).and_then(|main| main.waiter.as_ref());
         waiter.is_some_and(|it| matches!(it.wants, Wants::Message { .. }))
-            && self.members.get(&ended).is_some_and(|it| it.is_joined())
+            && self.members().get(ended).is_some_and(|it| it.is_joined())
     }
 }

@@ -206,7 +206,7 @@ impl<'a> Inspector<'a> {
         mut agents: Vec<AgentId>,
     ) -> Result<View, Rejection> {
         let home: &Home = self.state.home_for(at, &key.batch)?;
-        let Some(launch) = home.launch(key) else {
+        let Some(launch) = home.whole_launch(key) else {
             return match home.outcome(key) {
                 Some(outcome) => Ok(View::Ended(outcome)),
                 None if home.has_record_of(key) => Ok(View::Unshown),
@@ -227,8 +227,8 @@ impl<'a> Inspector<'a> {
             waiting,
             ended,
             main_failure: launch.main_failure().map(|report| Box::new(report.short())),
-            failures: launch.failures().iter().take(AGENTS_MAX).map(Report::short).collect(),
-            failures_count: launch.failures().len() as u64,
+            failures: launch.failures().take(AGENTS_MAX).map(|report| report.short()).collect(),
+            failures_count: launch.counts.failures,
         })
     }
 

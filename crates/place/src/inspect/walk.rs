@@ -10,6 +10,7 @@ use crate::command::view::{Bookmark, Cause, Example, Seen, Undelivered, Waited};
 use crate::handoff::letter::Letter;
 use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId, Sequence};
 use crate::state::{Item, Queued};
+use crate::store::map::Value;
 
 /// An agent that retries after a refusal is shown as refused, unless it has been running or in doubt
 /// for this long.
@@ -87,11 +88,18 @@ impl<'a> Inspector<'a> {
                 let is_resumed = first_key.as_ref() == Some(&key);
                 let first = if is_resumed { first_agent } else { AgentId(0) };
                 let itself = (Bookmark::Mailbox(id, key.clone(), first), None);
-                let weight = if is_resumed { 0 } else { 1 + launch.size_bytes() / BYTES_PER_STOP };
-                let members = Vec::from_iter(launch.members_from(first)).into_iter();
-                let members = members.map(move |agent| {
+                let weight =
+                    if is_resumed { 0 } else { 1 + launch.memory_bytes() / BYTES_PER_STOP };
+                let mut next = Some(first);
+                let members = std::iter::from_fn(move || {
+                    let launch = home.with_parts(&launch);
+                    let agent = launch.members_from(next?).next()?;
+                    next = agent.0.checked_add(1).map(AgentId);
                     let seen = launch.waiter(agent, home.clock(self.now));
-                    (Bookmark::Mailbox(id, key.clone(), agent), seen.map(|it| (key.clone(), it)))
+                    Some((
+                        Bookmark::Mailbox(id, key.clone(), agent),
+                        seen.map(|it| (key.clone(), it)),
+                    ))
                 });
                 std::iter::repeat_n(itself, weight).chain(members)
             })

@@ -64,12 +64,12 @@ impl Leader {
         for _ in 0..REVIEWED_AT_ONCE_MAX {
             let Some((home, key)) = self.credit_reviews.pop(context.now) else { return };
             let state = self.draft.state();
-            let Some(record) = state.homes.get(&home).and_then(|it| it.launch(&key)) else {
+            let Some(record) = state.homes.get(&home).and_then(|it| it.whole_launch(&key)) else {
                 continue;
             };
             let waiters = record.credit_waiters();
             let decision =
-                record.decide_credit(state.id, super::shares::fills(state, context, &key, record));
+                record.decide_credit(state.id, super::shares::fills(state, context, &key, &record));
             // What a frozen place has not decided, its successor will.
             if let Some(decision) = decision.filter(|_| !state.lifecycle.is_frozen()) {
                 self.draft.change(Change::Credit { home, launch: Box::new(key), decision });

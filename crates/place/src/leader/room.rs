@@ -131,7 +131,7 @@ fn is_flood(
     posts: &[Post],
 ) -> bool {
     posts.iter().filter_map(Post::receiver).any(|to| {
-        let record = state.homes.get(&home).and_then(|it| it.launch(launch));
+        let record = state.homes.get(&home).and_then(|it| it.whole_launch(launch));
         record.is_some_and(|it| it.mailbox_bytes(to) > it.mailbox_bytes(machine))
     })
 }

@@ -33,7 +33,7 @@ impl Leader {
             Some(Ordering::Less) => return Err(Rejection::Superseded),
             Some(Ordering::Greater) | None => {}
         }
-        match home.launch(key) {
+        match home.whole_launch(key) {
             Some(launch) => launch.check_owner_message(&message.json)?,
             None if home.has_record_of(key) => return Err(Rejection::LaunchEnded),
             None => return Err(home.no_such_launch(&key.batch)),

@@ -20,7 +20,9 @@ pub use self::sql::{Traits, schema_refusal};
 pub const BYTES_MAX: usize = 16 << 20;
 
 /// A call's number at the place that makes it. Never reused.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct CallId(pub u64);
 
 /// One try to reach a resource.

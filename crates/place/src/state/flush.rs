@@ -48,6 +48,7 @@ impl State {
         Appointment => appointments.all,
         OutboxItem => outbox.items,
         QueuedLaunch => queue.waiting,
+        OutsideCall => outside.calls,
     }
 
     /// About how much memory the state takes. Replicas differ in this.
@@ -116,6 +117,7 @@ impl State {
         state
             .for_each_collection(|prefix, it| error = error.take().or(it.open(prefix, base).err()));
         state.residents.parked.all.set_greatest_key(state.residents.next_id);
+        state.homes.values_mut().for_each(|home| home.parts.set_greatest_keys());
         error.map_or(Ok(state), Err)
     }
 

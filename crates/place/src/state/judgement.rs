@@ -191,7 +191,7 @@ impl State {
         let may_have_been_shown = witness.is_some() || is_promised_by_witness;
         // An earlier loss recovery has reported these.
         for copy in remains.agents.values() {
-            if home.launch(key).is_some_and(|it| it.has_seen_end_of(copy.agent)) {
+            if home.whole_launch(key).is_some_and(|it| it.has_seen_end_of(copy.agent)) {
                 keep_late_state(home, key, copy);
             }
         }
@@ -217,7 +217,7 @@ impl State {
         let Some(home) = self.homes.get_mut(&at) else { return };
         if is_awaited {
             home.batch_mut(&key.batch).awaited.insert(key.id.clone());
-            home.remove_record(key);
+            home.remove_record(key, |_| ());
         } else if may_have_been_shown {
             home.copies.drop_arguments(&key.batch, &key.id);
             home.with_outcomes(&key.batch, |batch, store| {
@@ -305,10 +305,10 @@ fn keep_late_state(home: &mut Home, key: &LaunchKey, copy: &Report) {
             && report.progress() <= copy.progress()
             && report.failure.saved != copy.failure.saved
     };
-    let is_news = match home.launch(key) {
+    let is_news = match home.whole_launch(key) {
         Some(launch) => {
-            let mut reports = launch.main_failure().into_iter().chain(launch.failures());
-            reports.find(is_its).map_or(!launch.knows(copy.agent), is_behind)
+            let mut reports = launch.main_failure().cloned().into_iter().chain(launch.failures());
+            reports.find(|it| is_its(&it)).map_or(!launch.knows(copy.agent), |it| is_behind(&it))
         }
         None => home.outcomes(&key.batch).get_with_failures(&key.id).is_some_and(|outcome| {
             outcome.has_suffered_a_loss() && outcome.reports().find(is_its).is_none_or(is_behind)

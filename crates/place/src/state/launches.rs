@@ -11,7 +11,7 @@ use crate::agent::resident::Wakeup;
 use crate::command::{ClosedBatches, Rejection};
 use crate::common::ledger::name_bytes;
 use crate::handoff::letter::Letter;
-use crate::home::{Batch, Effects, Home, Launch, Loss};
+use crate::home::{Batch, Effects, Home, Launch, LaunchMut, Loss};
 use crate::ids::{LaunchKey, Name, PlaceId, Timestamp, owner_of};
 
 /// The message for a launch that the surviving places do not know. It is not reported as `Refused`,
@@ -271,12 +271,12 @@ impl State {
         home: PlaceId,
         key: &LaunchKey,
         events: &mut Vec<Event>,
-        act: impl FnOnce(&mut Launch, &mut Effects),
+        act: impl FnOnce(&mut LaunchMut<'_>, &mut Effects),
     ) {
         let Some(held) = self.homes.get_mut(&home) else { return };
         let mut effects = Effects::new(held.clock(self.clock));
         let untold = held.untold.get(&key.batch).filter(|it| it.1 <= key.id).map(|it| it.0);
-        let update = |launch: &mut Launch| {
+        let update = |launch: &mut LaunchMut<'_>| {
             untold.inspect(|reason| launch.cancel(*reason, &mut effects));
             act(launch, &mut effects);
             if launch.credit_waiters() > 0 {
@@ -290,14 +290,17 @@ impl State {
         if !effects.failed_children.is_empty() {
             held.batch_mut(&key.batch).note_failed_children(&key.id, &effects.failed_children);
         }
-        if has_ended && let Some(launch) = held.remove_record(key) {
+        let take = |launch: &mut LaunchMut<'_>| {
+            (launch.arguments(), launch.fingerprint, launch.take_outcome(key.id.clone(), self.id))
+        };
+        if has_ended && let Some((arguments, fingerprint, outcome)) = held.remove_record(key, take)
+        {
             // Until the outcome has a second copy, the arguments must outlast the loss of the registrar.
             held.copies.learn(&KnownLaunch {
-                arguments: launch.arguments().clone(),
-                fingerprint: launch.fingerprint,
+                arguments,
+                fingerprint,
                 ..KnownLaunch::new(key.clone(), home)
             });
-            let outcome = launch.into_outcome(key.id.clone(), self.id);
             events.push(Event::Ended { has_failed: outcome.result.is_err() });
             held.file(&key.batch, outcome);
         }

@@ -295,7 +295,10 @@ impl State {
         seen: impl Iterator<Item = KnownLaunch>,
     ) -> Vec<(PlaceId, Letter)> {
         // An unconfirmed claim is left out. Its home may yet refuse it, and the id is then free again.
-        let known: Vec<KnownLaunch> = self.accepted_launches().chain(seen).collect();
+        let is_lost = |place| order.lost.iter().any(|(lost, _)| *lost == place);
+        let concerns =
+            |it: &KnownLaunch| is_lost(it.home) || is_lost(it.key.registrar(order.registrars));
+        let known = Vec::from_iter(self.accepted_launches().chain(seen).filter(concerns));
         let is_added = |place: PlaceId| place.0 >= order.registrars;
         let mut letters = Vec::new();
         for &(lost, stand_in) in &order.lost {

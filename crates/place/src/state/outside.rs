@@ -5,7 +5,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Event, Item, State};
@@ -17,6 +16,8 @@ use crate::handoff::letter::Letter;
 use crate::ids::{Name, PlaceId, ResidentId, SessionId};
 use crate::outside::{Attempt, Bindings, CallId, Divergence};
 use crate::record::OutsideChange;
+use crate::store::key::Key;
+use crate::store::mirror::Mirror;
 use crate::store::tables::no_such_table;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -24,7 +25,7 @@ pub struct Outside {
     pub bindings: Bindings,
     /// The session in which each name was last bound or unbound.
     pub sessions: BTreeMap<Name, SessionId>,
-    pub calls: OrdMap<CallId, Pending>,
+    pub calls: Mirror<CallId, Pending>,
     pub next_call: CallId,
     pub bytes: Ledger,
     /// By identity.
@@ -53,6 +54,16 @@ pub struct Pending {
     pub mark: Option<Attempt>,
     /// Whether an earlier such attempt may have had its effect.
     pub has_left: bool,
+}
+
+impl Key for CallId {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        self.0.write(bytes);
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        Key::read(bytes).map(CallId)
+    }
 }
 
 impl State {

@@ -19,7 +19,7 @@ use crate::agent::report::{Outcome, Report};
 use crate::agent::resident::{Form, Resident};
 use crate::command::{Command, Found, Salvaged, SalvagedLeftovers, Trust};
 use crate::common::directory::{Directory, Standing};
-use crate::home::{Home, Launch};
+use crate::home::Home;
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Timestamp};
 
 /// One command carries outcomes up to about this size, and at least one.
@@ -100,7 +100,7 @@ impl State {
             let is_same = |(own, it): &(_, &Home)| (*own, it.era) == (id, home.era);
             let sure = self.homes_held().find(is_same).map(|(_, home)| home);
             for key in Vec::from_iter(home.running_from(None).map(|(key, _)| key)) {
-                let earlier = sure.and_then(|it| it.launch(&key));
+                let earlier = sure.and_then(|it| it.whole_launch(&key));
                 home.update_record(&key, |launch| launch.take_back_output(earlier));
             }
             for (name, batch) in &mut home.batches {
@@ -112,8 +112,8 @@ impl State {
                         Err(report) => lost.clone().with_state_of(*report),
                     };
                     let key = LaunchKey { batch: name.clone(), id: outcome.id.clone() };
-                    let running = sure.and_then(|it| it.launch(&key));
-                    let output = running.map_or("", Launch::output).to_owned();
+                    let running = sure.and_then(|it| it.whole_launch(&key));
+                    let output = running.map(|it| it.output_from(0)).unwrap_or_default();
                     let outcome = Outcome {
                         result: Err(report.into()),
                         output,
@@ -153,7 +153,9 @@ impl State {
             parts.with_room(home, batch, program, found.outcome.size_bytes()).outcomes.push(found);
         }
         for (id, home) in lost_homes() {
-            let printed = home.running_from(None).map(|(key, launch)| (key, launch.printed()));
+            let printed = home
+                .running_from(None)
+                .map(|(key, launch)| (key, home.with_parts(&launch).printed()));
             for (key, printed) in printed.filter(|(_, it)| !it.is_blank()) {
                 let part = parts.with_room(
                     *id,
@@ -208,9 +210,10 @@ impl State {
         }
         for (id, home) in self.homes_held().filter(|(id, _)| is_lost(**id)) {
             for (key, launch) in home.running_from(None) {
+                let launch = home.with_parts(&launch);
                 let main =
                     launch.end_of_main().and_then(|it| self.report_on_end(AgentId::FIRST, it));
-                let reports = main.into_iter().chain(launch.failures().iter().cloned());
+                let reports = main.into_iter().chain(launch.failures());
                 let reports = reports.chain(launch.returned_children(*id));
                 all.extend(reports.map(|it| (*id, key.clone(), it)));
             }
@@ -238,7 +241,10 @@ impl State {
         }
         for (id, home) in self.homes_held().filter(|(id, _)| is_lost(**id)) {
             for (key, launch) in home.running_from(None) {
-                let unread = launch.unread().flat_map(|(machine, posts)| mail_in(machine, posts));
+                let launch = home.with_parts(&launch);
+                let unread = launch
+                    .unread()
+                    .flat_map(|(machine, posts)| Vec::from_iter(mail_in(machine, &posts)));
                 launch.unreceived().chain(unread).for_each(|item| add(*id, &key, item));
             }
             for (name, batch) in &home.batches {

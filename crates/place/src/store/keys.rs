@@ -42,6 +42,19 @@ pub enum Kind {
     Sender = 47,
     /// By list, cause and id.
     HeldLaunch = 48,
+    /// By the launch's number and the agent. See `home/parts.rs`.
+    Member = 64,
+    Machine = 65,
+    /// By the launch's number, the receiver and the position.
+    Message = 66,
+    Call = 67,
+    /// By the launch's number and the position.
+    Failure = 68,
+    Output = 69,
+    /// By the launch's number.
+    Arguments = 70,
+    /// By the call's id.
+    OutsideCall = 71,
 }
 
 /// What the keys of one collection begin with. It is also the key of the collection's list of dropped groups.

@@ -35,6 +35,11 @@ impl<K: Ord, V> Mirror<K, V> {
         self.all.insert(key, value);
     }
 
+    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
+        self.stored.get_mut(key).into_iter().for_each(|is_current| *is_current = false);
+        self.all.get_mut(key)
+    }
+
     pub fn remove(&mut self, key: &K) -> Option<V> {
         self.all.remove(key)
     }

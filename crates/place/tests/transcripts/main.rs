@@ -19,6 +19,7 @@ mod handoff;
 mod holds;
 mod inspection;
 mod joins;
+mod large_launches;
 mod launchers;
 mod launches;
 mod leftovers;

@@ -189,7 +189,7 @@ impl Leader {
     fn track_new_calls(&mut self, context: Context<'_>) {
         for _ in 0..CALLS_PER_TURN_MAX {
             let outside = &self.draft.state().outside;
-            let Some((&id, pending)) = outside.calls.get_next(&self.dispatcher.unseen) else {
+            let Some((&id, pending)) = outside.calls.range(self.dispatcher.unseen..).next() else {
                 self.dispatcher.unseen = outside.next_call;
                 return;
             };

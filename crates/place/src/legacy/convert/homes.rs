@@ -101,9 +101,7 @@ fn add_batch(home: &mut Home, name: &Name, old: v10::home::batch::Batch, is_own:
     home.recount(name, 0, bytes, saved_bytes);
     old.left.into_iter().for_each(|((id, agent), saved)| home.keep_left(&key(id), agent, saved));
     for (id, launch) in old.running {
-        let launch = launch.convert();
-        home.batch_mut(name).failure_groups.count_reports(&id, launch.failures());
-        home.add_record(&key(id), launch);
+        super::launches::add_record(home, &key(id), launch);
     }
 }
 

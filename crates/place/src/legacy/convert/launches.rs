@@ -1,26 +1,48 @@
 //! The records of running launches, with their mailboxes.
 
+use std::mem::take;
+
 use super::Convert;
 use crate::common::version::Options;
-use crate::home::credits::Credits;
+use crate::home::Home;
 use crate::home::launch::{Correspondent, Launch, Unread};
 use crate::home::mailbox::{Member, Waiter, Wants};
-use crate::ids::Stamp;
+use crate::ids::{LaunchKey, Stamp};
 use crate::legacy::v10;
 
+pub fn add_record(home: &mut Home, key: &LaunchKey, mut old: v10::home::launch::Launch) {
+    let newest_output = super::output::of_launch(&old);
+    let (machines, members) = (take(&mut old.machines), take(&mut old.members));
+    let (failures, mail_bytes) = (take(&mut old.failures).convert(), old.mail_bytes);
+    home.batch_mut(&key.batch).failure_groups.count_reports(&key.id, &failures);
+    home.add_record(key, Launch { newest_output, ..old.convert() });
+    home.update_record(key, |launch| {
+        for (agent, old) in machines {
+            launch.machines_mut().upsert(agent, |machine| *machine = old.convert());
+        }
+        for (agent, mut old) in members {
+            let (messages, calls) = (take(&mut old.messages), take(&mut old.calls));
+            launch.members_mut().upsert(agent, |member| *member = old.convert());
+            messages.into_iter().for_each(|message| launch.add_message(None, agent, message));
+            calls.into_iter().for_each(|(caller, call)| launch.add_call(caller, agent, call));
+        }
+        failures.into_iter().for_each(|report| launch.add_failure(report));
+        launch.mail_bytes = mail_bytes;
+    });
+}
+
+/// Without its parts.
 impl Convert for v10::home::launch::Launch {
     type New = Launch;
 
     fn convert(self) -> Launch {
-        let output = super::output::of_launch(&self);
-        let counts = self.members.iter().map(|(agent, it)| (*agent, it.messages.len() as u64));
-        let credits = Credits::with_unknown_senders(counts);
         Launch {
             limits: self.limits.convert(),
+            counts: Default::default(),
             fingerprint: super::claims::fingerprint_of(&self.arguments),
-            arguments: self.arguments,
-            machines: self.machines.convert(),
-            members: self.members.convert(),
+            short_arguments: self.arguments,
+            machines: Default::default(),
+            members: Default::default(),
             cancellation: self.cancellation.convert(),
             can_unwind: false,
             dead_letters: self.dead_letters,
@@ -32,18 +54,18 @@ impl Convert for v10::home::launch::Launch {
             is_rebuilt: self.is_rebuilt,
             live_agents: self.live_agents,
             live_servers: self.live_servers,
-            output,
+            newest_output: Default::default(),
             has_dropped_output: self.has_dropped_output,
             trace: self.trace.convert(),
             result: self.result.convert(),
             program: self.program,
-            failures: self.failures.convert(),
+            silenced: Vec::new(),
             failures_bytes: self.failures_bytes,
             saved_bytes: self.saved_bytes,
             kept_bytes: self.kept_bytes,
-            mail_bytes: self.mail_bytes,
+            mail_bytes: 0,
             owed: self.owed,
-            credits,
+            credits: None,
             holds: None,
             options: Options,
         }
@@ -54,13 +76,16 @@ impl Convert for v10::home::launch::Correspondent {
     type New = Correspondent;
 
     fn convert(self) -> Correspondent {
-        Correspondent {
+        let mut machine = Correspondent {
             is_announced: self.is_announced,
             letters_read: self.letters_read,
             stamp: Stamp::NONE,
-            early: self.early.convert(),
+            early: Default::default(),
+            early_bytes: 0,
             calling: self.calling,
-        }
+        };
+        self.early.into_iter().for_each(|(number, it)| machine.add_letter(number, it.convert()));
+        machine
     }
 }
 
@@ -72,18 +97,19 @@ impl Convert for v10::home::launch::Unread {
     }
 }
 
+/// Without its messages and calls.
 impl Convert for v10::home::mailbox::Member {
     type New = Member;
 
     fn convert(self) -> Member {
         Member {
             is_server: self.is_server,
-            messages: self.messages,
-            message_bytes: self.message_bytes,
+            messages: 0..0,
+            message_bytes: 0,
             has_overflowed: self.has_overflowed,
             is_unwinding: false,
             has_called: self.has_called,
-            calls: self.calls,
+            calls: 0..0,
             serving: self.serving,
             waiter: self.waiter.convert(),
             joiners: self.joiners,
