@@ -17,6 +17,8 @@ use crate::log::{Directory, Log, LogError, Space};
 use crate::store::DiskStore;
 use crate::watermark::WatermarkFile;
 
+const GROUPS_PER_THREAD_MIN: usize = 16;
+
 /// Opens the log and builds the node. Damage anywhere causes all the data to be set aside. A
 /// replica can safely forget everything, because it consults its peers before it votes again, but
 /// it must not act on only a part of what it had stored.
@@ -76,6 +78,14 @@ fn start_from_log(
     let unreadable = |source| ServeError::StoreUnreadable { path: data.store_path(), source };
     let store = DiskStore::open(&data.store_path(), settings.cache_bytes, data.copies());
     let store = store.map_err(unreadable)?;
+    let mut groups = Vec::from_iter(&mut stored.groups);
+    let share = groups.len().div_ceil(settings.replica_threads).max(GROUPS_PER_THREAD_MIN);
+    std::thread::scope(|threads| {
+        for some in groups.chunks_mut(share) {
+            // `open_states` meets any error again, and returns it.
+            threads.spawn(|| some.iter_mut().try_for_each(|(id, it)| it.open(**id, &store)));
+        }
+    });
     stored.open_states(&store)?;
     // A log that has been set aside shows that the node has run, as well as the watermark does.
     stored.watermark = watermark.read().or(data.has_set_a_log_aside().then(Watermark::default));

@@ -17,11 +17,7 @@ impl Stored {
         {
             return Err(StartError::Mismatch { group, reason: "the log is gone" });
         }
-        for (&group, stored) in &mut self.groups {
-            let Some(generation) = stored.generation() else { continue };
-            stored.opened = Some(stored.open_state(Space { group, generation }, store)?);
-        }
-        Ok(())
+        self.groups.iter_mut().try_for_each(|(group, stored)| stored.open(*group, store))
     }
 
     /// Completes the checkpoints that reached the store but not the log, and returns the writes that record them.
@@ -38,6 +34,14 @@ impl Stored {
 }
 
 impl StoredGroup {
+    /// Opens the group's state, unless that has been done. A host that has threads may open many at once.
+    pub fn open(&mut self, group: GroupId, store: &dyn Store) -> Result<(), StartError> {
+        if let Some(generation) = self.generation().filter(|_| self.opened.is_none()) {
+            self.opened = Some(self.open_state(Space { group, generation }, store)?);
+        }
+        Ok(())
+    }
+
     fn open_state(&self, space: Space, store: &dyn Store) -> Result<Box<Opened>, StartError> {
         let group = space.group;
         let mismatch = |reason| StartError::Mismatch { group, reason };

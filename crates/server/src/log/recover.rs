@@ -37,12 +37,19 @@ pub fn recover(files: &mut impl Files) -> Result<(Replay, Stored), LogError> {
     let mut segments: Vec<_> = files.list()?.iter().filter_map(|it| Segment::named(it)).collect();
     segments.sort_by_key(|segment| segment.number);
     let (mut replay, mut bytes) = (Replay::default(), Vec::new());
-    for mut segment in segments {
-        // The node must act only on what its disk holds. A killed process may have left its last
-        // frame unsynced. And after a failed sync, Linux keeps the frame in the page cache and marks
-        // it clean, so that a second sync succeeds without writing it.
+    // The node must act only on what its disk holds. A killed process may have left its last
+    // frame unsynced. And after a failed sync, Linux keeps the frame in the page cache and marks
+    // it clean, so that a second sync succeeds without writing it. Every earlier frame has been synced.
+    for segment in segments.iter().rev() {
         files.sync(&segment.name).map_err(LogError::Sync)?;
-        files.drop_cache(&segment.name)?;
+        bytes.resize(files.size_bytes(&segment.name)?.min(BLOCK_BYTES), 0);
+        files.read(&segment.name, 0, &mut bytes).map_err(LogError::of_reading)?;
+        if !matches!(frame::find(&bytes, segment.salt), Found::Nothing) {
+            files.drop_cache(&segment.name)?;
+            break;
+        }
+    }
+    for mut segment in segments {
         segment.size_bytes = files.size_bytes(&segment.name)?;
         bytes.resize(segment.size_bytes, 0);
         files.read(&segment.name, 0, &mut bytes).map_err(LogError::of_reading)?;
