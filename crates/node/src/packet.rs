@@ -349,7 +349,7 @@ pub enum RaftMessage {
     },
     /// The leader tells the transferee to campaign at once.
     TimeoutNow,
-    WantPages(WantedPages),
+    WantPages(Box<WantedPages>),
     Preload(Box<Preload>),
 }
 
@@ -434,16 +434,24 @@ pub struct SnapshotPart {
     /// How many pages come before this part.
     pub number: u64,
     pub page: Option<Page>,
+    /// The pages hold only what differs from this copy.
+    pub copy: Option<u64>,
+    /// The number of the page of that copy's digests which the leader asks for.
+    pub wants_digests: Option<u64>,
 }
 
 /// The follower has the pages before `received`, and room for those before `until`.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WantedPages {
     pub source: u64,
     pub received: u64,
     pub until: u64,
     /// The pass in which a page was lost. Many answers may say so, and only the first begins another pass.
     pub gap_in_pass: Option<u32>,
+    /// Names what the follower had stored when this transfer reached it, if it had anything.
+    pub copy: Option<u64>,
+    /// A page of that copy's digests, and its number.
+    pub digests: Option<(u64, Page)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,15 +1,19 @@
 //! Reading the pages of a pinned state on worker threads, a few ahead of whoever takes them. Snapshots and backups
-//! both do that.
+//! both do that. The digests of a copy are read in the same way, as pages of a list each.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
-use waypoint_place::{PageReader, VersionedState};
+use waypoint_place::{Base, DigestReader, Digests, PageReader, VersionedState};
 
 use crate::disk::GroupId;
 use crate::settings::Settings;
+
+/// A digest covers this part of a page.
+const RANGES_PER_PAGE: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Page {
@@ -32,6 +36,7 @@ impl Page {
 }
 
 /// One state's pages, which are numbered from 0.
+#[derive(Default)]
 pub struct PageSource {
     /// Two sources may encode one state differently, so pages fit together only if they agree on this.
     pub id: u64,
@@ -42,11 +47,47 @@ pub struct PageSource {
     /// The number of the first of `pages`.
     first: u64,
     pages: VecDeque<Page>,
+    /// The receiver's digests that the reader will need next.
+    pub digests: Option<Digests>,
 }
 
 enum Reader {
-    Pinned(Box<VersionedState>),
+    Pinned { state: Box<VersionedState>, is_for_a_copy: bool },
     Begun(Box<PageReader>),
+    Digesting(DigestReader),
+}
+
+impl Reader {
+    /// With whether it is the last. It is `None` if more digests are needed first.
+    fn next_page(
+        &mut self,
+        page_bytes: usize,
+        digests: &mut Option<Digests>,
+    ) -> Option<(Bytes, bool)> {
+        match self {
+            Reader::Pinned { state, is_for_a_copy } => {
+                let pages = if *is_for_a_copy { state.pages().for_a_copy() } else { state.pages() };
+                *self = Reader::Begun(Box::new(pages));
+                self.next_page(page_bytes, digests)
+            }
+            Reader::Begun(reader) => {
+                digests.take().inspect(|digests| reader.compare(digests));
+                reader.has_a_page().then(|| (reader.next_page(page_bytes), reader.is_done()))
+            }
+            Reader::Digesting(reader) => {
+                let list = reader.next_list(page_bytes / RANGES_PER_PAGE);
+                Some((postcard::to_stdvec(&list).expect("it is plain data").into(), list.is_last))
+            }
+        }
+    }
+
+    fn needs_digests(&self) -> bool {
+        match self {
+            Reader::Pinned { is_for_a_copy, .. } => *is_for_a_copy,
+            Reader::Begun(reader) => !reader.has_a_page(),
+            Reader::Digesting(_) => false,
+        }
+    }
 }
 
 /// A job, and afterwards its result.
@@ -54,6 +95,7 @@ pub struct PageRead {
     pub group: GroupId,
     pub source: u64,
     reader: Option<Reader>,
+    digests: Option<Digests>,
     page_bytes: usize,
     numbers: std::ops::Range<u64>,
     pages: Vec<Page>,
@@ -61,26 +103,35 @@ pub struct PageRead {
 
 impl PageRead {
     pub fn run(&mut self) {
-        let mut reader = match self.reader.take().expect("a job runs once") {
-            Reader::Pinned(state) => Box::new(state.pages()),
-            Reader::Begun(reader) => reader,
-        };
+        let mut reader = self.reader.take().expect("a job runs once");
         for number in self.numbers.clone() {
-            let (bytes, is_last) = (reader.next_page(self.page_bytes), reader.is_done());
+            let Some((bytes, is_last)) = reader.next_page(self.page_bytes, &mut self.digests)
+            else {
+                break;
+            };
             self.pages.push(Page { checksum: checksum(number, &bytes, is_last), bytes, is_last });
             if is_last {
                 return;
             }
         }
-        self.reader = Some(Reader::Begun(reader));
+        self.reader = Some(reader);
     }
 }
 
 impl PageSource {
-    pub fn new(id: u64, state: VersionedState) -> PageSource {
+    /// If it is for a receiver that has a copy, it must be given that copy's digests.
+    pub fn new(id: u64, state: VersionedState, is_for_a_copy: bool) -> PageSource {
         let programs = state.programs().into_iter().collect();
-        let reader = Some(Reader::Pinned(Box::new(state)));
-        PageSource { id, programs, reader, first: 0, pages: VecDeque::new() }
+        let reader = Some(Reader::Pinned { state: Box::new(state), is_for_a_copy });
+        PageSource { id, programs, reader, ..PageSource::default() }
+    }
+
+    pub fn of_digests(id: u64, copy: Arc<dyn Base>) -> PageSource {
+        PageSource {
+            id,
+            reader: Some(Reader::Digesting(DigestReader::new(copy))),
+            ..PageSource::default()
+        }
     }
 
     /// The number of the first page that has not been released.
@@ -102,11 +153,21 @@ impl PageSource {
     /// The next job, unless the source holds more than one job's pages. Its result goes to [`PageSource::handle_read`].
     pub fn poll_read(&mut self, group: GroupId, settings: &Settings) -> Option<Box<PageRead>> {
         let (held, count) = (self.pages.len() as u64, settings.pages_at_once());
-        let reader = Some(self.reader.take_if(|_| held <= count)?);
+        let needs_digests = self.reader.as_ref().filter(|_| held <= count)?.needs_digests();
+        let digests = if needs_digests { Some(self.digests.take()?) } else { None };
+        let reader = self.reader.take();
         let count = if self.first + held == 0 { 1 } else { count };
         let numbers = self.first + held..self.first + held + count;
         let (source, page_bytes) = (self.id, settings.page_bytes);
-        Some(Box::new(PageRead { group, source, reader, page_bytes, numbers, pages: Vec::new() }))
+        Some(Box::new(PageRead {
+            group,
+            source,
+            reader,
+            digests,
+            page_bytes,
+            numbers,
+            pages: Vec::new(),
+        }))
     }
 
     pub fn handle_read(&mut self, read: PageRead) {

@@ -227,6 +227,40 @@ fn a_snapshot_outlasts_a_kill_of_each_end_and_leaves_nothing_behind() {
 }
 
 #[test]
+fn a_snapshot_goes_on_after_each_kill_and_sends_again_only_what_has_changed() {
+    run(1, async |sim| {
+        fill(sim, PLACE, 96).await?;
+        sim.world().network.bytes_per_second = 4 * SLOW_BYTES_PER_SECOND;
+        let before = megabytes_sent(sim);
+        restart_with_an_empty_disk(sim, FOLLOWERS[1])?;
+        for node in [FOLLOWERS[1], LEADER, FOLLOWERS[1]] {
+            sim.sleep(5 * SECOND).await;
+            require!(!has_recovered(sim, FOLLOWERS[1]), "the kill came too late");
+            // The row comes and goes in the part that has been sent.
+            let key = "A".to_owned();
+            let operations = vec![match node {
+                LEADER => TableOperation::Put { key, value: "1".into() },
+                _ => TableOperation::Delete { key },
+            }];
+            let Reply::Session(session) = ask(sim, PLACE, Command::OpenSession).await? else {
+                return Err("no session was opened".to_owned());
+            };
+            let once = Some(Once { session, number: 1 });
+            ask(sim, PLACE, Command::Table { name: "inventory".into(), operations, once }).await?;
+            sim.world().stop(node, Stop::PowerLost)?;
+            sim.world().start(node)?;
+        }
+        wait_for(sim, "the recovery", 30 * SECOND, || has_recovered(sim, FOLLOWERS[1])).await?;
+        sim.sleep(2 * SECOND).await;
+        let sent = megabytes_sent(sim) - before;
+        require!(sent <= 115, "{sent} MB were sent for a place of 96 MB");
+        let state = |node| sim.world().host(node).node()?.with_replica(PLACE, |_, it| it.clone());
+        require!(state(LEADER) == state(FOLLOWERS[1]), "the copy differs");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_large_place_needs_no_snapshot_for_a_node_that_was_down_for_minutes() {
     run(1, async |sim| {
         fill(sim, PLACE, 24).await?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use waypoint_map::Position;
-use waypoint_place::{Base, Malformed, VersionedState};
+use waypoint_place::{Base, Malformed, VersionedState, store_pairs};
 
 use crate::disk::store::{Generation, Opened, Space, SpaceSetter, Store};
 
@@ -31,7 +31,8 @@ pub struct Flushed {
 pub enum Outcome {
     /// This part has not been stored. Later ones may be.
     DiskFull,
-    Staged,
+    /// The keys so far.
+    Staged(Arc<dyn Base>),
     /// It is `None` if the keys are no state.
     Completed(Option<Box<Opened>>),
     /// The copy that was flushed, and the base that now has all of it.
@@ -75,7 +76,7 @@ impl Content {
         match self {
             Content::State { state, .. } => state.flush(old, &mut |key, it| set(space, key, it)),
             Content::Keys { keys, .. } => {
-                keys.iter().for_each(|(key, value)| set(space, key, Some(value)));
+                store_pairs(keys, old, &mut |key, it| set(space, key, it));
                 0
             }
         }
@@ -88,7 +89,7 @@ impl Content {
                 let copy = Opened { position, state, programs, header_bytes };
                 Outcome::Checkpointed(Box::new(copy), base)
             }
-            Content::Keys { completes: None, .. } => Outcome::Staged,
+            Content::Keys { completes: None, .. } => Outcome::Staged(base),
             Content::Keys { completes: Some(position), .. } => {
                 Outcome::Completed(Opened::read(&base, position).ok())
             }

@@ -12,7 +12,7 @@
 //!
 //! So after a crash the store may be ahead of the log's record, but never behind it, and never ahead of the
 //! log's last entry. Anything else is damage (`node/open_store.rs`). The log alone says which generation of a group is in
-//! use. Any other is *forgotten*, once the log's word is synced, and the store then deletes its keys.
+//! use. Any other, but for a snapshot's remnant, is *forgotten*, once the log's word is synced, and the store then deletes its keys.
 
 mod job;
 
@@ -42,20 +42,34 @@ pub struct Flusher {
     /// The spaces that may have keys, and that nobody has given up.
     spaces: BTreeSet<Space>,
     last_generations: BTreeMap<GroupId, Generation>,
+    /// What was being received when the node stopped, until its replica takes it over.
+    remnants: BTreeMap<GroupId, Generation>,
 }
 
 impl Flusher {
     pub fn recover(stored: &Stored, now: Moment) -> Flusher {
         let mut flusher = Flusher::default();
-        for &space in &stored.spaces {
-            flusher.note(space);
-            let in_use = stored.groups.get(&space.group).and_then(|it| it.generation());
-            if in_use != Some(space.generation) {
-                flusher.give_up(space);
-                flusher.forget(now, space);
+        stored.spaces.iter().for_each(|space| flusher.note(*space));
+        for space @ Space { group, generation } in stored.spaces.iter().copied() {
+            let is_last = generation == flusher.last_generation(group);
+            match stored.groups.get(&group).map(|it| it.generation()) {
+                Some(in_use) if in_use == Some(generation) => {}
+                Some(in_use) if in_use < Some(generation) && is_last => {
+                    flusher.remnants.insert(group, generation);
+                }
+                _ => {
+                    flusher.give_up(space);
+                    flusher.forget(now, space);
+                }
             }
         }
         flusher
+    }
+
+    pub fn take_remnant(&mut self, group: GroupId) -> Option<Generation> {
+        self.remnants
+            .remove(&group)
+            .filter(|&generation| self.spaces.contains(&Space { group, generation }))
     }
 
     fn note(&mut self, space: Space) {

@@ -32,6 +32,9 @@ impl Node {
         if is_intact {
             replica.trust_disk();
         }
+        if let Some(generation) = self.flusher.take_remnant(id) {
+            replica.keep_remnant(&self.view(), generation, false);
+        }
         self.scheduler.insert(id, replica);
         self.scheduler.begin_recovery(id, &self.writer);
         self.ask_at = self.now.moment;

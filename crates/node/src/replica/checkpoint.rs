@@ -280,6 +280,9 @@ impl Replica {
         if self.receiver.as_ref().is_some_and(|receiver| receiver.generation == generation) {
             return self.handle_staged(view, outcome);
         }
+        if let Some(remnant) = self.remnant.as_mut().filter(|it| it.generation == generation) {
+            remnant.is_flushing = false;
+        }
         // A snapshot may have superseded the checkpoint, or an earlier replica on this node may have begun it.
         let is_current = generation == self.checkpoints.generation;
         match outcome {

@@ -18,7 +18,6 @@ use super::snapshot::Sender;
 use super::view::View;
 use crate::health::{SAMPLE_MAX, Stopwatch};
 use crate::packet::{Lane, WantedPages};
-use crate::pages::PageSource;
 use crate::random::Random;
 use crate::timers::backoff;
 
@@ -84,7 +83,7 @@ impl Follower {
     }
 
     pub fn pages_received(&self) -> u64 {
-        self.snapshot.as_ref().map_or(0, |sender| sender.source.first())
+        self.snapshot.as_ref().map_or(0, |sender| sender.progress())
     }
 
     /// Times the follower's acknowledgements. Returns whether it is a living follower of this replica.
@@ -156,9 +155,9 @@ impl Follower {
             && view.is_alive(self.node)
             && outputs.take_permit(Permit::Snapshot)
         {
-            let source = PageSource::new(u64::from_le_bytes(random.bytes()), place.state().clone());
+            let id = u64::from_le_bytes(random.bytes());
             self.snapshot =
-                Some(Box::new(Sender::new(view.now, self.node, raft.applied(), source)));
+                Some(Box::new(Sender::new(view.now, self.node, raft.applied(), id, place.state())));
             raft.await_snapshot(self.node, raft.applied().index);
             outputs.note(Event::SnapshotSent);
         }

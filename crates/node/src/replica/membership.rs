@@ -39,7 +39,7 @@ impl Replica {
     /// Forgets all that the peers have said, because any of them may have left and come back with a new
     /// replica in maps that this node skipped. A leader stays the leader.
     fn enter_epoch(&mut self, view: &View) {
-        self.abandon_snapshot();
+        self.suspend_snapshot(view);
         let Replica { raft, outputs, followers, .. } = self;
         let configuration = &self.slots.configuration;
         self.other_histories.clear();

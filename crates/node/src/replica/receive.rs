@@ -81,7 +81,7 @@ impl Replica {
             }
             Input::PagesRead(read) => self.handle_pages_read(*read),
 
-            Input::PeerRestarted(peer) => self.forget_peer(peer),
+            Input::PeerRestarted(peer) => self.forget_peer(view, peer),
             Input::PeerRevived(peer) => {
                 self.expect_progress(peer);
                 self.ask_at = view.now;
@@ -122,11 +122,11 @@ impl Replica {
 
     /// Forgets what was known about a peer that has restarted, including that it was the leader and
     /// what it had acknowledged. Those entries may be gone from its disk.
-    fn forget_peer(&mut self, peer: NodeId) {
+    fn forget_peer(&mut self, view: &View, peer: NodeId) {
         let Some(follower) = self.followers.iter_mut().find(|it| it.node == peer) else { return };
         follower.end_snapshot(&mut self.outputs);
         if self.receiver.as_ref().is_some_and(|receiver| receiver.is_from(peer)) {
-            self.abandon_snapshot();
+            self.suspend_snapshot(view);
         }
         self.recovery.handle_peer_restarted(peer);
         self.other_histories.remove(&peer);
@@ -225,7 +225,7 @@ impl Replica {
                         view.now,
                         &mut self.raft,
                         &mut self.outputs,
-                        wanted,
+                        *wanted,
                     );
                 }
             }
@@ -285,7 +285,8 @@ impl Replica {
     fn handle_pages_read(&mut self, read: PageRead) {
         let senders = self.followers.iter_mut().flat_map(|follower| &mut follower.snapshot);
         let exported = self.export.as_mut().map(|export| &mut export.source);
-        let mut sources = senders.map(|sender| &mut sender.source).chain(exported);
+        let digests = self.receiver.as_mut().and_then(|receiver| receiver.digests.as_mut());
+        let mut sources = senders.map(|sender| &mut sender.source).chain(exported).chain(digests);
         if let Some(source) = sources.find(|source| source.id == read.source) {
             source.handle_read(read);
         }

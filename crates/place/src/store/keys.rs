@@ -2,6 +2,7 @@
 
 /// The state, apart from all that has keys of its own.
 pub const HEADER: &[u8] = &[0];
+pub const AFTER_HEADER: &[u8] = &[1];
 /// `length of the table's name | that name | the row's key`, with the row's JSON.
 const ROW: u8 = 1;
 
@@ -55,6 +56,8 @@ pub enum Kind {
     Arguments = 70,
     /// By the call's id.
     OutsideCall = 71,
+    /// By owner and resident.
+    Swapped = 72,
 }
 
 /// What the keys of one collection begin with. It is also the key of the collection's list of dropped groups.

@@ -17,6 +17,7 @@ mod beneath;
 pub mod clauses;
 pub mod collection;
 pub mod compressed;
+pub mod digests;
 pub mod footprint;
 pub mod header;
 pub mod key;

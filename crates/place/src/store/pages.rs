@@ -6,16 +6,20 @@
 //!
 //! The keys come in order, except that the header's come last. The stream may be cut into pages anywhere, so
 //! each end holds a page and one value, however large the state is.
+//!
+//! A stream for a receiver that has a copy already holds only the ranges that differ (`digests.rs`). Each begins with
+//! a pair that has no key, and whose value names the range that the receiver must clear.
 
-use std::collections::BTreeMap;
-use std::ops::{Bound, ControlFlow};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::{Bound, ControlFlow, Range};
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
-use super::base::{Base, MemoryBase, Visitor};
-use super::keys::HEADER;
+use super::base::{Base, MemoryBase, Setter, Visitor};
+use super::digests::Digests;
+use super::keys::{AFTER_HEADER, HEADER};
 
 pub const PAGE_BYTES: usize = 1 << 20;
 const LENGTHS_BYTES: usize = 2 * size_of::<u32>();
@@ -70,37 +74,79 @@ impl Base for Layered {
 /// Makes the pages of one state, whose base it pins until it is dropped.
 pub struct PageReader {
     state: Layered,
-    /// The prefix of the keys that are being read, and the next one. It is `None` once all have been.
-    cursor: Option<(&'static [u8], Vec<u8>)>,
+    /// The keys that have yet to be read.
+    spans: VecDeque<Span>,
+    /// Where the next digests begin, while some are to come.
+    compared_until: Option<Vec<u8>>,
     unread: BytesMut,
+}
+
+struct Span {
+    from: Vec<u8>,
+    until: Option<Vec<u8>>,
+    /// Whether the receiver has yet to be told to clear it.
+    must_be_cleared: bool,
 }
 
 impl PageReader {
     pub(crate) fn new(state: Layered) -> PageReader {
-        let after_header = vec![HEADER[0] + 1];
-        PageReader { state, cursor: Some((&[], after_header)), unread: BytesMut::new() }
+        let (spans, unread) = Default::default();
+        let mut reader = PageReader { state, spans, compared_until: None, unread };
+        reader.add_the_rest(AFTER_HEADER.to_vec(), false);
+        reader
+    }
+
+    /// Makes a new reader give only what differs from a copy, whose digests it then needs.
+    pub fn for_a_copy(self) -> PageReader {
+        PageReader { spans: VecDeque::new(), compared_until: Some(AFTER_HEADER.to_vec()), ..self }
+    }
+
+    fn add_the_rest(&mut self, from: Vec<u8>, has_header: bool) {
+        self.spans.push_back(Span { from, until: None, must_be_cleared: false });
+        let (from, until) = (HEADER.to_vec(), Some(AFTER_HEADER.to_vec()));
+        self.spans.push_back(Span { from, until, must_be_cleared: has_header });
+    }
+
+    /// Takes the copy's next digests. This may wait for the disk.
+    pub fn compare(&mut self, digests: &Digests) {
+        let Some(mut from) = self.compared_until.take() else { return };
+        for Range { start, end } in digests.compare(&self.state, &mut from) {
+            self.spans.push_back(Span { from: start, until: Some(end), must_be_cleared: true });
+        }
+        match digests.is_last {
+            true => self.add_the_rest(from, true),
+            false => self.compared_until = Some(from),
+        }
+    }
+
+    /// If not, it needs more digests, or is done.
+    pub fn has_a_page(&self) -> bool {
+        !self.spans.is_empty() || !self.unread.is_empty()
     }
 
     pub fn is_done(&self) -> bool {
-        self.cursor.is_none() && self.unread.is_empty()
+        self.compared_until.is_none() && !self.has_a_page()
     }
 
-    /// Only the last page is shorter than `page_bytes`. This may wait for the disk.
+    /// It is shorter than `page_bytes` only if the reader then has no page. This may wait for the disk.
     pub fn next_page(&mut self, page_bytes: usize) -> Bytes {
         while self.unread.len() <= page_bytes
-            && let Some((prefix, from)) = self.cursor.take()
+            && let Some(Span { from, until, must_be_cleared }) = self.spans.pop_front()
         {
-            self.cursor = prefix.is_empty().then(|| (HEADER, Vec::new()));
-            self.state.scan(prefix, &from, &mut |key, value| {
-                if self.unread.len() > page_bytes {
-                    self.cursor = Some((prefix, key.to_vec()));
+            if let Some(until) = until.as_ref().filter(|_| must_be_cleared) {
+                let range = postcard::to_stdvec(&(&from, until)).expect("bytes can be encoded");
+                put_pair(&mut self.unread, &[], &range);
+            }
+            self.state.scan(&[], &from, &mut |key, value| {
+                if until.as_deref().is_some_and(|until| until <= key) {
                     return ControlFlow::Break(());
                 }
-                for part in [key, value] {
-                    self.unread.put_u32_le(part.len().try_into().expect("no value has 4 GiB"));
+                if self.unread.len() > page_bytes {
+                    let (from, until) = (key.to_vec(), until.clone());
+                    self.spans.push_front(Span { from, until, must_be_cleared: false });
+                    return ControlFlow::Break(());
                 }
-                self.unread.put_slice(key);
-                self.unread.put_slice(value);
+                put_pair(&mut self.unread, key, value);
                 ControlFlow::Continue(())
             });
         }
@@ -108,6 +154,31 @@ impl PageReader {
         let page = Bytes::copy_from_slice(&self.unread[..page_bytes.min(self.unread.len())]);
         self.unread.advance(page.len());
         page
+    }
+}
+
+pub(super) fn put_pair(bytes: &mut impl BufMut, key: &[u8], value: &[u8]) {
+    for part in [key, value] {
+        bytes.put_u32_le(part.len().try_into().expect("no value has 4 GiB"));
+    }
+    bytes.put_slice(key);
+    bytes.put_slice(value);
+}
+
+/// Gives the changes that the next pairs of a stream make to the receiver's copy.
+pub fn store_pairs(pairs: &[Pair], copy: &dyn Base, set: &mut Setter<'_>) {
+    for (key, value) in pairs {
+        if !key.is_empty() {
+            set(key, Some(value));
+        } else if let Ok((from, until)) = postcard::from_bytes::<(&[u8], &[u8])>(value) {
+            copy.scan(&[], from, &mut |key, _| {
+                if until <= key {
+                    return ControlFlow::Break(());
+                }
+                set(key, None);
+                ControlFlow::Continue(())
+            });
+        }
     }
 }
 
@@ -189,6 +260,34 @@ mod tests {
             let expected = expected.into_iter().filter_map(|((_, key), value)| Some((key, value?)));
             assert_eq!(pairs, Vec::from_iter(expected));
             assert!(splitter.is_whole());
+        }
+    }
+
+    #[test]
+    fn pages_for_a_copy_make_it_equal_and_hold_little_more_than_what_differs() {
+        let mut random = fastrand::Rng::with_seed(0);
+        for changes in 0..40 {
+            let mut change = |base: &mut MemoryBase| {
+                let key = [random.u8(..200), random.u8(..5)];
+                base.set(&key, (random.u8(..4) > 0).then(|| vec![random.u8(..); 20]).as_deref());
+            };
+            let mut state = MemoryBase::default();
+            (0..2000).for_each(|_| change(&mut state));
+            let mut copy = state.clone();
+            (0..changes).for_each(|_| change(&mut copy));
+            let mut digests = crate::DigestReader::new(Arc::new(copy.clone()));
+            let mut reader =
+                PageReader::new(Layered::on(Some(Arc::new(state.clone())))).for_a_copy();
+            let (mut splitter, mut sent_bytes) = (PageSplitter::default(), 0);
+            while !reader.is_done() {
+                if !reader.has_a_page() {
+                    reader.compare(&digests.next_list(50));
+                }
+                let page = reader.next_page(70);
+                sent_bytes += page.len();
+                store_pairs(&splitter.split(page), &copy.clone(), &mut |key, it| copy.set(key, it));
+            }
+            assert!(copy == state && sent_bytes < 200 + 120 * changes);
         }
     }
 }

@@ -14,15 +14,22 @@
 //! A page may take a millisecond or a minute, so no timeout can tell whether it was lost. Instead the leader keeps
 //! sending *probes* in the same ordered lane. A probe has the number of the next page, and so shows the follower any
 //! gap. The leader then begins another *pass* from there. A transfer thus outlasts lost packets, broken connections
-//! and pauses. After a restart of either end, or an election, it begins again.
+//! and pauses.
+//!
+//! After a restart of either end, or an election, a new transfer begins, of a later state. The follower has kept what it
+//! had stored, as a *remnant*. The leader's probes ask for the digests of that copy, a page at a time, and it sends
+//! only the ranges that differ (`place/src/store/digests.rs`). Each message names the copy, so pages that leave
+//! something out never reach a follower that has lost it.
 //!
 //! Each end needs a permit to begin, and gives it back early if the other end falls silent. It never waits for one
 //! again, because two transfers could then each hold the permit that the other lacks.
 
 mod receiver;
+mod remnant;
 mod sender;
 
 pub use self::receiver::{Receiver, Staged};
+pub use self::remnant::Remnant;
 pub use self::sender::Sender;
 
 /// A transfer is given up when its other end has been silent for this many times `Settings::stall_after`.

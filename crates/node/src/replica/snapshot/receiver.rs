@@ -5,8 +5,9 @@ use waypoint_place::{Moment, PageSplitter, Pair, Place};
 
 use super::ABANDON_AFTER;
 use crate::flush::{Content, Generation, Opened, Outcome, Part, RETRY_INTERVAL};
+use crate::job::Work;
 use crate::packet::{RaftMessage, SnapshotPart, WantedPages};
-use crate::pages::Page;
+use crate::pages::{Page, PageSource};
 use crate::replica::Replica;
 use crate::replica::interface::{Event, Output, OutputQueue, Permit};
 use crate::replica::view::View;
@@ -21,6 +22,10 @@ pub struct Receiver {
     probe: SnapshotPart,
     heard_at: Moment,
     pub generation: Generation,
+    /// Names the remnant that the generation began as, if it did. Its digests can be read once a flush has given its base.
+    copy: Option<u64>,
+    pub digests: Option<PageSource>,
+    is_flushing: bool,
     splitter: PageSplitter,
     /// How many pages have come, are in the flush that is under way or before it, and are stored.
     received: u64,
@@ -50,6 +55,10 @@ impl Receiver {
 
     /// Whether the transfer waits for this node, and not for the network or the leader.
     pub fn is_held_up_here(&self) -> bool {
+        self.is_full() || self.probe.wants_digests.is_some()
+    }
+
+    fn is_full(&self) -> bool {
         self.has_last_page || self.until() <= self.received
     }
 
@@ -62,7 +71,7 @@ impl Receiver {
     }
 
     fn take_page(&mut self, number: u64, page: Page) {
-        if number == self.received && !self.is_held_up_here() && page.is_sound(number) {
+        if number == self.received && !self.is_full() && page.is_sound(number) {
             self.unstored.push(self.splitter.split(page.bytes));
             (self.received, self.has_last_page) = (number + 1, page.is_last);
         }
@@ -78,9 +87,12 @@ impl Receiver {
         if silent_at <= view.now && std::mem::take(&mut self.has_permit) {
             outputs.push(Output::ReturnPermit(Permit::Receive));
         }
-        if self.flushing == self.stored && self.stored < self.received && self.retry_at <= view.now
+        let needs_base = self.copy.is_some() && self.digests.is_none();
+        if !self.is_flushing
+            && (self.stored < self.received || needs_base)
+            && self.retry_at <= view.now
         {
-            self.flushing = self.received;
+            (self.flushing, self.is_flushing) = (self.received, true);
             let completes = self.has_last_page.then_some(self.probe.position);
             let content = Content::Keys { keys: self.unstored.concat(), completes };
             outputs.push(Output::Flush(Part { generation: self.generation, content }));
@@ -90,11 +102,26 @@ impl Receiver {
             received: self.received,
             until: self.until(),
             gap_in_pass: (self.received < self.probe.number).then_some(self.probe.pass),
+            copy: self.copy,
+            digests: None,
         };
-        if self.told.replace(wanted) != Some(wanted) {
+        let digests = self.advance_digests(view, outputs);
+        if self.told.replace(wanted.clone()).as_ref() != Some(&wanted) || digests.is_some() {
+            let wanted = Box::new(WantedPages { digests, ..wanted });
             outputs.send_raft(view.now, self.from, self.term, RaftMessage::WantPages(wanted));
         }
         [self.retry_at, silent_at].into_iter().filter(|due| view.now < *due).min()
+    }
+
+    /// Reads ahead, and returns the digests that the leader has asked for, once they are ready.
+    fn advance_digests(&mut self, view: &View, outputs: &mut OutputQueue) -> Option<(u64, Page)> {
+        let source = self.digests.as_mut()?;
+        source.release_before(self.probe.wants_digests.unwrap_or(0));
+        if let Some(read) = source.poll_read(outputs.group, &view.settings) {
+            outputs.push(Output::Job(Work::ReadPages(read)));
+        }
+        let page = source.page(self.probe.wants_digests?)?.clone();
+        Some((self.probe.wants_digests.take()?, page))
     }
 }
 
@@ -119,13 +146,18 @@ impl Replica {
             return;
         }
         if receiver.is_none_or(|it| it.probe.source != part.source) {
-            self.abandon_snapshot();
+            self.suspend_snapshot(view);
+            let remnant = self.remnant.take();
             self.receiver = Some(Box::new(Receiver {
                 from,
                 term,
                 probe: part.clone(),
                 heard_at: view.now,
-                generation: self.checkpoints.new_generation(),
+                copy: remnant.is_some().then(|| u64::from_le_bytes(self.random.bytes())),
+                digests: None,
+                is_flushing: remnant.as_ref().is_some_and(|it| it.is_flushing),
+                generation: remnant
+                    .map_or_else(|| self.checkpoints.new_generation(), |it| it.generation),
                 splitter: PageSplitter::default(),
                 received: 0,
                 flushing: 0,
@@ -141,7 +173,10 @@ impl Replica {
             }));
         }
         let receiver = self.receiver.as_mut().expect("it has just been made");
-        page.into_iter().for_each(|page| receiver.take_page(part.number, page));
+        match part.copy == receiver.copy {
+            true => page.into_iter().for_each(|page| receiver.take_page(part.number, page)),
+            false => (part.number, part.wants_digests) = (0, None),
+        }
         (receiver.probe, receiver.heard_at, receiver.told) = (part, view.now, None);
         // To Raft, the whole transfer was one message that took long to arrive.
         if let Some(opened) = receiver.opened.take() {
@@ -151,19 +186,26 @@ impl Replica {
             {
                 self.installing = self.end_receiver().map(|generation| Staged(generation, opened));
             }
-            self.abandon_snapshot();
+            self.suspend_snapshot(view);
         }
     }
 
     /// Takes the outcome of the receiver's flush.
     pub(in crate::replica) fn handle_staged(&mut self, view: &View, outcome: Outcome) {
         let Some(receiver) = &mut self.receiver else { return };
+        receiver.is_flushing = false;
         match outcome {
             Outcome::DiskFull => {
                 (receiver.flushing, receiver.retry_at) =
                     (receiver.stored, view.now + RETRY_INTERVAL);
             }
-            Outcome::Staged => {
+            // The flush may be one of the earlier transfer's.
+            outcome if let Some(copy) = receiver.copy.filter(|_| receiver.digests.is_none()) => {
+                if let Outcome::Staged(base) = outcome {
+                    receiver.digests = Some(PageSource::of_digests(copy, base));
+                }
+            }
+            Outcome::Staged(_) => {
                 receiver.unstored.drain(..(receiver.flushing - receiver.stored) as usize);
                 receiver.stored = receiver.flushing;
             }
@@ -180,16 +222,30 @@ impl Replica {
 
     /// Returns when to call it again.
     pub(in crate::replica) fn advance_receiver(&mut self, view: &View) -> Option<Moment> {
-        let receiver = self.receiver.as_mut()?;
+        let Some(receiver) = &mut self.receiver else { return self.advance_remnant(view) };
         // The leader gives up first. It hears of bytes that are still arriving, which this end does not.
         let patience = if view.is_alive(receiver.from) { 4 * ABANDON_AFTER } else { ABANDON_AFTER };
         let ends_at = receiver.heard_at + view.settings.stall_after * patience;
-        let is_needless = receiver.probe.position.index <= self.raft.commit();
-        if receiver.term < self.raft.term() || is_needless || ends_at <= view.now {
+        if receiver.probe.position.index <= self.raft.commit() {
             self.abandon_snapshot();
             return None;
         }
+        if receiver.term < self.raft.term() || ends_at <= view.now {
+            self.suspend_snapshot(view);
+            return self.advance_remnant(view);
+        }
         receiver.advance(view, &mut self.outputs).or(Some(ends_at))
+    }
+
+    /// Ends the transfer, and keeps what it has stored for the next.
+    pub(in crate::replica) fn suspend_snapshot(&mut self, view: &View) {
+        match self.receiver.as_deref().filter(|it| it.flushing > 0 || it.copy.is_some()) {
+            Some(&Receiver { generation, is_flushing, .. }) => {
+                self.end_receiver();
+                self.keep_remnant(view, generation, is_flushing);
+            }
+            None => self.abandon_snapshot(),
+        }
     }
 
     pub(in crate::replica) fn abandon_snapshot(&mut self) {
