@@ -59,8 +59,6 @@ pub struct Holdings {
     pub moving_bytes: u64,
     /// The part of `working_bytes` that is being sent from place to place.
     pub mail_bytes: u64,
-    /// What is held by launches which can go on only with more memory.
-    pub standstill_bytes: u64,
     /// The size of the programs in memory, and of their modules on the disk.
     pub code_bytes: u64,
     pub module_bytes: u64,
@@ -72,8 +70,6 @@ pub struct Account {
     pub memory: Option<Headroom>,
     /// See [`waypoint_place::Room::memory_beside_mail`].
     pub memory_beside_mail: Option<Headroom>,
-    /// See [`waypoint_place::Room::standstill_bytes`].
-    pub standstill_mib: u32,
     pub disk: Option<Headroom>,
     /// What the log could write now, with nothing set aside.
     pub free_disk_mib: Option<u32>,
@@ -103,7 +99,6 @@ impl Account {
         let moves_much = |all| held.moving_bytes > all / MEMORY_MOVING_FRACTION;
         Account {
             memory: memory_beside(0),
-            standstill_mib: (held.standstill_bytes.min(held.working_bytes) >> 20) as u32,
             memory_beside_mail: memory_beside(MAIL_COPIES * held.mail_bytes),
             free_disk_mib: disk.map(|it| u32::try_from(it.free_bytes >> 20).unwrap_or(u32::MAX)),
             is_disk_cramped,

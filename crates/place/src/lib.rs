@@ -28,7 +28,7 @@
 //!   leader changes.
 //! - `leader/admission.rs`: Admission control. A home leaves a gap between the starts of two launches, which grows with
 //!   the load that their owner puts on its node, and when places are over half full.
-//! - `common/ledger.rs`, `leader/room.rs`, `leader/shares.rs`, `leader/gridlock.rs`, `leader/answers.rs`: Counts of
+//! - `common/ledger.rs`, `leader/room.rs`, `leader/shares.rs`, `leader/swap.rs`, `leader/answers.rs`: Counts of
 //!   what each owner holds; the one rule for what may make the place larger; each launch's share; launches that wait
 //!   for each other's memory; and flow control for large answers, which many agents may ask for at once.
 //! - `leader/fair.rs`, `leader/window.rs`, `leader/rest.rs`, `leader/locks.rs`: Steps are served by *tenant* in turn,
@@ -151,4 +151,5 @@ pub use state::{State, Summary};
 pub use step::{Cue, Rehearsal, Script};
 pub use store::base::{Base, MemoryBase, Visitor};
 pub use store::clauses::entity_tag;
-pub use store::pages::{PAGE_BYTES, PageReader, PageSplitter, Pair};
+pub use store::digests::{DigestReader, Digests};
+pub use store::pages::{PAGE_BYTES, PageReader, PageSplitter, Pair, store_pairs};

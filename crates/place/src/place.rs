@@ -91,11 +91,6 @@ impl Place {
         state.map_or(0, |state| state.outbox.bytes().total().min(MAIL_BYTES_MAX))
     }
 
-    /// See [`Room::standstill_bytes`](crate::Room::standstill_bytes).
-    pub fn standstill_bytes(&self) -> u64 {
-        self.state().current().map_or(0, |it| it.standstill_bytes)
-    }
-
     /// The size of the changes that this replica has made as a leader, and that are not committed yet.
     pub fn uncommitted_bytes(&self) -> usize {
         self.leader.as_ref().map_or(0, |leader| leader.uncommitted_bytes())

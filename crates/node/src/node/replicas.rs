@@ -81,7 +81,6 @@ impl Node {
             moving_bytes: (self.scheduler.load().uncommitted_bytes + self.writer.unsynced_bytes())
                 as u64,
             mail_bytes: self.scheduler.load().mail_bytes as u64,
-            standstill_bytes: self.scheduler.load().standstill_bytes as u64,
             code_bytes: self.code.linked_bytes() + self.code.module_bytes(),
             module_bytes: self.code.module_bytes(),
         };

@@ -219,7 +219,6 @@ pub struct Totals {
     pub working_bytes: usize,
     pub uncommitted_bytes: usize,
     pub mail_bytes: usize,
-    pub standstill_bytes: usize,
     pub retained_bytes: usize,
     /// What checkpoints that began now would free, and what those that are under way will.
     pub unflushed_bytes: usize,
@@ -236,7 +235,6 @@ impl Totals {
         self.uncommitted_bytes =
             self.uncommitted_bytes + new.uncommitted_bytes - old.uncommitted_bytes;
         self.mail_bytes = self.mail_bytes + new.mail_bytes - old.mail_bytes;
-        self.standstill_bytes = self.standstill_bytes + new.standstill_bytes - old.standstill_bytes;
         self.state_bytes = self.state_bytes + new.state_bytes - old.state_bytes;
         self.working_bytes = self.working_bytes + new.working_bytes - old.working_bytes;
         self.retained_bytes = self.retained_bytes + new.retained_bytes - old.retained_bytes;

@@ -112,6 +112,7 @@ pub struct Replica {
     /// The program for which a Raft message was parked, and when. Later appends queue behind it.
     awaited_program: Option<(ProgramHash, Moment)>,
     receiver: Option<Box<snapshot::Receiver>>,
+    remnant: Option<Box<snapshot::Remnant>>,
     /// A snapshot that Raft has accepted, until its next `Ready`.
     installing: Option<snapshot::Staged>,
     export: Option<Box<backup::Export>>,
@@ -193,6 +194,7 @@ impl Replica {
             announced: None,
             awaited_program: None,
             receiver: None,
+            remnant: None,
             installing: None,
             export: None,
             slots,
@@ -268,7 +270,6 @@ impl Replica {
                 load_bytes: usage.load_bytes() as usize,
                 uncommitted_bytes: self.place.uncommitted_bytes(),
                 mail_bytes: self.place.mail_bytes() as usize,
-                standstill_bytes: self.place.standstill_bytes() as usize,
                 state_bytes: self.outputs.counted_bytes as usize,
                 working_bytes: working_bytes as usize,
                 retained_bytes: self.raft.log().size_bytes(),

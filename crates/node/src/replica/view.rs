@@ -140,11 +140,9 @@ impl View {
         let place = outputs.group.place();
         let accounts = || self.living_members(place).map(|(_, it)| it.account);
         let memory = Headroom::least(accounts().filter_map(|it| it.memory));
-        let fullest = accounts().find(|it| it.memory == memory);
         let room = waypoint_place::Room {
             memory,
             memory_beside_mail: Headroom::least(accounts().filter_map(|it| it.memory_beside_mail)),
-            standstill_bytes: fullest.map_or(0, |it| u64::from(it.standstill_mib) << 20),
             disk: Headroom::least(self.disk_accounts(place).filter_map(|it| it.disk)),
             free_disk: self.free_disk(place),
             share_bytes: self.pressure.share_bytes,

@@ -69,8 +69,6 @@ pub enum ShareNews {
     Stalled(Stall),
     /// To the place: no other agent of the launch can go on, so those here may exceed the share.
     GoAhead,
-    /// To each place where the launch is: none of its agents can go on until others free some memory.
-    Standstill,
 }
 
 /// All of a launch's machines at one place, at a moment when none of them could go on. Each is listed with the
@@ -89,8 +87,6 @@ pub struct Stall {
 pub enum Need {
     /// Leave to exceed the launch's share.
     Pass,
-    /// Memory that others hold.
-    Memory,
     /// More than it can ever get.
     TooMuch,
 }

@@ -116,13 +116,15 @@ pub enum Wait {
     Table { place: PlaceId },
     /// The machine waits for exactly one answer from the place that calls a resource outside the cluster.
     Outside(Box<super::outside::OutsideWait>),
+    /// Its next step has found no memory. See `state/swap.rs`.
+    Swapped(Box<Wakeup>),
 }
 
 impl Wait {
     /// Whether a resident with this wait is *parked* (`state/parked.rs`). A new leader does not look at those, so
-    /// nothing that only a leader does may end the wait.
+    /// the state must list each whose wait only a leader can end.
     pub fn is_long(&self) -> bool {
-        matches!(self, Wait::Sleep { .. } | Wait::Home { .. })
+        matches!(self, Wait::Sleep { .. } | Wait::Home { .. } | Wait::Swapped(_))
     }
 }
 
@@ -302,7 +304,11 @@ impl Resident {
 
     /// The size of the answer with which its next step begins.
     pub fn answer_bytes(&self) -> usize {
-        if let Wait::Over(wakeup) = &self.wait { wakeup.size_bytes() } else { 0 }
+        match &self.wait {
+            Wait::Over(wakeup) => wakeup.size_bytes(),
+            Wait::Swapped(wakeup) => wakeup.size_bytes(),
+            _ => 0,
+        }
     }
 
     /// Notes that the resident has begun a new wait, which may end its series of refusals.

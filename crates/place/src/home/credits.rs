@@ -64,8 +64,6 @@ pub enum CreditDecision {
     Renew(Vec<AgentId>),
     /// Lets the launch exceed its share of this place.
     GoAhead(PlaceId),
-    /// Tells the places where the launch is that it is at a standstill. See `leader/gridlock.rs`.
-    Announce(BTreeSet<PlaceId>),
     Stop(Cancellation),
 }
 
@@ -107,7 +105,7 @@ impl Launch {
 
 impl<R: Deref<Target = Launch>, P: Deref<Target = Parts>> Whole<R, P> {
     /// What should happen now, if anything.
-    pub fn decide_credit(&self, home: PlaceId, fills: Fills) -> Option<CreditDecision> {
+    pub fn decide_credit(&self, fills: Fills) -> Option<CreditDecision> {
         let credits = self.credits.as_deref()?;
         let (budget, credit) = (Mail::budget(self.limits), Mail::credit(self.limits));
         let renew = |fill_max: Fill, is_too_much: &dyn Fn(AgentId, Mail) -> bool| {
@@ -128,12 +126,6 @@ impl<R: Deref<Target = Launch>, P: Deref<Target = Parts>> Whole<R, P> {
         }
         if let Some(decision) = renew(Fill::OverShare, &|_, own| own.exceeds(budget)) {
             return Some(decision);
-        }
-        if stalls.iter().any(|(_, it)| it.need == Need::Memory) {
-            let waiters =
-                self.members().iter().filter_map(|(_, it)| Some(it.waiter.as_ref()?.address.place));
-            let places = waiters.chain(stalls.iter().map(|it| it.0)).chain([home]);
-            return Some(CreditDecision::Announce(places.collect()));
         }
         let mut reason = (!stalls.is_empty()).then_some(Cancellation::OutOfRoom);
         for (agent, asker) in &credits.askers {
@@ -191,10 +183,6 @@ impl LaunchMut<'_> {
             CreditDecision::GoAhead(place) => {
                 self.credits.get_or_insert_default().stalls.remove(&place);
                 effects.share_news.push((place, ShareNews::GoAhead));
-            }
-            CreditDecision::Announce(places) => {
-                self.credits.get_or_insert_default().stalls.clear();
-                effects.share_news.extend(places.into_iter().map(|it| (it, ShareNews::Standstill)));
             }
             CreditDecision::Stop(reason) => {
                 self.credits.get_or_insert_default().stalls.clear();

@@ -89,8 +89,6 @@ pub struct Room {
     /// What is left of that while the letters that are on their way are being copied. It holds back only what would
     /// add to them, because they could never be delivered if they had to leave room for their own copies.
     pub memory_beside_mail: Option<Headroom>,
-    /// How much of that memory is held by launches that can go on only with more. See `leader/gridlock.rs`.
-    pub standstill_bytes: u64,
     pub disk: Option<Headroom>,
     pub free_disk: Option<FreeDisk>,
     /// What each owner and each table may hold at the place, however much the others have taken.

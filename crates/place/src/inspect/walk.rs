@@ -132,6 +132,7 @@ impl<'a> Inspector<'a> {
             }
             Wait::Home { .. } if resident.held.is_some() => (waited(Cause::Held), false),
             Wait::Home { home, .. } => (waited(Cause::Home).towards(home), false),
+            Wait::Swapped(_) => (waited(Cause::Refused).towards(self.state.id), false),
             Wait::Table { place } => (waited(Cause::Table).towards(place), false),
             Wait::Outside(ref wait) => {
                 let resource = Some(wait.resource.clone());

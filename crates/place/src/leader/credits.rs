@@ -69,7 +69,7 @@ impl Leader {
             };
             let waiters = record.credit_waiters();
             let decision =
-                record.decide_credit(state.id, super::shares::fills(state, context, &key, &record));
+                record.decide_credit(super::shares::fills(state, context, &key, &record));
             // What a frozen place has not decided, its successor will.
             if let Some(decision) = decision.filter(|_| !state.lifecycle.is_frozen()) {
                 self.draft.change(Change::Credit { home, launch: Box::new(key), decision });

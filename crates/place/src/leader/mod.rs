@@ -18,7 +18,6 @@ mod credits;
 mod data_loss;
 mod draft;
 mod fair;
-mod gridlock;
 mod hold;
 mod inspect;
 mod launch;
@@ -39,6 +38,7 @@ mod schedule;
 mod send;
 mod shares;
 mod stuck;
+mod swap;
 mod transit;
 mod transmit;
 mod window;
@@ -108,9 +108,10 @@ pub struct Leader {
     shortage: Shortage,
     /// With the [`Occupancy::handover_bytes`](crate::Occupancy::handover_bytes) at which it was measured.
     handover_fit: Option<(u64, crate::command::HandoverFit)>,
+    /// The attempts that this leader has found stalled.
+    handovers_given_up: std::collections::BTreeSet<u64>,
     intake: salvage::Intake,
     shares: Shares,
-    gridlock: gridlock::Gridlock,
     credit_reviews: CreditReviews,
     copier: outcome_copies::Copier,
     admission: Admission,
@@ -193,9 +194,9 @@ impl Leader {
             put_off: PutOff::default(),
             shortage: Shortage::default(),
             handover_fit: None,
+            handovers_given_up: Default::default(),
             intake: salvage::Intake::default(),
             shares: Shares::default(),
-            gridlock: gridlock::Gridlock::default(),
             credit_reviews: CreditReviews::new(committed),
             copier: outcome_copies::Copier::default(),
             admission: Admission::default(),

@@ -13,10 +13,11 @@ use crate::record::{Change, Lifecycle};
 const OCCUPANTS_NAMED_MAX: usize = 10;
 /// A busy registrar always has letters on their way. Those that are merely slow must not keep it from retiring.
 const OVERDUE_AFTER: Duration = Duration::from_secs(3);
+/// A frozen place asks the map to give its handover up once a letter is this late. Each later attempt waits twice as long,
+/// because the letter may be only large and slow.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 /// A handover leaves this much of a disk free, or a quarter of what was free. With less, a node takes no new work.
 const DISK_SPARED_BYTES: u64 = 32 << 20;
-/// A handover is one packet, of at most 4,000 MiB.
-const HANDOVER_BYTES_MAX: u64 = 3584 << 20;
 /// A handover of this size needs no more room than any other record.
 const SMALL_HANDOVER_BYTES_MAX: u64 = 1 << 20;
 
@@ -28,8 +29,7 @@ impl Leader {
         let named = active.chain(parked.map(|(_, it)| it.resident.terms.launch.clone()));
         let launches = BTreeSet::from_iter(named.take(OCCUPANTS_NAMED_MAX));
         let free_bytes = context.room.free_disk.map_or(u64::MAX, |it| it.least_bytes);
-        let room_bytes =
-            (free_bytes - DISK_SPARED_BYTES.min(free_bytes / 4)).min(HANDOVER_BYTES_MAX);
+        let room_bytes = free_bytes - DISK_SPARED_BYTES.min(free_bytes / 4);
         let handover_bytes = state.handover_bytes();
         Occupancy {
             // An agent at another place may be waiting for a call that this one makes.
@@ -46,9 +46,13 @@ impl Leader {
 
     /// A frozen place takes no launch, and hands over only once its outbox is empty.
     fn has_overdue_letters(&self, context: Context<'_>) -> bool {
+        self.has_letters_older_than(context, OVERDUE_AFTER)
+    }
+
+    fn has_letters_older_than(&self, context: Context<'_>, age: Duration) -> bool {
         let outbox = &self.draft.state().outbox;
         let wait_for = |to| self.transmitter.offered_for(context.now, to, outbox.floor(to));
-        outbox.marks().into_keys().any(|to| wait_for(to) >= Some(OVERDUE_AFTER * context.slowdown))
+        outbox.marks().into_keys().any(|to| wait_for(to) >= Some(age * context.slowdown))
     }
 
     /// What was last measured, unless the homes have changed since.
@@ -106,7 +110,15 @@ impl Leader {
             {
                 Ok(Reply::Done)
             }
-            Lifecycle::HandedOver { .. } | Lifecycle::Frozen { .. } => Err(Rejection::Busy),
+            Lifecycle::HandedOver { .. } | Lifecycle::Frozen { .. } => {
+                let earlier = self.handovers_given_up.range(..attempt).count().min(16);
+                if !self.has_letters_older_than(context, GIVE_UP_AFTER * (1 << earlier)) {
+                    return Err(Rejection::Busy);
+                }
+                // It stays frozen until the map has decided.
+                self.handovers_given_up.insert(attempt);
+                Ok(Reply::Occupancy(self.occupancy(context)))
+            }
             Lifecycle::Closed { declined } if attempt <= declined => {
                 Ok(self.close(context, attempt))
             }

@@ -22,8 +22,8 @@
 //! Whatever does not grow the place always goes ahead: reads, deletes, cancelling and forgetting.
 //!
 //! Nothing here depends on how long something has waited, so an outage fails no launch. `shares.rs` keeps one launch
-//! from taking all of its owner's room, and finds those that can never fit. `gridlock.rs` finds those that cannot
-//! fit together.
+//! from taking all of its owner's room, and finds those that can never fit. `swap.rs` makes those that cannot
+//! fit together take turns.
 //!
 //! Many launches may each need a little more before any of them can end and free what it holds. So one
 //! of them at a time is *favoured*: its holder may take half of the room that it would otherwise leave.
@@ -468,6 +468,7 @@ impl Leader {
         context.holds_starts
             || context.is_short_of_disk
             || self.blocked.any_lacks_room()
+            || !state.swapped.is_empty()
             || context.now < self.shortage.short_until
             || check(
                 state,
@@ -569,13 +570,12 @@ impl Leader {
         let together = Growth { bytes: earlier.unwrap_or(0) + growth.bytes, ..growth.clone() };
         let state = self.draft.state();
         let Some(launch) = state.residents.get(id).map(|it| &it.terms.launch) else { return false };
-        let Err(lack) = self.check_step(context, launch, &together) else {
+        if self.check_step(context, launch, &together).is_ok() {
             released.insert(together.holder, together.bytes);
             self.shares.note_progress(context.now);
             return true;
-        };
-        if lack == Lack::Memory
-            && earlier.is_none()
+        }
+        if earlier.is_none()
             && !growth.is_flood
             && self.shortage.favoured.is_none()
             && matches!(growth.holder, Holder::Owner(_))
@@ -621,12 +621,8 @@ impl Leader {
         at: PlaceId,
         letter: &mut Letter,
     ) -> Option<Verdict> {
-        match letter {
-            Letter::Share { launch, news: ShareNews::GoAhead } => self.go_ahead(context, launch),
-            Letter::Share { launch, news: ShareNews::Standstill } => {
-                self.gridlock.hear_of_standstill(context.now, launch)
-            }
-            _ => {}
+        if let Letter::Share { launch, news: ShareNews::GoAhead } = letter {
+            self.go_ahead(context, launch);
         }
         let (mut verdict, letter_bytes) = (Verdict::Accepted, letter.size_bytes());
         if let Letter::Posts(posts) = letter

@@ -36,7 +36,7 @@ const SHARED_PER_FREE_BYTE: u64 = 5;
 const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
 /// A survey visits every resident, so a crowded place makes one more seldom.
 const SURVEY_PAUSE_PER_AGENT: Duration = Duration::from_micros(10);
-/// How often a stall is reported again. One for memory is reported only once no step has got any for this long.
+/// How often a stall is reported again.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 const REPORTS_AT_ONCE_MAX: usize = 1024;
 const HELD_BACK_MAX: usize = 16;
@@ -157,18 +157,18 @@ impl Leader {
     }
 
     pub(super) fn next_survey(&self) -> Option<Moment> {
-        let is_needed =
-            self.blocked.any_lacks_room() || self.gridlock.needs_surveys(self.draft.state());
+        let is_needed = self.blocked.any_lacks_room() || !self.draft.state().swapped.is_empty();
         is_needed.then_some(self.shares.next_survey)
     }
 
-    /// Tells homes of their launches' stalls.
+    /// Tells homes of their launches' stalls, and swaps agents that wait for memory.
     pub(super) fn survey_stalls(&mut self, context: Context<'_>) {
         match self.next_survey() {
             None => return self.shares.note_progress(context.now),
             Some(due) if context.now < due => return,
-            Some(_) => self.survey_gridlock(context),
+            Some(_) => {}
         }
+        self.swap_agents(context, context.now.since(self.shares.last_progress));
         let state = self.draft.state();
         let pause = SURVEY_INTERVAL + SURVEY_PAUSE_PER_AGENT * state.agents() as u32;
         self.shares.next_survey = context.now + pause;
@@ -237,8 +237,13 @@ impl Leader {
         stalls
     }
 
-    /// `None` if the step waits for a disk, or only for a moment.
-    fn need(&self, context: Context<'_>, resident: &Resident, obstacle: &Obstacle) -> Option<Need> {
+    /// `None` if the step waits only for room that others hold.
+    pub(super) fn need(
+        &self,
+        context: Context<'_>,
+        resident: &Resident,
+        obstacle: &Obstacle,
+    ) -> Option<Need> {
         let state = self.draft.state();
         let bytes = held_bytes(state, &resident.terms);
         match obstacle {
@@ -249,14 +254,8 @@ impl Leader {
             },
             Obstacle::Growth(growth) => {
                 let own_bytes = if resident.is_child() { 0 } else { resident.size_bytes() as u64 };
-                if room::can_never_fit(context, bytes + own_bytes + growth.bytes)
-                    || self.gridlock.must_fail(&resident.terms.launch)
-                {
-                    return Some(Need::TooMuch);
-                }
-                let has_lasted = context.now.since(self.shares.last_progress) >= REPORT_INTERVAL;
-                (has_lasted && self.check_growth(context, growth) == Err(Lack::Memory))
-                    .then_some(Need::Memory)
+                room::can_never_fit(context, bytes + own_bytes + growth.bytes)
+                    .then_some(Need::TooMuch)
             }
             Obstacle::Busy(_) | Obstacle::Mail(_) => None,
         }

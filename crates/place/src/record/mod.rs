@@ -180,9 +180,10 @@ pub enum Change {
     },
     /// Raises the place's stamp to that of an offer.
     Stamp(Stamp),
-    /// Sets [`State::standstill_bytes`](crate::State).
-    Standstill {
-        bytes: u64,
+    /// Swaps a resident out until there is so much memory, or else in. See `state/swap.rs`.
+    Swap {
+        id: ResidentId,
+        needed_bytes: Option<u64>,
     },
     Backup(BackupChange),
     /// About the second copies of outcomes.

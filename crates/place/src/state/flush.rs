@@ -49,6 +49,7 @@ impl State {
         OutboxItem => outbox.items,
         QueuedLaunch => queue.waiting,
         OutsideCall => outside.calls,
+        Swapped => swapped,
     }
 
     /// About how much memory the state takes. Replicas differ in this.

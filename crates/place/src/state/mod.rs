@@ -28,6 +28,7 @@ mod rouse;
 mod salvage;
 mod sent;
 pub mod session;
+mod swap;
 pub mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -60,6 +61,7 @@ use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Stam
 use crate::launchers::Launchers;
 use crate::record::{Anchor, Change, Lifecycle};
 use crate::store::alarms::Alarms;
+use crate::store::mirror::Mirror;
 use crate::store::tables::Tables;
 
 /// The limit on the large answers that wait at one place for the steps of one owner's agents.
@@ -119,8 +121,8 @@ pub struct State {
     pub(crate) launchers: Launchers,
     pub(crate) document: Document,
     pub(crate) stamp: Stamp,
-    /// What launches hold here that can go on only with more memory. See `leader/gridlock.rs`.
-    pub(crate) standstill_bytes: u64,
+    /// The memory that each swapped resident needs for its next step, by owner.
+    pub(crate) swapped: Mirror<(Name, ResidentId), u64>,
     pub(crate) backup: backup::BackupState,
     pub(crate) outside: outside::Outside,
     pub(crate) options: Options,
@@ -201,7 +203,7 @@ impl State {
             launchers: Launchers::default(),
             document: Document::default(),
             stamp: Stamp::NONE,
-            standstill_bytes: 0,
+            swapped: Mirror::default(),
             backup: Default::default(),
             outside: Default::default(),
             options: Options,
@@ -429,7 +431,8 @@ impl State {
             Change::Fence(losses) => self.fence(losses, events),
             Change::Stamp(stamp) => self.stamp = self.stamp.max(stamp),
             Change::Backup(change) => self.apply_backup(change),
-            Change::Standstill { bytes } => self.standstill_bytes = bytes,
+            Change::Swap { id, needed_bytes: Some(bytes) } => self.swap_out(id, bytes),
+            Change::Swap { id, needed_bytes: None } => self.swap_in(id, events),
             Change::Halt => self.is_halted = true,
             Change::Skip { to, next } => *self.outbox.next.get_mut(to) = next,
             Change::LossRecovery(order) => self.take_loss_recovery(order, events),
@@ -480,7 +483,7 @@ impl State {
                 self.with_launch(at, &launch, events, |launch, _| launch.hear_of_stall(from, stall))
             }
             // Only the leader acts on this.
-            Letter::Share { news: ShareNews::GoAhead | ShareNews::Standstill, .. } => {}
+            Letter::Share { news: ShareNews::GoAhead, .. } => {}
             Letter::LiveAgents(all) => {
                 for (launch, live_agents) in all {
                     self.with_launch(at, &launch, events, |launch, _| {

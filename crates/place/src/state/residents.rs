@@ -230,7 +230,7 @@ impl State {
                 self.alarms_by(is_time_of_day).set((until, id));
             }
             Wait::Outside(ref mut wait) => self.pass_call_on(id, wait, events),
-            Wait::Home { .. } | Wait::Table { .. } => {}
+            Wait::Home { .. } | Wait::Table { .. } | Wait::Swapped(_) => {}
         }
         let residents = &mut self.residents;
         residents.next_id = residents.next_id.max(ResidentId(id.0 + 1));

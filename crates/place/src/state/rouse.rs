@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::Answer;
 
 use super::{Event, State};
-use crate::agent::resident::Wakeup;
+use crate::agent::resident::{Wait, Wakeup};
 use crate::home::Home;
 use crate::ids::{LaunchKey, Name, ResidentId, Timestamp};
 use crate::record::Lifecycle;
@@ -97,6 +97,9 @@ impl State {
             Sweep::Batch(_) => self.residents.parked.rest_of_batch(from).next(),
         }?;
         self.sweeps.insert(sweep, (outline.resident.terms.launch.clone(), ResidentId(id.0 + 1)));
+        if let Wait::Swapped(_) = outline.resident.wait {
+            return self.cancellation_of(&outline.resident).map(|_| self.swap_in(id, events));
+        }
         self.wake(id, self.interruption_of(&outline.resident)?, events);
         Some(())
     }

@@ -51,7 +51,7 @@ impl Convert for v10::state::State {
             launchers: self.leases.convert(),
             document: self.document.convert(),
             stamp: Stamp::NONE,
-            standstill_bytes: 0,
+            swapped: Default::default(),
             backup: Default::default(),
             outside: Default::default(),
             options: Options,

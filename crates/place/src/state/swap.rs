@@ -1,0 +1,26 @@
+//! *Swapping* an agent whose step waits for memory: it is parked, so that it takes none itself.
+//!
+//! Nothing else of the resident changes, so its program cannot tell. `leader/swap.rs` chooses whom to swap.
+
+use super::{Event, State};
+use crate::agent::resident::Wait;
+use crate::ids::ResidentId;
+
+impl State {
+    pub(super) fn swap_out(&mut self, id: ResidentId, needed_bytes: u64) {
+        let mut resident = self.take(id).expect("only a resident is swapped");
+        let Wait::Over(wakeup) = resident.wait else { panic!("an agent that waits is swapped") };
+        resident.wait = Wait::Swapped(Box::new(wakeup));
+        self.swapped.insert((resident.terms.launch.owner().into(), id), needed_bytes);
+        self.residents.insert(id, resident);
+    }
+
+    pub(super) fn swap_in(&mut self, id: ResidentId, events: &mut Vec<Event>) {
+        let mut resident = self.take(id).expect("only a resident is swapped");
+        let Wait::Swapped(wakeup) = resident.wait else { panic!("an agent is swapped in twice") };
+        resident.wait = Wait::Over(*wakeup);
+        self.swapped.remove(&(resident.terms.launch.owner().into(), id));
+        self.residents.insert(id, resident);
+        events.push(Event::Runnable(id));
+    }
+}
