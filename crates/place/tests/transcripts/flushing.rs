@@ -92,6 +92,15 @@ impl Flushing {
         self.stored.largest_read_bytes.load(Relaxed)
     }
 
+    pub fn count_keys(&self) -> usize {
+        let mut count = 0;
+        self.stored.keys.scan(&[], &[], &mut |_, _| {
+            count += 1;
+            ControlFlow::Continue(())
+        });
+        count
+    }
+
     pub fn size_bytes(&self) -> usize {
         let mut bytes = 0;
         self.stored.keys.scan(&[], &[], &mut |key, value| {

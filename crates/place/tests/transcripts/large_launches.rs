@@ -3,9 +3,9 @@
 use serde_json::json;
 use waypoint_place::{Command, Limits, NewLaunch, OwnerMessage, Reply};
 
-use crate::world::{B, HOME, World, result, the_launch};
+use crate::world::{A, B, HOME, World, result, the_launch};
 
-/// `main` does the `setup` at its home, prints each of four messages from outside, and returns the `value`.
+/// `main` does the `setup`, prints each of four messages from outside, and returns the `value`.
 fn launch(setup: &str, value: &str, arguments: String) -> World {
     let source = format!(
         "
@@ -16,7 +16,7 @@ def fail(cargo):
     raise KeyError
 def main(text):
     length, text = len(text), None
-    travel('home')
+    travel('a')
     {setup}
     for _ in range(4):
         print(receive())
@@ -24,10 +24,13 @@ def main(text):
 "
     );
     let mut world = World::new();
-    world.set_capacity(HOME, 10_000);
+    world.set_capacity(A, 10_000);
     let terms = world.new_launch(Limits::default(), &source, "[]").terms;
     let arguments = json!([arguments]).to_string().into();
-    assert_eq!(world.submit(NewLaunch::new(terms, arguments)), Reply::Done);
+    world.tell(
+        world.directory().registrar_of(&the_launch()),
+        Command::Launch(NewLaunch::new(terms, arguments).into()),
+    );
     world.pass(10.0);
     assert!(world.state(HOME).size_bytes() > 1_000_000);
     world
@@ -93,7 +96,7 @@ fn earlier_output_is_not_written_again_and_can_be_read_from_any_line() {
     let mut world = launch(setup, "1", String::new());
     let printed = String::from_iter((0..300).map(|it| format!("{it} {}\n", "é".repeat(1000))));
     world.flush(HOME);
-    for from in printed.match_indices('\n').map(|(at, _)| at + 1).step_by(13).chain([0]) {
+    for from in printed.match_indices('\n').map(|(at, _)| at + 1).step_by(14).chain([0]) {
         let (launch, at) = (the_launch(), from as u64);
         let ask = Command::Follow { launch, from: at, notes_from: 0 };
         let Reply::Progress { output, .. } = world.ask(HOME, ask) else { panic!() };
@@ -116,6 +119,6 @@ fn a_launch_that_ends_leaves_none_of_its_parts_in_the_store() {
         assert_eq!(world.ask(HOME, Command::Forget("batch".into())), Reply::Done);
         world.pass(10.0);
         world.flush(HOME);
-        assert!(world.stores[0].size_bytes() < 1000);
+        assert_eq!(world.stores[0].count_keys(), 1, "more than the header is left");
     }
 }

@@ -275,6 +275,8 @@ fn a_launch_that_has_ended_costs_little_more_than_two_compressed_outcomes() {
     const LAUNCHES: u64 = 3000;
     let source = "def main(route): return [[*stop, n * stop[2] % 9973, 1000 + n] for n, stop in enumerate(route)]";
     let mut world = World::new();
+    world.room = |at, size_bytes| little_memory(at, size_bytes + (7 << 20));
+    (world.shares_nodes, world.counts_only_work) = (true, true);
     let first = world.new_launch(Limits::default(), source, "[]");
     for id in 0..LAUNCHES {
         let stop = |n: u64| (format!("depot-{}", n % 600), format!("night-{}", n % 997), n % 101);

@@ -190,3 +190,23 @@ fn a_letter_that_is_a_second_late_does_not_put_off_a_retirement() {
     });
     assert_eq!(is_put_off, [false, true]);
 }
+
+#[test]
+fn a_place_asks_to_be_thawed_if_its_successor_goes_down_during_the_handover_and_is_then_more_patient()
+ {
+    let mut world = World::new();
+    for (attempt, patience_seconds) in [(1, 10.0), (2, 20.0)] {
+        world.unreachable = Some(HOME);
+        let freeze = Command::Freeze { attempt, successor: HOME, drops_tables: true };
+        for seconds in [patience_seconds - 1.0, 2.0] {
+            assert_eq!(world.ask(B, freeze.clone()), Reply::Rejected(Rejection::Busy));
+            world.pass(seconds);
+        }
+        assert!(matches!(world.ask(B, freeze), Reply::Occupancy(it) if it.has_overdue_letters));
+        assert_ne!(world.ask(B, Command::CreateTable("more".into())), Reply::Done);
+        world.ask(B, Command::Thaw { attempt, successor_room_bytes: None });
+        assert_eq!(world.ask(B, Command::CreateTable("more".into())), Reply::Done);
+        world.unreachable = None;
+        world.pass(30.0);
+    }
+}

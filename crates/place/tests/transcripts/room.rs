@@ -351,7 +351,7 @@ def main():
     sleep(1)
 ";
     let mut world = World::new();
-    world.room = little_memory;
+    world.room = little_disk;
     for id in 0..50 {
         assert_eq!(launch_as(&mut world, "batch", id, source), Reply::Done);
     }
@@ -485,28 +485,118 @@ def main():
     }
 }
 
-#[test]
-fn small_launches_that_all_wait_for_room_for_ever_are_stopped_and_another_batch_is_not() {
-    let greedy = "
+/// A world whose places share nodes, and count against their memory only what a flush leaves there.
+fn with_little_memory_and_a_store() -> World {
+    let mut world = World::new();
+    (world.room, world.shares_nodes, world.counts_only_work) = (little_memory, true, true);
+    world
+}
+
+/// A node that is short of memory flushes at every tick.
+fn pass_with_flushes(world: &mut World, seconds: u32) {
+    for _ in 0..seconds / 2 {
+        world.pass(2.0);
+        [HOME, A, B].into_iter().for_each(|at| world.flush(at));
+    }
+}
+
+#[track_caller]
+fn assert_memory_was_bounded(world: &World) {
+    let bytes = world.peak_counted_bytes;
+    assert!(bytes < WHOLE_BYTES * 5 / 4, "the nodes' work reached {bytes}");
+}
+
+/// Many launches grow for two minutes. That must not keep one of another batch from ending.
+fn after_endless_growth(count: usize, step_bytes: usize) -> World {
+    let greedy = format!(
+        "
 def main():
     cargo = []
     while True:
         sleep(1)
-        cargo.append(bytes(100_000))
-";
+        cargo.append(bytes({step_bytes}))
+"
+    );
     let modest = "def main():\n    sleep(10)\n    cargo = bytes(200_000)\n    sleep(1)\n";
-    let mut world = World::new();
-    world.room = little_memory;
-    for id in 0..60 {
-        assert_eq!(launch_as(&mut world, "batch", id, greedy), Reply::Done);
+    let mut world = with_little_memory_and_a_store();
+    for id in 0..count {
+        assert_eq!(launch_as(&mut world, "batch", id, &greedy), Reply::Done);
     }
     assert_eq!(launch_as(&mut world, "other", 0, modest), Reply::Done);
-    world.pass(120.0);
+    pass_with_flushes(&mut world, 120);
+    assert_eq!(crate::credits::results_at_a(&mut world, "other"), [json!(null)]);
+    world
+}
+
+#[test]
+fn launches_that_all_grow_for_ever_are_each_stopped_once_they_would_not_fit_alone() {
+    let mut world = after_endless_growth(12, 1_000_000);
     assert_eq!(world.ask(A, Command::Forget("batch".into())), Reply::Done);
-    world.pass(10.0);
-    let results = world.ask(A, Command::Results { batch: "other".into(), from: 0, wait: false });
-    let Reply::Results(results) = results else { panic!() };
-    assert_eq!(result(&results.outcomes[0]), json!(null));
+}
+
+#[test]
+fn small_launches_that_all_wait_for_room_go_on_growing_and_can_be_killed() {
+    let mut world = after_endless_growth(60, 100_000);
+    assert_eq!(world.summary(A).agents, 60);
+    assert!(world.state(A).size_bytes() > 4 * WHOLE_BYTES, "they wait for each other");
+    world.ask(A, Command::Kill(Kill::Batch("batch".into())));
+    pass_with_flushes(&mut world, 10);
+    assert_eq!(world.ask(A, Command::Forget("batch".into())), Reply::Done);
+}
+
+#[test]
+fn launches_that_fill_the_memory_and_each_need_more_take_turns_and_none_fails() {
+    let source = "
+def main():
+    cargo = []
+    sleep(1)
+    for place in ['b', 'home', 'a'] * 2:
+        for _ in range(2):
+            cargo.append(bytes(200_000))
+            sleep(0)
+        travel(place)
+    return sum(map(len, cargo))
+";
+    let mut world = with_little_memory_and_a_store();
+    for id in 0..60 {
+        assert_eq!(launch_as(&mut world, "batch", id, source), Reply::Done);
+    }
+    world.pass(4.0);
+    [HOME, A, B].into_iter().for_each(|at| world.fail_over(at));
+    world.pass(120.0);
+    assert_eq!(crate::credits::results_at_a(&mut world, "batch"), vec![json!(2_400_000); 60]);
+    assert_memory_was_bounded(&world);
+}
+
+#[test]
+fn a_swapped_agent_keeps_its_message_and_is_shown_as_refused_and_can_be_killed() {
+    let source = "
+def main():
+    cargo = bytes(100_000)
+    send(me(), 'hello')
+    sleep(5)
+    message, cargo = receive(), bytes(3_000_000)
+    sleep(1)
+    return message
+";
+    for is_killed in [false, true] {
+        let mut world = World::new();
+        world.launch(Limits::default(), source);
+        world.pass(1.0);
+        world.room = |at, size_bytes| little_memory(at, size_bytes + WHOLE_BYTES - (2 << 20));
+        world.pass(30.0);
+        while world.state(A).usage().agent_bytes > 0 {
+            world.pass(0.1);
+        }
+        assert_eq!(crate::credits::causes(&mut world), [Cause::Refused]);
+        if is_killed {
+            world.ask(HOME, Command::Kill(Kill::Launch(the_launch())));
+            assert_eq!(failures(&world.finish()), ["Cancelled"]);
+        } else {
+            world.room = little_memory;
+            assert_eq!(result(&world.finish()), json!("hello"));
+        }
+    }
 }
 
 #[test]
@@ -719,9 +809,8 @@ fn large_launches_of_one_batch_that_do_not_fit_together_take_turns() {
 
 /// The others hold more than each launch does at the place where it waits, but they wait too.
 #[test]
-fn large_launches_that_wait_for_each_other_at_different_places_are_stopped() {
-    let mut world = World::new();
-    (world.room, world.shares_nodes) = (little_memory, true);
+fn large_launches_that_wait_for_each_other_at_different_places_all_end() {
+    let mut world = with_little_memory_and_a_store();
     for (number, (first, second)) in [("home", "b"), ("b", "home")].repeat(3).iter().enumerate() {
         let source = format!(
             "
@@ -741,7 +830,11 @@ def main():
         world.pass(0.5);
     }
     world.pass(100.0);
-    assert!(world.summary(A).launches_running < 6, "they all still wait");
+    for number in 0..6 {
+        let results = crate::credits::results_at_a(&mut world, &format!("@{number}/batch"));
+        assert_eq!(results, [json!(null)]);
+    }
+    assert_memory_was_bounded(&world);
 }
 
 #[test]
@@ -1268,7 +1361,7 @@ def carry(first, second):
 }
 
 #[test]
-fn failed_states_in_the_store_do_not_make_a_wait_for_memory_a_gridlock() {
+fn failed_states_in_the_store_do_not_stop_a_launch_that_waits_for_memory() {
     let failing = "def main():\n    cargo = 'x' * 1_000_000\n    raise ValueError\n";
     let mut world = World::new();
     (0..13).for_each(|id| _ = launch_as(&mut world, "batch", id, failing));

@@ -53,6 +53,10 @@ pub struct World {
     pub room: fn(PlaceId, u64) -> Room,
     /// Whether `room` is given the size of all the places together.
     pub shares_nodes: bool,
+    /// Whether `room` is told only of the work under way, as by a real node. Otherwise it is told of whole states.
+    pub counts_only_work: bool,
+    /// The most that it has been told of.
+    pub peak_counted_bytes: u64,
     /// The largest that the committed state of any place has been.
     pub peak_bytes: u64,
     pub peak_uncommitted_bytes: usize,
@@ -165,6 +169,8 @@ impl World {
             records: Vec::new(),
             room: |_, _| Room::default(),
             shares_nodes: false,
+            counts_only_work: false,
+            peak_counted_bytes: 0,
             peak_bytes: 0,
             peak_uncommitted_bytes: 0,
             commit_time: Duration::ZERO,
@@ -300,13 +306,15 @@ impl World {
     pub fn think(&mut self, at: PlaceId) {
         let size_bytes = self.state(at).size_bytes();
         self.peak_bytes = self.peak_bytes.max(size_bytes);
-        let of_all = self.places.iter().map(|place| place.state().size_bytes()).sum();
-        let room = (self.room)(at, if self.shares_nodes { of_all } else { size_bytes });
-        let sharers = [HOME, A, B].into_iter().filter(|it| self.shares_nodes || *it == at);
-        let standstill_bytes =
-            sharers.map(|it| self.places[it.0 as usize].standstill_bytes()).sum();
-        self.around.rooms[at.0 as usize] =
-            Room { counted_bytes: size_bytes, standstill_bytes, ..room };
+        let count = |place: &Place| {
+            if self.counts_only_work { place.working_bytes() } else { place.state().size_bytes() }
+        };
+        let own_bytes = count(&self.places[at.0 as usize]);
+        let bytes = if self.shares_nodes { self.places.iter().map(count).sum() } else { own_bytes };
+        self.peak_counted_bytes = self.peak_counted_bytes.max(bytes);
+        let mut room = (self.room)(at, bytes);
+        room.stored_bytes += size_bytes.saturating_sub(own_bytes);
+        self.around.rooms[at.0 as usize] = Room { counted_bytes: size_bytes, ..room };
         let (place, context) = (&mut self.places[at.0 as usize], self.around.context(at));
         place.advance(context);
         self.peak_uncommitted_bytes = self.peak_uncommitted_bytes.max(place.uncommitted_bytes());
