@@ -15,11 +15,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use waypoint_machine::ProgramHash;
 use waypoint_map::Position;
-use waypoint_place::{Moment, Place, VersionedState};
+use waypoint_place::{Headroom, Moment, Place, VersionedState};
 
 use super::Replica;
 use super::interface::{Event, Output, OutputQueue};
 use super::view::View;
+use crate::account::TIGHT_THIRTY_SECONDS;
 use crate::disk::{Entry, Room, StoredGroup, Write};
 use crate::flush::{Content, Flushed, Generation, Opened, Outcome, Part, RETRY_INTERVAL, Space};
 
@@ -233,7 +234,10 @@ impl Checkpoints {
         let has_shrunk = self.peak_bytes > 2 * state_bytes + settings.checkpoint_log_bytes_min;
         let is_due = self.is_wanted || self.whole_bytes > 0 || freed_bytes >= worthwhile_bytes;
         let changed_since = *self.changed_since.get_or_insert(view.now);
-        let due = if is_due || has_shrunk {
+        let is_tight = |memory: Headroom| memory.free_bytes(TIGHT_THIRTY_SECONDS) < 0;
+        let needs_memory =
+            busy_bytes > 0 && view.node(view.me).account.memory.is_some_and(is_tight);
+        let due = if is_due || has_shrunk || needs_memory {
             *self.due_since.get_or_insert(view.now)
         } else if freed_bytes >= settings.quiet_log_bytes_min.max(header_bytes / 4) {
             let latest = changed_since + settings.quiet_after * PATIENCE;
