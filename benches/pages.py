@@ -4,8 +4,9 @@
     benches/pages.py --gigabytes 2 --depots 1 snapshot
     benches/pages.py --gigabytes 10 --depots 5 backup
 
-`snapshot` wipes a node during a night, and kills each end once while it catches up. `backup` also
-restores the backup. Both check every answer of the night, or the number of rows.
+`snapshot` wipes a node during a night, and does so again with a kill of each end. `restart` kills
+every node during a night. `night` compares the rates of a night with and without backups. `backup`
+also restores the backup. Each checks every answer of the night, or the number of rows.
 """
 
 import argparse
@@ -89,30 +90,64 @@ def load(directory: Path, loader: int) -> None:
     assert process.returncode == 0, "a load failed"
 
 
+@contextlib.contextmanager
+def night(cluster: Cluster, seconds: int, *flags: object) -> Iterator[dict[str, Any]]:
+    """Runs a night meanwhile. What it yields has the figures afterwards."""
+    words = ["night", "--cluster", cluster.directory, "--json", "--state", "4KiB", *flags]
+    command = [options.binary, *map(str, words), "--seconds", str(seconds)]
+    figures: dict[str, Any] = {}
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
+        yield figures
+        figures |= json.loads(process.communicate()[0])
+    assert figures["violations"] == figures["failures"] == 0, figures
+
+
 def snapshot(cluster: Cluster) -> None:
     def wipe() -> None:
         cluster.kill("n2")
         shutil.rmtree(cluster.directory / "n2")
         cluster.start("n2")
 
-    night = [options.binary, "night", "--cluster", cluster.directory, "--json"]
-    night += ["--rate", "5000", "--state", "4KiB", "--seconds", str(options.night_seconds)]
-    with subprocess.Popen(night, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
+    with night(cluster, options.night_seconds, "--rate", 5000) as figures:
         time.sleep(3)
         with timed("a wiped node catches up"):
             wipe()
             cluster.status("--wait-healthy")
         print(f"peak memory in MB: {cluster.peak_megabytes()}")
+    print("longest hop in each second, ms:", *figures["longest_hop_ms_by_second"])
+    with night(cluster, options.night_seconds, "--rate", 5000) as figures:
+        time.sleep(3)
         with timed("the same, through a kill of each end"):
             wipe()
             for node in "n2", None:
-                time.sleep(2)
+                time.sleep(1.5 * options.gigabytes)
                 node = node or cluster.status()["places"][0]["leader"]
                 cluster.kill(node)
                 cluster.start(node)
             cluster.status("--wait-healthy")
-        figures = json.loads(process.communicate()[0])
-    print({key: figures[key] for key in ("violations", "failures", "hop_times")})
+    print("longest hop in each second, ms:", *figures["longest_hop_ms_by_second"])
+
+
+def restart(cluster: Cluster) -> None:
+    with night(cluster, 10):
+        time.sleep(9)
+        cluster.kill(*NODES)
+        began = time.monotonic()
+        for node in NODES:
+            cluster.start(node)
+        cluster.status("--wait")
+        print(f"every place serves after {time.monotonic() - began:.1f} s", flush=True)
+
+
+def night_beside_backups(cluster: Cluster) -> None:
+    copy, seconds = cluster.directory.with_name("backup"), 10
+    for backs_up in False, True, False, True:
+        with night(cluster, seconds) as figures:
+            ends_at = time.monotonic() + seconds
+            while backs_up and time.monotonic() < ends_at:
+                waypoint("backup", copy, "--cluster", cluster.directory)
+                shutil.rmtree(copy)
+        print(f"{figures['hops_per_second']:.0f} hops/s", "beside backups" * backs_up, flush=True)
 
 
 def backup(cluster: Cluster, stack: contextlib.ExitStack) -> None:
@@ -144,14 +179,16 @@ def main() -> None:
         cluster.kill(*NODES)
         cluster = Cluster(directory, stack)
         cluster.status("--wait-healthy")
-        if "snapshot" in options.trials:
-            snapshot(cluster)
+        trials = {"snapshot": snapshot, "restart": restart, "night": night_beside_backups}
+        for name, trial in trials.items():
+            if name in options.trials:
+                trial(cluster)
         if "backup" in options.trials:
             backup(cluster, stack)
 
 
 parser = argparse.ArgumentParser(description=__doc__)
-parser.add_argument("trials", nargs="+", choices=["snapshot", "backup"])
+parser.add_argument("trials", nargs="+", choices=["snapshot", "restart", "night", "backup"])
 parser.add_argument("--binary", default="target/release/waypoint")
 parser.add_argument("--gigabytes", type=float, default=2)
 parser.add_argument("--depots", type=int, default=1)

@@ -12,4 +12,4 @@ On nodes of 512 MiB, a handover of 56 MB stopped all three. So a limit that is s
 
 **Fix.** A handover goes in parts of about 2 MiB, one at a time, and the successor flushes them as they come ([172](../decisions/172-a-handover-in-parts.md)).
 
-**Test.** `a_handover_goes_in_small_parts_and_outlasts_the_leaders_at_both_ends`, in `crates/place/tests/transcripts/small_successors.rs`. It replaces an expected failure that asked for a check of memory.
+**Test.** `a_handover_goes_in_small_parts_and_outlasts_the_leaders_at_both_ends`, in `crates/place/tests/transcripts/small_successors.rs`. It replaces an expected failure that asked for a check of memory. The case `store:handover-beyond-memory` bounds the memory of real nodes.

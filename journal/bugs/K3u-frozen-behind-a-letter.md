@@ -1,6 +1,6 @@
 # K3u. A retiring place that owes a letter to a place that is down holds up other work
 
-**The first form is fixed, and the other two are open.** A place no longer freezes while any letter of its outbox is overdue. That also restores K3t's fix, which had gone with the leases, together with its test.
+A place no longer freezes while any letter of its outbox is overdue. That also restores K3t's fix, which had gone with the leases, together with its test.
 
 **How it showed.** An agent ended at a place while its home was down, and that place was then retired. A `launch` of another batch, at a healthy place, waited until the home was back. So it did when the retiring place owed a cancellation.
 
@@ -10,6 +10,6 @@ A tester who read [K3t's fix](K3t-frozen-behind-a-lease.md) found it, with two m
 
 **What is fixed.** A place does not freeze while it owes anything to a place that is silent. It says so in its `Occupancy`, so the coordinator does not give it the turn, and other places can retire meanwhile.
 
-**What is left.** A place may go down between that check and the end of the handover.
+A place may still go down between that check and the end of the handover. Once a letter is 10 s late, the frozen place therefore tells the coordinator, which gives the attempt up in the map, and the place thaws. The wait doubles with each attempt, so a letter that is only slow gets through in the end.
 
-**Test.** `a_place_does_not_freeze_while_it_owes_an_agents_end_to_a_home_that_is_down`, in `crates/place/tests/transcripts/retirement.rs`, covers what is fixed.
+**Test.** `a_place_does_not_freeze_while_it_owes_an_agents_end_to_a_home_that_is_down`, in `crates/place/tests/transcripts/retirement.rs`, and the last test of that file.

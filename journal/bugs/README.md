@@ -139,7 +139,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [K3r](K3r-a-finished-launcher-seemed-dead.md) | After many later launchers, one that had finished was taken for one that had died. |
 | [K3q](K3q-a-lease-with-one-copy.md) | A lease that missed two of its places in an outage is lost with the third. |
 | [K3t](K3t-frozen-behind-a-lease.md) | A retiring place froze while it owed a lease to a place that was down, and held up other launches. |
-| [K3u](K3u-frozen-behind-a-letter.md) | A retiring place that owes a letter to a place that is down holds up other work. It is open. |
+| [K3u](K3u-frozen-behind-a-letter.md) | A retiring place that owes a letter to a place that is down holds up other work. |
 | [K3v](K3v-finished-leases-slowed-others.md) | One owner's finished leases slowed other owners, and restarts. |
 | [K3w](K3w-a-late-write-undid-a-repeat.md) | A dead launcher's last write arrived late, and undid its repeat. |
 | [K3x](K3x-a-renewal-in-flight.md) | A dead launcher's last renewal can still undo its repeat. |

@@ -189,6 +189,65 @@ def agents_beyond_the_disks() -> str:
         return f"the disks hold {site.used_mb()} MB"
 
 
+def gather(site: Site, routes: list[list[str]], size: int, returns_text: bool) -> list[object]:
+    launches = [{"id": f"a{it}", "place": route[0], "args": [route, size, returns_text]} for it, route in enumerate(routes)]
+    site.command("launch", COURIER.with_name("gatherer.py"), "--batch", "b", stdin=to_lines(launches), timeout_s=120)
+    outcomes = site.results("b", timeout_s=240)
+    require_all_done(outcomes, [it["id"] for it in launches])
+    return [outcomes[it["id"]]["result"] for it in launches]
+
+
+def agents_that_outgrow_memory() -> str:
+    """Small agents fill the memory as they grow, long before any has its 8 MB. They all finish."""
+    with Site(3, 6) as site:
+        pretend_hosts_of(site, 1000)
+        routes = [[site.places[it % 6]] * 7 + [site.places[(it + 1) % 6]] for it in range(90)]
+        require(gather(site, routes, 8 * MB, False) == [8 * MB] * len(routes), "a cargo has another size")
+        return require_peak_under(site, 1000)
+
+
+def handover_beyond_memory() -> str:
+    """A place with 400 MB of results retires, on hosts of 1,000 MB."""
+    with Site(3, 3) as site:
+        results = gather(site, [["depot-2"]] * 400, MB, True)
+        pretend_hosts_of(site, 1000)
+        site.command("place", "retire", "depot-2", timeout_s=180)
+        story = require_peak_under(site, 1000)
+        outcomes = site.results("b", timeout_s=120)
+        require([outcomes[f"a{it}"]["result"] for it in range(400)] == results, "a result has changed")
+        return story
+
+
+def repair_beyond_the_disks() -> str:
+    """Four nodes lose one for good, and the other three have too little room for its replicas. Work goes on."""
+    with SmallDisks(4, 12, 400) as site:
+        site.environment |= {node: {"WAYPOINT_REPLACE_AFTER": "3s"} for node in site.nodes}
+        pretend_hosts_of(site, 1000)
+        for part in range(13):
+            site.load("inventory", [(place, f"k{part}", value_of(f"{place}{part}", MB)) for place in site.places])
+        site.kill("n3")
+        time.sleep(20)
+        carry(site, 24, 10_000)
+        site.load("inventory", [(place, "later", "x" * 100_000) for place in site.places])
+        return f"the disks hold {site.used_mb()} MB"
+
+
+def small_requests() -> str:
+    """A stream of polls and of small writes to one row stops adding to the nodes' memory."""
+    with Site(3, 24) as site:
+
+        def peak_after(rounds: int) -> int:
+            for number in range(rounds):
+                put = [{"put": {"key": "k", "value": number}}]
+                answers = site.ask("n0", "GET", "batches", timeout_s=20), site.transact("n0", "depot-0", put, 20)
+                require([status for status, _ in answers] == [200, 200], f"the answers are {answers}")
+            return max(peak_mb(site, node) for node in site.nodes)
+
+        before, after = peak_after(300), peak_after(1500)
+        require(after < before + 30, f"a node grew from {before} to {after} MB")
+        return f"the largest node grew from {before} to {after} MB"
+
+
 CASES: dict[str, Callable[[], str]] = {
     "power-cuts": power_cuts,
     "damage-while-running": damage_while_running,
@@ -197,6 +256,10 @@ CASES: dict[str, Callable[[], str]] = {
     "rows-beyond-memory": rows_beyond_memory,
     "agents-beyond-memory": agents_beyond_memory,
     "agents-beyond-the-disks": agents_beyond_the_disks,
+    "agents-that-outgrow-memory": agents_that_outgrow_memory,
+    "handover-beyond-memory": handover_beyond_memory,
+    "repair-beyond-the-disks": repair_beyond_the_disks,
+    "small-requests": small_requests,
 }
 
 if __name__ == "__main__":

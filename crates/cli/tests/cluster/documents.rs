@@ -44,6 +44,11 @@ fn the_guide_to_backups_does_what_it_shows() {
 }
 
 #[test]
+fn the_guide_to_upgrades_does_what_it_shows() {
+    follow("docs/guides/upgrading.md");
+}
+
+#[test]
 fn the_guide_to_repairs_does_what_it_shows() {
     follow("docs/guides/repairs.md");
 }
