@@ -10,6 +10,7 @@ mod first_map;
 mod flushes;
 mod founding;
 mod gossip;
+mod lineage;
 mod losses;
 mod members;
 mod metrics;
@@ -21,7 +22,9 @@ mod regroup;
 mod remap;
 mod replicas;
 mod salvage;
+mod standby;
 mod stop;
+mod strain;
 mod uptimes;
 
 use std::collections::BTreeSet;
@@ -46,7 +49,7 @@ use self::salvage::Salvage;
 use self::stop::Stopping;
 use crate::account::DiskSpace;
 use crate::balance::Balancer;
-use crate::bookmark::{Bookmarks, intact_groups};
+use crate::bookmark::{Bookmarks, inheritance};
 use crate::code::Code;
 use crate::coordinator::Coordinator;
 use crate::disk::{BlobKey, GroupId, Room, Stored, Watermark, WriteNumber};
@@ -108,6 +111,7 @@ pub struct Node {
     /// It changes whenever the disk may have become old, so that recovery takes no earlier answer.
     nonce: Incarnation,
     bookmarks: Bookmarks,
+    lineages: lineage::Lineages,
 
     // The cluster.
     topology: Arc<Topology>,
@@ -133,6 +137,7 @@ pub struct Node {
     /// See [`NodeMetrics::is_rejoining`](crate::NodeMetrics::is_rejoining).
     has_rejoined: bool,
     balancer: Balancer,
+    strain: strain::Strain,
     load: crate::load::LoadLimit,
     counters: Counters,
     history: History,
@@ -171,7 +176,7 @@ impl Node {
         let incarnation = Incarnation(random.bytes());
         let disk = OwnDisk::recover(&stored, &mut random, &mut writer);
         stored.finish_checkpoints().into_iter().for_each(|write| _ = writer.write(write));
-        let intact = if loss.is_none() { intact_groups(&stored) } else { BTreeSet::new() };
+        let (lineage, intact) = inheritance(&stored).filter(|_| loss.is_none()).unzip();
         let mut node = Node {
             me,
             backstop: &(),
@@ -185,6 +190,7 @@ impl Node {
             disk,
             flusher: Flusher::recover(&stored, now.moment),
             demand_flushes_at: now.moment,
+            lineages: lineage::Lineages::recover(&stored),
             salvage: Salvage::recover(&stored.blobs),
             code: Code::recover(settings.clone(), stored.blobs, now.moment, &mut writer),
             hints: Hints::default(),
@@ -205,7 +211,7 @@ impl Node {
             loss,
             loss_forgotten: WriteNumber::default(),
             nonce: incarnation,
-            bookmarks: Bookmarks::new(incarnation),
+            bookmarks: Bookmarks::new(incarnation, lineage),
             synced_map_version: topology.map.version,
             topology,
             awaited_map: None,
@@ -220,6 +226,7 @@ impl Node {
             resigned_at: None,
             has_rejoined: false,
             balancer: Balancer::default(),
+            strain: Default::default(),
             load: Default::default(),
             counters: Counters::default(),
             history: History::new(now),
@@ -228,7 +235,7 @@ impl Node {
         };
         node.spread_topology();
         node.outputs.push(Output::Map(node.topology.map.clone()));
-        node.open_replicas(given, seen, stored.groups, removed, &intact)?;
+        node.open_replicas(given, seen, stored.groups, removed, &intact.unwrap_or_default())?;
         Ok(node)
     }
 
@@ -236,6 +243,7 @@ impl Node {
     /// still working with the old ones, and `regroup` afterwards.
     fn adopt(&mut self, map: Arc<ClusterMap>, removed: BTreeSet<NodeId>) {
         self.topology = Arc::new(Topology::new(map, removed));
+        self.scheduler.end_standbys();
         self.spread_topology();
     }
 

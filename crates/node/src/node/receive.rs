@@ -9,7 +9,7 @@ use crate::interface::{Output, Response};
 use crate::net::News;
 use crate::now::Now;
 use crate::packet::{Item, Lane, Packet};
-use crate::replica::Input;
+use crate::replica::{Input, Leadership};
 
 impl Node {
     pub fn handle_packet(&mut self, now: Now, from: NodeId, packet: Packet) {
@@ -49,6 +49,7 @@ impl Node {
         }
         if news.has_revived {
             self.uptimes.greet(now.moment, &mut self.peers, from);
+            self.announce_lineage(from);
             self.post_to_replicas_with(from, Input::PeerRevived);
         }
         for item in packet.items {
@@ -163,10 +164,18 @@ impl Node {
         match item {
             Item::Raft { group, epoch, term, message, clock, history } => {
                 self.uptimes.remind(now, &mut self.peers);
-                self.scheduler
-                    .post(group, Input::Raft { from, epoch, term, message, clock, history });
+                self.handle_raft(
+                    group,
+                    Leadership { node: from, epoch, term, history },
+                    message,
+                    clock,
+                );
             }
-            Item::Question { group, epoch, nonce, has_accepted_loss } => {
+            Item::Lineage(news) => self.handle_lineage_news(from, news),
+            Item::Question { group, epoch, nonce, has_accepted_loss, lineage } => {
+                if !self.check_lineage(from, group, nonce, lineage) {
+                    return;
+                }
                 if has_accepted_loss {
                     self.empty_learner(group, epoch);
                 }
@@ -202,7 +211,7 @@ impl Node {
                 self.requests.handle_want_command(call.id, attempt)
             }
             Item::Notice { group, notice } => {
-                self.scheduler.post(group, Input::Notice { from, notice })
+                self.scheduler.post_from_peer(now, group, from, Input::Notice { from, notice })
             }
             Item::Sample { group, lane, .. } => {
                 self.scheduler.post(group, Input::Sample { from, lane })
@@ -256,6 +265,7 @@ impl Node {
             Item::WantMap => self.peers.send(from, Item::Map(self.topology.map.encode())),
             Item::Map(bytes) => self.handle_map(&bytes),
             Item::WantSurvey => self.handle_want_survey(),
+            Item::Strained => self.handle_strained(),
             Item::WantReport => self.handle_want_report(from),
             Item::Report(report) => self.handle_report(from, report),
             Item::Removed => self.learn_removals(&[self.me]),

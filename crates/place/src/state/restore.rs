@@ -67,6 +67,7 @@ impl LoadedPages {
 impl State {
     /// Frees the memory of all that the flush of `copy` has put in `base`.
     pub(crate) fn handle_flushed(&mut self, copy: &State, base: &Arc<dyn Base>) {
+        self.drop_tally();
         self.backup.loading.unflushed.rebase(copy.loaded_pages());
         // A state that was loaded since the copy was taken has nothing else in common with it.
         if self.backup.is_loaded == copy.backup.is_loaded {
@@ -108,5 +109,32 @@ impl State {
         (state.backup.is_loaded, state.backup.loading.unflushed) = (true, unflushed.clone());
         let is_whole = splitter.is_whole() && state.programs().is_subset(programs);
         (is_whole && state.id == self.id).then_some(state)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::PlaceId;
+    use crate::store::base::MemoryBase;
+    use crate::store::pages::PageReader;
+
+    #[test]
+    fn a_place_that_is_opened_while_it_loads_has_none_of_the_backups_rows() {
+        let mut backup = Layered::on(None);
+        let key = [keys::rows_of("stock"), b"bolts".to_vec()].concat();
+        backup.changes.insert(key.into(), Some("10".into()));
+        let mut state = State::new(PlaceId(0), 1, &["stock".into()]);
+        state.load(Load::Piece { offset: 0, bytes: PageReader::new(backup).next_page(1000) });
+
+        let mut base = MemoryBase::default();
+        state.loaded_pages().flush(&mut |key, value| base.set(key, value));
+        state.flush(&mut |key, value| match value {
+            Some(value) if key == keys::HEADER => {
+                header::write(value, &base.clone(), &mut |key, value| base.set(key, value));
+            }
+            _ => base.set(key, value),
+        });
+        assert_eq!(State::open(&(Arc::new(base) as Arc<dyn Base>)).unwrap(), state);
     }
 }
