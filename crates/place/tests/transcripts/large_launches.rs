@@ -29,7 +29,7 @@ def main(text):
     let arguments = json!([arguments]).to_string().into();
     world.tell(
         world.directory().registrar_of(&the_launch()),
-        Command::Launch(NewLaunch::new(terms, arguments).into()),
+        Command::Launch(NewLaunch::new(terms, arguments)),
     );
     world.pass(10.0);
     assert!(world.state(HOME).size_bytes() > 1_000_000);
