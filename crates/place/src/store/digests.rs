@@ -46,7 +46,7 @@ impl DigestReader {
     pub fn next_list(&mut self, range_bytes: usize) -> Digests {
         let mut list = Digests { ranges: Vec::new(), is_last: true };
         let (mut hasher, mut end, mut key_bytes) = (RangeHasher::default(), self.from.clone(), 0);
-        self.copy.scan(&[], &self.from, &mut |key, value| {
+        self.copy.scan_once(&[], &self.from, &mut |key, value| {
             hasher.add(key, value);
             key.clone_into(&mut end);
             end.push(0);
@@ -69,7 +69,7 @@ impl Digests {
     /// The ranges in which `state` differs from the copy. It moves `from` to the end of the list.
     pub(super) fn compare(&self, state: &dyn Base, from: &mut Vec<u8>) -> Vec<Range<Vec<u8>>> {
         let (mut hashes, mut hasher) = (Vec::new(), RangeHasher::default());
-        state.scan(&[], from, &mut |key, value| {
+        state.scan_once(&[], from, &mut |key, value| {
             while self.ranges.get(hashes.len()).is_some_and(|(end, _)| end[..] <= *key) {
                 hashes.push(hasher.finish());
             }

@@ -60,7 +60,7 @@ pub enum Kind {
     Swapped = 72,
 }
 
-/// What the keys of one collection begin with. It is also the key of the collection's list of dropped groups.
+/// What the keys of one collection begin with.
 pub type Prefix = [u8; 5];
 
 impl Kind {

@@ -10,7 +10,7 @@
 //! A stream for a receiver that has a copy already holds only the ranges that differ (`digests.rs`). Each begins with
 //! a pair that has no key, and whose value names the range that the receiver must clear.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Bound, ControlFlow, Range};
 use std::sync::Arc;
 
@@ -31,13 +31,20 @@ pub type Pair = (Bytes, Bytes);
 pub struct Layered {
     /// With `None` for a key that is deleted.
     pub changes: BTreeMap<Bytes, Option<Bytes>>,
+    /// The keys of `beneath` with these prefixes are deleted. None begins with another.
+    pub cleared: BTreeSet<Vec<u8>>,
     pub beneath: Arc<dyn Base>,
 }
 
 impl Layered {
     pub fn on(beneath: Option<Arc<dyn Base>>) -> Layered {
         let beneath = beneath.unwrap_or_else(|| Arc::new(MemoryBase::default()));
-        Layered { changes: BTreeMap::new(), beneath }
+        Layered { changes: BTreeMap::new(), cleared: BTreeSet::new(), beneath }
+    }
+
+    fn is_cleared(&self, key: &[u8]) -> bool {
+        let mut earlier = self.cleared.range::<[u8], _>((Bound::Unbounded, Bound::Included(key)));
+        earlier.next_back().is_some_and(|prefix| key.starts_with(prefix))
     }
 }
 
@@ -45,8 +52,13 @@ impl Base for Layered {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
         match self.changes.get(key) {
             Some(changed) => changed.as_deref().map(<[u8]>::to_vec),
+            None if self.is_cleared(key) => None,
             None => self.beneath.get(key),
         }
+    }
+
+    fn damaged(&self, reason: &str) -> ! {
+        self.beneath.damaged(reason)
     }
 
     fn scan(&self, prefix: &[u8], from: &[u8], visit: &mut Visitor<'_>) {
@@ -65,7 +77,12 @@ impl Base for Layered {
                 give(earlier, value.as_deref())?;
             }
             let changed = changes.next_if(|(changed, _)| changed[..] == *key);
-            give(key, changed.map_or(Some(value), |(_, value)| value.as_deref()))
+            give(
+                key,
+                changed.map_or((!self.is_cleared(key)).then_some(value), |(_, value)| {
+                    value.as_deref()
+                }),
+            )
         });
         let _ = changes.try_for_each(|(key, value)| give(key, value.as_deref()));
     }
@@ -137,7 +154,7 @@ impl PageReader {
                 let range = postcard::to_stdvec(&(&from, until)).expect("bytes can be encoded");
                 put_pair(&mut self.unread, &[], &range);
             }
-            self.state.scan(&[], &from, &mut |key, value| {
+            self.state.scan_once(&[], &from, &mut |key, value| {
                 if until.as_deref().is_some_and(|until| until <= key) {
                     return ControlFlow::Break(());
                 }
@@ -171,7 +188,7 @@ pub fn store_pairs(pairs: &[Pair], copy: &dyn Base, set: &mut Setter<'_>) {
         if !key.is_empty() {
             set(key, Some(value));
         } else if let Ok((from, until)) = postcard::from_bytes::<(&[u8], &[u8])>(value) {
-            copy.scan(&[], from, &mut |key, _| {
+            copy.scan_once(&[], from, &mut |key, _| {
                 if until <= key {
                     return ControlFlow::Break(());
                 }
@@ -240,7 +257,12 @@ mod tests {
         for page_bytes in 1..300 {
             let (mut base, mut changes) = (MemoryBase::default(), BTreeMap::new());
             let mut expected = BTreeMap::new();
+            let (prefix, mut cleared) = (vec![random.u8(..3), random.u8(..3)], BTreeSet::new());
             for step in 0..40 {
+                if step == 20 {
+                    expected.retain(|(_, key): &(bool, Bytes), _| !key.starts_with(&prefix));
+                    cleared.insert(prefix.clone());
+                }
                 let key = Bytes::from_iter((0..random.u8(1..4)).map(|_| random.u8(..3)));
                 let value =
                     (random.u8(..4) > 0).then(|| Bytes::from(vec![step; random.usize(..50)]));
@@ -250,7 +272,7 @@ mod tests {
                 }
                 expected.insert((key.starts_with(HEADER), key), value);
             }
-            let mut reader = PageReader::new(Layered { changes, beneath: Arc::new(base) });
+            let mut reader = PageReader::new(Layered { changes, cleared, beneath: Arc::new(base) });
             let (mut splitter, mut pairs) = (PageSplitter::default(), Vec::new());
             while !reader.is_done() {
                 let page = reader.next_page(page_bytes);
