@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
+use futures_util::future::{FutureExt, ready};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use hyper::Method;
 use parking_lot::Mutex;
@@ -196,7 +197,9 @@ impl Attempt<'_> {
         path: &str,
         part: Part<'_>,
     ) -> Result<std::result::Result<Vec<String>, RetryReason>> {
-        let (mut file, mut first) = (self.writer.begin(part)?, None::<PieceHead>);
+        let (file, mut first) = (self.writer.begin(part)?, None::<PieceHead>);
+        // Each piece is written while the next is read.
+        let mut written = ready(Ok(file)).boxed();
         let (mut offset, mut tries) = (0, 0);
         loop {
             let path = format!("{path}offset={offset}");
@@ -222,13 +225,14 @@ impl Attempt<'_> {
             self.tally.add(0, piece.len());
             (offset, tries) = (offset + piece.len() as u64, 0);
             let is_last = head.last;
-            file = on_a_thread(move || {
+            let mut file = written.await?;
+            written = on_a_thread(move || {
                 file.append(&piece, head.checksum)?;
                 if is_last { file.sync().map(|()| file) } else { Ok(file) }
             })
-            .await?;
+            .boxed();
             if is_last {
-                file.finish(first.programs.clone());
+                written.await?.finish(first.programs.clone());
                 return Ok(Ok(std::mem::take(&mut first.programs)));
             }
         }
@@ -250,12 +254,16 @@ impl Attempt<'_> {
     }
 }
 
-/// Keeps a slow disk from holding up the other transfers, and the renewals.
-pub(crate) async fn on_a_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
-        Ok(done) => done,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down.
-        Err(_) => std::future::pending().await,
-    }
+/// Keeps a slow disk from holding up the other transfers, and the renewals. The work begins at once.
+pub(crate) fn on_a_thread<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> impl Future<Output = T> {
+    tokio::task::spawn_blocking(work).then(|joined| async {
+        match joined {
+            Ok(done) => done,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down.
+            Err(_) => std::future::pending().await,
+        }
+    })
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use hyper::Method;
+use tokio::sync::Semaphore;
 use waypoint_config::{Backup, BackupFile, Part};
 use waypoint_place::{LOAD_BYTES_MAX, PIECE_BYTES, PlaceId};
 
@@ -17,6 +18,9 @@ use crate::route::Route;
 use crate::{Client, Result};
 
 const PLACES_AT_ONCE: usize = 8;
+/// For all places together. A place that is alone receives one request while it commits another.
+const REQUESTS_AT_ONCE: usize = 8;
+const REQUESTS_PER_PLACE_MAX: usize = 4;
 
 impl Client {
     pub(crate) async fn load_backup(
@@ -37,7 +41,8 @@ impl Client {
             stream::iter(places).map(Ok).try_for_each_concurrent(PLACES_AT_ONCE, give).await?;
         }
         let tally = Tally::new(backup.map(), report);
-        let load = |place| self.load_state(place, backup, &tally);
+        let turns = Semaphore::new(REQUESTS_AT_ONCE);
+        let load = |place| self.load_state(place, backup, &tally, &turns);
         stream::iter(places).map(Ok).try_for_each_concurrent(PLACES_AT_ONCE, load).await?;
         self.tell(Route::anywhere(), Request::new(Method::POST, &["restore", "finish"])).await
     }
@@ -54,30 +59,50 @@ impl Client {
         Ok(())
     }
 
-    async fn load_state(&self, place: PlaceId, backup: &Backup, tally: &Tally<'_>) -> Result<()> {
-        let file = Arc::new(backup.file(Part::Place(place.0))?);
-        let (directory, mut route) = (self.directory(), Route::to(place).for_a_large_answer());
-        let read = |offset| {
-            let file = file.clone();
-            on_a_thread(move || read_pieces(&file, offset))
+    async fn load_state(
+        &self,
+        place: PlaceId,
+        backup: &Backup,
+        tally: &Tally<'_>,
+        turns: &Semaphore,
+    ) -> Result<()> {
+        let file = &Arc::new(backup.file(Part::Place(place.0))?);
+        let load = |offset| async move {
+            let _turn = turns.acquire().await;
+            self.load_pieces(place, file.clone(), offset).await
         };
-        let (mut next, mut read_ahead) = (Some(0), None);
-        while let Some(offset) = next {
-            let (piece, checksum) = match read_ahead.take() {
-                Some((at, pieces)) if at == offset => pieces,
-                _ => read(offset).await,
-            }?;
-            let end = offset + piece.len() as u64;
-            let mut request =
-                Request::new(Method::PUT, &["restore", "places", directory.name(place)]);
-            request.path += &format!("?offset={offset}&checksum={checksum}");
-            request.body = piece.into();
-            let (loaded, pieces) = tokio::join!(self.call(&mut route, &request), read(end));
-            Loaded { next } = loaded?;
-            read_ahead = Some((end, pieces));
-            tally.add(usize::from(next.is_none()), request.body.len());
+        let (mut wanted, mut count) = (0, 1);
+        loop {
+            let offsets =
+                (wanted..file.size_bytes).step_by(LOAD_BYTES_MAX).chain([file.size_bytes]);
+            let mut answers =
+                stream::iter(offsets.take(count)).map(load).buffered(REQUESTS_PER_PLACE_MAX);
+            count = usize::MAX;
+            while let Some(Loaded { next }) = answers.try_next().await? {
+                let reached = next.unwrap_or(file.size_bytes);
+                tally.add(usize::from(next.is_none()), reached.saturating_sub(wanted) as usize);
+                let Some(next) = next else { return Ok(()) };
+                let expected = file.size_bytes.min(wanted + LOAD_BYTES_MAX as u64);
+                wanted = next;
+                if next != expected {
+                    break;
+                }
+            }
         }
-        Ok(())
+    }
+
+    async fn load_pieces(
+        &self,
+        place: PlaceId,
+        file: Arc<BackupFile>,
+        offset: u64,
+    ) -> Result<Loaded> {
+        let (pieces, checksum) = on_a_thread(move || read_pieces(&file, offset)).await?;
+        let (directory, mut route) = (self.directory(), Route::to(place).for_a_large_answer());
+        let mut request = Request::new(Method::PUT, &["restore", "places", directory.name(place)]);
+        request.path += &format!("?offset={offset}&checksum={checksum}");
+        request.body = pieces.into();
+        self.call(&mut route, &request).await
     }
 
     /// Lets the agents of a restored cluster run.

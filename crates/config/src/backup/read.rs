@@ -12,6 +12,9 @@ use super::manifest::Manifest;
 use super::{BackupWriter, MANIFEST, Part};
 use crate::Error;
 
+/// So many threads check a large file.
+const CHECKERS_MAX: usize = 4;
+
 /// A backup whose manifest and map are sound. [`Backup::verify`] checks the rest.
 pub struct Backup {
     root: PathBuf,
@@ -66,12 +69,20 @@ impl Backup {
     }
 
     /// Reads every piece, and reports the size of each to `on_read`.
-    pub fn verify(&self, on_read: impl Fn(u64)) -> Result<(), Error> {
+    pub fn verify(&self, on_read: impl Fn(u64) + Sync) -> Result<(), Error> {
         for name in self.manifest.files.keys() {
             let file = BackupFile::open(&self.root, &self.manifest, name)?;
-            for offset in file.offsets() {
-                on_read(file.read_piece(offset)?.0.len() as u64);
-            }
+            let check = |first| {
+                let mut offsets = file.offsets().skip(first).step_by(CHECKERS_MAX);
+                offsets.try_for_each(|at| file.read_piece(at).map(|it| on_read(it.0.len() as u64)))
+            };
+            std::thread::scope(|threads| {
+                let others = 1..file.offsets().take(CHECKERS_MAX).count();
+                let others =
+                    Vec::from_iter(others.map(|first| threads.spawn(move || check(first))));
+                check(0)?;
+                others.into_iter().try_for_each(|it| it.join().expect("a check does not panic"))
+            })?;
         }
         for place in self.map.directory().living() {
             for program in &self.file(Part::Place(place.0))?.programs {

@@ -1,8 +1,11 @@
 //! Loading a backup into the places of a restored cluster, and letting its agents run.
 
+use std::time::Duration;
+
 use axum::extract::{Path, Query};
 use bytes::{Buf, Bytes};
 use serde::Deserialize;
+use tokio::time::{Instant, sleep};
 use utoipa::IntoParams;
 use waypoint_api::{Code, Loaded, Problem};
 use waypoint_machine::Module;
@@ -15,6 +18,10 @@ use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 use super::openapi::Binary;
 use super::programs::{parse_name, store};
+
+/// How long a piece waits for those that it has overtaken.
+const TURN_WAIT_MAX: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Give a place a program that its state needs.
 ///
@@ -50,7 +57,7 @@ fn split_modules(mut bytes: Bytes) -> Option<Vec<Module>> {
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Position {
-    /// Where the piece begins. The place ignores it unless that is the offset that it wants.
+    /// Where the piece begins. The place ignores it unless that is the offset that it wants, or becomes so within a second.
     offset: u64,
     /// The BLAKE3 hash of the piece.
     checksum: String,
@@ -81,11 +88,24 @@ pub async fn piece(
 }
 
 async fn load(call: &Call, place: &str, step: Load) -> Answered {
-    let command = Command::Backup(BackupCommand::Load(step));
-    match call.ask(call.place_or_registry(place).await?, command).await? {
-        Reply::Done => Ok(json(&Loaded { next: None })),
-        Reply::Backup(BackupReply::Wants(offset)) => Ok(json(&Loaded { next: Some(offset) })),
-        _ => Err(unexpected().into()),
+    let (place, deadline) = (call.place(place).await?, Instant::now() + TURN_WAIT_MAX);
+    let offset = match step {
+        Load::Piece { offset, .. } | Load::Finish { size_bytes: offset } => offset,
+        Load::Program(_) => 0,
+    };
+    loop {
+        match call.ask(place, Command::Backup(BackupCommand::Load(step.clone()))).await? {
+            Reply::Done => return Ok(json(&Loaded { next: None })),
+            Reply::Backup(BackupReply::Wants(next))
+                if next < offset && Instant::now() < deadline =>
+            {
+                sleep(POLL_INTERVAL).await
+            }
+            Reply::Backup(BackupReply::Wants(next)) => {
+                return Ok(json(&Loaded { next: Some(next) }));
+            }
+            _ => return Err(unexpected().into()),
+        }
     }
 }
 
