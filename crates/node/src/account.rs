@@ -18,6 +18,8 @@ const MEMORY_RESERVED_FRACTION: u64 = 3;
 const MEMORY_COPIES: u64 = 3;
 /// A stored byte may have an older copy, in the store or the log, that has yet to be deleted.
 const DISK_COPIES: u64 = 2;
+/// Beyond this size, states count at what they take on the disk, but at half their size or more. A flush does not compress.
+const UNDISCOUNTED_BYTES: u64 = 1 << 30;
 /// A node is behind once its unflushed changes would fill this many flushes.
 const FLUSHES_BEHIND_MAX: u64 = 3;
 /// Each byte that is on its way exists about six times, so only this part of the memory may be.
@@ -106,7 +108,14 @@ impl Account {
             is_busy: is_behind || settings.memory_bytes.is_some_and(moves_much),
             disk: disk.map(|it| {
                 let whole_bytes = (it.usable_bytes - reserved_bytes) / DISK_COPIES;
-                Headroom::new(whole_bytes, held.state_bytes + held.module_bytes)
+                let taken_bytes = it.usable_bytes.saturating_sub(it.free_bytes)
+                    + held.unflushed_bytes
+                    + held.working_bytes;
+                let saved_bytes = held
+                    .state_bytes
+                    .saturating_sub(taken_bytes)
+                    .min(held.state_bytes.saturating_sub(UNDISCOUNTED_BYTES) / 2);
+                Headroom::new(whole_bytes, held.state_bytes - saved_bytes + held.module_bytes)
             }),
         }
     }
@@ -167,6 +176,19 @@ mod tests {
             account.memory_beside_mail.unwrap().free_mib
         };
         assert!(free_mib(0) > 200 && free_mib(384 << 20) < 0);
+    }
+
+    #[test]
+    fn large_states_that_compress_count_for_less_but_for_at_least_half() {
+        let used_gib = |state_gib: u64, taken_gib: u64| {
+            let disk = DiskSpace { free_bytes: (100 - taken_gib) << 30, usable_bytes: 100 << 30 };
+            let held = Holdings { state_bytes: state_gib << 30, ..Holdings::default() };
+            -account(held, Some(disk)).disk.unwrap().free_bytes(32) >> 30
+        };
+        assert_eq!(
+            [used_gib(21, 30), used_gib(21, 15), used_gib(21, 1), used_gib(1, 0)],
+            [21, 15, 11, 1]
+        );
     }
 
     #[test]
