@@ -253,7 +253,8 @@ fn a_snapshot_goes_on_after_each_kill_and_sends_again_only_what_has_changed() {
         wait_for(sim, "the recovery", 30 * SECOND, || has_recovered(sim, FOLLOWERS[1])).await?;
         sim.sleep(2 * SECOND).await;
         let sent = megabytes_sent(sim) - before;
-        require!(sent <= 115, "{sent} MB were sent for a place of 96 MB");
+        // Each kill wastes what is in flight, and a few rows. To begin again each time would waste 75 MB.
+        require!(sent <= 96 + 3 * 9, "{sent} MB were sent for a place of 96 MB");
         let state = |node| sim.world().host(node).node()?.with_replica(PLACE, |_, it| it.clone());
         require!(state(LEADER) == state(FOLLOWERS[1]), "the copy differs");
         Ok(())
