@@ -227,17 +227,18 @@ impl Checkpoints {
         let freed_bytes = self.log_bytes.max(self.changed_bytes) + self.peak_bytes - state_bytes;
         let header_bytes = (self.header_bytes + busy_bytes).min(state_bytes);
         let needs_room = is_short_of_disk(view) && freed_bytes > header_bytes / 4 + FREED_BYTES_MIN;
-        if self.is_urgent || needs_room {
+        let is_tight = |memory: Headroom| memory.free_bytes(TIGHT_THIRTY_SECONDS) < 0;
+        let needs_memory = busy_bytes > 0
+            && (view.node(view.me).account.memory.is_some_and(is_tight)
+                || state.current().is_some_and(|it| it.has_swapped_agents()));
+        if self.is_urgent || needs_room || needs_memory {
             return view.now;
         }
         let worthwhile_bytes = settings.checkpoint_log_bytes_min.max(LOG_PER_HEADER * header_bytes);
         let has_shrunk = self.peak_bytes > 2 * state_bytes + settings.checkpoint_log_bytes_min;
         let is_due = self.is_wanted || self.whole_bytes > 0 || freed_bytes >= worthwhile_bytes;
         let changed_since = *self.changed_since.get_or_insert(view.now);
-        let is_tight = |memory: Headroom| memory.free_bytes(TIGHT_THIRTY_SECONDS) < 0;
-        let needs_memory =
-            busy_bytes > 0 && view.node(view.me).account.memory.is_some_and(is_tight);
-        let due = if is_due || has_shrunk || needs_memory {
+        let due = if is_due || has_shrunk {
             *self.due_since.get_or_insert(view.now)
         } else if freed_bytes >= settings.quiet_log_bytes_min.max(header_bytes / 4) {
             let latest = changed_since + settings.quiet_after * PATIENCE;

@@ -473,7 +473,7 @@ impl Leader {
         context.holds_starts
             || context.is_short_of_disk
             || self.blocked.any_lacks_room()
-            || !state.swapped.is_empty()
+            || state.has_swapped_agents()
             || context.now < self.shortage.short_until
             || check(
                 state,

@@ -157,7 +157,7 @@ impl Leader {
     }
 
     pub(super) fn next_survey(&self) -> Option<Moment> {
-        let is_needed = self.blocked.any_lacks_room() || !self.draft.state().swapped.is_empty();
+        let is_needed = self.blocked.any_lacks_room() || self.draft.state().has_swapped_agents();
         is_needed.then_some(self.shares.next_survey)
     }
 

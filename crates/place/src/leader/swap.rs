@@ -23,7 +23,7 @@ const TAKEN_FRACTION: u64 = 4;
 impl Leader {
     pub(super) fn swap_agents(&mut self, context: Context<'_>, since_progress: Duration) {
         if self.can_work()
-            && (since_progress >= SWAP_AFTER || !self.draft.state().swapped.is_empty())
+            && (since_progress >= SWAP_AFTER || self.draft.state().has_swapped_agents())
         {
             let swaps = [self.swaps_out(context), self.swaps_in(context)];
             for (id, needed_bytes) in swaps.concat() {

@@ -7,6 +7,10 @@ use crate::agent::resident::Wait;
 use crate::ids::ResidentId;
 
 impl State {
+    pub fn has_swapped_agents(&self) -> bool {
+        !self.swapped.is_empty()
+    }
+
     pub(super) fn swap_out(&mut self, id: ResidentId, needed_bytes: u64) {
         let mut resident = self.take(id).expect("only a resident is swapped");
         let Wait::Over(wakeup) = resident.wait else { panic!("an agent that waits is swapped") };
