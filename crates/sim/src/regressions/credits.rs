@@ -65,7 +65,8 @@ def main():
         for (batch, home) in launches() {
             launch_in(sim, &batch, home, &code, "[]").await;
         }
-        sim.sleep(90 * SECOND).await;
+        // Each now goes on until it would not fit alone, which takes 40 steps, the later ones in turn.
+        sim.sleep(600 * SECOND).await;
         let mut kinds = Vec::new();
         for (batch, home) in launches() {
             let results = Command::Results { batch: batch.into(), from: 0, wait: false };
@@ -74,8 +75,7 @@ def main():
                 kinds.extend(reports.map(|it| it.failure.kind.clone()));
             }
         }
-        kinds.dedup();
-        require!(kinds == ["BudgetExceeded"], "the launches have ended with {kinds:?}");
+        require!(kinds == ["BudgetExceeded"; 6], "the launches have ended with {kinds:?}");
         Ok(())
     };
     run(|| small_nodes(3, 3), script);
