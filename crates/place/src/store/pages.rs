@@ -72,7 +72,7 @@ impl Base for Layered {
             }
             flow
         };
-        self.beneath.scan(prefix, from, &mut |key, value| {
+        self.beneath.scan_once(prefix, from, &mut |key, value| {
             while let Some((earlier, value)) = changes.next_if(|(changed, _)| changed[..] < *key) {
                 give(earlier, value.as_deref())?;
             }
