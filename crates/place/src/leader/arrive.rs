@@ -168,7 +168,7 @@ impl Leader {
             && verdict != Verdict::Accepted
             && !self.has_room_for_arrival(context, traveller, cargo.size_bytes())
         {
-            self.shortage.note_refusal(context.now);
+            self.shortage.note_refused_arrival(context.now, traveller.terms.launch.owner());
         }
         // A witness's copies are counted as part of their launches, and not as letters.
         let counted_as = match cargo {

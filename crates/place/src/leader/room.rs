@@ -40,7 +40,7 @@ use crate::agent::cancellation::Cancellation;
 use crate::agent::credit::ShareNews;
 use crate::agent::launch::Terms;
 use crate::agent::post::{Post, Posts};
-use crate::agent::resident::{Resident, Traveller, Wait, Wakeup};
+use crate::agent::resident::{Form, Resident, Traveller, Wait, Wakeup};
 use crate::common::ledger::{SMALL_ANSWER_BYTES_MAX, Usage};
 use crate::handoff::letter::Letter;
 use crate::home::{CHILD_BYTES, Verdict};
@@ -64,6 +64,9 @@ const BACKLOG_FRACTION: i64 = 8;
 const FAVOUR_INTERVAL: Duration = Duration::from_secs(1);
 /// What still waits for room is offered again well within this time.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(10);
+/// After a place has refused an owner's agent for lack of room, that owner's new agents may not grow there for this long.
+/// Otherwise they would take the room that each refused one frees while it sleeps, until all were on disk.
+const NEWCOMERS_PAUSE: Duration = Duration::from_secs(1);
 /// How often a step goes ahead although letters have taken its room.
 const EXEMPTION_INTERVAL: Duration = Duration::from_secs(2);
 pub const RECHECK_INTERVAL: Duration = Duration::from_millis(200);
@@ -113,11 +116,13 @@ pub struct Growth {
     is_flood: bool,
     /// See [`Priority::Steady`].
     is_steady: bool,
+    /// Whether it is the first step of a launch.
+    is_first: bool,
 }
 
 impl Growth {
     fn new(holder: Holder, bytes: u64) -> Growth {
-        Growth { holder, bytes, is_flood: false, is_steady: false }
+        Growth { holder, bytes, is_flood: false, is_steady: false, is_first: false }
     }
 }
 
@@ -161,6 +166,8 @@ pub struct Shortage {
     next_check: Moment,
     /// For display: until when a refused arrival or letter may be taken to wait still.
     short_until: Moment,
+    /// The owner whose arrival was last refused, and when.
+    refused: Option<(Holder, Moment)>,
 }
 
 impl Shortage {
@@ -170,6 +177,11 @@ impl Shortage {
 
     pub fn note_refusal(&mut self, now: Moment) {
         self.short_until = now + REFUSAL_MEMORY;
+    }
+
+    pub fn note_refused_arrival(&mut self, now: Moment, owner: &str) {
+        self.note_refusal(now);
+        self.refused = Some((Holder::Owner(owner.into()), now));
     }
 
     pub fn note_step(&mut self, id: ResidentId) {
@@ -345,11 +357,17 @@ impl Leader {
         held: Holding,
         growth: &Growth,
     ) -> Result<(), Lack> {
+        let is_recent = |(holder, at): &(Holder, Moment)| {
+            *holder == growth.holder && context.now < *at + NEWCOMERS_PAUSE
+        };
         let priority = match growth.bytes {
             0 => return Ok(()),
             _ if growth.is_flood => Priority::Flood,
             1..=SMALL_BYTES_MAX if growth.is_steady => Priority::Steady,
             1..=SMALL_BYTES_MAX => Priority::Small,
+            _ if growth.is_first && self.shortage.refused.as_ref().is_some_and(is_recent) => {
+                return Err(Lack::Memory);
+            }
             _ => Priority::Large,
         };
         check(self.draft.state(), context, priority, held, growth.bytes)
@@ -441,8 +459,13 @@ impl Leader {
         }
         let is_flood = is_flood(self.draft.state(), *home, launch, effects.machine, &effects.posts);
         let is_steady = bytes < old_bytes as u64 / STEADY_FRACTION;
-        let growth =
-            Growth { holder: Holder::Owner(launch.owner().into()), bytes, is_flood, is_steady };
+        let growth = Growth {
+            holder: Holder::Owner(launch.owner().into()),
+            bytes,
+            is_flood,
+            is_steady,
+            is_first: matches!(before.form, Form::Arguments(_)),
+        };
         let lacking = match self.check_step(context, launch, &growth) {
             Ok(()) if bytes <= SMALL_BYTES_MAX || !self.outruns_disk_accounts(context) => {
                 self.lack_for_writes(context, &effects.writes)
