@@ -317,6 +317,11 @@ impl Resident {
         }
     }
 
+    /// Whether [`Resident::begin_wait`] is sure to change nothing.
+    pub fn has_begun_wait(&self, clock: Timestamp) -> bool {
+        self.since == Some(clock) && self.held.is_none() && self.refusals.is_none()
+    }
+
     /// Notes that the resident has begun a new wait, which may end its series of refusals.
     pub fn begin_wait(&mut self, clock: Timestamp) {
         self.end_hold();

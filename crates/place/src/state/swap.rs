@@ -2,6 +2,8 @@
 //!
 //! Nothing else of the resident changes, so its program cannot tell. `leader/swap.rs` chooses whom to swap.
 
+use std::sync::Arc;
+
 use super::{Event, State};
 use crate::agent::resident::Wait;
 use crate::ids::ResidentId;
@@ -12,19 +14,19 @@ impl State {
     }
 
     pub(super) fn swap_out(&mut self, id: ResidentId, needed_bytes: u64) {
-        let mut resident = self.take(id).expect("only a resident is swapped");
+        let mut resident = Arc::unwrap_or_clone(self.take(id).expect("only a resident is swapped"));
         let Wait::Over(wakeup) = resident.wait else { panic!("an agent that waits is swapped") };
         resident.wait = Wait::Swapped(Box::new(wakeup));
         self.swapped.insert((resident.terms.launch.owner().into(), id), needed_bytes);
-        self.residents.insert(id, resident);
+        self.residents.insert(id, resident.into());
     }
 
     pub(super) fn swap_in(&mut self, id: ResidentId, events: &mut Vec<Event>) {
-        let mut resident = self.take(id).expect("only a resident is swapped");
+        let mut resident = Arc::unwrap_or_clone(self.take(id).expect("only a resident is swapped"));
         let Wait::Swapped(wakeup) = resident.wait else { panic!("an agent is swapped in twice") };
         resident.wait = Wait::Over(*wakeup);
         self.swapped.remove(&(resident.terms.launch.owner().into(), id));
-        self.residents.insert(id, resident);
+        self.residents.insert(id, resident.into());
         events.push(Event::Runnable(id));
     }
 }
