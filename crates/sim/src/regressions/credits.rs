@@ -78,5 +78,5 @@ def main():
         require!(kinds == ["BudgetExceeded"; 6], "the launches have ended with {kinds:?}");
         Ok(())
     };
-    run(|| small_nodes(3, 3), script);
+    run_within(700 * SECOND, || small_nodes(3, 3), script);
 }
