@@ -16,6 +16,8 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 /// Without a background thread, free memory is returned only while the process allocates, so an
 /// idle node would keep its peak. Transparent huge pages would keep 2 MiB resident for one block.
 /// Free pages are kept for 2 s and not 10, in which a node that moves large values frees a gigabyte.
+/// With an arena for each thread, one would return pages to the system while another took new ones. A thread's cache is
+/// trimmed after each 2 MiB that it allocates, and not after every few images.
 /// The environment variable `_RJEM_MALLOC_CONF` overrides these settings.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
@@ -23,4 +25,5 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 // pointer to a string that ends with a zero byte.
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static SETTINGS: &u8 =
-    &b"background_thread:true,max_background_threads:1,thp:never,dirty_decay_ms:2000\0"[0];
+    &b"background_thread:true,max_background_threads:1,thp:never,dirty_decay_ms:2000,\
+       narenas:4,tcache_gc_incr_bytes:2097152\0"[0];

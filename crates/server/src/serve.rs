@@ -226,7 +226,7 @@ fn assemble(
         inbox,
         transport,
         workers: Workers::new(settings.replica_threads, step_threads, supervisor),
-        pace: Pace::new(Instant::now(), settings.replica_threads),
+        pace: Pace::new(Instant::now(), settings.replica_threads, cores),
         responders: Default::default(),
     };
     Ok((driver, handle, api))
