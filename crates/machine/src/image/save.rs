@@ -24,6 +24,10 @@ use crate::value::Value;
 const BYTES_PER_CREDIT: usize = 2048;
 const CREDIT_PER_SAVE: usize = 6;
 
+/// A step's garbage is often larger than such a state, so the memory in use does not show whether the state has grown.
+/// The incremental save finds that out as it goes.
+const SMALL_BYTES_MAX: usize = 64 << 10;
+
 /// A guess that spares a first save most regrowths of its buffer. Records shrink about this much.
 const SIZE_PER_ENCODED_BYTE: usize = 4;
 const ARENA_BYTES_GUESS_MIN: usize = 256;
@@ -50,6 +54,11 @@ struct Continuation<'a> {
     pub unwound: Vec<&'a Unwinding>,
 }
 
+/// The size at which allocation has paid for another exact save.
+fn grown(traced_bytes: usize) -> usize {
+    traced_bytes.saturating_add(traced_bytes / 2)
+}
+
 impl Machine {
     /// The machine as bytes. It may only be between instructions, and its output is not included.
     pub fn save(&self) -> std::result::Result<Bytes, ImageError> {
@@ -59,7 +68,7 @@ impl Machine {
         let encoded_bytes = self.heap.restored().arena().encoded_bytes();
         let room_bytes = encoded_bytes + encoded_bytes / 16 + ARENA_BYTES_GUESS_MIN;
         let header = header::begin(Magic::Image, self.program(), room_bytes);
-        let mut encoder = Encoder::incremental(&self.heap, header)?;
+        let mut encoder = Encoder::incremental(&self.heap, header, grown(history.traced_bytes))?;
         match self.write_image(&mut encoder, &self.continuation(0)?, Some(history)) {
             Ok(_) => Ok(header::seal(encoder.finish().0)),
             Err(error) if matches!(*error.0, Cause::Exhausted(_)) => self.save_exact(),
@@ -78,9 +87,11 @@ impl Machine {
     ) -> std::result::Result<Bytes, ImageError> {
         let restored = self.heap.restored();
         let changed_bytes = self.heap.used_bytes().saturating_sub(restored.clean_bytes());
-        let guess_bytes = restored.arena().encoded_bytes()
-            + changed_bytes / SIZE_PER_ENCODED_BYTE
-            + ARENA_BYTES_GUESS_MIN;
+        let (old_bytes, new_bytes) =
+            (restored.arena().encoded_bytes(), changed_bytes / SIZE_PER_ENCODED_BYTE);
+        // After the first step, most of what is new is garbage.
+        let new_bytes = if old_bytes == 0 { new_bytes } else { new_bytes.min(old_bytes / 8) };
+        let guess_bytes = old_bytes + new_bytes + ARENA_BYTES_GUESS_MIN;
         let header = || header::begin(Magic::Image, self.program(), guess_bytes);
         let (encoder, _) = self.trace_image(0, || encoder(&self.heap, header()))?;
         Ok(header::seal(encoder.finish().0))
@@ -108,7 +119,8 @@ impl Machine {
         let arena = self.heap.restored().arena();
         let earned = arena.encoded_bytes() / BYTES_PER_CREDIT + CREDIT_PER_SAVE;
         let credit = credit.saturating_add(earned);
-        let has_grown = self.heap.used_bytes() > traced_bytes.saturating_add(traced_bytes / 2);
+        let has_grown =
+            traced_bytes > SMALL_BYTES_MAX && self.heap.used_bytes() > grown(traced_bytes);
         (credit < arena.count() && !has_grown).then_some(History { traced_bytes, credit })
     }
 

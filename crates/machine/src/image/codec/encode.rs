@@ -57,6 +57,7 @@ pub struct Encoder<'a> {
     lengths: LengthTables,
     parts: PartTable,
     size_bytes: usize,
+    size_bytes_max: usize,
     /// How many of the numbering's queue have been written.
     written: usize,
     keeps_restored: bool,
@@ -86,6 +87,7 @@ impl<'a> Encoder<'a> {
             lengths: LengthTables::default(),
             parts: PartTable::default(),
             size_bytes: 0,
+            size_bytes_max: usize::MAX,
             written: 0,
             keeps_restored: false,
             keeps_parts: false,
@@ -102,13 +104,17 @@ impl<'a> Encoder<'a> {
     }
 
     /// Keeps every restored object, reachable or not, under its old number, so that those that have
-    /// not changed can be copied without a look.
-    pub fn incremental(heap: &'a Heap, header: Vec<u8>) -> Result<Encoder<'a>> {
+    /// not changed can be copied without a look. It runs out of memory at `size_bytes_max`.
+    pub fn incremental(
+        heap: &'a Heap,
+        header: Vec<u8>,
+        size_bytes_max: usize,
+    ) -> Result<Encoder<'a>> {
         let arena = heap.restored().arena();
         let mut encoder = Encoder::compacting(heap, header);
         encoder.numbering = Numbering::keeping(arena.count());
         encoder.shapes = ShapeTable::inheriting(arena.shapes(heap.restored_context())?);
-        encoder.keeps_restored = true;
+        (encoder.keeps_restored, encoder.size_bytes_max) = (true, size_bytes_max);
         Ok(encoder)
     }
 
@@ -196,6 +202,9 @@ impl<'a> Encoder<'a> {
     #[inline]
     fn account(&mut self, size_bytes: usize) -> Result<()> {
         self.size_bytes = self.size_bytes.saturating_add(size_bytes);
+        if self.size_bytes > self.size_bytes_max {
+            return Err(Cause::Exhausted(Resource::Memory).into());
+        }
         self.heap.check_live(self.size_bytes)
     }
 
