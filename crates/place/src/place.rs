@@ -208,6 +208,11 @@ impl Place {
         }
     }
 
+    /// After a commit or a verdict: whether to call [`Place::advance`] even if the next deadline has not come.
+    pub fn wants_turn(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.wants_turn())
+    }
+
     /// Does what is due, and a bounded amount of the work that waits.
     pub fn advance(&mut self, context: Context<'_>) {
         if let Some(leader) = &mut self.leader {

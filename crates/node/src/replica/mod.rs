@@ -435,6 +435,9 @@ impl Replica {
             };
             let counters = (self.place.handle_committed(view.context(), &record))
                 .expect("a leader does not decode its own records");
+            if self.place.wants_turn() {
+                tenure.request_turn();
+            }
             total += counters;
             cost +=
                 tenure.note_applied(view.now, &mut self.outputs, (index, record.len()), counters);

@@ -52,7 +52,9 @@ impl Replica {
             Input::Verdict { .. } if self.leading_term().is_none() => {}
             Input::Verdict { at, message } => {
                 self.place.handle_message(Context { now: at, ..view.context() }, message);
-                self.request_turn();
+                if self.place.wants_turn() {
+                    self.request_turn();
+                }
             }
             Input::Message { from, term, message } => {
                 self.handle_message(view, from, term, message)

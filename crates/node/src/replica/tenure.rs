@@ -134,7 +134,6 @@ impl Tenure {
         (index, bytes): (u64, usize),
         counters: Counters,
     ) -> u64 {
-        self.request_turn();
         if let Some((_, since)) = self.timed.take_if(|(timed, _)| *timed <= index) {
             outputs.note(Event::Committed(now.since(since)));
         }

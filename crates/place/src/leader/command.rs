@@ -352,7 +352,7 @@ impl Leader {
             // Space on a disk may come back by itself, so the client may go on trying.
             return Err(Rejection::ShortOfDisk);
         }
-        writes.into_iter().for_each(|write| self.draft.change(Change::Write(write)));
+        self.draft.write(writes);
         if let Some(once) = once {
             self.draft.change(Change::Remember { once, answers: answers.clone() });
         }

@@ -25,7 +25,7 @@ use crate::record::stored;
 use crate::record::{BackupChange, Change, ResidentDelta};
 use crate::state::{Event, State};
 use crate::store::base::Base;
-use crate::store::tables::Tables;
+use crate::store::tables::{Tables, Write};
 
 /// While this many records are uncommitted, changes collect in the open record. This is group commit:
 /// the busier the place is, the larger its records are.
@@ -61,6 +61,8 @@ pub enum Held {
 #[derive(Default)]
 struct Record {
     changes: Vec<Change>,
+    /// How many changes there are, with each write as one.
+    items: usize,
     writer: stored::Writer,
     /// The positions of the changes that are stored as deltas. The leader applies the original changes, so that it
     /// need not rebuild an image that it already has.
@@ -210,7 +212,7 @@ impl Draft {
 
     pub fn has_room(&self) -> bool {
         self.open.bytes < OPEN_BYTES_MAX
-            && self.open.changes.len() < OPEN_CHANGES_MAX
+            && self.open.items < OPEN_CHANGES_MAX
             && self.uncommitted_bytes() < PROPOSED_BYTES_MAX
     }
 
@@ -242,6 +244,13 @@ impl Draft {
         self.due = Some(earlier.map_or(latest, |due| due.min(latest)));
     }
 
+    pub fn write(&mut self, mut writes: Vec<Write>) {
+        writes.iter_mut().for_each(|write| self.state.tables.measure(write));
+        if !writes.is_empty() {
+            self.change(Change::Writes(writes.into()));
+        }
+    }
+
     /// Switches the place to the cluster's version, unless it has that already.
     pub fn raise_version(&mut self, version: u8) {
         if self.state.version < version {
@@ -257,9 +266,7 @@ impl Draft {
     }
 
     fn apply(&mut self, mut change: Change) {
-        if let Change::Write(write) = &mut change {
-            self.state.tables.measure(write);
-        }
+        self.open.items += if let Change::Writes(writes) = &change { writes.len() } else { 1 };
         for program in change.programs() {
             if let Err(at) = self.open.programs.binary_search(&program) {
                 self.open.programs.insert(at, program);
@@ -280,12 +287,12 @@ impl Draft {
             Arc::make_mut(resident).since = Some(self.state.clock);
         }
         self.open.bytes += change.size_bytes();
-        let (row, version) = (self.recent_writes.row_of(&change), self.tables().version());
+        let version = self.tables().version();
         match &change {
             &Change::Backup(BackupChange::Reach(number, stage)) => self.state.reach(number, stage),
             change => self.state.apply(change.clone(), &mut self.events),
         }
-        self.recent_writes.note(row, version, self.tables().version());
+        self.recent_writes.note(&change, version, self.tables().version());
         if self.open.changes.is_empty() {
             self.open.changes.reserve(USUAL_CHANGES);
         }

@@ -39,6 +39,12 @@ impl Leader {
         self.calm.until.is_some() && self.draft.state().has_tally()
     }
 
+    /// See [`Place::wants_turn`](crate::Place::wants_turn).
+    pub fn wants_turn(&self) -> bool {
+        let residents = &self.draft.state().residents;
+        !self.is_calm() || residents.active.len() as u64 != residents.in_doubt()
+    }
+
     pub(super) fn stir_if_due(&mut self, context: Context<'_>) {
         self.calm.until.take_if(|until| *until <= context.now);
         if self.calm.directory.as_ptr() != Arc::as_ptr(context.directory) {

@@ -32,41 +32,46 @@ pub struct RecentWrites {
     pub writer: Option<SeriesId>,
 }
 
+/// The tables and keys that a change may write.
+fn rows_of(change: &Change) -> impl Iterator<Item = (Name, Name)> {
+    let (writes, called) = match change {
+        Change::Writes(writes) => (&writes[..], None),
+        Change::Read { letter, .. } | Change::Mail { letter, .. }
+            if let Letter::TableCall { table, operation, .. } = &**letter =>
+        {
+            (&[][..], written_key(operation).map(|key| (table.into(), key.into())))
+        }
+        _ => (&[][..], None),
+    };
+    writes.iter().map(|it| (it.table.clone(), it.key.clone())).chain(called)
+}
+
 impl RecentWrites {
     /// Call this when a copy of the tables is kept beyond the next change.
     pub fn watch(&mut self, tables: &Tables) {
         self.since.get_or_insert(tables.version());
     }
 
-    /// The row that a change may write, if that is of interest.
-    pub fn row_of(&self, change: &Change) -> Option<(Name, Name, Option<SeriesId>)> {
-        self.since?;
-        match change {
-            Change::Write(write) => Some((write.table.clone(), write.key.clone(), self.writer)),
-            Change::Read { letter, .. } | Change::Mail { letter, .. } => match &**letter {
-                Letter::TableCall { table, operation, .. } => {
-                    Some((table.into(), written_key(operation)?.into(), None))
-                }
-                _ => None,
-            },
-            _ => None,
-        }
-    }
-
-    /// Notes that a change has taken the tables from one version to another. Any change that `row_of` does not
-    /// explain counts as a write to every row of the tables that it has touched.
-    pub fn note(&mut self, row: Option<(Name, Name, Option<SeriesId>)>, before: u64, after: u64) {
+    /// Notes that a change has taken the tables from one version to another. Unless that is by one step for each of its
+    /// rows, it counts as a write to every row of the tables that it has touched.
+    pub fn note(&mut self, change: &Change, before: u64, after: u64) {
         if self.since.is_none() || after == before {
             return;
         }
-        let row = row.filter(|_| after == before + 1);
-        if row.is_none() || self.bytes >= BYTES_MAX {
-            self.trim(after);
+        let is_explained = rows_of(change).count() as u64 == after.wrapping_sub(before);
+        if !is_explained {
+            self.last_creation = after;
+            return self.trim(after);
         }
-        let Some((table, key, writer)) = row else { return self.last_creation = after };
-        let bytes = ENTRY_BYTES + key.len();
-        let earlier = self.tables.entry(table).or_default().insert(key, (after, writer));
-        self.bytes += if earlier.is_none() { bytes } else { 0 };
+        for ((table, key), version) in rows_of(change).zip(before + 1..) {
+            if self.bytes >= BYTES_MAX {
+                self.trim(version);
+            }
+            let keys = self.tables.entry(table).or_default();
+            let bytes = ENTRY_BYTES + key.len();
+            let earlier = keys.insert(key, (version, self.writer));
+            self.bytes += if earlier.is_none() { bytes } else { 0 };
+        }
     }
 
     pub fn wants_trim(&self) -> bool {

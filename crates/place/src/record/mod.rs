@@ -50,7 +50,7 @@ pub enum Change {
     Rouse,
 
     // The outcome of a step.
-    Write(Write),
+    Writes(Arc<[Write]>),
     /// Stores a resident. If the resident waits for a hop, this change is its departure, and the agent
     /// is in doubt from here on.
     Put {
@@ -238,8 +238,14 @@ impl Change {
 
     /// Roughly what it adds to a record.
     pub fn size_bytes(&self) -> usize {
+        const CHANGE_BYTES: usize = 32;
         let contents = match self {
-            Change::Write(write) => write.key.len() + write.value.as_deref().map_or(0, str::len),
+            Change::Writes(writes) => {
+                let of = |it: &Write| {
+                    CHANGE_BYTES + it.key.len() + it.value.as_deref().map_or(0, str::len)
+                };
+                return writes.iter().map(of).sum();
+            }
             Change::Put { resident, .. } => resident.size_bytes(),
             Change::PutDelta { resident_delta, .. } => resident_delta.size_bytes(),
             Change::KeepState { state, .. } => state.bytes.size_bytes(),
@@ -255,7 +261,7 @@ impl Change {
             Change::Launchers(all) => all.iter().map(|(batch, it)| it.size_bytes(batch)).sum(),
             _ => 0,
         };
-        32 + contents
+        CHANGE_BYTES + contents
     }
 }
 

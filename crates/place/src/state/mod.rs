@@ -310,7 +310,7 @@ impl State {
             Change::Rouse => self.rouse(events),
             Change::WallOffset { micros } => self.wall_offset_micros = micros,
             Change::Anchor(anchor) => self.anchor = anchor,
-            Change::Write(write) => self.tables.write(write),
+            Change::Writes(writes) => self.tables.write_all(&writes),
             Change::Put { id, resident } => self.put(id, resident, events),
             Change::PutDelta { id, resident_delta } => {
                 let earlier = self.residents.get(id).expect("only a resident is revised");
@@ -470,7 +470,8 @@ impl State {
                     true => transaction.perform(&table, &operation),
                     false => crate::store::tables::no_such_table(&table),
                 };
-                transaction.into_writes().into_iter().for_each(|write| tables.write(write));
+                let writes = transaction.into_writes();
+                tables.write_all(&writes);
                 self.answer(reply_to, &launch, Wakeup::Answer(answer), events);
             }
             Letter::HandoverState(handover_state) => {

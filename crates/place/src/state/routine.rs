@@ -33,7 +33,7 @@ impl State {
     #[inline]
     pub(super) fn is_routine(&self, change: &Change) -> bool {
         match change {
-            Change::Clock(_) | Change::Stamp(_) | Change::Write(_) => true,
+            Change::Clock(_) | Change::Stamp(_) | Change::Writes(_) => true,
             Change::Decide { at, .. } => *at == self.id,
             Change::Put { id, resident } => {
                 resident.leaves_whole_for().is_some_and(|to| self.is_routine_departure(*id, to))

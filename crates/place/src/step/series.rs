@@ -56,7 +56,7 @@ impl Series {
             // The step's copy goes first, so that the writes need not copy its pages.
             drop(step.tables);
             if !is_last {
-                effects.writes.iter().for_each(|write| tables.write(write.clone()));
+                tables.write_all(&effects.writes);
             }
             attempts.push((step.id, Attempt::Finished(Box::new((effects, step.reads)))));
             if is_last {

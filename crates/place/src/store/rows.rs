@@ -139,6 +139,28 @@ impl Rows {
         self.bytes -= self.put(key, value);
     }
 
+    /// Sets the first rows, for as long as they fit in the page of the first one, and returns how many that is. `count`
+    /// is given each one's position, and the [`row_bytes`] of the row that was there.
+    pub fn set_neighbours<'a>(
+        &mut self,
+        rows: impl Iterator<Item = Row<'a>>,
+        mut count: impl FnMut(usize, u64),
+    ) -> usize {
+        let is_small = |(key, value): &Row| is_paged(key, value) && !self.large.contains_key(*key);
+        let mut rows = rows.take_while(is_small).peekable();
+        let Some((root, &(first, _))) = self.root.as_mut().zip(rows.peek()) else { return 0 };
+        let ((page, end), mut done) = (Arc::make_mut(root).page_mut(first, None), 0);
+        let may_hold = |(key, _): &Row| first <= *key && end.is_none_or(|end| *key < end);
+        for (key, value) in rows.take_while(may_hold) {
+            let Ok(old_bytes) = put_unless_full(page, key, value) else { break };
+            self.paged_count += usize::from(old_bytes == 0);
+            self.bytes = self.bytes + row_bytes(key, value) - old_bytes;
+            count(done, old_bytes);
+            done += 1;
+        }
+        done
+    }
+
     /// A copy that shares no page with this map, and has little unused capacity.
     pub fn repacked(&self) -> Rows {
         Rows { root: self.root.as_deref().map(Node::repacked), large: self.large.clone(), ..*self }
@@ -174,6 +196,21 @@ impl Node {
             pass(&children[1..]);
             node = &children[0].1;
         }
+    }
+
+    /// The page for this key, and the lowest key of the pages after it. `end` is that of the pages after this node.
+    fn page_mut<'a>(
+        &'a mut self,
+        key: &str,
+        end: Option<&'a str>,
+    ) -> (&'a mut Page, Option<&'a str>) {
+        let children = match self {
+            Node::Page(page) => return (page, end),
+            Node::Branch(children) => children,
+        };
+        let at = find(children, key);
+        let (upto, later) = children.split_at_mut(at + 1);
+        Arc::make_mut(&mut upto[at].1).page_mut(key, later.first().map(|it| it.0.as_str()).or(end))
     }
 
     /// Gives the size of the row that was there, and the node's upper part if it has split.
@@ -215,19 +252,27 @@ impl Node {
     }
 }
 
-fn put_in_page(page: &mut Page, key: &str, value: &str) -> (u64, Option<Child>) {
-    let at = match page.search(key) {
+/// Gives the size of the row that was there, or else the position at which the page has no room for a new one.
+fn put_unless_full(page: &mut Page, key: &str, value: &str) -> Result<u64, usize> {
+    match page.search(key) {
         Ok(at) => {
             let old_bytes = row_bytes(key, page.row(at).1);
             page.replace(at, value);
-            return (old_bytes, None);
+            Ok(old_bytes)
         }
+        Err(at) if page.len() < PAGE_ROWS_MAX => {
+            page.insert(at, key, value);
+            Ok(0)
+        }
+        Err(at) => Err(at),
+    }
+}
+
+fn put_in_page(page: &mut Page, key: &str, value: &str) -> (u64, Option<Child>) {
+    let at = match put_unless_full(page, key, value) {
+        Ok(old_bytes) => return (old_bytes, None),
         Err(at) => at,
     };
-    if page.len() < PAGE_ROWS_MAX {
-        page.insert(at, key, value);
-        return (0, None);
-    }
     // When appending, start an empty page, so that rows which arrive in order leave full pages.
     let kept = if at == PAGE_ROWS_MAX { at } else { PAGE_ROWS_MAX / 2 };
     let mut upper = page.split_off(kept);

@@ -13,6 +13,7 @@ use super::base::{Base, Setter};
 use super::beneath::Beneath;
 use super::keys;
 use super::rows::{Rows, row_bytes};
+use super::tables::Write;
 use crate::ids::Name;
 
 #[derive(Clone, Debug, Default)]
@@ -39,6 +40,25 @@ impl Default for Rest {
 pub struct Totals {
     pub rows: u64,
     pub bytes: u64,
+}
+
+impl Rest {
+    /// Notes that the row in memory has gone from one [`size`] to the other.
+    fn count(&mut self, key: &Name, [overlaid_bytes, new_bytes]: [u64; 2], old_bytes: Option<u64>) {
+        let Rest::Beneath(beneath, totals) = self else { return };
+        let old_bytes = match overlaid_bytes {
+            0 => old_bytes.unwrap_or_else(|| size(key, beneath.get(key).as_deref())),
+            bytes => bytes,
+        };
+        // The size may have come from a peer.
+        totals.rows =
+            (totals.rows + u64::from(new_bytes > 0)).saturating_sub((old_bytes > 0).into());
+        totals.bytes = (totals.bytes + new_bytes).saturating_sub(old_bytes);
+        // A row that comes and goes between two flushes leaves nothing behind.
+        if new_bytes == 0 && old_bytes > 0 && (overlaid_bytes == 0 || beneath.get(key).is_some()) {
+            beneath.delete(key.clone());
+        }
+    }
 }
 
 impl Table {
@@ -90,18 +110,21 @@ impl Table {
     pub fn set(&mut self, key: Name, value: Option<Name>, old_bytes: Option<u64>) {
         let new_bytes = size(&key, value.as_deref());
         let overlaid_bytes = self.rows.set(key.clone(), value);
-        let Rest::Beneath(beneath, totals) = &mut self.rest else { return };
-        let old_bytes = match overlaid_bytes {
-            0 => old_bytes.unwrap_or_else(|| size(&key, beneath.get(&key).as_deref())),
-            bytes => bytes,
-        };
-        // The size may have come from a peer.
-        totals.rows =
-            (totals.rows + u64::from(new_bytes > 0)).saturating_sub((old_bytes > 0).into());
-        totals.bytes = (totals.bytes + new_bytes).saturating_sub(old_bytes);
-        // A row that comes and goes between two flushes leaves nothing behind.
-        if new_bytes == 0 && old_bytes > 0 && (overlaid_bytes == 0 || beneath.get(&key).is_some()) {
-            beneath.delete(key);
+        self.rest.count(&key, [overlaid_bytes, new_bytes], old_bytes);
+    }
+
+    /// The same as each in turn, but quicker for neighbouring rows.
+    pub fn set_all(&mut self, mut writes: &[Write]) {
+        while let [first, ..] = writes {
+            let rows = writes.iter().map_while(|it| Some((&*it.key, it.value.as_deref()?)));
+            let done = self.rows.set_neighbours(rows, |at, overlaid_bytes| {
+                let Write { key, value, old_bytes, .. } = &writes[at];
+                self.rest.count(key, [overlaid_bytes, size(key, value.as_deref())], *old_bytes);
+            });
+            if done == 0 {
+                self.set(first.key.clone(), first.value.clone(), first.old_bytes);
+            }
+            writes = &writes[done.max(1)..];
         }
     }
 
@@ -283,6 +306,33 @@ mod tests {
         let mut changes = Vec::new();
         table.flush("t", &mut |key, value| changes.push((key.to_vec(), value.is_some())));
         assert_eq!(changes, [(b"\x01\x01t5".to_vec(), true), (b"\x01\x01t6".to_vec(), false)]);
+    }
+
+    #[test]
+    fn rows_that_are_set_together_end_as_if_set_one_by_one() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let base: Arc<dyn Base> = Arc::new(MemoryBase::default());
+        let rest = Rest::Beneath(Beneath::new("t", &base), Totals { rows: 0, bytes: 0 });
+        for mut together in [Table::default(), Table { rows: Rows::default(), rest }] {
+            let mut singly = together.clone();
+            for _ in 0..300 {
+                let (mut key, count) = (random.u32(100..2000), random.usize(..40));
+                let writes = Vec::from_iter((0..count).map(|_| {
+                    key = key + random.u32(..6) - 1;
+                    let length = if random.u8(..30) == 0 { 300 } else { random.usize(..20) };
+                    let value = (length > 0).then(|| "7".repeat(length).into());
+                    Write {
+                        table: "t".into(),
+                        key: format!("{key:04}").into(),
+                        value,
+                        old_bytes: None,
+                    }
+                }));
+                together.set_all(&writes);
+                writes.into_iter().for_each(|it| singly.set(it.key, it.value, None));
+                assert!(together == singly && singly == together);
+            }
+        }
     }
 
     /// It counts what its reads pass. An empty value is a tombstone, which it passes and does not show.

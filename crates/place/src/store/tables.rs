@@ -318,13 +318,21 @@ impl Tables {
         other.tables.iter().for_each(|(name, it)| self.put(name.clone(), it.table.clone()));
     }
 
-    pub fn write(&mut self, Write { table, key, value, old_bytes }: Write) {
-        let Some(Listed { table, changed_at }) = self.tables.get_mut(&table) else { return };
-        self.sums.combine(table, u64::sub);
-        Arc::make_mut(table).set(key, value, old_bytes);
-        self.sums.combine(table, u64::add);
-        self.version += 1;
-        *changed_at = self.version;
+    pub fn write_all(&mut self, writes: &[Write]) {
+        for writes in writes.chunk_by(|a, b| a.table == b.table) {
+            let Some(Listed { table, changed_at }) = self.tables.get_mut(&writes[0].table) else {
+                continue;
+            };
+            self.sums.combine(table, u64::sub);
+            Arc::make_mut(table).set_all(writes);
+            self.sums.combine(table, u64::add);
+            self.version += writes.len() as u64;
+            *changed_at = self.version;
+        }
+    }
+
+    pub fn write(&mut self, write: Write) {
+        self.write_all(&[write]);
     }
 }
 
@@ -633,7 +641,7 @@ mod tests {
             }));
             tables.measure_all(&mut writes);
             assert!(writes.iter().all(|it| it.old_bytes == tables.row_bytes("t", &it.key)));
-            writes.into_iter().for_each(|write| tables.write(write));
+            tables.write_all(&writes);
         }
     }
 

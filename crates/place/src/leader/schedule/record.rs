@@ -50,7 +50,7 @@ impl Leader {
         self.draft.counters().steps += 1;
         self.draft.change(Change::Clock(self.clock.now()));
         self.adopt_stamp_of(context.hints);
-        writes.into_iter().for_each(|write| self.draft.change(Change::Write(write)));
+        self.draft.write(writes);
         let (home, number) = (resident.terms.home, resident.letters_sent);
         let mut posts = (!posts.is_empty()).then(|| {
             resident.letters_sent += 1;
