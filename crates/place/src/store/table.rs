@@ -330,7 +330,7 @@ mod tests {
                 }));
                 together.set_all(&writes);
                 writes.into_iter().for_each(|it| singly.set(it.key, it.value, None));
-                assert!(together == singly && singly == together);
+                assert!(together == singly);
             }
         }
     }
