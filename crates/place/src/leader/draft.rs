@@ -105,6 +105,8 @@ pub struct Draft {
     /// See [`Draft::can_answer`].
     pub roomy_bytes_max: u64,
     pub rests: Rests,
+    /// The owners that take no step for now. See `schedule/cost.rs`.
+    pub throttled: Vec<Tenant>,
     pub recent_writes: RecentWrites,
 }
 
@@ -123,6 +125,7 @@ impl Draft {
             step_bytes_max: usize::MAX,
             roomy_bytes_max: u64::MAX,
             rests: Rests::default(),
+            throttled: Vec::new(),
             recent_writes: RecentWrites::default(),
         }
     }
@@ -200,6 +203,7 @@ impl Draft {
 
     pub fn has_room_for(&self, tenant: Tenant) -> bool {
         self.step_bytes.get(&tenant).is_none_or(|bytes| *bytes < self.step_bytes_max)
+            && !self.throttled.contains(&tenant.owner())
     }
 
     pub fn starting_agents(&self) -> &OwnerCounts {
@@ -232,16 +236,6 @@ impl Draft {
         if self.state.version == crate::common::version::VERSION {
             self.apply(Change::Trial);
         }
-    }
-
-    /// When the open record must be proposed, if it has anything in it.
-    pub fn due(&self) -> Option<Moment> {
-        self.due
-    }
-
-    /// Lets what was added since the record was due at `earlier` wait until `latest`, for more to share the record.
-    pub fn put_off(&mut self, earlier: Option<Moment>, latest: Moment) {
-        self.due = Some(earlier.map_or(latest, |due| due.min(latest)));
     }
 
     pub fn write(&mut self, mut writes: Vec<Write>) {

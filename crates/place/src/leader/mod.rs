@@ -101,8 +101,9 @@ pub struct Leader {
     queued_offers: BTreeSet<(PlaceId, PlaceId, Sequence)>,
     /// How many of those are launches.
     queued_launches: usize,
-    /// How many scans worker threads are running. `scanned_offers` lists the offers that wait for one.
+    /// How many scans worker threads are running.
     long_scans: usize,
+    /// The offers that wait for such a scan, or for their agent's step.
     scanned_offers: BTreeSet<(PlaceId, Sequence)>,
     snapshots: scan::Snapshots,
     saving: saving::TableSaving,
@@ -144,11 +145,14 @@ enum Input {
 }
 
 impl Input {
-    fn is_hop(&self) -> bool {
-        matches!(
-            self,
-            Input::Offer(Message { body: Body::Offer { cargo: Cargo::Agent(_), .. }, .. })
-        )
+    /// Whether it leaves the leader calm, unless it makes a change that is not routine.
+    fn is_routine(&self) -> bool {
+        match self {
+            Input::Offer(message) => {
+                matches!(message.body, Body::Offer { cargo: Cargo::Agent(_), .. })
+            }
+            Input::Command { command, .. } => command.reads_table(),
+        }
     }
 
     fn tenant(&self) -> Tenant {
@@ -281,7 +285,7 @@ impl Leader {
                 Input::Offer(message) => message.programs().collect::<Vec<_>>(),
                 Input::Command { command, .. } => command.program().into_iter().collect(),
             });
-        of_inputs.chain(self.draft.open_programs())
+        of_inputs.chain(self.draft.open_programs()).chain(self.scheduler.arrivals.programs())
     }
 
     pub fn handle_message(&mut self, committed: &State, context: Context<'_>, message: Message) {
@@ -323,7 +327,9 @@ impl Leader {
     }
 
     pub fn handle_command(&mut self, ticket: Ticket, at: PlaceId, command: Command) {
-        self.stir();
+        if !command.reads_table() {
+            self.stir();
+        }
         if let Command::Audit(command) = command {
             let reply = self.perform_audit(command);
             return self.reply(ticket, Ok(reply), usize::MAX);
@@ -456,7 +462,7 @@ impl Leader {
         let Some(input) = self.locks.pop_released_input().or_else(|| self.pop_input()) else {
             return false;
         };
-        if !input.is_hop() {
+        if !input.is_routine() {
             self.stir();
         }
         match self.locks.admit(input) {
@@ -571,6 +577,7 @@ impl Leader {
             (has_work && self.can_work()).then_some(now),
             self.draft.next_deadline(now),
             self.blocked.next_deadline(),
+            self.scheduler.arrivals.next_deadline().filter(|_| self.can_work()),
             self.shortage.next_deadline(&self.blocked),
             self.next_survey().map(|due| due.max(now)),
             self.locks.next_deadline(),
