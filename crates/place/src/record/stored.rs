@@ -38,6 +38,8 @@ use crate::record::Change;
 const SHARED_FRACTION_MIN: usize = 4;
 /// Room for the changes of a visit that writes ten rows.
 const USUAL_BYTES: usize = 2 << 10;
+/// Larger changes are moved up within their buffer, because a node may have no memory for another copy.
+const COPIED_BYTES_MAX: usize = 1 << 20;
 /// Room for an entry of the contents, or for a record's few other numbers.
 const FIELDS_BYTES_MAX: usize = 20;
 
@@ -179,10 +181,19 @@ impl Writer {
         let programs = hashes.as_flattened();
         let of_images: usize = contents.iter().map(|(_, length)| FIELDS_BYTES_MAX + length).sum();
         let size_bytes = FIELDS_BYTES_MAX + programs.len() + self.0.len() + of_images;
-        let mut record = encoding::encode(FORMAT_VERSION, &(&contents, [0u8; 8]), size_bytes);
+        let is_large = self.0.len() > COPIED_BYTES_MAX;
+        let room_bytes = if is_large { 0 } else { size_bytes };
+        let mut record = encoding::encode(FORMAT_VERSION, &(&contents, [0u8; 8]), room_bytes);
         let start = record.len();
         encoding::append(&mut record, &Heading { version, programs });
-        record.extend(self.0);
+        if is_large {
+            let front = std::mem::replace(&mut record, self.0);
+            record.shrink_to(size_bytes);
+            record.reserve_exact(size_bytes - record.len());
+            record.splice(..0, front);
+        } else {
+            record.extend(self.0);
+        }
         let checksum = checksum(&contents, &record[start..]);
         record[start - 8..start].copy_from_slice(&checksum);
         images.iter().for_each(|(_, image)| record.extend_from_slice(image));
