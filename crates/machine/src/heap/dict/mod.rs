@@ -435,8 +435,8 @@ impl Heap {
     pub fn lookup_name(&self, dict: &Dict, name: Value) -> Option<Value> {
         let hint = &self.hints.0[(name.scramble(0) >> 56) as usize];
         match dict.entries.get(usize::from(hint.get())) {
-            Some((key, value)) if *key == name => Some(value.by_words()),
-            _ => self.lookup_and_hint(dict, name, hint).map(|value| value.by_words()),
+            Some((key, value)) if *key == name => Some(*value),
+            _ => self.lookup_and_hint(dict, name, hint).copied(),
         }
     }
 
@@ -499,6 +499,20 @@ impl Heap {
         if let Some(position) = self.find(dict, key)? {
             self.dict_mut(table)?.set_value_at(position, value);
             return Ok(false);
+        }
+        // This is how an instance or a record gets its fields.
+        if key.is_short_str()
+            && dict.holes == 0
+            && dict.extra.get().is_none()
+            && !(value.is_none() && dict.entries.is_empty())
+        {
+            self.grow(ENTRY_BYTES)?;
+            self.charge(NEW_KEY_FUEL)?;
+            let dict = self.dict_mut(table)?;
+            dict.entries.push((key, value));
+            // Another agent's thread may have just indexed the frozen table of which this is a copy.
+            dict.extra.take();
+            return Ok(true);
         }
         let snapshot = self.snapshot_of(key)?;
         self.add_entry(table, [key, value, key], snapshot)?;
