@@ -15,11 +15,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use waypoint_machine::ProgramHash;
 use waypoint_map::Position;
-use waypoint_place::{Moment, Place, VersionedState};
+use waypoint_place::{Headroom, Moment, Place, VersionedState};
 
 use super::Replica;
 use super::interface::{Event, Output, OutputQueue};
 use super::view::View;
+use crate::account::TIGHT_THIRTY_SECONDS;
 use crate::disk::{Entry, Room, StoredGroup, Write};
 use crate::flush::{Content, Flushed, Generation, Opened, Outcome, Part, RETRY_INTERVAL, Space};
 
@@ -226,7 +227,11 @@ impl Checkpoints {
         let freed_bytes = self.log_bytes.max(self.changed_bytes) + self.peak_bytes - state_bytes;
         let header_bytes = (self.header_bytes + busy_bytes).min(state_bytes);
         let needs_room = is_short_of_disk(view) && freed_bytes > header_bytes / 4 + FREED_BYTES_MIN;
-        if self.is_urgent || needs_room {
+        let is_tight = |memory: Headroom| memory.free_bytes(TIGHT_THIRTY_SECONDS) < 0;
+        let needs_memory = busy_bytes > 0
+            && (view.node(view.me).account.memory.is_some_and(is_tight)
+                || state.current().is_some_and(|it| it.has_swapped_agents()));
+        if self.is_urgent || needs_room || needs_memory {
             return view.now;
         }
         let worthwhile_bytes = settings.checkpoint_log_bytes_min.max(LOG_PER_HEADER * header_bytes);
@@ -279,6 +284,9 @@ impl Replica {
     pub(super) fn handle_flushed(&mut self, view: &View, Flushed { generation, outcome }: Flushed) {
         if self.receiver.as_ref().is_some_and(|receiver| receiver.generation == generation) {
             return self.handle_staged(view, outcome);
+        }
+        if let Some(remnant) = self.remnant.as_mut().filter(|it| it.generation == generation) {
+            remnant.is_flushing = false;
         }
         // A snapshot may have superseded the checkpoint, or an earlier replica on this node may have begun it.
         let is_current = generation == self.checkpoints.generation;

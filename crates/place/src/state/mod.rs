@@ -30,6 +30,7 @@ mod salvage;
 mod sent;
 pub mod session;
 mod sizes;
+mod swap;
 pub mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -61,6 +62,7 @@ use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Stam
 use crate::launchers::Launchers;
 use crate::record::{Anchor, Change, Lifecycle};
 use crate::store::alarms::Alarms;
+use crate::store::mirror::Mirror;
 use crate::store::tables::Tables;
 
 /// The limit on the large answers that wait at one place for the steps of one owner's agents.
@@ -122,8 +124,8 @@ pub struct State {
     pub(crate) launchers: Launchers,
     pub(crate) document: Document,
     pub(crate) stamp: Stamp,
-    /// What launches hold here that can go on only with more memory. See `leader/gridlock.rs`.
-    pub(crate) standstill_bytes: u64,
+    /// The memory that each swapped resident needs for its next step, by owner.
+    pub(crate) swapped: Mirror<(Name, ResidentId), u64>,
     pub(crate) backup: backup::BackupState,
     pub(crate) outside: outside::Outside,
     pub(crate) options: Options,
@@ -205,7 +207,7 @@ impl State {
             launchers: Launchers::default(),
             document: Document::default(),
             stamp: Stamp::NONE,
-            standstill_bytes: 0,
+            swapped: Mirror::default(),
             backup: Default::default(),
             outside: Default::default(),
             options: Options,
@@ -310,7 +312,7 @@ impl State {
             Change::Rouse => self.rouse(events),
             Change::WallOffset { micros } => self.wall_offset_micros = micros,
             Change::Anchor(anchor) => self.anchor = anchor,
-            Change::Write(write) => self.tables.write(write),
+            Change::Writes(writes) => self.tables.write_all(&writes),
             Change::Put { id, resident } => self.put(id, resident, events),
             Change::PutDelta { id, resident_delta } => {
                 let earlier = self.residents.get(id).expect("only a resident is revised");
@@ -392,7 +394,8 @@ impl State {
             Change::Fence(losses) => self.fence(losses, events),
             Change::Stamp(stamp) => self.stamp = self.stamp.max(stamp),
             Change::Backup(change) => self.apply_backup(change),
-            Change::Standstill { bytes } => self.standstill_bytes = bytes,
+            Change::Swap { id, needed_bytes: Some(bytes) } => self.swap_out(id, bytes),
+            Change::Swap { id, needed_bytes: None } => self.swap_in(id, events),
             Change::Halt => self.is_halted = true,
             Change::Skip { to, next } => *self.outbox.next.get_mut(to) = next,
             Change::LossRecovery(order) => self.take_loss_recovery(order, events),
@@ -443,7 +446,7 @@ impl State {
                 self.with_launch(at, &launch, events, |launch, _| launch.hear_of_stall(from, stall))
             }
             // Only the leader acts on this.
-            Letter::Share { news: ShareNews::GoAhead | ShareNews::Standstill, .. } => {}
+            Letter::Share { news: ShareNews::GoAhead, .. } => {}
             Letter::LiveAgents(all) => {
                 for (launch, live_agents) in all {
                     self.with_launch(at, &launch, events, |launch, _| {
@@ -470,7 +473,8 @@ impl State {
                     true => transaction.perform(&table, &operation),
                     false => crate::store::tables::no_such_table(&table),
                 };
-                transaction.into_writes().into_iter().for_each(|write| tables.write(write));
+                let writes = transaction.into_writes();
+                tables.write_all(&writes);
                 self.answer(reply_to, &launch, Wakeup::Answer(answer), events);
             }
             Letter::HandoverState(handover_state) => {
