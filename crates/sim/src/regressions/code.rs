@@ -163,22 +163,26 @@ fn an_emptied_replica_fetches_each_of_many_programs_once_over_a_long_link() {
 
 #[test]
 fn the_followers_of_a_large_place_free_a_program_that_its_last_entries_name() {
-    run(
-        || freeing_code_soon(3),
-        async |sim| {
-            let put = |row| waypoint_machine::TableOperation::Put {
-                key: format!("{row}"),
-                value: format!("\"{}\"", "x".repeat(600_000)),
-            };
-            let (name, operations) = ("inventory".into(), (0..2).map(put).collect());
-            let command = Command::Table { name, operations, once: None };
-            sim.ask(N0, Request::Command { place: PLACE, command }, 10 * SECOND).await;
-            let code = upload(sim).await;
-            run_agent(sim, PLACE, &code, r#"["sleep", 0]"#).await;
-            sim.sleep(90 * SECOND).await;
-            let kept = sim.nodes().into_iter().map(|node| status(sim, node).programs).sum::<u64>();
-            require!(kept == 0, "{kept} nodes have kept the program");
-            Ok(())
-        },
-    );
+    // A deferred acknowledgement would cause one more append, which tells the follower that all have the entries.
+    let without_deferral = || {
+        let mut scenario = freeing_code_soon(3);
+        scenario.settings.deferral_max = Default::default();
+        scenario
+    };
+    run(without_deferral, async |sim| {
+        let put = |row| waypoint_machine::TableOperation::Put {
+            key: format!("{row}"),
+            value: format!("\"{}\"", "x".repeat(600_000)),
+        };
+        let (name, operations) = ("inventory".into(), (0..2).map(put).collect());
+        let command = Command::Table { name, operations, once: None };
+        sim.ask(N0, Request::Command { place: PLACE, command }, 10 * SECOND).await;
+        require!(status(sim, N0).led.iter().any(|it| it.summary.rows >= 2), "no rows were written");
+        let code = upload(sim).await;
+        run_agent(sim, PLACE, &code, r#"["sleep", 0]"#).await;
+        sim.sleep(90 * SECOND).await;
+        let kept = sim.nodes().into_iter().map(|node| status(sim, node).programs).sum::<u64>();
+        require!(kept == 0, "{kept} nodes have kept the program");
+        Ok(())
+    });
 }
