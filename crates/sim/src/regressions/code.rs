@@ -170,6 +170,8 @@ fn the_followers_of_a_large_place_free_a_program_that_its_last_entries_name() {
         scenario
     };
     run(without_deferral, async |sim| {
+        let command = Command::CreateTable("inventory".into());
+        sim.ask(N0, Request::Command { place: PLACE, command }, 10 * SECOND).await;
         let put = |row| waypoint_machine::TableOperation::Put {
             key: format!("{row}"),
             value: format!("\"{}\"", "x".repeat(600_000)),
