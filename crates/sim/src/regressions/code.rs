@@ -170,16 +170,22 @@ fn the_followers_of_a_large_place_free_a_program_that_its_last_entries_name() {
         scenario
     };
     run(without_deferral, async |sim| {
-        let command = Command::CreateTable("inventory".into());
-        sim.ask(N0, Request::Command { place: PLACE, command }, 10 * SECOND).await;
+        let request = Request::Command { place: PLACE, command: Command::OpenSession };
+        let Some(waypoint_node::Response::Reply(waypoint_place::Reply::Session(session))) =
+            sim.ask(N0, request, SECOND).await
+        else {
+            return Err("no session was opened".to_owned());
+        };
+        let once = Some(waypoint_place::Once { session, number: 1 });
         let put = |row| waypoint_machine::TableOperation::Put {
             key: format!("{row}"),
             value: format!("\"{}\"", "x".repeat(600_000)),
         };
         let (name, operations) = ("inventory".into(), (0..2).map(put).collect());
-        let command = Command::Table { name, operations, once: None };
-        sim.ask(N0, Request::Command { place: PLACE, command }, 10 * SECOND).await;
-        require!(status(sim, N0).led.iter().any(|it| it.summary.rows >= 2), "no rows were written");
+        let command = Command::Table { name, operations, once };
+        let response = sim.ask(N0, Request::Command { place: PLACE, command }, 10 * SECOND).await;
+        let has_rows = status(sim, N0).led.iter().any(|it| it.summary.rows >= 2);
+        require!(has_rows, "the write was answered with {response:?}");
         let code = upload(sim).await;
         run_agent(sim, PLACE, &code, r#"["sleep", 0]"#).await;
         sim.sleep(90 * SECOND).await;
