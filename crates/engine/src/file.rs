@@ -4,7 +4,6 @@
 //! block is listed under its last key, by a [`Handle`] that has its checksum. The manifest has the root's handle, so
 //! a block from any other file or place is noticed. A very large value is a *lone* block: just its bytes.
 
-use std::cell::RefCell;
 use std::fs;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -12,25 +11,31 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use foldhash::HashSet;
 use foldhash::quality::FixedState;
+use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
-use zstd::bulk::Decompressor;
 
 use crate::block::{Block, take};
+use crate::codec::Codec;
 use crate::{Error, filter};
 
 const SCRUB_READ_BYTES: u64 = 1 << 20;
 const OPEN_FILES_MAX: usize = 384;
 const USUAL_BLOCK_BYTES: u64 = 8 << 10;
+/// The cache is searched for the blocks of deleted files once they may take this share of it.
+const STALE_DIVISOR: u64 = 8;
 
 /// The directory of the files, and what they share.
 pub struct Folder {
     pub path: PathBuf,
     /// By file and offset.
     blocks: Cache<(u64, u64), Arc<Block>, ByMemory, FixedState>,
+    /// The deleted files that may have blocks in the cache, and at most how large those are.
+    deleted: Mutex<(HashSet<u64>, u64)>,
     descriptors: Cache<u64, Arc<fs::File>>,
     next_id: AtomicU64,
     pub written_bytes: AtomicU64,
@@ -51,14 +56,16 @@ pub struct File {
     root: Block,
     folder: Arc<Folder>,
     is_listed: AtomicBool,
+    /// Of all the blocks that it has put in the cache.
+    cached_bytes: AtomicU64,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Handle {
     pub offset: u64,
     pub stored_bytes: usize,
-    /// Its size before compression, if it is compressed.
-    pub plain_bytes: Option<usize>,
+    /// With its size before compression.
+    pub codec: Option<(Codec, usize)>,
     pub checksum: [u8; 8],
     pub is_lone: bool,
     /// Of the file's keys and values, up to this block's last.
@@ -105,6 +112,7 @@ impl Folder {
                 FixedState::default(),
                 <_>::default(),
             ),
+            deleted: Mutex::default(),
             descriptors: Cache::new(OPEN_FILES_MAX),
             next_id: next_id.into(),
             written_bytes: AtomicU64::default(),
@@ -131,6 +139,16 @@ impl Folder {
         Ok(opened)
     }
 
+    fn note_deleted(&self, id: u64, cached_bytes: u64) {
+        let (ids, bytes) = &mut *self.deleted.lock();
+        ids.extend((cached_bytes > 0).then_some(id));
+        *bytes += cached_bytes;
+        if *bytes > self.blocks.capacity() / STALE_DIVISOR {
+            self.blocks.retain(|(file, _), _| !ids.contains(file));
+            (*ids, *bytes) = Default::default();
+        }
+    }
+
     fn damaged(&self, id: u64, how: &str) -> Error {
         Error::Damaged(format!("{} {how}", self.path_of(id).display()))
     }
@@ -139,7 +157,7 @@ impl Folder {
     fn fetch(&self, id: u64, at: &Handle, window: &mut Window) -> Result<Range<usize>, Error> {
         if at.offset < window.range.start || window.range.end < at.end() {
             window.range = at.offset..window.wanted_end.max(at.end());
-            window.bytes.resize((window.range.end - at.offset) as usize, 0);
+            window.bytes = vec![0; (window.range.end - at.offset) as usize];
             self.descriptor(id)?.read_exact_at(&mut window.bytes, at.offset)?;
         }
         let start = (at.offset - window.range.start) as usize;
@@ -149,14 +167,13 @@ impl Folder {
     }
 
     fn read(&self, id: u64, at: &Handle, window: &mut Window) -> Result<Vec<u8>, Error> {
-        thread_local!(static ZSTD: RefCell<Decompressor<'static>> = RefCell::default());
         let range = self.fetch(id, at, window)?;
-        match at.plain_bytes {
+        match at.codec {
             None if range.len() == window.bytes.len() => Ok(std::mem::take(window).bytes),
             None => Ok(window.bytes[range].to_vec()),
-            Some(bytes) => ZSTD
-                .with_borrow_mut(|zstd| zstd.decompress(&window.bytes[range], bytes))
-                .map_err(|_| self.damaged(id, "cannot be decompressed")),
+            Some((codec, bytes)) => codec
+                .decompress(&window.bytes[range], bytes)
+                .ok_or_else(|| self.damaged(id, "cannot be decompressed")),
         }
     }
 
@@ -172,7 +189,14 @@ pub fn checksum(stored: &[u8]) -> [u8; 8] {
 impl File {
     pub fn open(folder: &Arc<Folder>, id: u64, root_handle: Handle) -> Result<Arc<File>, Error> {
         let root = folder.read_block(id, &root_handle, &mut Window::default())?;
-        Ok(Arc::new(File { id, root_handle, root, folder: folder.clone(), is_listed: true.into() }))
+        Ok(Arc::new(File {
+            id,
+            root_handle,
+            root,
+            folder: folder.clone(),
+            is_listed: true.into(),
+            cached_bytes: 0.into(),
+        }))
     }
 
     pub fn id(&self) -> u64 {
@@ -252,6 +276,7 @@ impl File {
         window.wanted_end = window.wanted_end.min(self.disk_bytes());
         let block = Arc::new(self.folder.read_block(self.id, at, window)?);
         if caches {
+            self.cached_bytes.fetch_add(block.memory_bytes() as u64, Ordering::Relaxed);
             self.folder.blocks.insert((self.id, at.offset), block.clone());
         }
         Ok(block)
@@ -282,7 +307,7 @@ impl File {
 impl Drop for File {
     fn drop(&mut self) {
         if !*self.is_listed.get_mut() {
-            self.folder.blocks.retain(|(file, _), _| *file != self.id);
+            self.folder.note_deleted(self.id, *self.cached_bytes.get_mut());
             self.folder.descriptors.remove(&self.id);
             // What cannot be removed now is removed at the next start.
             let _ = fs::remove_file(self.folder.path_of(self.id));

@@ -18,8 +18,12 @@ const MEMORY_RESERVED_FRACTION: u64 = 3;
 const MEMORY_COPIES: u64 = 3;
 /// A stored byte may have an older copy, in the store or the log, that has yet to be deleted.
 const DISK_COPIES: u64 = 2;
-/// A node is behind once its unflushed changes would fill this many flushes.
-const FLUSHES_BEHIND_MAX: u64 = 3;
+/// Beyond this size, states count at what they take on the disk, but at half their size or more. A flush does not compress.
+const UNDISCOUNTED_BYTES: u64 = 1 << 30;
+/// A node is behind once its unflushed changes take this part of its memory, within these numbers of flushes. One that
+/// keeps up with a heavy load holds between two and three.
+const MEMORY_BEHIND_FRACTION: u64 = 10;
+const FLUSHES_BEHIND: [u64; 2] = [3, 8];
 /// Each byte that is on its way exists about six times, so only this part of the memory may be.
 const MEMORY_MOVING_FRACTION: u64 = 40;
 /// A letter is copied into a packet, into its destination's inputs, and into a record there.
@@ -59,8 +63,6 @@ pub struct Holdings {
     pub moving_bytes: u64,
     /// The part of `working_bytes` that is being sent from place to place.
     pub mail_bytes: u64,
-    /// What is held by launches which can go on only with more memory.
-    pub standstill_bytes: u64,
     /// The size of the programs in memory, and of their modules on the disk.
     pub code_bytes: u64,
     pub module_bytes: u64,
@@ -72,8 +74,6 @@ pub struct Account {
     pub memory: Option<Headroom>,
     /// See [`waypoint_place::Room::memory_beside_mail`].
     pub memory_beside_mail: Option<Headroom>,
-    /// See [`waypoint_place::Room::standstill_bytes`].
-    pub standstill_mib: u32,
     pub disk: Option<Headroom>,
     /// What the log could write now, with nothing set aside.
     pub free_disk_mib: Option<u32>,
@@ -97,13 +97,14 @@ impl Account {
             let slack_bytes = (it.usable_bytes / CRAMPED_FRACTION).min(CRAMPED_BYTES_MAX);
             it.free_bytes < held.unflushed_bytes + reserved_bytes + slack_bytes
         });
+        let [least, most] = FLUSHES_BEHIND.map(|count| count * settings.flush_bytes as u64);
+        let behind_bytes = settings.memory_bytes.unwrap_or(0) / MEMORY_BEHIND_FRACTION;
         // Nobody waits for flushes that have no room. The log will soon have none either.
-        let is_behind = held.unflushed_bytes > FLUSHES_BEHIND_MAX * settings.flush_bytes as u64
+        let is_behind = held.unflushed_bytes > behind_bytes.clamp(least, most)
             && disk.is_none_or(|it| it.free_bytes > held.unflushed_bytes);
         let moves_much = |all| held.moving_bytes > all / MEMORY_MOVING_FRACTION;
         Account {
             memory: memory_beside(0),
-            standstill_mib: (held.standstill_bytes.min(held.working_bytes) >> 20) as u32,
             memory_beside_mail: memory_beside(MAIL_COPIES * held.mail_bytes),
             free_disk_mib: disk.map(|it| u32::try_from(it.free_bytes >> 20).unwrap_or(u32::MAX)),
             is_disk_cramped,
@@ -111,7 +112,14 @@ impl Account {
             is_busy: is_behind || settings.memory_bytes.is_some_and(moves_much),
             disk: disk.map(|it| {
                 let whole_bytes = (it.usable_bytes - reserved_bytes) / DISK_COPIES;
-                Headroom::new(whole_bytes, held.state_bytes + held.module_bytes)
+                let taken_bytes = it.usable_bytes.saturating_sub(it.free_bytes)
+                    + held.unflushed_bytes
+                    + held.working_bytes;
+                let saved_bytes = held
+                    .state_bytes
+                    .saturating_sub(taken_bytes)
+                    .min(held.state_bytes.saturating_sub(UNDISCOUNTED_BYTES) / 2);
+                Headroom::new(whole_bytes, held.state_bytes - saved_bytes + held.module_bytes)
             }),
         }
     }
@@ -172,6 +180,19 @@ mod tests {
             account.memory_beside_mail.unwrap().free_mib
         };
         assert!(free_mib(0) > 200 && free_mib(384 << 20) < 0);
+    }
+
+    #[test]
+    fn large_states_that_compress_count_for_less_but_for_at_least_half() {
+        let used_gib = |state_gib: u64, taken_gib: u64| {
+            let disk = DiskSpace { free_bytes: (100 - taken_gib) << 30, usable_bytes: 100 << 30 };
+            let held = Holdings { state_bytes: state_gib << 30, ..Holdings::default() };
+            -account(held, Some(disk)).disk.unwrap().free_bytes(32) >> 30
+        };
+        assert_eq!(
+            [used_gib(21, 30), used_gib(21, 15), used_gib(21, 1), used_gib(1, 0)],
+            [21, 15, 11, 1]
+        );
     }
 
     #[test]
