@@ -40,7 +40,9 @@
 //! - `replica/`: One replica: elections, replication, snapshots, checkpoints and the lazy follower. It takes inputs and
 //!   a read-only *view* of its node, and returns outputs (`replica/interface.rs`). Only `replica/raft.rs` uses the
 //!   `raft` crate.
-//! - `scheduler.rs`, `timers.rs`, `permits.rs`: Queues each replica's inputs, and divides the replicas that have work
+//! - `replica/standby.rs`, `node/standby.rs`: What a replica skips while nothing is wrong, and how the node stores and
+//!   acknowledges appends for a follower that is not running.
+//! - `scheduler/`, `timers.rs`, `permits.rs`: Queues each replica's inputs, and divides the replicas that have work
 //!   among the threads. A replica needs a *permit* for costly work, such as a snapshot, so that only a few do it at
 //!   once.
 //! - `flush/`, `node/flushes.rs`: Writing many replicas' changes to the host's store at once, and joining that store
@@ -50,7 +52,7 @@
 //! - `provenance.rs`, `halt.rs`, `disk/watermark.rs`, `node/losses.rs`, `node/founding.rs`: Telling an emptied disk
 //!   from a new one, and one history of a group from another. If a quorum of its disks have lost data, the group
 //!   *halts* in recovery.
-//! - `bookmark.rs`: How a process that has restarted can know that its disk has lost nothing.
+//! - `bookmark.rs`, `node/lineage.rs`: How a process that has restarted can know that its disk has lost nothing.
 //! - `topology.rs`: The cluster map and the removals, as this node knows them.
 //! - `writer.rs`, `disk.rs`, `job.rs`: The batch of writes for all groups, and the messages that wait for its sync;
 //!   what is stored; work for other threads.

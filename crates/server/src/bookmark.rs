@@ -6,6 +6,8 @@
 //!
 //! - the process that wrote it is also the last that wrote the watermark, and
 //! - that process ran a moment ago. An idle node renews its bookmark every second.
+//!
+//! If the node has run on another machine within that moment, its neighbours notice (`node/src/node/lineage.rs`).
 
 use std::fs::{self, DirBuilder, File, Metadata};
 use std::io;
