@@ -13,7 +13,7 @@ OUTPUT_OF_TEST = re.compile(
 PANIC = re.compile(
     r"(?ms)^thread '[^\n]* (panicked at .*?)(?=^stack backtrace:|^note: run with|\Z)"
 )
-NOISE = re.compile(r"\s*$|test .* \.\.\. (ok|ignored.*)$")
+NOISE = re.compile(r"\s*$|test .* \.\.\. (ok|ignored.*)$|\S+ \(\d+ s\) holds")
 
 
 def excerpt(log: str) -> list[str]:

@@ -77,7 +77,7 @@ class KnownLimits(Episodes):
         """Every node restarts while agents sleep, and one comes back with its clock a day ahead."""
         # Each is a batch of its own, because only the end of a reading shows how long a sleep took.
         readers = [
-            self.waves.solo_wave(f"s{place[6:]}", [[[place, 25, "t", 0]]])
+            self.waves.solo_wave(f"sleeper{place[6:]}", [[[place, 25, "t", 0]]])
             for place in self.places.lasting
         ]
         time.sleep(2)
