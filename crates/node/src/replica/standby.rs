@@ -89,6 +89,7 @@ impl Input {
             | Input::Verdict { .. }
             | Input::Synced(_)
             | Input::Stepped(_)
+            | Input::Throttle(..)
             | Input::Stored(_)
             | Input::Acknowledged { .. } => true,
             _ => false,
