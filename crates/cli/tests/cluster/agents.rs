@@ -16,6 +16,11 @@ fn each_agent_prints_what_the_reference_says() {
     let programs: Vec<_> = paths.filter(|path| text(path).ends_with(".py")).collect();
     assert!(!programs.is_empty());
     for path in programs {
+        // The folder's order differs between machines, so no program may see another's rows.
+        for table in ["inventory", "manifests"] {
+            cluster.run(&["table", "drop", table, "--force"], "").succeeds();
+            cluster.run(&["table", "create", table], "").succeeds();
+        }
         let run = cluster.run(&["run", text(&path)], "");
         let expected = std::fs::read_to_string(path.with_extension("out")).unwrap();
         assert_eq!(run.stdout, expected, "{}\n{}", path.display(), run.stderr);
