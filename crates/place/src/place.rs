@@ -112,7 +112,7 @@ impl Place {
     }
 
     /// A throttled owner's agents begin no step here. A new leader throttles nobody.
-    pub fn set_throttled(&mut self, owner: crate::Tenant, is_throttled: bool) {
+    pub fn set_throttled(&mut self, owner: crate::common::tenant::Tenant, is_throttled: bool) {
         self.leader.iter_mut().for_each(|leader| leader.set_throttled(owner, is_throttled));
     }
 
