@@ -29,6 +29,7 @@ fn records_of(world: &World, at: PlaceId) -> Vec<Bytes> {
 #[test]
 fn the_state_is_the_same_however_the_records_are_divided() {
     let mut world = World::new();
+    world.set_capacity(B, 3);
     world.launch(Limits::default(), CROWD);
     assert_eq!(result(&world.finish()), json!(13));
     for at in [HOME, A, B] {
