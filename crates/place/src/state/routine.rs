@@ -107,3 +107,73 @@ impl State {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use waypoint_machine::{ProgramHash, RefusalReason};
+
+    use super::*;
+    use crate::agent::launch::{NewLaunch, Terms};
+    use crate::agent::resident::{Boundary, Form, Resident, Wait};
+    use crate::common::version::Options;
+    use crate::ids::{AgentId, Era, LaunchKey};
+
+    fn departure(random: &mut fastrand::Rng) -> Resident {
+        let terms = Terms {
+            launch: LaunchKey { batch: random.u8(..).to_string().into(), id: "id".into() },
+            home: PlaceId(1),
+            program: ProgramHash([0; 32]),
+            limits: Default::default(),
+            tables: None,
+            tracing: Default::default(),
+            on_failure: Default::default(),
+            options: Options,
+        };
+        let mut resident = Resident::first_of(NewLaunch::new(terms.into(), "[]".into()));
+        resident.boundaries[0].agent = AgentId(random.u128(..2));
+        let traveller = (random.u8(..20) == 0).then(|| Bytes::from("part"));
+        resident.boundaries.extend(traveller.iter().map(|_| Boundary::new(AgentId(7), false)));
+        resident.form = Form::Image(vec![random.u8(..); random.usize(1..99)].into());
+        resident.wait = Wait::Hop { to: PlaceId(random.u32(1..4)), traveller };
+        resident
+    }
+
+    fn next_change(state: &State, random: &mut fastrand::Rng) -> Change {
+        let in_doubt = random.choice(Vec::from_iter(state.hops_in_doubt()));
+        let full = Verdict::Refused(RefusalReason::Full);
+        match (random.u8(..100), in_doubt) {
+            (0, _) if state.loss_recovery.era == Era(0) => {
+                Change::Fence(vec![(PlaceId(3), Era(1))])
+            }
+            (..15, _) => Change::Clock(Timestamp(state.clock.0 + 1)),
+            (..20, Some((to, sequence))) => Change::Settle { to, sequence, verdict: full },
+            (..55, Some((to, sequence))) => {
+                Change::Settle { to, sequence, verdict: Verdict::Accepted }
+            }
+            _ => Change::Put { id: state.residents.next_id, resident: departure(random).into() },
+        }
+    }
+
+    #[test]
+    fn a_run_of_records_does_what_its_changes_do_one_by_one() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..100 {
+            let mut leader = State::new(PlaceId(0), 1000, &[]);
+            let mut follower = leader.clone();
+            for _ in 0..5 {
+                let run = Vec::from_iter((0..random.u8(..40)).map(|_| {
+                    let mut change = next_change(&leader, &mut random);
+                    let mut writer = stored::Writer::default();
+                    writer.push(&mut change);
+                    let record = writer.finish(leader.version, &[], [&change].into_iter());
+                    leader.apply(change, &mut Vec::new());
+                    record
+                }));
+                follower.take_tally();
+                follower.apply_records(&run).unwrap();
+                assert_eq!(follower, leader);
+                assert_eq!(follower.size_bytes(), leader.size_bytes());
+            }
+        }
+    }
+}
