@@ -2,6 +2,7 @@
 
 /// The state, apart from all that has keys of its own.
 pub const HEADER: &[u8] = &[0];
+pub const AFTER_HEADER: &[u8] = &[1];
 /// `length of the table's name | that name | the row's key`, with the row's JSON.
 const ROW: u8 = 1;
 
@@ -42,6 +43,21 @@ pub enum Kind {
     Sender = 47,
     /// By list, cause and id.
     HeldLaunch = 48,
+    /// By the launch's number and the agent. See `home/parts.rs`.
+    Member = 64,
+    Machine = 65,
+    /// By the launch's number, the receiver and the position.
+    Message = 66,
+    Call = 67,
+    /// By the launch's number and the position.
+    Failure = 68,
+    Output = 69,
+    /// By the launch's number.
+    Arguments = 70,
+    /// By the call's id.
+    OutsideCall = 71,
+    /// By owner and resident.
+    Swapped = 72,
 }
 
 /// What the keys of one collection begin with.

@@ -25,6 +25,9 @@ const LONG_SERIES_MAX: usize = 8;
 const SERIES_STEPS_MAX: usize = 32;
 /// The images of a series' steps, besides the last.
 const SERIES_BYTES_MAX: usize = 1 << 20;
+/// The node learns of paused machines only after a turn, in which dozens may pause. So a place keeps few large ones.
+const LARGE_MACHINE_BYTES_MIN: usize = 1 << 20;
+const LARGE_MACHINES_BYTES_MAX: usize = 8 << 20;
 /// A step that has been overtaken this often gets a lock that does not lapse.
 const OVERTAKINGS_MAX: u8 = 2;
 
@@ -133,7 +136,9 @@ impl Leader {
         let (id, tenant) = (step.id, Tenant::of(&step.resident.terms.launch));
         let retry = self.scheduler.retries.get_mut(&id).expect("it has been attempted");
         retry.is_long |= !tier.is_inline() || !step.is_paused();
-        let mut is_kept = step.is_paused() && context.has_room_for_paused_steps;
+        let is_one_too_many = step.paused_bytes() > LARGE_MACHINE_BYTES_MIN
+            && self.scheduler.workers.paused_bytes > LARGE_MACHINES_BYTES_MAX;
+        let mut is_kept = step.is_paused() && context.has_room_for_paused_steps && !is_one_too_many;
         let own_rows = self.scheduler.habits.rewrites(tenant).then_some(&step.reads.first_scan);
         if !retry.contested.is_empty() {
             let lane = self.scheduler.lanes.open(context.now, tenant, &retry.contested);
