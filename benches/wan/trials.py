@@ -7,6 +7,8 @@ Each trial has a new cluster, with its data in memory. The client has a thirteen
     4KiB, 64KiB, 4MB   hop times on idle links, against the floor
     beside             4 KiB hops, while three agents of 4 MB tour the same depots
     slow               the same, with one host on 10 Mbit/s
+    region             the same, with a whole region on 10 Mbit/s
+    cut                launches and hops in two regions, while the third is cut off
     idle               how often nodes with no work take each other for dead
     mix                the mix of sizes, flat out. With four cores or fewer, give it --rate 25 or less
 """
@@ -26,6 +28,7 @@ from typing import Any
 
 WAYPOINT = os.environ.get("WAYPOINT", "waypoint")
 SECONDS = int(os.environ.get("TRIAL_SECONDS", "60"))
+MORE = os.environ.get("NIGHT_OPTIONS", "")
 PAYLOAD = 1448 / 1500
 OVERHEAD = 1536  # An agent's route, findings and frames.
 HEAVY = """
@@ -135,7 +138,7 @@ class Night:
         print(f"night {options}")
         self.out, self.errors = tempfile.TemporaryFile("w+"), tempfile.TemporaryFile("w+")  # noqa: SIM115
         self.process = subprocess.Popen(
-            [WAYPOINT, *f"night --json --seed 1 --skew 0 {options}".split()],
+            [WAYPOINT, *f"night --json --seed 1 --skew 0 {options} {MORE}".split()],
             stdout=self.out,
             stderr=self.errors,
         )
@@ -257,6 +260,29 @@ def mix(cluster: Cluster, options: str) -> Any:
 def slow(cluster: Cluster) -> None:
     output("wan", "set", "east1", "--rate", 10)
     beside(cluster)
+    print_slow_nodes()
+
+
+def region(cluster: Cluster) -> None:
+    output("wan", "set", "north", "--rate", 10)
+    beside(cluster)
+    print_slow_nodes()
+
+
+def print_slow_nodes() -> None:
+    nodes = json.loads(output(WAYPOINT, "status", "--json"))["nodes"]
+    print("  status calls these slow:", [node["name"] for node in nodes if node.get("slow")])
+    print("  Mbit/s:", [round(node.get("link_bytes_per_second", 0) / 125e3) for node in nodes])
+
+
+def cut(cluster: Cluster) -> None:
+    options = f"--state 4KiB --rate 400 --seconds {SECONDS + 10} --only east,west"
+    night = Night(cluster, options)
+    time.sleep(8)
+    output("wan", "cut", "north")
+    time.sleep(SECONDS)
+    output("wan", "heal", "north")
+    print("  launches waited:", night.finish()["launch_wait"])
 
 
 def idle(cluster: Cluster) -> None:
@@ -273,6 +299,8 @@ TRIALS: dict[str, Callable[[Cluster], object]] = {
     "4MB": lambda cluster: Night(cluster, "--state 4MB --rate 1 --agents 3").finish(),
     "beside": beside,
     "slow": slow,
+    "region": region,
+    "cut": cut,
     "idle": idle,
     "mix": lambda cluster: mix(
         cluster, f"--in-flight {round(30.72 * network()['settings']['rate'])}"

@@ -44,6 +44,12 @@ pub struct NodeStatus {
     /// The nodes that are up and share a place with it, and to which it has no link that works.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cut_off_from: Vec<String>,
+    /// It is up, but its link or its disk is far slower than its neighbours'. They lead its places if they can.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub slow: bool,
+    /// The best rate that its link has lately reached, if large agents have crossed it over a wide area.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub link_bytes_per_second: Option<u64>,
     /// It runs, but takes no part in the cluster until its disk has room.
     pub disk_full: bool,
     /// Its disk is too small for what its places hold, and may soon be full.

@@ -136,6 +136,7 @@ pub use metrics::{
     Counters, Histogram, HistoryPage, LedPlace, NodeMetrics, PlaceMetrics, STEP, STEPS_KEPT,
     Status, Tally, Unreachable,
 };
+pub use net::FAR_ROUND_TRIP_MIN;
 pub use node::Node;
 pub use now::Now;
 pub use packet::{Incarnation, Lane, MalformedPacket, PROTOCOL_VERSION, Packet};

@@ -23,6 +23,13 @@ const HEADER_BYTES: usize = 24;
 /// The largest slowdown that a node applies, or believes of a neighbour.
 pub const SLOWDOWN_MAX: u8 = 16;
 
+/// More than fits in a jumbo frame, even if it is compressed.
+pub static PADDING: std::sync::LazyLock<[u8; 10_000]> = std::sync::LazyLock::new(|| {
+    let mut noise = [0; _];
+    blake3::Hasher::new().finalize_xof().fill(&mut noise);
+    noise
+});
+
 /// One of the three channels between two nodes. A lane delivers packets in order but may lose some, and
 /// there is no order between lanes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -158,6 +165,10 @@ pub struct LoadReport {
     /// The node's slow score, minus the neutral 100%. `load` has already been multiplied by the score.
     pub slow_score_percent: i16,
     pub commit_time_ms: u16,
+    /// See `health/link.rs`.
+    pub link_kib_per_second: u32,
+    /// Whether the node is so slow that it should lead nothing.
+    pub is_too_slow: bool,
     pub cores: u16,
 }
 

@@ -41,6 +41,8 @@ pub struct NodeState {
     pub receiving_at: [Option<Moment>; Lane::ALL.len()],
     /// Whether it is across a wide area, where a large packet takes long.
     pub is_far: bool,
+    /// Whether it says that it is too slow to lead.
+    pub is_too_slow: bool,
 }
 
 impl Topology {

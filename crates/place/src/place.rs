@@ -242,8 +242,11 @@ impl Place {
 
     /// A summary of the committed state.
     pub fn place_summary(&self, now: Moment) -> PlaceSummary {
-        let oldest_doubt = self.leader.as_ref().and_then(|leader| leader.oldest_doubt(now));
-        PlaceSummary::of(&self.committed.to_current(), oldest_doubt)
+        PlaceSummary::of(&self.committed.to_current(), self.oldest_doubt(now))
+    }
+
+    pub fn oldest_doubt(&self, now: Moment) -> Option<crate::inspect::place_summary::OldestDoubt> {
+        self.leader.as_ref()?.oldest_doubt(now)
     }
 
     /// A summary for display only. A leader's summary includes changes that are not committed yet.

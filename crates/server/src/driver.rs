@@ -268,6 +268,9 @@ impl Driver {
             Input::Transport(Event::RoundTrip(peer, time)) => {
                 self.node.handle_round_trip(peer, time)
             }
+            Input::Transport(Event::Transferred(peer, bytes, taken)) => {
+                self.node.handle_transfer(now, peer, bytes, taken)
+            }
             Input::Transport(Event::Arriving(peer, lane)) => {
                 self.node.handle_arriving(now, peer, lane)
             }

@@ -28,7 +28,10 @@ impl Pings {
             Event::Packets { from, packets, .. } => {
                 matches!(&packets[..], [packet] if self.is_repeated(*from, packet))
             }
-            Event::Arriving(..) | Event::Refused(_) | Event::RoundTrip(..) => false,
+            Event::Arriving(..)
+            | Event::Refused(_)
+            | Event::RoundTrip(..)
+            | Event::Transferred(..) => false,
             // The peer's next ping will show that it is alive after all, so that ping must wake the
             // node.
             Event::Unreachable(peer) => {

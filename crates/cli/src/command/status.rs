@@ -184,6 +184,7 @@ fn state(node: &NodeStatus) -> String {
         _ if node.stopping => "stopping".to_owned(),
         (false, _) => "down".to_owned(),
         (true, Some(replicas @ 1..)) => format!("recovering {replicas}"),
+        (true, _) if node.slow => "slow".to_owned(),
         (true, _) => "up".to_owned(),
     }
 }

@@ -162,6 +162,8 @@ impl Balancer {
             slow_score_percent: (self.health.slow_score_percent - EVEN_PERCENT) as i16,
             cores: 0,
             commit_time_ms: commit_time_ms.try_into().unwrap_or(u16::MAX),
+            link_kib_per_second: self.health.link_kib_per_second,
+            is_too_slow: self.health.is_too_slow,
         }
     }
 
@@ -172,12 +174,15 @@ impl Balancer {
         settings: &Settings,
     ) -> Evidence {
         let times = load_reports.values().map(|it| Duration::from_millis(it.commit_time_ms.into()));
+        let links = load_reports.values().map(|it| it.link_kib_per_second);
         let total: Load = load_reports.values().map(|it| Load::from(it.load)).sum();
         let mean = total / load_reports.len().max(1) as u64;
         Evidence {
             has_queue: self.queue >= settings.busy_agents,
             is_lightly_loaded: self.meter.load < (settings.busy_load / 4).max(mean * 3 / 4),
             neighbours_commit_times: times.collect(),
+            fastest_link_kib_per_second: links.max().unwrap_or(0),
+            is_transferring: false,
         }
     }
 

@@ -6,11 +6,15 @@
 //! commit times. Neighbours are all in the same region, so these times should be alike, and one that is
 //! far above the median is *slow*.
 //!
+//! A node is *too slow* to lead, however little it has to do, if every one of its commits is slow for some seconds, or if its link
+//! is (`link.rs`).
+//!
 //! Two conditions need no comparison: a disk that has hung (`disk.rs`), and a lack of CPU (`cpu.rs`).
 
 mod cpu;
 mod disk;
 mod latency;
+mod link;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -31,6 +35,10 @@ const GROWTH_DIVISOR: u64 = 4;
 const FADING_DIVISOR: u64 = 100;
 /// The commit time is forgotten after this many rounds without a commit.
 const IDLE_ROUNDS_MAX: u32 = 12;
+/// A node is too slow after this many rounds that had commits, and only slow ones.
+const SLOW_ROUNDS_MIN: u32 = 12;
+/// It gets another chance after this many rounds without a commit.
+const TOO_SLOW_FOR_ROUNDS: u32 = 40;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Status {
@@ -52,28 +60,43 @@ pub struct Assessment {
     pub slow_score_percent: u64,
     /// Zero if the node has lately committed nothing.
     pub commit_time: Duration,
+    pub link_kib_per_second: u32,
+    pub is_too_slow: bool,
 }
 
 impl Default for Assessment {
     fn default() -> Assessment {
-        let (status, commit_time) = Default::default();
-        Assessment { status, slow_score_percent: EVEN_PERCENT, commit_time }
+        let (status, commit_time, link_kib_per_second, is_too_slow) = Default::default();
+        Assessment {
+            status,
+            slow_score_percent: EVEN_PERCENT,
+            commit_time,
+            link_kib_per_second,
+            is_too_slow,
+        }
     }
 }
 
 /// What the rest of the node knows at the end of a balancing round.
+#[derive(Default)]
 pub struct Evidence {
     pub has_queue: bool,
     /// Whether the node's load is low, or clearly below its neighbours'.
     pub is_lightly_loaded: bool,
     pub neighbours_commit_times: Vec<Duration>,
+    pub fastest_link_kib_per_second: u32,
+    /// Whether a large packet is crossing the node's link, whose queue then delays every commit.
+    pub is_transferring: bool,
 }
 
 #[derive(Default)]
 pub struct Health {
     pub cpu: CpuWatch,
     pub disk: DiskWatch,
+    pub link: link::LinkSpeed,
     commits: Latency,
+    quickest_commit_of_round: Option<Duration>,
+    slow_rounds: u32,
     idle_rounds: u32,
     acknowledgements: BTreeMap<NodeId, Latency>,
     followers: Arc<FollowerLatencies>,
@@ -91,6 +114,8 @@ impl Health {
 
     pub fn note_commit(&mut self, taken: Duration) {
         self.commits.note(taken);
+        let quickest = self.quickest_commit_of_round.get_or_insert(taken);
+        *quickest = taken.min(*quickest);
         self.idle_rounds = 0;
     }
 
@@ -111,7 +136,18 @@ impl Health {
             self.commits = Latency::default();
         }
         let commit_time = self.commits.end_round();
-        let is_slow = is_slow(commit_time, median(evidence.neighbours_commit_times));
+        let usual = median(evidence.neighbours_commit_times);
+        let has_excuse =
+            evidence.has_queue || !evidence.is_lightly_loaded || evidence.is_transferring;
+        self.slow_rounds = match self.quickest_commit_of_round.take() {
+            Some(time) if is_slow(time, usual) && !has_excuse => self.slow_rounds.saturating_add(1),
+            None if self.idle_rounds < TOO_SLOW_FOR_ROUNDS => self.slow_rounds,
+            _ => 0,
+        };
+        let is_too_slow = self.slow_rounds >= SLOW_ROUNDS_MIN
+            || self.link.is_slow_beside(evidence.fastest_link_kib_per_second);
+        let (is_slow, link_kib_per_second) =
+            (is_slow(commit_time, usual), self.link.kib_per_second());
         // An overloaded node commits slowly too.
         let status = match (is_slow && evidence.is_lightly_loaded, evidence.has_queue) {
             (true, _) => Status::Slow,
@@ -123,7 +159,13 @@ impl Health {
             true => (score + score / GROWTH_DIVISOR).min(SLOW_SCORE_PERCENT_MAX),
             false => (score - score / FADING_DIVISOR).max(EVEN_PERCENT),
         };
-        self.assessment = Assessment { status, slow_score_percent, commit_time };
+        self.assessment = Assessment {
+            status,
+            slow_score_percent,
+            commit_time,
+            link_kib_per_second,
+            is_too_slow,
+        };
         self.assessment
     }
 }
@@ -149,7 +191,12 @@ mod tests {
                 health.note_commit(Duration::from_millis(own_ms));
             }
             let neighbours_commit_times = others_ms.map(Duration::from_millis).into();
-            health.end_round(Evidence { has_queue, is_lightly_loaded, neighbours_commit_times });
+            health.end_round(Evidence {
+                has_queue,
+                is_lightly_loaded,
+                neighbours_commit_times,
+                ..Evidence::default()
+            });
         }
         health.assessment()
     }

@@ -24,6 +24,12 @@ pub struct Status {
     pub readmitting: u64,
     /// The neighbours that it takes for dead.
     pub unreachable: Vec<NodeId>,
+    /// Whether its link or its commits are too slow for it to lead.
+    pub is_too_slow: bool,
+    /// The distant neighbours whose acknowledgements take far longer than the others'.
+    pub slow_followers: Vec<NodeId>,
+    /// The best that its link has lately done with a large packet, or zero.
+    pub link_kib_per_second: u32,
     /// The groups that the node leads, including the metadata group. If two nodes claim the same group,
     /// the one with the higher term is right.
     pub led: Vec<LedPlace>,

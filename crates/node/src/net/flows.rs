@@ -16,11 +16,16 @@ use crate::packet::{Item, Lane};
 
 /// A link counts as moving for this long after the last sign of it.
 const MOVING_FOR: Duration = Duration::from_secs(2);
-const FAR_ROUND_TRIP_MIN: Duration = Duration::from_millis(5);
+/// A peer is far away if no round trip to it has been shorter than this.
+pub const FAR_ROUND_TRIP_MIN: Duration = Duration::from_millis(5);
 const MARK_INTERVAL: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
-pub struct Flows(NodeTable<Flow>);
+pub struct Flows {
+    by_peer: NodeTable<Flow>,
+    /// The latest of their `moved_at`.
+    moved_at: Option<Moment>,
+}
 
 #[derive(Default)]
 struct Flow {
@@ -35,22 +40,23 @@ struct Flow {
 
 impl Flows {
     pub fn grow_to(&mut self, nodes: usize) {
-        self.0.grow_to(nodes);
+        self.by_peer.grow_to(nodes);
     }
 
     pub fn note_arriving(&mut self, now: Moment, from: NodeId) {
-        self.0.get_or_default(from).into_iter().for_each(|flow| flow.moved_at = Some(now));
+        self.moved_at = Some(now);
+        self.by_peer.get_or_default(from).into_iter().for_each(|flow| flow.moved_at = Some(now));
     }
 
     pub fn note_round_trip(&mut self, peer: NodeId, time: Duration) {
-        if let Some(flow) = self.0.get_or_default(peer) {
+        if let Some(flow) = self.by_peer.get_or_default(peer) {
             flow.round_trip = Some(flow.round_trip.map_or(time, |shortest| shortest.min(time)));
         }
     }
 
     /// It is zero until the host has reported one.
     pub fn round_trip(&self, peer: NodeId) -> Duration {
-        self.0.get(peer).and_then(|flow| flow.round_trip).unwrap_or_default()
+        self.by_peer.get(peer).and_then(|flow| flow.round_trip).unwrap_or_default()
     }
 
     pub fn is_far(&self, peer: NodeId) -> bool {
@@ -58,32 +64,37 @@ impl Flows {
     }
 
     pub fn note_receiving(&mut self, now: Moment, peer: NodeId, lane: Lane) {
-        if let Some(flow) = self.0.get_or_default(peer) {
+        self.moved_at = Some(now);
+        if let Some(flow) = self.by_peer.get_or_default(peer) {
             (flow.moved_at, flow.receiving_at[lane as usize]) = (Some(now), Some(now));
         }
     }
 
     /// By lane: when the peer last said that bytes from this node were still arriving.
     pub fn receiving_at(&self, peer: NodeId) -> [Option<Moment>; Lane::ALL.len()] {
-        self.0.get(peer).map(|flow| flow.receiving_at).unwrap_or_default()
+        self.by_peer.get(peer).map(|flow| flow.receiving_at).unwrap_or_default()
     }
 
     pub fn handle_echo(&mut self, now: Moment, from: NodeId, sent_at: Moment, lane: Lane) {
-        if let Some(flow) = self.0.get_mut(from).filter(|_| sent_at <= now) {
+        if let Some(flow) = self.by_peer.get_mut(from).filter(|_| sent_at <= now) {
             flow.flushed[lane as usize] = flow.flushed[lane as usize].max(sent_at);
         }
     }
 
     pub fn is_moving(&self, now: Moment, peer: NodeId) -> bool {
-        let moved_at = self.0.get(peer).and_then(|flow| flow.moved_at);
+        let moved_at = self.by_peer.get(peer).and_then(|flow| flow.moved_at);
         moved_at.is_some_and(|at| now.since(at) < MOVING_FOR)
+    }
+
+    pub fn is_any_moving(&self, now: Moment) -> bool {
+        self.moved_at.is_some_and(|at| now.since(at) < MOVING_FOR)
     }
 
     /// `None` unless an item that was sent at that time, or the answer to it, may still be on its way.
     /// Otherwise returns the marks that must now be sent to find out.
     pub fn check(&mut self, now: Moment, peer: NodeId, sent_at: Moment) -> Option<Vec<Item>> {
         let (is_moving, lanes) = (self.is_moving(now, peer), [Lane::Normal, Lane::Bulk]);
-        let flow = self.0.get_mut(peer).filter(|_| is_moving)?;
+        let flow = self.by_peer.get_mut(peer).filter(|_| is_moving)?;
         if lanes.iter().all(|lane| flow.flushed[*lane as usize] > sent_at) {
             return None;
         }

@@ -16,5 +16,6 @@ mod router;
 mod table;
 mod window;
 
+pub use self::flows::FAR_ROUND_TRIP_MIN;
 pub use self::peers::{News, Peers};
 pub use self::router::Router;

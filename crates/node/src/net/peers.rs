@@ -206,6 +206,7 @@ impl Peers {
             is_disk_hung: self.is_disk_hung,
             receiving_at: Default::default(),
             is_far: false,
+            is_too_slow: self.load_report.is_too_slow,
         };
         let state_of = |id, neighbour: &Neighbour| NodeState {
             alive_since: neighbour.confirmed_at.is_some().then_some(neighbour.alive_since),
@@ -216,6 +217,7 @@ impl Peers {
             is_disk_hung: neighbour.is_disk_hung,
             receiving_at: self.flows.receiving_at(id),
             is_far: self.flows.is_far(id),
+            is_too_slow: neighbour.load_report.is_too_slow,
         };
         let neighbours =
             self.neighbours().filter_map(|id| Some((id, state_of(id, self.neighbours.get(id)?))));

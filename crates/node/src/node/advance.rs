@@ -149,12 +149,19 @@ impl Node {
         }
         let (mut load_reports, cores) = (self.peers.load_reports(), self.settings.cores);
         load_reports.values_mut().for_each(|it| it.scale_to(cores));
-        let evidence = self.balancer.evidence(&load_reports, &self.settings);
+        // Only the neighbours in this region could lead the node's places.
+        let (map, mut rivals) = (&self.topology.map, load_reports.clone());
+        rivals.retain(|node, _| map.region_of_node(*node) == map.region_of_node(self.me));
+        let mut evidence = self.balancer.evidence(&rivals, &self.settings);
+        evidence.is_transferring = self.peers.flows.is_any_moving(now);
+        self.health.link.forget_old(now);
         self.balancer.health = self.health.end_round(evidence);
         self.note_strain(&leads, length);
-        // A node that is short of disk refuses arrivals, so it transfers every leadership that it can.
+        // A node that is short of disk refuses arrivals, so it transfers every leadership that it can. So does one that is too slow.
         let (unwanted, leads): (Vec<Lead>, _) = leads.into_iter().partition(|lead| {
-            self.room != Room::Plenty || view.outgrown_node(lead.group.place()) == Some(view.me)
+            self.room != Room::Plenty
+                || self.balancer.health.is_too_slow
+                || view.outgrown_node(lead.group.place()) == Some(view.me)
         });
         let mut moves = match self.room {
             Room::Plenty => self.balancer.plan(leads, &load_reports, &self.settings),

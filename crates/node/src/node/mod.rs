@@ -500,6 +500,11 @@ impl Node {
             halted: self.halted_replicas().collect(),
             readmitting: self.scheduler.readmitting() as u64,
             unreachable: self.peers.neighbours().filter(|it| !self.peers.is_alive(*it)).collect(),
+            is_too_slow: self.health.assessment().is_too_slow,
+            slow_followers: (self.peers.neighbours())
+                .filter(|it| self.peers.flows.is_far(*it) && self.health.followers().is_slow(*it))
+                .collect(),
+            link_kib_per_second: self.health.link.kib_per_second(),
             led: led.filter_map(|id| self.scheduler.lock(*id)?.led_place()).collect(),
             counters: self.counters,
             programs: self.code.programs().len() as u64,

@@ -119,6 +119,17 @@ impl Node {
         self.peers.flows.note_round_trip(peer, time);
     }
 
+    /// Reports that a large packet to or from the peer took so long, while the node's link carried so many bytes that way.
+    pub fn handle_transfer(
+        &mut self,
+        now: Now,
+        peer: NodeId,
+        bytes: u64,
+        taken: std::time::Duration,
+    ) {
+        self.health.link.note_transfer(now.moment, peer, bytes, taken);
+    }
+
     /// A connection to the peer broke, or could not be made.
     pub fn handle_unreachable(&mut self, now: Now, peer: NodeId) {
         self.note_input(now);

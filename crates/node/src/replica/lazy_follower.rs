@@ -5,8 +5,8 @@
 //! other follower is *lazy*. The leader sends it each entry a moment later, on a periodic *tick*. By
 //! then the entry is committed and most of its agents have left the place, so their images can be
 //! elided (left out). To Raft, the lazy follower is just a follower that lags, so safety is unaffected.
-//! An agent that stays at the place gets its third copy within [`TICKS_MAX`] ticks, or [`FAR_TICKS_MAX`] more if it is large and the
-//! lazy follower is far away.
+//! An agent that stays at the place gets its third copy within [`TICKS_MAX`] ticks. Over a wide area agents take longer
+//! to leave, and a third copy would slow them further. So there an entry also waits for hops that are as old as it is.
 //!
 //! The cost is that a commit waits for one chosen follower instead of the faster of two. The followers
 //! therefore swap roles if the partner is much slower than partners usually are, or consistently slower
@@ -23,12 +23,13 @@ use super::interface::{Event, OutputQueue};
 use super::raft::{Flow, Raft};
 use super::view::View;
 use crate::health::Stopwatch;
+use crate::packet::Lane;
 
 /// The most ticks that an entry waits for its agents to leave. The lazy follower has the same time to
 /// acknowledge an entry.
 const TICKS_MAX: usize = 4;
-/// A large agent takes long to leave over a wide area, so there its entry waits up to this many ticks more.
-const FAR_TICKS_MAX: usize = 64;
+/// The same, if the lazy follower is far away.
+const FAR_TICKS_MAX: usize = 68;
 /// A distant partner is given at least this long. The queues of its link delay it whenever a large agent passes,
 /// and a swap would send that agent once more.
 const FAR_TIMEOUT_MIN: Duration = Duration::from_millis(400);
@@ -47,8 +48,6 @@ pub struct LazyFollower {
     marks: VecDeque<Mark>,
     /// Elision is finished for all entries up to this index, so they may be sent to the lazy follower.
     elided: u64,
-    /// For how many ticks the next entry has been overdue.
-    overdue_ticks: usize,
     rests_until: Moment,
 }
 
@@ -63,6 +62,38 @@ struct Mark {
     applied: u64,
     /// The index of the last entry that had been sent to the lazy follower.
     sent: u64,
+}
+
+/// Whether commits would be quicker if they waited for `other` instead.
+fn is_slower(view: &View, follower: NodeId, other: NodeId) -> bool {
+    match [follower, other].map(|node| view.node(node).is_too_slow) {
+        [one, another] if one != another => one,
+        _ => view.followers.is_slower(follower, other),
+    }
+}
+
+/// Whether a large packet is crossing a wide area to the follower.
+fn is_receiving(view: &View, follower: NodeId) -> bool {
+    let state = view.node(follower);
+    let at = state.receiving_at[Lane::Bulk as usize].filter(|_| state.is_far);
+    at.is_some_and(|at| view.now.since(at) < view.settings.request_retry)
+}
+
+/// Whether much would have to cross a wide area before the follower could acknowledge anything new.
+fn is_slow_to_fill(view: &View, raft: &Raft, follower: NodeId) -> bool {
+    let lacks_much = || {
+        let (first, end) = (raft.progress(follower).matched + 1, raft.last_index() + 1);
+        let lacking = (first < end).then(|| raft.log().run(first, end, u64::MAX)).flatten();
+        let bytes: usize = lacking.into_iter().flatten().map(|entry| entry.data.len()).sum();
+        bytes >= view.settings.bulk_bytes_min
+    };
+    view.node(follower).is_far && (is_receiving(view, follower) || lacks_much())
+}
+
+/// For how many ticks the place's oldest hop has been waiting for its verdict.
+fn ticks_in_doubt(view: &View, place: &Place) -> usize {
+    let age = place.oldest_doubt(view.now).map_or(Duration::ZERO, |doubt| doubt.age);
+    age.div_duration_f32(view.settings.lazy_follower_tick).min(FAR_TICKS_MAX as f32) as usize
 }
 
 impl LazyFollower {
@@ -94,8 +125,7 @@ impl LazyFollower {
             None => self.end(raft, place),
             Some([a, b]) if self.roles.is_none() => {
                 if [a, b].iter().all(|node| raft.progress(*node).sent >= raft.commit()) {
-                    let (partner, lazy) =
-                        if view.followers.is_slower(a, b) { (b, a) } else { (a, b) };
+                    let (partner, lazy) = if is_slower(view, a, b) { (b, a) } else { (a, b) };
                     self.assign_roles(raft, Roles { partner, lazy });
                 }
             }
@@ -140,16 +170,18 @@ impl LazyFollower {
         outputs: &mut OutputQueue,
         place: &Place,
     ) -> Option<Moment> {
-        let partner = self.roles?.partner;
-        let least = if view.node(partner).is_far {
-            FAR_TIMEOUT_MIN
-        } else {
-            view.settings.partner_timeout_min
+        let Roles { partner, lazy } = self.roles?;
+        let least = match view.node(partner).is_far {
+            false => view.settings.partner_timeout_min,
+            true if is_slow_to_fill(view, raft, lazy) => view.settings.stall_after / 2,
+            true => FAR_TIMEOUT_MIN,
         };
         let timeout = (view.followers.usual() * TIMEOUT_FACTOR).max(least);
         let matched = raft.progress(partner).matched;
         let lap = self.stopwatch.lap(view.now, raft.last_index(), matched, timeout);
-        if lap.is_some_and(|lap| lap.is_overdue) {
+        if lap.is_some_and(|lap| lap.is_overdue)
+            && !(is_receiving(view, partner) && is_slow_to_fill(view, raft, lazy))
+        {
             self.swap_roles(raft, outputs, place);
             return self.watch_partner(view, raft, outputs, place);
         }
@@ -175,15 +207,23 @@ impl LazyFollower {
     }
 
     fn tick(&mut self, view: &View, raft: &mut Raft, outputs: &mut OutputQueue, place: &Place) {
-        if self.roles.is_some_and(|roles| view.followers.is_slower(roles.partner, roles.lazy)) {
+        if let Some(Roles { partner, lazy }) = self.roles
+            && is_slower(view, partner, lazy)
+            && !is_slow_to_fill(view, raft, lazy)
+            && !is_receiving(view, partner)
+        {
             self.swap_roles(raft, outputs, place);
         }
-        let is_full = self.marks.len() >= TICKS_MAX - 1;
-        let oldest = self.marks.pop_front_if(|_| is_full);
-        let applied = raft.applied().index;
+        let (ticks_max, ticks) = match self.roles.is_some_and(|it| view.node(it.lazy).is_far) {
+            true => (FAR_TICKS_MAX, (TICKS_MAX + ticks_in_doubt(view, place)).min(FAR_TICKS_MAX)),
+            false => (TICKS_MAX, TICKS_MAX),
+        };
+        self.marks.drain(..self.marks.len().saturating_sub(ticks_max - 1));
+        let mark_before = |ticks: usize| self.marks.iter().nth_back(ticks - 2).copied();
+        let (oldest, applied) = (mark_before(ticks_max), raft.applied().index);
         let overdue = match view.pressure.retains_much {
             true => applied,
-            false => self.unless_slow_to_send(view, raft, oldest.map_or(0, |mark| mark.applied)),
+            false => mark_before(ticks).map_or(0, |mark| mark.applied),
         };
         self.elide(raft, place, overdue);
         let mut sent = 0;
@@ -197,19 +237,6 @@ impl LazyFollower {
             }
         }
         self.marks.push_back(Mark { applied, sent });
-    }
-
-    /// Lowers the index of the last overdue entry to before the first that is large, if the lazy follower is far away.
-    fn unless_slow_to_send(&mut self, view: &View, raft: &Raft, overdue: u64) -> u64 {
-        let is_far = self.roles.is_some_and(|roles| view.node(roles.lazy).is_far);
-        let first = self.elided.max(raft.log().base().index) + 1;
-        let entries =
-            (is_far && first <= overdue).then(|| raft.log().run(first, overdue + 1, u64::MAX));
-        let large = entries
-            .flatten()
-            .and_then(|mut all| all.find(|it| it.data.len() >= view.settings.bulk_bytes_min));
-        self.overdue_ticks = if large.is_some() { self.overdue_ticks + 1 } else { 0 };
-        large.filter(|_| self.overdue_ticks <= FAR_TICKS_MAX).map_or(overdue, |it| it.index - 1)
     }
 
     /// Elides the applied entries. Those up to `overdue` count as finished even if they still have

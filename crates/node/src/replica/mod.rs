@@ -567,8 +567,10 @@ impl Replica {
     pub fn end_round(&mut self, view: &View, length: Duration) -> Option<Lead> {
         let load = self.tenure.as_mut()?.end_round(length)?;
         let preferred_leader = *self.slots.configuration.replicas.first()?;
-        let is_settled =
-            load == 0 && preferred_leader == view.me && view.pressure.disk == Room::Plenty;
+        let is_settled = load == 0
+            && preferred_leader == view.me
+            && view.pressure.disk == Room::Plenty
+            && !view.node(view.me).is_too_slow;
         if is_settled || self.transfer.is_under_way() || self.transfer.is_resting(view.now) {
             return None;
         }
@@ -582,6 +584,7 @@ impl Replica {
         let transferees = self
             .transfer
             .fit_to_lead(view, &self.raft, &self.slots)
+            .filter(|node| !view.node(*node).is_too_slow)
             .filter(|node| load == 0 || !view.followers.is_slow(*node))
             .filter(|node| view.outgrown_node(group.place()) != Some(*node))
             .collect();

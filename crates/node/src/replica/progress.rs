@@ -21,7 +21,7 @@ use waypoint_place::Moment;
 use super::Replica;
 use super::interface::{Event, Output};
 use super::view::View;
-use crate::packet::{Item, Lane, Notice};
+use crate::packet::{Item, Lane, Notice, PADDING};
 use crate::timers::backoff;
 
 /// These are multiples of `Settings::stall_after`, which is how long a leader waits before it resigns.
@@ -31,8 +31,6 @@ const NEWCOMER_STALLED_AFTER: u32 = 3;
 pub const UNFIT_FOR: u32 = 12;
 /// How many times in each such period the leader looks at a follower that is behind.
 const CHECKS: u32 = 10;
-/// This is more than fits in a jumbo frame.
-static PADDING: [u8; 10_000] = [0; _];
 
 #[derive(Default)]
 pub struct Progress {
@@ -79,13 +77,21 @@ impl Replica {
             let (is_alive, is_heard) = (view.is_alive(node), self.listens_to(node));
             let (follower, matched) =
                 (&mut self.followers[index], self.raft.progress(node).matched);
-            let is_behind = self.raft.is_leader() && matched < self.raft.last_index();
+            let state = view.node(node);
+            // A distant lazy follower may be sent nothing for many seconds.
+            let due = match state.is_far && self.lazy_follower.is_lazy(node) {
+                true => self.raft.progress(node).sent,
+                false => self.raft.last_index(),
+            };
+            let is_behind = self.raft.is_leader() && matched < due;
             let is_held_up_here = is_behind && follower.awaits_pages(&mut self.raft);
             // Small packets may pass where entries do not, so they are no sign of progress with those.
             let tenure = self.tenure.as_ref().filter(|_| !is_behind);
             let round = tenure.and_then(|tenure| tenure.reads.awaited_after(node));
             let is_behind = is_behind || round.is_some();
-            let receiving_at = view.node(node).receiving_at[follower.awaited_lane() as usize];
+            // Large appends take the bulk lane to a distant follower.
+            let in_bulk = state.receiving_at[Lane::Bulk as usize].filter(|_| state.is_far);
+            let receiving_at = state.receiving_at[follower.awaited_lane() as usize].max(in_bulk);
             let signs = (matched, follower.pages_received(), receiving_at, round);
             let watch = &mut follower.watch;
             watch.dead_since = watch.dead_since.or(Some(view.now)).filter(|_| !is_alive);
@@ -141,7 +147,7 @@ impl Replica {
     /// Only the bulk lane's sample is large. If that is lost it holds up its connection, and the other
     /// lane carries this follower's answers.
     fn send_samples(&mut self, to: NodeId) {
-        for (lane, padding) in [(Lane::Normal, &[][..]), (Lane::Bulk, &PADDING)] {
+        for (lane, padding) in [(Lane::Normal, &[][..]), (Lane::Bulk, &*PADDING)] {
             let item = Item::Sample { group: self.outputs.group, lane, padding: padding.into() };
             self.outputs.push(Output::Send(to, item));
         }

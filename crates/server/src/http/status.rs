@@ -190,7 +190,10 @@ pub fn gather(map: &ClusterMap, views: &[Option<waypoint_node::Status>]) -> Stat
         let recovering = Some(view.recovering + far_behind + view.readmitting);
         let is_up = |peer: &&NodeId| views.get(peer.0 as usize).is_some_and(Option::is_some);
         let cut_off_from = view.unreachable.iter().filter(is_up).map(NodeId::to_string).collect();
-        Some(NodeStatus { recovering, cut_off_from, ..node_status(view) })
+        // A node that leads nothing cannot tell that it is slow. A single complaint may be the other end's fault.
+        let complaints = views.iter().flatten().filter(|it| it.slow_followers.contains(&node));
+        let slow = view.is_too_slow || complaints.count() > 1;
+        Some(NodeStatus { recovering, cut_off_from, slow, ..node_status(view) })
     };
     let halts = halts(views);
     let halt_of = |place| halts.get(&place).map(|halt| explain(map, place, *halt));
@@ -221,6 +224,7 @@ fn node_status(view: &waypoint_node::Status) -> NodeStatus {
         disk_short: view.is_disk_overdrawn,
         disk_hung: view.is_disk_hung,
         stopping: view.is_stopping,
+        link_bytes_per_second: Some(u64::from(view.link_kib_per_second) << 10).filter(|it| *it > 0),
         version: Some(view.release.clone()),
         ..NodeStatus::default()
     }

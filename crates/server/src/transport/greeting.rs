@@ -18,6 +18,21 @@ use waypoint_place::SUPPORTED_VERSIONS;
 const MAGIC: u64 = u64::from_be_bytes(*b"waypoint");
 const GREETING_BYTES: usize = 8 + 4 + 16 + 4 + 1;
 
+/// What follows the greetings on a connection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Carriage {
+    Frames,
+    /// See `far/`.
+    Parcels,
+    /// Parcels whose chunks should be fetched on many connections.
+    Striped,
+    /// Requests for the chunks of the other node's parcels.
+    Chunks,
+}
+
+const CARRIAGES: [Carriage; 4] =
+    [Carriage::Frames, Carriage::Parcels, Carriage::Striped, Carriage::Chunks];
+
 #[derive(Clone, Copy)]
 pub(super) struct Greeting {
     /// How many versions before its newest the sender also supports.
@@ -26,6 +41,7 @@ pub(super) struct Greeting {
     pub cluster: ClusterId,
     pub from: NodeId,
     pub lane: Lane,
+    pub carriage: Carriage,
 }
 
 impl Greeting {
@@ -37,6 +53,7 @@ impl Greeting {
             cluster,
             from,
             lane,
+            carriage: Carriage::Frames,
         }
     }
 
@@ -47,7 +64,7 @@ impl Greeting {
         bytes.put_u16(self.version);
         bytes.put_u128(self.cluster.0);
         bytes.put_u32(self.from.0);
-        bytes.put_u8(self.lane as u8);
+        bytes.put_u8(self.lane as u8 | (self.carriage as u8) << 4);
         stream.write_all(&bytes).await?;
         stream.flush().await
     }
@@ -62,8 +79,11 @@ impl Greeting {
         let (earlier_versions, version) = (bytes.get_u16(), bytes.get_u16());
         let cluster = ClusterId(bytes.get_u128());
         let from = NodeId(bytes.get_u32());
-        match Lane::ALL.get(usize::from(bytes.get_u8())) {
-            Some(&lane) => Ok(Greeting { earlier_versions, version, cluster, from, lane }),
+        let kind = usize::from(bytes.get_u8());
+        match Lane::ALL.get(kind & 0xf).zip(CARRIAGES.get(kind >> 4)) {
+            Some((&lane, &carriage)) => {
+                Ok(Greeting { earlier_versions, version, cluster, from, lane, carriage })
+            }
             None => Err(refusal("it names a lane that does not exist".to_owned())),
         }
     }

@@ -17,23 +17,20 @@ use tokio::time::{Instant, sleep};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use waypoint_config::certificate_names;
-use waypoint_node::Lane;
+use waypoint_node::{Lane, NodeId};
 
 use super::frame::{Assembler, Batch};
-use super::greeting::{Greeting, refusal};
+use super::greeting::{Carriage, Greeting, refusal};
 use super::peers::Peer;
-use super::socket::within;
-use super::{Event, Payload, Receipt, Shared, count};
+use super::socket::{self, within};
+use super::{Event, Payload, Receipt, Shared, count, far};
 use crate::process::open_files_max;
 
 const READ_BYTES: usize = 256 << 10;
 /// How often the node is told that a slow packet is still arriving.
-const ARRIVING_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const ARRIVING_INTERVAL: Duration = Duration::from_millis(100);
 /// The pause after a failure to accept, whose likeliest cause is a lack of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(250);
-/// The dialling peer closes an idle connection within two idle periods. After this many periods of
-/// silence, the peer is presumed to be gone.
-const SILENT_PERIODS: u32 = 3;
 
 thread_local! {
     /// The read buffer. There is one for each thread instead of one for each connection, because
@@ -55,6 +52,7 @@ struct Connection<P> {
     shared: Arc<Shared<P>>,
     peer: Arc<Peer<P>>,
     lane: Lane,
+    carriage: Carriage,
     stream: Box<TlsStream<TcpStream>>,
 }
 
@@ -117,6 +115,9 @@ async fn serve<P: Payload>(
     };
     drop(slot);
     match outcome {
+        Ok(connection) if connection.carriage == Carriage::Chunks => {
+            Box::pin(connection.serve_chunks()).await
+        }
         Ok(connection) => connection.run(number).await,
         // Anyone can cause this, so it must not fill the log.
         Err(error) => tracing::debug!(?address, "turned a connection away: {error}"),
@@ -127,7 +128,7 @@ async fn shake_hands<P>(shared: &Arc<Shared<P>>, tcp: TcpStream) -> io::Result<C
     tcp.set_nodelay(true)?;
     let mut stream = TlsAcceptor::from(shared.tls.server.clone()).accept(tcp).await?;
     let greeting = Greeting::read(&mut stream).await?;
-    let Greeting { from, lane, .. } = greeting;
+    let Greeting { from, lane, carriage, .. } = greeting;
     let certificate = stream.get_ref().1.peer_certificates().and_then(|chain| chain.first());
     if !certificate.is_some_and(|certificate| certificate_names(certificate, from)) {
         return Err(refusal(format!("it claims to be {from}, but has another's certificate")));
@@ -137,7 +138,7 @@ async fn shake_hands<P>(shared: &Arc<Shared<P>>, tcp: TcpStream) -> io::Result<C
     // mismatch.
     Greeting::new(shared.cluster, shared.me, lane).write(&mut stream).await?;
     greeting.check(shared.cluster)?;
-    Ok(Connection { shared: shared.clone(), peer, lane, stream: Box::new(stream) })
+    Ok(Connection { shared: shared.clone(), peer, lane, carriage, stream: Box::new(stream) })
 }
 
 impl<P: Payload> Connection<P> {
@@ -162,9 +163,25 @@ impl<P: Payload> Connection<P> {
         (self.shared.sink)(Event::Unreachable(peer.id));
     }
 
+    /// A failure is for the peer to report, which then closes the lane that the chunks are for.
+    async fn serve_chunks(self) {
+        let (tcp, _) = self.stream.get_ref();
+        socket::prefer_bbr(tcp);
+        socket::limit_unsent(tcp);
+        tokio::select! {
+            _ = self.peer.removed.wait() => {}
+            _ = far::serve_chunks(&self.shared, &self.peer, self.stream) => {}
+        }
+    }
+
     async fn receive_all(&mut self) -> io::Result<()> {
+        if self.carriage != Carriage::Frames {
+            let kind = (self.lane, self.carriage);
+            return Box::pin(far::receive_all(&self.shared, &self.peer, kind, &mut self.stream))
+                .await;
+        }
         let mut assembler = Assembler::new(self.shared.limits.packet_bytes);
-        let longest_silence = self.shared.limits.idle_period * SILENT_PERIODS;
+        let longest_silence = self.shared.limits.longest_silence();
         let mut period = pin!(sleep(longest_silence));
         let (opened_at, mut was_used) = (Instant::now(), false);
         // What is read first during a vigil may have been in the socket's buffer when a snapshot was taken.
@@ -192,7 +209,8 @@ impl<P: Payload> Connection<P> {
                 self.shared.vigil.hear(opened_at.into_std());
             }
             if let Some(batch) = assembler.take_batch() {
-                self.deliver(batch).await;
+                count(&self.shared.counters.bytes_received, batch.bytes);
+                deliver(&self.shared, self.peer.id, self.lane, batch).await;
             }
             if !assembler.is_within_a_packet() {
                 arriving_since = None;
@@ -221,20 +239,24 @@ impl<P: Payload> Connection<P> {
             Poll::Ready(decrypt(tls, buffer.filled(), assembler))
         })
     }
+}
 
-    /// Passes a batch to the sink once the lane's allowance has room for it. The socket is not read
-    /// during the wait, so TCP slows the peer down.
-    async fn deliver(&self, Batch { packets, bytes }: Batch<P>) {
-        let (shared, lane) = (&self.shared, self.lane as usize);
-        count(&shared.counters.packets_received, packets.len());
-        count(&shared.counters.bytes_received, bytes);
-        // A batch that is larger than the whole allowance takes all of it.
-        let cost = bytes + packets.capacity() * size_of::<P>();
-        let cost = cost.min(shared.limits.unhandled_bytes[lane]) as u32;
-        let allowance = shared.allowances[lane].clone().acquire_many_owned(cost).await;
-        let receipt = Receipt { _allowance: allowance.expect("it is never closed") };
-        (shared.sink)(Event::Packets { from: self.peer.id, packets, receipt });
-    }
+/// Passes a batch to the sink once the lane's allowance has room for it. The socket is not read
+/// during the wait, so TCP slows the peer down.
+pub(super) async fn deliver<P>(
+    shared: &Shared<P>,
+    from: NodeId,
+    lane: Lane,
+    Batch { packets, bytes }: Batch<P>,
+) {
+    let lane = lane as usize;
+    count(&shared.counters.packets_received, packets.len());
+    // A batch that is larger than the whole allowance takes all of it.
+    let cost = bytes + packets.capacity() * size_of::<P>();
+    let cost = cost.min(shared.limits.unhandled_bytes[lane]) as u32;
+    let allowance = shared.allowances[lane].clone().acquire_many_owned(cost).await;
+    let receipt = Receipt { _allowance: allowance.expect("it is never closed") };
+    (shared.sink)(Event::Packets { from, packets, receipt });
 }
 
 /// Decrypts bytes from the socket into the assembler. Empty `ciphertext` means the end of the

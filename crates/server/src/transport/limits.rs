@@ -51,9 +51,20 @@ pub(super) struct Limits {
     pub connections: usize,
     /// A connection that has carried a packet within this time is never closed early.
     pub in_use_for: Duration,
+    /// A peer is far away unless some connection to it has opened sooner than this.
+    pub far_round_trip: Duration,
+    /// How much is kept of what has been fetched from distant peers.
+    pub chunk_cache_bytes: usize,
+    /// The most lanes whose chunks are fetched on many connections.
+    pub striped_links: usize,
 }
 
 impl Limits {
+    /// The dialling peer closes an idle connection within two idle periods. After this, it is presumed to be gone.
+    pub fn longest_silence(&self) -> Duration {
+        3 * self.idle_period
+    }
+
     /// A connection that gives up marks its peer as dead, so none may do that before the failure timeout.
     pub fn outlasting(failure_timeout: Duration) -> Limits {
         let mut limits = Limits::default();
@@ -88,6 +99,9 @@ impl Default for Limits {
             idle_period: Duration::from_secs(60),
             connections: 160,
             in_use_for: Duration::from_secs(1),
+            far_round_trip: waypoint_node::FAR_ROUND_TRIP_MIN,
+            chunk_cache_bytes: 64 * MIB,
+            striped_links: 32,
         }
     }
 }

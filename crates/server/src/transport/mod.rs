@@ -11,11 +11,15 @@
 //! [`Event::Unreachable`]. The transport never retransmits, because only the node knows what is
 //! still worth sending.
 //!
+//! Over a wide area, packets are compressed, and large ones are fetched in chunks (`far/`).
+//!
 //! The node's thread only queues encoded packets, and receives batches of them through the *sink*,
 //! a callback that pushes to its inbox. Encryption and system calls happen on the `tokio` runtime's
 //! threads, which send all of a connection's queued packets together.
 
 mod backoff;
+mod dial;
+mod far;
 mod frame;
 mod greeting;
 mod inbound;
@@ -43,6 +47,7 @@ use tokio::task::JoinHandle;
 use waypoint_config::{Cluster, ClusterId, PeerTls};
 use waypoint_node::{ClusterMap, Encoded, Lane, NodeId};
 
+use crate::process::open_files_max;
 use limits::Limits;
 use peers::Peers;
 use roster::Roster;
@@ -83,6 +88,8 @@ pub enum Event<P = Encoded> {
     Refused(NodeId),
     /// A connection to this peer took so long to open.
     RoundTrip(NodeId, Duration),
+    /// A large packet to or from this distant peer took so long. Meanwhile this many bytes went the same way, with all peers.
+    Transferred(NodeId, u64, Duration),
 }
 
 /// Counts its packets against their lane's allowance until it is dropped. A lane whose allowance is
@@ -137,6 +144,9 @@ struct Shared<P> {
     peers: Peers<P>,
     roster: Roster,
     dial_slots: Semaphore,
+    /// How many more lanes, of either direction, may have their chunks fetched on many connections.
+    striped_links: Semaphore,
+    chunks: parking_lot::Mutex<far::Cache>,
     /// By lane: how many more bytes may be handed to the sink.
     allowances: [Arc<Semaphore>; Lane::ALL.len()],
     counters: Counters,
@@ -154,6 +164,19 @@ struct Counters {
 
 fn count(counter: &AtomicU64, amount: usize) {
     counter.fetch_add(amount as u64, Ordering::Relaxed);
+}
+
+/// Times a transfer against one of the counters of bytes.
+struct Gauge(Instant, u64);
+
+impl Gauge {
+    fn start(counter: &AtomicU64) -> Gauge {
+        Gauge(Instant::now(), counter.load(Ordering::Relaxed))
+    }
+
+    fn finish<P>(self, peer: NodeId, counter: &AtomicU64) -> Event<P> {
+        Event::Transferred(peer, counter.load(Ordering::Relaxed) - self.1, self.0.elapsed())
+    }
 }
 
 impl<P: Payload> Transport<P> {
@@ -187,6 +210,10 @@ impl<P: Payload> Transport<P> {
             peers: Peers::new(),
             roster: Roster::default(),
             dial_slots: Semaphore::new(limits.dials),
+            striped_links: Semaphore::new(
+                limits.striped_links.min(open_files_max() / 4 / far::STRIPES),
+            ),
+            chunks: Default::default(),
             allowances: limits.unhandled_bytes.map(|bytes| Arc::new(Semaphore::new(bytes))),
             counters: Counters::default(),
             vigil: Vigil::default(),

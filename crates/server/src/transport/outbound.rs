@@ -9,17 +9,16 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
-use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
-use waypoint_config::server_name;
 use waypoint_node::Lane;
 
 use super::backoff::Backoff;
-use super::greeting::Greeting;
+use super::dial::dial_lane;
+use super::greeting::Carriage;
 use super::outbox::Outbox;
 use super::peers::Peer;
-use super::socket::{self, within};
-use super::{Event, Payload, Shared, count, frame};
+use super::socket::within;
+use super::{Event, Payload, Shared, count, far, frame};
 
 /// About this much is encrypted and written at a time, and then other tasks get a turn.
 const PIECE_BYTES: usize = 256 << 10;
@@ -28,13 +27,13 @@ const SOUND_AFTER: Duration = Duration::from_secs(1);
 
 /// The stream is boxed, because a future reserves space for it in every function that it passes
 /// through.
-type Stream = Box<TlsStream<TcpStream>>;
+pub(super) type Stream = Box<TlsStream<TcpStream>>;
 
-struct Link<P> {
-    shared: Arc<Shared<P>>,
-    peer: Arc<Peer<P>>,
+pub(super) struct Link<P> {
+    pub shared: Arc<Shared<P>>,
+    pub peer: Arc<Peer<P>>,
     lane: Lane,
-    outbox: Arc<Outbox<P>>,
+    pub outbox: Arc<Outbox<P>>,
     /// Whether it is a control lane that has worked. Others are dialled less often, because a whole cluster
     /// may be waiting for its nodes to start.
     is_urgent: bool,
@@ -86,53 +85,25 @@ impl<P: Payload> Link<P> {
 
     /// Succeeds when the connection has been closed for being idle, with nothing lost.
     async fn connect_and_send(&mut self, backoff: &mut Backoff) -> io::Result<()> {
-        let mut stream = Box::pin(self.dial()).await.inspect_err(|_| {
+        let (shared, limits) = (self.shared.clone(), &self.shared.limits);
+        let interval = if self.is_urgent { limits.redial_interval } else { limits.connect_timeout };
+        let may_stripe = shared.striped_links.available_permits() > 0;
+        let dialling = Box::pin(dial_lane(&shared, &self.peer, self.lane, interval, may_stripe));
+        let (mut stream, carriage) = dialling.await.inspect_err(|_| {
             count(&self.shared.counters.packets_dropped, self.outbox.take().packets.len());
         })?;
         let connected_at = Instant::now();
         self.is_urgent = self.lane == Lane::Control;
-        let outcome = self.send_until_idle(&mut stream).await;
+        let _permit = (carriage == Carriage::Striped).then(|| shared.striped_links.try_acquire());
+        let outcome = match carriage {
+            Carriage::Frames => self.send_until_idle(&mut stream).await,
+            _ => Box::pin(far::send_until_idle(self, &mut stream)).await,
+        };
         if outcome.is_ok() || connected_at.elapsed() >= SOUND_AFTER {
             *backoff = Backoff::default();
         }
         outcome?;
         within(self.shared.limits.delivery_timeout, close(stream)).await
-    }
-
-    async fn dial(&self) -> io::Result<Stream> {
-        let limits = &self.shared.limits;
-        let interval = if self.is_urgent { limits.redial_interval } else { limits.connect_timeout };
-        let try_again = || timeout(interval, self.peer.returned.notified());
-        let addresses = self.peer.addresses.of(&self.peer.address);
-        let addresses = timeout(limits.handshake_timeout, addresses).await?;
-        let (tcp, round_trip) = socket::connect(addresses, limits, try_again).await?;
-        (self.shared.sink)(Event::RoundTrip(self.peer.id, round_trip));
-        let delivery_timeout = match self.lane {
-            Lane::Control => limits.control_delivery_timeout,
-            Lane::Normal | Lane::Bulk => limits.delivery_timeout,
-        };
-        socket::limit_delivery(&tcp, delivery_timeout);
-        let slot = self.shared.dial_slots.acquire().await;
-        let mut handshake = pin!(within(limits.handshake_timeout, self.shake_hands(tcp)));
-        if let Ok(outcome) = timeout(limits.handshake_grace, &mut handshake).await {
-            return outcome;
-        }
-        // A paused peer accepts a connection and then sends nothing. It must not hold a slot that
-        // is needed to dial healthy peers.
-        drop(slot);
-        handshake.await
-    }
-
-    async fn shake_hands(&self, tcp: TcpStream) -> io::Result<Stream> {
-        let shared = &self.shared;
-        let connector = TlsConnector::from(shared.tls.client.clone());
-        let mut stream = Box::new(connector.connect(server_name(self.peer.id), tcp).await?);
-        Greeting::new(shared.cluster, shared.me, self.lane).write(&mut stream).await?;
-        Greeting::read(&mut stream).await?.check(shared.cluster)?;
-        // TLS needs no buffer limit, because `write` gives it one piece at a time. Without a limit,
-        // a piece can be sent in one system call.
-        stream.as_mut().get_mut().1.set_buffer_limit(None);
-        Ok(stream)
     }
 
     async fn send_until_idle(&self, stream: &mut Stream) -> io::Result<()> {
@@ -166,7 +137,8 @@ impl<P: Payload> Link<P> {
         }
     }
 
-    async fn send_queued(&self, stream: &mut Stream) -> io::Result<()> {
+    /// The packets that are to be sent, and their size.
+    pub fn take_queued(&self) -> (Vec<P>, usize) {
         let queue = self.outbox.take();
         if queue.has_overflowed {
             // Dropped packets are reported here and not at each drop, because the queue now has
@@ -185,6 +157,11 @@ impl<P: Payload> Link<P> {
             fits
         });
         count(&self.shared.counters.packets_sent, packets.len());
+        (packets, bytes)
+    }
+
+    async fn send_queued(&self, stream: &mut Stream) -> io::Result<()> {
+        let (packets, bytes) = self.take_queued();
         count(&self.shared.counters.bytes_sent, bytes);
         let headers = frame::headers(&packets);
         self.write(stream, &mut frame::slices(&packets, &headers, PIECE_BYTES)).await

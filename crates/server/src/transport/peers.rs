@@ -1,11 +1,13 @@
 //! The peers that this node will talk to, and what it keeps for each.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, PoisonError, RwLock};
 
 use foldhash::HashMap;
 use tokio::sync::{Notify, SetOnce};
 use waypoint_node::{Lane, NodeId};
 
+use super::far::Shelf;
 use super::inbound::InboundLane;
 use super::names::Addresses;
 use super::outbox::Outbox;
@@ -23,6 +25,9 @@ pub(super) struct Peer<P> {
     /// Signalled when the peer dials this node. That shows that the peer is back, so it can be
     /// dialled without waiting for the backoff.
     pub returned: Notify,
+    /// Whether some connection to it has opened quickly.
+    pub is_near: AtomicBool,
+    pub shelf: Shelf,
     outboxes: [OnceLock<Arc<Outbox<P>>>; Lane::ALL.len()],
     inbound_lanes: [OnceLock<InboundLane>; Lane::ALL.len()],
 }
@@ -75,6 +80,8 @@ impl<P> Peer<P> {
             addresses: Addresses::default(),
             removed: SetOnce::new(),
             returned: Notify::new(),
+            is_near: AtomicBool::new(false),
+            shelf: Shelf::default(),
             outboxes: Default::default(),
             inbound_lanes: Default::default(),
         })

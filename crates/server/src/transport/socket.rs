@@ -12,8 +12,7 @@ use super::limits::Limits;
 
 /// Every lane of every peer may dial at the same moment.
 const LISTEN_BACKLOG: u32 = 4096;
-/// On a shorter link every congestion control recovers from a loss at once, so the host's choice stands.
-const FAR_ROUND_TRIP_MIN: Duration = Duration::from_millis(2);
+const UNSENT_BYTES_MAX: u32 = 128 << 10;
 
 /// `0.0.0.0` stands for every interface, by IPv6 too if the host has that.
 pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
@@ -68,26 +67,32 @@ async fn connect_to(address: SocketAddr) -> io::Result<(TcpStream, Duration)> {
     stream.set_nodelay(true)?;
     // On loopback that time shows only how busy the machine is.
     let round_trip = if address.ip().is_loopback() { Duration::ZERO } else { began.elapsed() };
-    if round_trip >= FAR_ROUND_TRIP_MIN {
-        prefer_bbr(&stream);
-    }
     Ok((stream, round_trip))
 }
 
 /// CUBIC takes every lost packet for congestion, so it uses only a small part of a long link that loses a few.
-fn prefer_bbr(_stream: &TcpStream) {
+/// Returns whether the connection now has BBR.
+pub(super) fn prefer_bbr(_stream: &TcpStream) -> bool {
     #[cfg(target_os = "linux")]
     if let Err(error) = SockRef::from(_stream).set_tcp_congestion(b"bbr") {
         static WARNING: std::sync::Once = std::sync::Once::new();
         WARNING.call_once(|| {
             tracing::warn!(
                 event = "no_bbr",
-                "this node may not use BBR: {error}. Large agents will be slow on long links that \
+                "this node may not use BBR: {error}. Agents will be slower on long links that \
                  lose packets. Run `modprobe tcp_bbr`, and see that \
                  net.ipv4.tcp_allowed_congestion_control lists it"
             );
         });
+        return false;
     }
+    cfg!(target_os = "linux")
+}
+
+/// Keeps the kernel from taking megabytes ahead, so that the count of bytes sent follows the link.
+pub(super) fn limit_unsent(_stream: &TcpStream) {
+    #[cfg(target_os = "linux")]
+    let _ = SockRef::from(_stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX);
 }
 
 /// If the kernel lacks this option, the write timeout does the same job more slowly.

@@ -26,7 +26,7 @@ use waypoint_place::Moment;
 
 use super::{Outbox, Overlay};
 use crate::interface::Output;
-use crate::packet::{Item, Lane, Path};
+use crate::packet::{Item, Lane, PADDING, Path};
 use crate::timers::Timers;
 
 /// The bounds of the time after which an answer is late. With a longer time, a place's own retry would
@@ -50,8 +50,6 @@ const NEIGHBOURS_MAX: usize = 6;
 const BULK_IN_USE_FOR: Duration = Duration::from_secs(30);
 /// The most times longer that timeouts become when the node is short of CPU.
 const STRETCH_MAX: u32 = 64;
-/// More than any link's MTU.
-static PADDING: [u8; 10_000] = [0; _];
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -326,7 +324,7 @@ impl Overlay {
         outbox: &mut Outbox,
     ) {
         if path.nodes().all(|node| self.relays.grid.has(node)) {
-            let padding = Bytes::from_static(if is_padded { &PADDING } else { &[] });
+            let padding = Bytes::from_static(if is_padded { &*PADDING } else { &[] });
             let ping = Item::PathPing { sent_at, lane, padding };
             self.send_along(path, lane.unwrap_or(lane_of_test(path, is_padded)), ping, 0, outbox);
         }

@@ -96,7 +96,10 @@ async fn connections_that_are_cut_again_and_again_never_reorder_repeat_or_damage
     let (mut last, mut cuts) = (0, 0);
     while cuts < 6 || last == 0 {
         match b.next_event().await {
-            Event::Arriving(..) | Event::Refused(_) | Event::RoundTrip(..) => {}
+            Event::Arriving(..)
+            | Event::Refused(_)
+            | Event::RoundTrip(..)
+            | Event::Transferred(..) => {}
             Event::Unreachable(_) => cuts += 1,
             Event::Packets { packets, .. } => {
                 for received in packets {

@@ -2,6 +2,7 @@
 
 mod delivery;
 mod failures;
+mod far;
 mod strangers;
 
 use std::io;
@@ -76,7 +77,10 @@ impl Rig {
         let (sender, events) = mpsc::unbounded_channel();
         // Whether a packet is slow to arrive depends on how busy the machine is.
         let sink = move |event| match event {
-            Event::Arriving(..) | Event::Refused(_) | Event::RoundTrip(..) => {}
+            Event::Arriving(..)
+            | Event::Refused(_)
+            | Event::RoundTrip(..)
+            | Event::Transferred(..) => {}
             event => drop(sender.send(event)),
         };
         let transport = Transport::start_with_limits(&self.cluster, node, limits, sink).unwrap();

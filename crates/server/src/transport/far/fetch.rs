@@ -1,0 +1,53 @@
+//! One connection on which a receiver fetches chunks. It is open only while it is in use.
+
+use std::io;
+
+use bytes::Bytes;
+use tokio::io::{AsyncWriteExt, BufWriter, split};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+
+use super::parcel::{self, CHUNK_BYTES_MAX, ChunkHash};
+use super::receive::Receiver;
+use crate::transport::dial::dial_for_chunks;
+
+/// A chunk to fetch, and where to put it.
+pub type Wanted = (ChunkHash, oneshot::Sender<Bytes>);
+
+pub async fn fetch_all<P>(
+    receiver: &Receiver<'_, P>,
+    mut wanted: mpsc::UnboundedReceiver<Wanted>,
+) -> io::Result<()> {
+    let Receiver { shared, peer, lane, .. } = *receiver;
+    while let Some(first) = wanted.recv().await {
+        let (mut reader, writer) = split(Box::pin(dial_for_chunks(shared, peer, lane)).await?);
+        let (asked, mut awaited) = mpsc::unbounded_channel::<Wanted>();
+        let asking = async {
+            let (asked, mut writer, mut next) = (asked, BufWriter::new(writer), Some(first));
+            while let Some((hash, slot)) = next {
+                let _ = asked.send((hash, slot));
+                writer.write_all(&hash).await?;
+                if wanted.is_empty() {
+                    writer.flush().await?;
+                }
+                next = timeout(shared.limits.idle_period, wanted.recv()).await.unwrap_or(None);
+            }
+            io::Result::Ok(())
+        };
+        let reading = async {
+            while let Some((hash, slot)) = awaited.recv().await {
+                let note_read = |bytes| receiver.note_read(bytes);
+                let block = parcel::read_block(&mut reader, CHUNK_BYTES_MAX as usize, note_read);
+                let chunk = Bytes::from(timeout(shared.limits.write_timeout, block).await??);
+                if parcel::hash(&chunk) != hash {
+                    return Err(io::Error::other("a chunk is not the one that was asked for"));
+                }
+                shared.chunks.lock().insert(hash, chunk.clone(), shared.limits.chunk_cache_bytes);
+                let _ = slot.send(chunk);
+            }
+            Ok(())
+        };
+        tokio::try_join!(asking, reading)?;
+    }
+    Ok(())
+}
