@@ -82,7 +82,7 @@ fn is_receiving(view: &View, follower: NodeId) -> bool {
 /// Whether much would have to cross a wide area before the follower could acknowledge anything new.
 fn is_slow_to_fill(view: &View, raft: &Raft, follower: NodeId) -> bool {
     let lacks_much = || {
-        let (first, end) = (raft.progress(follower).matched + 1, raft.last_index() + 1);
+        let (first, end) = (raft.progress(follower).matched + 1, raft.log().last_index() + 1);
         let lacking = (first < end).then(|| raft.log().run(first, end, u64::MAX)).flatten();
         let bytes: usize = lacking.into_iter().flatten().map(|entry| entry.data.len()).sum();
         bytes >= view.settings.bulk_bytes_min
