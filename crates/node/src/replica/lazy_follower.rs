@@ -125,7 +125,12 @@ impl LazyFollower {
             None => self.end(raft, place),
             Some([a, b]) if self.roles.is_none() => {
                 if [a, b].iter().all(|node| raft.progress(*node).sent >= raft.commit()) {
-                    let (partner, lazy) = if is_slower(view, a, b) { (b, a) } else { (a, b) };
+                    let (partner, lazy) = match [a, b].map(|it| is_slow_to_fill(view, raft, it)) {
+                        [true, false] => (b, a),
+                        [false, true] => (a, b),
+                        _ if is_slower(view, a, b) => (b, a),
+                        _ => (a, b),
+                    };
                     self.assign_roles(raft, Roles { partner, lazy });
                 }
             }
@@ -173,7 +178,9 @@ impl LazyFollower {
         let Roles { partner, lazy } = self.roles?;
         let least = match view.node(partner).is_far {
             false => view.settings.partner_timeout_min,
-            true if is_slow_to_fill(view, raft, lazy) => view.settings.stall_after / 2,
+            true if is_receiving(view, partner) || is_slow_to_fill(view, raft, lazy) => {
+                view.settings.stall_after / 2
+            }
             true => FAR_TIMEOUT_MIN,
         };
         let timeout = (view.followers.usual() * TIMEOUT_FACTOR).max(least);

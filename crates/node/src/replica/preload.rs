@@ -5,6 +5,8 @@
 //! place see the offer. The entry that results is sent *abridged*: as its differences from that image. The follower
 //! makes it whole again before Raft sees it.
 //!
+//! A step that has made its agent much larger is held back in the same way, as if its worker had taken longer.
+//!
 //! To the handoff this is a delay, and to Raft at worst a lost append. An image serves for one append, so an entry
 //! that has to be sent again is sent whole.
 
@@ -12,7 +14,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use waypoint_map::NodeId;
-use waypoint_place::{Body, Cargo, Delta, Message, Moment};
+use waypoint_place::{Body, Cargo, Delta, Message, Moment, Stepped};
 
 use super::Replica;
 use super::view::View;
@@ -32,8 +34,15 @@ struct Preloaded {
     image: Bytes,
     /// When it was last known to be on its way, or arrived.
     at: Moment,
-    /// Until the receipt comes: the offer, with its sender and that one's term.
-    held: Option<(NodeId, u64, Message)>,
+    /// It is there until the receipt comes.
+    held: Option<Postponed>,
+}
+
+/// What would put the image in an entry.
+pub enum Postponed {
+    /// With its sender, and that one's term.
+    Offer(NodeId, u64, Message),
+    Step(Box<Stepped>),
 }
 
 impl Preloads {
@@ -93,23 +102,51 @@ impl Replica {
         let key = |it: &Message| (it.from, it.to, it.sequence);
         let mut held = self.preloads.0.iter().flat_map(|it| &it.held);
         // The place would answer a probe by asking for the image again.
-        if message.cargo_bytes() > 0 && held.any(|(.., offer)| key(offer) == key(&message)) {
+        if message.cargo_bytes() > 0
+            && held
+                .any(|it| matches!(it, Postponed::Offer(.., offer) if key(offer) == key(&message)))
+        {
             return None;
         }
         if let Body::Offer { cargo: Cargo::Agent(traveller), .. } = &message.body
             && traveller.form.bytes().len() >= view.settings.bulk_bytes_min
-            && self.preloads.size_bytes() < IMAGE_BYTES_MAX
-            && let Some(peer) = self.follower_that_commits(view).filter(|it| view.node(*it).is_far)
+            && let Some(peer) = self.follower_to_preload(view)
         {
-            let (id, image) =
-                (u64::from_le_bytes(self.random.bytes()), traveller.form.bytes().clone());
-            let preload = RaftMessage::Preload(Preload::Image(id, image.clone()).into());
-            self.outputs.send_raft(view.now, peer, self.raft.term(), preload);
-            let held = Some((from, term, message));
-            self.preloads.0.push_back(Preloaded { id, peer, image, at: view.now, held });
+            let image = traveller.form.bytes().clone();
+            self.preload(view, peer, image, Postponed::Offer(from, term, message));
             return None;
         }
         Some(message)
+    }
+
+    pub(super) fn handle_stepped(&mut self, view: &View, stepped: Box<Stepped>) {
+        let image = stepped.image_grown_by(view.settings.bulk_bytes_min).cloned();
+        match image.and_then(|image| Some((image, self.follower_to_preload(view)?))) {
+            Some((image, peer)) => self.preload(view, peer, image, Postponed::Step(stepped)),
+            None => self.release(view, Postponed::Step(stepped)),
+        }
+    }
+
+    fn preload(&mut self, view: &View, peer: NodeId, image: Bytes, held: Postponed) {
+        let id = u64::from_le_bytes(self.random.bytes());
+        let preload = RaftMessage::Preload(Preload::Image(id, image.clone()).into());
+        self.outputs.send_raft(view.now, peer, self.raft.term(), preload);
+        self.preloads.0.push_back(Preloaded { id, peer, image, at: view.now, held: Some(held) });
+    }
+
+    fn release(&mut self, view: &View, held: Postponed) {
+        match held {
+            Postponed::Offer(sender, term, offer) => self.give_to_place(view, sender, term, offer),
+            Postponed::Step(stepped) => {
+                self.place.handle_stepped(view.context_at(&self.outputs), *stepped);
+                self.request_turn();
+            }
+        }
+    }
+
+    fn follower_to_preload(&self, view: &View) -> Option<NodeId> {
+        let has_room = self.raft.is_leader() && self.preloads.size_bytes() < IMAGE_BYTES_MAX;
+        self.follower_that_commits(view).filter(|it| has_room && view.node(*it).is_far)
     }
 
     fn follower_that_commits(&self, view: &View) -> Option<NodeId> {
@@ -143,8 +180,15 @@ impl Replica {
             Preload::Receipt(id) => {
                 let preloaded = self.preloads.0.iter_mut().find(|it| it.id == id)?;
                 preloaded.at = view.now;
-                let (sender, term, offer) = preloaded.held.take()?;
-                self.give_to_place(view, sender, term, offer);
+                let (held, image) = (preloaded.held.take()?, preloaded.image.clone());
+                // The followers may have swapped their roles meanwhile.
+                match self
+                    .follower_to_preload(view)
+                    .filter(|it| *it != from && self.lazy_follower.is_lazy(from))
+                {
+                    Some(partner) => self.preload(view, partner, image, held),
+                    None => self.release(view, held),
+                }
                 None
             }
             Preload::Append { after, entries, commit, held_by_all } => {
@@ -161,15 +205,14 @@ impl Replica {
 
     /// Gives up the images that were lost or never used, and returns when to call it again.
     pub(super) fn advance_preloads(&mut self, view: &View) -> Option<Moment> {
-        let expiry = |it: &Preloaded| match view.node(it.peer).receiving_at[Lane::Bulk as usize] {
-            _ if it.held.is_none() => it.at + view.settings.stall_after,
-            receiving_at => {
-                it.at.max(receiving_at.unwrap_or_default()) + view.settings.request_retry
-            }
+        let expiry = |it: &Preloaded| {
+            let receiving_at = view.node(it.peer).receiving_at[Lane::Bulk as usize];
+            let since = it.at.max(receiving_at.filter(|_| it.held.is_some()).unwrap_or_default());
+            if view.is_alive(it.peer) { since + view.settings.stall_after } else { view.now }
         };
         while let Some(index) = self.preloads.0.iter().position(|it| expiry(it) <= view.now) {
-            if let Some((sender, term, offer)) = self.preloads.0.remove(index)?.held {
-                self.give_to_place(view, sender, term, offer);
+            if let Some(held) = self.preloads.0.remove(index)?.held {
+                self.release(view, held);
             }
         }
         self.preloads.0.iter().map(expiry).min()

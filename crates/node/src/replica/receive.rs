@@ -89,10 +89,7 @@ impl Replica {
             }
             Input::Synced(number) => self.raft.handle_synced(number),
             Input::Permit(permit) => self.outputs.handle_permit(permit),
-            Input::Stepped(stepped) => {
-                self.place.handle_stepped(view.context_at(&self.outputs), *stepped);
-                self.request_turn();
-            }
+            Input::Stepped(stepped) => self.handle_stepped(view, stepped),
             Input::PagesRead(read) => self.handle_pages_read(*read),
 
             Input::PeerRestarted(peer) => self.forget_peer(peer),

@@ -33,6 +33,8 @@ pub struct Step {
 pub struct Stepped {
     pub(crate) tenure: u64,
     pub(crate) done: Done,
+    /// The largest image that any of the steps began with.
+    image_bytes_before: usize,
 }
 
 pub enum Work {
@@ -72,6 +74,13 @@ pub struct RemoteScan {
 }
 
 impl Stepped {
+    /// The image of an agent that a step has made larger by at least this much.
+    pub fn image_grown_by(&self, bytes: usize) -> Option<&bytes::Bytes> {
+        let Done::Agents(done) = &self.done else { return None };
+        let mut images = done.effects().map(|effects| effects.resident.form.bytes());
+        images.find(|image| image.len() >= self.image_bytes_before + bytes)
+    }
+
     /// Whether recording it may take a good part of a second, or more.
     pub fn is_large(&self) -> bool {
         matches!(&self.done, Done::Agents(done) if done.effects().any(is_large))
@@ -124,8 +133,13 @@ impl Step {
     }
 
     pub fn run(self) -> Stepped {
+        let mut image_bytes_before = 0;
         let done = match self.work {
-            Work::Agents(series) => Done::Agents(series.run()),
+            Work::Agents(series) => {
+                let sizes = series.steps.iter().map(|step| step.resident.form.bytes().len());
+                image_bytes_before = sizes.max().unwrap_or(0);
+                Done::Agents(series.run())
+            }
             Work::Read { ticket, tables, name, operations, bytes_max } => {
                 let answers = Transaction::new(&tables).read_all(&name, &operations, bytes_max);
                 Done::Read { ticket, answers, bytes_max }
@@ -140,6 +154,6 @@ impl Step {
                 Done::Dump { ticket, view: Box::new(pending_dump.finish()) }
             }
         };
-        Stepped { tenure: self.tenure, done }
+        Stepped { tenure: self.tenure, done, image_bytes_before }
     }
 }

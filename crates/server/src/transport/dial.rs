@@ -2,7 +2,6 @@
 
 use std::io;
 use std::pin::pin;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::net::TcpStream;
@@ -31,7 +30,7 @@ pub(super) async fn dial_lane<P>(
     let (tcp, round_trip) = connect(shared, peer, lane, interval).await?;
     let lacks_bbr = round_trip >= BBR_ROUND_TRIP_MIN && !socket::prefer_bbr(&tcp);
     let carriage = match lane {
-        _ if peer.is_near.load(Ordering::Relaxed) => Carriage::Frames,
+        _ if *peer.round_trip.lock() < shared.limits.far_round_trip => Carriage::Frames,
         Lane::Control => Carriage::Frames,
         Lane::Bulk if lacks_bbr && may_stripe => Carriage::Striped,
         Lane::Normal | Lane::Bulk => Carriage::Parcels,
@@ -59,7 +58,8 @@ async fn connect<P>(
     let addresses = timeout(limits.handshake_timeout, peer.addresses.of(&peer.address)).await?;
     let (tcp, round_trip) = socket::connect(addresses, limits, try_again).await?;
     (shared.sink)(Event::RoundTrip(peer.id, round_trip));
-    peer.is_near.fetch_or(round_trip < limits.far_round_trip, Ordering::Relaxed);
+    let mut shortest = peer.round_trip.lock();
+    *shortest = round_trip.min(*shortest);
     let delivery_timeout = match lane {
         Lane::Control => limits.control_delivery_timeout,
         Lane::Normal | Lane::Bulk => limits.delivery_timeout,

@@ -1,13 +1,13 @@
 //! The peers that this node will talk to, and what it keeps for each.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, PoisonError, RwLock};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use tokio::sync::{Notify, SetOnce};
 use waypoint_node::{Lane, NodeId};
 
-use super::far::Shelf;
+use super::far::{Shelf, Window};
 use super::inbound::InboundLane;
 use super::names::Addresses;
 use super::outbox::Outbox;
@@ -25,8 +25,9 @@ pub(super) struct Peer<P> {
     /// Signalled when the peer dials this node. That shows that the peer is back, so it can be
     /// dialled without waiting for the backoff.
     pub returned: Notify,
-    /// Whether some connection to it has opened quickly.
-    pub is_near: AtomicBool,
+    /// The shortest time that a connection to it has taken to open.
+    pub round_trip: parking_lot::Mutex<Duration>,
+    pub window: Window,
     pub shelf: Shelf,
     outboxes: [OnceLock<Arc<Outbox<P>>>; Lane::ALL.len()],
     inbound_lanes: [OnceLock<InboundLane>; Lane::ALL.len()],
@@ -80,7 +81,8 @@ impl<P> Peer<P> {
             addresses: Addresses::default(),
             removed: SetOnce::new(),
             returned: Notify::new(),
-            is_near: AtomicBool::new(false),
+            round_trip: Duration::MAX.into(),
+            window: Window::default(),
             shelf: Shelf::default(),
             outboxes: Default::default(),
             inbound_lanes: Default::default(),

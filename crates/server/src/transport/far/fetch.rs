@@ -21,11 +21,18 @@ pub async fn fetch_all<P>(
     let Receiver { shared, peer, lane, .. } = *receiver;
     while let Some(first) = wanted.recv().await {
         let (mut reader, writer) = split(Box::pin(dial_for_chunks(shared, peer, lane)).await?);
-        let (asked, mut awaited) = mpsc::unbounded_channel::<Wanted>();
+        let (asked, mut awaited) = mpsc::unbounded_channel();
         let asking = async {
             let (asked, mut writer, mut next) = (asked, BufWriter::new(writer), Some(first));
             while let Some((hash, slot)) = next {
-                let _ = asked.send((hash, slot));
+                let seat = match peer.window.try_take() {
+                    Some(seat) => seat,
+                    None => {
+                        writer.flush().await?;
+                        peer.window.take().await
+                    }
+                };
+                let _ = asked.send((hash, slot, seat));
                 writer.write_all(&hash).await?;
                 if wanted.is_empty() {
                     writer.flush().await?;
@@ -35,10 +42,11 @@ pub async fn fetch_all<P>(
             io::Result::Ok(())
         };
         let reading = async {
-            while let Some((hash, slot)) = awaited.recv().await {
+            while let Some((hash, slot, seat)) = awaited.recv().await {
                 let note_read = |bytes| receiver.note_read(bytes);
                 let block = parcel::read_block(&mut reader, CHUNK_BYTES_MAX as usize, note_read);
                 let chunk = Bytes::from(timeout(shared.limits.write_timeout, block).await??);
+                seat.note_answer(*peer.round_trip.lock());
                 if parcel::hash(&chunk) != hash {
                     return Err(io::Error::other("a chunk is not the one that was asked for"));
                 }

@@ -22,7 +22,9 @@ mod fetch;
 mod parcel;
 mod receive;
 mod send;
+mod window;
 
 pub(super) use cache::Cache;
 pub(super) use receive::{STRIPES, receive_all};
 pub(super) use send::{Shelf, send_until_idle, serve_chunks};
+pub(super) use window::Window;
