@@ -350,6 +350,14 @@ impl Peers {
         }
     }
 
+    /// Notes the peer's word that a slow packet from this node is still arriving.
+    pub fn note_receiving(&mut self, now: Moment, peer: NodeId, lane: Lane) {
+        self.flows.note_receiving(now, peer, lane);
+        if lane == Lane::Bulk {
+            self.overlay.note_bulk_arriving(now, peer);
+        }
+    }
+
     pub fn handle_wall_clock(&mut self, now: Moment, from: NodeId, wall_clock: Timestamp) {
         if let Some(neighbour) = self.neighbours.get_mut(from) {
             neighbour.wall_clock = Some((wall_clock, now));

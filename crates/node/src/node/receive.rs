@@ -230,7 +230,7 @@ impl Node {
             Item::Sample { group, lane, .. } => {
                 self.scheduler.post(group, Input::Sample { from, lane })
             }
-            Item::Receiving(lane) => self.peers.flows.note_receiving(now, from, lane),
+            Item::Receiving(lane) => self.peers.note_receiving(now, from, lane),
             Item::Mark { sent_at, lane, is_echo: false } => {
                 self.peers.send(from, Item::Mark { sent_at, lane, is_echo: true });
             }

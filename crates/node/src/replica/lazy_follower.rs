@@ -30,6 +30,7 @@ use crate::packet::Lane;
 const TICKS_MAX: usize = 4;
 /// The same, if the lazy follower is far away.
 const FAR_TICKS_MAX: usize = 68;
+const FAR_TICKS_BEFORE_RETURN: usize = 16;
 /// A distant partner is given at least this long. The queues of its link delay it whenever a large agent passes,
 /// and a swap would send that agent once more.
 const FAR_TIMEOUT_MIN: Duration = Duration::from_millis(400);
@@ -48,6 +49,7 @@ pub struct LazyFollower {
     marks: VecDeque<Mark>,
     /// Elision is finished for all entries up to this index, so they may be sent to the lazy follower.
     elided: u64,
+    ticks_in_roles: usize,
     rests_until: Moment,
 }
 
@@ -79,14 +81,17 @@ fn is_receiving(view: &View, follower: NodeId) -> bool {
     at.is_some_and(|at| view.now.since(at) < view.settings.request_retry)
 }
 
+/// The sizes of the stored entries that the follower has not acknowledged.
+fn sizes_lacking(raft: &Raft, follower: NodeId) -> impl Iterator<Item = usize> {
+    let (first, end) = (raft.progress(follower).matched + 1, raft.log().last_index() + 1);
+    let lacking = (first < end).then(|| raft.log().run(first, end, u64::MAX)).flatten();
+    lacking.into_iter().flatten().map(|entry| entry.data.len())
+}
+
 /// Whether much would have to cross a wide area before the follower could acknowledge anything new.
 fn is_slow_to_fill(view: &View, raft: &Raft, follower: NodeId) -> bool {
-    let lacks_much = || {
-        let (first, end) = (raft.progress(follower).matched + 1, raft.log().last_index() + 1);
-        let lacking = (first < end).then(|| raft.log().run(first, end, u64::MAX)).flatten();
-        let bytes: usize = lacking.into_iter().flatten().map(|entry| entry.data.len()).sum();
-        bytes >= view.settings.bulk_bytes_min
-    };
+    let lacks_much =
+        || sizes_lacking(raft, follower).sum::<usize>() >= view.settings.bulk_bytes_min;
     view.node(follower).is_far && (is_receiving(view, follower) || lacks_much())
 }
 
@@ -134,6 +139,9 @@ impl LazyFollower {
                     self.assign_roles(raft, Roles { partner, lazy });
                 }
             }
+            Some([first, second]) if self.should_return_to(view, raft, first, second) => {
+                self.swap_roles(raft, outputs, place)
+            }
             Some(_) => {}
         }
         let timeout_ends_at = self.watch_partner(view, raft, outputs, place);
@@ -144,7 +152,18 @@ impl LazyFollower {
         timeout_ends_at.into_iter().chain(self.tick_at).min()
     }
 
+    /// The map spreads the first followers evenly. Distant partners that were left to drift would crowd on some links.
+    fn should_return_to(&self, view: &View, raft: &Raft, first: NodeId, second: NodeId) -> bool {
+        self.ticks_in_roles >= FAR_TICKS_BEFORE_RETURN
+            && self.is_lazy(first)
+            && view.node(first).is_far
+            && !is_slower(view, first, second)
+            && ![first, second].iter().any(|it| is_receiving(view, *it))
+            && sizes_lacking(raft, first).all(|bytes| bytes < view.settings.bulk_bytes_min)
+    }
+
     fn assign_roles(&mut self, raft: &mut Raft, roles: Roles) {
+        self.ticks_in_roles = 0;
         raft.pause_appends(roles.lazy);
         self.roles = Some(roles);
     }
@@ -235,7 +254,8 @@ impl LazyFollower {
         self.elide(raft, place, overdue);
         let mut sent = 0;
         if let Some(Roles { lazy, .. }) = self.roles {
-            let is_answering = raft.progress(lazy).matched >= oldest.map_or(0, |mark| mark.sent);
+            let is_answering = raft.progress(lazy).matched >= oldest.map_or(0, |mark| mark.sent)
+                || is_receiving(view, lazy);
             if is_answering && self.send_elided(view, raft, outputs, lazy) {
                 sent = raft.progress(lazy).sent;
             } else {
@@ -243,6 +263,7 @@ impl LazyFollower {
                 self.end(raft, place);
             }
         }
+        self.ticks_in_roles += 1;
         self.marks.push_back(Mark { applied, sent });
     }
 

@@ -123,7 +123,7 @@ impl Replica {
         }
     }
 
-    fn request_turn(&mut self) {
+    pub(super) fn request_turn(&mut self) {
         self.tenure.iter_mut().for_each(|tenure| tenure.request_turn());
     }
 

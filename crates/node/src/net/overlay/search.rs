@@ -389,7 +389,22 @@ impl Overlay {
                 self.relays.note_round_trip(now, relay, DETOUR_TIMEOUT.max(now.since(sent_at)));
             }
         }
-        if search.silent_lanes.is_empty() {
+        self.end_search_if_answered(now, node);
+    }
+
+    /// The node says that a slow packet is still arriving in the bulk lane. A ping there waits behind it, and is not missed.
+    pub fn note_bulk_arriving(&mut self, now: Moment, node: NodeId) {
+        if let Some(Watch::Pongs(search)) = self.destinations.get_mut(node).map(|it| &mut it.watch)
+        {
+            search.silent_lanes.retain(|lane| *lane != Lane::Bulk);
+            self.end_search_if_answered(now, node);
+        }
+    }
+
+    fn end_search_if_answered(&mut self, now: Moment, node: NodeId) {
+        if let Some(destination) = self.destinations.get_mut(node)
+            && matches!(&destination.watch, Watch::Pongs(search) if search.silent_lanes.is_empty())
+        {
             (destination.watch, destination.detour) = (Watch::Nothing, None);
             destination.next_search_at = now + LATE_AFTER_MAX * self.slowdown;
             self.searches.timers.cancel(node);

@@ -43,7 +43,7 @@ pub async fn fetch_all<P>(
         };
         let reading = async {
             while let Some((hash, slot, seat)) = awaited.recv().await {
-                let note_read = |bytes| receiver.note_read(bytes);
+                let note_read = |bytes| receiver.note_read(bytes, true);
                 let block = parcel::read_block(&mut reader, CHUNK_BYTES_MAX as usize, note_read);
                 let chunk = Bytes::from(timeout(shared.limits.write_timeout, block).await??);
                 seat.note_answer(*peer.round_trip.lock());

@@ -52,7 +52,7 @@ pub fn block(bytes: &[u8]) -> io::Result<Vec<u8>> {
 pub async fn read_block(
     stream: &mut (impl AsyncRead + Unpin),
     bytes_max: usize,
-    note_read: impl Fn(usize),
+    mut note_read: impl FnMut(usize),
 ) -> io::Result<Vec<u8>> {
     let compressed_bytes = stream.read_u32_le().await?;
     let bytes = stream.read_u32_le().await? as usize;

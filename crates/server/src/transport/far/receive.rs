@@ -22,6 +22,8 @@ use crate::transport::{Event, Gauge, Payload, Shared, count};
 pub(in crate::transport) const STRIPES: usize = 32;
 /// So many parcels may wait behind one whose chunks are being fetched. Theirs are fetched meanwhile too.
 const READ_AHEAD_PARCELS: usize = 32;
+/// A smaller parcel may pass a link that loses all large packets, and so is no sign that chunks are arriving.
+const PROGRESS_BYTES_MIN: usize = 10_000;
 
 pub(super) struct Receiver<'a, P> {
     pub shared: &'a Shared<P>,
@@ -59,10 +61,10 @@ pub(in crate::transport) async fn receive_all<P: Payload>(
 }
 
 impl<P> Receiver<'_, P> {
-    pub fn note_read(&self, bytes: usize) {
+    pub fn note_read(&self, bytes: usize, is_progress: bool) {
         count(&self.shared.counters.bytes_received, bytes);
         let mut since = self.arriving_since.lock();
-        if since.get_or_insert_with(Instant::now).elapsed() >= ARRIVING_INTERVAL {
+        if is_progress && since.get_or_insert_with(Instant::now).elapsed() >= ARRIVING_INTERVAL {
             *since = Some(Instant::now());
             (self.shared.sink)(Event::Arriving(self.peer.id, self.lane));
         }
@@ -91,7 +93,11 @@ impl<P: Payload> Receiver<'_, P> {
         let limits = &self.shared.limits;
         while !tokio::time::timeout(limits.longest_silence(), reader.fill_buf()).await??.is_empty()
         {
-            let note_read = |bytes| self.note_read(bytes);
+            let mut so_far = 0;
+            let note_read = |bytes| {
+                so_far += bytes;
+                self.note_read(bytes, so_far >= PROGRESS_BYTES_MIN)
+            };
             let block = parcel::read_block(&mut reader, limits.packet_bytes, note_read).await?;
             let parts: Vec<Part<'_>> = postcard::from_bytes(&block).map_err(io::Error::other)?;
             let frames = Vec::from_iter(parts.into_iter().map(|part| match part {
