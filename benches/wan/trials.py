@@ -254,6 +254,12 @@ def mix(cluster: Cluster, options: str) -> Any:
         f" links {grown(before, after, 'sent_bytes') / seconds / capacity:.0%} full, rig {(after['cpu_seconds'] - before['cpu_seconds']) / seconds:.2f} cores;"
         f" with two copies a hop the links allow {capacity * PAYLOAD / 2 / (figures['mean_state_bytes'] + OVERHEAD):.0f}"
     )
+    for way in "sent", "received":
+        rates = (
+            host[f"{way}_bytes"] - before["hosts"][name][f"{way}_bytes"]
+            for name, host in after["hosts"].items()
+        )
+        print(f"  Mbit/s {way}:", *(round(rate / seconds / 125e3) for rate in rates))
     return figures
 
 

@@ -41,6 +41,8 @@ use crate::topology::{NodeState, Topology};
 /// Answers move from the control lane to the normal lane only if at most this many bytes are in flight
 /// there.
 const PIGGYBACK_FLIGHT_BYTES_MAX: u64 = 512 << 10;
+/// An append is large from this many times the size of a large offer. A smaller one is usually a batch of small agents.
+const LARGE_APPEND_FACTOR: usize = 8;
 /// The other lanes show that a neighbour is alive for this many failure timeouts after the control lane.
 const CONTROL_SILENCE_MAX: u32 = 3;
 /// TCP delivers a lost ping only with the third after it, and a long link may lose several. So a neighbour may be
@@ -504,7 +506,8 @@ impl Peers {
             && neighbour.confirmed_at.is_some()
             && let Item::Raft { group, .. } = item
         {
-            let is_slow = bytes >= self.settings.bulk_bytes_min && self.flows.is_far(to);
+            let is_slow = bytes >= self.settings.bulk_bytes_min * LARGE_APPEND_FACTOR
+                && self.flows.is_far(to);
             neighbour.window.admit(group, item, bytes, is_slow);
             while let Some((lane, append, bytes)) = neighbour.window.release(bytes_max) {
                 self.outbox.push(to, lane, append, bytes);

@@ -4,7 +4,8 @@
 //! are cumulative, so any later packet makes up for one that is lost.
 //!
 //! On a slow link a large append takes the bulk lane, so that it holds up no other group. An append that overtook it
-//! would be rejected, so its group's next ones follow it there until it has arrived.
+//! would be rejected, so its group's next ones follow it there until it has arrived. Later ones wait for those, and then
+//! take the normal lane, or a busy group would never get back to it.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -18,8 +19,27 @@ const WAITING_APPENDS_MAX: usize = 16_384;
 pub struct Windows {
     normal: Window,
     bulk: Window,
-    /// The groups that are using the bulk lane, each with the count at which its last append there ends.
-    in_bulk: BTreeMap<GroupId, u64>,
+    in_bulk: BTreeMap<GroupId, InBulk>,
+}
+
+/// A group that is using the bulk lane.
+#[derive(Default)]
+struct InBulk {
+    /// The counts at which its last large append there ends, and its last of any size.
+    large_end: u64,
+    end: u64,
+    returning: Vec<(Item, usize)>,
+}
+
+impl Window {
+    /// Returns the count at which the append will end.
+    fn queue(&mut self, (append, bytes): (Item, usize)) -> u64 {
+        if self.waiting.len() < WAITING_APPENDS_MAX {
+            self.waiting.push_back((append, bytes));
+            self.waiting_bytes += bytes as u64;
+        }
+        self.sent + self.waiting_bytes
+    }
 }
 
 #[derive(Default)]
@@ -63,7 +83,10 @@ impl Windows {
 
     pub fn blocked_lanes(&self) -> impl Iterator<Item = Lane> {
         let both = [(Lane::Normal, &self.normal), (Lane::Bulk, &self.bulk)].into_iter();
-        both.filter(|(_, window)| !window.waiting.is_empty()).map(|(lane, _)| lane)
+        let is_returning =
+            |lane| lane == Lane::Bulk && self.in_bulk.values().any(|it| !it.returning.is_empty());
+        both.filter(move |(lane, window)| !window.waiting.is_empty() || is_returning(*lane))
+            .map(|(lane, _)| lane)
     }
 
     pub fn drop_waiting(&mut self) {
@@ -74,24 +97,41 @@ impl Windows {
     }
 
     pub fn handle_envelope(&mut self, envelope: &Envelope) {
-        let both = [(Lane::Normal, &mut self.normal), (Lane::Bulk, &mut self.bulk)];
-        for ((lane, window), seen) in both.into_iter().zip(envelope.appends_seen) {
+        for (lane, window) in [(Lane::Normal, &mut self.normal), (Lane::Bulk, &mut self.bulk)] {
             if lane == envelope.lane {
                 window.seen = window.seen.max(envelope.appends_sent);
             }
+        }
+        self.note_seen(envelope.appends_seen);
+    }
+
+    fn note_seen(&mut self, seen: [u64; 2]) {
+        for (window, seen) in [&mut self.normal, &mut self.bulk].into_iter().zip(seen) {
             window.acknowledged = window.acknowledged.max(seen.min(window.sent));
         }
-        self.in_bulk.retain(|_, end| *end > self.bulk.acknowledged);
+        for (_, back) in self.in_bulk.extract_if(.., |_, it| it.end <= self.bulk.acknowledged) {
+            back.returning.into_iter().for_each(|append| _ = self.normal.queue(append));
+        }
     }
 
     /// Queues an append for [`Windows::release`].
     pub fn admit(&mut self, group: GroupId, append: Item, bytes: usize, is_slow: bool) {
-        let is_bulk = is_slow || self.in_bulk.contains_key(&group);
-        let window = if is_bulk { &mut self.bulk } else { &mut self.normal };
-        if window.waiting.len() < WAITING_APPENDS_MAX {
-            window.waiting.push_back((append, bytes));
-            window.waiting_bytes += bytes as u64;
-            self.in_bulk.extend(is_bulk.then_some((group, window.sent + window.waiting_bytes)));
+        if is_slow {
+            let in_bulk = self.in_bulk.entry(group).or_default();
+            in_bulk.returning.drain(..).for_each(|earlier| _ = self.bulk.queue(earlier));
+            in_bulk.end = self.bulk.queue((append, bytes));
+            in_bulk.large_end = in_bulk.end;
+            return;
+        }
+        match self.in_bulk.get_mut(&group) {
+            None => _ = self.normal.queue((append, bytes)),
+            Some(it) if it.large_end > self.bulk.acknowledged => {
+                it.end = self.bulk.queue((append, bytes))
+            }
+            Some(it) if it.returning.len() < WAITING_APPENDS_MAX => {
+                it.returning.push((append, bytes))
+            }
+            Some(_) => {}
         }
     }
 
@@ -105,5 +145,24 @@ impl Windows {
             window.waiting_bytes -= bytes as u64;
             Some((lane, append, bytes))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_busy_group_returns_to_the_normal_lane_and_overtakes_nothing() {
+        let mut windows = Windows::default();
+        let mut lanes_after = |seen_in_bulk, bytes| {
+            windows.note_seen([0, seen_in_bulk]);
+            windows.admit(GroupId(0), Item::WantMap, bytes, bytes > 1);
+            Vec::from_iter(std::iter::from_fn(|| Some(windows.release(usize::MAX)?.0)))
+        };
+        assert_eq!(lanes_after(0, 100), [Lane::Bulk]);
+        assert_eq!(lanes_after(0, 1), [Lane::Bulk]);
+        assert_eq!(lanes_after(100, 1), []);
+        assert_eq!(lanes_after(101, 1), [Lane::Normal; 2]);
     }
 }

@@ -21,7 +21,7 @@ use super::socket::within;
 use super::{Event, Payload, Shared, count, far, frame};
 
 /// About this much is encrypted and written at a time, and then other tasks get a turn.
-const PIECE_BYTES: usize = 256 << 10;
+pub(super) const PIECE_BYTES: usize = 256 << 10;
 /// A connection that lasted this long counts as a success, so the backoff is reset when it ends.
 const SOUND_AFTER: Duration = Duration::from_secs(1);
 
@@ -32,7 +32,7 @@ pub(super) type Stream = Box<TlsStream<TcpStream>>;
 pub(super) struct Link<P> {
     pub shared: Arc<Shared<P>>,
     pub peer: Arc<Peer<P>>,
-    lane: Lane,
+    pub lane: Lane,
     pub outbox: Arc<Outbox<P>>,
     /// Whether it is a control lane that has worked. Others are dialled less often, because a whole cluster
     /// may be waiting for its nodes to start.

@@ -9,8 +9,6 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use zstd::bulk::{Compressor, Decompressor};
 
-/// A smaller frame is not worth the round trip that fetching takes.
-pub const LISTED_BYTES_MIN: usize = 128 << 10;
 const CHUNK_BYTES_MIN: u32 = 4 << 10;
 const CHUNK_BYTES_MEAN: u32 = 16 << 10;
 pub const CHUNK_BYTES_MAX: u32 = 64 << 10;

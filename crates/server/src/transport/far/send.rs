@@ -12,12 +12,14 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use super::parcel::{self, ChunkHash, LISTED_BYTES_MIN, Part};
-use crate::transport::outbound::{Link, Stream};
+use super::parcel::{self, ChunkHash, Part};
+use crate::transport::outbound::{Link, PIECE_BYTES, Stream};
 use crate::transport::peers::Peer;
 use crate::transport::socket::within;
 use crate::transport::{Gauge, Payload, Shared, count};
 
+/// By lane. A smaller frame is not worth a round trip, or must not give way to other traffic as chunks do.
+const LISTED_BYTES_MIN: [usize; 3] = [usize::MAX, 1 << 20, 128 << 10];
 /// No parcel is written while those that await receipts list this much.
 const AWAITED_BYTES_MAX: usize = 16 << 20;
 /// While a receipt is awaited, only writing can show that the connection has failed.
@@ -97,7 +99,8 @@ async fn write_parcel<P: Payload>(
     let (packet, mut chunks, mut bytes) = (Arc::new(packet), Chunks::default(), 0);
     let mut parts = Vec::from_iter(packet.frames().map(Part::Whole));
     for (index, part) in parts.iter_mut().enumerate() {
-        if matches!(part, Part::Whole(frame) if frame.len() >= LISTED_BYTES_MIN) {
+        if matches!(part, Part::Whole(frame) if frame.len() >= LISTED_BYTES_MIN[link.lane as usize])
+        {
             let frame = Bytes::from_owner(FrameOf(packet.clone(), index));
             bytes += frame.len();
             let cut = spawn_blocking(move || parcel::cut(&frame)).await?;
@@ -125,7 +128,7 @@ async fn write_block<P>(
 ) -> io::Result<()> {
     let block = parcel::block(bytes)?;
     count(&shared.counters.bytes_sent, block.len());
-    for piece in block.chunks(LISTED_BYTES_MIN) {
+    for piece in block.chunks(PIECE_BYTES) {
         let write = async {
             stream.write_all(piece).await?;
             stream.flush().await
