@@ -23,6 +23,7 @@ use crate::packet::{Abridgement, Lane, Preload, RaftMessage};
 
 /// A leader that holds this much passes further offers straight to its place.
 const IMAGE_BYTES_MAX: usize = 32 << 20;
+const FOLLOWER_PATIENCE_FACTOR: u32 = 4;
 
 /// The images that a leader has sent, or that a follower has received, oldest first.
 #[derive(Default)]
@@ -205,10 +206,13 @@ impl Replica {
 
     /// Gives up the images that were lost or never used, and returns when to call it again.
     pub(super) fn advance_preloads(&mut self, view: &View) -> Option<Moment> {
+        // A follower must still have the image when the last append that may use it arrives.
+        let patience = view.settings.stall_after
+            * if self.raft.is_leader() { 1 } else { FOLLOWER_PATIENCE_FACTOR };
         let expiry = |it: &Preloaded| {
             let receiving_at = view.node(it.peer).receiving_at[Lane::Bulk as usize];
             let since = it.at.max(receiving_at.filter(|_| it.held.is_some()).unwrap_or_default());
-            if view.is_alive(it.peer) { since + view.settings.stall_after } else { view.now }
+            if view.is_alive(it.peer) { since + patience } else { view.now }
         };
         while let Some(index) = self.preloads.0.iter().position(|it| expiry(it) <= view.now) {
             if let Some(held) = self.preloads.0.remove(index)?.held {

@@ -20,8 +20,26 @@ def main():
     return len(cargo)
 ";
 
+const GROWING: &str = "\
+from waypoint import sleep
+def main():
+    sleep(20)
+    cargo = 'x' * 4_000_000
+    sleep(1000)
+    return len(cargo)
+";
+
 #[test]
 fn a_place_commits_while_a_large_agent_crosses_to_its_followers() {
+    require_quick_commits_beside("heavy", HEAVY, 3);
+}
+
+#[test]
+fn a_place_commits_while_an_agent_that_has_grown_there_crosses_to_its_followers() {
+    require_quick_commits_beside("growing", GROWING, 2);
+}
+
+fn require_quick_commits_beside(name: &'static str, text: &'static str, copies: u64) {
     run(
         || cluster(3, 3),
         async |sim| {
@@ -33,7 +51,7 @@ fn a_place_commits_while_a_large_agent_crosses_to_its_followers() {
                 sim.world().start(node)?;
             }
             sim.sleep(10 * SECOND).await;
-            let code = release(Source { name: "heavy", text: HEAVY }, 0);
+            let code = release(Source { name, text }, 0);
             launch_in(sim, "batch", PlaceId(0), &code, "[]").await;
             sim.sleep(19 * SECOND).await;
             // The agent takes over 3 s to cross a link.
@@ -47,7 +65,7 @@ fn a_place_commits_while_a_large_agent_crosses_to_its_followers() {
                 sim.sleep(SECOND / 10).await;
             }
             let megabytes = (sent() - before) / 1_000_000;
-            require!(megabytes == 12, "three copies of 4 MB took {megabytes} MB");
+            require!(megabytes == 4 * copies, "{copies} copies of 4 MB took {megabytes} MB");
             Ok(())
         },
     );

@@ -346,3 +346,20 @@ fn clocks_return_along_the_path_by_which_they_were_asked_for() {
     let back = square.send(N0, N4, Lane::Control, item(Body::Clocks { asked_at, clocks }));
     assert_eq!(back.unwrap(), there.unwrap().reversed());
 }
+
+#[test]
+fn a_bulk_lane_whose_bytes_still_arrive_gets_no_detour() {
+    for is_arriving in [false, true] {
+        let mut square = Square::new();
+        square.cuts.push((N0, N4));
+        square.send(N0, N4, Lane::Bulk, QUESTION);
+        square.overlay(N0).suspect(N4);
+        square.run(100);
+        if is_arriving {
+            let now = square.now;
+            square.overlay(N0).note_bulk_arriving(now, N4);
+        }
+        square.run(1000);
+        assert_eq!(square.ask().is_detour, !is_arriving);
+    }
+}

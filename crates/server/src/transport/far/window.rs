@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 const FIRST_CHUNKS: f64 = 6.0;
-const CHUNKS_MIN: f64 = 1.0;
+const CHUNKS_MIN: f64 = 2.0;
 const CHUNKS_MAX: f64 = 1024.0;
 const CHANGE_FACTOR_MAX: f64 = 2.0;
 const QUEUE_TIME: Duration = Duration::from_millis(30);
