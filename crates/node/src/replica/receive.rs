@@ -90,6 +90,7 @@ impl Replica {
             Input::Synced(number) => self.raft.handle_synced(number),
             Input::Permit(permit) => self.outputs.handle_permit(permit),
             Input::Stepped(stepped) => self.handle_stepped(view, stepped),
+            Input::Throttle(owner, is_throttled) => self.place.set_throttled(owner, is_throttled),
             Input::PagesRead(read) => self.handle_pages_read(*read),
 
             Input::PeerRestarted(peer) => self.forget_peer(peer),
