@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, split};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 use waypoint_node::Lane;
 
@@ -47,10 +47,12 @@ pub(in crate::transport) async fn receive_all<P: Payload>(
 ) -> io::Result<()> {
     let receiver = Receiver { shared, peer, lane, arriving_since: Mutex::default() };
     let permit = shared.striped_links.try_acquire().ok().filter(|_| carriage == Carriage::Striped);
-    let stripes = if permit.is_some() { STRIPES } else { 1 };
+    let (stripes, requests_max) =
+        if permit.is_some() { (STRIPES, 1) } else { (1, Semaphore::MAX_PERMITS) };
     let (fetchers, queues): (Vec<_>, Vec<_>) =
         (0..stripes).map(|_| mpsc::unbounded_channel()).unzip();
-    let fetching = Vec::from_iter(queues.into_iter().map(|wanted| fetch_all(&receiver, wanted)));
+    let fetching =
+        Vec::from_iter(queues.into_iter().map(|wanted| fetch_all(&receiver, wanted, requests_max)));
     let ((reader, writer), (read, unfinished)) = (split(stream), mpsc::channel(READ_AHEAD_PARCELS));
     tokio::try_join!(
         receiver.read_parcels(reader, fetchers, read),

@@ -46,7 +46,7 @@ pub(super) struct Seat<'a> {
 }
 
 impl Window {
-    pub(super) fn try_take(&self) -> Option<Seat<'_>> {
+    fn try_take(&self) -> Option<Seat<'_>> {
         let mut state = self.state.lock();
         let has_room = (state.taken as f64) < state.chunks;
         state.taken += usize::from(has_room);
