@@ -99,9 +99,8 @@ impl Default for Limits {
             idle_period: Duration::from_secs(60),
             connections: 160,
             in_use_for: Duration::from_secs(1),
-            far_round_trip: waypoint_node::FAR_ROUND_TRIP_MIN
-                * std::env::var("WAN_ALL_FAR").is_err() as u32,
-            chunk_cache_bytes: 64 * MIB * std::env::var("WAN_NO_CACHE").is_err() as usize,
+            far_round_trip: waypoint_node::FAR_ROUND_TRIP_MIN,
+            chunk_cache_bytes: 64 * MIB,
             striped_links: 32,
         }
     }

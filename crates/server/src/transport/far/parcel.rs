@@ -26,7 +26,7 @@ pub enum Part<'a> {
 
 thread_local! {
     static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(std::env::var("WAN_NO_ZSTD").map_or(COMPRESSION_LEVEL, |_| -100_000)).expect("the level exists"));
+        RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("the level exists"));
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
