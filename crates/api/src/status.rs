@@ -44,7 +44,7 @@ pub struct NodeStatus {
     /// The nodes that are up and share a place with it, and to which it has no link that works.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cut_off_from: Vec<String>,
-    /// It is up, but its link or its disk is far slower than its neighbours'. They lead its places if they can.
+    /// It is up, but its link is far slower than its neighbours'. They lead its places if they can.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub slow: bool,
     /// The best rate that its link has lately reached, if large agents have crossed it over a wide area.

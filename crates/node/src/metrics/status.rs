@@ -24,7 +24,7 @@ pub struct Status {
     pub readmitting: u64,
     /// The neighbours that it takes for dead.
     pub unreachable: Vec<NodeId>,
-    /// Whether its link or its commits are too slow for it to lead.
+    /// Whether its link is too slow for it to lead.
     pub is_too_slow: bool,
     /// The distant neighbours whose acknowledgements take far longer than the others'.
     pub slow_followers: Vec<NodeId>,
