@@ -91,11 +91,6 @@ impl Place {
         state.map_or(0, |state| state.outbox.bytes().total().min(MAIL_BYTES_MAX))
     }
 
-    /// See [`Room::standstill_bytes`](crate::Room::standstill_bytes).
-    pub fn standstill_bytes(&self) -> u64 {
-        self.state().current().map_or(0, |it| it.standstill_bytes)
-    }
-
     /// The size of the changes that this replica has made as a leader, and that are not committed yet.
     pub fn uncommitted_bytes(&self) -> usize {
         self.leader.as_ref().map_or(0, |leader| leader.uncommitted_bytes())
@@ -216,6 +211,11 @@ impl Place {
         if let Some(leader) = &mut self.leader {
             leader.handle_rerouted(context, place);
         }
+    }
+
+    /// After a commit or a verdict: whether to call [`Place::advance`] even if the next deadline has not come.
+    pub fn wants_turn(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.wants_turn())
     }
 
     /// Does what is due, and a bounded amount of the work that waits.
