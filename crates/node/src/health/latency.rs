@@ -62,6 +62,10 @@ impl Latency {
         self.count += 1;
     }
 
+    pub fn mean_of_round(&self) -> Option<Duration> {
+        self.total.checked_div(self.count)
+    }
+
     /// Returns the average, which is zero if nothing has been measured.
     pub fn end_round(&mut self) -> Duration {
         let (total, count) = (take(&mut self.total), take(&mut self.count));

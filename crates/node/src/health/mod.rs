@@ -6,7 +6,7 @@
 //! commit times. Neighbours are all in the same region, so these times should be alike, and one that is
 //! far above the median is *slow*.
 //!
-//! A node is *too slow* to lead, however little it has to do, if its link is at fault: every follower's every acknowledgement is
+//! A node is *too slow* to lead, however little it has to do, if its link is at fault: all its followers' acknowledgements are
 //! slow for some seconds, or its large transfers are (`link.rs`).
 //!
 //! Two conditions need no comparison: a disk that has hung (`disk.rs`), and a lack of CPU (`cpu.rs`).
@@ -35,7 +35,7 @@ const GROWTH_DIVISOR: u64 = 4;
 const FADING_DIVISOR: u64 = 100;
 /// The commit time is forgotten after this many rounds without a commit.
 const IDLE_ROUNDS_MAX: u32 = 12;
-/// A node is too slow after this many rounds that had acknowledgements, and only slow ones.
+/// A node is too slow after this many rounds in which followers answered, and each was slow.
 const SLOW_ROUNDS_MIN: u32 = 12;
 /// It gets another chance after this many rounds without any.
 const TOO_SLOW_FOR_ROUNDS: u32 = 40;
@@ -95,7 +95,6 @@ pub struct Health {
     pub disk: DiskWatch,
     pub link: link::LinkSpeed,
     commits: Latency,
-    quickest_answer_of_round: Option<Duration>,
     slow_rounds: u32,
     idle_rounds: u32,
     acknowledgements: BTreeMap<NodeId, Latency>,
@@ -119,8 +118,6 @@ impl Health {
 
     pub fn note_acknowledgement(&mut self, follower: NodeId, taken: Duration) {
         self.acknowledgements.entry(follower).or_default().note(taken);
-        let quickest = self.quickest_answer_of_round.get_or_insert(taken);
-        *quickest = taken.min(*quickest);
     }
 
     /// Forgets a dead follower's times, because it may return as another process or with another disk.
@@ -129,6 +126,8 @@ impl Health {
     }
 
     pub fn end_round(&mut self, evidence: Evidence) -> Assessment {
+        let quickest_follower =
+            self.acknowledgements.values().filter_map(Latency::mean_of_round).min();
         let followers = self.acknowledgements.iter_mut().map(|(id, it)| (*id, it.end_round()));
         self.followers = Arc::new(FollowerLatencies::new(followers.collect()));
         self.idle_rounds = self.idle_rounds.saturating_add(1);
@@ -139,7 +138,7 @@ impl Health {
         let usual = median(evidence.neighbours_commit_times);
         let has_excuse =
             evidence.has_queue || !evidence.is_lightly_loaded || evidence.is_transferring;
-        self.slow_rounds = match self.quickest_answer_of_round.take() {
+        self.slow_rounds = match quickest_follower {
             Some(time) if is_slow(time, usual) && !has_excuse => self.slow_rounds.saturating_add(1),
             None if self.idle_rounds < TOO_SLOW_FOR_ROUNDS => self.slow_rounds,
             _ => 0,

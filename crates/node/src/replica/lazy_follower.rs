@@ -235,10 +235,12 @@ impl LazyFollower {
     fn tick(&mut self, view: &View, raft: &mut Raft, outputs: &mut OutputQueue, place: &Place) {
         if let Some(Roles { partner, lazy }) = self.roles
             && is_slower(view, partner, lazy)
-            && !is_slow_to_fill(view, raft, lazy)
             && !is_receiving(view, partner)
         {
-            self.swap_roles(raft, outputs, place);
+            self.elide(raft, place, self.elided);
+            if !is_slow_to_fill(view, raft, lazy) {
+                self.swap_roles(raft, outputs, place);
+            }
         }
         let (ticks_max, ticks) = match self.roles.is_some_and(|it| view.node(it.lazy).is_far) {
             true => (FAR_TICKS_MAX, (TICKS_MAX + ticks_in_doubt(view, place)).min(FAR_TICKS_MAX)),

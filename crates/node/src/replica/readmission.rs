@@ -13,6 +13,7 @@
 //!   because it will need the answers of both to recover, and they give those once they have readmitted it.
 //! - A peer that is only silent may be paused or cut off, and able to serve at once when that ends. It gets
 //!   longer, and a node that is asked to stop meanwhile waits for the outcome.
+//! - A registry excludes nobody. Its peer may be away with a whole region for long, and every launch may need it.
 
 use waypoint_map::NodeId;
 use waypoint_place::Moment;
@@ -107,9 +108,10 @@ impl Replica {
     /// need to wait if another replica has waited, and has `proposed` the same peer.
     fn update_wish(&mut self, view: &View, proposed: Option<NodeId>) -> Option<Moment> {
         let (talks, configuration) = (&mut self.talks, &self.slots.configuration);
+        let may_exclude = !view.topology.directory.is_registry(self.outputs.group.place());
         let pact_without = |node: NodeId| {
             let is_trusted = |node| self.slots.trusted_peers.contains(&node);
-            let pact = Pact::of(configuration, view.me, node)?;
+            let pact = Pact::of(configuration, view.me, node).filter(|_| may_exclude)?;
             (!view.is_alive(node) && is_trusted(node) && is_trusted(pact.ally)).then_some(pact)
         };
         let mut missing = configuration.replicas.iter().filter_map(|node| pact_without(*node));
