@@ -41,6 +41,8 @@ use crate::topology::{NodeState, Topology};
 /// Answers move from the control lane to the normal lane only if at most this many bytes are in flight
 /// there.
 const PIGGYBACK_FLIGHT_BYTES_MAX: u64 = 512 << 10;
+/// An append is large from this many times the size of a large offer. A smaller one is usually a batch of small agents.
+const LARGE_APPEND_FACTOR: usize = 8;
 /// The other lanes show that a neighbour is alive for this many failure timeouts after the control lane.
 const CONTROL_SILENCE_MAX: u32 = 3;
 /// TCP delivers a lost ping only with the third after it, and a long link may lose several. So a neighbour may be
@@ -206,6 +208,7 @@ impl Peers {
             is_disk_hung: self.is_disk_hung,
             receiving_at: Default::default(),
             is_far: false,
+            is_too_slow: self.load_report.is_too_slow,
         };
         let state_of = |id, neighbour: &Neighbour| NodeState {
             alive_since: neighbour.confirmed_at.is_some().then_some(neighbour.alive_since),
@@ -216,6 +219,7 @@ impl Peers {
             is_disk_hung: neighbour.is_disk_hung,
             receiving_at: self.flows.receiving_at(id),
             is_far: self.flows.is_far(id),
+            is_too_slow: neighbour.load_report.is_too_slow,
         };
         let neighbours =
             self.neighbours().filter_map(|id| Some((id, state_of(id, self.neighbours.get(id)?))));
@@ -345,6 +349,14 @@ impl Peers {
             && now.since(*at) < silence_max
         {
             [heard_at, confirmed_at].into_iter().flatten().for_each(|at| *at = now);
+        }
+    }
+
+    /// Notes the peer's word that a slow packet from this node is still arriving.
+    pub fn note_receiving(&mut self, now: Moment, peer: NodeId, lane: Lane) {
+        self.flows.note_receiving(now, peer, lane);
+        if lane == Lane::Bulk {
+            self.overlay.note_bulk_arriving(now, peer);
         }
     }
 
@@ -494,7 +506,8 @@ impl Peers {
             && neighbour.confirmed_at.is_some()
             && let Item::Raft { group, .. } = item
         {
-            let is_slow = bytes >= self.settings.bulk_bytes_min && self.flows.is_far(to);
+            let is_slow = bytes >= self.settings.bulk_bytes_min * LARGE_APPEND_FACTOR
+                && self.flows.is_far(to);
             neighbour.window.admit(group, item, bytes, is_slow);
             while let Some((lane, append, bytes)) = neighbour.window.release(bytes_max) {
                 self.outbox.push(to, lane, append, bytes);

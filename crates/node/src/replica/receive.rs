@@ -91,10 +91,7 @@ impl Replica {
             }
             Input::Synced(number) => self.raft.handle_synced(number),
             Input::Permit(permit) => self.outputs.handle_permit(permit),
-            Input::Stepped(stepped) => {
-                self.place.handle_stepped(view.context_at(&self.outputs), *stepped);
-                self.request_turn();
-            }
+            Input::Stepped(stepped) => self.handle_stepped(view, stepped),
             Input::Throttle(owner, is_throttled) => self.place.set_throttled(owner, is_throttled),
             Input::PagesRead(read) => self.handle_pages_read(*read),
 
@@ -129,7 +126,7 @@ impl Replica {
         }
     }
 
-    fn request_turn(&mut self) {
+    pub(super) fn request_turn(&mut self) {
         self.tenure.iter_mut().for_each(|tenure| tenure.request_turn());
     }
 
