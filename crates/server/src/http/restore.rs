@@ -88,7 +88,7 @@ pub async fn piece(
 }
 
 async fn load(call: &Call, place: &str, step: Load) -> Answered {
-    let (place, deadline) = (call.place(place).await?, Instant::now() + TURN_WAIT_MAX);
+    let (place, deadline) = (call.place_or_registry(place).await?, Instant::now() + TURN_WAIT_MAX);
     let offset = match step {
         Load::Piece { offset, .. } | Load::Finish { size_bytes: offset } => offset,
         Load::Program(_) => 0,
