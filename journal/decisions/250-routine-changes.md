@@ -46,6 +46,22 @@ Instructions do not depend on the load. With `valgrind --tool=callgrind` on `pla
 | calls of `memcpy` | 330 | 256 |
 | bytes of records | 5,492 | 5,644 |
 
+## The result
+
+**The goal of half was missed.** These are three runs of `36027ac2`, which has the node's changes too, on an idle machine of 32 cores. Each is `waypoint night --nodes 3 --state 4KiB --places 600`
+for 3 or 4 seconds, built without link-time optimisation. Such short nights include their own start and end. Every answer was right.
+
+| | hops/s | µs a hop |
+|---|--:|--:|
+| plain | 102,300 to 111,000 | 210 to 225 |
+| the same with huge pages | 93,800 to 109,100 | 213 to 235 |
+| `--hub 0.33` | 45,600 to 48,400 | 254 to 279 |
+| `--talk` | 33,500 to 34,500 | 635 to 672 |
+| one agent alone, over 12 places | 853 to 957 | |
+
+Huge pages had saved 6 to 9% in three pairs on the busy machine, and saved nothing here. With a hub, only 12 cores are in use and the hub takes about 16,000 visits a second,
+against a goal of 30,000. We did not find out how much of its time the hub spends running, and how much waiting between runs.
+
 ## What it trades
 
 - **A record is no longer decoded at the door** ([28](28-owners-and-fuzzing.md)). The checksum catches more accidents than decoding did, such as a changed digit in a row. But a peer that
