@@ -72,7 +72,7 @@ class Owner:
         routes = [random.sample(places, STOPS + 1) for _ in range(options.agents)]
         began = time.monotonic()
         self.launch(batch, [(it[0], [f"sku-{random.randrange(100)}", it[1:]]) for it in routes])
-        lines = waypoint("results", batch, *self.flags).splitlines()
+        lines = waypoint("results", batch, "--wait", *self.flags).splitlines()
         seconds = time.monotonic() - began
         assert [json.loads(it).get("result") for it in lines] == [True] * len(routes), lines[:3]
         return seconds

@@ -2,8 +2,9 @@
 //!
 //! After each run a place says what each owner's steps have cost there, with their records. An owner has a *ceiling* on
 //! that while it has *rivals*: owners that use less than it does, and have agents waiting at this node. The ceiling
-//! falls as those agents become more, down to about a third of the node. So a few small agents slow nobody. The owner
-//! that uses least takes all that is left until it has caught up with another.
+//! falls steeply as those agents become a crowd, so a few small ones slow nobody. It is then half of the node, and less
+//! for as long as commits queue, because the node may have less CPU than it has cores. The owner that uses least takes
+//! all that is left, until it has caught up with another.
 //!
 //! An owner that has spent beyond its ceiling is *throttled* at the place where it did, and takes no step there until
 //! time has paid for that. Its places thus go on one by one, in the order in which they were stopped.
@@ -16,16 +17,23 @@ use waypoint_place::{Moment, OwnerCounts, Tenant};
 use crate::disk::GroupId;
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(2);
+/// After a longer gap the node has been idle, and its agents have only just come.
+const UNSEEN_TIME_MAX: Duration = Duration::from_millis(20);
 /// Use and waiting agents are averaged over about this long.
 const MEMORY: Duration = Duration::from_millis(200);
-/// The lowest ceiling, as a part of the node's cores. The node has work of its own too, which is nobody's cost.
-const CEILING_MIN: f64 = 0.3;
-/// Rivals press the ceiling that low once they have so many agents waiting.
+/// The ceiling beside a crowd, as a part of the node's cores, is this if no commit queues. While they do, it is halved
+/// at this interval, up to so many times. It recovers a fifth as fast.
+const CEILING: f64 = 0.5;
+const HALVING_TIME: Duration = Duration::from_millis(100);
+const HALVINGS_MAX: f64 = 3.5;
+const RECOVERY_SPEED: f64 = 0.2;
+/// An owner is a *bystander* once its agents have run for `MEMORY` on less than this part of the cores.
+const BYSTANDER_PART_MAX: f64 = 0.02;
+/// So many waiting agents are a crowd.
 const CROWD_PER_CORE: f64 = 2.5;
 const CROWD_MIN: f64 = 16.0;
-/// An owner can save up for this long, and be in debt for this long.
+/// An owner can save up for this long.
 const CREDIT_MAX: Duration = Duration::from_millis(10);
-const DEBT_MAX: Duration = Duration::from_secs(5);
 /// An owner is forgotten once its cores and its agents add up to less.
 const NEGLIGIBLE: f64 = 0.001;
 
@@ -33,6 +41,7 @@ const NEGLIGIBLE: f64 = 0.001;
 pub struct Fairness {
     owners: BTreeMap<Tenant, Owner>,
     reviewed_at: Moment,
+    halvings: f64,
 }
 
 /// Costs are in seconds of one core.
@@ -46,6 +55,8 @@ struct Owner {
     cores: f64,
     agents: f64,
     has_ceiling: bool,
+    /// How long it has had agents under way since it last used much.
+    modest_for: Duration,
     /// Where it is throttled, oldest first. Each place goes on when `paid` has reached its figure.
     queue: VecDeque<(f64, GroupId)>,
     throttled: BTreeSet<GroupId>,
@@ -67,12 +78,19 @@ impl Fairness {
         is_awaited.then_some(self.reviewed_at + REVIEW_INTERVAL)
     }
 
+    /// Whether an owner that uses next to nothing has agents under way beside another's.
+    pub fn has_bystander(&self, under_way: &OwnerCounts) -> bool {
+        let is_modest = |owner| self.owners.get(&owner).is_some_and(|it| it.modest_for >= MEMORY);
+        under_way.as_slice().len() > 1 && under_way.iter().any(|(owner, _)| is_modest(owner))
+    }
+
     /// Returns the places at which an owner is no longer throttled.
     pub fn advance(
         &mut self,
         now: Moment,
         under_way: &OwnerCounts,
         cores: u16,
+        do_commits_queue: bool,
     ) -> Vec<(GroupId, Tenant)> {
         let (elapsed, mut freed) = (now.since(self.reviewed_at), Vec::new());
         if elapsed < REVIEW_INTERVAL {
@@ -80,29 +98,38 @@ impl Fairness {
         }
         self.reviewed_at = now;
         self.update_averages(elapsed, under_way);
+        let speed = if do_commits_queue { 1.0 } else { -RECOVERY_SPEED };
+        self.halvings = (self.halvings + speed * elapsed.div_duration_f64(HALVING_TIME))
+            .clamp(0.0, HALVINGS_MAX);
+        // `exp2` may differ between machines, and the simulator must not.
+        let part = CEILING / f64::from(1u8 << self.halvings as u8) / (1.0 + self.halvings.fract());
 
         let mut owners = Vec::from_iter(&mut self.owners);
         owners.sort_by(|(_, one), (_, other)| one.cores.total_cmp(&other.cores));
         let crowd = (CROWD_PER_CORE * f64::from(cores)).max(CROWD_MIN);
         let pressed_by = |agents: f64, lowest: f64| {
             let slack = f64::max(crowd / agents, 1.0);
-            (agents >= 1.0).then_some(lowest * f64::from(cores) * slack * slack)
+            (agents >= 1.0).then_some(lowest * f64::from(cores) * (slack * slack) * (slack * slack))
         };
         let (all_agents, mut rivals_agents) =
             (owners.iter().map(|(_, it)| it.agents).sum::<f64>(), 0.0);
         for (tenant, owner) in owners {
             // An owner that uses least for a moment must not have all its places freed at once.
-            let ceilings = [
-                pressed_by(rivals_agents, CEILING_MIN),
-                pressed_by(all_agents - owner.agents, 1.0),
-            ];
+            let ceilings =
+                [pressed_by(rivals_agents, part), pressed_by(all_agents - owner.agents, 1.0)];
             let ceiling = ceilings.into_iter().flatten().reduce(f64::min);
             owner.pay(elapsed, ceiling);
             while let Some((_, place)) = owner.queue.pop_front_if(|(due, _)| *due <= owner.paid) {
                 owner.throttled.remove(&place);
                 freed.push((place, *tenant));
             }
-            rivals_agents += owner.agents;
+            // Agents that wait for their owner's own debt would gain nothing from holding back another.
+            rivals_agents += if owner.queue.is_empty() { owner.agents } else { 0.0 };
+            if owner.cores > BYSTANDER_PART_MAX * f64::from(cores) {
+                owner.modest_for = Duration::ZERO;
+            } else if under_way.of(*tenant) > 0 {
+                owner.modest_for += elapsed.min(UNSEEN_TIME_MAX);
+            }
         }
         self.owners.retain(|_, it| it.cores + it.agents >= NEGLIGIBLE || !it.queue.is_empty());
         freed
@@ -115,8 +142,7 @@ impl Fairness {
             owner.cores += weight * (spent / elapsed.as_secs_f64() - owner.cores);
             owner.agents *= 1.0 - weight;
         }
-        // A node that was idle until a moment ago has had these agents only for that moment.
-        let weight = weight.min(10.0 * REVIEW_INTERVAL.div_duration_f64(MEMORY));
+        let weight = weight.min(UNSEEN_TIME_MAX.div_duration_f64(MEMORY));
         for (tenant, agents) in under_way.iter() {
             self.owners.entry(tenant).or_default().agents += weight * agents as f64;
         }
@@ -127,9 +153,8 @@ impl Owner {
     fn pay(&mut self, elapsed: Duration, ceiling: Option<f64>) {
         self.has_ceiling = ceiling.is_some();
         self.paid = ceiling.map_or(self.spent, |cores| {
-            let [earned, credit, debt] =
-                [elapsed, CREDIT_MAX, DEBT_MAX].map(|it| it.as_secs_f64() * cores);
-            (self.paid + earned).clamp(self.spent - debt, self.spent + credit)
+            let [earned, credit] = [elapsed, CREDIT_MAX].map(|it| it.as_secs_f64() * cores);
+            (self.paid + earned).min(self.spent + credit)
         });
     }
 }
@@ -143,7 +168,10 @@ mod tests {
 
     /// Each owner is given as its waiting agents, the µs of a step, and the most steps that it wants in a millisecond.
     /// The node runs one step of each in turn, which by itself favours dear steps. Returns each one's part, in percent.
-    fn parts<const OWNERS: usize>(owners: [(usize, usize, usize); OWNERS]) -> [usize; OWNERS] {
+    fn parts<const OWNERS: usize>(
+        real_cores: usize,
+        owners: [(usize, usize, usize); OWNERS],
+    ) -> [usize; OWNERS] {
         let tenant = |owner: usize| Tenant::of_owner(&owner.to_string()).unwrap();
         let under_way = (0..OWNERS).map(|it| (tenant(it), owners[it].0)).collect();
         let places = || VecDeque::from_iter((1..=PLACES).map(GroupId::of_slot));
@@ -152,10 +180,12 @@ mod tests {
         for millis in 0..12_000 {
             // Nothing is known of a cost until each place has taken its first step.
             used = if millis == 2000 { [0; OWNERS] } else { used };
-            for (place, owner) in fairness.advance(Moment(1000 * millis), &under_way, CORES) {
+            for (place, owner) in
+                fairness.advance(Moment(1000 * millis), &under_way, CORES, time_left <= 0)
+            {
                 free.get_mut(&owner).unwrap().push_back(place);
             }
-            time_left = time_left.min(0) + 1000 * i64::from(CORES);
+            time_left = time_left.min(0) + 1000 * real_cores as i64;
             for (turn, owner) in (0..100).flat_map(|turn| (0..OWNERS).map(move |it| (turn, it))) {
                 let ((_, micros, wanted), places) =
                     (owners[owner], free.get_mut(&tenant(owner)).unwrap());
@@ -166,28 +196,48 @@ mod tests {
                 places.extend((!fairness.charge(place, tenant(owner), micros)).then_some(place));
             }
         }
-        used.map(|micros| micros / 1_000_000)
+        used.map(|micros| micros / 100_000 / real_cores)
     }
 
     const TRAVELLER: (usize, usize, usize) = (1000, 100, 100);
 
     #[test]
     fn an_owner_keeps_half_beside_one_with_far_dearer_steps() {
-        for micros in [1000, 25_000, 100_000] {
-            let [modest, greedy] = parts([TRAVELLER, (2000, micros, 100)]);
+        for (real_cores, micros) in [(10, 1000), (10, 25_000), (10, 100_000), (2, 1000)] {
+            let [modest, greedy] = parts(real_cores, [TRAVELLER, (2000, micros, 100)]);
             assert!(modest >= 45 && greedy >= 45, "{micros}: {modest} and {greedy}");
         }
     }
 
     #[test]
     fn a_few_small_agents_slow_nobody() {
-        assert!(parts([(4, 100, 1), (2000, 1000, 100)])[1] >= 98);
+        assert!(parts(10, [(4, 100, 1), (2000, 1000, 100)])[1] >= 98);
     }
 
     #[test]
     fn greedy_owners_leave_no_core_idle() {
-        let parts = parts([(500, 1000, 100), (500, 5000, 100), (500, 5000, 100)]);
+        let parts = parts(10, [(500, 1000, 100), (500, 5000, 100), (500, 5000, 100)]);
         assert!(parts.iter().sum::<usize>() >= 98 && parts.iter().all(|it| *it >= 25), "{parts:?}");
+    }
+
+    #[test]
+    fn a_crowd_that_waits_for_something_else_leaves_half_of_the_node() {
+        assert!(parts(10, [(1000, 100, 1), (2000, 1000, 100)])[1] >= 49);
+    }
+
+    #[test]
+    fn only_an_owner_that_uses_little_is_a_bystander() {
+        let [ann, bob] = ["ann", "bob"].map(|name| Tenant::of_owner(name).unwrap());
+        let under_way = [(ann, 5), (bob, 500)].into_iter().collect();
+        for (micros, is_bystander) in [(10, true), (1000, false)] {
+            let mut fairness = Fairness::default();
+            for millis in 0..500 {
+                fairness.charge(GroupId::of_slot(1), ann, micros);
+                fairness.charge(GroupId::of_slot(1), bob, 5000);
+                fairness.advance(Moment(1000 * millis), &under_way, CORES, false);
+            }
+            assert_eq!(fairness.has_bystander(&under_way), is_bystander);
+        }
     }
 
     #[test]
@@ -195,11 +245,11 @@ mod tests {
         let [ann, bob] = ["ann", "bob"].map(|name| Tenant::of_owner(name).unwrap());
         let (mut fairness, mut now, mut freed) = (Fairness::default(), Moment(1_000_000), 0);
         fairness.charge(GroupId::of_slot(1), bob, 1_000_000);
-        fairness.advance(now, &[(ann, 1000)].into_iter().collect(), CORES);
+        fairness.advance(now, &[(ann, 1000)].into_iter().collect(), CORES, true);
         assert!((1..=PLACES).all(|slot| fairness.charge(GroupId::of_slot(slot), bob, 150_000)));
         while let Some(due) = fairness.next_deadline() {
             now = due;
-            freed += fairness.advance(now, &OwnerCounts::default(), CORES).len();
+            freed += fairness.advance(now, &OwnerCounts::default(), CORES, true).len();
         }
         assert!(freed == PLACES && now < Moment(2_000_000), "{freed} at {now:?}");
     }

@@ -3,7 +3,7 @@
 //! More agents make larger batches, which cost less for each hop. But they also make every round longer, and a client's
 //! request waits for a few rounds. How many agents that takes depends on what their steps do, so the limit follows the
 //! measured delay: it shrinks while commits take much longer than the disk and the distance explain, and grows while they do not.
-//! The delay that is allowed is short only while there are *bystanders*: clients that use tables, or a second owner.
+//! The delay that is allowed is short only while there are *bystanders*: clients that use tables, or an owner that uses little.
 //!
 //! Homes turn an owner's load into a gap between its launches (`place/src/leader/admission.rs`).
 
@@ -34,8 +34,11 @@ pub struct LoadLimit {
     /// Since the last review.
     commits: usize,
     late_commits: usize,
-    has_had_client: bool,
+    /// Those that would be late for bystanders.
+    queued_commits: usize,
+    has_bystanders: bool,
     /// At the last review.
+    pub do_commits_queue: bool,
     had_bystanders: bool,
     bystanders_until: Option<Moment>,
     /// In the last period and in this one.
@@ -48,7 +51,11 @@ pub struct LoadLimit {
 
 impl LoadLimit {
     pub fn note_command(&mut self, command: &Command) {
-        self.has_had_client |= command.reads_table() || matches!(command, Command::Table { .. });
+        self.has_bystanders |= command.reads_table() || matches!(command, Command::Table { .. });
+    }
+
+    pub fn note_bystander(&mut self) {
+        self.has_bystanders = true;
     }
 
     pub fn note_write(&mut self, now: Moment, number: WriteNumber) {
@@ -66,12 +73,13 @@ impl LoadLimit {
         let quickest = self.quickest.into_iter().flatten().fold(taken, Duration::min);
         let delay = self.bystanders_until.map_or(DELAY_ALONE, |_| DELAY_WITH_BYSTANDERS);
         self.commits += 1;
-        self.late_commits +=
-            usize::from(taken > quickest * QUICKEST_COMMITS + self.usual_sync + delay);
+        let queued = taken.saturating_sub(quickest * QUICKEST_COMMITS + self.usual_sync);
+        self.late_commits += usize::from(queued > delay);
+        self.queued_commits += usize::from(queued > DELAY_WITH_BYSTANDERS);
     }
 
     pub fn advance(&mut self, now: Moment, under_way: &OwnerCounts, settings: &Settings) {
-        let has_bystanders = self.has_had_client || under_way.as_slice().len() > 1;
+        let has_bystanders = self.has_bystanders;
         if now < self.next_review && (self.had_bystanders || !has_bystanders) {
             return;
         }
@@ -83,10 +91,11 @@ impl LoadLimit {
         let fewest = settings.agents_under_way_min.min(most);
         // So few agents are not the reason for any delay.
         let is_quiet = agents < fewest / 4;
-        (self.had_bystanders, self.has_had_client) = (has_bystanders, false);
+        (self.had_bystanders, self.has_bystanders) = (has_bystanders, false);
         let renewed = (has_bystanders && !is_quiet).then_some(now + BYSTANDER_MEMORY);
         self.bystanders_until = renewed.or(self.bystanders_until.filter(|until| now < *until));
 
+        self.do_commits_queue = 4 * std::mem::take(&mut self.queued_commits) > self.commits;
         let limit = self.agents.unwrap_or(most);
         let limit =
             match (std::mem::take(&mut self.late_commits), std::mem::take(&mut self.commits)) {
@@ -125,7 +134,7 @@ mod tests {
         let mut peak = 0;
         for review in 0..90 {
             let under_way = [(Tenant::default(), agents)].into_iter().collect();
-            limit.has_had_client = has_clients;
+            limit.has_bystanders = has_clients;
             (0..=4)
                 .for_each(|luck| limit.note_commit(least + per_agent * agents as u32 * luck / 3));
             limit.advance(Moment(0) + REVIEW_INTERVAL * review, &under_way, &settings);
@@ -151,7 +160,7 @@ mod tests {
         let (mut limit, settings, none) =
             (LoadLimit::default(), Settings::default(), OwnerCounts::default());
         limit.advance(Moment(0), &none, &settings);
-        limit.has_had_client = true;
+        limit.has_bystanders = true;
         limit.advance(Moment(1), &none, &settings);
         assert_eq!(limit.agents, Some(settings.agents_under_way_min));
         limit.advance(Moment(1) + REVIEW_INTERVAL, &none, &settings);

@@ -85,8 +85,13 @@ impl Node {
     }
 
     fn share_cores(&mut self) {
-        let (now, cores) = (self.now.moment, self.settings.cores);
-        for (id, owner) in self.fairness.advance(now, self.scheduler.under_way(), cores) {
+        let (now, cores, under_way) =
+            (self.now.moment, self.settings.cores, self.scheduler.under_way());
+        if self.fairness.has_bystander(under_way) {
+            self.load.note_bystander();
+        }
+        for (id, owner) in self.fairness.advance(now, under_way, cores, self.load.do_commits_queue)
+        {
             self.scheduler.post(id, Input::Throttle(owner, false));
         }
     }

@@ -13,16 +13,23 @@ const FUEL_PER_MICROSECOND: u64 = 400;
 const STEP_MICROS: usize = 40;
 /// A write or a post. A child costs as much as a step.
 const ITEM_MICROS: usize = 5;
-/// Bytes are saved, compared, sent, logged, flushed and compacted.
+/// A record's bytes are saved, compared, sent and logged.
 const BYTES_PER_MICROSECOND: usize = 200;
+/// Rows, and the images of agents that stay, are also flushed and compacted.
+const KEPT_BYTES_PER_MICROSECOND: usize = 50;
 
 fn owner_of(launch: &LaunchKey) -> Tenant {
     Tenant::of_owner(launch.owner()).unwrap_or_default()
 }
 
-/// What recording a step costs, besides its bytes.
-pub fn item_micros(Effects { writes, posts, spawned, .. }: &Effects) -> usize {
-    STEP_MICROS * (1 + spawned.len()) + ITEM_MICROS * (writes.len() + posts.len())
+/// What a step's effects cost, besides the bytes of their record.
+pub fn item_micros(Effects { writes, posts, spawned, resident, .. }: &Effects) -> usize {
+    let stays = !resident.boundaries.is_empty() && resident.leaves_whole_for().is_none();
+    let row_bytes: usize = writes.iter().flat_map(|it| &it.value).map(|it| it.len()).sum();
+    let kept_bytes = row_bytes + if stays { resident.size_bytes() } else { 0 };
+    STEP_MICROS * (1 + spawned.len())
+        + ITEM_MICROS * (writes.len() + posts.len())
+        + kept_bytes / KEPT_BYTES_PER_MICROSECOND
 }
 
 impl Scheduler {
