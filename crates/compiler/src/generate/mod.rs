@@ -19,6 +19,7 @@ mod import;
 mod literal;
 mod name;
 mod pattern;
+mod reading;
 mod statement;
 mod target;
 
@@ -56,6 +57,7 @@ pub fn unit<'a>(
         ..Unit::default()
     };
     let mut generator = Generator {
+        read_at_once: None,
         file,
         scopes,
         gaps,
@@ -94,6 +96,8 @@ struct Generator<'a, 'r> {
     work: usize,
     is_too_large: bool,
     frame: Frame<'a>,
+    /// The latest of the generator expressions that `reading.rs` has written.
+    read_at_once: Option<ScopeId>,
 }
 
 /// The code that is being written.
