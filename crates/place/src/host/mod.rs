@@ -64,7 +64,7 @@ pub struct Context<'a> {
     pub transit: Duration,
     /// How many times longer than usual to wait for answers, because the node is short of CPU.
     pub slowdown: u32,
-    /// Whether other replicas wait for the thread that runs this one. If so, steps leave their scans to workers.
+    /// Whether other replicas, or clients, wait for the thread that runs this one. If so, steps leave their scans to workers.
     pub is_thread_busy: bool,
     /// Whether the node has memory for more of [`Place::paused_bytes`](crate::Place::paused_bytes). If not, a step that
     /// moves to a worker begins again there.

@@ -169,7 +169,7 @@ impl Draft {
 
     /// Counts a step against its tenant until the open record is committed. That had this size before the step.
     pub fn count_step(&mut self, tenant: Tenant, earlier_bytes: usize) {
-        let bytes = self.open.bytes - earlier_bytes;
+        let bytes = self.open.bytes.saturating_sub(earlier_bytes);
         match self.open.step_bytes.last_mut() {
             _ if bytes == 0 => return,
             Some((last, sum)) if *last == tenant => *sum += bytes,

@@ -70,6 +70,29 @@ fn steps_that_are_known_to_rewrite_what_they_scan_queue_without_a_conflict() {
 }
 
 #[test]
+fn steps_in_lanes_do_not_pass_an_older_one_that_waits_for_a_worker() {
+    let source = "
+def visit(aisle):
+    stock.scan(f'{aisle}/')
+    for _ in range(200_000): pass
+    stock.put(f'{aisle}/', 0)
+def plain():
+    for _ in range(200_000): pass
+    stock.put('plain', 0)
+def main():
+    visit('first')
+    for aisle in range(200):
+        spawn(plain) if aisle == 70 else spawn(visit, aisle)
+";
+    let mut world = World::new();
+    world.parks_steps = true;
+    world.launch(Limits::default(), source);
+    world.pass(0.5);
+    (0..3).for_each(|_| world.unpark_and_keep_parking(A));
+    assert!(world.row(A, "plain").is_some() && world.row(A, "199/").is_none());
+}
+
+#[test]
 fn a_series_gives_way_to_a_client_and_to_another_owner_after_its_first_step() {
     let mut world = lane_of_six();
     let write = add_one(&mut world, "a client's");

@@ -60,6 +60,11 @@ impl Arrivals {
         self.bytes
     }
 
+    /// What an agent brings along is recorded whether or not it takes a step, so it is not held against that.
+    pub fn bytes_of(&self, id: ResidentId) -> usize {
+        self.get(id).map_or(0, Resident::size_bytes)
+    }
+
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
         self.all.values().map(|arrival| arrival.resident.terms.program)
     }

@@ -31,7 +31,8 @@ impl Leader {
     }
 
     pub(super) fn run_inline(&mut self, context: Context<'_>, id: ResidentId) {
-        let (tenant, earlier_bytes) = (self.tenant_of(id), self.draft.open_bytes());
+        let (tenant, earlier_bytes) =
+            (self.tenant_of(id), self.draft.open_bytes() + self.scheduler.arrivals.bytes_of(id));
         self.try_step(context, id, self.runnable(id).clone(), true);
         self.draft.count_step(tenant, earlier_bytes);
     }

@@ -225,7 +225,7 @@ impl Leader {
                 retry.contested.add_all(&conflict.contested);
                 let lane = self.scheduler.lanes.open(context.now, tenant, &retry.contested);
                 lane.is_exclusive |= conflict.is_exclusive;
-                lane.steps.push_back(id);
+                lane.steps.push_back((retry.rank, id));
             }
             Discarded::Blocked(reason) => {
                 if let Blocked::Map(_) = reason {

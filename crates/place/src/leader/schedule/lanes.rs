@@ -19,7 +19,7 @@ use crate::store::footprint::Footprint;
 use crate::store::tables::Write;
 
 const LIFETIME: Duration = Duration::from_secs(2);
-/// For each tenant. Further contested rows are added to the lane that has waited longest.
+/// For each tenant. Further contested rows are added to the oldest lane.
 const OPEN_LANES_MAX: usize = 512;
 /// While a place has this many lanes, only conflicts make more.
 const FORESEEN_LANES_MAX: usize = 384;
@@ -30,7 +30,8 @@ pub struct Lane {
     pub rows: Footprint,
     /// Whether its steps write the rows. Otherwise they only need others not to, and may run side by side.
     pub is_exclusive: bool,
-    pub steps: VecDeque<ResidentId>,
+    /// Each with its rank, which is lower for older steps.
+    pub steps: VecDeque<(u64, ResidentId)>,
     /// It takes no new steps from then on.
     closes_at: Moment,
     /// Whether it stays until then, even with no steps.
@@ -67,7 +68,7 @@ impl Habits {
     }
 }
 
-/// The lane that has waited longest is first.
+/// The oldest lane is first.
 #[derive(Default)]
 pub struct Lanes(Vec<Lane>);
 
@@ -161,26 +162,29 @@ impl Lanes {
         self.0.iter_mut().for_each(|lane| lane.stall = None);
     }
 
-    /// The position of the first lane that is worth trying. `may_go` is given a tenant and a lane's first step.
-    pub fn next(&self, may_go: impl Fn(Tenant, ResidentId) -> bool) -> Option<usize> {
-        self.0.iter().position(|lane| {
-            lane.stall.is_none() && lane.steps.front().is_some_and(|id| may_go(lane.tenant, *id))
-        })
+    /// Of the lanes that are worth trying, the one whose first step is oldest: that step's rank, and the lane's position.
+    /// `may_go` is given a tenant and a lane's first step.
+    pub fn next(&self, may_go: impl Fn(Tenant, ResidentId) -> bool) -> Option<(u64, usize)> {
+        let mut oldest = None;
+        for (position, lane) in self.0.iter().enumerate() {
+            if lane.stall.is_none()
+                && let Some(&(rank, id)) = lane.steps.front()
+                && oldest.is_none_or(|(least, _)| rank < least)
+                && may_go(lane.tenant, id)
+            {
+                oldest = Some((rank, position));
+            }
+        }
+        oldest
     }
 
-    /// Whether a lane that has waited longer wants some of the same rows. Narrow lanes could otherwise starve a wide one.
+    /// Whether a lane with an older first step wants some of the same rows. Narrow lanes could otherwise starve a wide one.
     pub fn is_behind_another(&self, position: usize) -> bool {
         let lane = &self.0[position];
-        self.0[..position].iter().any(|other| {
-            !other.steps.is_empty()
+        self.0.iter().any(|other| {
+            other.steps.front().is_some_and(|first| *first < lane.steps[0])
                 && other.tenant == lane.tenant
                 && other.rows.overlaps(&lane.rows)
         })
-    }
-
-    /// Returns its new position.
-    pub fn move_to_back(&mut self, position: usize) -> usize {
-        self.0[position..].rotate_left(1);
-        self.0.len() - 1
     }
 }

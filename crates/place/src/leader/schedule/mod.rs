@@ -162,16 +162,16 @@ impl Scheduler {
         if self.retries[&id].is_long { Pool::Long } else { Pool::Short }
     }
 
-    fn next_lane(&self, draft: &Draft) -> Option<usize> {
+    fn next_lane(&self, draft: &Draft) -> Option<(u64, usize)> {
         self.lanes.next(|tenant, id| self.workers.has_room(draft, self.pool_of(id), tenant, id))
     }
 
     /// The next step outside the lanes that there is room for.
-    fn next_for_worker(&mut self, draft: &Draft) -> Option<(ResidentId, Pool)> {
+    fn next_for_worker(&mut self, draft: &Draft, rank_max: u64) -> Option<(ResidentId, Pool)> {
         for (queue, pool) in [(&mut self.long, Pool::Long), (&mut self.short, Pool::Short)] {
-            if let Some(id) =
-                queue.pop(|tenant, id| self.workers.has_room(draft, pool, tenant, *id))
-            {
+            if let Some(id) = queue.pop(|tenant, id| {
+                self.retries[id].rank <= rank_max && self.workers.has_room(draft, pool, tenant, *id)
+            }) {
                 return Some((id, pool));
             }
         }

@@ -22,9 +22,9 @@ use crate::store::footprint::Footprint;
 /// A short one spends most of its time on the way to its worker and back.
 const SHORT_SERIES_MAX: usize = 64;
 const LONG_SERIES_MAX: usize = 8;
-const SERIES_STEPS_MAX: usize = 32;
+const SERIES_STEPS_MAX: usize = 64;
 /// The images of a series' steps, besides the last.
-const SERIES_BYTES_MAX: usize = 1 << 20;
+const SERIES_BYTES_MAX: usize = 2 << 20;
 /// A step that has been overtaken this often gets a lock that does not lapse.
 const OVERTAKINGS_MAX: u8 = 2;
 
@@ -137,7 +137,7 @@ impl Leader {
         let own_rows = self.scheduler.habits.rewrites(tenant).then_some(&step.reads.first_scan);
         if !retry.contested.is_empty() {
             let lane = self.scheduler.lanes.open(context.now, tenant, &retry.contested);
-            lane.steps.push_front(id);
+            lane.steps.push_front((retry.rank, id));
         // A long step would hold up a whole lane, so it joins one only after a conflict of its own.
         } else if !retry.is_long
             && let Some(lane) =
@@ -145,7 +145,7 @@ impl Leader {
         {
             // The steps before it are going to change what it has read.
             is_kept &= !lane.is_exclusive || (lane.steps.is_empty() && lane.stall.is_none());
-            lane.steps.push_back(id);
+            lane.steps.push_back((retry.rank, id));
         } else {
             self.scheduler.queue_of(id).push(tenant, id);
         }
@@ -155,21 +155,24 @@ impl Leader {
         }
     }
 
-    /// Sends off all the steps that there is room for. This ends a turn, so that a lane's steps leave together.
+    /// Sends off all the steps that there is room for, oldest first. This ends a turn, so that a lane's steps leave together.
     pub(in crate::leader) fn start_workers(&mut self, context: Context<'_>) {
-        while !self.locks.has_released()
-            && let Some(position) = self.scheduler.next_lane(&self.draft)
-        {
-            self.start_lane(context, position);
-        }
-        while let Some((id, pool)) = self.scheduler.next_for_worker(&self.draft) {
-            if pool != Pool::Isolated
-                && context.backstop.is_isolated(&self.runnable(id).terms.launch)
-            {
-                self.scheduler.isolated.push_back(id);
-            } else if self.may_leave_for_worker(context, id) {
-                self.start_series(context, pool, vec![id], None);
+        loop {
+            let lane = self.scheduler.next_lane(&self.draft).filter(|_| !self.locks.has_released());
+            let rank_max = lane.map_or(u64::MAX, |(rank, _)| rank);
+            match (self.scheduler.next_for_worker(&self.draft, rank_max), lane) {
+                (Some((id, pool)), _) => self.start_alone(context, id, pool),
+                (None, Some((_, position))) => self.start_lane(context, position),
+                (None, None) => return,
             }
+        }
+    }
+
+    fn start_alone(&mut self, context: Context<'_>, id: ResidentId, pool: Pool) {
+        if pool != Pool::Isolated && context.backstop.is_isolated(&self.runnable(id).terms.launch) {
+            self.scheduler.isolated.push_back(id);
+        } else if self.may_leave_for_worker(context, id) {
+            self.start_series(context, pool, vec![id], None);
         }
     }
 
@@ -188,7 +191,7 @@ impl Leader {
     fn start_lane(&mut self, context: Context<'_>, position: usize) {
         let (lanes, retries) = (&self.scheduler.lanes, &self.scheduler.retries);
         let lane = lanes.get(position);
-        let (first, pool) = (&retries[&lane.steps[0]], self.scheduler.pool_of(lane.steps[0]));
+        let (first, pool) = (&retries[&lane.steps[0].1], self.scheduler.pool_of(lane.steps[0].1));
         let claimant =
             Claimant { tenant: lane.tenant, rank: first.rank, is_exclusive: lane.is_exclusive };
         let stall = self.locks.excluding(claimant, &lane.rows).map(Stall::Lock);
@@ -199,7 +202,7 @@ impl Leader {
         }
         let count_max = if lane.is_exclusive && !first.is_long { SERIES_STEPS_MAX } else { 1 };
         let (mut rows, mut count, mut bytes) = (lane.rows.clone(), 0, 0);
-        for id in lane.steps.iter().take(count_max) {
+        for (_, id) in lane.steps.iter().take(count_max) {
             if bytes > SERIES_BYTES_MAX || retries[id].is_long != first.is_long {
                 break;
             }
@@ -211,8 +214,7 @@ impl Leader {
             return lane.stall = Some(Stall::Turn);
         }
         let rows = [lane.rows.clone(), rows];
-        let mut ids: Vec<_> = lane.steps.drain(..count).collect();
-        let position = self.scheduler.lanes.move_to_back(position);
+        let mut ids: Vec<_> = lane.steps.drain(..count).map(|(_, id)| id).collect();
         ids.retain(|id| self.may_leave_for_worker(context, *id));
         if ids.is_empty() {
             return self.scheduler.lanes.unstall(None);
@@ -308,7 +310,10 @@ impl Leader {
             let rows = lock.map(|lock| lock.contested.clone()).unwrap_or_default();
             let lane = self.scheduler.lanes.open(context.now, tenant, &rows);
             lane.is_exclusive = true;
-            steps[settled..].iter().rev().for_each(|id| lane.steps.push_front(*id));
+            steps[settled..]
+                .iter()
+                .rev()
+                .for_each(|id| lane.steps.push_front((self.scheduler.retries[id].rank, *id)));
         }
         if self.locks.release(done.id) {
             self.scheduler.lanes.unstall(Some(done.id));
@@ -324,6 +329,7 @@ impl Leader {
         attempt: Attempt,
     ) -> bool {
         let has_missed_cancellation = self.has_missed_cancellation(context, id);
+        let brought_bytes = self.scheduler.arrivals.bytes_of(id);
         let Some(accepted) = self.accept(context, id) else { return false };
         match attempt {
             _ if has_missed_cancellation => {
@@ -336,7 +342,8 @@ impl Leader {
             }
             Attempt::Finished(finished) => {
                 let (Accepted { id, unstored }, (effects, reads)) = (accepted, *finished);
-                let (is_stored, earlier_bytes) = (unstored.is_none(), self.draft.open_bytes());
+                let (is_stored, earlier_bytes) =
+                    (unstored.is_none(), self.draft.open_bytes() + brought_bytes);
                 let before = unstored.unwrap_or_else(|| self.runnable(id).clone());
                 let step = Finished { id, before: &before, effects, reads, series: Some(series) };
                 let Err(why) = self.try_commit(context, step) else {
