@@ -237,7 +237,7 @@ impl State {
                     self.pass_call_on(id, wait, events)
                 }
             }
-            Wait::Home { .. } | Wait::Table { .. } => {}
+            Wait::Home { .. } | Wait::Table { .. } | Wait::Swapped(_) => {}
         }
         let residents = &mut self.residents;
         residents.next_id = residents.next_id.max(ResidentId(id.0 + 1));
