@@ -3,7 +3,7 @@
 //! After each run a place says what each owner's steps have cost there, with their records. An owner has a *ceiling* on
 //! that while it has *rivals*: owners that use less than it does, and have agents waiting at this node. The ceiling
 //! falls steeply as those agents become a crowd, so a few small ones slow nobody. It is then half of the node, and less
-//! for as long as commits queue, because the node may have less CPU than it has cores. The owner that uses least takes
+//! for as long as commits or flushes queue, because cores may not be what it lacks. The owner that uses least takes
 //! all that is left, until it has caught up with another.
 //!
 //! An owner that has spent beyond its ceiling is *throttled* at the place where it did, and takes no step there until
@@ -21,7 +21,7 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(2);
 const UNSEEN_TIME_MAX: Duration = Duration::from_millis(20);
 /// Use and waiting agents are averaged over about this long.
 const MEMORY: Duration = Duration::from_millis(200);
-/// The ceiling beside a crowd, as a part of the node's cores, is this if no commit queues. While they do, it is halved
+/// The ceiling beside a crowd, as a part of the node's cores, is this if nothing queues. Otherwise it is halved
 /// at this interval, up to so many times. It recovers a fifth as fast.
 const CEILING: f64 = 0.5;
 const HALVING_TIME: Duration = Duration::from_millis(100);
@@ -90,7 +90,7 @@ impl Fairness {
         now: Moment,
         under_way: &OwnerCounts,
         cores: u16,
-        do_commits_queue: bool,
+        is_congested: bool,
     ) -> Vec<(GroupId, Tenant)> {
         let (elapsed, mut freed) = (now.since(self.reviewed_at), Vec::new());
         if elapsed < REVIEW_INTERVAL {
@@ -98,7 +98,7 @@ impl Fairness {
         }
         self.reviewed_at = now;
         self.update_averages(elapsed, under_way);
-        let speed = if do_commits_queue { 1.0 } else { -RECOVERY_SPEED };
+        let speed = if is_congested { 1.0 } else { -RECOVERY_SPEED };
         self.halvings = (self.halvings + speed * elapsed.div_duration_f64(HALVING_TIME))
             .clamp(0.0, HALVINGS_MAX);
         // `exp2` may differ between machines, and the simulator must not.

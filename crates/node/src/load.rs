@@ -54,11 +54,6 @@ impl LoadLimit {
         self.has_bystanders |= command.reads_table() || matches!(command, Command::Table { .. });
     }
 
-    /// Whether the node is busy, and has bystanders.
-    pub fn spares_bystanders(&self) -> bool {
-        self.bystanders_until.is_some()
-    }
-
     pub fn note_bystander(&mut self) {
         self.has_bystanders = true;
     }

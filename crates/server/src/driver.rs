@@ -71,7 +71,9 @@ impl StepThreads {
     pub fn new(cores: usize, node_bytes: u64) -> StepThreads {
         let (long, spare) = crate::memory_limit::steps_max(node_bytes);
         // A short step holds little, but may take its whole budget for a moment before it is stopped.
-        StepThreads { short: (3 * long - 2).min(cores), long: long.min(cores), spare }
+        // With a thread for every core, they only make commits slower.
+        let short = (3 * long - 2).min((3 * cores).div_ceil(4));
+        StepThreads { short, long: long.min(cores), spare }
     }
 }
 

@@ -36,8 +36,8 @@ use crate::watermark::WatermarkFile;
 
 /// With 32 cores, twice as many were no faster. One connection can use only one of them at a time.
 const NETWORK_THREADS_MAX: usize = 4;
-/// Nodes that share a machine are not equally busy. So each may run steps on twice its share, or on this many cores.
-const BORROWED_CORES_MIN: usize = 8;
+/// Nodes that share a machine are not equally busy. So each may run steps on this many cores, if its share is less.
+const BORROWED_CORES_MAX: usize = 8;
 /// After a reboot or a move, a cluster's only node keeps its clients waiting for this long. Its
 /// files may date from before the cluster grew, and the other nodes call within that time if they can reach it.
 const WAIT_FOR_UNKNOWN_PEERS: Duration = Duration::from_secs(3);
@@ -71,7 +71,7 @@ pub fn serve(
         configuration.cores.map_or_else(|| share_of_cores(cluster.map(), id), |it| it.get().into());
     let step_cores = configuration
         .cores
-        .map_or_else(|| (2 * cores).max(BORROWED_CORES_MIN).min(machine_cores()), |_| cores);
+        .map_or_else(|| cores.max(machine_cores().min(BORROWED_CORES_MAX)), |_| cores);
     let (settings, nodes) =
         (Settings { step_cores, ..Settings::for_cores(cores) }, nodes_on_host(cluster.map(), id));
     let settings = configuration.apply(crate::memory_limit::divide(settings, nodes, cache_bytes));

@@ -90,8 +90,8 @@ impl Node {
         if self.fairness.has_bystander(under_way) {
             self.load.note_bystander();
         }
-        for (id, owner) in self.fairness.advance(now, under_way, cores, self.load.do_commits_queue)
-        {
+        let is_congested = self.load.do_commits_queue || self.account().is_behind;
+        for (id, owner) in self.fairness.advance(now, under_way, cores, is_congested) {
             self.scheduler.post(id, Input::Throttle(owner, false));
         }
     }

@@ -108,7 +108,8 @@ impl Tenure {
             place.advance(view.context_at(outputs));
             while let Some(proposal) = place.poll_proposal(view.now) {
                 if view.outruns_flushes(outputs.group.place()) {
-                    let bytes = proposal.record.len() * view.pressure.replicas;
+                    let bytes = view.burden_bytes(outputs.group.place(), &proposal)
+                        * view.pressure.replicas;
                     let pause = Duration::from_secs_f64(bytes as f64 / CRAMPED_BYTES_PER_SECOND);
                     self.paused_until = view.now + pause.min(CRAMPED_PAUSE_MAX);
                 }

@@ -138,6 +138,12 @@ impl View {
         self.disk_accounts(place).any(|account| account.is_disk_cramped || account.is_behind)
     }
 
+    /// What a record adds to that which the flushes must free.
+    pub fn burden_bytes(&self, place: PlaceId, proposal: &waypoint_place::Proposal) -> usize {
+        let is_cramped = self.disk_accounts(place).any(|account| account.is_disk_cramped);
+        proposal.record.len() - if is_cramped { 0 } else { proposal.passing_bytes }
+    }
+
     /// The context for a call in which the place decides what may grow.
     pub fn context_at(&self, outputs: &OutputQueue) -> Context<'_> {
         let place = outputs.group.place();

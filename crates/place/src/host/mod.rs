@@ -64,7 +64,7 @@ pub struct Context<'a> {
     pub transit: Duration,
     /// How many times longer than usual to wait for answers, because the node is short of CPU.
     pub slowdown: u32,
-    /// Whether other replicas, or clients, wait for the thread that runs this one. If so, steps leave their scans to workers.
+    /// Whether other replicas wait for the thread that runs this one. If so, steps leave their scans to workers.
     pub is_thread_busy: bool,
     /// Whether the node has memory for more of [`Place::paused_bytes`](crate::Place::paused_bytes). If not, a step that
     /// moves to a worker begins again there.
@@ -186,6 +186,8 @@ pub struct Proposal {
     pub record: Bytes,
     /// The programs that the record refers to. A replica must store them before it stores the record.
     pub programs: Vec<ProgramHash>,
+    /// How much of the record is small images of agents that are leaving, and that no flush is likely to write.
+    pub passing_bytes: usize,
 }
 
 /// What this replica has committed as a leader.

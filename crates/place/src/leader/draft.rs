@@ -44,6 +44,8 @@ const OPEN_CHANGES_MAX: usize = 4096;
 const PROPOSED_BYTES_MAX: usize = 32 << 20;
 /// Enough for one hop, and for a few verdicts in the same record.
 const USUAL_CHANGES: usize = 6;
+/// A larger image counts as if it stayed, because a few of those fill the memory if their hops stay in doubt.
+const PASSING_BYTES_MAX: usize = 64 << 10;
 /// How long a change that is not urgent may wait to share a record with one that is.
 const NOT_URGENT_DELAY_MAX: Duration = Duration::from_millis(100);
 
@@ -80,6 +82,16 @@ struct Record {
 }
 
 impl Record {
+    fn passing_bytes(&self) -> usize {
+        let images = self.changes.iter().filter_map(|change| match change {
+            Change::Put { resident, .. } => {
+                resident.leaves_whole_for().map(|_| resident.form.bytes().len())
+            }
+            _ => None,
+        });
+        images.filter(|bytes| *bytes <= PASSING_BYTES_MAX).sum()
+    }
+
     fn encode(&mut self, version: u8) -> Bytes {
         let changes = self.changes.iter().enumerate();
         let whole = changes.filter(|(at, _)| self.deltas.binary_search(at).is_err());
@@ -329,8 +341,9 @@ impl Draft {
         let mut open = std::mem::take(&mut self.open);
         let record = open.encode(self.state.version);
         let programs = std::mem::take(&mut open.programs);
+        let passing_bytes = open.passing_bytes().min(record.len());
         self.proposed.push_back((open, record.len()));
-        Some(Proposal { record, programs })
+        Some(Proposal { record, programs, passing_bytes })
     }
 
     /// Applies the oldest proposal to the committed state, and returns the outputs that it held.
