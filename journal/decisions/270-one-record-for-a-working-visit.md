@@ -52,6 +52,8 @@ We expected more workers than cores to fill the idle time. Each figure is from o
 ## What remains
 
 The nodes use 25 to 27 cores of 32. With no clerks, the busiest place's replica was running for 84% of the time at 26,500 hops/s, including its waits for a core.
-That is about 210 µs a visit, so **one place's thread will stop the night near 31,000 hops/s** unless that falls.
-It restores each visitor to learn its range, and applies each write to two states. The first could move to the workers if they shared the lanes, which we did not build.
+That is about 210 µs a visit, which would stop the night near 31,000 hops/s. The place's own work is far less: on eight cores of a quiet host,
+`--visit integer --no-compute --hub 0.5` made 21,500 hops/s at 322 µs in one run, with up to half of them at one place. A leader then took about 60 µs a visit, of which lanes and the check of reads took 4.
+We did not find why a full machine makes the same work so much slower.
+
 The changes to the record and to the lanes were not timed apart.

@@ -16,7 +16,8 @@ Costs are estimated from fuel, items and bytes, because a place has no clock for
 
 ## What each change gained
 
-These are the parts of its rate that the travelling owner kept in `benches/neighbours.py`. Each is one run. The first three rows are from eight cores of an overloaded host, with 120 places.
+These are the parts of its rate that the travelling owner kept in `benches/neighbours.py`. Each is one run. The first three rows are from eight cores of an overloaded host, with 120 places,
+and 800 tours in the first and 1,600 in the others.
 
 | | spin | loop | grind | conflict | hoard |
 |---|--:|--:|--:|--:|--:|
