@@ -186,6 +186,8 @@ pub struct Proposal {
     pub record: Bytes,
     /// The programs that the record refers to. A replica must store them before it stores the record.
     pub programs: Vec<ProgramHash>,
+    /// How much of the record is small images of agents that are leaving, and that no flush is likely to write.
+    pub passing_bytes: usize,
 }
 
 /// What this replica has committed as a leader.
