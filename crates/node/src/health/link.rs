@@ -11,6 +11,8 @@ use waypoint_place::Moment;
 
 /// Buffers make less than this seem faster than it is.
 const SAMPLE_BYTES_MIN: u64 = 1 << 20;
+/// A quicker transfer counts as this long, because it may only have coincided with a burst into those buffers.
+const SAMPLE_TIME_MIN: Duration = Duration::from_millis(300);
 /// Opening a connection and gathering speed takes less than this.
 const LONG_TRANSFER: Duration = Duration::from_secs(2);
 const SLOW_FACTOR: u32 = 4;
@@ -29,7 +31,7 @@ impl LinkSpeed {
     /// `bytes` are all that the link carried in that direction meanwhile.
     pub fn note_transfer(&mut self, now: Moment, peer: NodeId, bytes: u64, taken: Duration) {
         if bytes >= SAMPLE_BYTES_MIN {
-            let rate = (bytes as f64 / 1024.0 / taken.as_secs_f64()) as u32;
+            let rate = (bytes as f64 / 1024.0 / taken.max(SAMPLE_TIME_MIN).as_secs_f64()) as u32;
             self.best = self.best.max(Some((rate, now)));
             self.long.extend((taken >= LONG_TRANSFER).then_some((peer, now)));
         }

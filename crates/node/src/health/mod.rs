@@ -85,7 +85,7 @@ pub struct Evidence {
     pub is_lightly_loaded: bool,
     pub neighbours_commit_times: Vec<Duration>,
     pub fastest_link_kib_per_second: u32,
-    /// Whether a large packet is crossing the node's link, whose queue then delays every commit.
+    /// Whether much is crossing the node's link, whose queue then delays every commit.
     pub is_transferring: bool,
 }
 

@@ -352,6 +352,15 @@ impl Peers {
         }
     }
 
+    /// Whether this node's own traffic may be filling a queue on a distant link.
+    pub fn is_transferring(&self, now: Moment) -> bool {
+        let far = self.neighbours().filter(|id| self.flows.is_far(*id));
+        let in_flight =
+            far.filter_map(|id| Some(self.neighbours.get(id)?.window.normal_bytes_in_flight()));
+        self.flows.is_any_moving(now)
+            || in_flight.sum::<u64>() >= self.settings.bulk_bytes_min.max(1) as u64
+    }
+
     /// Notes the peer's word that a slow packet from this node is still arriving.
     pub fn note_receiving(&mut self, now: Moment, peer: NodeId, lane: Lane) {
         self.flows.note_receiving(now, peer, lane);

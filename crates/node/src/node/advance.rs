@@ -163,7 +163,7 @@ impl Node {
         let (map, mut rivals) = (&self.topology.map, load_reports.clone());
         rivals.retain(|node, _| map.region_of_node(*node) == map.region_of_node(self.me));
         let mut evidence = self.balancer.evidence(&rivals, &self.settings);
-        evidence.is_transferring = self.peers.flows.is_any_moving(now);
+        evidence.is_transferring = self.peers.is_transferring(now);
         self.health.link.forget_old(now);
         self.balancer.health = self.health.end_round(evidence);
         self.note_strain(&leads, length);

@@ -242,9 +242,13 @@ impl LazyFollower {
                 self.swap_roles(raft, outputs, place);
             }
         }
-        let (ticks_max, ticks) = match self.roles.is_some_and(|it| view.node(it.lazy).is_far) {
-            true => (FAR_TICKS_MAX, (TICKS_MAX + ticks_in_doubt(view, place)).min(FAR_TICKS_MAX)),
-            false => (TICKS_MAX, TICKS_MAX),
+        let (ticks_max, ticks) = match self.roles.filter(|it| view.node(it.lazy).is_far) {
+            // An image is needed until its verdict is committed too.
+            Some(it) if is_slow_to_fill(view, raft, it.partner) => (FAR_TICKS_MAX, FAR_TICKS_MAX),
+            Some(_) => {
+                (FAR_TICKS_MAX, (TICKS_MAX + ticks_in_doubt(view, place)).min(FAR_TICKS_MAX))
+            }
+            None => (TICKS_MAX, TICKS_MAX),
         };
         self.marks.drain(..self.marks.len().saturating_sub(ticks_max - 1));
         let mark_before = |ticks: usize| self.marks.iter().nth_back(ticks - 2).copied();

@@ -35,6 +35,9 @@ pub(super) async fn dial_lane<P>(
         Lane::Bulk if lacks_bbr && may_stripe => Carriage::Striped,
         Lane::Normal | Lane::Bulk => Carriage::Parcels,
     };
+    if carriage != Carriage::Frames {
+        socket::limit_unsent(&tcp);
+    }
     Ok((open(shared, peer, (lane, carriage), tcp).await?, carriage))
 }
 
