@@ -158,8 +158,9 @@ impl LazyFollower {
             && self.is_lazy(first)
             && view.node(first).is_far
             && !is_slower(view, first, second)
-            && ![first, second].iter().any(|it| is_receiving(view, *it))
-            && sizes_lacking(raft, first).all(|bytes| bytes < view.settings.bulk_bytes_min)
+            && !is_receiving(view, first)
+            && (!is_receiving(view, second) || is_slower(view, second, first))
+            && sizes_lacking(raft, first).all(|bytes| bytes < view.settings.append_bytes_max)
     }
 
     fn assign_roles(&mut self, raft: &mut Raft, roles: Roles) {
