@@ -53,3 +53,8 @@ Three runs of `c0578437`, optimised, on 32 cores with a dozen trials at once. Th
 The 7.2 s has not been traced. No peer was taken for dead in these, or in ten idle minutes on the crowded machine.
 `mix --rate 25` made 1,191, 905 and 950 hops/s, which is 92%, 66% and 71% of what the links allow.
 In `cut`, every launch in the other two regions was acknowledged, after a median of 0.28 s. The longest took 3.3 to 3.6 s.
+
+## Why the mix varied
+
+Single runs on the crowded machine showed three causes. A saturated node's hops took so long that its third copies were sent after all, which kept it saturated. A saturated node was also taken for too slow, and there were seven changes of leader.
+And partners did crowd: after a chance swap, a busy place never found a moment to swap back, so one host received 21 Mbit/s and another 10. With all three mended, three runs of a debug build made 1,112, 1,079 and 1,074 hops/s, which is 85%, 81% and 83%, with no change of leader.
