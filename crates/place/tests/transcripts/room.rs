@@ -31,7 +31,11 @@ pub fn little_disk(at: PlaceId, size_bytes: u64) -> Room {
 }
 
 pub fn launch_as(world: &mut World, batch: &str, id: usize, source: &str) -> Reply {
-    let first = world.new_launch(Limits::default(), source, "[]");
+    launch_within(world, Limits::default(), batch, id, source)
+}
+
+fn launch_within(world: &mut World, limits: Limits, batch: &str, id: usize, source: &str) -> Reply {
+    let first = world.new_launch(limits, source, "[]");
     let launch = LaunchKey { batch: batch.into(), id: id.to_string().into() };
     let terms = Arc::new(Terms { launch, home: A, ..Terms::clone(&first.terms) });
     world.submit(NewLaunch { terms, ..first })
@@ -350,15 +354,26 @@ def main():
         cargo.append(bytes(400_000))
     sleep(1)
 ";
-    let mut world = World::new();
-    world.room = little_disk;
-    for id in 0..50 {
-        assert_eq!(launch_as(&mut world, "batch", id, source), Reply::Done);
+    for has_little_disk in [true, false] {
+        let mut world = with_little_memory_and_a_store();
+        if has_little_disk {
+            (world.room, world.shares_nodes, world.counts_only_work) = (little_disk, false, false);
+        }
+        for id in 0..50 {
+            assert_eq!(launch_as(&mut world, "batch", id, source), Reply::Done);
+        }
+        world.pass(120.0);
+        assert_eq!(world.summary(A).agents, 0);
+        assert_eq!(
+            world.state(A).usage().total_bytes >> 18,
+            0,
+            "some have failed, and left states"
+        );
+        match has_little_disk {
+            true => assert!(world.peak_bytes < WHOLE_BYTES, "a place reached {}", world.peak_bytes),
+            false => assert_memory_was_bounded(&world),
+        }
     }
-    world.pass(120.0);
-    assert_eq!(world.summary(A).agents, 0);
-    assert_eq!(world.state(A).usage().total_bytes >> 18, 0, "some have failed, and left states");
-    assert!(world.peak_bytes < WHOLE_BYTES, "a place reached {}", world.peak_bytes);
 }
 
 fn full_home(at: PlaceId, size_bytes: u64) -> Room {
@@ -506,8 +521,15 @@ fn assert_memory_was_bounded(world: &World) {
     assert!(bytes < WHOLE_BYTES * 5 / 4, "the nodes' work reached {bytes}");
 }
 
+/// Sleepers that have yet to be flushed wake freely, since they are in memory already. A node limits those separately.
+#[track_caller]
+fn assert_memory_was_bounded_beside_sleepers(world: &World) {
+    let bytes = world.peak_counted_bytes;
+    assert!(bytes < 2 * WHOLE_BYTES, "the nodes' work reached {bytes}");
+}
+
 /// Many launches grow for two minutes. That must not keep one of another batch from ending.
-fn after_endless_growth(count: usize, step_bytes: usize) -> World {
+fn after_endless_growth(count: usize, step_bytes: usize, limits: Limits) -> World {
     let greedy = format!(
         "
 def main():
@@ -520,7 +542,7 @@ def main():
     let modest = "def main():\n    sleep(10)\n    cargo = bytes(200_000)\n    sleep(1)\n";
     let mut world = with_little_memory_and_a_store();
     for id in 0..count {
-        assert_eq!(launch_as(&mut world, "batch", id, &greedy), Reply::Done);
+        assert_eq!(launch_within(&mut world, limits, "batch", id, &greedy), Reply::Done);
     }
     assert_eq!(launch_as(&mut world, "other", 0, modest), Reply::Done);
     pass_with_flushes(&mut world, 120);
@@ -530,18 +552,17 @@ def main():
 
 #[test]
 fn launches_that_all_grow_for_ever_are_each_stopped_once_they_would_not_fit_alone() {
-    let mut world = after_endless_growth(12, 1_000_000);
+    let mut world = after_endless_growth(12, 1_000_000, Limits::default());
     assert_eq!(world.ask(A, Command::Forget("batch".into())), Reply::Done);
 }
 
+/// Their budgets together are four times the memory.
 #[test]
-fn small_launches_that_all_wait_for_room_go_on_growing_and_can_be_killed() {
-    let mut world = after_endless_growth(60, 100_000);
-    assert_eq!(world.summary(A).agents, 60);
-    assert!(world.state(A).size_bytes() > 4 * WHOLE_BYTES, "they wait for each other");
-    world.ask(A, Command::Kill(Kill::Batch("batch".into())));
-    pass_with_flushes(&mut world, 10);
+fn small_launches_that_all_wait_for_room_go_on_until_their_budgets_stop_them() {
+    let limits = Limits { memory_bytes: 1 << 20, ..Limits::default() };
+    let mut world = after_endless_growth(60, 100_000, limits);
     assert_eq!(world.ask(A, Command::Forget("batch".into())), Reply::Done);
+    assert_memory_was_bounded_beside_sleepers(&world);
 }
 
 #[test]
