@@ -81,6 +81,18 @@ impl Job {
 }
 
 impl JobDone {
+    /// See [`Stepped::size_bytes`].
+    pub fn size_bytes(&self) -> usize {
+        if let Done::Stepped(_, stepped) = &self.0 { stepped.size_bytes() } else { 0 }
+    }
+
+    /// See [`Stepped::attachment`].
+    pub fn attach(&mut self, attachment: Box<dyn Send>) {
+        if let Done::Stepped(_, stepped) = &mut self.0 {
+            stepped.attachment = Some(attachment);
+        }
+    }
+
     /// See [`Stepped::is_large`].
     pub fn is_large_step(&self) -> bool {
         matches!(&self.0, Done::Stepped(_, stepped) if stepped.is_large())

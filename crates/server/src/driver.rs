@@ -7,14 +7,14 @@
 //! next, so batching grows with the load: each record, write and packet carries more.
 
 use std::path::PathBuf;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::Instant;
 
 use foldhash::HashMap;
 use tokio::sync::{Notify, oneshot, watch};
 use waypoint_config::Cluster;
 use waypoint_node::{
-    ClusterMap, Encoded, Job, JobDone, Node, NodeId, Now, Output, ReplicaBatch, RequestId, Response,
+    ClusterMap, Encoded, Job, Node, NodeId, Now, Output, ReplicaBatch, RequestId, Response,
 };
 use waypoint_place::{Backstop, PlaceId, State};
 
@@ -22,6 +22,7 @@ use crate::backstop::Supervisor;
 use crate::bookmark::BookmarkFile;
 use crate::clock::Clock;
 use crate::data_directory;
+use crate::handed_in::HandedIn;
 use crate::inbox::{Inbox, Input};
 use crate::keepalive::{self, Keepalive};
 use crate::log::LogWriter;
@@ -58,6 +59,7 @@ pub struct Workers {
     isolated_steps: Pool,
     checkpoints: Pool,
     lost_replicas: Pool,
+    handed_in: Arc<HandedIn>,
 }
 
 /// How many threads of each kind may run steps.
@@ -94,6 +96,7 @@ impl Workers {
             ),
             isolated_steps: Pool::new("isolated step", 1, STEP_NICENESS),
             checkpoints: Pool::new("checkpoint", checkpoint_threads_max, CHECKPOINT_NICENESS),
+            handed_in: Arc::default(),
             lost_replicas: Pool::new("lost replicas", 1, CHECKPOINT_NICENESS),
         }
     }
@@ -106,24 +109,18 @@ impl Workers {
     }
 
     fn run(&self, job: Job, inbox: Arc<Inbox>) {
-        let supervisor = self.supervisor;
+        let (supervisor, handed_in) = (self.supervisor, Arc::clone(&self.handed_in));
         if job.owners_work().is_some_and(|(launch, _)| supervisor.is_isolated(launch)) {
-            let run = move || hand_in(supervisor.run_isolated(job), inbox);
+            let run = move || handed_in.add(supervisor.run_isolated(job), inbox);
             return self.isolated_steps.run(run);
         }
         let pool = if job.is_step() { &self.steps } else { &self.checkpoints };
         let pool = if job.is_short_step() { &self.short_steps } else { pool };
         let tenant = job.owners_work().map_or("", |(launch, _)| launch.tenant()).into();
-        pool.run_for(tenant, job.urgency(), move || hand_in(supervisor.run_watched(job), inbox));
+        pool.run_for(tenant, job.urgency(), move || {
+            handed_in.add(supervisor.run_watched(job), inbox)
+        });
     }
-}
-
-/// After a large step the worker waits until the node has taken it, because no account has what waits in the inbox.
-fn hand_in(done: JobDone, inbox: Arc<Inbox>) {
-    let (receipt, taken) = done.is_large_step().then(mpsc::channel).unzip();
-    inbox.push(Input::JobDone(done, receipt));
-    drop(inbox);
-    taken.into_iter().flatten().for_each(drop);
 }
 
 fn halt_if_stale(kept: std::io::Result<()>) {
@@ -274,7 +271,7 @@ impl Driver {
             }
             Input::Synced(number) => self.node.handle_synced(now, number),
             Input::BatchDone(batch) => self.node.handle_batch_done(now, batch),
-            Input::JobDone(done, _receipt) => {
+            Input::JobDone(done) => {
                 if done.is_large_step() {
                     self.keepalive.expect_large_record(self.node.pings());
                 }
@@ -363,6 +360,7 @@ impl Driver {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::mpsc;
     use std::time::Duration;
 
     use waypoint_compiler::Sources;
@@ -434,7 +432,7 @@ mod tests {
         let (done, inbox) = (step.run(), Arc::new(Inbox::default()));
         let ((busy, is_busy), worker_inbox) = (mpsc::channel(), Arc::clone(&inbox));
         std::thread::spawn(move || {
-            hand_in(done, worker_inbox);
+            Arc::<HandedIn>::default().add(done, worker_inbox);
             drop(busy);
         });
         let mut inputs = Vec::new();
@@ -443,7 +441,7 @@ mod tests {
     }
 
     #[test]
-    fn a_worker_waits_until_the_node_has_taken_a_large_step_but_not_a_small_one() {
+    fn a_worker_waits_until_the_place_has_taken_a_large_step_but_not_a_small_one() {
         use mpsc::RecvTimeoutError::{Disconnected, Timeout};
         let step_that_keeps = |bytes: usize| {
             first_long_step(&format!(
@@ -454,7 +452,10 @@ mod tests {
         };
         let (input, is_busy) = run_on_a_worker(step_that_keeps(20 << 20));
         assert_eq!(is_busy.recv_timeout(Duration::from_millis(500)), Err(Timeout));
-        drop(input);
+        // It may yet wait long among its replica's inputs.
+        let Input::JobDone(done) = input else { panic!() };
+        assert_eq!(is_busy.recv_timeout(Duration::from_millis(100)), Err(Timeout));
+        drop(done);
         assert_eq!(is_busy.recv_timeout(Duration::from_secs(120)), Err(Disconnected));
 
         let (_input, is_busy) = run_on_a_worker(step_that_keeps(1));

@@ -26,8 +26,7 @@ pub enum Input {
     RepeatedPing(Event, Instant),
     Synced(WriteNumber),
     BatchDone(ReplicaBatch),
-    /// The worker may wait until the sender is dropped.
-    JobDone(JobDone, Option<std::sync::mpsc::Sender<()>>),
+    JobDone(JobDone),
     Flushed(waypoint_node::FlushDone),
     SetAside(PlaceId),
     Request {

@@ -23,7 +23,7 @@
 //! - `set_aside.rs`: Writes what is left of a lost place to files that the operator can read.
 //! - `configuration.rs`: Reads the operator's settings (`docs/configuration.md`), and applies them to the node's
 //!   defaults.
-//! - `driver.rs`, `inbox.rs`, `handle.rs`, `pool.rs`: The node's thread, the queue of its inputs, and the pools of
+//! - `driver.rs`, `inbox.rs`, `handle.rs`, `pool.rs`, `handed_in.rs`: The node's thread, the queue of its inputs, and the pools of
 //!   threads for replicas, long steps and other jobs.
 //! - `log/`: The write-ahead log that all the node's replicas share. One thread writes and syncs it, while a pool
 //!   checksums and deduplicates the next batches (`log/batch.rs`). `log/deduplicate.rs` avoids writing bytes that it
@@ -52,6 +52,7 @@ mod configuration;
 mod data_directory;
 mod driver;
 mod error;
+mod handed_in;
 mod handle;
 mod http;
 mod inbox;

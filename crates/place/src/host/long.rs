@@ -35,6 +35,8 @@ pub struct Step {
 pub struct Stepped {
     pub(crate) tenure: u64,
     pub(crate) done: Done,
+    /// Anything of the host's, which is dropped once the place has taken this.
+    pub attachment: Option<Box<dyn Send>>,
 }
 
 /// Says in which order a host should run one tenant's work. The default comes first.
@@ -87,14 +89,23 @@ impl Stepped {
     pub fn is_large(&self) -> bool {
         matches!(&self.done, Done::Agents(done) if done.effects().any(is_large))
     }
+
+    /// The size of what its agents' steps would store.
+    pub fn size_bytes(&self) -> usize {
+        if let Done::Agents(done) = &self.done { done.effects().map(size_bytes).sum() } else { 0 }
+    }
 }
 
 fn is_large(effects: &Effects) -> bool {
+    effects.writes.len() + effects.posts.len() >= LARGE_STEP_ITEMS_MIN
+        || size_bytes(effects) >= LARGE_STEP_BYTES_MIN
+}
+
+fn size_bytes(effects: &Effects) -> usize {
     let values = effects.writes.iter().filter_map(|write| write.value.as_deref());
     let posts = effects.posts.iter().map(|post| post.size_bytes());
     let residents = effects.spawned.iter().chain([&effects.resident]).map(|it| it.size_bytes());
-    effects.writes.len() + effects.posts.len() >= LARGE_STEP_ITEMS_MIN
-        || values.map(str::len).chain(posts).chain(residents).sum::<usize>() >= LARGE_STEP_BYTES_MIN
+    values.map(str::len).chain(posts).chain(residents).sum()
 }
 
 impl Step {
@@ -153,6 +164,6 @@ impl Step {
                 Done::Dump { ticket, view: Box::new(pending_dump.finish()) }
             }
         };
-        Stepped { tenure: self.tenure, done }
+        Stepped { tenure: self.tenure, done, attachment: None }
     }
 }
