@@ -112,9 +112,14 @@ impl Machine {
         self.heap.fuel.go_on_with(left, pause_at);
     }
 
-    /// The size of the heap, with its garbage.
+    /// The size of the heap, with its garbage, and with a value that is about to be delivered to it.
     pub fn heap_bytes(&self) -> usize {
         self.heap.used_bytes
+            + match &self.undelivered {
+                Some(Ok(Answer::Bytes(bytes) | Answer::Parcel(bytes))) => bytes.len(),
+                Some(Ok(Answer::Json(text))) => text.len(),
+                _ => 0,
+            }
     }
 
     /// Makes the machine run out of fuel soon after this flag is set. Call it after [`Machine::refuel`].
