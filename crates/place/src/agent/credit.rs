@@ -87,6 +87,8 @@ pub struct Stall {
 pub enum Need {
     /// Leave to exceed the launch's share.
     Pass,
+    /// Memory that others hold.
+    Memory,
     /// More than it can ever get.
     TooMuch,
 }

@@ -127,6 +127,11 @@ impl<R: Deref<Target = Launch>, P: Deref<Target = Parts>> Whole<R, P> {
         if let Some(decision) = renew(Fill::OverShare, &|_, own| own.exceeds(budget)) {
             return Some(decision);
         }
+        if stalls.iter().any(|(_, it)| it.need == Need::Memory)
+            && fills.agents != Fill::TooMuchForMemory
+        {
+            return None;
+        }
         let mut reason = (!stalls.is_empty()).then_some(Cancellation::OutOfRoom);
         for (agent, asker) in &credits.askers {
             if credits.sent_by(asker.machine).any(|(_, own)| own.exceeds(budget)) {

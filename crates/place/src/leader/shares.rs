@@ -36,7 +36,7 @@ const SHARED_PER_FREE_BYTE: u64 = 5;
 const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
 /// A survey visits every resident, so a crowded place makes one more seldom.
 const SURVEY_PAUSE_PER_AGENT: Duration = Duration::from_micros(10);
-/// How often a stall is reported again.
+/// How often a stall is reported again. One for memory is reported only once no step has got any for this long.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 const REPORTS_AT_ONCE_MAX: usize = 1024;
 const HELD_BACK_MAX: usize = 16;
@@ -67,6 +67,10 @@ pub struct Shares {
 impl Shares {
     pub fn note_progress(&mut self, now: Moment) {
         self.last_progress = now;
+    }
+
+    fn has_shortage_lasted(&self, now: Moment) -> bool {
+        now.since(self.last_progress) >= REPORT_INTERVAL
     }
 
     /// What the owner's children hold in launches that can grow no further. It keeps no other launch from starting.
@@ -213,6 +217,15 @@ impl Leader {
                 stalls.insert(terms.launch.clone(), (terms.home, stall));
             }
         }
+        let swapped = self.draft.state().swapped.values().map(|(_, launch)| launch);
+        for launch in swapped.take_while(|_| self.shares.has_shortage_lasted(context.now)) {
+            if !stalls.contains_key(launch)
+                && let Some((_, parked)) = residents.parked.of_launch(launch).next()
+            {
+                let stall = Stall { blocked: Vec::new(), waiting: Vec::new(), need: Need::Memory };
+                stalls.insert(launch.clone(), (parked.resident.terms.home, stall));
+            }
+        }
         for (id, resident) in residents.active() {
             if stalls.is_empty() {
                 break;
@@ -230,14 +243,20 @@ impl Leader {
         }
         stalls.retain(|launch, (_, stall)| {
             residents.parked.of_launch(launch).all(|(_, parked)| {
-                stall.waiting.push((parked.resident.outermost(), parked.resident.letters_sent));
+                let machine = (parked.resident.outermost(), parked.resident.letters_sent);
+                if let Wait::Swapped(_) = parked.resident.wait {
+                    stall.blocked.push(machine);
+                    stall.need = stall.need.min(Need::Memory);
+                    return true;
+                }
+                stall.waiting.push(machine);
                 matches!(parked.resident.wait, Wait::Home { .. })
             })
         });
         stalls
     }
 
-    /// `None` if the step waits only for room that others hold.
+    /// `None` if the step waits for a disk, or only for a moment.
     pub(super) fn need(
         &self,
         context: Context<'_>,
@@ -254,8 +273,12 @@ impl Leader {
             },
             Obstacle::Growth(growth) => {
                 let own_bytes = if resident.is_child() { 0 } else { resident.size_bytes() as u64 };
-                room::can_never_fit(context, bytes + own_bytes + growth.bytes)
-                    .then_some(Need::TooMuch)
+                if room::can_never_fit(context, bytes + own_bytes + growth.bytes) {
+                    return Some(Need::TooMuch);
+                }
+                (self.shares.has_shortage_lasted(context.now)
+                    && self.check_growth(context, growth) == Err(Lack::Memory))
+                .then_some(Need::Memory)
             }
             Obstacle::Busy(_) | Obstacle::Mail(_) => None,
         }

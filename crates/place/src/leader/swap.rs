@@ -1,13 +1,15 @@
 //! Choosing which agents to swap out (`state/swap.rs`).
 //!
 //! Agents that each need more memory may hold all of it between them, at one place or at several on the same nodes. So
-//! once no step has got room for a while, a place swaps out those that wait, and goes on doing so until all are back.
+//! once the memory is overdrawn, or no step has got room for a while,
+//! a place swaps out those that wait, and goes on doing so until all are back.
 //! It brings each owner's back as they fit, the oldest first. So some always end, and make room for the others.
 
 use std::time::Duration;
 
 use super::Leader;
 use super::room::{Lack, Obstacle, can_never_fit};
+use crate::agent::credit::Need;
 use crate::agent::resident::{Wait, Wakeup};
 use crate::host::Context;
 use crate::ids::ResidentId;
@@ -22,11 +24,17 @@ const TAKEN_FRACTION: u64 = 4;
 
 impl Leader {
     pub(super) fn swap_agents(&mut self, context: Context<'_>, since_progress: Duration) {
+        let is_overdrawn = context.room.memory.is_some_and(|it| it.free_mib < 0);
         if self.can_work()
-            && (since_progress >= SWAP_AFTER || self.draft.state().has_swapped_agents())
+            && (since_progress >= SWAP_AFTER
+                || is_overdrawn
+                || self.draft.state().has_swapped_agents())
         {
             let swaps = [self.swaps_out(context), self.swaps_in(context)];
             for (id, needed_bytes) in swaps.concat() {
+                if needed_bytes.is_none() {
+                    self.shares.note_progress(context.now);
+                }
                 self.blocked.remove(id);
                 self.draft.change(Change::Swap { id, needed_bytes });
             }
@@ -45,7 +53,7 @@ impl Leader {
 
             (may_leave
                 && self.check_growth(context, growth) == Err(Lack::Memory)
-                && self.need(context, resident, obstacle).is_none()
+                && self.need(context, resident, obstacle) != Some(Need::TooMuch)
                 && !self.has_missed_cancellation(context, id))
             .then(|| (id, resident.size_bytes() as u64, growth.bytes))
         });
@@ -62,7 +70,7 @@ impl Leader {
         let mut next = swapped.keys().next();
         while let Some(first @ (owner, _)) = next {
             let (last, mut taken_bytes) = ((owner.clone(), ResidentId(u64::MAX)), 0);
-            for (&(_, id), &bytes) in swapped.range(first..&last).take(SWAPPED_AT_ONCE_MAX) {
+            for (&(_, id), &(bytes, _)) in swapped.range(first..&last).take(SWAPPED_AT_ONCE_MAX) {
                 let lack = self.lack_for(context, owner, (taken_bytes + bytes) as usize);
                 // One that can no longer fit at all must come back to fail.
                 if lack == Some(Lack::Memory)

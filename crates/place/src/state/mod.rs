@@ -124,8 +124,8 @@ pub struct State {
     pub(crate) launchers: Launchers,
     pub(crate) document: Document,
     pub(crate) stamp: Stamp,
-    /// The memory that each swapped resident needs for its next step, by owner.
-    pub(crate) swapped: Mirror<(Name, ResidentId), u64>,
+    /// The memory that each swapped resident needs for its next step, and its launch, by owner.
+    pub(crate) swapped: Mirror<(Name, ResidentId), (u64, LaunchKey)>,
     pub(crate) backup: backup::BackupState,
     pub(crate) outside: outside::Outside,
     pub(crate) options: Options,

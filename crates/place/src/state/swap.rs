@@ -17,7 +17,8 @@ impl State {
         let mut resident = Arc::unwrap_or_clone(self.take(id).expect("only a resident is swapped"));
         let Wait::Over(wakeup) = resident.wait else { panic!("an agent that waits is swapped") };
         resident.wait = Wait::Swapped(Box::new(wakeup));
-        self.swapped.insert((resident.terms.launch.owner().into(), id), needed_bytes);
+        let launch = &resident.terms.launch;
+        self.swapped.insert((launch.owner().into(), id), (needed_bytes, launch.clone()));
         self.residents.insert(id, resident.into());
     }
 
