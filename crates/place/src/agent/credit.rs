@@ -73,7 +73,7 @@ pub enum ShareNews {
 
 /// All of a launch's machines at one place, at a moment when none of them could go on. Each is listed with the
 /// number of letters that it had sent, which shows the home whether this is still so.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Stall {
     /// Those whose steps wait for room.
     pub blocked: Vec<(AgentId, u64)>,
@@ -81,15 +81,17 @@ pub struct Stall {
     pub waiting: Vec<(AgentId, u64)>,
     /// The least that any of the steps needs.
     pub need: Need,
+    pub has_swapped_agents: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Need {
     /// Leave to exceed the launch's share.
     Pass,
     /// Memory that others hold.
     Memory,
     /// More than it can ever get.
+    #[default]
     TooMuch,
 }
 

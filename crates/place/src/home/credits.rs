@@ -121,15 +121,18 @@ impl<R: Deref<Target = Launch>, P: Deref<Target = Parts>> Whole<R, P> {
             return Some(decision);
         }
         let stalls = self.standstill(credits)?;
+        if fills.agents == Fill::TooMuchForMemory
+            && stalls.iter().any(|(_, it)| it.has_swapped_agents)
+        {
+            return Some(CreditDecision::Stop(Cancellation::OutOfRoom));
+        }
         if let Some((place, _)) = stalls.iter().find(|(_, it)| it.need == Need::Pass) {
             return Some(CreditDecision::GoAhead(*place));
         }
         if let Some(decision) = renew(Fill::OverShare, &|_, own| own.exceeds(budget)) {
             return Some(decision);
         }
-        if stalls.iter().any(|(_, it)| it.need == Need::Memory)
-            && fills.agents != Fill::TooMuchForMemory
-        {
+        if stalls.iter().any(|(_, it)| it.need == Need::Memory) {
             return None;
         }
         let mut reason = (!stalls.is_empty()).then_some(Cancellation::OutOfRoom);

@@ -52,6 +52,8 @@ use crate::store::tables::Write;
 
 /// A holder that is alone takes six sevenths of the room.
 const HELD_PER_FREE_BYTE: i64 = 6;
+/// [`Priority::Exchange`] overdraws memory less than a disk, because sleepers that wake take memory unasked.
+const MEMORY_EXCHANGE: i64 = -6;
 /// Growth up to this size is small. An agent that leaves or ends may always grow by this much.
 const SMALL_BYTES_MAX: u64 = 16 << 10;
 /// A step is steady if it adds less than this part of its agent's size.
@@ -249,8 +251,11 @@ pub fn check(
                 .map(|it| it.max(held.total_bytes.saturating_sub(context.room.stored_bytes))),
             Lack::Disk => Some(held.total_bytes),
         };
-        let left =
-            bound.free_bytes - bound.whole_bytes as i64 / 32 * priority as i64 - more_bytes as i64;
+        let reserved = match (priority, bound.lack) {
+            (Priority::Exchange, Lack::Memory) => MEMORY_EXCHANGE,
+            _ => priority as i64,
+        };
+        let left = bound.free_bytes - bound.whole_bytes as i64 / 32 * reserved - more_bytes as i64;
         let allowed = left.saturating_mul(HELD_PER_FREE_BYTE).max(context.room.share_bytes as i64);
         held_bytes.is_some_and(|held_bytes| (held_bytes + more_bytes) as i64 > allowed)
     });

@@ -213,7 +213,7 @@ impl Leader {
                 && !stalls.contains_key(&terms.launch)
                 && self.need(context, resident, obstacle).is_some()
             {
-                let stall = Stall { blocked: Vec::new(), waiting: Vec::new(), need: Need::TooMuch };
+                let stall = Stall::default();
                 stalls.insert(terms.launch.clone(), (terms.home, stall));
             }
         }
@@ -222,7 +222,7 @@ impl Leader {
             if !stalls.contains_key(launch)
                 && let Some((_, parked)) = residents.parked.of_launch(launch).next()
             {
-                let stall = Stall { blocked: Vec::new(), waiting: Vec::new(), need: Need::Memory };
+                let stall = Stall::default();
                 stalls.insert(launch.clone(), (parked.resident.terms.home, stall));
             }
         }
@@ -246,7 +246,7 @@ impl Leader {
                 let machine = (parked.resident.outermost(), parked.resident.letters_sent);
                 if let Wait::Swapped(_) = parked.resident.wait {
                     stall.blocked.push(machine);
-                    stall.need = stall.need.min(Need::Memory);
+                    (stall.need, stall.has_swapped_agents) = (stall.need.min(Need::Memory), true);
                     return true;
                 }
                 stall.waiting.push(machine);
