@@ -28,7 +28,7 @@ use crate::keepalive::{self, Keepalive};
 use crate::log::LogWriter;
 use crate::logging::{self, EventLog};
 use crate::pace::Pace;
-use crate::pool::Pool;
+use crate::pool::{Pool, Threads};
 use crate::process;
 use crate::set_aside::set_aside;
 use crate::store::StoreThreads;
@@ -53,8 +53,7 @@ const CHECKPOINT_THREADS_MAX: usize = 2;
 /// hang for some seconds.
 pub struct Workers {
     supervisor: &'static Supervisor,
-    replicas: Pool,
-    short_steps: Pool,
+    main: Pool,
     steps: Pool,
     isolated_steps: Pool,
     checkpoints: Pool,
@@ -86,14 +85,18 @@ impl Workers {
         supervisor: &'static Supervisor,
     ) -> Workers {
         let checkpoint_threads_max = step_threads.long.min(CHECKPOINT_THREADS_MAX);
+        let StepThreads { short, long, spare } = step_threads;
+        let reserved = replica_threads.saturating_sub(short).max(1);
         Workers {
             supervisor,
-            replicas: Pool::new("replicas", replica_threads, 0),
-            short_steps: Pool::new("short step", step_threads.short, SHORT_STEP_NICENESS),
-            steps: Pool::with_spare_threads(
+            main: Pool::with_threads(
+                "worker",
+                Threads { common: short, spare: 0, reserved },
+                SHORT_STEP_NICENESS,
+            ),
+            steps: Pool::with_threads(
                 "step",
-                step_threads.long,
-                step_threads.spare,
+                Threads { common: long, spare, reserved: 0 },
                 STEP_NICENESS,
             ),
             isolated_steps: Pool::new("isolated step", 1, STEP_NICENESS),
@@ -104,7 +107,7 @@ impl Workers {
     }
 
     fn run_batch(&self, batch: ReplicaBatch, inbox: Arc<Inbox>) {
-        self.replicas.run(move || {
+        self.main.run(move || {
             batch.run();
             inbox.push(Input::BatchDone(batch));
         });
@@ -117,7 +120,7 @@ impl Workers {
             return self.isolated_steps.run(run);
         }
         let pool = if job.is_step() { &self.steps } else { &self.checkpoints };
-        let pool = if job.is_short_step() { &self.short_steps } else { pool };
+        let pool = if job.is_short_step() { &self.main } else { pool };
         let tenant = job.owners_work().map_or("", |(launch, _)| launch.tenant()).into();
         pool.run_for(tenant, job.urgency(), move || {
             handed_in.add(supervisor.run_watched(job), inbox)

@@ -9,6 +9,8 @@
 //! may have a few spare threads for tenants that have none running, so that one tenant's long tasks do not make the
 //! others wait.
 //!
+//! An *urgent* task belongs to no tenant, and starts before all of theirs. It may also use threads that they may not.
+//!
 //! The thread that became idle last is woken first. Its core's caches are the most likely to be still
 //! warm, and the threads that are not needed can end.
 
@@ -17,7 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use waypoint_place::{Moment, Name, Urgency};
 
 use crate::process;
@@ -33,10 +35,19 @@ pub struct Pool {
     shared: Arc<Shared>,
 }
 
+/// How many tasks may run at once.
+#[derive(Clone, Copy, Default)]
+pub struct Threads {
+    pub common: usize,
+    /// So many more, for tenants that have none running.
+    pub spare: usize,
+    /// So many more again, for urgent tasks.
+    pub reserved: usize,
+}
+
 struct Shared {
     name: &'static str,
-    max_threads: usize,
-    spare_threads: usize,
+    threads: Threads,
     niceness: i32,
     state: Mutex<State>,
 }
@@ -45,6 +56,8 @@ struct Shared {
 struct State {
     /// Those that have a task, waiting or running.
     tenants: BTreeMap<Name, Tenant>,
+    urgent: VecDeque<Task>,
+    /// The tenants' tasks.
     running: usize,
     threads: usize,
     /// How to wake each idle thread, in the order in which they became idle.
@@ -93,21 +106,19 @@ impl Tenant {
 
 impl Pool {
     pub fn new(name: &'static str, max_threads: usize, niceness: i32) -> Pool {
-        Pool::with_spare_threads(name, max_threads, 0, niceness)
+        Pool::with_threads(name, Threads { common: max_threads, ..Threads::default() }, niceness)
     }
 
-    pub fn with_spare_threads(
-        name: &'static str,
-        max_threads: usize,
-        spare_threads: usize,
-        niceness: i32,
-    ) -> Pool {
-        let shared = Shared { name, max_threads, spare_threads, niceness, state: Mutex::default() };
-        Pool { shared: Arc::new(shared) }
+    pub fn with_threads(name: &'static str, threads: Threads, niceness: i32) -> Pool {
+        Pool { shared: Arc::new(Shared { name, threads, niceness, state: Mutex::default() }) }
     }
 
+    /// Runs an urgent task.
     pub fn run(&self, task: impl FnOnce() + Send + 'static) {
-        self.run_for(Name::default(), Urgency::default(), task);
+        let task = Box::new(task);
+        let mut state = self.shared.state.lock();
+        state.urgent.push_back(task);
+        self.wake_thread(state);
     }
 
     pub fn run_for(&self, tenant: Name, urgency: Urgency, task: impl FnOnce() + Send + 'static) {
@@ -115,15 +126,19 @@ impl Pool {
         let served = state.tenants.values().map(|it| it.served).min().unwrap_or_default();
         let tenant = state.tenants.entry(tenant).or_insert(Tenant { served, ..Tenant::default() });
         tenant.push(urgency, Box::new(task));
-        if self.shared.next_to_start(&state).is_none() {
-            return;
+        if self.shared.next_to_start(&state).is_some() {
+            self.wake_thread(state);
         }
+    }
+
+    fn wake_thread(&self, mut state: MutexGuard<'_, State>) {
         if let Some(idle) = state.idle.pop() {
             drop(state);
             idle.notify_one();
             return;
         }
-        if state.threads == self.shared.max_threads + self.shared.spare_threads {
+        let Threads { common, spare, reserved } = self.shared.threads;
+        if state.threads == common + spare + reserved {
             return;
         }
 
@@ -147,7 +162,7 @@ impl Shared {
         while let Some((tenant, task)) = self.next_task(&woken, finished) {
             let began = Instant::now();
             task();
-            finished = Some((tenant, began.elapsed()));
+            finished = tenant.map(|tenant| (tenant, began.elapsed()));
         }
     }
 
@@ -155,14 +170,15 @@ impl Shared {
     fn next_to_start(&self, state: &State) -> Option<Name> {
         let waiting = state.tenants.iter().filter(|(_, it)| it.is_waiting());
         let (name, tenant) = waiting.min_by_key(|(_, it)| (it.running, it.served))?;
-        (state.running < self.max_threads || tenant.running == 0).then(|| name.clone())
+        let spare = if tenant.running == 0 { self.threads.spare } else { 0 };
+        (state.running < self.threads.common + spare).then(|| name.clone())
     }
 
     fn next_task(
         &self,
         woken: &Arc<Condvar>,
         finished: Option<(Name, Duration)>,
-    ) -> Option<(Name, Task)> {
+    ) -> Option<(Option<Name>, Task)> {
         let mut state = self.state.lock();
         if let Some((name, taken)) = finished {
             state.running -= 1;
@@ -174,11 +190,14 @@ impl Shared {
         }
         let mut has_timed_out = false;
         loop {
+            if let Some(task) = state.urgent.pop_front() {
+                return Some((None, task));
+            }
             if let Some(name) = self.next_to_start(&state) {
                 state.running += 1;
                 let tenant = state.tenants.get_mut(&name)?;
                 tenant.running += 1;
-                return Some((name, tenant.pop()?));
+                return Some((Some(name), tenant.pop()?));
             }
             if has_timed_out {
                 state.threads -= 1;
@@ -199,7 +218,7 @@ mod tests {
 
     #[test]
     fn a_tenant_whose_tasks_fill_the_pool_does_not_hold_up_another() {
-        let pool = Pool::with_spare_threads("test", 2, 1, 0);
+        let pool = Pool::with_threads("test", Threads { common: 2, spare: 1, reserved: 0 }, 0);
         let gate = Arc::new(Mutex::new(()));
         let _closed = gate.lock();
         for _ in 0..10 {
