@@ -2,7 +2,7 @@
 //! replaced or removed. The index exists only in memory, and is rebuilt from the log at every
 //! start.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use waypoint_node::GroupId;
@@ -36,53 +36,10 @@ impl Location {
 
 #[derive(Default)]
 pub struct Index {
-    entries: HashMap<GroupId, Entries>,
+    /// Most changes are to these, and a small tree for each group is quicker than one for all.
+    entries: HashMap<GroupId, BTreeMap<u64, Location>>,
     others: BTreeMap<Key, Location>,
     pub tally: Tally,
-}
-
-/// One group's entries, by position. While the log is being read at a start there may be gaps, because old entries
-/// are copied to its end.
-#[derive(Default)]
-struct Entries {
-    first: u64,
-    slots: VecDeque<Option<Location>>,
-}
-
-impl Entries {
-    fn end(&self) -> u64 {
-        self.first + self.slots.len() as u64
-    }
-
-    fn slot(&mut self, index: u64) -> &mut Option<Location> {
-        if self.slots.is_empty() {
-            self.first = index;
-        }
-        (index..self.first).for_each(|_| self.slots.push_front(None));
-        self.first = self.first.min(index);
-        (self.end()..=index).for_each(|_| self.slots.push_back(None));
-        &mut self.slots[(index - self.first) as usize]
-    }
-
-    fn remove(&mut self, first: u64, last: u64, mut removed: impl FnMut(u64, Location)) {
-        let indexes = first.max(self.first)..last.saturating_add(1).min(self.end());
-        if indexes.is_empty() {
-            return;
-        }
-        for index in indexes {
-            self.slot(index).take().into_iter().for_each(|old| removed(index, old));
-        }
-        while self.slots.pop_back_if(|slot| slot.is_none()).is_some() {}
-        while self.slots.pop_front_if(|slot| slot.is_none()).is_some() {
-            self.first += 1;
-        }
-        self.slots.shrink_to(8 * self.slots.len());
-    }
-
-    fn items(&self, group: GroupId) -> impl Iterator<Item = (Key, Location)> {
-        let slots = (self.first..).zip(&self.slots);
-        slots.filter_map(move |(index, slot)| Some((Key::entry(group, index), (*slot)?)))
-    }
 }
 
 /// Sums over the live items.
@@ -123,7 +80,7 @@ impl Index {
         self.tally.add(key, location);
         let old = match key {
             Key::Group(group, Part::Entry(index)) => {
-                self.entries.entry(group).or_default().slot(index).replace(location)
+                self.entries.entry(group).or_default().insert(index, location)
             }
             _ => self.others.insert(key, location),
         };
@@ -141,9 +98,10 @@ impl Index {
         };
         if let Key::Group(group, Part::Entry(last_index)) = last
             && let Some(entries) = self.entries.get_mut(&group)
+            && entries.last_key_value().is_some_and(|(index, _)| *index >= first_index)
         {
-            let subtract = |index, old| self.tally.subtract(Key::entry(group, index), old);
-            entries.remove(first_index, last_index, subtract);
+            let removed = entries.extract_if(first_index..=last_index, |_, _| true);
+            removed.for_each(|(index, old)| self.tally.subtract(Key::entry(group, index), old));
         }
     }
 
@@ -158,7 +116,9 @@ impl Index {
     ) -> impl Iterator<Item = (Key, Location)> {
         let groups = self.entries.iter().filter(move |(group, _)| is_wanted(group));
         let others = self.others.iter().map(|(key, location)| (*key, *location));
-        others.chain(groups.flat_map(|(group, entries)| entries.items(*group)))
+        others.chain(groups.flat_map(|(group, entries)| {
+            entries.iter().map(|(index, location)| (Key::entry(*group, *index), *location))
+        }))
     }
 
     #[cfg(test)]
