@@ -201,7 +201,7 @@ pub enum Item {
         nonce: Incarnation,
         /// Whether the operator has accepted the loss of entries that the replica had.
         has_accepted_loss: bool,
-        lineage: Incarnation,
+        lineage: Lineage,
     },
     Answer {
         group: GroupId,
@@ -209,6 +209,7 @@ pub enum Item {
         nonce: Incarnation,
         answer: Answer,
         stance: Stance,
+        lineage: Lineage,
     },
     Exclusion {
         group: GroupId,
@@ -322,16 +323,19 @@ pub enum Item {
     },
     /// See `node/uptimes.rs`.
     Uptimes(Vec<Uptime>),
-    Lineage(LineageNews),
+    Lineage(Lineage),
+    /// The sender knows the receiver by another lineage than this. `group` is that of the question or answer that it ignored.
+    Superseded {
+        lineage: Incarnation,
+        group: Option<GroupId>,
+    },
 }
 
-/// See `node/lineage.rs`.
+/// The lineage of the sender's run. See `node/lineage.rs`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum LineageNews {
-    /// The sender has begun this lineage.
+pub enum Lineage {
     Begun(Incarnation),
-    /// The receiver has had a later lineage than this.
-    Superseded(Incarnation),
+    Inherited(Incarnation),
 }
 
 /// A message between the replicas of a group. `held_by_all` is the index up to which every replica has
@@ -578,6 +582,7 @@ impl Item {
             Item::Question { group, .. }
             | Item::Answer { group, .. }
             | Item::Exclusion { group, .. } => Some(*group),
+            Item::Superseded { group, .. } => *group,
             _ => None,
         }
     }

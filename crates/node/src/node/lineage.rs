@@ -5,6 +5,8 @@
 //! before it. It is named by the nonce of its first run. That run has no intact replica, so it asks every peer
 //! that a later run could rely on, and each stores its lineage before it answers. A node that claims to have inherited
 //! any other lineage gets no answer. It begins a new one, and recovers as after a reboot.
+//!
+//! Answers name their sender's lineage too. So a node that has lost what it stored learns the lineages again before it recovers.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +16,7 @@ use super::Node;
 use crate::bookmark::{Bookmarks, put, read};
 use crate::disk::{BlobKey, GroupId, Stored, WriteNumber};
 use crate::interface::Output;
-use crate::packet::{Item, LineageNews};
+use crate::packet::{Item, Lineage};
 use crate::replica::Input;
 
 /// The latest lineage of each neighbour.
@@ -31,44 +33,43 @@ impl Lineages {
 }
 
 impl Node {
-    /// Returns whether a recovery question may be answered.
+    pub(super) fn lineage(&self) -> Lineage {
+        match self.bookmarks.lineage() {
+            name if name == self.nonce => Lineage::Begun(name),
+            name => Lineage::Inherited(name),
+        }
+    }
+
+    /// Returns whether the question or answer for this group, which came with the lineage, may be acted on.
     pub(super) fn check_lineage(
         &mut self,
         from: NodeId,
-        group: GroupId,
-        nonce: Incarnation,
-        lineage: Incarnation,
+        group: Option<GroupId>,
+        lineage: Lineage,
     ) -> bool {
-        if lineage == nonce {
-            self.handle_lineage_news(from, LineageNews::Begun(lineage));
+        let Lineages { latest, written_in } = &mut self.lineages;
+        let name = match lineage {
+            Lineage::Inherited(name) if latest.get(&from).is_some_and(|it| *it != name) => {
+                self.peers.send(from, Item::Superseded { lineage: name, group });
+                return false;
+            }
+            Lineage::Begun(name) | Lineage::Inherited(name) => name,
+        };
+        if latest.insert(from, name) != Some(name) {
+            *written_in = self.writer.write(put(BlobKey::Lineages, latest));
         }
-        if self.lineages.latest.get(&from).is_some_and(|latest| *latest != lineage) {
-            self.peers.send(from, Item::Lineage(LineageNews::Superseded(lineage)));
-            return false;
-        }
-        self.scheduler.note_write(group, self.lineages.written_in);
+        group.into_iter().for_each(|group| self.scheduler.note_write(group, *written_in));
         true
     }
 
     /// A neighbour that was excluded, or that saw this node found its groups, has been asked nothing.
     pub(super) fn announce_lineage(&mut self, to: NodeId) {
-        if self.bookmarks.lineage() == self.nonce {
-            self.peers.send(to, Item::Lineage(LineageNews::Begun(self.nonce)));
-        }
+        self.peers.send(to, Item::Lineage(self.lineage()));
     }
 
-    pub(super) fn handle_lineage_news(&mut self, from: NodeId, news: LineageNews) {
-        match news {
-            LineageNews::Begun(lineage) => {
-                let Lineages { latest, written_in } = &mut self.lineages;
-                if latest.insert(from, lineage) != Some(lineage) {
-                    *written_in = self.writer.write(put(BlobKey::Lineages, latest));
-                }
-            }
-            LineageNews::Superseded(lineage) if lineage == self.bookmarks.lineage() => {
-                self.begin_lineage(self.scheduler.recovering().collect());
-            }
-            LineageNews::Superseded(_) => {}
+    pub(super) fn handle_superseded(&mut self, lineage: Incarnation) {
+        if lineage == self.bookmarks.lineage() {
+            self.begin_lineage(self.scheduler.recovering().collect());
         }
     }
 

@@ -182,9 +182,10 @@ impl Node {
                     clock,
                 );
             }
-            Item::Lineage(news) => self.handle_lineage_news(from, news),
+            Item::Lineage(lineage) => _ = self.check_lineage(from, None, lineage),
+            Item::Superseded { lineage, .. } => self.handle_superseded(lineage),
             Item::Question { group, epoch, nonce, has_accepted_loss, lineage } => {
-                if !self.check_lineage(from, group, nonce, lineage) {
+                if !self.check_lineage(from, Some(group), lineage) {
                     return;
                 }
                 if has_accepted_loss {
@@ -193,8 +194,10 @@ impl Node {
                 self.scheduler.post(group, Input::Question { from, epoch, nonce });
             }
             Item::Answer { nonce, .. } if nonce != self.nonce => {}
-            Item::Answer { group, epoch, answer, stance, .. } => {
-                self.scheduler.post(group, Input::Answer { from, epoch, answer, stance });
+            Item::Answer { group, epoch, answer, stance, lineage, .. } => {
+                if self.check_lineage(from, Some(group), lineage) {
+                    self.scheduler.post(group, Input::Answer { from, epoch, answer, stance });
+                }
             }
             Item::Exclusion { group, epoch, message } => {
                 self.scheduler.post(group, Input::Exclusion { from, epoch, message });

@@ -27,7 +27,7 @@ impl Node {
             me: self.me,
             incarnation: self.peers.incarnation(),
             nonce: self.nonce,
-            lineage: self.bookmarks.lineage(),
+            lineage: self.lineage(),
             now: self.now.moment,
             synced: self.writer.synced(),
             wall_clock: self.now.wall_clock,

@@ -368,8 +368,8 @@ impl Replica {
                 let answer = self.own_answer(view);
                 let stance = self.exclusion.stance_towards(from, is_learner);
                 self.talks.void_proposals();
-                let answer =
-                    Item::Answer { group: self.outputs.group, epoch, nonce, answer, stance };
+                let (group, lineage) = (self.outputs.group, view.lineage);
+                let answer = Item::Answer { group, epoch, nonce, answer, stance, lineage };
                 self.outputs.push(Output::SendOnceSynced(from, answer));
             }
         }

@@ -14,6 +14,7 @@ use super::interface::OutputQueue;
 use crate::account::Account;
 use crate::disk::{Room, WriteNumber};
 use crate::health::FollowerLatencies;
+use crate::packet::Lineage;
 use crate::settings::Settings;
 use crate::topology::{NodeState, Topology};
 
@@ -26,7 +27,7 @@ pub struct View {
     /// What recovery's questions carry, and their answers must repeat.
     pub nonce: Incarnation,
     /// See `node/lineage.rs`.
-    pub lineage: Incarnation,
+    pub lineage: Lineage,
     pub now: Moment,
     /// The last batch of writes that is durable.
     pub synced: WriteNumber,

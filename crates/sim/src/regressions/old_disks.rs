@@ -610,8 +610,14 @@ fn a_place_that_is_added_while_two_nodes_with_emptied_disks_are_down_serves() {
     add_a_place_at_two_nodes_with_emptied_disks(false);
 }
 
-#[test]
-fn a_node_that_is_moved_back_to_its_old_disk_and_bookmark_waits_for_a_dead_peer() {
+async fn crash_and_recover(sim: &Sim, node: NodeId) -> Checked {
+    sim.world().stop(node, Stop::Killed)?;
+    sim.world().start(node)?;
+    wait_until_recovered(sim, node).await
+}
+
+/// Moves n0 to another machine, where it confirms a write after `meanwhile`, and then back to its old disk and bookmark.
+fn move_a_node_away_and_back(meanwhile: impl AsyncFn(&Sim, Stored) -> Checked) {
     run(
         || cluster(3, 1),
         async |sim| {
@@ -623,8 +629,10 @@ fn a_node_that_is_moved_back_to_its_old_disk_and_bookmark_waits_for_a_dead_peer(
                 let disk = &mut world.host(N0).disk;
                 (disk.durable.clone(), disk.watermark.clone(), disk.bookmark.take())
             };
+            let old_disk_of_n2 = sim.world().host(N2).disk.durable.clone();
             sim.world().start(N0)?;
             wait_until_recovered(sim, N0).await?;
+            meanwhile(sim, old_disk_of_n2).await?;
             sim.sleep(10 * SECOND).await;
 
             sim.world().stop(N2, Stop::Killed)?;
@@ -642,6 +650,48 @@ fn a_node_that_is_moved_back_to_its_old_disk_and_bookmark_waits_for_a_dead_peer(
             require!(response.is_none(), "the place went on without a write, with {response:?}");
 
             sim.world().start(N1)?;
+            wait_until_recovered(sim, N0).await?;
+            require!(write(sim, PLACE).await > before, "a write was lost");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_node_that_is_moved_back_to_its_old_disk_and_bookmark_waits_for_a_dead_peer() {
+    move_a_node_away_and_back(async |_, _| Ok(()));
+}
+
+#[test]
+fn a_neighbour_with_an_old_or_empty_disk_still_catches_a_node_that_is_moved_back() {
+    for is_empty in [false, true] {
+        move_a_node_away_and_back(async |sim, old_disk| {
+            sim.sleep(5 * SECOND).await;
+            crash_and_recover(sim, N0).await?;
+            sim.sleep(5 * SECOND).await;
+            restart_with(sim, N2, if is_empty { Stored::default() } else { old_disk })?;
+            wait_until_recovered(sim, N2).await
+        });
+    }
+}
+
+#[test]
+fn a_node_recovers_although_a_neighbour_behind_a_cut_link_has_missed_its_lineage() {
+    run(
+        || cluster(3, 1),
+        async |sim| {
+            let before = write(sim, PLACE).await;
+            isolate(sim, &[N2]);
+            sim.world().stop(N0, Stop::PowerLost)?;
+            sim.world().start(N0)?;
+            sim.sleep(5 * SECOND).await;
+            require!(status(sim, N0).recovering > 0, "n0 has done without n2");
+
+            sim.world().stop(N0, Stop::Killed)?;
+            sim.sleep(SECOND).await;
+            heal(sim);
+            cut(sim, N0, N2);
+            sim.world().start(N0)?;
             wait_until_recovered(sim, N0).await?;
             require!(write(sim, PLACE).await > before, "a write was lost");
             Ok(())

@@ -99,7 +99,7 @@ fn role(item: &Item) -> Option<Role> {
         },
         Item::Command { .. } | Item::CommandProbe { .. } => Role::Request,
         Item::Question { .. } => Role::Request,
-        Item::WantCommand { .. } | Item::Answer { .. } => Role::Answer,
+        Item::WantCommand { .. } | Item::Answer { .. } | Item::Superseded { .. } => Role::Answer,
         Item::WhoLeads(_) | Item::WantStatus(_) | Item::WantMetrics { .. } => Role::Question,
         Item::WantReport | Item::WantManifest(_) | Item::WantModules(_) => Role::Question,
         Item::Reply { .. } | Item::Leader { .. } | Item::Status(..) => Role::Answer,

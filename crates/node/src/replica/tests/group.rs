@@ -289,7 +289,7 @@ impl Group {
                 .map(|it| it.incarnation)
                 .unwrap_or_default(),
             nonce: Incarnation::default(),
-            lineage: Incarnation::default(),
+            lineage: crate::packet::Lineage::Begun(Incarnation::default()),
             now: self.now,
             synced: Default::default(),
             wall_clock,
