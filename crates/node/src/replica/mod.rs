@@ -660,6 +660,6 @@ impl Replica {
         let received = self.receiver.iter().flat_map(|receiver| receiver.programs());
         let sent = senders.flat_map(|sender| &sender.source.programs).chain(received).copied();
         let stored = self.checkpoints.programs().chain(self.pinned_programs());
-        stored.chain(self.place.programs_not_proposed()).chain(sent)
+        stored.chain(self.place.programs_not_proposed()).chain(self.preloads.programs()).chain(sent)
     }
 }

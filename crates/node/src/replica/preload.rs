@@ -13,6 +13,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use waypoint_machine::ProgramHash;
 use waypoint_map::NodeId;
 use waypoint_place::{Body, Cargo, Delta, Message, Moment, Stepped};
 
@@ -41,14 +42,23 @@ struct Preloaded {
 
 /// What would put the image in an entry.
 pub enum Postponed {
-    /// With its sender, and that one's term.
-    Offer(NodeId, u64, Message),
+    /// With its sender.
+    Offer(NodeId, Message),
     Step(Box<Stepped>),
 }
 
 impl Preloads {
     fn size_bytes(&self) -> usize {
         self.0.iter().map(|it| it.image.len()).sum()
+    }
+
+    /// The code of the offers that are held back. The node must keep it, however long their images take.
+    pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
+        let offers = self.0.iter().filter_map(|it| match &it.held {
+            Some(Postponed::Offer(_, offer)) => Some(offer),
+            _ => None,
+        });
+        offers.flat_map(Message::programs)
     }
 
     /// Shortens an append if the follower has images that help.
@@ -97,7 +107,7 @@ impl Replica {
     pub(super) fn unless_preloading(
         &mut self,
         view: &View,
-        (from, term): (NodeId, u64),
+        from: NodeId,
         message: Message,
     ) -> Option<Message> {
         let key = |it: &Message| (it.from, it.to, it.sequence);
@@ -114,7 +124,7 @@ impl Replica {
             && let Some(peer) = self.follower_to_preload(view)
         {
             let image = traveller.form.bytes().clone();
-            self.preload(view, peer, image, Postponed::Offer(from, term, message));
+            self.preload(view, peer, image, Postponed::Offer(from, message));
             return None;
         }
         Some(message)
@@ -137,7 +147,10 @@ impl Replica {
 
     fn release(&mut self, view: &View, held: Postponed) {
         match held {
-            Postponed::Offer(sender, term, offer) => self.give_to_place(view, sender, term, offer),
+            Postponed::Offer(sender, _) if self.leading_term().is_none() => {
+                self.tell_leader(view, sender, true)
+            }
+            Postponed::Offer(_, offer) => self.give_to_place(view, offer),
             Postponed::Step(stepped) => {
                 self.place.handle_stepped(view.context_at(&self.outputs), *stepped);
                 self.request_turn();

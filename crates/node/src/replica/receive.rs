@@ -148,14 +148,6 @@ impl Replica {
     }
 
     fn handle_message(&mut self, view: &View, from: NodeId, term: u64, message: Message) {
-        let message = match self.leading_term() {
-            Some(_) => self.unless_preloading(view, (from, term), message),
-            None => Some(message),
-        };
-        message.into_iter().for_each(|message| self.give_to_place(view, from, term, message));
-    }
-
-    pub(super) fn give_to_place(&mut self, view: &View, from: NodeId, term: u64, message: Message) {
         if self.leading_term().is_none() {
             return self.tell_leader(view, from, true);
         }
@@ -163,6 +155,12 @@ impl Replica {
         if let Some(hash) = missing {
             return self.park(hash, from, Item::Place { term, message });
         }
+        if let Some(message) = self.unless_preloading(view, from, message) {
+            self.give_to_place(view, message);
+        }
+    }
+
+    pub(super) fn give_to_place(&mut self, view: &View, message: Message) {
         self.place.handle_message(view.context(), message);
         self.request_turn();
     }

@@ -194,3 +194,31 @@ fn the_followers_of_a_large_place_free_a_program_that_its_last_entries_name() {
         Ok(())
     });
 }
+
+#[test]
+fn code_is_kept_for_an_agent_whose_image_takes_long_to_reach_a_distant_follower() {
+    let text = "from waypoint import travel\n\
+                def main():\n    cargo = 'x' * 2_000_000\n    travel('depot-3')\n    return len(cargo)\n";
+    let scenario = || {
+        let mut scenario = cluster(6, 6);
+        scenario.settings.code_kept_for = SECOND;
+        scenario
+    };
+    run(scenario, async |sim| {
+        for node in sim.nodes() {
+            let links = sim.nodes().into_iter().map(|to| ((node, to), SECOND / 100));
+            sim.world().network.distances.extend(links);
+            sim.world().stop(node, crate::world::Stop::Killed)?;
+            sim.world().start(node)?;
+        }
+        sim.sleep(10 * SECOND).await;
+        let replicas = sim.map().replicas(PlaceId(3)).to_vec();
+        require!(leads(sim, replicas[0], PlaceId(3)), "another node leads");
+        let cuts = replicas[1..].iter().map(|to| (replicas[0], *to, waypoint_node::Lane::Bulk));
+        sim.world().network.lasting_cuts.extend(cuts);
+        let code = release(Source { name: "heavy guest", text }, 0);
+        let outcome = sim.at_most(30 * SECOND, run_agent(sim, PLACE, &code, "[]")).await;
+        require!(outcome.is_some(), "the agent has not arrived");
+        Ok(())
+    });
+}
