@@ -248,6 +248,7 @@ class Falsehoods:
     def about_the_cluster(self):
         yield "progress", self.adding("progress", what="settled", holds=False, text="")
         yield "tolerates", self.adding("progress", what="tolerated", holds=False, text="")
+        yield "registries", self.adding("progress", what="regional", holds=False, text="")
         yield "heals", [(self.events["heal"][0]["out"][0]["places"][0], "replicas", ["n0", "n1"])]
         yield (
             "nothing left",

@@ -48,6 +48,7 @@ def progress(events, check, _timeline):
         "whole": "heals",
         "settled": "progress",
         "tolerated": "tolerates",
+        "regional": "registries",
     }
     for event in events["progress"]:
         check(promises[event["what"]], event["holds"], f"{event['text']} (at {event['t']:.1f})")

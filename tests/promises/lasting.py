@@ -18,7 +18,8 @@ class Lasting:
 
     def any(self):
         self.await_layout()
-        self.rng.choice([self.single_fault, self.single_fault, self.many_cuts, self.blackout])()
+        faults = [self.single_fault, self.single_fault, self.many_cuts, self.blackout]
+        self.rng.choice([self.cut_region] if self.nodes.settings["cuts_regions"] else faults)()
 
     def await_layout(self):
         """A node that has just come back may still be about to take replicas, which would spoil the choice of faults."""
@@ -35,7 +36,7 @@ class Lasting:
             place["name"]: set(place["replicas"]) for place in whole["places"] if place["replicas"]
         }
 
-    def tolerate(self, name, fault, restarted=(), work=None):
+    def tolerate(self, name, fault, restarted=(), work=None, what="tolerated"):
         self.history.write("episode", acts=[f"lasting {name}"])
         with fault:
             began = now()
@@ -49,7 +50,7 @@ class Lasting:
             has_ended = crew.finish([worker], PATIENCE_S)
             text = f"a batch did not end in {PATIENCE_S} s under a lasting {name}"
             self.history.write(
-                "progress", what="tolerated", holds=has_ended, text=text, began=began
+                "progress", what=what, holds=has_ended, text=text, began=began
             )
             if not has_ended:
                 self.episodes.diagnose()
@@ -60,6 +61,18 @@ class Lasting:
         kind, node = self.rng.choice(SINGLE_FAULTS), self.storm.victim()
         harm = [] if kind in ("kill", "pause") else [self.rng.choice(["drop", "reset"])]
         self.tolerate(" ".join([kind, *harm, node]), getattr(self.storm, kind)(node, *harm))
+
+    def cut_region(self):
+        region, nodes = self.nodes.regions[self.storm.victim()], list(self.nodes.nodes)
+        inside = {node for node in nodes if self.nodes.regions[node] == region}
+        links = [it for it in itertools.permutations(nodes, 2) if len(inside & set(it)) == 1]
+        places = [it for it in self.episodes.places.lasting if not self.groups()[it] & inside]
+        self.tolerate(
+            f"cut of the region {region}",
+            self.storm.cut("split", links, self.rng.choice(["drop", "reset"])),
+            work=lambda: self.waves.canary(self.episodes.count, places),
+            what="regional",
+        )
 
     def many_cuts(self):
         """Each place keeps a replica that reaches both others, and each cut link has a detour through a neighbour."""

@@ -82,6 +82,9 @@ class Nodes(Fleet):
         succeeded(
             harness.execute(["cc", "-shared", "-fPIC", "-o", self.folder / "shims.so", *sources])
         )
+        if host_mb := self.settings["host_mb"]:  # Only the run's own /proc changes.
+            (meminfo := self.folder / "meminfo").write_text(f"MemTotal: {host_mb * 1000} kB\n")
+            succeeded(harness.execute(["mount", "--bind", meminfo, "/proc/meminfo"]))
         self.restart(*self.nodes)
         self._is_new = False
         if not self.settings["is_upgraded"]:
@@ -123,6 +126,7 @@ class Nodes(Fleet):
         }
         self.environment[node] = {key: str(self.folder / name) for key, name in files.items()}
         self.environment[node]["WAYPOINT_CACHE"] = rng.choice(["64KiB", "1MiB", "64MiB"])
+        self.environment[node]["CONNECT_US"] = str(self.settings["connect_ms"] * 1000)
 
     def release_disks(self):
         """Called before the folder is deleted."""

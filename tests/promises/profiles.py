@@ -17,6 +17,8 @@ BASE = {
         4,
     ],  # Each node draws one. With more than 2, a busy node runs its replicas on a pool of threads.
     "tls": False,
+    "connect_ms": 0,  # From 5, nodes with TLS take each other for distant.
+    "host_mb": None,  # The memory that the nodes believe their host to have.
     "replace_after_s": 3,
     "is_upgraded": False,  # It begins on the binary that WAYPOINT_RELEASED names.
     "has_rollout": False,  # It moves to the binary that WAYPOINT_TRIAL names.
@@ -32,6 +34,7 @@ BASE = {
     "disk_share": 0.7,  # Of episodes, those with an act that costs a disk.
     "tolerated_share": 0.15,  # Of episodes, those of `lasting.py`.
     "killed_share": 0.3,  # Of the operator's commands, those that are killed within 0.3 s, and given again.
+    "cuts_regions": False,  # Each lasting fault cuts a region off.
     "wrong_clocks": False,
     "power_cuts": False,
     "known_limits": [],  # Episodes of `limits.py`, in place of random ones.
@@ -45,6 +48,8 @@ BASE = {
     "long_share": 0.03,
     "flood_size": 600,
     "floods_max": 0,
+    "crowd_size": 0,
+    "only_load": None,  # One of `loads/`, in place of them all and of the errands.
     "tellers": 6,
     "grants_share": 0.5,  # Of runs, those in which tokens are granted and revoked all the time.
     "row_bytes": 2000,
@@ -172,6 +177,18 @@ PROFILES = {
     # Many nodes and few places, so that most pairs of nodes share none.
     "wide": {"nodes": 11, "cores": [1, 1, 3], "fault_gap_s": 0.4, "tolerated_share": 0.3},
     "regions": {"nodes": 10, "regions": 3, "cores": [1, 1, 3], "fault_gap_s": 0.5, "tls": True},
+    "registries": {"nodes": 9, "regions": 3, "cores": [1], "tls": True, "waves_max": 4}
+    | {"cuts_regions": True, "tolerated_share": 0.7},
+    # Packets are compressed, large agents go in chunks, and their entries are abridged.
+    "distant": {"tls": True, "connect_ms": 6, "nodes": 4, "places": 8, "cores": [4]}
+    | {"large_share": 0.2, "wave_size": 10, "waves_max": 6, "fault_gap_s": 1},
+    # Agents grow until they must be swapped out.
+    "swapping": {"host_mb": 1000, "only_load": "growers", "nodes": 4, "places": 6, "waves_max": 0}
+    | {"tellers": 1, "acts": DISKS + NODES, "tolerated_share": 0, "fault_gap_s": 3},
+    # Agents queue at one node. No node is added or replaced, so only the load can move a replica.
+    "spreading": {"crowd_size": 500, "only_load": "crowds", "nodes": 6, "places": 36, "cores": [1]}
+    | {"waves_max": 2, "tellers": 2, "acts": ["wipe"], "disk_share": 0.2, "replace_after_s": 600}
+    | {"tolerated_share": 0, "fault_gap_s": 4, "outages_s": [0, 0.2, 0.8]},
     # Enough nodes for small messages to go through relays.
     "relays": {
         "nodes": 52,

@@ -86,7 +86,9 @@ def drive(nodes, history, network, new_binary):
     if settings["has_nights"]:
         clients += [crew.start(loads.nights.keep_running, clerks, stop)]
     launchers = [] if settings["has_nights"] else [crew.start(waves.keep_launching, stop)]
-    if settings["tellers"]:
+    if name := settings["only_load"]:
+        clients += [crew.start(getattr(loads, name).keep_running, clerks, stop)]
+    elif settings["tellers"]:
         clients += [crew.start(errands.keep_running, waves, stop)]
         clients += [crew.start(load.keep_running, clerks, stop) for load in loads.SHARING]
     clients += clerks.start(stop)

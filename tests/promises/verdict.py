@@ -66,6 +66,9 @@ PROMISES = {
     "new code": (117, "After retry --code an agent goes on in the new program, with its state"),
     "rollout": (118, "Two releases share a cluster, and it is finalized only once all are new"),
     "night": (119, "`waypoint night` finds every answer right, also in PostgreSQL"),
+    "swapping": (120, "Agents that together outgrow the memory all end, with the right answers"),
+    "registries": (121, "A region that is cut off holds up no launch in the others"),
+    "spreading": (122, "Replicas move off a node at which agents queue, and no answer changes"),
 }
 
 

@@ -8,7 +8,9 @@ from . import (
     archive,
     batches,
     calls,
+    crowds,
     databases,
+    growers,
     holds,
     ledger,
     nights,
@@ -20,5 +22,5 @@ from . import (
 
 __all__ = ["ALL", "SHARING", "batches", "nights"]
 
-SHARING = [archive, calls, databases, holds, ledger, roles, rollout, sends, tides]
+SHARING = [archive, calls, crowds, databases, growers, holds, ledger, roles, rollout, sends, tides]
 ALL = [*SHARING, nights]
