@@ -36,6 +36,8 @@ const FAR_TICKS_BEFORE_RETURN: usize = 16;
 const FAR_TIMEOUT_MIN: Duration = Duration::from_millis(400);
 /// A partner is given this many times as long as acknowledgements have lately taken.
 const TIMEOUT_FACTOR: u32 = 4;
+/// Small entries are few while they add up to less than this many large ones.
+const SMALL_BACKLOG_FACTOR: usize = 4;
 /// How long the group goes without a lazy follower after one has failed to keep up.
 const REST: Duration = Duration::from_secs(2);
 
@@ -93,6 +95,14 @@ fn is_slow_to_fill(view: &View, raft: &Raft, follower: NodeId) -> bool {
     let lacks_much =
         || sizes_lacking(raft, follower).sum::<usize>() >= view.settings.bulk_bytes_min;
     view.node(follower).is_far && (is_receiving(view, follower) || lacks_much())
+}
+
+/// The lazy follower of a busy place always lacks those, so they must not keep it from replacing a slow partner.
+fn lacks_a_few_small_entries(view: &View, raft: &Raft, follower: NodeId) -> bool {
+    let large_bytes = view.settings.bulk_bytes_min;
+    !is_receiving(view, follower)
+        && sizes_lacking(raft, follower).all(|bytes| bytes < large_bytes)
+        && sizes_lacking(raft, follower).sum::<usize>() / SMALL_BACKLOG_FACTOR < large_bytes
 }
 
 /// For how many ticks the place's oldest hop has been waiting for its verdict.
@@ -239,7 +249,7 @@ impl LazyFollower {
             && !is_receiving(view, partner)
         {
             self.elide(raft, place, self.elided);
-            if !is_slow_to_fill(view, raft, lazy) {
+            if !is_slow_to_fill(view, raft, lazy) || lacks_a_few_small_entries(view, raft, lazy) {
                 self.swap_roles(raft, outputs, place);
             }
         }

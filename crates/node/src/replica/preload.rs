@@ -25,9 +25,13 @@ use crate::packet::{Abridgement, Lane, Preload, RaftMessage};
 const IMAGE_BYTES_MAX: usize = 32 << 20;
 const FOLLOWER_PATIENCE_FACTOR: u32 = 4;
 
-/// The images that a leader has sent, or that a follower has received, oldest first.
 #[derive(Default)]
-pub struct Preloads(VecDeque<Preloaded>);
+pub struct Preloads {
+    /// Those that a leader has sent, or that a follower has received, oldest first.
+    images: VecDeque<Preloaded>,
+    /// None is sent for a while after one was lost. Its offer may come by again, once its code has been fetched.
+    rests_until: Moment,
+}
 
 struct Preloaded {
     id: u64,
@@ -48,7 +52,7 @@ pub enum Postponed {
 
 impl Preloads {
     fn size_bytes(&self) -> usize {
-        self.0.iter().map(|it| it.image.len()).sum()
+        self.images.iter().map(|it| it.image.len()).sum()
     }
 
     /// Shortens an append if the follower has images that help.
@@ -56,7 +60,7 @@ impl Preloads {
         let is_large = |entry: &Entry| entry.data.len() >= view.settings.bulk_bytes_min;
         match message {
             RaftMessage::Append { after, entries, commit, held_by_all }
-                if !self.0.is_empty() && entries.iter().any(is_large) =>
+                if !self.images.is_empty() && entries.iter().any(is_large) =>
             {
                 let abridge = |entry: Entry| match is_large(&entry)
                     .then(|| self.abridge_data(to, &entry.data))
@@ -74,11 +78,11 @@ impl Preloads {
 
     fn abridge_data(&mut self, to: NodeId, data: &Bytes) -> Option<Abridgement> {
         let arrived =
-            self.0.iter().enumerate().filter(|(_, it)| it.peer == to && it.held.is_none());
+            self.images.iter().enumerate().filter(|(_, it)| it.peer == to && it.held.is_none());
         let mut deltas = arrived.map(|(index, it)| (index, Delta::between(&it.image, data)));
         let (index, delta) = deltas.find(|(_, delta)| delta.size_bytes() < data.len() / 2)?;
         Some(Abridgement {
-            image: self.0.remove(index)?.id,
+            image: self.images.remove(index)?.id,
             delta,
             checksum: crc32fast::hash(data),
         })
@@ -86,7 +90,7 @@ impl Preloads {
 
     fn make_whole(&mut self, (entry, abridgement): (Entry, Option<Abridgement>)) -> Option<Entry> {
         let Some(Abridgement { image, delta, checksum }) = abridgement else { return Some(entry) };
-        let image = self.0.remove(self.0.iter().position(|it| it.id == image)?)?.image;
+        let image = self.images.remove(self.images.iter().position(|it| it.id == image)?)?.image;
         let data = delta.try_apply(&image).filter(|data| crc32fast::hash(data) == checksum)?;
         Some(Entry { data, ..entry })
     }
@@ -101,7 +105,7 @@ impl Replica {
         message: Message,
     ) -> Option<Message> {
         let key = |it: &Message| (it.from, it.to, it.sequence);
-        let mut held = self.preloads.0.iter().flat_map(|it| &it.held);
+        let mut held = self.preloads.images.iter().flat_map(|it| &it.held);
         // The place would answer a probe by asking for the image again.
         if message.cargo_bytes() > 0
             && held
@@ -111,6 +115,7 @@ impl Replica {
         }
         if let Body::Offer { cargo: Cargo::Agent(traveller), .. } = &message.body
             && traveller.form.bytes().len() >= view.settings.bulk_bytes_min
+            && message.programs().all(|hash| view.has_program(hash))
             && let Some(peer) = self.follower_to_preload(view)
         {
             let image = traveller.form.bytes().clone();
@@ -132,7 +137,13 @@ impl Replica {
         let id = u64::from_le_bytes(self.random.bytes());
         let preload = RaftMessage::Preload(Preload::Image(id, image.clone()).into());
         self.outputs.send_raft(view.now, peer, self.raft.term(), preload);
-        self.preloads.0.push_back(Preloaded { id, peer, image, at: view.now, held: Some(held) });
+        self.preloads.images.push_back(Preloaded {
+            id,
+            peer,
+            image,
+            at: view.now,
+            held: Some(held),
+        });
     }
 
     fn release(&mut self, view: &View, held: Postponed) {
@@ -147,7 +158,8 @@ impl Replica {
 
     fn follower_to_preload(&self, view: &View) -> Option<NodeId> {
         let has_room = self.raft.is_leader() && self.preloads.size_bytes() < IMAGE_BYTES_MAX;
-        self.follower_that_commits(view).filter(|it| has_room && view.node(*it).is_far)
+        let is_ready = has_room && self.preloads.rests_until <= view.now;
+        self.follower_that_commits(view).filter(|it| is_ready && view.node(*it).is_far)
     }
 
     fn follower_that_commits(&self, view: &View) -> Option<NodeId> {
@@ -165,9 +177,9 @@ impl Replica {
         match message {
             Preload::Image(id, image) => {
                 while self.preloads.size_bytes() >= IMAGE_BYTES_MAX {
-                    self.preloads.0.pop_front();
+                    self.preloads.images.pop_front();
                 }
-                self.preloads.0.push_back(Preloaded {
+                self.preloads.images.push_back(Preloaded {
                     id,
                     peer: from,
                     image,
@@ -179,7 +191,7 @@ impl Replica {
                 None
             }
             Preload::Receipt(id) => {
-                let preloaded = self.preloads.0.iter_mut().find(|it| it.id == id)?;
+                let preloaded = self.preloads.images.iter_mut().find(|it| it.id == id)?;
                 preloaded.at = view.now;
                 let (held, image) = (preloaded.held.take()?, preloaded.image.clone());
                 // The followers may have swapped their roles meanwhile.
@@ -214,11 +226,12 @@ impl Replica {
             let since = it.at.max(receiving_at.filter(|_| it.held.is_some()).unwrap_or_default());
             if view.is_alive(it.peer) { since + patience } else { view.now }
         };
-        while let Some(index) = self.preloads.0.iter().position(|it| expiry(it) <= view.now) {
-            if let Some(held) = self.preloads.0.remove(index)?.held {
+        while let Some(index) = self.preloads.images.iter().position(|it| expiry(it) <= view.now) {
+            if let Some(held) = self.preloads.images.remove(index)?.held {
+                self.preloads.rests_until = view.now + patience;
                 self.release(view, held);
             }
         }
-        self.preloads.0.iter().map(expiry).min()
+        self.preloads.images.iter().map(expiry).min()
     }
 }
