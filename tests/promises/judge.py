@@ -30,6 +30,7 @@ class Timeline:
             self._stages[event["place"]].setdefault(event["stage"], event["t"])
         self.lost = {place for place, stages in self._stages.items() if "losing" in stages}
         self.has_wrong_clocks = events["run"][0].get("wrong_clocks", False)
+        self.is_short_of_memory = bool(events["run"][0].get("host_mb"))
         self.upgraded_at = max((event["t"] for event in events["upgraded"]), default=0)
         storms = sorted(event["t"] for event in events["episode"] + events["fault"]) + [NEVER]
         self._calms = [
@@ -103,7 +104,7 @@ class Timeline:
         return max(int(place[6:]) for place in places if not self.may_be_gone(place, ended))
 
     def may_be_full(self, place, began, ended):
-        return any(
+        return self.is_short_of_memory or any(
             each["set"]["began"] < ended and each["unset"]["ended"] > began
             for each in self._squeezes[place]
         )

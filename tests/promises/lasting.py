@@ -67,12 +67,14 @@ class Lasting:
         inside = {node for node in nodes if self.nodes.regions[node] == region}
         links = [it for it in itertools.permutations(nodes, 2) if len(inside & set(it)) == 1]
         places = [it for it in self.episodes.places.lasting if not self.groups()[it] & inside]
+        tag = self.episodes.count
         self.tolerate(
             f"cut of the region {region}",
             self.storm.cut("split", links, self.rng.choice(["drop", "reset"])),
-            work=lambda: self.waves.canary(self.episodes.count, places),
+            work=lambda: self.await_signatures(self.waves.launch_signers(tag, places), inside),
             what="regional",
         )
+        self.waves.read(f"b{tag}")
 
     def many_cuts(self):
         """Each place keeps a replica that reaches both others, and each cut link has a detour through a neighbour."""
@@ -128,16 +130,16 @@ class Lasting:
                     time.sleep(0.7)
                 yield
 
-        def await_signatures():
-            for place, key in signatures:
-                path, up = (
-                    f"places/{place}/tables/manifests/{key}",
-                    [node for node in nodes if node not in down],
-                )
-                while self.nodes.ask("signature", self.rng.choice(up), "GET", path)[
-                    "status"
-                ] != 200 and not crew.aborted.wait(0.3):
-                    pass
-
-        self.tolerate(f"outage of {down}", outage(), work=await_signatures)
+        self.tolerate(
+            f"outage of {down}", outage(), work=lambda: self.await_signatures(signatures, down)
+        )
         self.waves.read(f"b{self.episodes.count}")
+
+    def await_signatures(self, signatures, down):
+        """`results` would wait for every place, since any might have launches of the batch."""
+        up = [node for node in self.nodes.nodes if node not in down]
+        for place, key in signatures:
+            path = f"places/{place}/tables/manifests/{key}"
+            while self.nodes.ask("signature", self.rng.choice(up), "GET", path)["status"] != 200:
+                if crew.aborted.wait(0.3):
+                    return

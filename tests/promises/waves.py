@@ -419,9 +419,9 @@ class Waves:
                 self.under_way[f"f{floods}"] = crew.start(self.flood, floods)
                 floods += 1
 
-    def canary(self, tag, places=None):
+    def canary(self, tag):
         """A small batch that visits every lasting place. It has to end while a tolerable fault still holds."""
-        batch, places = f"c{tag}", places or self.places.lasting
+        batch, places = f"c{tag}", self.places.lasting
         plan = {
             "kind": "solo",
             "routes": [[[place, 0, "t", 0] for place in places]],
