@@ -84,6 +84,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [D7](D7-freed-but-short.md) | Deleting freed no disk while anything wrote to the place. |
 | [D10](D10-only-copy-cut-short.md) | The only node started from a log that had lost its end, and said nothing. |
 | [D12b](D12b-the-log-is-out-of-files.md) | A node stopped if its log could not open a file because the process, or the host, had too many open. |
+| [D14](D14-a-deleted-store.md) | A node whose store was deleted exited, and stayed down. |
+| [D15](D15-hung-reads.md) | A node whose reads hang is shown as down. This is open. |
 | [H1](H1-agents-that-keep-spawning.md) | A launch whose agents kept spawning took the cluster down for good. |
 | [H1b](H1b-launches-that-wait-for-each-other.md) | Small launches that each needed a little more room waited for each other for ever. |
 | [H1c](H1c-spread-thinly.md) | A launch that was spread over many places, or a batch of small greedy launches, waited for ever at the limit of memory. |
@@ -281,6 +283,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [S3](S3-the-end-of-a-slowdown.md) | When the coordinator's slowdown ended, it took every node for silent and cancelled every move. |
 | [S3b](S3b-avoidance-outlasts-a-slowdown.md) | A preferred leader got its place back only four minutes after the faults had ended. |
 | [S4](S4-detours-for-large-packets.md) | A hop stayed in doubt for ever if links lost only large packets, although a detour worked. |
+| [W1](W1-large-values-on-a-slow-link.md) | A large value holds up its place on a slow link. This is open. |
 | [X1](X1-cancel-outlives-home.md) | A cancel that exited 0 was forgotten if the launch's home was then lost. |
 | [X1b](X1b-cancel-returned-too-soon.md) | `cancel B ID` exited 0, and the agent then woke at a place that had been down, and went on. |
 | [X1c](X1c-cancel-after-an-interrupted-cancel.md) | After an interrupted `cancel B`, `cancel B ID` exited 0 and did nothing. |

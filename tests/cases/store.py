@@ -102,6 +102,43 @@ def damage_while_running() -> str:
         return "n0 repaired itself"
 
 
+def deleted_while_running() -> str:
+    """The store of a running node is deleted. The node finds that at its next flush, and catches up by itself."""
+    with Site(3, 3) as site:
+        rows: Rows = {}
+        add_rows(site, rows)
+        shutil.rmtree(site._data("n0") / "store", ignore_errors=True)
+        later = {(place, f"later{it}"): value_of(f"later{it}") for place in site.places for it in range(150)}
+        site.load("inventory", [(*at, value) for at, value in later.items()])
+        set_aside = site._data("n0") / "damaged-1"
+        wait_until(lambda: set_aside.exists() or site.has_exited("n0"), "n0 notices", 60)
+        require(not site.has_exited("n0"), "n0 has exited")
+        require(site.is_healthy_within(60), "n0 does not catch up")
+        site.kill("n1")
+        require(site.dump("inventory") == rows | later, "the rows are wrong after the repair")
+        return "n0 repaired itself"
+
+
+def hung_reads() -> str:
+    """A leader's reads of its store hang. Another takes over, and `status` blames the disk."""
+    with Site(3, 1) as site:
+        rows: Rows = {}
+        add_rows(site, rows)
+        shim, switch = site.folder / "reads.so", site.folder / "reads-hang"
+        run("cc", "-shared", "-fPIC", "-o", shim, COURIER.with_name("reads.c"))
+        site.environment["n0"] = {"LD_PRELOAD": str(shim), "READS_HANG_WHILE": str(switch), "WAYPOINT_CORES": "1"}
+        site.kill("n0")  # That empties its cache too.
+        site.heal()
+        wait_until(lambda: site.status()["places"][0]["leader"] == "n0", "n0 leads", 90)
+        switch.touch()
+        try:
+            require(site.dump("inventory", timeout_s=60) == rows, "the rows are wrong")
+            wait_until(lambda: site.status()["nodes"][0].get("disk_hung"), "status calls the disk of n0 hung", 10)
+        finally:
+            switch.unlink()
+        return "status names the disk"
+
+
 def one_half_is_old() -> str:
     """Only the log of a node, or only its store, is removed or restored from a copy. It catches up each time."""
     with Site(3, 1) as site:
@@ -280,6 +317,8 @@ def small_requests() -> str:
 CASES: dict[str, Callable[[], str]] = {
     "power-cuts": power_cuts,
     "damage-while-running": damage_while_running,
+    "deleted-while-running": deleted_while_running,
+    "hung-reads": hung_reads,
     "one-half-is-old": one_half_is_old,
     "another-nodes-store": another_nodes_store,
     "dropped-table": dropped_table,

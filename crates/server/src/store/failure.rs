@@ -5,6 +5,7 @@
 //! aside, as for a damaged log, and the node catches up from the other replicas.
 
 use std::fs::File;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
@@ -45,11 +46,16 @@ impl Failure {
             Error::Io(error) => Errno::from_io_error(error) == Some(Errno::IO),
             Error::DiskFull => false,
         };
-        if is_damage && self.copies == Copies::Elsewhere && File::create(&self.mark).is_ok() {
+        if is_damage && self.copies == Copies::Elsewhere && self.warn_next_start() {
             tracing::error!(event = "store_damaged", "{error}. This node restarts itself");
             process::restart([]);
         }
         self.halt(&error)
+    }
+
+    /// Returns whether the next start will distrust the store. One that has been deleted needs no mark.
+    fn warn_next_start(&self) -> bool {
+        File::create(&self.mark).err().is_none_or(|error| error.kind() == ErrorKind::NotFound)
     }
 
     /// A write that fails says nothing against what is stored already.

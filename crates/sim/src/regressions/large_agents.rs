@@ -29,6 +29,14 @@ def main():
     return len(cargo)
 ";
 
+const RETURNING: &str = "\
+import random
+from waypoint import sleep
+def main():
+    sleep(20)
+    return random.randbytes(2_000_000).hex()
+";
+
 #[test]
 fn a_place_commits_while_a_large_agent_crosses_to_its_followers() {
     require_quick_commits_beside("heavy", HEAVY, 3);
@@ -37,6 +45,13 @@ fn a_place_commits_while_a_large_agent_crosses_to_its_followers() {
 #[test]
 fn a_place_commits_while_an_agent_that_has_grown_there_crosses_to_its_followers() {
     require_quick_commits_beside("growing", GROWING, 2);
+}
+
+/// This is W1, which is among the known issues.
+#[test]
+#[should_panic(expected = "was held up")]
+fn a_place_commits_while_a_large_result_crosses_to_its_followers() {
+    require_quick_commits_beside("returning", RETURNING, 5);
 }
 
 fn require_quick_commits_beside(name: &'static str, text: &'static str, copies: u64) {
