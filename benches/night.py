@@ -28,7 +28,8 @@ FAULT_EVERY_SECONDS = 12
 def night(flags, seconds=None):
     command = [options.binary, "night", "--json", *flags.split()]
     command += [f"--nodes={options.nodes}", f"--places={options.places}"]
-    command += [f"--seconds={seconds or options.seconds}"]
+    counted = options.agents and not seconds
+    command += [f"--agents={options.agents}" if counted else f"--seconds={seconds or options.seconds}"]
     ran = subprocess.run(command, capture_output=True, text=True)
     if ran.returncode != 0:
         sys.exit(f"{' '.join(command)} failed:\n{ran.stderr[-2000:]}\n{ran.stdout[:4000]}")
@@ -41,7 +42,7 @@ def night(flags, seconds=None):
 def steady(summary, series):
     """The part of a timeline in which agents were being launched."""
     whole = summary[series]
-    return whole[RAMP_SECONDS : int(summary["launch_seconds"])] or whole
+    return whole[RAMP_SECONDS : int(summary.get("launch_seconds") or -1)] or whole
 
 
 def steady_rate(summary):
@@ -116,6 +117,28 @@ def faults(flag):
     )
 
 
+def killed(flags):
+    summary = night(f"{flags} --crash-every 10", max(options.seconds, 20))
+    return f"{speed(summary)}; longest stall {summary['longest_stall_seconds']:.2f} s"
+
+
+def live(flags):
+    summary = night(f"{flags} --clerks 6000 --errands 50")
+    clerks, errands = summary["clerk_times"], summary["errand_times"]
+    return (
+        f"{speed(summary)}; at the busiest depot p99 {clerks['reads_at_busiest']['p99_ms']:.0f} ms "
+        f"to read, {clerks['writes_at_busiest']['p99_ms']:.0f} to write; "
+        f"errands p50 {errands['p50_ms']:.1f}, p99 {errands['p99_ms']:.0f} ms"
+    )
+
+
+def large_tables():
+    base = f"{SMALL} --total-rows 700000"
+    summary = night(f"{SMALL} --total-rows {options.total_rows}")
+    loading = options.total_rows / summary["load_seconds"]
+    return f"{speed(summary, against=base)}; loaded {loading:,.0f} rows/s; {footprint(summary)}"
+
+
 def overload(flags):
     summary = night(f"{flags} --rate {3 * steady_rate(night(flags)):.0f}", 3 * options.seconds)
     return f"{speed(summary, against=flags)}; {footprint(summary)}"
@@ -125,7 +148,8 @@ MEASUREMENTS = {
     "4k": lambda: top(SMALL),
     "4k-held": lambda: held(SMALL),
     "4k-batches": lambda: held(f"{SMALL} --batch-size 50000"),
-    "mix": disk_bound,
+    "mix": lambda: top(MIX),
+    "disk": disk_bound,
     "4k-records": lambda: variant(SMALL, "--shape records"),
     "mix-records": lambda: variant(MIX, "--shape records"),
     "4m-records": lambda: variant("--state 4MiB --in-flight 32", "--shape records"),
@@ -139,6 +163,16 @@ MEASUREMENTS = {
     "hub": lambda: variant(SMALL, "--hub 0.33"),
     "rows": lambda: variant(SMALL, "--rows 1000000"),
     "talk": lambda: variant(SMALL, "--talk"),
+    "alone": lambda: top(f"{SMALL} --in-flight 1"),
+    "integer": lambda: speed(night("--visit integer")),
+    "integer-kill": lambda: killed("--visit integer"),
+    "scans": lambda: speed(night("--visit integer --no-compute")),
+    "money": lambda: speed(night("--visit money")),
+    "money-live": lambda: live("--visit money"),
+    "4k-live": lambda: live(SMALL),
+    "idle-live": lambda: live(f"{SMALL} --rate 100"),
+    "tables": large_tables,
+    "postgres": lambda: speed(night(f"{SMALL} --postgres")),
 }
 
 
@@ -150,6 +184,8 @@ def parse_options():
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--places", type=int, default=600)
     parser.add_argument("--seconds", type=int, default=20, help="of launching, in each night")
+    parser.add_argument("--agents", type=int, help="in each night, in place of --seconds")
+    parser.add_argument("--total-rows", type=int, default=20_000_000, help="in tables")
     parser.add_argument("--held-seconds", type=int, default=300, help="in 4k-held and 4k-batches")
     parser.add_argument("--pace", type=int, default=40_000, help="hops/s in 4k-paced, kill, freeze")
     parser.add_argument("--keep", metavar="FILE", help="append each night's JSON to this")

@@ -11,6 +11,8 @@ Each trial has a new cluster, with its data in memory. The client has a thirteen
     cut                launches and hops in two regions, while the third is cut off
     idle               how often nodes with no work take each other for dead
     mix                the mix of sizes, flat out. With four cores or fewer, give it --rate 25 or less
+
+Nodes keep the chunks of the agents that pass. With TRIAL_NEW_CARGO=1, an agent of 4 MB carries new bytes on every hop.
 """
 
 import json
@@ -23,28 +25,35 @@ import tempfile
 import time
 import urllib.request
 from collections.abc import Callable
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
 WAYPOINT = os.environ.get("WAYPOINT", "waypoint")
 SECONDS = int(os.environ.get("TRIAL_SECONDS", "60"))
 MORE = os.environ.get("NIGHT_OPTIONS", "")
+NEW_CARGO = os.environ.get("TRIAL_NEW_CARGO") == "1"
 PAYLOAD = 1448 / 1500
 OVERHEAD = 1536  # An agent's route, findings and frames.
 HEAVY = """
 from hashlib import sha256
-from waypoint import here, now, travel
+from waypoint import here, now, sleep, travel
 
-def cargo(seed):
-    state, blocks = int.from_bytes(sha256(bytes([seed])).digest() * 16, "little"), []
+def cargo(seed, hop):
+    state, blocks = int.from_bytes(sha256(f"{seed} {hop}".encode()).digest() * 16, "little"), []
     for _ in range(4_000_000 // 512):
         state = (state * 0xD1342543DE82EF95 + 1) & ((1 << 4096) - 1)
         blocks.append(state.to_bytes(512, "little"))
     return b"".join(blocks)
 
-def main(seed, route, until):
-    load, seen, times = cargo(seed), [], []
+def main(seed, route, until, renews):
+    load, seen, times = cargo(seed, 0), [], []
     while now() < until:
+        if renews and seen:
+            load = None
+            sleep(0)
+            load = cargo(seed, len(seen))
+            sleep(0)
         left = now()
         travel(route[len(seen) % len(route)])
         seen.append(here())
@@ -65,6 +74,13 @@ def grown(before: Any, after: Any, counter: str) -> Any:
     return sum(
         host[counter] - before["hosts"][name][counter] for name, host in after["hosts"].items()
     )
+
+
+def floor_ms(reach: str, state_bytes: float) -> float:
+    """One trip to the destination, and one commit. The state crosses a link for each."""
+    asked = network()["settings"]
+    copy_ms = (state_bytes + OVERHEAD) * 8 / (asked["rate"] * 1e3 * PAYLOAD)
+    return float(asked["near"] + asked[reach] / 2 + 2 * copy_ms)
 
 
 class Cluster:
@@ -148,14 +164,12 @@ class Night:
         self.out.seek(0), self.errors.seek(0)
         if status:
             sys.exit(f"the night failed:\n{self.errors.read()}{self.out.read()}")
-        night, asked = json.load(self.out), after["settings"]
-        # One trip to the destination, and one commit. The state crosses a link for each.
-        copy_ms = (night["mean_state_bytes"] + OVERHEAD) * 8 / (asked["rate"] * 1e3 * PAYLOAD)
+        night = json.load(self.out)
         for reach, key in ("near", "hop_times_within_region"), ("far", "hop_times_across_regions"):
             floor = (
                 ""
                 if night["state"] == "mix"
-                else f", floor {asked['near'] + asked[reach] / 2 + 2 * copy_ms:.0f}"
+                else f", floor {floor_ms(reach, night['mean_state_bytes']):.0f}"
             )
             for it in night[key]:
                 print(
@@ -199,8 +213,9 @@ class Heavies:
             [f"depot-{(4 * seed + k) % 12}" for k in (1, 6, 8, 11, 3, 9, 4, 7, 2, 5, 10, 0)]
             for seed in range(count)
         ]
+        until = time.time() + seconds
         launches = [
-            {"id": str(seed), "place": route[-1], "args": [seed, route, time.time() + seconds]}
+            {"id": str(seed), "place": route[-1], "args": [seed, route, until, NEW_CARGO]}
             for seed, route in enumerate(self.routes)
         ]
         output(
@@ -214,7 +229,7 @@ class Heavies:
 
     def finish(self) -> None:
         oracle: dict[str, Any] = {}
-        times: list[float] = []
+        times: dict[str, list[float]] = {"near": [], "far": []}
         exec(HEAVY.replace("from waypoint", "#"), oracle)  # noqa: S102
         outcomes = [
             json.loads(line) for line in output(WAYPOINT, "results", "heavy", "--wait").splitlines()
@@ -222,14 +237,21 @@ class Heavies:
         assert sorted(int(it["id"]) for it in outcomes) == list(range(len(self.routes))), outcomes
         for outcome in outcomes:
             seed, result = int(outcome["id"]), outcome["result"]
-            assert result["digest"] == oracle["sha256"](oracle["cargo"](seed)).hexdigest(), outcome
+            cargo = oracle["cargo"](seed, len(result["seen"]) - 1 if NEW_CARGO else 0)
+            assert result["digest"] == oracle["sha256"](cargo).hexdigest(), outcome
             assert all(
                 place == self.routes[seed][k % 12] for k, place in enumerate(result["seen"])
             ), outcome
-            times += result["times"]
-        print(
-            f"  the agents of 4 MB are right: {len(times)} hops, median {statistics.median(times):.1f} s, max {max(times):.1f} s"
-        )
+            stops = [self.routes[seed][-1], *result["seen"]]
+            regions = [int(place.removeprefix("depot-")) // 4 for place in stops]
+            for (left, reached), seconds in zip(pairwise(regions), result["times"]):
+                times["near" if left == reached else "far"].append(seconds * 1000)
+        for reach, each in times.items():
+            if each:
+                print(
+                    f"  {reach} 4 MB: {len(each)} hops, median {statistics.median(each):.0f},"
+                    f" max {max(each):.0f}, floor {floor_ms(reach, 4e6):.0f} ms"
+                )
 
 
 def beside(cluster: Cluster) -> None:
@@ -302,7 +324,7 @@ TRIALS: dict[str, Callable[[Cluster], object]] = {
     "64KiB": lambda cluster: Night(
         cluster, f"--state 64KiB --rate 40 --seconds {SECONDS}"
     ).finish(),
-    "4MB": lambda cluster: Night(cluster, "--state 4MB --rate 1 --agents 3").finish(),
+    "4MB": lambda _: Heavies(1, SECONDS).finish(),
     "beside": beside,
     "slow": slow,
     "region": region,
