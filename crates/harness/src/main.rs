@@ -44,13 +44,13 @@ struct Run {
     #[arg(long, default_value_t = 20)]
     owners: usize,
     /// How many clients use the tables from outside
-    #[arg(long, default_value_t = 24, alias = "clerks")]
+    #[arg(long, default_value_t = 24)]
     table_clients: usize,
     // This adds launches with many agents and large states. Use it after a change to children or to
     // limits on load, as one run of `.ci/run` does. No journal entry covers it, so its gain was not
     // measured, and no reason for its being off is recorded.
     /// How many launches of 100 agents each, some of them large, are under way besides
-    #[arg(long, default_value_t = 0, alias = "throngs")]
+    #[arg(long, default_value_t = 0)]
     fanouts: usize,
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..))]
     nodes: u8,

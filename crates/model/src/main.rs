@@ -26,7 +26,6 @@ enum Protocol {
     Outcomes(outcomes::Outcomes),
     Launchers(launchers::Launchers),
     Slots(slots::Slots),
-    #[command(alias = "rejoin")]
     Recovery(recovery::RecoveryModel),
     /// Takes random walks through the model of recovery, on one thread, instead of visiting every state.
     Walk {
