@@ -2,7 +2,7 @@
 
 **How it showed.** 64 threads each made transactions that read a row of 900 KB and added to another. With no fault, 43 to 88 of 320 raised `SessionExpired`.
 
-A tester of the clients found it.
+A review of the clients found it.
 
 **Cause.** A place keeps the last answers of each session, up to 32 MiB in all. Beyond that it forgot whole sessions, so even the next, new write in such a session was refused.
 

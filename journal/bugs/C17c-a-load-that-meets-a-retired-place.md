@@ -1,6 +1,6 @@
 # C17c. A load that met a retired place dropped earlier rows, and named no line
 
-**How it showed.** A tester of the clients found it. Line 50,001 of a `table load` named a place that had retired, as last week's dump would. The command exited 2 with no
+**How it showed.** A review of the clients found it. Line 50,001 of a `table load` named a place that had retired, as last week's dump would. The command exited 2 with no
 line number, and only 8,000 to 14,000 of the earlier rows stood. Later rows could be stored. Python's `load` did the same, also for a row that was too large only with its key.
 
 **The cause.** The clients took any place in the map for a good one, so only the node refused the row, and a refused write ended the load at once. Python measured a value, and the node a whole row.

@@ -1,6 +1,6 @@
 # C17d. `Client.load` failed once the main thread had ended
 
-**How it showed.** A tester of the clients found it. A script started a thread that called `load`, and did not join it. The thread raised `RuntimeError`, no row was loaded, and the script exited 0.
+**How it showed.** A review of the clients found it. A script started a thread that called `load`, and did not join it. The thread raised `RuntimeError`, no row was loaded, and the script exited 0.
 
 **The cause.** `load` used a `ThreadPoolExecutor`, which refuses work from the moment that the main thread ends. So did the search for a node of the right cluster, after a stranger had answered.
 

@@ -4,7 +4,7 @@
 ended and the command's hang-up had not arrived, so it freed the outcomes. Likewise, `declare-lost` without `force` gave up a place that served, if the node that
 was asked was paused for 3 s during its check.
 
-A tester of the clients found both. By reading, `place retire` could close a place after it had been refused, and `node remove` could take a live node for dead.
+A review of the clients found both. By reading, `place retire` could close a place after it had been refused, and `node remove` could take a live node for dead.
 
 **Cause.** A request went on after a pause as if no time had passed, except that its timeouts had run out. `declare-lost` took any error for the place's
 silence, also if its own node had been cut off or its disk had hung since the check began.

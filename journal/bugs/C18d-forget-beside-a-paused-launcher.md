@@ -2,7 +2,7 @@
 
 **How it showed.** `forget` exited 0, the `launch` then failed with `forgotten`, and the batch's name could not be used again.
 
-A tester of the clients found it.
+A review of the clients found it.
 
 **Cause.** `forget` had a rule of its own, by which a launcher was dead after 3 s without a renewal. Readers wait for 8 s, and leave out outages.
 

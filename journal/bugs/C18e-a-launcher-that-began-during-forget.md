@@ -2,7 +2,7 @@
 
 **How it showed.** A place was out for a few seconds, so `forget` waited. A `launch` into the batch began meanwhile. When the place returned, the batch was forgotten.
 
-A tester of C18d's fix found it.
+A review of C18d's fix found it.
 
 **Cause.** The leases were read only before the checks that need every place, and those can take as long as the request's timeout.
 

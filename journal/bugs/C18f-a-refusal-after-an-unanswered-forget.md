@@ -2,7 +2,7 @@
 
 **How it showed.** The node that had a `forget` was cut off. The command tried another node, and reported that the batch was still running. The batch ended, and the first node came back and freed the outcomes.
 
-The developer who fixed C18c saw that this was left, and a tester of that fix wrote a script for it.
+When we fixed C18c, we saw that this was left, and a review of that fix wrote a script for it.
 
 **Cause.** A refusal says only that one try has changed nothing. Both clients took it to speak for their earlier tries too.
 

@@ -1,6 +1,6 @@
 # C18g. `forget` was refused for a launcher, after an earlier try had freed outcomes
 
-**How it showed.** A tester who read the fixes of C18e and C18f found it. A place went down in the last milliseconds of a `forget`, and a launcher began. The client tried again, and was told `still_running`, which means that nothing was freed. Most outcomes were gone.
+**How it showed.** A review of the fixes of C18e and C18f found it. A place went down in the last milliseconds of a `forget`, and a launcher began. The client tried again, and was told `still_running`, which means that nothing was freed. Most outcomes were gone.
 
 **The cause.** Only the check for running launches knew of a batch that was partly forgotten. The checks for launchers did not.
 

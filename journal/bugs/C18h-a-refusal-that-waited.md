@@ -1,6 +1,6 @@
 # C18h. With a place down, `forget` beside a live launcher waited, and later freed the batch
 
-**How it showed.** A tester who read [C18g's fix](C18g-a-refusal-after-forget-had-begun.md), which caused it, found it. The batch was freed once its launcher had ended, with a launch that was sent 25 s after `forget` began.
+**How it showed.** A review of [C18g's fix](C18g-a-refusal-after-forget-had-begun.md), which caused it, found it. The batch was freed once its launcher had ended, with a launch that was sent 25 s after `forget` began.
 
 **The cause.** Before it refused, `forget` waited for every home to say whether it had forgotten the batch.
 

@@ -1,6 +1,6 @@
 # C18i. `forget` beside a live launcher waited if a lease place was down, and later freed the batch
 
-**How it showed.** A tester who read [C18h's fix](C18h-a-refusal-that-waited.md) found it. The batch was freed once the launcher had ended and the place was back. Since [K3n](K3n-leases-at-one-place.md), added places keep leases too, so more clusters could meet it.
+**How it showed.** A review of [C18h's fix](C18h-a-refusal-that-waited.md) found it. The batch was freed once the launcher had ended and the place was back. Since [K3n](K3n-leases-at-one-place.md), added places keep leases too, so more clusters could meet it.
 
 **The cause.** The check for a live launcher needed all three places, although one that was up showed the renewals.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Other files had filled the disks of one lease place, and another was down for 20 s. A `forget` that waited meanwhile used up the first one's reserve, so that place stopped serving, and the command never ended.
 
-A tester who read [C18i's fix](C18i-forget-waits-for-a-lease-place.md) found it. That fix caused it.
+A review of [C18i's fix](C18i-forget-waits-for-a-lease-place.md) found it. That fix caused it.
 
 **Cause.** The node read the leases at each place that was up ten times a second, even if they had all ended. Each read commits a record ([C19g](C19g-reads-take-the-last-room.md)).
 

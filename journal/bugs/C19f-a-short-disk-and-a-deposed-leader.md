@@ -1,6 +1,6 @@
 # C19f. Beside a disk that was nearly full, a deposed leader showed its past
 
-**How it showed.** The developer who fixed [C19e](C19e-polling-filled-a-disk.md) knew that a leader which was cut off could do this. A tester who read that fix then showed it with real processes and no cut. One follower's disk had
+**How it showed.** When we fixed [C19e](C19e-polling-filled-a-disk.md), we knew that a leader which was cut off could do this. A review of that fix then showed it with real processes and no cut. One follower's disk had
 20 MB free, and the leader was paused for 0.7 s. In 6 of 104 pauses it gave a list of batches as whole, without one that its successor had acknowledged.
 
 **The cause.** A commit is the only way in which a leader shows that it still leads, and an inspection made none if any replica was short of disk. The pause was just too short to count as one.
@@ -14,6 +14,6 @@ Calling every such answer incomplete would fail `batches` just when an operator 
 **The tests.** `nor_does_it_if_the_disk_of_one_follower_is_nearly_full`, in `crates/sim/src/regressions/inspection.rs`. The rest is `an_inspection_is_confirmed_even_on_a_disk_that_is_nearly_full`, in
 `crates/place/tests/transcripts/inspection.rs`, which is expected to fail.
 
-**What it cost.** Polling now uses room on one follower's nearly full disk, so that node may count as down sooner. If another node is down too, the place then waits. A tester showed that with 43 to 109 calls of `batches`, and it is now part of C19g. We kept the fix, because a wrong answer is worse than a wait.
+**What it cost.** Polling now uses room on one follower's nearly full disk, so that node may count as down sooner. If another node is down too, the place then waits. A review showed that with 43 to 109 calls of `batches`, and it is now part of C19g. We kept the fix, because a wrong answer is worse than a wait.
 
 **Closed later.** All reads are now [confirmed by heartbeats](../decisions/126-reads-by-heartbeats.md), and that entry names the tests.

@@ -1,6 +1,6 @@
 # C19g. On disks that other programs have filled, reads use up the room that `forget` needs
 
-**How it showed.** A tester who read [C19e's fix](C19e-polling-filled-a-disk.md) found it. Other files took every free byte of all three disks. After 20 to 45 calls of `results`, `table dump`, `status --wait` or
+**How it showed.** A review of [C19e's fix](C19e-polling-filled-a-disk.md) found it. Other files took every free byte of all three disks. After 20 to 45 calls of `results`, `table dump`, `status --wait` or
 `batches --failures`, the nodes logged `disk_full`, and `forget` did not end.
 
 **The cause.** A read commits an empty record, to show that its leader still leads. On such a disk each one comes out of the node's reserve.

@@ -1,6 +1,6 @@
 # C19h. The console went on listing a forgotten batch's failures
 
-**How it showed.** A tester of the clients found it. Between two polls, a batch with one failure was forgotten, and another had one failure. The page said "Live", and listed only the old one.
+**How it showed.** A review of the clients found it. Between two polls, a batch with one failure was forgotten, and another had one failure. The page said "Live", and listed only the old one.
 A hidden tab does not poll, so two polls can be a day apart.
 
 **The cause.** The page fetched the failures again only if their total over all batches had changed.

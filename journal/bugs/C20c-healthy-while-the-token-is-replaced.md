@@ -2,7 +2,7 @@
 
 **How it showed.** During the rolling restart that a new token needs, more than a third of the waits exited 2 with "the token is wrong".
 
-A tester of the operator's tools found it.
+A review of the operator's tools found it.
 
 **Cause.** The status comes from any node that takes the token. But the wait ended with a request to one random node, whose refusal was final. It also failed while the only node with the new token was still starting.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** With a wrong token, and a `cluster.json` that named a removed node, `status --wait-healthy` waited for ever. While the operator's token was being replaced, 8 of 20 `status --wait` commands exited 2.
 
-A tester of C20c's fix found both.
+A review of C20c's fix found both.
 
 **Cause.** C20c's fix waits for any silent node, which may be the first to take a new token. It left out `--wait`, for which one random node's refusal was still final.
 

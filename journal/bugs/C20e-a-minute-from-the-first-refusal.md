@@ -1,6 +1,6 @@
 # C20e. A long wait for health failed when the only node with the new token restarted
 
-**How it showed.** A tester who read [C20d's fix](C20d-waits-with-a-token-that-is-refused.md), which caused it, found it. `status --wait-healthy` had waited a minute for another reason, and exited 2 when that node was down for 2 s.
+**How it showed.** A review of [C20d's fix](C20d-waits-with-a-token-that-is-refused.md), which caused it, found it. `status --wait-healthy` had waited a minute for another reason, and exited 2 when that node was down for 2 s.
 
 **The cause.** The minute for which a refused token is borne counted from the start of the wait.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Four forked processes each called `cluster.run(echo, number)`, and all four got the first one's result, with no error.
 
-A tester of the clients found it.
+A review of the clients found it.
 
 **Cause.** The fixture numbers its runs from 1, and a forked process counts on from where its parent was. So several processes used one id, and the first launch with an id wins.
 

@@ -10,7 +10,7 @@ and reports refusals when its input ends. But the harness's script writes its se
 Any producer that waits for answers would hang so, and one that streams all night would learn of its refusals only in the morning. The Python client did the same.
 
 **Fix.** While its input is open, a launcher names every refused id at once: the command on standard error, and the Python client through its logger. The error at the end is as it was.
-The first form of this named five at most, and none while other launches waited. A tester of the fix found that.
+The first form of this named five at most, and none while other launches waited. A review of the fix found that.
 
 The script was wrong too, because no launcher may acknowledge such an id, and one that exited at once would drop the ids that are not in doubt. It now goes on after an acknowledgement or a refusal.
 Its limits, timing, workload and seed are unchanged. The checker accepts a refusal only after two losses, and only in a batch that began by the end of the episode after a loss. The script also fails if a launcher exits 0 after a refusal.

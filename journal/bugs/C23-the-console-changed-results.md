@@ -1,6 +1,6 @@
 # C23. The console showed a result other than the one that was returned
 
-**How it showed.** A tester of the clients found it. The console showed the result `{"z":1.0,"10":2,"9":-0.0}` as `{"9":0,"10":2,"z":1}`.
+**How it showed.** A review of the clients found it. The console showed the result `{"z":1.0,"10":2,"9":-0.0}` as `{"9":0,"10":2,"z":1}`.
 
 **The cause.** The page parsed the result, and wrote it out again. JavaScript has one type of number, and puts keys that look like integers first. Large integers were kept, but only by a feature that not every browser has.
 

@@ -1,6 +1,6 @@
 # C2b. Over HTTP/1.0, results that broke off looked complete
 
-**How it showed.** A tester of the clients found it. `curl -f --http1.0` was reading `/v1/batches/B/results?wait=true` when its node was stopped. It exited 0, with outcomes missing and no error.
+**How it showed.** A review of the clients found it. `curl -f --http1.0` was reading `/v1/batches/B/results?wait=true` when its node was stopped. It exited 0, with outcomes missing and no error.
 
 **The cause.** That stream has no closing line, and relies on its last chunk to show that it is complete. In HTTP/1.0 a response simply ends when its connection closes.
 The other streams are safe: pages and dumps say when they are `finished`, and every launch of a request has a verdict.

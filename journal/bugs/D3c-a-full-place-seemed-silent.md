@@ -2,7 +2,7 @@
 
 **How it showed.** The write waited for its whole timeout and got `unavailable`, which means that it may yet take effect. Nothing named the disk.
 
-Somebody who wrote none of the code found this bug, in [the check of the promises](../decisions/111-checking-the-promises.md).
+[The independent check of the promises](../decisions/111-checking-the-promises.md) found this bug.
 
 **Cause.** The node that was asked retried every refusal for lack of room until the timeout, and then reported only silence.
 

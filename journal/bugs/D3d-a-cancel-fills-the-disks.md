@@ -2,7 +2,7 @@
 
 **How it showed.** Sleeping agents of 500 KB filled three disks of 160 MB to the nodes' own limit. In about two runs of seven a disk reached 100%, before the `cancel` or during it.
 
-Somebody who wrote none of the code found this bug, in [the check of the promises](../decisions/111-checking-the-promises.md).
+[The independent check of the promises](../decisions/111-checking-the-promises.md) found this bug.
 
 **Cause.** There were three. In a burst, each place's leader counted on the same free space, so the places came to twice their limit. The log then kept old checkpoints ([D3b](D3b-garbage-behind-a-checkpoint.md)).
 And a cancel writes each agent's state once more, in its report.

@@ -3,7 +3,7 @@
 **How it showed.** On disks of 250 MB, a producer sent 8,000 messages of 10 kB to a consumer that printed a line after each. The consumer received one, and then both waited for ever.
 Without the `print`, all were received.
 
-A tester of the core found it.
+A review of the core found it.
 
 **Cause.** A letter that prints or sends counts as growth, even if it also asks for the messages that take the room. The producer's letters had the same limit, and had reached it.
 A lack of disk stops no launch, so nothing changed. The same held for a line that was printed in an earlier step, and for the steps of a consumer that is at its home.

@@ -3,7 +3,7 @@
 **How it showed.** In the case of [D3f](D3f-a-consumer-could-not-receive.md), the consumer received one of 8,000 messages and then made no progress, if after each it spawned and joined a child,
 called a `ref` whose method prints, or travelled to its home and back. The disks were a third full. A consumer that forwarded its messages to a child that prints received them all.
 
-A tester who read the fix of D3f found it.
+A review of the fix of D3f found it.
 
 **Cause.** That fix keeps room only for the steps and letters of the agent that has the mailbox, and only while it makes no children (`Author` in `place/src/leader/room.rs`).
 A birth, a server's letter and an arrival have the producer's limit, which has been reached. A lack of disk stops no launch, so nothing changes.

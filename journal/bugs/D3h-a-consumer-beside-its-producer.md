@@ -2,7 +2,7 @@
 
 **How it showed.** `main` sent 80 MB of messages to a child that slept, at the same place. Their home was another place, with a disk of 64 MiB. The launch never ended.
 
-A developer found it while testing a fix of [L2i](L2i-answers-behind-a-dead-home.md), which was later undone.
+We found it while testing a fix of [L2i](L2i-answers-behind-a-dead-home.md), which was later undone.
 
 **Cause.** By the code, the producer's letters that the home has no room for fill the backlog of that place. Every step there that posts to the home is then held (`place/src/leader/schedule.rs`), and `receive` is a post.
 So the consumer never reaches the room that [D3f's fix](D3f-a-consumer-could-not-receive.md) keeps for it. A lack of disk stops no launch.

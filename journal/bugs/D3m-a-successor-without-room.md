@@ -3,7 +3,7 @@
 **How it showed.** depot-2 held 200 MB of results, and its successor was on disks of 128 MB. After `place retire depot-2`, or `place declare-lost depot-2 --force`, those disks were full.
 No place on them had a leader, nor had the map. `forget` waited, and a restart of every node did not help.
 
-A tester of the operator's tools found it.
+A review of the operator's tools found it.
 
 **Cause.** The accounts limit what agents and clients store, but not what a place takes over from another. A handover was compared only with the constant 256 MiB. Salvaged outcomes were always
 stored, and salvaged states were put off only for lack of memory.

@@ -3,7 +3,7 @@
 **How it showed.** Three nodes ran under `ulimit -d`. With 2 GiB each, 230 MB of results at one place and rows elsewhere, `place retire` aborted one node. With 1 GiB each, a handover of 150 MB aborted two.
 They came back when they were restarted.
 
-A tester of the operator's tools found it, together with [D3m](D3m-a-successor-without-room.md).
+A review of the operator's tools found it, together with [D3m](D3m-a-successor-without-room.md).
 
 **Cause.** A handover was one letter. It was copied into a packet, a record, the log's write and a checkpoint, and on shared nodes the retiring place holds it meanwhile too. No account counts those copies.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** After a loss, a stand-in with small disks had room for only some of the outcomes. Its free space then fell by 120 KB a second, with no client active. After three minutes no place on those disks served.
 
-A tester of [D3m's fix](D3m-a-successor-without-room.md) found it. That fix caused it, although before it the disks filled at once.
+A review of [D3m's fix](D3m-a-successor-without-room.md) found it. That fix caused it, although before it the disks filled at once.
 
 **Cause.** Each replica offers such outcomes again every 10 s, and the reply that put them off waited for a record, as most replies do.
 

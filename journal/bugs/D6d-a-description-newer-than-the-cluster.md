@@ -1,6 +1,6 @@
 # D6d. After a restore from a backup, a newer `cluster.json` made `table dump` leave out a place
 
-**How it showed.** A tester of the operator's tools found it. A place was retired by mistake, and every node was restored from a backup. `status` showed the place, but `table dump` exited 0 without its rows.
+**How it showed.** A review of the operator's tools found it. A place was retired by mistake, and every node was restored from a backup. `status` showed the place, but `table dump` exited 0 without its rows.
 
 **The cause.** Before a whole answer, a client has a node confirm the map. It then ignored that map if its own had a higher version, and went on with one from a history that no longer existed.
 

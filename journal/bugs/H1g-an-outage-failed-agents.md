@@ -3,7 +3,7 @@
 **How it showed.** `main` made a parcel of 1 MB every 50 ms for another place, two of whose nodes were down for 40 s. If each parcel was a child, on hosts of 2 GB,
 the whole launch was stopped. If each was a message, their receiver failed with "mailbox is full". Without the outage all 400 parcels were delivered.
 
-A tester of the core found it.
+A review of the core found it.
 
 **Cause.** What the place would have taken piled up, and was held against the program. Children that were in doubt counted as their launch's own memory, and a home
 went on filling a mailbox although it could not reach the receiver. Agents that waited for a remote table were stopped in the same way, after 30 s.
@@ -20,13 +20,13 @@ Their agents also count as memory that will be freed, so others wait for it. Tha
 ## The fix for mailboxes, which was undone
 
 While a home waited for a silent place on an owner's behalf, it held back the steps and letters that would add to any mailbox of that owner which had used half of its budget.
-A tester who read the fix found that this was worse than the bug. One agent that was bound for a dead place stalled the owner's launches that never visit that place, and the held letters
+A review of the fix found that this was worse than the bug. One agent that was bound for a dead place stalled the owner's launches that never visit that place, and the held letters
 delayed still others. Senders stayed held although their receiver had emptied its mailbox, and were all released together, so a launch that had worked before failed with "mailbox is full".
 One owner may run a whole night's work, so we undid it. `an_outage_holds_back_no_messages_for_a_receiver_that_does_not_wait_for_it` fails with that fix, and passes without it.
 
 ## H1h, which is open
 
-A mailbox overflows if others go on sending to it while its agent's place is down. The same tester showed that the undone fix had not cured that either, because all that had piled up
+A mailbox overflows if others go on sending to it while its agent's place is down. The same review showed that the undone fix had not cured that either, because all that had piled up
 came in at once when the outage ended. In an outage of 30 s, a receiver that waited in `receive()` still failed if 400 children each sent it 1 MB, if one sender at a third place sent 20 messages a second
 against a budget of 100, or if its home was the place that was down. A cure would have to hold back only the senders of a receiver that the outage keeps from its mailbox, and release only as many as fit.
 We had no time to build and test that.

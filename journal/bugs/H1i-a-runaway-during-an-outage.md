@@ -1,6 +1,6 @@
 # H1i. During an outage, a runaway launch holds up its owner's other launches
 
-**How it showed.** A tester who read [H1g's fix](H1g-an-outage-failed-agents.md), which caused it, found it. On hosts of 1 GB, one agent was bound for a dead place, and another launch of its owner spawned without end. The owner's other launches at that place waited. The larger ones went on only after the runaway was forgotten.
+**How it showed.** A review of [H1g's fix](H1g-an-outage-failed-agents.md), which caused it, found it. On hosts of 1 GB, one agent was bound for a dead place, and another launch of its owner spawned without end. The owner's other launches at that place waited. The larger ones went on only after the runaway was forgotten.
 
 **The cause.** No launch is stopped for memory while its owner waits for a silent place.
 

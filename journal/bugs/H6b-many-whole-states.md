@@ -1,6 +1,6 @@
 # H6b. `inspect --full` of a launch with very many failed children did not return
 
-**How it showed.** With 30,000 failed children and no fault, the command had not returned after 20 minutes. It said that a healthy node did not answer, and began again. A tester of the clients found it.
+**How it showed.** With 30,000 failed children and no fault, the command had not returned after 20 minutes. It said that a healthy node did not answer, and began again. A review of the clients found it.
 
 **Cause.** Each state takes a commit and a trial in a child process, which is about 10 ms on a busy machine. An answer was bounded only by the size of its text, which small states never reach.
 A client gives a request up after twice its timeout.

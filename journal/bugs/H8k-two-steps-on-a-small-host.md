@@ -1,7 +1,7 @@
 # H8k. Two owners' long steps killed a node on a host of 1 GB
 
 **How it showed.** Two owners each launched four agents that fill their default budget. With hosts of 1,000 MB, nodes were killed four times in 20 s. With 2,000 MB none was.
-A developer found it, while checking the limits in `docs/guarantees.md` against the known issues.
+We found it, while checking the limits in `docs/guarantees.md` against the known issues.
 
 **Cause.** [H8d](H8d-spare-threads.md)'s fix counts long steps against the host's memory, but always allowed two, so that one owner cannot hold up another.
 

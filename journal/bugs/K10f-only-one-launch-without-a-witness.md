@@ -2,7 +2,7 @@
 
 **How it showed.** With two places and `make_unreachable("depot-1")`, the first `cluster.run` worked. Every later one was refused with "too many launches waiting".
 
-A tester of the clients found it.
+A review of the clients found it.
 
 **Cause.** [K10b](K10b-fixture-without-a-witness.md) lets such a cluster do without a witness. The first launch waits for one, and starts when the place gives up. Later launches
 go through the place's own outbox instead. There they met a check that refuses a launch without a witness whenever another place is open.

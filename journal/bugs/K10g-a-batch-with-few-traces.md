@@ -2,7 +2,7 @@
 
 **How it showed.** Three places of five were lost together. Of 40 batches with two launches each, four were read with exit status 0 and one outcome.
 
-A tester of the operator's tools found it. The case of the replica, below, was found by reading while this was fixed.
+A review of the operator's tools found it. The case of the replica, below, was found by reading while this was fixed.
 
 **Cause.** The list of the batches in doubt was made from the steps, records and claims at the surviving places. It left out a batch that was known only by a witness's copy, a lease or a cancellation.
 It also left out one that only a replica of a lost place knew, because a replica names its launches after the loss recovery. Such a batch could still get outcomes, and then looked whole.
@@ -14,7 +14,7 @@ Its unknown ids were not refused either, so a repeat that named other first plac
 A batch that has left no trace anywhere cannot be told from a new one. `results` exits 1 for it, but only until something is launched under its name again.
 
 **Tests.** `two_losses_put_a_batch_in_doubt_whatever_trace_it_has_left` in `transcripts/launches.rs`, and
-`a_batch_that_only_a_replica_names_is_in_doubt_after_two_losses_and_not_after_one` in `sim/src/regressions/salvage.rs`. A tester of R5b's fix met the same bug
+`a_batch_that_only_a_replica_names_is_in_doubt_after_two_losses_and_not_after_one` in `sim/src/regressions/salvage.rs`. A review of R5b's fix met the same bug
 after the loss of every place, which is the case `clients:results-are-in-doubt-after-every-place-is-lost`.
 
 **Cost.** More batches are in doubt after two losses. They include a name whose only launcher failed before it had launched anything, and a batch whose launcher began during the loss recovery. A single loss

@@ -2,7 +2,7 @@
 
 **How it showed.** Three places were lost together, and `results` rightly exited 1. A place was added, and the two older ones retired or were lost. `results --wait` then exited 0 with 82 of 100 outcomes.
 
-A tester of the operator's tools found it.
+A review of the operator's tools found it.
 
 **Cause.** An added place was never given the list of the batches in doubt ([K10d](K10d-one-loss-long-after-two.md)). Without a list the coordinator doubts all the batches that the places report, but
 they did not report those of which they were only witnesses ([K10g](K10g-a-batch-with-few-traces.md)).

@@ -2,9 +2,9 @@
 
 **This is open.**
 
-A developer found it, on restoring the simulator's strict form of `place add`.
+We found it, on restoring the simulator's strict form of `place add`.
 
-**How it showed.** A reviewer of the fault tests found that the simulator's operators did not add a place while two disks were bad ([entry 114](../decisions/114-how-the-fault-tests-differ.md)). We took that
+**How it showed.** A review of the fault tests found that the simulator's operators did not add a place while two disks were bad ([entry 114](../decisions/114-how-the-fault-tests-differ.md)). We took that
 restraint out, and scripted what it had avoided. Two nodes that share no group lose their disks, and go down just after `place add` has asked who is up. The new place is given to both. When they return it halts,
 and says that no copy is left, although it has never served. `place add` does not return. If the two stay up, the place serves.
 

@@ -5,7 +5,7 @@
 **How it showed.** X was paused for 3.5 s, B was killed, and X went on. A and X were up and had never restarted, but their places had no leader until B returned.
 It also showed if B died just after X had come back from a restart and had recovered.
 
-Somebody who wrote none of the code found this bug, in [the check of the promises](../decisions/111-checking-the-promises.md).
+[The independent check of the promises](../decisions/111-checking-the-promises.md) found this bug.
 
 **The cause.** A and B had excluded X, and A may listen to X again only once B has stopped vouching for A.
 

@@ -1,6 +1,6 @@
 # K2f. `node remove` suggested `--force` while another node was only restarting
 
-**How it showed.** A reviewer of the fixes found it. In a cluster of five nodes and 300 places, n0 was dead and excluded, and n1 restarted during `node remove n0`. The command said that n1 could not tell whether its disk was
+**How it showed.** A review of the fixes found it. In a cluster of five nodes and 300 places, n0 was dead and excluded, and n1 restarted during `node remove n0`. The command said that n1 could not tell whether its disk was
 up to date, and to accept the loss with `--force`. A few seconds later the removal ended by itself. An operator who followed the advice would have given up a disk for nothing.
 
 **The cause.** A replica that will recover in a moment looks the same as one that waits for the dead node, and the command gave its advice on the first such answer. Its 30 s also counted the time for which it had

@@ -1,6 +1,6 @@
 # K3h. After Ctrl-C had stopped a Python launcher, `results --wait` exited 0
 
-**How it showed.** A tester of the clients found it. The reader printed 6 of 100 outcomes, and exited 0. After the same signal to `waypoint launch`, it exits 1.
+**How it showed.** A review of the clients found it. The reader printed 6 of 100 outcomes, and exited 0. After the same signal to `waypoint launch`, it exits 1.
 
 **The cause.** The client wrote its lease as `abandoned` after any exception. That state is for a launcher that fails by itself, and it fails no reader.
 But Python turns Ctrl-C into `KeyboardInterrupt`, and the usual handler of SIGTERM raises `SystemExit`.

@@ -1,6 +1,6 @@
 # K3i. Any launcher passes for the repeat of one that died before its first line
 
-**How it showed.** A tester of the clients found it. Two `launch` commands had different inputs. One was killed while it waited for its first line, and the other then finished.
+**How it showed.** A review of the clients found it. Two `launch` commands had different inputs. One was killed while it waited for its first line, and the other then finished.
 `results --wait` exited 0 without the dead one's share.
 
 **The cause.** A repeat is known by the id of its first launch. The dead launcher had none, so any launcher that finishes counts. Otherwise nothing could repeat it, and readers would fail until the batch was cancelled.

@@ -2,7 +2,7 @@
 
 **How it showed.** Once all the places that kept a batch's leases had retired, `results --wait` exited 0 with outcomes missing, beside a launcher that was alive, paused or dead. An empty batch ceased to exist.
 
-A tester of the operator's tools found it.
+A review of the operator's tools found it.
 
 **Cause.** The leases were not part of what a place hands over, and its successor answered from its own. We compared the rest of a place's state with the handover, and found two more omissions.
 One was the holds by which `forget` keeps launches out of a batch. The other was the list of the batches that an earlier double loss has put in doubt, which a place that was added later does not have.

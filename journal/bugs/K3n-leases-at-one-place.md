@@ -3,7 +3,7 @@
 **How it showed.** A launcher was killed. Two of the three places that kept its lease retired into the third, which was then declared lost. `results --wait` exited 0, although the launcher had not sent everything.
 The same happened if a cluster had grown from one place, and that place was lost.
 
-A tester of the operator's tools found it, together with [K3m](K3m-a-retirement-dropped-leases.md).
+A review of the operator's tools found it, together with [K3m](K3m-a-retirement-dropped-leases.md).
 
 **Cause.** A batch's name chooses three registrars for its leases, but one place may answer for all of them. Nothing replaced a copy that a retirement or a loss had taken away.
 

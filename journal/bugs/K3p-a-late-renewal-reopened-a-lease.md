@@ -1,6 +1,6 @@
 # K3p. In the Python client, a last renewal could reopen a lease that had finished
 
-**How it showed.** A tester of the clients suspected it from the code, and a test that holds up the renewing thread confirmed it. It was not seen in plain use. `results` would have taken the launcher for dead, and failed, although the batch was whole.
+**How it showed.** A review of the clients suspected it from the code, and a test that holds up the renewing thread confirmed it. It was not seen in plain use. `results` would have taken the launcher for dead, and failed, although the batch was whole.
 
 **The cause.** The renewing thread checked that the lease had not ended, and then took the next number. If the launcher finished between the two, `sending` had a higher number than `finished`.
 

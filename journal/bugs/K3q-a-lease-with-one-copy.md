@@ -1,6 +1,6 @@
 # K3q. A lease that missed two of its places in an outage is lost with the third
 
-**How it showed.** A tester who read [K3n's fix](K3n-leases-at-one-place.md) found it. Two of a batch's three lease places were down for 45 s, while a `launch` sent one launch and was killed. They returned, and later the third was
+**How it showed.** A review of [K3n's fix](K3n-leases-at-one-place.md) found it. Two of a batch's three lease places were down for 45 s, while a `launch` sent one launch and was killed. They returned, and later the third was
 declared lost. `results --wait` exited 0, although the launcher had not sent everything. No acknowledged launch was missing.
 
 **The cause.** A lease's write waits for one copy, and the node gave the others up after a while. Copies are repaired only when the places change.

@@ -2,7 +2,7 @@
 
 **How it showed.** One of a batch's three lease places was down when its `launch` finished. `results --wait` exited 0. After 2,100 launches in other batches, it exited 1, and said that a launcher had stopped renewing its lease.
 
-A tester of the clients found it.
+A review of the clients found it.
 
 **Cause.** The place that was down kept the last `sending` write. The other two had `finished`, which wins, but each kept only an owner's last 1,024 ended leases. Then only the stale copy was left.
 

@@ -1,6 +1,6 @@
 # K3t. A retiring place froze while it owed a lease to a place that was down
 
-**How it showed.** A tester who read [K3n's fix](K3n-leases-at-one-place.md), which caused it, found it. An idle place was down. A second retirement then never ended, and launches of other batches at healthy places waited too.
+**How it showed.** A review of [K3n's fix](K3n-leases-at-one-place.md), which caused it, found it. An idle place was down. A second retirement then never ended, and launches of other batches at healthy places waited too.
 
 **The cause.** The retiring place had a copy of a lease for the idle one in its outbox. It froze, and so took no more launches, but hands over only once its outbox is empty.
 

@@ -4,7 +4,7 @@ A place no longer freezes while any letter of its outbox is overdue. That also r
 
 **How it showed.** An agent ended at a place while its home was down, and that place was then retired. A `launch` of another batch, at a healthy place, waited until the home was back. So it did when the retiring place owed a cancellation.
 
-A tester who read [K3t's fix](K3t-frozen-behind-a-lease.md) found it, with two more forms that come of that fix. While a retirement waits to deliver a lease, other retirements wait too. And if its successor goes down meanwhile, the place still freezes afterwards.
+A review of [K3t's fix](K3t-frozen-behind-a-lease.md) found it, with two more forms that come of that fix. While a retirement waits to deliver a lease, other retirements wait too. And if its successor goes down meanwhile, the place still freezes afterwards.
 
 **Cause.** A place freezes without looking at any letters but leases, and hands over only once its outbox is empty. It looks for leases only after the map has given it the turn to hand over, and its successor has been asked whether it is up.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** One owner finished a lease in each of 50,000 batches, and forgot none. Another owner's `run` took 5 s beside those writes, and the cluster took 37 s to serve again after a restart.
 
-A tester who read [K3r's fix](K3r-a-finished-launcher-seemed-dead.md), which caused it, found it.
+A review of [K3r's fix](K3r-a-finished-launcher-seemed-dead.md), which caused it, found it.
 
 **Cause.** Finished leases are now kept until their batch is forgotten. To keep a pool to its limit, a place looked through all its leases whenever a launcher began or ended, and again when it replayed its log.
 

@@ -1,6 +1,6 @@
 # K3w. A dead launcher's last write arrived late, and undid its repeat
 
-**How it showed.** A tester who read [K3q's fix](K3q-a-lease-with-one-copy.md), which caused it, found it. A `launch` and its node were cut off. It was killed, and repeated elsewhere. When the link returned, `results --wait` exited 1.
+**How it showed.** A review of [K3q's fix](K3q-a-lease-with-one-copy.md), which caused it, found it. A `launch` and its node were cut off. It was killed, and repeated elsewhere. When the link returned, `results --wait` exited 1.
 
 **The cause.** The node repeated a renewal that no place had ever stored. Its number was higher than that of the copy which the repeat had overtaken.
 

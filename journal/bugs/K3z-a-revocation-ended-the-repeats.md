@@ -1,6 +1,6 @@
 # K3z. The revocation of a dead launcher's token ended the repeats of its lease
 
-**How it showed.** A tester who read [K3y's fix](K3y-a-lost-renewal-ended-the-repeats.md) found it, as one more way to meet [K3q](K3q-a-lease-with-one-copy.md). An owner's `launch` was killed while two lease places were down, and its token was revoked.
+**How it showed.** A review of [K3y's fix](K3y-a-lost-renewal-ended-the-repeats.md) found it, as one more way to meet [K3q](K3q-a-lease-with-one-copy.md). An owner's `launch` was killed while two lease places were down, and its token was revoked.
 The two returned, and the third was declared lost. `results --wait` exited 0, although no node had restarted.
 
 **The cause.** The node repeated the lease's write in the owner's name, and took `unauthorized` for a reason to stop.

@@ -1,7 +1,7 @@
 # K7h. A sleep ends early if all of a place's nodes restart and all their clocks are then ahead (open)
 
 **How it shows.** In the simulator, all three nodes restart with their clocks three days ahead, as from one bad time server. A sleep of 120 s ends after 10 s.
-`docs/guarantees.md` had this as a limit. A developer found that it was not among the known issues, although clocks may be wrong by any amount.
+`docs/guarantees.md` had this as a limit. We found that it was not among the known issues, although clocks may be wrong by any amount.
 
 **Cause.** When every replica has restarted, the leader counts the outage by the earliest time of day that it has heard of ([K7](K7-wrong-clock-after-restart.md)).
 After a reboot, three clocks that are three days ahead look exactly like an outage of three days.

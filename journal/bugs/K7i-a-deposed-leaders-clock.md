@@ -1,6 +1,6 @@
 # K7i. A sleep ended early by the clock of a leader that had been deposed
 
-**How it showed.** A tester of the core found it. `sleep(10)` returned after 6.6 s, with every clock right. Both followers were paused for 4 s, and then the leader. The two elected a new leader, under which
+**How it showed.** A review of the core found it. `sleep(10)` returned after 6.6 s, with every clock right. Both followers were paused for 4 s, and then the leader. The two elected a new leader, under which
 the sleep began. They were then restarted, and the first leader came back.
 
 **The cause.** The followers woke to readings of the steady clock that had waited in their sockets, so the new leader's clock was 3.5 s behind the old one's. That alone makes waits late, and not early. But the restarted

@@ -2,7 +2,7 @@
 
 **How it showed.** After all nodes of a place had restarted, 49 of 1,080 calls of `receive(timeout=…)` raised `TimeoutError` up to 0.34 ms early, by `now()`. The clocks were right.
 
-A tester of the operator's tools found it.
+A review of the operator's tools found it.
 
 **Cause.** After such a restart, the steady clock is worked out from the time of day and the recorded offset between the two. That offset was recorded again only once it was 2 ms too small.
 

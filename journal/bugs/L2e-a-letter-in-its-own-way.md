@@ -2,7 +2,7 @@
 
 **How it showed.** On three empty hosts of 1,000 MB, a launch returned 100 MB after a hop. It had no outcome, and the owner's next result of 1 MB waited behind it.
 
-A tester who read the fix of [L2d](L2d-a-letter-left-no-room-for-itself.md) found it.
+A review of the fix of [L2d](L2d-a-letter-left-no-room-for-itself.md) found it.
 
 **Cause.** A letter stays at its source until it is read. On shared nodes it therefore took the room that its home needed to accept it. The home held nothing of that owner, and so never found the launch at fault.
 

@@ -3,7 +3,7 @@
 **How it showed.** On hosts of 1,000 MB, one owner's agents held 70 MB for 50 s. Another owner's launch returned 55 MB between two other places, and failed with `BudgetExceeded` after 31 s.
 Before the fix of [L2e](L2e-a-letter-in-its-own-way.md) it ended once those agents had.
 
-A tester who read that fix found it.
+A review of that fix found it.
 
 **Cause.** A jammed letter stopped its launch if letters took a quarter of the memory in use. The home cannot see that the rest is at another place, and will be freed.
 

@@ -3,7 +3,7 @@
 **How it showed.** 20,000 children each read one row of 4 KB through `resource`, and the table was at their launch's home. None of them ended, and the owner's other launches at that home were refused.
 A restart did not help, but `cancel` did. The same happened if the children never left the home.
 
-A tester of the core found it.
+A review of the core found it.
 
 **Cause.** Three limits waited for each other in a circle. The table calls counted in the same backlog as posts, and 15,000 of them filled it. So a step that would end, print or send was held, with its answer unused.
 At 16 MiB of unused answers the agents' place accepted no more ([L2](L2-copies-of-one-answer.md)). The home then had too many answers on their way, and put off the table calls.
@@ -17,7 +17,7 @@ The other calls never wait for answers, and a `put` may be large, so they count 
 
 ## L2k, which is open
 
-A tester of the fix found what that costs. On hosts of 1 GB, a parent that spawned 99,000 children of 8 KB, each of which read a large row at the home, used to finish. It now fails with `BudgetExceeded`, because
+A review of the fix found what that costs. On hosts of 1 GB, a parent that spawned 99,000 children of 8 KB, each of which read a large row at the home, used to finish. It now fails with `BudgetExceeded`, because
 the children pile up. It always did so if the table was at any other place. We kept the fix, because the old bug needed a fifth of the children, on any host, and never ended.
 
 The reads could hold only those steps that have no large answer to use. We did not build that. Such a step may be the one that would free the room which a reader's step needs, and the circle would then be back.

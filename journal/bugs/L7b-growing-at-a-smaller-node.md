@@ -1,6 +1,6 @@
 # L7b. A short failover to a smaller node still failed an agent that grew there
 
-**How it showed.** An agent with a budget of 1 GiB woke while its leader was away for 5 s, and took 450 MB. The node that had taken over could give it only 400 MB, and failed it at once. A tester of the core found it.
+**How it showed.** An agent with a budget of 1 GiB woke while its leader was away for 5 s, and took 450 MB. The node that had taken over could give it only 400 MB, and failed it at once. A review of the core found it.
 
 **Cause.** The fix of [L7](L7-smaller-node.md) let an agent wait for a larger node only if its image could not be restored. Its 30 s also counted from the start of the leader's tenure, so an agent
 that woke later than that did not wait at all.

@@ -6,7 +6,7 @@ This bug is partly open.
 Hosts of 2,000 MB lost none, and the same data in a list did no harm. With 450 MB and a failover to a node of 1.2 GB, an allocation failed, and the agent failed with `MachineFault`,
 without the wait for a larger node that [L7b](L7b-growing-at-a-smaller-node.md) added.
 
-A tester who read the fix of L7b found it. The bug is older than that fix.
+A review of the fix of L7b found it. The bug is older than that fix.
 
 **Cause.** Every collection copied each `bytearray` that had ever been resized, to release what it might have dropped from its front. The copy had no room to grow, so the next write moved it again.
 The allocator keeps freed pages for 2 s (`cli/src/allocator.rs`), and the budget does not count those copies. Separately, a failed allocation went to the backstop, which did not ask for a larger host.

@@ -1,6 +1,6 @@
 # L7d. Many trimmed `bytearray`s took more memory than the budget counts
 
-**How it showed.** A tester who read [L7c's fix](L7c-a-growing-buffer.md), which caused it, found it. One agent kept 90,000 packets that it had trimmed at both ends, and killed nodes of 1 GB six times in 12 s.
+**How it showed.** A review of [L7c's fix](L7c-a-growing-buffer.md), which caused it, found it. One agent kept 90,000 packets that it had trimmed at both ends, and killed nodes of 1 GB six times in 12 s.
 
 **The cause.** A collection left an array alone unless it had more spare room than contents at one end.
 

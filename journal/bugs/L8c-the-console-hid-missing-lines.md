@@ -1,6 +1,6 @@
 # L8c. The console did not say that lines may be missing from an output
 
-**How it showed.** A tester found it. A launch that had lost a child was shown with its output, and with no sign of its outcome's `output_incomplete`.
+**How it showed.** A review found it. A launch that had lost a child was shown with its output, and with no sign of its outcome's `output_incomplete`.
 
 **The cause.** [L8b's fix](L8b-the-last-lines-of-a-lost-child.md) added that field to the API, the command and the Python client, but not to the console.
 

@@ -3,7 +3,7 @@
 **How it showed.** `main` printed `ordered 1` and sent a message, and a child received it and printed `confirmed 1`. The home was lost, and its surviving replica lacked `main`'s letter.
 `output` had the child's line without `main`'s, and there was no `output_after_gap`.
 
-A tester who read the fix of [P1f](P1f-a-gap-where-no-line-was-lost.md) found it.
+A review of the fix of [P1f](P1f-a-gap-where-no-line-was-lost.md) found it.
 
 **Cause.** That fix let each machine's next letter continue `output`, whatever had become of the other machines' letters. That brought [P1e](P1e-a-hole-in-the-output.md) back, across agents.
 

@@ -6,7 +6,7 @@
 - `output` had a line that followed from the lost last letter of a child that had ended.
 - Two agents printed 0 to 19 in turn, and `output` was `0 2 4 … 1 3 5 …`.
 
-A tester who read the fix of P1g found them.
+A review of the fix of P1g found them.
 
 **Cause.** Letters do not say which letters of other machines they follow from, because agents can also share rows. P1g's fix guessed that from what the replica and the loss recovery showed.
 The letters that had waited at the stand-in were also taken one machine after another.

@@ -3,7 +3,7 @@
 **How it showed.** In a transcript. A child printed `ordered` and wrote a row, at a place that was cut off from the home. `main` read the row, travelled on, and printed `confirmed`, which the home read.
 The child's place was then lost with its letter. `output` has `confirmed` without `ordered`, and the launch fails with `PlaceLost`.
 
-The developer who fixed [P1h](P1h-one-rule-for-restored-output.md) found it.
+When we fixed [P1h](P1h-one-rule-for-restored-output.md), we found it.
 
 **Cause.** A home orders letters by machine, by birth and by the messages that it passes on. It does not see rows. With no loss, the two lines would come in the order of their letters' arrival too.
 The same holds for the letters that a stand-in reads before the loss recovery judges their launch.

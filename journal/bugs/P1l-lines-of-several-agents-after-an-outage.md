@@ -1,6 +1,6 @@
 # P1l. After an outage of the home, the lines of several agents may be out of order
 
-**How it showed.** A tester who read [P1k's fix](P1k-siblings-sorted-again.md) found it. Two children printed 0 to 5 in turn while their home was down. After its loss, `output` was `0 2 4` and `output_after_gap` was `1 3 5`. After a mere outage, `output` was `1 3 5 0 2 4`. Both are older than that fix.
+**How it showed.** A review of [P1k's fix](P1k-siblings-sorted-again.md) found it. Two children printed 0 to 5 in turn while their home was down. After its loss, `output` was `0 2 4` and `output_after_gap` was `1 3 5`. After a mere outage, `output` was `1 3 5 0 2 4`. Both are older than that fix.
 
 **The cause.** A home reads a machine's waiting letters as soon as that machine is announced. Letters do not say which letters of other machines they follow from, and places send theirs again in any order.
 

@@ -1,6 +1,6 @@
 # P1m. Letters that had waited for the same letter were read agent by agent
 
-**How it showed.** A tester who read [P1k's fix](P1k-siblings-sorted-again.md) found it, as one form of [P1l](P1l-lines-of-several-agents-after-an-outage.md). `main` spawned two children in one step,
+**How it showed.** A review of [P1k's fix](P1k-siblings-sorted-again.md) found it, as one form of [P1l](P1l-lines-of-several-agents-after-an-outage.md). `main` spawned two children in one step,
 and they printed 0 to 5 in turn while their home was down. After the outage, `output` was `1 3 5 0 2 4`.
 
 **The cause.** The children's letters had arrived before the one that announced them. The home then read all the letters of one machine before any of the next.

@@ -2,7 +2,7 @@
 
 **How it showed.** One node of three was killed, and a second was paused for 10 s at the same moment. When it woke, the place did not serve, although it did before [R14](R14-restored-with-its-memory.md) was fixed.
 
-Somebody who wrote none of the code found this bug, in [the check of the promises](../decisions/111-checking-the-promises.md).
+[The independent check of the promises](../decisions/111-checking-the-promises.md) found this bug.
 
 **The cause.** Any gap of 5 s was taken for a possible restore, so the node recovered again. That needs an answer from the dead node, which the two had had no time to exclude.
 

@@ -1,6 +1,6 @@
 # R14d. Two nodes that were paused together wait for a third that died meanwhile (open)
 
-**How it showed.** A tester of the core found it. Two nodes were paused for 7 s, and the third was killed. The two woke, and did not serve until the third was started again. After a pause of 3 s they served at once.
+**How it showed.** A review of the core found it. Two nodes were paused for 7 s, and the third was killed. The two woke, and did not serve until the third was started again. After a pause of 3 s they served at once.
 
 **The cause.** After a gap of 5 s, a node listens for a ping on an old connection, to tell a pause from a restore of its memory ([R14b](R14b-a-pause-is-no-restore.md)). It sends none meanwhile. So each of the two
 waits for the other, and then both recover, which needs the dead node.

@@ -3,7 +3,7 @@
 **How it showed.** Its data, `cluster.json` and watermark all went back to before the growth, and its peers could not reach it. Commands that knew of three nodes believed it, and what it confirmed was later set aside.
 It also went on serving for 2.3 s after its links were mended.
 
-Somebody who wrote none of the code found this bug, in [the check of the promises](../decisions/111-checking-the-promises.md).
+[The independent check of the promises](../decisions/111-checking-the-promises.md) found this bug.
 
 **The cause.** Nothing in its files differs from a true cluster of one ([R4](R4-first-node.md)). Its clients, its file system and its callers know better, and nobody asked them. It ignored every packet from
 an unknown node but the map, which they send only every 3 s.

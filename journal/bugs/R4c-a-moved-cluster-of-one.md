@@ -2,7 +2,7 @@
 
 **How it showed.** After `cluster down`, `cp -r A B` and `cluster up B`, every place waited for `place accept-loss --force`.
 
-Somebody who wrote none of the code found this bug, in [the check of the promises](../decisions/111-checking-the-promises.md).
+[The independent check of the promises](../decisions/111-checking-the-promises.md) found this bug.
 
 **The cause.** [R4b](R4b-whole-first-machine-restored.md) took any copy of all the files for a restore.
 

@@ -3,7 +3,7 @@
 **How it showed.** An operator followed the runbook, and declared the places lost one by one. The last was refused until another had been added, and `place add` waited for ever.
 The sound disk's rows and outcomes for that place could never be read.
 
-A tester of the operator's tools found it.
+A review of the operator's tools found it.
 
 **Cause.** No place could be added during a loss recovery, and that recovery waited for the last place, which could not be declared lost without a successor.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** All disks were emptied, and the operator declared the places lost, as `status` advised. The last was refused until another had been added, and `place add` waited for ever.
 
-A tester of R5b's fix found it.
+A review of R5b's fix found it.
 
 **Cause.** R5b's fix lets a place be added during a loss recovery only if the map shows that no open place can be repaired. The map does not show that a place has halted.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** An agent slept at a place whose nodes were all down. `cancel B ID` exited 0. When the place returned, the agent woke from that very sleep and made its writes, and the launch was `done`.
 
-A tester of the core found it.
+A review of the core found it.
 
 **Cause.** The command returned once the home and a witness had stored the cancellation. The agent's place hears of it by a hint or a letter from the home. A new leader ends an overdue sleep before the letter is sent again.
 

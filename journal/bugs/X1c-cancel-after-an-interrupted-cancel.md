@@ -2,7 +2,7 @@
 
 **How it showed.** `cancel B` was interrupted while it waited for a place that was down. Later, in a healthy cluster, `cancel B ID` exited 0. The agent at that place lived on, and `results --wait` never ended.
 
-A tester of the core found it.
+A review of the core found it.
 
 **Cause.** A home announces no cancellations in a cancelled batch, because the client tells every place. It took that to have happened, although it knew only that it had been told itself.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** In a transcript, an agent was in doubt when every place heard that its launch was cancelled. Its home was then lost, and the hop was settled. The agent went on, and the launch was `done`.
 
-The developer who fixed [X1b](X1b-cancel-returned-too-soon.md) found it, by reading what else could undo a cancellation.
+When we fixed [X1b](X1b-cancel-returned-too-soon.md), we found it, by reading what else could undo a cancellation.
 
 **Cause.** A place that fenced a lost home dropped all that home's cancellations. The stand-in announces them again, but only later.
 

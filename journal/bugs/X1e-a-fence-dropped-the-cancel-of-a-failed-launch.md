@@ -2,7 +2,7 @@
 
 **How it showed.** A launch's `main` failed while a child was in doubt. `waypoint cancel B ID` exited 0, and the home was then lost. When the hop was settled, the child went on and wrote a row.
 
-A tester who read the fix of [X1d](X1d-a-fence-dropped-cancellations.md) found it, and showed it on a cluster of 18 nodes.
+A review of the fix of [X1d](X1d-a-fence-dropped-cancellations.md) found it, and showed it on a cluster of 18 nodes.
 
 **Cause.** A launch keeps its first reason to stop, so the list that every place had heard said that `main` had failed. That was enough for the cancel to succeed. But a place that fenced the lost home kept only the entries whose reason was the owner's request.
 

@@ -1,6 +1,6 @@
 # Y23h. A finalizer that was left at the end doubled the memory of `main`'s result
 
-The fix of [Y23g](Y23g-finalizers-in-short-steps-and-at-the-end.md) caused this. A tester who read that fix found it.
+The fix of [Y23g](Y23g-finalizers-in-short-steps-and-at-the-end.md) caused this. A review of that fix found it.
 
 **How it showed.** `main` returned 500,000 small dicts while an installed package had a `weakref.finalize` pending. The launch then failed with `BudgetExceeded`.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** After `Parcel.__init__.__kwdefaults__["zone"] = "south"`, `Parcel()` still had the old zone. At 8d0f41d such a program raised `TypeError`.
 
-Somebody who wrote none of the code found this bug, while reading the changes to tests for [the check of the promises](../decisions/111-checking-the-promises.md).
+This bug was found by reading the changes to tests for [the check of the promises](../decisions/111-checking-the-promises.md).
 
 **The cause.** The initializer bound its arguments from its own list of defaults, which [only an assignment](Y25g-defaults-and-views.md) changed.
 

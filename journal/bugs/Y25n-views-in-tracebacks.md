@@ -1,7 +1,7 @@
 # Y25n. A resize missed a view in a traceback, and most views after a long parse
 
 **How it showed.** A parser made a `memoryview` of a `bytearray` and raised an exception. The handler cleared the buffer, where CPython raises `BufferError`. And after a parse of 100,000 turns,
-a view in a list did not prevent a resize. Both were recorded as what the fix of [Y25e](Y25e-views-and-the-order-of-globals.md) had left, and a developer who reviewed the known issues took them up. Only the second is fixed.
+a view in a list did not prevent a resize. Both were recorded as what the fix of [Y25e](Y25e-views-and-the-order-of-globals.md) had left, and a review of the known issues took them up. Only the second is fixed.
 
 **The cause.** CPython's traceback holds its frames, and ours holds only their positions. And once the searches of a step had used up their allowance, a resize looked only at the top slots of the stack, and forgot the other views.
 

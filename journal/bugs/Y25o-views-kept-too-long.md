@@ -2,7 +2,7 @@
 
 **How it showed.** A program called `pickle.loads(memoryview(buffer))` on half a pickle, and added more to the buffer in its handler. That raised `BufferError`, which CPython does not. So did a resize after
 `BytesIO.readinto` had failed, or after `traceback.clear_frames`. Setting `error.__traceback__` to its `tb_next` closed a generator too early. And a hop was refused as too large, because an exception
-had kept an object with a small view and a large list. The fix of [Y25n](Y25n-views-in-tracebacks.md) caused all of these, and a tester who read that fix found them.
+had kept an object with a small view and a large list. The fix of [Y25n](Y25n-views-in-tracebacks.md) caused all of these, and a review of that fix found them.
 
 **The causes.** An exception kept the variables of standard modules' frames, though CPython uses C in place of several of those modules. It kept them whatever their size. `frame.clear()` did nothing.
 And `tb_next` made a traceback that held nothing, which then replaced what the exception held.

@@ -1,6 +1,6 @@
 # Y25p. Seven methods of `BytesIO` were named `method`
 
-**How it showed.** `io.BytesIO().readinto.__name__` was `"method"`. A developer found it while writing the test for [Y25o](Y25o-views-kept-too-long.md).
+**How it showed.** `io.BytesIO().readinto.__name__` was `"method"`. We found it while writing the test for [Y25o](Y25o-views-kept-too-long.md).
 
 **The cause.** Those methods are wrapped so that they do not call a subclass's, and the wrapper kept its own name.
 

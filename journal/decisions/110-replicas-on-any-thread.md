@@ -67,7 +67,7 @@ second pair. The first pair ran while the host was busy. We kept it.
 
 - The first version made every replica finish its work before the node adopted a map. At a start, that ran a replica under the stored map before the newer one in `cluster.json`. A founding node
   whose disk had been rolled back then elected itself, and could overwrite confirmed writes. It was found in review, and now has two scenarios in the simulator.
-- That same waiting also gave every place its turns, on the node's thread. A reviewer measured 2 to 3 s with 80 busy places on a crowded machine. It now runs no agent.
+- That same waiting also gave every place its turns, on the node's thread. A review measured 2 to 3 s with 80 busy places on a crowded machine. It now runs no agent.
 
 ## Wrong guesses
 

@@ -1,6 +1,6 @@
 # Checking the promises
 
-After the round of fixes, somebody who wrote none of the code held Waypoint against a list of the promises that the brief and the documents made before that round.
+After the round of fixes, an independent check held Waypoint against a list of the promises that the requirements and the documents made before that round.
 The check is kept outside this repository.
 
 ## How the check works
@@ -78,7 +78,7 @@ One had `--skew 1.5`, to make its busiest place about as large too. Neither had 
 
 ## The other 57 promises, and the runbooks
 
-A third person, who also wrote none of the code, checked 60b9574 on about 8 cores of a machine whose load average was between 60 and 230.
+A third independent check ran 60b9574 on about 8 cores of a machine whose load average was between 60 and 230.
 The check gained 47 cases for the other promises and for the runbooks. In those, each node has its own host name and user, and only the files that
 [operations.md](../../docs/guides/operations.md) lists. Each runbook is followed beside owners' tokens, rows, old outcomes, waiting agents, a stream of launches and a Python client's writes.
 All of that is then read back, before and after a kill of every node.
@@ -105,7 +105,7 @@ Agreement with CPython was checked for only one more program, and the console on
 
 ## The check repeated at ac88eddb
 
-A fourth person, who wrote none of the code, repeated both parts after the next fixes had been merged. They had 12 cores of a machine whose load average was about 50 to 130.
+A fourth independent check repeated both parts after the next fixes had been merged. They had 12 cores of a machine whose load average was about 50 to 130.
 
 | what ran | runs | passed | faults and changes | HTTP requests | commands | launches |
 |---|--:|--:|--:|--:|--:|--:|
@@ -145,7 +145,7 @@ Both parts ran once more on the commit that was released, with the seeds 405666 
 
 ## The check with new seeds, and beside the next fixes
 
-A fifth person, who wrote none of the code, had 12 cores of a machine whose load average was about 90 to 190. The check gained five profiles: clusters of one and of two nodes, large moves, and losses
+A fifth independent check had 12 cores of a machine whose load average was about 90 to 190. The check gained five profiles: clusters of one and of two nodes, large moves, and losses
 beside wrong clocks or retirements. It also gained 28 cases. They cover peers and data of another release, the figures under "Sizing", kills during a first start, damaged watermarks, reinstalled machines,
 slow readers, commands that race, and heavy but honest programs.
 
@@ -184,7 +184,7 @@ The systemd unit and the full scale were not checked, nor nodes whose limit on o
 
 ## The check repeated at bfe1c457
 
-Somebody who wrote none of the code ran both parts once more after the last fixes, with the seeds 276462 to 276502. They had 24 cores of a machine whose load average was about 40 to 150.
+The independent check ran both parts once more after the last fixes, with the seeds 276462 to 276502. They had 24 cores of a machine whose load average was about 40 to 150.
 
 | what ran | runs | passed | faults and changes | HTTP requests | commands | launches |
 |---|--:|--:|--:|--:|--:|--:|
@@ -198,7 +198,7 @@ No run lost confirmed data or gave a wrong answer. The judge caught all 41 falsi
   The case held when it was changed to require that the empty `launch` clears nothing, and that a repeat does.
 - In two profiles, agents waited for over 10 s with no fault, 18 times in all. Each wait was within the judge's limit of 35 s. We did not find their cause.
 
-The same person read the last changes to tests.
+That check also covered the last changes to tests.
 
 - The test of the pool, the polling in `tests/cases/clients.py`, and the tests of leases are as strict as before, or stricter.
 - `dataclasses/replaced_defaults.py` has CPython's output, and so is stricter than the refusal that it replaces. The refusal that remains, for a wrapper of `__init__`, has no test.
@@ -210,7 +210,7 @@ That reading found one wrong answer, which is open. A change to the dict `__init
 
 ## The checks at 2b0ac2df and 12007b8f
 
-Two people who wrote none of the code ran these, with new seeds. The first ran before the last fixes and beside them, and the second after them. Later commits change only documents and the list of seeds that are expected to fail.
+Two independent checks ran these, with new seeds. The first ran before the last fixes and beside them, and the second after them. Later commits change only documents and the list of seeds that are expected to fail.
 
 | commit | what ran | runs | passed | faults and changes | launches |
 |---|---|--:|--:|--:|--:|
@@ -234,7 +234,7 @@ The excuses in the simulator, which the section above describes, have been [take
 
 ## The checks at 4e7c8ef3 and aca0296d
 
-Two more people who wrote none of the code ran these, with new seeds. The first wrote a new extension of the saved check, which adds power cuts, full and failing disks, the Python client, and profiles that stage four known issues.
+Two more independent checks ran these, with new seeds. The first wrote a new extension of the saved check, which adds power cuts, full and failing disks, the Python client, and profiles that stage four known issues.
 
 | commit | what ran | runs | with no violation | faults and changes | launches |
 |---|---|--:|--:|--:|--:|
@@ -242,9 +242,9 @@ Two more people who wrote none of the code ran these, with new seeds. The first 
 | 4e7c8ef3 | The extension | 101 | 83 | 6,831 | 181,969 |
 | aca0296d | The saved check, unchanged | 27 | 27 | 1,216 | 77,827 |
 | aca0296d | The extension | 54 | 49 | 2,744 | 109,741 |
-| 2e45a794 | The saved check, unchanged, by a third person | 27 | 27 | 1,182 | 61,678 |
+| 2e45a794 | The saved check, unchanged, run independently a third time | 27 | 27 | 1,182 | 61,678 |
 | 2e45a794 | Twelve profiles of the extension | 12 | 12 | 974 | 14,102 |
-| 84d5a968 | The saved check, unchanged, by a fourth person | 27 | 27 | 1,474 | 62,068 |
+| 84d5a968 | The saved check, unchanged, run independently a fourth time | 27 | 27 | 1,474 | 62,068 |
 
 - The staged known issues broke their promises each time. R4b lost confirmed writes, K8c changed outcomes, and K2 and K2c stalled a batch.
 - At 4e7c8ef3, three runs showed [X1b](../bugs/X1b-cancel-returned-too-soon.md) and five showed [C18d](../bugs/C18d-forget-beside-a-paused-launcher.md). Neither came back at aca0296d.
@@ -252,7 +252,7 @@ Two more people who wrote none of the code ran these, with new seeds. The first 
 - At aca0296d the saved judge missed 2 of its 41 falsified histories. They had been planted in a `run`, which has no acknowledgement to compare with, and were caught when planted elsewhere.
 - Promises 40 to 44, 48 to 52, 64, 66, 69, 78, 82 to 84, 94 and 95 were not checked.
 
-Beside the first check, four testers read the code and attacked the core, the clients, the operator's tools and the latest fixes. They wrote up 30 finds, of which this check had shown two. Twelve more testers then attacked the fixes, and
+Beside the first check, four reviews read the code and tested the core, the clients, the operator's tools and the latest fixes. They wrote up 30 finds, of which this check had shown two. Twelve more reviews then tested the fixes, and
 found that many had caused new bugs. Each bug's entry says who found it. Half of H1g's fix and half of Y25n's were undone.
 
 The night of 500,000 agents took 283, 290 and 290 s at 4e7c8ef3, against 225, 221 and 211 s at 8d0f41d, with no violation. The longest stall after a crash was 2.2 s against 0.5 s, and the largest node had 866 MiB against 651. It was not timed again after that.
@@ -264,7 +264,7 @@ Some open bugs did not exist at 8d0f41d, where their cases hold: K2c, Y1d, Y9e, 
 
 ## The checks at 7b5fcaf7 and 40f499b1
 
-Two more people who wrote none of the code ran these, with new seeds. The first ran before the last fixes, on a machine whose load average was 110 to 340, and wrote cases for the promises that the
+Two more independent checks ran these, with new seeds. The first ran before the last fixes, on a machine whose load average was 110 to 340, and wrote cases for the promises that the
 extension leaves out. The second ran after those fixes, at a load average of up to about 130.
 
 | commit | what ran | runs | with no violation | faults and changes | launches |

@@ -16,7 +16,7 @@ and 80 to 114 s after them, on the same eight seeds. We take all of these for la
 
 ## A second search
 
-After CI had failed by chance again, a developer read the tests that were new since the first search, and repeated them under a load average of 80 to 320 on 32 cores.
+After CI had failed by chance again, we read the tests that were new since the first search, and repeated them under a load average of 80 to 320 on 32 cores.
 The new cases ran 12 to 50 times each, the changed tests of real clusters 20 times, most older cases one to three times, and the Python tests three times.
 
 | test | how often | cause | what changed |

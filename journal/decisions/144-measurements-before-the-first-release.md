@@ -364,3 +364,32 @@ The minute averaged 39,741 hops/s, and its slowest second, at the power loss, 36
 the others. This was the second run. The first met one such machine, which is the one that was dead in the second, and we stopped it with 5 of its 45,733 agents still out, so it has no figures.
 [Journal 57](57-six-hundred-machines.md) has the story. Nodes have since learnt to take detours round such links ([journal 56](56-detours.md)): in the simulator, with 600 nodes, the longest hop
 then takes 2 s. The run on 600 machines has not been repeated.
+
+## What each of the operator's procedures cost
+
+We timed each procedure with five nodes on one shared machine, each at its own loopback address with only its own files, under `waypoint night --cluster DIR --rate 5000
+--state 4KiB` over 60 places. Every night ended with no violation and no failure. These are single runs, with little data to move, and other work on
+the machine alone caused hops of up to about 100 ms. The unit passes `systemd-analyze verify`, but here a script started and signalled the nodes, not systemd.
+The figures date from before the latest round of fixes. The procedures have been [followed again since](111-checking-the-promises.md), but not timed.
+
+| | took | longest hop |
+|---|---|---|
+| An empty disk under the same name, from its start until healthy | 0.2 s | 15 ms |
+| `node add`, until healthy | 0.7 s | 23 ms |
+| `node remove`, of a node that is up | 0.6 s | 12 ms |
+| `node remove`, of one just killed | 0.8 s | 14 ms |
+| Retiring a place that the night did not visit, while an agent slept there for 1.5 s | 1.8 s | 12 ms |
+| Upgrading all five, to another commit with the same code | 3.2 s | 22 ms |
+| Going back, with the machine much busier | 5.5 s | 74 ms |
+| The same restarts with SIGKILL, in two nights | 2.3 and 2.7 s | 38 and 78 ms |
+| The mistake: stopping a second node after only `status --wait`, for 2 s | 3.7 s | 2.6 s |
+| An incompatible binary on one node, first on its data and then on an empty disk | | 92 ms |
+| Two of four nodes killed; one back after about 2.5 s, the other 2 s later | 6.4 s | 6.0 s |
+| Two of four killed; one back after 1 s, and the other removed 1 s later | 5.0 s | 4.0 s |
+| Losing a place that the night, over two others, did not visit: `declare-lost` itself | 0.5 s | 31 ms |
+
+Two binaries with different code (`db59114` and `2c85c16`) have also shared five nodes, under a night of `mix` at 5,000 hops/s: upgraded, taken back, upgraded with
+SIGKILL, and then with a node added and two removed. All 200,041 hops were right, and the longest took 340 ms, on a machine that was busy with builds.
+
+With 16 nodes on 8 cores that other work also used, the longest stall after a freeze was 2.0 to 4.5 s once nodes slowed their timeouts, and 1.5 to 2.2 s before. With three nodes it was under a second.
+A night of 600 nodes on 32 cores, half of which other work was using, made only 1,770 hops a second, against 16,500 on a quiet machine. We did not find out why.

@@ -18,7 +18,7 @@ The client's code for waiting while only some nodes took a token is deleted.
 
 `token list` first showed the operator's token too. Five tests and cases that count its lines failed, as users' scripts would have. It is now left out while it is the only one, and so cannot be revoked.
 
-`token rotate` first revoked only the token that it found in the file, so a lost one stayed valid. An independent tester found that. The directory's tokens now have a label, by which it finds them.
+`token rotate` first revoked only the token that it found in the file, so a lost one stayed valid. An independent review found that. The directory's tokens now have a label, by which it finds them.
 
 ## What remains
 

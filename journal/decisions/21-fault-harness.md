@@ -1,7 +1,7 @@
 # The fault harness
 
 The simulator leaves out sockets, TLS, HTTP, the client and the log's files. The harness checks what a customer would see of those
-too. It was written from the documents, by someone who wrote none of the runtime.
+too. It was written from the documents, independently of the runtime's code.
 
 ## Decisions
 

@@ -2,7 +2,7 @@
 
 Outside testing of 6868646 found lost data and wrong answers where the [fault harness](21-fault-harness.md) had never gone: removing nodes,
 and adding, retiring and losing places. The harness now does all of that under load and together with its other faults. It also sends SIGTERM,
-and fills and hangs disks. It was extended by someone who wrote none of the fixes.
+and fills and hangs disks. It was extended independently of the fixes.
 
 All figures are from a 32-core machine that others were using too, at load averages of 80 to 200.
 

@@ -62,9 +62,9 @@ place has a queue for each role, and the verdict says which place holds a launch
 ## Wrong guesses
 
 - I expected a rebuilt list of outcomes to be read like the old one. It is in another order, so a reader whose cursor was from before the loss saw some launches
-  twice. The fault harness and a reviewer both found that. Cursors now carry the era of their home.
+  twice. The fault harness and a review both found that. Cursors now carry the era of their home.
 - A test of broken links failed after the change, because a result now goes to the first place, and so one launch needed a third detour. The old code failed
-  that test on 2 of 12 other seeds, so I took the test for wrong and gave its last launches longer. Two reviewers judged that looser, and they were right.
+  that test on 2 of 12 other seeds, so I took the test for wrong and gave its last launches longer. Two reviews judged that looser, and they were right.
   The original deadline is back, and detours are found sooner: a node now tests a link at the first retry instead of the second, and waits 0.6 s for the
   answer instead of 1 s. The longest launch on the test's seed fell from 6.0 s to 3.6 s. Starting at the first retry alone was not enough to pass.
   The effect on a cluster that is starved of CPU has not been measured.

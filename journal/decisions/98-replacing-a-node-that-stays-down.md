@@ -27,7 +27,7 @@ removed. The usual remedy is that its neighbours send it their map, but a replac
 Two seeds in a thousand lost an entry when operators were removing nodes as well. In each, one disk of a place had been rolled back, and an operator removed a second of its nodes as dead
 during an outage of over 10 s. That is two bad disks, as [66](66-removing-a-silent-node.md) says, and no replacement was involved. The simulator's earlier outages were too short to show it. In these runs
 its operators now presume a node dead only if it is the cluster's one bad disk. That is stricter than necessary: these runs hardly ever see such a node return, although the runs
-without replacements still do. The two seeds were not recorded, and a reviewer who undid the change found no failure in 2,200 seeds, so this diagnosis is unconfirmed.
+without replacements still do. The two seeds were not recorded, and a review that undid the change found no failure in 2,200 seeds, so this diagnosis is unconfirmed.
 
 ## What a review found
 

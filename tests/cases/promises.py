@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Bugs that a check of the promises under load has found, each reduced to a case, and two controls.
 
-Arguments name the cases to run. The controls, which hold today, test two of the brief's failures at scale.
+Arguments name the cases to run. The controls, which hold today, test two promises at scale.
 """
 
 import json

@@ -9,6 +9,7 @@
 //! - `route` decides where and when to try next.
 //! - `due_queue` does the same for hundreds of places at once, and lets several share a request.
 //! - `map_cache` keeps a copy of the cluster map up to date.
+//! - `launcher` reports as a launcher, so that a reader of results waits for it.
 //!
 //! The other modules implement the calls themselves.
 

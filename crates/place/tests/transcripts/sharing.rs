@@ -211,7 +211,7 @@ def main():
     }
 }
 
-/// This is an open bug, which the README lists among the known issues.
+/// This is an open bug, which is among the known issues.
 #[test]
 #[should_panic = "a write waits for the whole of the last try"]
 fn others_wait_only_briefly_for_a_step_that_they_have_overtaken_twice() {
@@ -385,7 +385,7 @@ fn an_owners_heavy_steps_that_end_together_are_recorded_one_at_a_time() {
     assert_eq!(world.summary(A).rows, 45_000);
 }
 
-/// This is an open bug, which the README lists among the known issues.
+/// This is an open bug, which is among the known issues.
 #[test]
 #[should_panic = "the other place does not wait"]
 fn an_owners_heavy_steps_at_two_places_of_a_node_are_recorded_one_at_a_time() {
@@ -396,7 +396,7 @@ fn an_owners_heavy_steps_at_two_places_of_a_node_are_recorded_one_at_a_time() {
     assert_eq!(world.summary(B).rows, 0, "the other place does not wait");
 }
 
-/// This is an open bug, which the README lists among the known issues.
+/// This is an open bug, which is among the known issues.
 #[test]
 #[should_panic = "all its letters are offered at once"]
 fn an_owners_letters_are_offered_a_few_at_a_time() {

@@ -771,7 +771,7 @@ fn a_cluster_of_one_that_cannot_reach_its_first_newcomer_serves_after_a_restart(
     );
 }
 
-// The tests from here on show the README's known issues, and are expected to fail.
+// The tests from here on show known issues, and are expected to fail.
 
 #[test]
 #[should_panic(expected = "the write was not confirmed")]
