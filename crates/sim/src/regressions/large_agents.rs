@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use waypoint_node::{Request, Response};
+use waypoint_node::{Lane, Request, Response};
 use waypoint_place::{Command, PlaceId};
 
-use super::{SECOND, cluster, launch_in, run};
-use crate::check::require;
+use super::{SECOND, cluster, launch_in, run, run_agent};
+use crate::check::{Checked, require};
 use crate::programs::{Source, release};
+use crate::sim::Sim;
 use crate::world::Stop;
 
 const HEAVY: &str = "\
@@ -58,14 +59,7 @@ fn require_quick_commits_beside(name: &'static str, text: &'static str, copies: 
     run(
         || cluster(3, 3),
         async |sim| {
-            for node in sim.nodes() {
-                let links =
-                    sim.nodes().into_iter().map(|to| ((node, to), Duration::from_millis(10)));
-                sim.world().network.distances.extend(links);
-                sim.world().stop(node, Stop::Killed)?;
-                sim.world().start(node)?;
-            }
-            sim.sleep(10 * SECOND).await;
+            set_apart(sim).await?;
             let code = release(Source { name, text }, 0);
             launch_in(sim, "batch", PlaceId(0), &code, "[]").await;
             sim.sleep(19 * SECOND).await;
@@ -84,4 +78,45 @@ fn require_quick_commits_beside(name: &'static str, text: &'static str, copies: 
             Ok(())
         },
     );
+}
+
+const CARRYING: &str = "\
+from waypoint import travel
+def main(place):
+    cargo = 'x' * 200_000
+    travel(f'depot-{place}')
+    return len(cargo)
+";
+
+/// Some of the destinations must fetch the program, and so see the offer twice.
+#[test]
+fn a_large_agent_waits_only_once_for_an_image_that_never_reaches_the_partner() {
+    for place in [3, 5, 7] {
+        run(
+            || cluster(10, 10),
+            async |sim| {
+                set_apart(sim).await?;
+                let replicas = sim.map().replicas(PlaceId(place)).to_vec();
+                let cuts = replicas[1..].iter().map(|to| (replicas[0], *to, Lane::Bulk));
+                sim.world().network.lasting_cuts.extend(cuts);
+                let (code, began) =
+                    (release(Source { name: "carrying", text: CARRYING }, 0), sim.now());
+                let outcome = run_agent(sim, PlaceId(0), &code, format!("[{place}]").leak()).await;
+                require!(outcome.result.as_deref() == Ok("200000"), "it gave {:?}", outcome.result);
+                require!(sim.now() < began + 8 * SECOND, "it took {:?}", sim.now() - began);
+                Ok(())
+            },
+        );
+    }
+}
+
+async fn set_apart(sim: &Sim) -> Checked {
+    for node in sim.nodes() {
+        let links = sim.nodes().into_iter().map(|to| ((node, to), Duration::from_millis(10)));
+        sim.world().network.distances.extend(links);
+        sim.world().stop(node, Stop::Killed)?;
+        sim.world().start(node)?;
+    }
+    sim.sleep(10 * SECOND).await;
+    Ok(())
 }
