@@ -132,6 +132,11 @@ def live(flags):
     )
 
 
+def idle_errands():
+    times = night(f"{SMALL} --rate 100 --errands 50")["errand_times"]
+    return "on an idle cluster p50 {p50_ms:.1f}, p99 {p99_ms:.1f} ms".format(**times)
+
+
 def large_tables():
     base = f"{SMALL} --total-rows 700000"
     summary = night(f"{SMALL} --total-rows {options.total_rows}")
@@ -170,7 +175,7 @@ MEASUREMENTS = {
     "money": lambda: speed(night("--visit money")),
     "money-live": lambda: live("--visit money"),
     "4k-live": lambda: live(SMALL),
-    "idle-live": lambda: live(f"{SMALL} --rate 100"),
+    "errands": idle_errands,
     "tables": large_tables,
     "postgres": lambda: speed(night(f"{SMALL} --postgres")),
 }
