@@ -58,7 +58,7 @@ impl Preloads {
 
     /// The code of the offers that are held back. The node must keep it, however long their images take.
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
-        let offers = self.0.iter().filter_map(|it| match &it.held {
+        let offers = self.images.iter().filter_map(|it| match &it.held {
             Some(Postponed::Offer(_, offer)) => Some(offer),
             _ => None,
         });
