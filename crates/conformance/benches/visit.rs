@@ -1,6 +1,6 @@
 //! What the steps of the night's agents cost the machine alone, on one core:
 //! `cargo bench --bench visit`, or for one case `cargo bench --bench visit -- records 4096`.
-//! The case `money` is a blob whose visits each value 200 rows, with no computing.
+//! The case `money` is a blob whose visits each value an aisle, with no computing.
 //!
 //! Many agents take turns, so that each finds its image out of the caches, as at a real node.
 
@@ -19,26 +19,30 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 const SIZES: [usize; 3] = [4 << 10, 128 << 10, 4 << 20];
 const CARGO_BYTES_IN_ALL: usize = 64 << 20;
 const STOPS: usize = 35;
+const AISLE_COUNT: u8 = 100;
 
-static AISLE: LazyLock<Arc<Rows>> = LazyLock::new(|| {
-    let (mut rows, mut random) = (Rows::default(), fastrand::Rng::with_seed(1));
-    for row in 0..200 {
-        let numbers = format!(
-            r#""qty":{},"rev":0,"price":{}.{:02}"#,
-            random.u16(..1000),
-            random.u16(..1000),
-            random.u8(..100)
-        );
+/// As in the night, they have 50 to 500 rows, and 195 on average.
+static AISLES: LazyLock<Vec<Arc<Rows>>> = LazyLock::new(|| {
+    let mut random = fastrand::Rng::with_seed(1);
+    let rows = |aisle| 50.0 * 10f64.powf((f64::from(aisle) + 0.5) / f64::from(AISLE_COUNT));
+    (0..AISLE_COUNT).map(|number| aisle(rows(number) as u32, &mut random)).collect()
+});
+
+fn aisle(count: u32, random: &mut fastrand::Rng) -> Arc<Rows> {
+    let mut rows = Rows::default();
+    for row in 0..count {
+        let (qty, cents) = (random.u16(..1000), random.u32(1..100_000));
+        let numbers = format!(r#""qty":{qty},"rev":0,"price":{}.{:02}"#, cents / 100, cents % 100);
         let date =
-            format!("202{}-{:02}-{:02}", random.u8(4..8), random.u8(1..=12), random.u8(1..=28));
-        let lot = String::from_iter((0..40).map(|_| random.alphanumeric()));
+            format!("202{}-{:02}-{:02}", random.u8(5..7), random.u8(1..=12), random.u8(1..=28));
+        let lot = String::from_iter((0..48).map(|_| random.alphanumeric()));
         rows.push(
-            &format!("a17/{row:05}"),
+            &format!("night-0000017/{row:03}"),
             &format!(r#"{{{numbers},"date":"{date}","lot":"{lot}"}}"#),
         );
     }
     Arc::new(rows)
-});
+}
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -53,6 +57,7 @@ struct Figures {
 
 fn main() -> Result<()> {
     let wanted: Vec<String> = std::env::args().skip(1).filter(|it| !it.starts_with('-')).collect();
+    let agents_max = waypoint_conformance::setting("WAYPOINT_BENCH_AGENTS", u64::MAX) as usize;
     println!("| cargo | first step, µs | visit: mean | median | p99.9 | last step | image bytes |");
     println!("|---|--:|--:|--:|--:|--:|--:|");
     for size in SIZES {
@@ -61,7 +66,7 @@ fn main() -> Result<()> {
                 let name = if shape == "money" { "revalue" } else { "reconcile" };
                 let agent = Sources::at(repository_path(&format!("examples/{name}.py")));
                 let program = Arc::new(Program::link(&build(&agent, Budget::default())?.modules)?);
-                let agents = CARGO_BYTES_IN_ALL / size;
+                let agents = (CARGO_BYTES_IN_ALL / size).min(agents_max);
                 let row = measure(&program, shape, size, agents)?.row(agents);
                 println!("| {shape} {size} | {row} |");
             }
@@ -120,8 +125,9 @@ fn step(mut machine: Machine) -> Result<Option<Bytes>> {
             Stop::Request(Request::Table { operation: TableOperation::Get { .. }, .. }) => {
                 Answer::Json(r#"{"qty":1234,"rev":56}"#.to_owned())
             }
-            Stop::Request(Request::Table { operation: TableOperation::Scan { .. }, .. }) => {
-                Answer::Rows(AISLE.clone())
+            Stop::Request(Request::Table { operation: TableOperation::Scan { prefix, .. }, .. }) => {
+                let number: usize = prefix.trim_start_matches("sku-").parse()?;
+                Answer::Rows(AISLES[number % AISLES.len()].clone())
             }
             Stop::Request(Request::Table { .. }) => Answer::Done,
             other => return Err(format!("the agent stopped with {other:?}").into()),

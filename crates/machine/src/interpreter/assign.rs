@@ -193,6 +193,7 @@ impl Machine {
         } else if text == "__class__" {
             return self.change_class(object, value);
         } else if text == "__dict__" && self.has_open_attributes(instance.class)? {
+            self.check_dict_may_change(instance.class, value)?;
             return self.change_dict(object, value);
         } else if self.heap.exception(object)?.is_some()
             && self.change_exception_field(object, name, value)?
@@ -271,6 +272,21 @@ impl Machine {
             return Err(unsupported("assigning a `__class__` with another layout"));
         }
         self.change_instance(object, |instance| instance.class = new)
+    }
+
+    /// A `__dict__` that one of CPython's C classes provides cannot be deleted, and a stream's cannot be replaced.
+    fn check_dict_may_change(&self, class: Value, attributes: Option<Value>) -> Result<()> {
+        if self.heap.class_attribute(class, "__fixed_dict__")?.is_some() {
+            return Err(raise(Type::AttributeError, "attribute '__dict__' is not writable"));
+        }
+        let slots = self.heap.class_attribute(class, "__c_slots__")?;
+        let slots = slots.and_then(|it| self.heap.items(it).ok()).unwrap_or_default();
+        let is_of_c_class = slots.contains(&const { Value::name("__dict__") })
+            || self.heap.builtin_ancestor(class)?.is_exception();
+        if is_of_c_class && attributes.is_none() {
+            return Err(type_error("cannot delete __dict__"));
+        }
+        Ok(())
     }
 
     /// `instance.__dict__ = attributes`. Deleting it leaves an empty one.

@@ -7,7 +7,7 @@ text_encoding IncrementalNewlineDecoder""".split()
 
 from _pyio import (DEFAULT_BUFFER_SIZE, BlockingIOError, BufferedIOBase, BufferedRandom, BufferedReader, BufferedRWPair,
                    BufferedWriter, BytesIO, IncrementalNewlineDecoder, IOBase, RawIOBase, TextIOBase, TextIOWrapper,
-                   UnsupportedOperation, text_encoding)
+                   UnsupportedOperation, _parts_of_state, _position_in_state, _restore_attributes, text_encoding)
 
 open = _import("builtins").open
 open_code, FileIO = map(_stub_getattr("io"), ("open_code", "FileIO"))
@@ -41,8 +41,12 @@ class StringIO(TextIOBase):
         return self._open_text__(), self._newline__, self._position__, self.__dict__.copy() or None
 
     def __setstate__(self, state):
-        self._text__, self._newline__, self._position__ = state[:3]
-        self.__dict__.update(state[3] or {})
+        self._open_text__()
+        text, newline, position, attributes = _parts_of_state(state, 4)
+        StringIO.__init__(self, text, newline)
+        self._text__ = _plain(text or "")
+        self._position__ = _position_in_state(position)
+        _restore_attributes(self, attributes)
 
     def _open_text__(self):
         if self._is_closed__:

@@ -87,7 +87,11 @@ class _Quick:
     def __str__(self, eng=False, context=None):
         return _general["__str__"](self, eng, context)
 
-    def __format__(self, spec, /):
+    def __format__(self, spec, overrides=None, /):
+        if isinstance(overrides, dict):
+            _unsupported("a second argument to `Decimal.__format__`")
+        if overrides is not None:
+            raise TypeError("optional argument must be a dict")
         return _general["__format__"](self, spec)
 
     def __hash__(self):
@@ -314,16 +318,21 @@ def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, g
 
     @_replaces(Decimal)
     def __new__(general):
+        def unlimited(cls, value, context):
+            """This takes any exponent that CPython can read, for its caller then brings the number into range."""
+            if isinstance(value, (list, tuple)) and len(value) == 3 and isinstance(value[2], int) and not -2**63 <= value[2] < 2**63:
+                raise OverflowError("Python int too large to convert to C ssize_t")
+            return general(cls, value, context)
+
         def method(cls, value, context):
             if not isinstance(context := getcontext() if context is None else context, Context):
                 raise TypeError("optional argument must be a context")
-            self = general(cls, value, context)
+            self = unlimited(cls, value, context)
             if self._is_special__ or -2 * _EXPONENT_MAX < self._exp__ <= _EXPONENT_MAX + 1 - len(self._int__):
                 return self
             return context._raise_error(InvalidOperation)
 
-        # This takes any exponent, since it then brings the number into the context's range.
-        Decimal._unlimited__ = classmethod(general)
+        Decimal._unlimited__ = classmethod(unlimited)
         return method
 
     @_replaces(Decimal)
@@ -342,7 +351,7 @@ def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, g
             if name not in Context.__c_slots__ or name == "prec" and type(value) is int and 0 < value <= _EXPONENT_MAX:
                 return object.__setattr__(self, name, value)
             if name in ("prec", "Emin", "Emax", "capitals", "clamp") and isinstance(value, int) and abs(value) > _EXPONENT_MAX:
-                raise (ValueError if abs(value) < 2**63 else OverflowError)(f"{name} is out of range")
+                raise (ValueError if -2**63 <= value < 2**63 else OverflowError)(f"{name} is out of range")
             general(self, name, value)
             if name in ("flags", "traps"):
                 object.__setattr__(self, name, SignalDict({signal: bool(value[signal]) for signal in by_priority}))

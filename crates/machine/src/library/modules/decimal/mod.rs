@@ -71,7 +71,10 @@ pub const SHORTCUTS: Shortcuts = (
             _ => None,
         }),
         ("_Quick.__str__", to_str),
-        ("_Quick.__format__", format),
+        ("_Quick.__format__", |heap, args| {
+            require(args.get(2).is_none_or(|it| it.is_none()))?;
+            format(heap, args)
+        }),
         ("_Quick.__hash__", hash_method),
         ("_Quick.__int__", |heap, args| to_int(heap, *args.first()?, Rounding::Down)),
         ("_Quick.__float__", to_float),
