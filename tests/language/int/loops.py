@@ -52,3 +52,26 @@ for attempt in (
     except (LookupError, ZeroDivisionError) as error:
         print(type(error).__name__)
 print(weighted([0, 1, 389]))
+
+
+def scaled(start, turns):
+    kept = total = 0
+    for turn in range(turns):
+        start = start * 7 + 9223372036854775
+        kept = turn * 3
+        total = kept + 4
+        total = (total * 5 if turn % 3 else total * -11) + 1 + 0 + 2
+        total = (kept := total * 2) + 1
+    return start, kept, total
+
+
+def divided(number):
+    total = 0
+    for _ in range(40):
+        total = (total * 31 + 7) % 1000003 + number % 97 + number // 10 % 2 + number % 9223372036854775807 // 4611686018427387905
+        number = number // 3 * -1 + number // 1 % 1
+    return total, number
+
+
+for start in 0, -1, 1317624576693539400, -(2**63), 2**63 - 1:
+    print([scaled(start, turns) for turns in (2, 5, 9)], divided(start))

@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 
 use super::container::item;
 use super::dash::WINDOW_SLOTS;
+use super::divisor::Divisor;
 use super::registers::{Instruction, IntOp, Jump, Position, Slot};
 use super::require;
 use crate::bytecode::{BinaryOp, Comparison};
@@ -47,8 +48,10 @@ enum Step {
     Multiply(Slot, Slot),
     Binary(Slot, BinaryOp, Slot),
     AddConstant(Slot, i64),
-    MultiplyConstant(Slot, i64),
-    ModuloConstant(Slot, i64),
+    /// Multiplies by one constant, and then adds another.
+    Scale(Slot, i64, i64),
+    Quotient(Slot, Divisor),
+    Remainder(Slot, Divisor),
     WithConstant(Slot, IntOp, i64),
     BinaryConstant(Slot, BinaryOp, i64),
     Next(Slot),
@@ -82,6 +85,16 @@ impl IntegerLoop {
         for (at, &(left, step)) in (head as u32..).zip(&translated) {
             require(at == head as u32 || !matches!(step, Step::Next(_)))?;
             held = held.filter(|_| !is_target(at));
+            // A sum joins the product before it, if it pops or overwrites that.
+            if let (Some(Step::Scale(product, _, addend @ 0)), Step::AddConstant(to, number)) =
+                (steps.last_mut(), step)
+                && [held, left] == [Some(*product); 2]
+                && (to == *product || u32::from(*product) >= positions[at as usize + 1].top)
+            {
+                (*product, *addend, held) = (to, number, Some(to));
+                used.push(to);
+                continue;
+            }
             steps.extend(left.filter(|_| left != held).map(Step::Read).into_iter().chain([step]));
             origins.resize(steps.len(), at);
             let [result, right] = step.slots();
@@ -141,12 +154,9 @@ impl IntegerLoop {
             counter = Counter { next: state.position, stop, stride };
         }
         self.operands.iter().for_each(|it| slots[usize::from(*it)] = Value::int(0));
-        let mut turn = Turn { heap, slots, counter, credit: *credit, at: 0, accumulator: 0 };
-        while let Some(step) = self.steps.get(turn.at)
-            && turn.step(step).is_some()
-        {}
-        let Turn { counter, at, .. } = turn;
-        *credit = turn.credit;
+        let mut progress = Progress { heap, steps: &self.steps, counter, credit: *credit };
+        let at = self.steps.len() - take_turns(slots, &mut progress);
+        (counter, *credit) = (progress.counter, progress.credit);
         if let Some(state) = iterator.and_then(|it| heap.young_iterator(it)) {
             state.position = counter.next;
         }
@@ -172,8 +182,13 @@ fn translate(routine: &Routine, instruction: Instruction) -> Option<(Option<Slot
         }
         I::Binary(to, op, a, b) => (Some(a), Step::Binary(to, op, b)),
         I::WithInt(to, IntOp::Add, a, b) => (Some(a), Step::AddConstant(to, b)),
-        I::WithInt(to, IntOp::Multiply, a, b) => (Some(a), Step::MultiplyConstant(to, b)),
-        I::WithInt(to, IntOp::Modulo, a, b) => (Some(a), Step::ModuloConstant(to, b)),
+        I::WithInt(to, IntOp::Multiply, a, b) => (Some(a), Step::Scale(to, b, 0)),
+        I::WithInt(to, IntOp::FloorDivide, a, b @ 2..) => {
+            (Some(a), Step::Quotient(to, Divisor::new(b)?))
+        }
+        I::WithInt(to, IntOp::Modulo, a, b @ 2..) => {
+            (Some(a), Step::Remainder(to, Divisor::new(b)?))
+        }
         I::WithInt(to, op, a, b) => (Some(a), Step::WithConstant(to, op, b)),
         I::BinaryConstant(to, op, a, b) => (Some(a), Step::BinaryConstant(to, op, constant(b)?)),
         I::Next(to, ..) => (None, Step::Next(to)),
@@ -203,7 +218,7 @@ impl Step {
             Write(to) | Constant(to, _) | Global(to, _) | Item(to, _) | Next(to) => {
                 [Some(to), None]
             }
-            AddConstant(to, _) | MultiplyConstant(to, _) | ModuloConstant(to, _) => {
+            AddConstant(to, _) | Scale(to, ..) | Quotient(to, _) | Remainder(to, _) => {
                 [Some(to), None]
             }
             WithConstant(to, ..) | BinaryConstant(to, ..) => [Some(to), None],
@@ -220,16 +235,35 @@ struct Counter {
     stride: i64,
 }
 
-struct Turn<'a> {
+/// What only some steps need, and can therefore stay in memory.
+struct Progress<'a> {
     heap: &'a Heap,
-    slots: &'a mut Slots,
+    steps: &'a [Step],
     counter: Counter,
     credit: i64,
-    at: usize,
-    accumulator: i64,
 }
 
-impl Turn<'_> {
+struct Turn<'a, 'b> {
+    slots: &'a mut Slots,
+    /// The steps after the one that is running.
+    later: std::slice::Iter<'b, Step>,
+    accumulator: i64,
+    progress: &'a mut Progress<'b>,
+}
+
+/// Returns how many steps of the last turn have not run.
+#[inline(never)]
+fn take_turns(slots: &mut Slots, progress: &mut Progress) -> usize {
+    let mut turn = Turn { slots, later: progress.steps.iter(), accumulator: 0, progress };
+    while let Some(step) = turn.later.next() {
+        if turn.step(step).is_none() {
+            return turn.later.len() + 1;
+        }
+    }
+    0
+}
+
+impl Turn<'_, '_> {
     #[inline(always)]
     fn step(&mut self, step: &Step) -> Option<()> {
         use Step::*;
@@ -238,16 +272,17 @@ impl Turn<'_> {
             Read(from) => (from, *self.slot(from)),
             Write(to) => (to, left),
             Constant(to, number) => (to, number),
-            Global(to, slot) => (to, self.heap.global_or_builtin(slot)?.as_int()?),
+            Global(to, slot) => (to, self.progress.heap.global_or_builtin(slot)?.as_int()?),
             Item(to, container) => {
-                (to, integer_item(self.heap, self.slots[usize::from(container)], left)?)
+                (to, integer_item(self.progress.heap, self.slots[usize::from(container)], left)?)
             }
             Add(to, right) => (to, left.checked_add(*self.slot(right))?),
             Multiply(to, right) => (to, left.checked_mul(*self.slot(right))?),
             Binary(to, op, right) => (to, small_binary(op, left, *self.slot(right))?.as_int()?),
             AddConstant(to, right) => (to, IntOp::Add.apply(left, right)?),
-            MultiplyConstant(to, right) => (to, IntOp::Multiply.apply(left, right)?),
-            ModuloConstant(to, right) => (to, IntOp::Modulo.apply(left, right)?),
+            Scale(to, factor, addend) => (to, left.checked_mul(factor)?.checked_add(addend)?),
+            Quotient(to, ref divisor) => (to, divisor.quotient(left)),
+            Remainder(to, ref divisor) => (to, divisor.remainder(left)),
             WithConstant(to, op, right) => (to, op.apply(left, right)?),
             BinaryConstant(to, op, right) => (to, small_binary(op, left, right)?.as_int()?),
             Next(to) => (to, self.count()?),
@@ -265,7 +300,6 @@ impl Turn<'_> {
             AgainAsItIs(to, skipped) => return self.again(to, skipped),
         };
         (*self.slot(to), self.accumulator) = (result, result);
-        self.at += 1;
         Some(())
     }
 
@@ -276,28 +310,29 @@ impl Turn<'_> {
 
     #[inline(always)]
     fn again(&mut self, to: Slot, skipped: i32) -> Option<()> {
-        require(self.credit >= 0)?;
+        require(self.progress.credit >= 0)?;
         *self.slot(to) = self.count()?;
-        (self.credit, self.at) = (self.credit + i64::from(skipped), 2);
+        self.progress.credit += i64::from(skipped);
+        self.later = self.progress.steps[2..].iter();
         Some(())
     }
 
     #[inline(always)]
     fn count(&mut self) -> Option<i64> {
-        let number = self.counter.next;
-        require(number < self.counter.stop)?;
-        self.counter.next += self.counter.stride;
-        self.credit -= 1;
+        let number = self.progress.counter.next;
+        require(number < self.progress.counter.stop)?;
+        self.progress.counter.next += self.progress.counter.stride;
+        self.progress.credit -= 1;
         Some(number)
     }
 
     #[inline(always)]
     fn jump_if(&mut self, is_taken: bool, Jump { to, skipped }: Jump) -> Option<()> {
         if is_taken {
-            require(self.credit >= 0 && to != OUTSIDE)?;
-            self.credit += i64::from(skipped);
+            require(self.progress.credit >= 0 && to != OUTSIDE)?;
+            self.progress.credit += i64::from(skipped);
+            self.later = self.progress.steps[to as usize..].iter();
         }
-        self.at = if is_taken { to as usize } else { self.at + 1 };
         Some(())
     }
 }

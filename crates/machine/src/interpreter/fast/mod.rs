@@ -17,6 +17,7 @@ mod bind;
 mod call;
 mod container;
 mod dash;
+mod divisor;
 mod integers;
 mod iterate;
 mod native;
