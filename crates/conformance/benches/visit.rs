@@ -76,6 +76,7 @@ fn main() -> Result<()> {
 }
 
 fn measure(program: &Arc<Program>, shape: &str, size: usize, agents: usize) -> Result<Figures> {
+    LazyLock::force(&AISLES);
     let mut figures = Figures::default();
     let mut images = Vec::new();
     for seed in 0..agents {
@@ -125,7 +126,10 @@ fn step(mut machine: Machine) -> Result<Option<Bytes>> {
             Stop::Request(Request::Table { operation: TableOperation::Get { .. }, .. }) => {
                 Answer::Json(r#"{"qty":1234,"rev":56}"#.to_owned())
             }
-            Stop::Request(Request::Table { operation: TableOperation::Scan { prefix, .. }, .. }) => {
+            Stop::Request(Request::Table {
+                operation: TableOperation::Scan { prefix, .. },
+                ..
+            }) => {
                 let number: usize = prefix.trim_start_matches("sku-").parse()?;
                 Answer::Rows(AISLES[number % AISLES.len()].clone())
             }

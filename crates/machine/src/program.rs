@@ -339,7 +339,7 @@ impl Program {
     /// The text of a frozen object that is a string constant, which no one module owns.
     pub(crate) fn interned_text(&self, id: Id) -> Option<&str> {
         let Object::Str { text, .. } = self.objects.get(id.index())? else { return None };
-        (self.interned.get(text) == Some(&Value::object(id))).then_some(text)
+        (self.interned.get(text.as_str()) == Some(&Value::object(id))).then_some(text)
     }
 
     fn add_object(&mut self, object: Object) -> Value {

@@ -210,7 +210,10 @@ impl Value {
         if length > SHORT_STR_BYTES_MAX {
             return None;
         }
-        let text = u128::from_le_bytes(bytes) & ((1 << (8 * length)) - 1);
+        // A mask is quicker to load than to compute.
+        const MASKS: [[u8; 16]; 2] = [[0xff; 16], [0; 16]];
+        let text = u128::from_le_bytes(bytes)
+            & u128::from_le_bytes(*MASKS.as_flattened()[16 - length..].first_chunk()?);
         let is_ascii = text & u128::from_le_bytes([0x80; 16]) == 0;
         is_ascii.then(|| Value::from_packed(text, length))
     }

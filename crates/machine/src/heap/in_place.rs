@@ -2,7 +2,7 @@
 //!
 //! [`Heap::allocate`] copies an object that has just been written in smaller parts, and the processor must wait for those.
 
-use super::{Dict, ENTRY_BYTES, Heap, Id, OBJECT_BYTES, Object, Region, VALUE_BYTES};
+use super::{Dict, ENTRY_BYTES, Heap, OBJECT_BYTES, Object, VALUE_BYTES};
 use crate::error::Result;
 use crate::value::Value;
 
@@ -10,7 +10,7 @@ impl Heap {
     /// Like `new_str`, if the caller knows that the text is ASCII.
     #[inline(always)]
     pub fn new_ascii(&mut self, text: &str) -> Result<Value> {
-        let make = || Object::Str { text: text.to_owned(), chars: text.len() };
+        let make = || Object::Str { text: text.into(), chars: text.len() };
         match Value::short_str(text) {
             Some(short) => Ok(short),
             None => self.make_in_place(OBJECT_BYTES + text.len(), make),
@@ -19,27 +19,24 @@ impl Heap {
 
     #[inline(always)]
     pub fn new_pair(&mut self, first: Value, second: Value) -> Result<Value> {
-        let make = || Object::Tuple([first.by_words(), second.by_words()].into());
+        let make = || Object::Tuple(smallvec::SmallVec::from_buf([first, second]));
         self.make_in_place(OBJECT_BYTES + 2 * VALUE_BYTES, make)
     }
 
-    /// A dict whose keys are known to be distinct.
+    /// A dict whose keys are known to be distinct strings.
     #[inline(always)]
-    pub fn new_record(&mut self, entries: Vec<(Value, Value)>) -> Result<Value> {
+    pub fn new_record(
+        &mut self,
+        entries: Vec<(Value, Value)>,
+        has_long_names: bool,
+    ) -> Result<Value> {
         let bytes = OBJECT_BYTES + entries.len() * ENTRY_BYTES;
-        self.make_in_place(bytes, || Object::Dict(Dict::from_entries(entries)))
+        self.make_in_place(bytes, || Object::Dict(Dict::of_names(entries, has_long_names)))
     }
 
     #[inline(always)]
     fn make_in_place(&mut self, size_bytes: usize, make: impl FnOnce() -> Object) -> Result<Value> {
         self.grow(size_bytes)?;
-        let id = self.free.pop().unwrap_or_else(|| {
-            self.young.resize_with(self.young.len() + 1, || Object::Free);
-            Id::new(Region::Young, self.young.len() - 1)
-        });
-        let slot = &mut self.young[id.index()];
-        std::mem::forget(std::mem::replace(slot, make()));
-        debug_assert_eq!(slot.size_bytes(), size_bytes);
-        Ok(Value::object(id))
+        Ok(self.store_with(make))
     }
 }

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
+use compact_str::CompactString;
 use num_bigint::BigInt;
 use num_traits::ToPrimitive;
 
@@ -15,7 +16,8 @@ const SHARED_BUFFER_BYTES_MIN: usize = 256;
 
 impl Object {
     /// For text that is too long for [`Value::short_str`].
-    pub fn long_str(text: String) -> Object {
+    pub fn long_str(text: impl Into<CompactString>) -> Object {
+        let text = text.into();
         let chars = if text.is_ascii() { text.len() } else { text.chars().count() };
         Object::Str { chars, text }
     }
@@ -27,7 +29,7 @@ impl Object {
         let is_sparse = |length: usize, capacity: usize| capacity > 2 * length + OBJECT_BYTES;
         match self {
             Object::Str { text, chars } if is_sparse(text.len(), text.capacity()) => {
-                Object::Str { text: text.as_str().to_owned(), chars }
+                Object::Str { text: text.as_str().into(), chars }
             }
             Object::Bytes(bytes) => Object::Bytes(match bytes.try_into_mut() {
                 Ok(own) if is_sparse(own.len(), own.capacity()) => Bytes::copy_from_slice(&own),
@@ -47,10 +49,10 @@ impl Object {
 
 impl Heap {
     #[inline]
-    pub fn new_str(&mut self, text: impl AsRef<str> + Into<String>) -> Result<Value> {
+    pub fn new_str(&mut self, text: impl AsRef<str> + Into<CompactString>) -> Result<Value> {
         match Value::short_str(text.as_ref()) {
             Some(short) => Ok(short),
-            None => self.allocate(Object::long_str(text.into())),
+            None => self.allocate(Object::long_str(text)),
         }
     }
 

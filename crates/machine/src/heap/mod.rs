@@ -62,6 +62,8 @@ const LARGE_BYTES: usize = 1 << 20;
 
 /// Enough for a short step.
 const YOUNG_OBJECTS_AT_FIRST: usize = 16;
+/// Slots are added in groups, small enough to stay in the processor's first cache until they are used.
+const NEW_SLOTS_MAX: usize = 64;
 
 /// The address of an object: its region in the top two bits, and its index there in the rest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -121,7 +123,7 @@ impl Id {
 pub struct Heap {
     program: Arc<Program>,
     young: Vec<Object>,
-    /// The slots of `young` that the collector has emptied, the lowest last.
+    /// The slots of `young` that are empty, the lowest last.
     free: Vec<Id>,
     restored: Restored,
     module_state: module_state::ModuleState,
@@ -343,13 +345,25 @@ impl Heap {
     /// Making the object in its slot spares a copy, which would stall the processor (see [`Value::by_words`]).
     #[inline(always)]
     fn store_with(&mut self, make: impl FnOnce() -> Object) -> Value {
-        let id = self.free.pop().unwrap_or_else(|| {
-            self.young.push(Object::Free);
-            Id::new(Region::Young, self.young.len() - 1)
-        });
+        let id = match self.free.pop() {
+            Some(id) => id,
+            None => self.add_free_slots(),
+        };
         // A free slot owns nothing, so there is no need to find out how to drop it.
-        std::mem::forget(std::mem::replace(&mut self.young[id.index()], make()));
+        let slot = &mut self.young[id.to_bits() as usize];
+        std::mem::forget(std::mem::replace(slot, make()));
         Value::object(id)
+    }
+
+    /// Returns the first of them, which is not listed as free.
+    #[cold]
+    #[inline(never)]
+    fn add_free_slots(&mut self) -> Id {
+        let first = self.young.len();
+        let end = first + first.clamp(YOUNG_OBJECTS_AT_FIRST, NEW_SLOTS_MAX);
+        self.young.resize_with(end, || Object::Free);
+        self.free.extend((first + 1..end).rev().map(|index| Id::new(Region::Young, index)));
+        Id::new(Region::Young, first)
     }
 
     /// Makes room for about so many more objects at once, which is cheaper than growing by steps.

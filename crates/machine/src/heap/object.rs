@@ -21,9 +21,9 @@ pub enum Object {
     Moved,
     /// Never one that fits 64 bits.
     BigInt(BigInt),
-    /// Never one that fits in a value.
+    /// Never one that fits in a value. One of up to 24 bytes, as most keys are, needs no allocation.
     Str {
-        text: String,
+        text: compact_str::CompactString,
         chars: usize,
     },
     /// A string that is the first `bytes` of a hidden `Str`, which may have grown since. It is what

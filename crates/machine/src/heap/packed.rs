@@ -54,7 +54,17 @@ impl Instance {
     #[inline(always)]
     pub fn packed(&self) -> Option<Packed> {
         let [head, low] = self.payload.spare_bits()?;
-        let kind = *Kind::ALL.get(usize::from(head as u8).wrapping_sub(1))?;
+        // This compiles to a subtraction, which a lookup in `Kind::ALL` does not.
+        let kind = match head as u8 {
+            1 => Kind::Decimal,
+            2 => Kind::NegativeDecimal,
+            3 => Kind::Date,
+            4 => Kind::Time,
+            5 => Kind::DateTime,
+            6 => Kind::TimeDelta,
+            7 => Kind::TimeZone,
+            _ => return None,
+        };
         Some(Packed { kind, small: (head >> 8) as i8, high: (head >> 24) as i32, low })
     }
 
@@ -70,6 +80,15 @@ impl Heap {
     pub fn packed(&self, value: Value) -> Option<(Packed, &Instance)> {
         let Object::Instance(instance) = self.peek(value)? else { return None };
         Some((instance.packed()?, instance))
+    }
+
+    /// One that refers to nothing, if that makes no collection due. The caller pays the fuel for its bytes.
+    #[inline(always)]
+    pub fn new_packed_freely(&mut self, class: Value, packed: Packed) -> Option<Value> {
+        let used_bytes = self.used_bytes + OBJECT_BYTES;
+        (used_bytes <= self.threshold_bytes).then_some(())?;
+        self.used_bytes = used_bytes;
+        Some(self.store_with(|| Object::Instance(Instance::of_packed(class, packed, Value::NONE))))
     }
 
     /// `None` if the budget does not cover it.

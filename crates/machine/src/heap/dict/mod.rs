@@ -89,6 +89,12 @@ impl Dict {
         Dict { entries, holes, has_complex_keys, extra: OnceLock::new() }
     }
 
+    /// The same if all the keys are strings.
+    #[inline(always)]
+    pub(super) fn of_names(entries: Vec<(Value, Value)>, has_long_names: bool) -> Dict {
+        Dict { entries, holes: 0, has_complex_keys: has_long_names, extra: OnceLock::new() }
+    }
+
     /// The position of the first entry that is not a hole, unless the table is slotted. This is what lets
     /// a table serve as a queue.
     #[inline]

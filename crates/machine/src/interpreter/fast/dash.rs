@@ -9,9 +9,10 @@ use super::operator::{compare, float_arithmetic, truth};
 use super::registers::{Instruction, Jump, NO_ENTRY, Position, Registers, Slot};
 use super::{FUEL_MARGIN, Sprint, bound, require};
 use crate::bytecode::{BinaryOp, Comparison};
-use crate::heap::{Heap, Object};
+use crate::heap::{BYTES_PER_FUEL, Heap, OBJECT_BYTES, Object};
 use crate::interpreter::common::{self, take_next};
 use crate::interpreter::stand_in::is_same_object;
+use crate::library::modules::decimal;
 use crate::library::number::small_binary;
 use crate::value::Value;
 
@@ -127,6 +128,18 @@ impl Context<'_> {
     fn binary(&mut self, at: usize, left: Value, right: Value) -> Option<Value> {
         let (left, right) = (bound(left)?, bound(right)?);
         self.pay(at, |heap, position| common::binary(heap, position.op, left, right))
+    }
+
+    /// The commonest case of [`Context::binary`], whose price is known beforehand. Two integers come here only
+    /// if their result overflows, and then it does here too.
+    #[inline(never)]
+    fn money(&mut self, op: BinaryOp, left: Value, right: Value) -> Option<Value> {
+        const FUEL: i64 = (decimal::SMALL_FUEL + OBJECT_BYTES / BYTES_PER_FUEL) as i64;
+        require(self.credit >= FUEL)?;
+        let (class, packed) = decimal::exact_result(self.heap, op, left, right)?;
+        let value = self.heap.new_packed_freely(class, packed)?;
+        self.credit -= FUEL;
+        Some(value)
     }
 
     #[inline(never)]
@@ -367,6 +380,9 @@ impl Dash<'_, '_> {
             return self.set(to, value);
         }
         if let Some(value) = float_arithmetic(op, left, right) {
+            return self.set(to, value);
+        }
+        if let Some(value) = self.context.money(op, left, right) {
             return self.set(to, value);
         }
         let value = self.context.binary(self.at, left, right)?;

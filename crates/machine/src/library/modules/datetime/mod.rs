@@ -225,7 +225,7 @@ fn date_time(heap: &Heap, args: &[Value]) -> Option<Moment> {
     read_as(heap, *args.first()?, Kind::DateTime)
 }
 
-#[inline]
+#[inline(always)]
 fn ordinal([year, month, day]: [i64; 3]) -> Option<i64> {
     let month = Month::try_from(u8::try_from(month).ok()?).ok()?;
     let date = Date::from_calendar_date(year.try_into().ok()?, month, day.try_into().ok()?).ok()?;

@@ -67,9 +67,17 @@ impl Rest<'_> {
 
     #[inline(always)]
     fn iso_date(&mut self) -> Option<i64> {
-        let (year, dash, month) = (self.digits(4)?, self.take(b'-'), self.digits(2)?);
-        require(self.take(b'-') == dash)?;
-        ordinal([year, month, self.digits(2)?])
+        let (digits, rest) = match *self.0 {
+            [a, b, c, d, b'-', e, f, b'-', g, h, ref rest @ ..] => ([a, b, c, d, e, f, g, h], rest),
+            _ => (*self.0.first_chunk()?, &self.0[8..]),
+        };
+        // All eight are checked at once, and then added up in pairs.
+        let each = |byte: u8| u64::from_le_bytes([byte; 8]);
+        let digits = u64::from_le_bytes(digits) ^ each(b'0');
+        require((digits | digits.wrapping_add(each(6))) & each(0xf0) == 0)?;
+        let [century, _, year, _, month, _, day, _] = (digits * 10 + (digits >> 8)).to_le_bytes();
+        self.0 = rest;
+        ordinal([i64::from(century) * 100 + i64::from(year), month.into(), day.into()])
     }
 
     fn iso_time(&mut self) -> Option<i64> {

@@ -19,6 +19,7 @@ use self::Operation::*;
 use self::arithmetic::{Coefficient, DIGITS_MAX, Finite, Loss, Precision, Rounding};
 pub use self::context::Context;
 pub use self::keys::{hash, key};
+pub use self::money::exact_result;
 use crate::bytecode::BinaryOp;
 use crate::error::Result;
 use crate::heap::{Heap, Kind, Object, Packed};
@@ -127,7 +128,7 @@ const EXPONENT_MAX: i64 = 999_999_999_000_000_000;
 /// Only so many of the first attributes are searched.
 const ATTRIBUTES_MAX: usize = 16;
 const FACTORS_MAX: u8 = 12;
-const SMALL_FUEL: usize = 5;
+pub const SMALL_FUEL: usize = 5;
 /// The price of an operation on large coefficients, before their digits are counted.
 const LARGE_FUEL: usize = 200;
 const FUEL_PER_LARGE_DIGIT: usize = 2;
@@ -205,6 +206,14 @@ pub fn attribute(packed: Packed, name: &[u8]) -> Option<Value> {
 
 pub fn digits(packed: Packed) -> String {
     Finite::of_packed(packed).coefficient.to_string()
+}
+
+/// The `Decimal` that has these digits, so many of them after its point.
+#[inline(always)]
+pub fn with_places(heap: &mut Heap, is_negative: bool, digits: u64, places: i8) -> Option<Value> {
+    let number =
+        Finite { is_negative, coefficient: u128::from(digits), exponent: (-places).into() };
+    heap.new_packed(heap.known(Known::Decimal)?, number.packed()?, Value::NONE)
 }
 
 /// The `Decimal` for a JSON number.

@@ -7,37 +7,33 @@ use crate::value::Value;
 
 /// A signed coefficient, and an exponent. It declines a negative zero.
 #[inline(always)]
-fn read(heap: &Heap, value: Value, class: Value) -> Option<(i64, i8)> {
+fn read(heap: &Heap, value: Value, class: &Value) -> Option<(i64, i8)> {
     if let Some(int) = value.as_int() {
         return Some((int, 0));
     }
     let (Packed { kind, small, high, low }, instance) = heap.packed(value)?;
-    let magnitude = i64::try_from(low).ok().filter(|_| high == 0 && instance.class == class)?;
+    let magnitude = low as i64;
+    require(high == 0 && instance.class == *class)?;
     match kind {
-        Kind::Decimal => Some((magnitude, small)),
-        Kind::NegativeDecimal if magnitude != 0 => Some((-magnitude, small)),
+        Kind::Decimal if magnitude >= 0 => Some((magnitude, small)),
+        Kind::NegativeDecimal if magnitude > 0 => Some((-magnitude, small)),
         _ => None,
     }
 }
 
 /// The class of the result, and its numbers.
 #[inline(always)]
-pub(super) fn exact_result(
+pub fn exact_result(
     heap: &Heap,
     op: BinaryOp,
     left: Value,
     right: Value,
 ) -> Option<(Value, Packed)> {
     let context = heap.decimal_context.value.as_ref()?;
-    let (one, other) = (read(heap, left, context.class)?, read(heap, right, context.class)?);
-    let least = one.1.min(other.1);
-    let padded = |(coefficient, exponent): (i64, i8)| match exponent.abs_diff(least) {
-        0 => Some(coefficient),
-        places => coefficient.checked_mul(10i64.checked_pow(places.into())?),
-    };
+    let (one, other) = (read(heap, left, &context.class)?, read(heap, right, &context.class)?);
     let (coefficient, small) = match op {
-        BinaryOp::Add => (padded(one)?.checked_add(padded(other)?)?, least),
-        BinaryOp::Subtract => (padded(one)?.checked_sub(padded(other)?)?, least),
+        BinaryOp::Add => sum(one, other)?,
+        BinaryOp::Subtract => sum(one, (other.0.checked_neg()?, other.1))?,
         BinaryOp::Multiply => (one.0.checked_mul(other.0)?, one.1.checked_add(other.1)?),
         _ => return None,
     };
@@ -46,4 +42,14 @@ pub(super) fn exact_result(
     require(low != 0 && low < context.exact_below)?;
     let kind = if coefficient < 0 { Kind::NegativeDecimal } else { Kind::Decimal };
     Some((context.class, Packed { kind, small, high: 0, low }))
+}
+
+#[inline(always)]
+fn sum(one: (i64, i8), other: (i64, i8)) -> Option<(i64, i8)> {
+    if one.1 == other.1 {
+        return Some((one.0.checked_add(other.0)?, one.1));
+    }
+    let (finer, coarser) = if one.1 < other.1 { (one, other) } else { (other, one) };
+    let padded = coarser.0.checked_mul(10i64.checked_pow(coarser.1.abs_diff(finer.1).into())?)?;
+    Some((finer.0.checked_add(padded)?, finer.1))
 }

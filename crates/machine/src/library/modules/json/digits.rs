@@ -5,7 +5,7 @@
 //! rest are objects that hold their text. Every operation sees only the float, so its result has
 //! no digits of its own, and `json.dumps` writes what CPython does.
 
-use super::scan::{Number, Scanner};
+use super::scan::{Number, Scanner, SmallNumber};
 use crate::error::{Result, fault};
 use crate::heap::{Heap, Object};
 use crate::library::number::float_repr;
@@ -22,6 +22,27 @@ pub fn read(heap: &mut Heap, text: &str) -> Result<Value> {
         }
         None => Ok(Value::float(number)),
     }
+}
+
+/// The same without its text, if it is surely a `repr` and zeros. Both operands of the division are exact, so
+/// the quotient is rounded only once.
+#[inline]
+pub fn read_small(
+    SmallNumber { is_negative, digits, places, length }: SmallNumber,
+) -> Option<Value> {
+    let magnitude = digits as i64 as f64 / 10i64.pow(places as u32) as f64;
+    let (mut rest, mut zeros) = (digits, 0);
+    while zeros + 1 < places && rest.is_multiple_of(10) {
+        (rest, zeros) = (rest / 10, zeros + 1);
+    }
+    let number = if is_negative { -magnitude } else { magnitude };
+    is_surely_repr(number, length).then_some(Value::padded_float(number, zeros as u8))
+}
+
+/// So few digits always survive, and `repr` uses no exponent at this size.
+#[inline]
+fn is_surely_repr(number: f64, length: usize) -> bool {
+    length <= f64::DIGITS as usize + 1 && number.abs() >= 1e-4
 }
 
 /// The text from which a finite float was read, or else its `repr`.
@@ -52,8 +73,30 @@ fn padding_of(number: f64, text: &str) -> Option<u8> {
     }
     let trimmed = text.trim_end_matches('0');
     let length = trimmed.len() + usize::from(trimmed.ends_with('.'));
-    // So few digits always survive, and `repr` uses no exponent at this size.
-    let is_short = length <= f64::DIGITS as usize + 1 && number.abs() >= 1e-4;
-    let is_repr = is_short || float_repr(number) == text[..length];
+    let is_repr = is_surely_repr(number, length) || float_repr(number) == text[..length];
     u8::try_from(text.len() - length).ok().filter(|_| is_repr)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_number_is_read_as_its_text_would_be() {
+        let (mut heap, mut quick) = (Heap::new(Default::default(), 0), 0);
+        let wholes = ["0", "-0", "00", "01", "7", "-19", "100", "123456789012", "900719925474099"];
+        let fractions = (0..2000).flat_map(|it| [1, 3, 5, 13].map(|width| format!("{it:0width$}")));
+        for fraction in fractions {
+            for text in wholes.map(|whole| format!("{whole}.{fraction},")) {
+                let mut scanner = Scanner::new(&text, 0, true);
+                let Some(value) = scanner.small_number_ahead().and_then(read_small) else {
+                    continue;
+                };
+                let Ok((Number::Float, number)) = scanner.number() else { panic!("{text}") };
+                assert_eq!(read(&mut heap, number).ok(), Some(value), "{text}");
+                quick += 1;
+            }
+        }
+        assert!(quick > 30_000, "{quick}");
+    }
 }

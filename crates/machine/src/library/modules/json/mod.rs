@@ -161,10 +161,10 @@ fn check_nesting(depth: usize) -> Result<()> {
 #[inline]
 fn verbatim_length(bytes: &[u8], ascii_only: bool) -> usize {
     let mut plain = 0;
-    for word in bytes.as_chunks().0 {
-        let count = plain_bytes(u64::from_le_bytes(*word));
+    for chunk in bytes.as_chunks().0 {
+        let count = plain_bytes(chunk);
         plain += count;
-        if count < word.len() {
+        if count < chunk.len() {
             break;
         }
     }
@@ -174,13 +174,13 @@ fn verbatim_length(bytes: &[u8], ascii_only: bool) -> usize {
     special.map_or(bytes.len(), |offset| plain + offset)
 }
 
-/// How many of eight bytes come before the first that is a quote, a backslash, or not printable ASCII.
+/// How many of these come before the first that is a quote, a backslash, or not printable ASCII.
 #[inline(always)]
-fn plain_bytes(word: u64) -> usize {
-    let each = |byte: u8| u64::from_le_bytes([byte; 8]);
-    // Among ASCII bytes, each term first sets a high bit at the first byte of its sort.
-    let below = |word: u64, bound: u8| word.wrapping_sub(each(bound));
-    let (quote, backslash) = (below(word ^ each(b'"'), 1), below(word ^ each(b'\\'), 1));
-    let (control, delete) = (below(word, b' '), word.wrapping_add(each(1)));
-    ((word | quote | backslash | control | delete) & each(0x80)).trailing_zeros() as usize / 8
+fn plain_bytes(chunk: &[u8; 16]) -> usize {
+    use wide::{CmpEq, CmpLt, i8x16};
+    let (bytes, each) = (bytemuck::cast::<_, i8x16>(*chunk), |byte: u8| i8x16::splat(byte as i8));
+    // A byte that is not ASCII is negative.
+    let unprintable = bytes.cmp_lt(each(b' ')) | bytes.cmp_eq(each(0x7f));
+    let special = unprintable | bytes.cmp_eq(each(b'"')) | bytes.cmp_eq(each(b'\\'));
+    (special.move_mask() as u16).trailing_zeros() as usize
 }

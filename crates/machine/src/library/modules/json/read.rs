@@ -46,7 +46,7 @@ pub struct Reader<'h, 't> {
     long_keys: HashMap<Cow<'t, str>, Value>,
     /// The keys of the last object that had no key twice.
     pub(super) distinct_keys: SmallVec<[Value; 8]>,
-    fractions: Fractions,
+    pub(super) fractions: Fractions,
     /// For a program with hooks, a list to fill instead of building containers: a step's name and
     /// its operand in turn, in the order in which values are completed.
     steps: Option<Value>,
@@ -72,6 +72,13 @@ impl<'h, 't> Reader<'h, 't> {
     pub fn listing_steps(heap: &'h mut Heap, scanner: Scanner<'t>) -> Result<Reader<'h, 't>> {
         let steps = Some(heap.new_list(Vec::new())?);
         Ok(Reader { steps, ..Reader::building(heap, scanner) })
+    }
+
+    /// Forgets a value that was begun.
+    pub(super) fn restart(&mut self, scanner: Scanner<'t>) {
+        self.scanner = scanner;
+        self.open.clear();
+        self.waiting.clear();
     }
 
     pub fn steps(&self) -> Option<Value> {

@@ -3,11 +3,13 @@
 //! Neighbouring rows nearly always have the same fields. So a row is first read as if it were like the last one,
 //! which takes one comparison for each field's name.
 
-use super::read::{FUEL_PER_VALUE, Reader};
-use super::scan::{Scanned, Scanner};
-use super::verbatim_length;
+use super::read::{FUEL_PER_VALUE, Fractions, Reader};
+use super::scan::{Scanned, Scanner, SmallNumber};
+use super::{digits, verbatim_length};
 use crate::agent::Rows;
 use crate::error::{Result, fault};
+use crate::library::modules::decimal;
+use crate::library::shortcut::require;
 use crate::value::Value;
 
 const ROW_BYTES_PER_FUEL: usize = 8;
@@ -44,25 +46,25 @@ impl<'t> Reader<'_, 't> {
         self.heap.charge(rows.text().len() / ROW_BYTES_PER_FUEL)?;
         self.heap.expect_objects(OBJECTS_PER_ROW * rows.len())?;
         let (mut pairs, mut fields, mut misses) = (Vec::with_capacity(rows.len()), Vec::new(), 0);
-        let is_ascii = rows.text().is_ascii();
+        let (is_ascii, mut has_long_names) = (rows.text().is_ascii(), false);
         for at in 0..rows.len() {
             let (key, json) = rows.get(at).ok_or_else(|| fault("a scan's rows are damaged"))?;
             let key = if is_ascii { self.heap.new_ascii(key)? } else { self.heap.new_str(key)? };
             // Only an object or an array surely ends with its row. The text after it lets more strings be read whole.
-            self.scanner = match json.as_bytes().first() {
+            let scanner = match json.as_bytes().first() {
                 Some(b'{' | b'[') => Scanner::new(rows.text(), rows.start_of_json(at), true),
                 _ => Scanner::new(json.trim_ascii_start(), 0, true),
             };
-            let start = self.scanner.position;
-            let value = match self.read_like(&fields)? {
+            let value = match self.read_like(scanner, &fields, has_long_names) {
                 Some(value) => value,
                 None => {
-                    self.scanner.position = start;
+                    self.restart(scanner);
                     let value = self.read_paid_value()?;
                     // Rows that keep differing are not read twice.
                     let is_promising = misses <= at / 4 && at + 2 < rows.len();
                     misses += usize::from(!fields.is_empty() || is_promising);
                     fields = if is_promising { self.last_fields()? } else { Vec::new() };
+                    has_long_names = fields.iter().any(|it| !it.key.is_short_str());
                     value
                 }
             };
@@ -86,39 +88,70 @@ impl<'t> Reader<'_, 't> {
         Ok(fields)
     }
 
-    /// Reads an object that has just these fields. Otherwise it may stop anywhere.
-    #[inline(always)]
-    fn read_like(&mut self, fields: &[Field]) -> Scanned<Option<Value>> {
+    /// Reads an object that has just these fields. It also declines at an error, which the general reader then meets.
+    #[inline(never)]
+    fn read_like(
+        &mut self,
+        mut scanner: Scanner<'t>,
+        fields: &[Field],
+        has_long_names: bool,
+    ) -> Option<Value> {
         let mut entries = Vec::with_capacity(fields.len());
         for field in fields {
-            if !field.begins(self.scanner.rest()) {
-                return Ok(None);
+            require(field.begins(scanner.rest()))?;
+            scanner.position += field.label.len();
+            entries.push((field.key, self.read_field(&mut scanner)?));
+        }
+        require(!fields.is_empty() && scanner.peek()? == b'}')?;
+        self.heap.pay(FUEL_PER_VALUE * (1 + fields.len()))?;
+        self.heap.new_record(entries, has_long_names).ok()
+    }
+
+    /// The scanner is not the reader's own, so that it can stay in registers.
+    #[inline(always)]
+    fn read_field(&mut self, scanner: &mut Scanner<'t>) -> Option<Value> {
+        if scanner.peek()? == b'"' {
+            if let Some(short) = scanner.short_string() {
+                return Some(short);
+            } else if let Some(text) = scanner.plain_string() {
+                return self.heap.new_ascii(text).ok();
             }
-            self.scanner.position += field.label.len();
-            entries.push((field.key, self.read_field()?.by_words()));
+        } else if let Some(number) = scanner.small_number_ahead()
+            && let Some(value) = self.small_number(number)
+        {
+            scanner.position += number.length;
+            return Some(value);
         }
-        if fields.is_empty() || !self.scanner.take("}") {
-            return Ok(None);
-        }
-        self.heap.charge(FUEL_PER_VALUE * (1 + fields.len()))?;
-        Ok(Some(self.heap.new_record(entries)?))
+        self.scanner = *scanner;
+        let value = self.read_other_field();
+        scanner.position = self.scanner.position;
+        value
     }
 
     #[inline(always)]
-    fn read_field(&mut self) -> Scanned<Value> {
-        if self.scanner.peek() == Some(b'"') {
-            if let Some(short) = self.scanner.short_string() {
-                return Ok(short);
-            } else if let Some(text) = self.scanner.plain_string() {
-                return Ok(self.heap.new_ascii(text)?);
+    fn small_number(&mut self, number: SmallNumber) -> Option<Value> {
+        match self.fractions {
+            _ if number.places == 0 => Some(number.as_int()),
+            Fractions::Float => digits::read_small(number),
+            Fractions::Decimal => {
+                self.heap.pay(1)?;
+                decimal::with_places(
+                    self.heap,
+                    number.is_negative,
+                    number.digits,
+                    number.places as i8,
+                )
             }
-        } else if let Some(small) = self.scanner.small_int() {
-            return Ok(small);
-        } else if let Some(b'-' | b'0'..=b'9') = self.scanner.peek() {
-            let (kind, text) = self.scanner.number()?;
-            return Ok(self.number(kind, text)?);
+        }
+    }
+
+    #[inline(never)]
+    fn read_other_field(&mut self) -> Option<Value> {
+        if let b'-' | b'0'..=b'9' = self.scanner.peek()? {
+            let (kind, text) = self.scanner.number().ok()?;
+            return self.number(kind, text).ok();
         }
         self.scanner.skip_space();
-        self.read_paid_value()
+        self.read_paid_value().ok()
     }
 }

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use super::{plain_bytes, verbatim_length};
 use crate::error::{Interrupt, unsupported};
+use crate::library::shortcut::require;
 use crate::value::Value;
 
 pub enum Problem {
@@ -32,6 +33,24 @@ pub enum Number {
     Constant,
 }
 
+#[derive(Clone, Copy)]
+pub struct SmallNumber {
+    pub is_negative: bool,
+    /// All its digits as one integer, and how many of them follow the point.
+    pub digits: u64,
+    pub places: usize,
+    /// Of its text.
+    pub length: usize,
+}
+
+impl SmallNumber {
+    #[inline(always)]
+    pub fn as_int(self) -> Value {
+        Value::int(if self.is_negative { -(self.digits as i64) } else { self.digits as i64 })
+    }
+}
+
+#[derive(Clone, Copy)]
 pub struct Scanner<'t> {
     text: &'t str,
     /// In bytes, and always between two characters.
@@ -83,12 +102,9 @@ impl<'t> Scanner<'t> {
     #[inline(always)]
     pub fn short_string(&mut self) -> Option<Value> {
         let &[b'"', ref bytes @ ..] = self.rest().first_chunk::<17>()? else { return None };
-        let (words, _) = bytes.as_chunks();
-        let length = match plain_bytes(u64::from_le_bytes(words[0])) {
-            8 => 8 + plain_bytes(u64::from_le_bytes(words[1])),
-            length => length,
-        };
-        let value = Value::short_ascii(*bytes, length).filter(|_| bytes[length] == b'"')?;
+        let length = plain_bytes(bytes);
+        require(*bytes.get(length)? == b'"')?;
+        let value = Value::short_ascii(*bytes, length)?;
         self.position += length + 2;
         Some(value)
     }
@@ -96,33 +112,52 @@ impl<'t> Scanner<'t> {
     /// Passes the string whose opening quote is next, if it is plain ASCII and not too near the end.
     #[inline(always)]
     pub fn plain_string(&mut self) -> Option<&'t str> {
-        let (start, (words, _)) = (self.position + 1, self.rest().get(1..)?.as_chunks());
-        let counts = words.iter().map(|word| plain_bytes(u64::from_le_bytes(*word)));
-        let (whole, more) = counts.enumerate().find(|(_, count)| *count < 8)?;
-        let end =
-            Some(start + 8 * whole + more).filter(|end| self.text.as_bytes()[*end] == b'"')?;
-        self.position = end + 1;
-        Some(&self.text[start..end])
+        let (start, bytes) = (self.position + 1, self.text.as_bytes());
+        let mut end = start;
+        loop {
+            let chunk = bytes.get(end..)?.first_chunk()?;
+            let count = plain_bytes(chunk);
+            if let Some(&special) = chunk.get(count) {
+                require(special == b'"')?;
+                self.position = end + count + 1;
+                return self.text.get(start..end + count);
+            }
+            end += chunk.len();
+        }
     }
 
     /// Passes an integer that surely fits 64 bits.
     #[inline(always)]
     pub fn small_int(&mut self) -> Option<Value> {
-        let (rest, mut number) = (self.rest(), 0);
+        let number = self.small_number_ahead().filter(|it| it.places == 0)?;
+        self.position += number.length;
+        Some(number.as_int())
+    }
+
+    /// The number that is next, if it has few digits and no exponent, and ends an item.
+    #[inline(always)]
+    pub fn small_number_ahead(&self) -> Option<SmallNumber> {
+        let rest = self.rest();
         let first = usize::from(*rest.first()? == b'-');
-        for at in first..i64::MAX.ilog10() as usize {
-            match *rest.get(at)? {
-                digit @ b'0'..=b'9' if at == first || number > 0 => {
-                    number = number * 10 + i64::from(digit - b'0');
-                }
-                b',' | b'}' | b']' if at > first => {
-                    self.position += at;
-                    return Some(Value::int(if first == 1 { -number } else { number }));
-                }
-                _ => break,
+        let (mut digits, mut at) = (0u64, first);
+        let mut count_digits = |at: &mut usize| {
+            let start = *at;
+            while let digit @ 0..10 = rest.get(*at)?.wrapping_sub(b'0') {
+                digits = digits.wrapping_mul(10).wrapping_add(digit.into());
+                *at += 1;
             }
+            Some(*at - start).filter(|count| *count > 0)
+        };
+        if count_digits(&mut at)? > 1 && rest[first] == b'0' {
+            return None;
         }
-        None
+        let mut places = 0;
+        if rest[at] == b'.' {
+            at += 1;
+            places = count_digits(&mut at)?;
+        }
+        let is_small = at < i64::MAX.ilog10() as usize && matches!(rest[at], b',' | b'}' | b']');
+        is_small.then_some(SmallNumber { is_negative: first == 1, digits, places, length: at })
     }
 
     /// The longest number that starts here.
