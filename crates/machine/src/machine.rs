@@ -84,6 +84,11 @@ impl Machine {
         }
     }
 
+    /// Leaves its caches to this thread, because it will next run on another. That only saves time.
+    pub fn leave_thread(&mut self) {
+        self.heap.leave_thread();
+    }
+
     pub fn take_output(&mut self) -> Vec<Output> {
         std::mem::take(&mut self.output)
     }

@@ -72,10 +72,7 @@ pub enum Access {
 
 impl Drop for ClassCache {
     fn drop(&mut self) {
-        self.forget();
-        if let Some(entries) = self.entries.take() {
-            _ = BEQUEST.try_with(|bequest| bequest.set(Some((entries, self.epoch, self.program))));
-        }
+        self.bequeath();
     }
 }
 
@@ -88,13 +85,26 @@ impl ClassCache {
             is_private: Cell::new(false),
             has_own_classes: false,
         };
-        if let Ok(Some((entries, epoch, earlier))) = BEQUEST.try_with(Cell::take) {
-            (cache.entries, cache.epoch) = (entries.into(), epoch);
-            if earlier != program.serial {
-                cache.begin_epoch();
+        cache.inherit();
+        cache
+    }
+
+    fn bequeath(&mut self) {
+        self.forget();
+        if let Some(entries) = self.entries.take() {
+            _ = BEQUEST.try_with(|bequest| bequest.set(Some((entries, self.epoch, self.program))));
+        }
+    }
+
+    fn inherit(&mut self) {
+        if self.entries.get().is_none()
+            && let Ok(Some((entries, epoch, earlier))) = BEQUEST.try_with(Cell::take)
+        {
+            (self.entries, self.epoch) = (entries.into(), epoch);
+            if earlier != self.program || self.has_own_classes {
+                self.begin_epoch();
             }
         }
-        cache
     }
 
     /// Call this when any class changes, and when an address may come to mean another object.
@@ -165,6 +175,15 @@ fn position(class: Id, name: Value) -> usize {
 }
 
 impl Heap {
+    /// For a step that will go on in another thread. Otherwise this thread's next step would begin with no cache.
+    pub fn leave_thread(&mut self) {
+        self.class_cache.bequeath();
+    }
+
+    pub fn join_thread(&mut self) {
+        self.class_cache.inherit();
+    }
+
     /// What a class, or the nearest of its bases that the program defined, has under this name.
     #[inline(always)]
     pub fn class_attribute(&self, class: Value, name: &str) -> Result<Option<Value>> {

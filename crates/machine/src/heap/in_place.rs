@@ -2,11 +2,42 @@
 //!
 //! [`Heap::allocate`] copies an object that has just been written in smaller parts, and the processor must wait for those.
 
-use super::{Dict, ENTRY_BYTES, Heap, OBJECT_BYTES, Object, VALUE_BYTES};
+use std::cell::Cell;
+
+use super::{Dict, ENTRY_BYTES, Heap, LARGE_BYTES, OBJECT_BYTES, Object, VALUE_BYTES};
 use crate::error::Result;
 use crate::value::Value;
 
+/// The allocator keeps smaller blocks for each thread itself.
+const SPARE_SLOTS_MIN: usize = 256;
+const EXPECTED_SLOTS_MAX: usize = LARGE_BYTES / OBJECT_BYTES;
+
+thread_local! {
+    /// The empty slots of an earlier heap. Unlike a new block, they are probably still in this core's cache.
+    static SPARE_SLOTS: Cell<Vec<Object>> = const { Cell::new(Vec::new()) };
+}
+
+impl Drop for Heap {
+    fn drop(&mut self) {
+        if (SPARE_SLOTS_MIN..=EXPECTED_SLOTS_MAX).contains(&self.young.capacity()) {
+            self.young.clear();
+            _ = SPARE_SLOTS.try_with(|spare| spare.set(std::mem::take(&mut self.young)));
+        }
+    }
+}
+
 impl Heap {
+    /// Makes room for about so many more objects at once, which is cheaper than growing by steps.
+    pub fn expect_objects(&mut self, count: usize) -> Result<()> {
+        self.reserve_scratch(count.saturating_mul(OBJECT_BYTES / 4))?;
+        if self.young.capacity() < SPARE_SLOTS_MIN && count >= SPARE_SLOTS_MIN {
+            let earlier = std::mem::replace(&mut self.young, SPARE_SLOTS.take());
+            self.young.extend(earlier);
+        }
+        self.young.reserve(count.saturating_sub(self.free.len()).min(EXPECTED_SLOTS_MAX));
+        Ok(())
+    }
+
     /// Like `new_str`, if the caller knows that the text is ASCII.
     #[inline(always)]
     pub fn new_ascii(&mut self, text: &str) -> Result<Value> {

@@ -366,13 +366,6 @@ impl Heap {
         Id::new(Region::Young, first)
     }
 
-    /// Makes room for about so many more objects at once, which is cheaper than growing by steps.
-    pub fn expect_objects(&mut self, count: usize) -> Result<()> {
-        self.reserve_scratch(count.saturating_mul(OBJECT_BYTES / 4))?;
-        self.young.reserve(count.saturating_sub(self.free.len()).min(LARGE_BYTES / OBJECT_BYTES));
-        Ok(())
-    }
-
     /// For after a class has been changed behind the back of the cache of its attributes.
     pub fn forget_classes(&mut self) {
         self.class_cache.forget();

@@ -91,6 +91,7 @@ type Flow = Option<Stop>;
 impl Machine {
     /// Runs until the machine needs its host.
     pub fn run(&mut self) -> Stop {
+        self.heap.join_thread();
         self.read_recursion_limit();
         let program = Arc::clone(self.heap.program());
         loop {

@@ -89,7 +89,8 @@ impl Run<'_> {
         if self.tier != Tier::Long && (bytes > PAUSED_BYTES_MAX || self.machine.fuel_left() == 0) {
             return Dropped::Unfinished;
         }
-        let Run { machine, effects, transaction, meters, .. } = self;
+        let Run { mut machine, effects, transaction, meters, .. } = self;
+        machine.leave_thread();
         let buffer = transaction.suspend();
         Dropped::Paused(Box::new(Paused { machine, effects, buffer, meters, pending, bytes }))
     }
