@@ -180,7 +180,7 @@ fn objects() -> Vec<Object> {
         Object::Moved,
         Object::BigInt(BigInt::from(i64::MAX) + 1),
         Object::BigInt(BigInt::from(i64::MIN) - 1),
-        Object::long_str("sixteen bytes, ü".into()),
+        Object::long_str("sixteen bytes, ü"),
         Object::Bytes(Bytes::new()),
         Object::ByteArray(crate::heap::ByteArray { bytes: b"ab"[..].into(), version: 3 }),
         Object::MemoryView(crate::heap::MemoryView {
