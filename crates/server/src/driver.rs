@@ -29,7 +29,7 @@ use crate::log::LogWriter;
 use crate::logging::{self, EventLog};
 use crate::pace::Pace;
 use crate::pool::{Pool, Threads};
-use crate::process;
+use crate::process::{self, WORKER_NICENESS};
 use crate::set_aside::set_aside;
 use crate::store::StoreThreads;
 use crate::transport::{Event, Transport};
@@ -39,18 +39,18 @@ use crate::usage::process_cpu_time;
 /// Bounds a round, so that a flood of inputs cannot delay the node's pings and acknowledgements.
 const INPUTS_PER_ADVANCE_MAX: usize = 1024;
 
-/// Steps run at a lower priority than checkpoints and the threads that keep the node alive. So on a busy machine it is
-/// they that queue, and not commits or clients' requests.
-const SHORT_STEP_NICENESS: i32 = 5;
-const STEP_NICENESS: i32 = 7;
-const CHECKPOINT_NICENESS: i32 = 1;
+/// Long steps yield to the workers, so on a busy machine it is they that queue, and not commits.
+const STEP_NICENESS: i32 = WORKER_NICENESS + 5;
 const CHECKPOINT_THREADS_MAX: usize = 2;
 
 /// The thread pools that run the node's jobs.
 ///
-/// Replicas, short steps, long steps and checkpoints have separate pools, so that agents in endless loops can
-/// neither delay commits nor keep the log from being trimmed. Isolated steps (see `backstop`) have their own thread, because each one may
-/// hang for some seconds.
+/// Replicas and short steps share the *main* pool, in which replicas go first. It has fewer threads than the node has
+/// cores, and under load they seldom sleep. On a nearly full machine, Linux often makes a thread that wakes wait for a
+/// busy core while others are idle (journal/decisions/340-one-pool.md).
+///
+/// Long steps and checkpoints have separate pools, so that agents in endless loops can neither delay commits nor keep the
+/// log from being trimmed. Isolated steps (see `backstop`) have their own thread, because each one may hang for some seconds.
 pub struct Workers {
     supervisor: &'static Supervisor,
     main: Pool,
@@ -69,30 +69,28 @@ pub struct StepThreads {
 }
 
 impl StepThreads {
-    pub fn new(cores: usize, node_bytes: u64) -> StepThreads {
+    /// `cores` includes those that the node may borrow from others on its machine.
+    pub fn new(own_cores: usize, cores: usize, node_bytes: u64) -> StepThreads {
         let (long, spare) = crate::memory_limit::steps_max(node_bytes);
         // A short step holds little, but may take its whole budget for a moment before it is stopped.
         // With a thread for every core, they only make commits slower.
-        let short = (3 * long - 2).min((3 * cores).div_ceil(4));
+        let short = (3 * long - 2).min((3 * cores).div_ceil(4)).min(2 * own_cores);
         StepThreads { short, long: long.min(cores), spare }
     }
 }
 
 impl Workers {
-    pub fn new(
-        replica_threads: usize,
-        step_threads: StepThreads,
-        supervisor: &'static Supervisor,
-    ) -> Workers {
+    pub fn new(step_threads: StepThreads, supervisor: &'static Supervisor) -> Workers {
         let checkpoint_threads_max = step_threads.long.min(CHECKPOINT_THREADS_MAX);
         let StepThreads { short, long, spare } = step_threads;
-        let reserved = replica_threads.saturating_sub(short).max(1);
+        // A step may wait for its replica (`handed_in.rs`), so steps must never have every thread.
+        let reserved = 1;
         Workers {
             supervisor,
             main: Pool::with_threads(
                 "worker",
                 Threads { common: short, spare: 0, reserved },
-                SHORT_STEP_NICENESS,
+                WORKER_NICENESS,
             ),
             steps: Pool::with_threads(
                 "step",
@@ -100,9 +98,9 @@ impl Workers {
                 STEP_NICENESS,
             ),
             isolated_steps: Pool::new("isolated step", 1, STEP_NICENESS),
-            checkpoints: Pool::new("checkpoint", checkpoint_threads_max, CHECKPOINT_NICENESS),
+            checkpoints: Pool::new("checkpoint", checkpoint_threads_max, WORKER_NICENESS),
             handed_in: Arc::default(),
-            lost_replicas: Pool::new("lost replicas", 1, CHECKPOINT_NICENESS),
+            lost_replicas: Pool::new("lost replicas", 1, WORKER_NICENESS),
         }
     }
 

@@ -248,6 +248,23 @@ mod tests {
     }
 
     #[test]
+    fn an_urgent_task_runs_while_tenants_hold_all_of_their_threads() {
+        let pool = Pool::with_threads("test", Threads { common: 1, spare: 1, reserved: 1 }, 0);
+        let gate = Arc::new(Mutex::new(()));
+        let _closed = gate.lock();
+        for tenant in ["ann", "bob", "cy"] {
+            let gate = Arc::clone(&gate);
+            pool.run_for(tenant.into(), Urgency::default(), move || drop(gate.lock()));
+        }
+        let (done, finished) = mpsc::channel();
+        for _ in 0..2 {
+            let done = done.clone();
+            pool.run(move || done.send(()).unwrap());
+            finished.recv_timeout(Duration::from_secs(60)).unwrap();
+        }
+    }
+
+    #[test]
     fn a_task_that_comes_to_be_awaited_goes_first_and_then_the_oldest() {
         let (mut tenant, (done, finished)) = (Tenant::default(), mpsc::channel());
         let flags = [3, 1, 4, 2].map(|since| {

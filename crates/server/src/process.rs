@@ -21,6 +21,9 @@ const WANTED_OPEN_FILES: u64 = 65_536;
 /// Linux's usual one is 0.7 to 3 ms, and a thread with a shorter one goes first.
 const SHORT_TIME_SLICE: Duration = Duration::from_micros(500);
 
+/// For threads that compute. They yield to those that only pass things on: the node's, the log's and the network's.
+pub const WORKER_NICENESS: i32 = 3;
+
 /// The usual stack size of a main thread. Pages that are never touched cost no memory.
 const STACK_BYTES: usize = 8 << 20;
 

@@ -36,6 +36,8 @@ use crate::watermark::WatermarkFile;
 
 /// With 32 cores, twice as many were no faster. One connection can use only one of them at a time.
 const NETWORK_THREADS_MAX: usize = 4;
+/// More threads than that mostly wake each other.
+const CORES_PER_NETWORK_THREAD: usize = 4;
 /// Nodes that share a machine are not equally busy. So each may run steps on this many cores, if its share is less.
 const BORROWED_CORES_MAX: usize = 8;
 /// After a reboot or a move, a cluster's only node keeps its clients waiting for this long. Its
@@ -203,7 +205,7 @@ fn assemble(
         cores,
     });
     let step_threads =
-        StepThreads::new(settings.step_cores, settings.memory_bytes.unwrap_or(u64::MAX));
+        StepThreads::new(cores, settings.step_cores, settings.memory_bytes.unwrap_or(u64::MAX));
     let pinger = Arc::clone(&transport);
     let ping = move |to, packet| {
         pinger.send(to, waypoint_node::Lane::Control, waypoint_node::Encoded::of(packet))
@@ -225,7 +227,7 @@ fn assemble(
         log: LogWriter::start(log, watermark, cores, Arc::clone(&inbox), meters)?,
         inbox,
         transport,
-        workers: Workers::new(settings.replica_threads, step_threads, supervisor),
+        workers: Workers::new(step_threads, supervisor),
         pace: Pace::new(Instant::now(), settings.replica_threads, cores),
         responders: Default::default(),
     };
@@ -249,7 +251,7 @@ fn nodes_on_host(map: &ClusterMap, id: NodeId) -> usize {
 
 /// With a core or two to itself, a node does its networking on the thread that called `serve`.
 fn network_runtime(cores: usize) -> io::Result<Runtime> {
-    match cores.div_ceil(2).min(NETWORK_THREADS_MAX) {
+    match cores.div_ceil(2).min((cores / CORES_PER_NETWORK_THREAD).clamp(2, NETWORK_THREADS_MAX)) {
         1 => runtime::Builder::new_current_thread().enable_all().build(),
         threads => runtime::Builder::new_multi_thread()
             .worker_threads(threads)

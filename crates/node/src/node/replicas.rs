@@ -48,7 +48,7 @@ impl Node {
             pressure: Pressure {
                 disk: self.room,
                 load_percent: self.load_percent(),
-                is_thread_busy: false,
+                is_thread_busy: self.scheduler.load().agents_under_way > self.settings.busy_agents,
                 is_full_of_paused_steps: self.scheduler.load().paused_bytes
                     >= self.settings.paused_bytes_max,
                 is_short_of_room: self.is_short_of_room(),

@@ -13,8 +13,7 @@ use crate::inbox::{Inbox, Input};
 use crate::pool::Pool;
 use crate::process;
 
-/// These threads yield to those that commit.
-const NICENESS: i32 = 1;
+const NICENESS: i32 = process::WORKER_NICENESS;
 const CORES_PER_COMPACTOR: usize = 2;
 const COMPACTORS_MAX: usize = 4;
 /// While a read may need more files than this, flushes wait for compactions. The node then slows its places down.
