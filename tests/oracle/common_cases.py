@@ -45,6 +45,8 @@ dict.get(a, b); a.setdefault(b, 7); a.pop(b, 7); list(dict.items(a)); list.appen
 list.pop(a); deque(a); a.popleft(); a.move_to_end(b); str.startswith(a, b); str.endswith(a, b);
 str.isdigit(a); str.isspace(a); str.upper(a); str.strip(a); str.lstrip(a, b); str.rstrip(a, b);
 str.split(a); str.split(a, b); str.join(a, b); str.partition(a, b); str.rpartition(a, b);
+a | b; a ^ b; a in (None, int, 1, 'x'); (a, 1) == (b, 1); {'x': a, 'y': 1} == {'x': b, 'y': 1};
+str.split(a, ' ', b); sum([a, b]); f'{a:>4}'; f'{a:,.1f}'; '{:.1f}'.format(a); id(a) == id(a);
 Point(a, y=b); Point(a, x=b); Line(a); Line(y=a, x=b); re.findall(r'[^\\sy]+|.*', a)"""
 
 

@@ -166,6 +166,10 @@ impl Heap {
         // The shortcuts must agree with the long way, for `(1.0, 2)` is the same key as `(1, 2)`.
         match self.peek(key) {
             Some(Object::Str { text, .. }) => Ok(hash(text.as_str())),
+            Some(Object::Tuple(parts)) if is_flat(parts) => {
+                let add = |so_far, part| hash((so_far, hash(part)));
+                Ok(parts.iter().rfold(hash(Value::count(parts.len())), add))
+            }
             Some(Object::Tuple(parts)) if self.are_scalars(parts) => {
                 parts.iter().try_rfold(hash(Value::count(parts.len())), |so_far, part| {
                     Ok(hash((so_far, self.hash_leaf(part, true)?)))

@@ -186,7 +186,7 @@ impl Machine {
                 call.keywords.is_empty() && (builtin != Type::Object || call.positional.is_empty())
             }
         };
-        if !is_simple
+        if !(is_simple || builtin == Type::Dict && initializer.is_some())
             || !has_plain_initializer
             || self.heap.class_attribute(class, "__new__")?.is_some()
             || self.is_abstract(class)?
@@ -197,6 +197,7 @@ impl Machine {
         }
         let instance = match builtin {
             Type::Object => self.heap.new_instance(class, Value::UNBOUND)?,
+            Type::Dict => self.heap.new_dict().and_then(|it| self.heap.new_instance(class, it))?,
             _ => self.new_exception(class, &call.positional)?,
         };
         self.pop_operands();

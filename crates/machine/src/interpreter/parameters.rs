@@ -58,9 +58,13 @@ impl Machine {
         keywords: &[(Value, Value)],
     ) -> Result<()> {
         let Some(Object::Function(callee)) = self.heap.object(function)? else { return Ok(()) };
-        let code = &self.heap.program().routine(callee.routine).code;
-        let parameters = code.parameters;
+        let routine = self.heap.program().routine(callee.routine);
+        let (code, parameters) = (&routine.code, routine.code.parameters);
         let named = (parameters.positional + parameters.keyword_only) as usize;
+        if keywords.is_empty() && positional.len() == routine.plain_arity {
+            self.stack[base..base + named].copy_from_slice(positional);
+            return Ok(());
+        }
         let mut binding =
             Binding { heap: &self.heap, code, slots: &mut self.stack[base..base + named] };
         let extra_positional = binding.place_positional(positional, callee.defaults)?;

@@ -46,6 +46,8 @@ def _match_class(subject, cls, count, keywords):
         raise TypeError("called match pattern must be a type")
     if not isinstance(subject, cls):
         return None
+    if count == 1 and not keywords and type(cls) is type and cls in _MATCH_WHOLE:
+        return [subject]
     names = _match_positional_names(cls, count) + keywords if count else keywords
     parts = []
     for index, name in enumerate(names):

@@ -53,6 +53,7 @@ known! {
     NextByFunction "builtins" "_next_by_function",
     NextOfFilter "builtins" "_next_of_filter",
     NextOfMap "builtins" "_next_of_map",
+    NextOfZip "builtins" "_next_of_zip",
     NextOr "builtins" "_next_or",
     FieldGetter "_records" "_FIELD_GETTER",
     QuickInitializer "dataclasses" "_QUICK_INITIALIZER",

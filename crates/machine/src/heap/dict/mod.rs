@@ -30,6 +30,8 @@ use crate::value::Value;
 
 /// Up to this many entries, scanning beats hashing.
 const SCAN_ENTRIES_MAX: usize = 8;
+/// A table that has just outgrown that is probably still growing.
+const INDEX_ENTRIES_MIN: usize = 28;
 /// A new key is hashed again, and now and then the index is made anew.
 const NEW_KEY_FUEL: usize = 2;
 
@@ -726,7 +728,7 @@ impl Heap {
     /// operation that leaves a table without its index calls [`Heap::charge_for_index`] instead.
     #[cold]
     fn build_index<'a>(&self, dict: &'a Dict) -> Result<&'a HashTable<Indexed>> {
-        let mut index = HashTable::with_capacity(dict.len());
+        let mut index = HashTable::with_capacity(dict.len().max(INDEX_ENTRIES_MIN));
         for position in dict.positions() {
             let indexed =
                 Indexed { hash: self.hash_at(dict, position)?, position: position as u32 };

@@ -15,7 +15,7 @@ use super::operator::unary_spelling;
 use super::stand_in::is_same_object;
 use crate::bytecode::{BinaryOp, Comparison, Conversion, Op, UnaryOp};
 use crate::heap::{Access, DictPart, Heap, Object, VALUE_BYTES, is_simple};
-use crate::library::container::{Order, order, position, same};
+use crate::library::container::{Order, order, position, same, set_operation};
 use crate::library::shortcut::{Known, require};
 use crate::library::text::{part, short_decimal};
 use crate::library::{self, packed};
@@ -123,6 +123,10 @@ pub fn binary(heap: &mut Heap, op: Op, left: Value, right: Value) -> Option<Valu
             of_numbers(heap, operator, left, right)
         }
         _ if operator == BinaryOp::Add => concatenation(heap, op, left, right),
+        (
+            Some(Object::Set(_) | Object::FrozenSet(_)),
+            Some(Object::Set(_) | Object::FrozenSet(_)),
+        ) if matches!(op, Op::Binary(_)) => set_operation(heap, operator, left, right),
         _ => None,
     }
 }
@@ -265,8 +269,10 @@ fn get_item(heap: &mut Heap, container: Value, key: Value) -> Option<Value> {
 #[inline(never)]
 fn contains(heap: &Heap, container: Value, item: Value) -> Option<bool> {
     let among = |items: &[Value]| {
-        require(is_simple(item))?;
-        let at = items.iter().position(|it| *it == item || !is_simple(*it));
+        let equals_only_itself =
+            |it: Value| is_simple(it) || it.is_none() || it.as_type().is_some();
+        require(equals_only_itself(item))?;
+        let at = items.iter().position(|it| *it == item || !equals_only_itself(*it));
         heap.pay(at.unwrap_or(items.len()) / SEARCHED_PER_FUEL)?;
         at.map_or(Some(false), |at| (items[at] == item).then_some(true))
     };

@@ -81,6 +81,11 @@ fn of_instance(heap: &Heap, instance: &Instance, name: Value) -> Option<Attribut
         {
             Some(Attribute::Value(own.unwrap_or(inherited)))
         }
+        // A default that is a member of an enum, or a `cached_property` that has been filled.
+        (Some(Object::Instance(it)), Some(own)) if it.payload.as_object().is_none() => {
+            let names = const { [Value::name("__set__"), Value::name("__delete__")] };
+            names.iter().all(|name| heap.lacks(it.class, *name)).then_some(Attribute::Value(own))
+        }
         (Some(Object::Function(function)), None) => {
             require(!heap.program().is_builtin_routine(function.routine))?;
             Some(Attribute::Method(inherited))

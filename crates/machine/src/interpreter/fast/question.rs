@@ -32,6 +32,20 @@ fn question_for(heap: &Heap, iterator: Value) -> Option<Question> {
         Object::Iterator(Iter { class, source, extra, .. }) => match (class, heap.peek(source)?) {
             (Type::Map, Object::Tuple(_)) => return None,
             (Type::Map, _) => return ask!(Known::NextOfMap, [extra, source]),
+            (Type::Zip, Object::Tuple(pair)) if pair.len() == 2 => {
+                use Type::{Enumerate, Itertool, Zip};
+                let has_sources = |it: &Value| {
+                    matches!(
+                        heap.peek(*it),
+                        Some(
+                            Object::Iterator(Iter { class: Enumerate | Itertool | Zip, .. })
+                                | Object::Moved
+                        )
+                    )
+                };
+                require(!pair.iter().any(has_sources))?;
+                return ask!(Known::NextOfZip, [source, extra]);
+            }
             (Type::Filter, _) => return ask!(Known::NextOfFilter, [extra, source]),
             (
                 Type::Enumerate,

@@ -48,6 +48,11 @@ fn is_native_within(heap: &Heap, iterator: Value, nesting: u32) -> Result<bool> 
         Type::Reversed => Ok(!heap.may_override(state.source)?),
         Type::Enumerate | Type::Zip | Type::Itertool if nesting == 0 => Ok(false),
         Type::Enumerate => is_native_within(heap, state.source, nesting - 1),
+        // Asking this of a pair is free, so the fast tier need not.
+        Type::Zip if let [left, right] = *heap.items(state.source)? => {
+            Ok(is_native_within(heap, left, nesting - 1)?
+                && is_native_within(heap, right, nesting - 1)?)
+        }
         Type::Zip | Type::Itertool => {
             for source in
                 heap.items(if state.class == Type::Zip { state.source } else { state.extra })?

@@ -13,6 +13,7 @@ use super::wide_range::Wide;
 use crate::bytecode::Comparison;
 use crate::error::{Interrupt, Result, raise, type_error};
 use crate::heap::{Dict, DictPart, Heap, Object, Range, View, check_identity, is_simple};
+use crate::library::shortcut::require;
 use crate::library::{number, packed};
 use crate::machine::Machine;
 use crate::types::Type;
@@ -90,7 +91,36 @@ pub fn same(heap: &Heap, left: Value, right: Value) -> Result<Option<bool>> {
     if let Some(equal) = same_by_bits(left, right) {
         return if equal { check_identity(left).map(|()| Some(true)) } else { Ok(Some(false)) };
     }
+    if let Some((equal, parts)) = same_by_parts(heap, left, right) {
+        return heap.charge(1 + parts).map(|()| Some(equal));
+    }
     parts_equal(heap, Parts::Items(&[left], &[right]))
+}
+
+/// For two short tuples, or two small dicts with their keys in one order, if the bits of their parts decide.
+#[inline]
+fn same_by_parts(heap: &Heap, left: Value, right: Value) -> Option<(bool, usize)> {
+    const PARTS_MAX: usize = 16;
+    // `None` for a pair that is equal, and otherwise the verdict, if there is one.
+    let unless_equal = |one: Value, other: Value| match same_by_bits(one, other) {
+        Some(true) => check_identity(one).is_err().then_some(None),
+        verdict => Some(verdict),
+    };
+    let (verdict, parts) = match (heap.peek(left)?, heap.peek(right)?) {
+        (Object::Tuple(one), Object::Tuple(other)) => {
+            require(one.len() == other.len() && one.len() <= PARTS_MAX)?;
+            (one.iter().zip(other).find_map(|(one, other)| unless_equal(*one, *other)), one.len())
+        }
+        (Object::Dict(one), Object::Dict(other)) => {
+            let (one, other) = (one.entries(), other.entries());
+            require(one.len() == other.len() && one.len() <= PARTS_MAX)?;
+            let mut pairs = one.iter().zip(other);
+            require(pairs.clone().all(|(one, other)| one.0 == other.0 && heap.is_free_key(one.0)))?;
+            (pairs.find_map(|(one, other)| unless_equal(one.1, other.1)), one.len())
+        }
+        _ => return None,
+    };
+    Some((verdict.unwrap_or(Some(true))?, parts))
 }
 
 #[inline]

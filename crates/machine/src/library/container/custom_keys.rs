@@ -12,7 +12,7 @@ use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::value::Value;
 
-const ID_FUEL: usize = 8;
+pub const ID_FUEL: usize = 8;
 
 pub const NATIVES: &[Native] = &[
     Native::function("hash", hash),

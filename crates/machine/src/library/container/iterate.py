@@ -82,6 +82,13 @@ def _next_of_filter(function, source):
 
 
 def _next_of_zip(sources, strict):
+    if not strict and len(sources) == 2:
+        left, right = sources
+        for first in left:
+            for second in right:
+                return first, second
+            break
+        return _EXHAUSTED
     row = []
     for source in sources:
         for item in source:

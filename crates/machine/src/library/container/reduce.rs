@@ -7,7 +7,7 @@ use super::iterate::native_iterator;
 use crate::bytecode::{BinaryOp, Comparison};
 use crate::error::{Result, type_error, value_error};
 use crate::heap::{Heap, Object, View};
-use crate::library::{Args, Native, number};
+use crate::library::{Args, Native, number, packed};
 use crate::machine::Machine;
 use crate::value::Value;
 
@@ -40,7 +40,9 @@ fn sum(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         return machine.delegate("_sum", &[iterable, total]);
     };
     while let Some(item) = next_native(&mut machine.heap, iterator)? {
-        total = match add_small_numbers(total, item) {
+        total = match add_small_numbers(total, item)
+            .or_else(|| packed::operate(&mut machine.heap, BinaryOp::Add, total, item))
+        {
             Some(sum) => sum,
             None => match number::binary(&mut machine.heap, BinaryOp::Add, total, item)? {
                 Some(sum) => sum,

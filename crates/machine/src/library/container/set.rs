@@ -109,6 +109,14 @@ pub fn binary(
     Operation::of(op).map(|operation| combined(machine, operation, left, right)).transpose()
 }
 
+/// The same for two sets of short strings and small integers.
+#[inline(never)]
+pub fn set_operation(heap: &mut Heap, op: BinaryOp, left: Value, right: Value) -> Option<Value> {
+    let is_simple = |set| heap.dict(set).is_ok_and(Dict::has_only_simple_keys);
+    let operation = Operation::of(op).filter(|_| is_simple(left) && is_simple(right))?;
+    combine(heap, operation, left, right).and_then(|it| like(heap, left, it)).ok()
+}
+
 /// May delegate.
 pub fn in_place(
     machine: &mut Machine,

@@ -6,7 +6,7 @@ use crate::interpreter::{
     call_special, is_str, lacks_attribute, plain_attribute, plain_comparison, plain_truth,
     take_next,
 };
-use crate::library::container::builtin_iter;
+use crate::library::container::{ID_FUEL, builtin_iter};
 use crate::library::modules::length_of_deque;
 use crate::library::number::math::FUNCTION_FUEL;
 use crate::library::shortcut::require;
@@ -48,6 +48,9 @@ pub const TABLE: super::Table = &[
         attribute(heap, args)
             .and(Some(Value::TRUE))
             .or_else(|| lacks_attribute(heap, object, name).and(Some(Value::FALSE)))
+    }),
+    ("id", |heap, args| {
+        heap.pay(ID_FUEL).and_then(|()| heap.id_of(only(args)?).ok()).map(Value::int)
     }),
     ("int()", int),
     ("isinstance", is_instance),

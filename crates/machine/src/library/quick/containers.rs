@@ -1,7 +1,7 @@
 //! Methods of lists, dicts and sets, and the prelude's helpers for displays, calls and `with`.
 
 use super::builtins::only;
-use crate::heap::{DictPart, Heap, Object, VALUE_BYTES};
+use crate::heap::{DictPart, Heap, Object, VALUE_BYTES, is_simple};
 use crate::library::container::{builtin_iter, new_iterator};
 use crate::library::shortcut::{Shortcuts, require};
 use crate::types::Type;
@@ -62,6 +62,13 @@ pub const PRELUDE_SHORTCUTS: Shortcuts = (
     "builtins",
     &[
         ("_extend", extend),
+        ("_match_mapping", match_mapping),
+        ("_match_sequence", |heap, args| {
+            let &[subject, count, has_star] = args else { return None };
+            require(matches!(heap.peek(subject)?, Object::List(_) | Object::Tuple(_)))?;
+            let spare = (heap.items(subject).ok()?.len() as i64).checked_sub(count.as_int()?)?;
+            Some(Value::bool(spare == 0 || spare > 0 && has_star == Value::TRUE))
+        }),
         ("_merge", fill_empty_dict),
         ("_merge_keywords", fill_empty_dict),
         ("_needs_init", needs_no_init),
@@ -92,6 +99,22 @@ fn extend(heap: &mut Heap, args: &[Value]) -> Option<Value> {
     let more = smallvec::SmallVec::<[Value; 8]>::from_slice(heap.items(more).ok()?);
     heap.list_mut(list).ok()?.extend_from_slice(&more);
     Some(list)
+}
+
+/// A dict against a few distinct keys, with no `**rest`.
+fn match_mapping(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    const KEYS_MAX: usize = 8;
+    let &[subject, keys, Value::FALSE] = args else { return None };
+    let Object::Dict(dict) = heap.peek(subject)? else { return None };
+    let keys = heap.items(keys).ok().filter(|it| it.len() <= KEYS_MAX)?;
+    heap.pay(keys.len())?;
+    let mut parts = Vec::with_capacity(keys.len());
+    for (at, key) in keys.iter().enumerate() {
+        require(is_simple(*key) && !keys[..at].contains(key))?;
+        let Some(part) = heap.lookup(dict, *key).ok()? else { return Some(Value::NONE) };
+        parts.push(part);
+    }
+    heap.new_list(parts).ok()
 }
 
 fn fill_empty_dict(heap: &mut Heap, args: &[Value]) -> Option<Value> {

@@ -99,13 +99,16 @@ fn strip(heap: &mut Heap, args: &[Value], [at_start, at_end]: [bool; 2]) -> Opti
 fn split(heap: &mut Heap, args: &[Value]) -> Option<Value> {
     let (text, separator) = match args {
         [text] => (text, None),
-        [text, separator] => {
+        [text, separator] | [text, separator, _] => {
             (text, Some(<[u8; 1]>::try_from(separator.as_short_bytes()?).ok()?[0]))
         }
         _ => return None,
     };
     let (text, mut parts) = (Line::from_slice(line(heap, text)?), Vec::new());
-    for part in text.split(|byte| separator.map_or_else(|| is_space(byte), |it| it == *byte)) {
+    let cuts = args.get(2).map_or(Some(text.len()), |it| it.as_int()?.try_into().ok())?;
+    for part in
+        text.splitn(cuts + 1, |byte| separator.map_or_else(|| is_space(byte), |it| it == *byte))
+    {
         if separator.is_some() || !part.is_empty() {
             parts.push(heap.str_of(part)?);
         }

@@ -7,6 +7,7 @@ use super::convert::append;
 use crate::bytecode::Conversion;
 use crate::error::{Result, key_error, raise, value_error};
 use crate::heap::Object;
+use crate::interpreter::call_special;
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::types::Type;
@@ -117,6 +118,13 @@ impl Filler<'_> {
         };
         if self.asks && self.machine.has_changing_text(value)? {
             return self.machine.ask("_format_value", &[value, spec]);
+        }
+        let heap = &mut self.machine.heap;
+        if heap.packed(value).is_some()
+            && let Some(text) =
+                call_special(heap, const { Value::name("__format__") }, &[value, spec])
+        {
+            return Ok(text);
         }
         self.machine.format(value, Conversion::None, spec)
     }

@@ -94,6 +94,13 @@ impl Context {
     }
 }
 
+pub(super) fn copy_of_signals(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    let model = *heap.instance(*args.first()?).ok()??;
+    let table = heap.new_dict().ok()?;
+    require(heap.copy_into_empty(table, model.payload).ok()?)?;
+    heap.new_instance(model.class, table).ok()
+}
+
 #[cold]
 fn record(heap: &mut Heap, context: Value, loss: Loss) -> Option<()> {
     let names = const { [Value::name("traps"), Value::name("flags")] };

@@ -222,6 +222,7 @@ def _signal_dict(model):
 
 
 def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, getcontext):
+    slots = Context.__c_slots__
     named = {each.__name__: each for each in [*signals, *condition_map]}
     InvalidOperation, DivisionByZero = named["InvalidOperation"], named["DivisionByZero"]
 
@@ -348,7 +349,8 @@ def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, g
     @_replaces(Context)
     def __setattr__(general):
         def method(self, name, value):
-            if name not in Context.__c_slots__ or name == "prec" and type(value) is int and 0 < value <= _EXPONENT_MAX:
+            is_valid = name == "prec" and type(value) is int and 0 < value <= _EXPONENT_MAX or name == "rounding" and value in rounding_modes
+            if is_valid or name not in slots:
                 return object.__setattr__(self, name, value)
             if name in ("prec", "Emin", "Emax", "capitals", "clamp") and isinstance(value, int) and abs(value) > _EXPONENT_MAX:
                 raise (ValueError if -2**63 <= value < 2**63 else OverflowError)(f"{name} is out of range")
@@ -378,10 +380,11 @@ def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, g
     @_replaces(Context)
     def copy(general):
         def method(self):
-            if len(_slots_of(self)) != len(Context.__c_slots__) or type(self) is not Context:
+            if len(_slots_of(self)) != len(slots) or type(self) is not Context:
                 return general(self)
-            tables = {"flags": _signal_dict(self.flags), "traps": _signal_dict(self.traps), "_pending": None}
-            return _native("records.instance")(Context, _slots_of(self) | tables)
+            own = {**_slots_of(self)}
+            own["flags"], own["traps"], own["_pending"] = _signal_dict(self.flags), _signal_dict(self.traps), None
+            return _native("records.instance")(Context, own)
 
         return method
 

@@ -61,6 +61,7 @@ pub const NATIVES: &[Native] = &[
 pub const SHORTCUTS: Shortcuts = (
     "_fastdecimal",
     &[
+        ("_signal_dict", context::copy_of_signals),
         ("_Quick.__new__", new),
         ("_Quick.quantize", |heap, args| {
             let &[number, model, rounding, context] = args else { return None };
