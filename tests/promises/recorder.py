@@ -40,7 +40,8 @@ def audit(nodes, places, waves, clerks, episodes):
     for _ in waves.closed[:6]:
         waves.reopen(episodes.rng)
     waves.release()
-    clerks.dump()
+    if not nodes.settings["has_nights"]:  # A night fills that table, and checks it itself.
+        clerks.dump()
     for look in clerks.last_looks:
         look()
     for table in episodes.tables:
