@@ -412,6 +412,20 @@ class Episodes:
             self.nodes.restart(node)
             time.sleep(self.rng.random() / 4)
 
+    def cut_power_and_wipe(self):
+        """For a moment only one node's log is synced. Then all lose power, and that one its disk."""
+        nodes, victim = self.nodes, self.storm.victim()
+        orders = [nodes.folder / f"{node}.hung" for node in nodes.nodes if node != victim]
+        for order in orders:
+            order.write_text("/log")
+        time.sleep(0.6)
+        with nodes._lock:
+            nodes.cut_power(*nodes.nodes)
+            self._wipe(victim)
+        for order in orders:
+            order.unlink(missing_ok=True)
+        nodes.restart(*nodes.nodes)
+
     def tempt(self):
         """One replica of a place falls behind. A second loses its disk, and the third, with all the data, goes away."""
         place = self.rng.choice(

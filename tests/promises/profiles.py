@@ -143,6 +143,9 @@ PROFILES = {
     # Power cuts of one node, several or all, among everything else.
     "power": {"power_cuts": True, "nodes": 4, "places": 9, "tolerated_share": 0}
     | {"outages_s": [0, 0, 0.2, 0.8, 1.5], "fault_gap_s": 1.2, "waves_max": 6},
+    # Every episode loses whatever was confirmed before two disks had synced it.
+    "syncs": {"power_cuts": True, "nodes": 3, "places": 9, "tolerated_share": 0, "waves_max": 3}
+    | {"acts": [], "always": ["cut_power_and_wipe"], "fault_gap_s": 8, "storms_s": [5]},
     # Every place flushes as often as it can, and leaders last for several flushes.
     "flushes": {"nodes": 3, "places": 12, "lasting_places": 1, "tide_places": 12, "acts": ["wipe"]}
     | {"power_cuts": True, "tolerated_share": 0, "waves_max": 1, "tellers": 1, "disk_share": 0.3}
