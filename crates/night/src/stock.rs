@@ -12,6 +12,7 @@ use crate::batches::join_all;
 use crate::checker::Checker;
 use crate::workload::stock::{Stock, row_key, section_prefix};
 
+const DELETED_AT_ONCE: usize = 1000;
 pub(crate) const TABLE: &str = "stock";
 const TASKS: usize = 8;
 
@@ -27,6 +28,7 @@ pub(crate) async fn load(
     depots: &[String],
 ) -> Result<(), Error> {
     client.create_table(TABLE).await?;
+    clear(client, stock, depots).await?;
     let mut tasks = JoinSet::new();
     for share in shares(stock, depots) {
         let (client, stock) = (client.clone(), stock.clone());
@@ -69,6 +71,28 @@ fn opening_rows(stock: &Stock, section: &Section) -> Vec<api::Row> {
     };
     let rows_of = |aisle| (0..stock.rows_in(section.depot, aisle)).map(move |it| row(aisle, it));
     stock.aisles_in(section.depot, section.number).flat_map(rows_of).collect()
+}
+
+/// Deletes what an earlier night has left. Its aisles had other lengths, so a visit would scan their ends.
+async fn clear(client: &Client, stock: &Stock, depots: &[String]) -> Result<(), Error> {
+    let mut tasks = JoinSet::new();
+    for share in shares(stock, depots) {
+        let client = client.clone();
+        tasks.spawn(async move {
+            for Section { place, number, .. } in share {
+                let prefix = section_prefix(number);
+                let scan = Operation::Scan { prefix, after: None, limit: None };
+                let answer = client.transact(&place, TABLE, vec![scan]).await?.pop();
+                let rows = answer.and_then(|it| it.value?.pairs().ok()).unwrap_or_default();
+                for rows in rows.chunks(DELETED_AT_ONCE) {
+                    let deletes = rows.iter().map(|it| Operation::Delete { key: it.0.clone() });
+                    client.transact(&place, TABLE, deletes.collect()).await?;
+                }
+            }
+            Ok(())
+        });
+    }
+    join_all(&mut tasks).await
 }
 
 /// Each task's sections. All depots advance together, so that the largest does not end alone.

@@ -103,3 +103,14 @@ fn a_named_cluster_has_the_same_night_twice_and_is_left_whole() {
 
     cluster.run(&words("night --places 5"), "").fails(2, "only 4 places");
 }
+
+#[test]
+fn a_night_of_working_visits_is_right_after_one_with_other_aisles() {
+    let up = Up(Cluster::stopped(1, 2));
+    let cluster = &up.0;
+    cluster.run(&["cluster", "up", text(&cluster.directory())], "").succeeds();
+    for seed in [1, 2] {
+        let line = "night --json --agents 5 --visit integer --no-compute --total-rows 2000";
+        right_night(cluster.run(&words(&format!("{line} --seed {seed}")), ""), 5);
+    }
+}
