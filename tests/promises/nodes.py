@@ -340,6 +340,8 @@ class Nodes(Fleet):
         code = "silent" if status is None else lines[-1]["error"]["code"] if status >= 400 else None
         event |= {"ended": now(), "status": status, "code": code, "out": keep(lines), **about}
         if code == "unauthorized" and not token and self.met_the_growth(event["began"]):
+            if role == "write":  # It may have been passed on before its token was revoked.
+                self.history.write("request", **event | {"code": "silent", "was": code})
             return self.ask(role, node, method, path, body, None, timeout_s, keep, headers, **about)
         self.history.write("request", **event)
         return event
