@@ -121,8 +121,16 @@ pub struct Lead {
     pub is_tied: bool,
 }
 
+/// The places that this node has led in a round that is over, as far as their replicas have been asked.
+pub struct Census {
+    pub round: Duration,
+    pub leads: Vec<Lead>,
+    pub unasked: Vec<GroupId>,
+}
+
 #[derive(Default)]
 pub struct Balancer {
+    pub census: Option<Census>,
     pub meter: Meter,
     /// The node's health in the last round.
     pub health: Assessment,

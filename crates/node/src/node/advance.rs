@@ -7,11 +7,8 @@ use std::sync::Arc;
 use waypoint_place::{Moment, PlaceId};
 
 use super::Node;
-use crate::balance::Lead;
-use crate::disk::Room;
 use crate::interface::Output;
 use crate::now::Now;
-use crate::packet::LoadReport;
 use crate::replica::Input;
 
 impl Node {
@@ -145,47 +142,6 @@ impl Node {
         self.code.handle_sped_up(now);
         for id in self.scheduler.ids().collect::<Vec<_>>() {
             self.scheduler.post(id, Input::SpedUp);
-        }
-    }
-
-    fn balance(&mut self) {
-        let (now, queue) = (self.now.moment, self.scheduler.load().agents_under_way);
-        let Some(length) = self.balancer.end_round(now, queue) else { return };
-        let (view, mut leads) = (self.view(), Vec::<Lead>::new());
-        for id in self.scheduler.led() {
-            let Some(mut replica) = self.scheduler.lock(*id) else { continue };
-            // A commit that has been pending for a whole round counts without waiting for it to finish.
-            if let Some(taken) = replica.pending_commit(now).filter(|taken| *taken >= length)
-                && !self.topology.map.spans_regions(id.place())
-            {
-                self.health.note_commit(taken);
-            }
-            leads.extend(replica.end_round(&view, length));
-        }
-        let (mut load_reports, cores) = (self.peers.load_reports(), self.settings.cores);
-        load_reports.values_mut().for_each(|it| it.scale_to(cores));
-        // Only the neighbours in this region could lead the node's places.
-        let (map, mut rivals) = (&self.topology.map, load_reports.clone());
-        rivals.retain(|node, _| map.region_of_node(*node) == map.region_of_node(self.me));
-        let mut evidence = self.balancer.evidence(&rivals, &self.settings);
-        evidence.is_transferring = self.peers.is_transferring(now);
-        self.health.link.forget_old(now);
-        self.balancer.health = self.health.end_round(evidence);
-        self.note_strain(&leads, length);
-        // A node that is short of disk refuses arrivals, so it transfers every leadership that it can. So does one that is too slow.
-        let (unwanted, leads): (Vec<Lead>, _) = leads.into_iter().partition(|lead| {
-            self.room != Room::Plenty
-                || self.balancer.health.is_too_slow
-                || view.outgrown_node(lead.group.place()) == Some(view.me)
-        });
-        let mut moves = match self.room {
-            Room::Plenty => self.balancer.plan(leads, &load_reports, &self.settings),
-            _ => Vec::new(),
-        };
-        moves.extend(unwanted.iter().filter_map(|it| Some((it.group, *it.transferees.first()?))));
-        self.peers.set_load_report(LoadReport { cores, ..self.balancer.load_report() });
-        for (id, transferee) in moves {
-            self.scheduler.update(id, |replica| replica.transfer_leadership(transferee));
         }
     }
 

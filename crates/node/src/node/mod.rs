@@ -5,6 +5,7 @@
 //! one round of work, and `replicas.rs` carries out what the replicas ask for.
 
 mod advance;
+mod balancing;
 mod early;
 mod first_map;
 mod flushes;

@@ -242,6 +242,10 @@ impl Scheduler {
         self.queues.get(id.slot()).is_some_and(Option::is_some)
     }
 
+    pub fn is_running(&self, id: GroupId) -> bool {
+        self.queues.get(id.slot()).and_then(Option::as_ref).is_some_and(|it| it.is_running)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.count == 0
     }
