@@ -51,9 +51,10 @@ impl Place {
 
     /// Frees the memory of all that the flush of `copy` has put in `base`. See `state/flush.rs`.
     pub fn handle_flushed(&mut self, copy: &State, base: &Arc<dyn Base>) {
-        self.committed.current_mut().expect("the copy came from it").handle_flushed(copy, base);
+        let committed = self.committed.current_mut().expect("the copy came from it");
+        committed.handle_flushed(copy, base);
         if let Some(leader) = &mut self.leader {
-            leader.rebase(copy, base);
+            leader.rebase(committed, copy, base);
         }
     }
 

@@ -232,8 +232,30 @@ impl Draft {
             && self.uncommitted_bytes() < PROPOSED_BYTES_MAX
     }
 
-    pub fn rebase(&mut self, copy: &State, base: &Arc<dyn Base>) {
+    /// The committed state is on the new base already. To move a busy place's tables there takes many milliseconds,
+    /// so that is not done twice if it can be helped.
+    pub fn rebase(&mut self, committed: &State, copy: &State, base: &Arc<dyn Base>) {
+        let Some(tables) = self.replay_writes(committed.tables.clone()) else {
+            return self.state.handle_flushed(copy, base);
+        };
+        let earlier = std::mem::take(&mut self.state.tables);
+        debug_assert!(tables == earlier, "a change has altered the tables and not their version");
         self.state.handle_flushed(copy, base);
+        self.state.tables = tables;
+    }
+
+    /// Makes the speculative tables from the committed ones, unless anything but plain writes lies between them.
+    fn replay_writes(&self, mut tables: Tables) -> Option<Tables> {
+        let records = self.proposed.iter().map(|(record, _)| record).chain([&self.open]);
+        for change in records.flat_map(|record| &record.changes) {
+            match change {
+                Change::Writes(writes) => tables.write_all(writes),
+                // A restore replaces the tables, along with their version.
+                Change::Backup(_) => return None,
+                _ => {}
+            }
+        }
+        tables.has_had_as_many_changes(self.tables()).then_some(tables)
     }
 
     pub fn drain_events(&mut self) -> impl Iterator<Item = Event> {

@@ -234,8 +234,8 @@ impl Leader {
         }
     }
 
-    pub fn rebase(&mut self, copy: &State, base: &Arc<dyn Base>) {
-        self.draft.rebase(copy, base);
+    pub fn rebase(&mut self, committed: &State, copy: &State, base: &Arc<dyn Base>) {
+        self.draft.rebase(committed, copy, base);
     }
 
     pub fn steady_clock(&self) -> SteadyClock {

@@ -96,7 +96,7 @@ impl Rows {
         let (mut now, mut then) = (self.iter(""), earlier.iter(""));
         std::iter::from_fn(move || {
             loop {
-                now.paged.pass_pages_shared_with(&mut then.paged);
+                now.paged.pass_rows_shared_with(&mut then.paged);
                 let order = match (now.peek(), then.peek()) {
                     (Some(new), Some(old)) => new.0.cmp(old.0),
                     (new, _) => new.map_or(Ordering::Greater, |_| Ordering::Less),
@@ -311,12 +311,17 @@ impl<'a> Cursor<'a> {
         }
     }
 
-    fn pass_pages_shared_with(&mut self, other: &mut Cursor<'a>) {
-        while self.at == other.at
-            && self.page.zip(other.page).is_some_and(|(a, b)| std::ptr::eq(a, b))
-        {
-            self.next_page();
-            other.next_page();
+    fn pass_rows_shared_with(&mut self, other: &mut Cursor<'a>) {
+        while let Some((page, its_page)) = self.page.zip(other.page) {
+            if self.at == other.at && std::ptr::eq(page, its_page) {
+                self.next_page();
+                other.next_page();
+            } else if page.row(self.at) == its_page.row(other.at) {
+                self.advance_by(1);
+                other.advance_by(1);
+            } else {
+                return;
+            }
         }
     }
 }

@@ -160,6 +160,10 @@ impl Tables {
         self.version
     }
 
+    pub fn has_had_as_many_changes(&self, other: &Tables) -> bool {
+        (self.version, self.drops) == (other.version, other.drops)
+    }
+
     pub fn has_changed_since(&self, table: &str, version: u64) -> bool {
         self.tables.get(table).map_or(self.last_drop_version, |it| it.changed_at) > version
     }
