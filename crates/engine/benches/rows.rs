@@ -1,37 +1,49 @@
 //! Loads, reads and changes rows as a node of a night with large tables would, and checks what it reads.
 //!
-//! `cargo bench -p waypoint-engine -- ROWS`. It writes under `TMPDIR`.
+//! `cargo bench -p waypoint-engine -- ROWS [thrifty]`. It writes under `TMPDIR`.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::time::Instant;
 
 use fastrand::Rng;
-use waypoint_engine::{Batch, Engine, Options, Space};
+use waypoint_engine::{Batch, Engine, Options, Snapshot, Space};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-const GROUPS: u64 = 100;
+const GROUPS: u64 = 30;
 const FLUSH_ROWS: u64 = 500_000;
-const GETS: u64 = 500_000;
-const VISITS: u64 = 50_000;
-const SCAN_ROWS: u64 = 250;
-const CHANGING_FLUSHES: u64 = 20;
+const GETS: u64 = 100_000;
+const VISITS: u64 = 20_000;
+const SCAN_ROWS: u64 = 200;
+/// A quarter of an hour's flushes. In the two seconds between them, there is a visit for so many stored rows.
+const NIGHT_FLUSHES: u64 = 450;
+const ROWS_PER_VISIT: u64 = 1500;
+const REPORTS: u64 = 3;
+const REPLICAS: u64 = 3;
+const CHANGED_ROWS: u64 = 10;
+const CACHE_BYTES_PER_ROW: u64 = 5;
 
 fn space(group: u64) -> Space {
     Space { group: group as u32, generation: 0 }
 }
 
-fn key(row: u64) -> Vec<u8> {
-    format!("\x01\x09inventorysku-{row:09}").into_bytes()
+/// What the keys of one scan begin with.
+fn prefix(row: u64) -> String {
+    format!("\x01\x05stockaisle-{:07}-", row / SCAN_ROWS)
 }
 
-/// About 100 bytes, of which 64 are random.
+fn key(row: u64) -> Vec<u8> {
+    format!("{}{:03}", prefix(row), row % SCAN_ROWS).into_bytes()
+}
+
+/// About 110 bytes, of which half are random.
 fn value(group: u64, row: u64) -> Vec<u8> {
     let mut random = Rng::with_seed(group << 40 | row);
-    let lot = String::from_iter((0..64).map(|_| random.alphanumeric()));
+    let lot = String::from_iter((0..48).map(|_| random.alphanumeric()));
     let (quantity, price) = (random.u16(..1000), random.u16(..));
-    format!(r#"{{"qty":{quantity},"rev":0,"price":{price},"lot":"{lot}"}}"#).into_bytes()
+    format!(r#"{{"qty":{quantity},"rev":0,"price":{price},"date":"2026-01-01","lot":"{lot}"}}"#).into_bytes()
 }
 
 /// About Zipf 1.0.
@@ -70,33 +82,85 @@ fn write(what: &str, engine: &Engine, flushes: impl Iterator<Item = Vec<(u64, u6
     );
 }
 
+fn scan(snapshot: &Snapshot, space: Space, row: u64, first: &[u8]) {
+    let (mut count, mut copied) = (0, Vec::with_capacity(2 * SCAN_ROWS as usize * first.len()));
+    let mut visit = |key: &[u8], value: &[u8]| {
+        copied.extend_from_slice(value);
+        copied.extend_from_slice(key);
+        count += 1;
+        ControlFlow::Continue(())
+    };
+    snapshot.scan(space, prefix(row).as_bytes(), b"", &mut visit).unwrap();
+    assert!(count == SCAN_ROWS && copied.starts_with(first));
+}
+
+/// Adds what the work takes: microseconds of CPU, requests to read, bytes read and bytes written.
+fn charge(account: &mut [f64; 4], work: impl FnOnce()) {
+    let used = || {
+        let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+        let micros = cpu.tv_sec as f64 * 1e6 + cpu.tv_nsec as f64 / 1e3;
+        [micros, own("io", "syscr:"), own("io", "rchar:"), own("io", "wchar:")]
+    };
+    let before = used();
+    work();
+    account.iter_mut().zip(used()).zip(before).for_each(|((sum, now), then)| *sum += now - then);
+}
+
+/// Each visit changes a few rows of a range. If the node leads its group, it scans the range first.
+fn night(engine: &Engine, visits_per_flush: u64, mut pick: impl FnMut() -> (u64, u64)) {
+    let [mut scanning, mut flushing, mut compacting] = [[0.0; 4]; 3];
+    for _ in 0..NIGHT_FLUSHES / REPORTS {
+        let visits = Vec::from_iter((0..visits_per_flush).map(|_| pick()));
+        let led = visits.iter().filter(|(at, _)| at % REPLICAS == 0);
+        let led = Vec::from_iter(led.map(|&(at, row)| (space(at), row, value(at, row))));
+        charge(&mut scanning, || {
+            let snapshot = engine.snapshot();
+            led.iter().for_each(|(space, row, first)| scan(&snapshot, *space, *row, first));
+        });
+        let changed = BTreeSet::from_iter(visits.into_iter().flat_map(|(at, row)| {
+            let first = row + fastrand::u64(..SCAN_ROWS - CHANGED_ROWS);
+            (first..first + CHANGED_ROWS).map(move |row| (at, row))
+        }));
+        let made = Vec::from_iter(changed.iter().map(|&(at, row)| (at, key(row), value(at, row))));
+        charge(&mut flushing, || {
+            let mut batch = Batch::default();
+            made.iter().for_each(|(at, key, value)| batch.set(space(*at), key, Some(value)));
+            engine.flush(&mut batch).unwrap();
+        });
+        charge(&mut compacting, || while engine.compact().unwrap() {});
+    }
+    let visits = (NIGHT_FLUSHES / REPORTS * visits_per_flush / REPLICAS) as f64;
+    let parts = [("scan", scanning), ("flush", flushing), ("compact", compacting)];
+    print!("a visit, over {REPLICAS} replicas:");
+    for (name, account) in parts {
+        let [micros, reads, read, written] = account.map(|it| it / visits);
+        print!(" {name} {micros:.1} µs, {reads:.1} reads, {read:.0} B in, {written:.0} B out;");
+    }
+    println!(" {} MB stored", engine.snapshot().disk_bytes() / 1_000_000);
+}
+
 fn read(what: &str, engine: &Engine, mut pick: impl FnMut() -> (u64, u64)) {
     let snapshot = engine.snapshot();
     let picks = (0..GETS).map(|_| pick());
-    let picks = Vec::from_iter(picks.map(|(at, row)| (space(at), key(row), value(at, row))));
+    let picks = Vec::from_iter(picks.map(|(at, row)| (space(at), row, key(row), value(at, row))));
     let began = Instant::now();
-    for (space, key, value) in &picks {
+    for (space, _, key, value) in &picks {
         assert_eq!(snapshot.get(*space, key).unwrap().as_ref(), Some(value));
     }
     let (get_micros, began) = (began.elapsed().as_secs_f64() * 1e6 / GETS as f64, Instant::now());
-    for (space, key, first) in &picks[..VISITS as usize] {
-        let mut count = 0;
-        let mut visit = |_: &[u8], value: &[u8]| {
-            assert!(count > 0 || value == first);
-            count += 1;
-            if count < SCAN_ROWS { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        };
-        snapshot.scan(*space, b"", key, &mut visit).unwrap();
-        assert_eq!(count, SCAN_ROWS);
+    for (space, row, _, first) in &picks[..VISITS as usize] {
+        scan(&snapshot, *space, *row, first);
     }
     let row_micros = began.elapsed().as_secs_f64() * 1e6 / (VISITS * SCAN_ROWS) as f64;
     println!("{what}: {get_micros:.2} µs a get, {row_micros:.3} µs a scanned row");
 }
 
 fn main() {
-    let rows = std::env::args().find_map(|it| it.parse().ok()).unwrap_or(20_000_000) / GROUPS;
+    let rows = std::env::args().find_map(|it| it.parse().ok()).unwrap_or(4_000_000) / GROUPS;
     let (folder, mut random) = (tempfile::tempdir().unwrap(), Rng::new());
-    let engine = Engine::open(folder.path(), Options::default()).unwrap();
+    let options = Options { cache_bytes: rows * GROUPS * CACHE_BYTES_PER_ROW, ..Options::default() };
+    let engine = Engine::open(folder.path(), options).unwrap();
+    engine.set_thrifty(std::env::args().any(|it| it == "thrifty"));
     let step = FLUSH_ROWS / GROUPS;
     let load = |first: u64| {
         let of = move |group| (first..rows.min(first + step)).map(move |row| (group, row));
@@ -106,18 +170,16 @@ fn main() {
 
     // The busy ranges are spread over the table.
     let ranges = rows / SCAN_ROWS;
-    let visit = |it: &mut Rng| (skewed(it, GROUPS), skewed(it, ranges) * 7919 % ranges * SCAN_ROWS);
-    let change = |_| {
-        let visits = (0..VISITS).map(|_| (visit(&mut random), random.u64(..SCAN_ROWS - 10)));
-        visits.flat_map(|((at, row), skip)| (0..10).map(move |it| (at, row + skip + it))).collect()
-    };
-    write("change", &engine, (0..CHANGING_FLUSHES).map(change));
+    let visit = |it: &mut Rng| (it.u64(..GROUPS), skewed(it, ranges) * 7919 % ranges * SCAN_ROWS);
+    for _ in 0..REPORTS {
+        night(&engine, rows * GROUPS / ROWS_PER_VISIT, || visit(&mut random));
+    }
 
     drop(engine);
     let began = Instant::now();
-    let engine = Engine::open(folder.path(), Options::default()).unwrap();
+    let engine = Engine::open(folder.path(), options).unwrap();
     println!("open: {:.1} ms", began.elapsed().as_secs_f64() * 1e3);
     read("skewed", &engine, || visit(&mut random));
-    read("uniform", &engine, || (random.u64(..GROUPS), random.u64(..rows - SCAN_ROWS)));
+    read("uniform", &engine, || (random.u64(..GROUPS), random.u64(..ranges) * SCAN_ROWS));
     println!("peak memory: {:.0} MB", own("status", "VmHWM:") / 1e3);
 }
