@@ -31,12 +31,14 @@ impl Codec {
         (less.len() < plain.len() - plain.len() / SAVING_DIVISOR).then_some(less)
     }
 
-    pub fn decompress(self, stored: &[u8], plain_bytes: usize) -> Option<Vec<u8>> {
-        match self {
-            Codec::Lz4 => lz4_flex::block::decompress(stored, plain_bytes).ok(),
+    /// Returns whether it has filled `plain` exactly.
+    pub fn decompress(self, stored: &[u8], plain: &mut [u8]) -> bool {
+        let bytes = match self {
+            Codec::Lz4 => lz4_flex::block::decompress_into(stored, plain).ok(),
             Codec::Zstd => {
-                DECOMPRESSOR.with_borrow_mut(|it| it.decompress(stored, plain_bytes)).ok()
+                DECOMPRESSOR.with_borrow_mut(|it| it.decompress_to_buffer(stored, plain)).ok()
             }
-        }
+        };
+        bytes == Some(plain.len())
     }
 }

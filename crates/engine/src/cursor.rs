@@ -1,7 +1,7 @@
 //! Reading a range of one run, with no work for each entry.
 
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
-use std::sync::Arc;
 
 use crate::Error;
 use crate::block::Block;
@@ -10,6 +10,10 @@ use crate::shards::Run;
 
 /// A scan may stop at any moment, so it begins with a short read, and doubles that each time.
 const READ_BYTES: Range<u64> = 16 << 10..512 << 10;
+/// A range of this size is read at once. To wait for the disk twice would cost more than to read too much.
+const SHORT_RANGE_BYTES_MAX: u64 = 64 << 10;
+
+pub type Flow = Result<ControlFlow<()>, Error>;
 
 pub struct Cursor<'a> {
     run: &'a Run,
@@ -19,7 +23,7 @@ pub struct Cursor<'a> {
     caches: bool,
     window: Window,
     index_number: usize,
-    index: Arc<Block>,
+    index: Block,
     in_index: usize,
     contents: Contents,
     /// The entries of the present block that are left.
@@ -27,9 +31,9 @@ pub struct Cursor<'a> {
 }
 
 enum Contents {
-    Block(Arc<Block>),
-    Unread(Handle),
-    Lone(Vec<u8>),
+    Block(Block),
+    /// It is read only if it is visited.
+    Lone(Handle),
 }
 
 impl<'a> Cursor<'a> {
@@ -53,7 +57,7 @@ impl<'a> Cursor<'a> {
                 index_number,
                 index,
                 in_index,
-                contents: Contents::Lone(Vec::new()),
+                contents: Contents::Lone(Handle::default()),
                 entries: 0..0,
             };
             cursor.enter_block()?;
@@ -67,32 +71,45 @@ impl<'a> Cursor<'a> {
         Ok(None)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn key(&self) -> &[u8] {
         match &self.contents {
             Contents::Block(block) => block.key(self.entries.start),
-            Contents::Unread(_) | Contents::Lone(_) => self.index.key(self.in_index),
+            Contents::Lone(_) => self.index.key(self.in_index),
         }
     }
 
-    /// The value is `None` if the entry deletes its key.
+    /// Visits its entry, and those that follow in the same block and come before `limit`. Gives how many that were.
+    /// A value is `None` if the entry deletes its key.
     #[inline]
-    pub fn entry(&mut self) -> Result<(&[u8], Option<&[u8]>), Error> {
-        if let Contents::Unread(handle) = &self.contents {
-            self.contents = Contents::Lone(self.run.file.read_lone(handle)?);
-        }
-        let value = match &self.contents {
-            Contents::Block(block) => block.value(self.entries.start),
-            Contents::Lone(value) => Some(&value[..]),
-            Contents::Unread(_) => unreachable!("it has just been read"),
+    pub fn visit_before(
+        &self,
+        limit: Option<&[u8]>,
+        visit: &mut impl FnMut(&[u8], Option<&[u8]>) -> Flow,
+    ) -> Result<ControlFlow<(), usize>, Error> {
+        let block = match &self.contents {
+            Contents::Block(block) => block,
+            Contents::Lone(handle) => {
+                let value = self.run.file.read_lone(handle)?;
+                return Ok(visit(self.key(), Some(&value))?.map_continue(|()| 1));
+            }
         };
-        Ok((self.key(), value))
+        for (count, at) in self.entries.clone().enumerate() {
+            let key = block.key(at);
+            if count > 0 && limit.is_some_and(|limit| key >= limit) {
+                return Ok(Continue(count));
+            }
+            if visit(key, block.value(at))?.is_break() {
+                return Ok(Break(()));
+            }
+        }
+        Ok(Continue(self.entries.len()))
     }
 
     /// Returns whether there is another entry.
     #[inline]
-    pub fn advance(&mut self) -> Result<bool, Error> {
-        self.entries.start += 1;
+    pub fn advance_by(&mut self, count: usize) -> Result<bool, Error> {
+        self.entries.start += count;
         if self.entries.is_empty() { self.next_block() } else { Ok(true) }
     }
 
@@ -123,7 +140,7 @@ impl<'a> Cursor<'a> {
         let (handle, _) = Handle::listed_in(&self.index, self.in_index)?;
         let is_within = self.index.key(self.in_index) < self.span_end;
         if handle.is_lone {
-            (self.contents, self.entries) = (Contents::Unread(handle), 0..is_within.into());
+            (self.contents, self.entries) = (Contents::Lone(handle), 0..is_within.into());
             return Ok(());
         }
         let cached = self.caches.then(|| self.run.file.cached(&handle)).flatten();
@@ -133,13 +150,14 @@ impl<'a> Cursor<'a> {
         Ok(())
     }
 
-    fn read(&mut self, handle: &Handle) -> Result<Arc<Block>, Error> {
+    fn read(&mut self, handle: &Handle) -> Result<Block, Error> {
         let ahead = (2 * self.window.len()).clamp(READ_BYTES.start, READ_BYTES.end);
         let needed_end = match self.index.count_before(self.span_end) {
             last if last < self.index.len() => Handle::listed_in(&self.index, last)?.0.end(),
             _ => u64::MAX,
         };
-        self.window.wanted_end = needed_end.min(handle.offset + ahead);
+        let is_short = needed_end <= handle.offset + ahead.max(SHORT_RANGE_BYTES_MAX);
+        self.window.wanted_end = if is_short { needed_end } else { handle.offset + ahead };
         self.run.file.read(handle, &mut self.window, self.caches)
     }
 }

@@ -4,6 +4,7 @@
 //! block is listed under its last key, by a [`Handle`] that has its checksum. The manifest has the root's handle, so
 //! a block from any other file or place is noticed. A very large value is a *lone* block: just its bytes.
 
+use std::cell::RefCell;
 use std::fs;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -16,24 +17,31 @@ use foldhash::quality::FixedState;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::block::{Block, take};
+use crate::block::{Block, room_in, take};
 use crate::codec::Codec;
 use crate::{Error, filter};
 
 const SCRUB_READ_BYTES: u64 = 1 << 20;
-const OPEN_FILES_MAX: usize = 384;
-const USUAL_BLOCK_BYTES: u64 = 8 << 10;
+/// It keeps this share of the files open that the process may have, within these bounds.
+const OPEN_FILES_DIVISOR: u64 = 8;
+const OPEN_FILES: Range<u64> = 384..8192;
+const USUAL_BLOCK_BYTES: u64 = 4 << 10;
 /// The cache is searched for the blocks of deleted files once they may take this share of it.
 const STALE_DIVISOR: u64 = 8;
+
+thread_local! {
+    static DECOMPRESSED: RefCell<Vec<u8>> = RefCell::default();
+}
 
 /// The directory of the files, and what they share.
 pub struct Folder {
     pub path: PathBuf,
     /// By file and offset.
-    blocks: Cache<(u64, u64), Arc<Block>, ByMemory, FixedState>,
+    blocks: Cache<(u64, u64), Block, ByMemory, FixedState>,
     /// The deleted files that may have blocks in the cache, and at most how large those are.
     deleted: Mutex<(HashSet<u64>, u64)>,
     descriptors: Cache<u64, Arc<fs::File>>,
@@ -44,8 +52,8 @@ pub struct Folder {
 #[derive(Clone)]
 struct ByMemory;
 
-impl<K> Weighter<K, Arc<Block>> for ByMemory {
-    fn weight(&self, _: &K, block: &Arc<Block>) -> u64 {
+impl<K> Weighter<K, Block> for ByMemory {
+    fn weight(&self, _: &K, block: &Block) -> u64 {
         block.memory_bytes() as u64
     }
 }
@@ -60,7 +68,7 @@ pub struct File {
     cached_bytes: AtomicU64,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Handle {
     pub offset: u64,
     pub stored_bytes: usize,
@@ -103,6 +111,7 @@ impl Window {
 impl Folder {
     pub fn new(path: PathBuf, cache_bytes: u64, next_id: u64) -> Arc<Folder> {
         let blocks = (cache_bytes / USUAL_BLOCK_BYTES).max(1) as usize;
+        let open_files = getrlimit(Resource::Nofile).current.unwrap_or(0) / OPEN_FILES_DIVISOR;
         Arc::new(Folder {
             path,
             blocks: Cache::with(
@@ -113,7 +122,7 @@ impl Folder {
                 <_>::default(),
             ),
             deleted: Mutex::default(),
-            descriptors: Cache::new(OPEN_FILES_MAX),
+            descriptors: Cache::new(open_files.clamp(OPEN_FILES.start, OPEN_FILES.end) as usize),
             next_id: next_id.into(),
             written_bytes: AtomicU64::default(),
         })
@@ -166,19 +175,25 @@ impl Folder {
         is_sound.then_some(range).ok_or_else(|| self.damaged(id, "has the wrong checksum"))
     }
 
-    fn read(&self, id: u64, at: &Handle, window: &mut Window) -> Result<Vec<u8>, Error> {
-        let range = self.fetch(id, at, window)?;
-        match at.codec {
-            None if range.len() == window.bytes.len() => Ok(std::mem::take(window).bytes),
-            None => Ok(window.bytes[range].to_vec()),
-            Some((codec, bytes)) => codec
-                .decompress(&window.bytes[range], bytes)
-                .ok_or_else(|| self.damaged(id, "cannot be decompressed")),
-        }
+    fn read_lone(&self, id: u64, at: &Handle) -> Result<Vec<u8>, Error> {
+        let mut window = Window::default();
+        self.fetch(id, at, &mut window)?;
+        let Some((codec, bytes)) = at.codec else { return Ok(window.bytes) };
+        let mut plain = vec![0; bytes];
+        let is_sound = codec.decompress(&window.bytes, &mut plain);
+        is_sound.then_some(plain).ok_or_else(|| self.damaged(id, "is garbled"))
     }
 
     fn read_block(&self, id: u64, at: &Handle, window: &mut Window) -> Result<Block, Error> {
-        Block::decode(self.read(id, at, window)?).ok_or_else(|| self.damaged(id, "is garbled"))
+        let range = self.fetch(id, at, window)?;
+        let block = match at.codec {
+            None => Block::decode(&window.bytes[range]),
+            Some((codec, bytes)) => DECOMPRESSED.with_borrow_mut(|buffer| {
+                let plain = room_in(buffer, bytes);
+                codec.decompress(&window.bytes[range], plain).then(|| Block::decode(plain))?
+            }),
+        };
+        block.ok_or_else(|| self.damaged(id, "is garbled"))
     }
 }
 
@@ -237,14 +252,14 @@ impl File {
         &self,
         key: &[u8],
         caches: bool,
-    ) -> Result<Option<(usize, Arc<Block>, usize)>, Error> {
+    ) -> Result<Option<(usize, Block, usize)>, Error> {
         let number = self.root.count_before(key);
         let Some(index) = self.index_block(number, caches)? else { return Ok(None) };
         let at = index.count_before(key);
         Ok(Some((number, index, at)))
     }
 
-    pub fn index_block(&self, number: usize, caches: bool) -> Result<Option<Arc<Block>>, Error> {
+    pub fn index_block(&self, number: usize, caches: bool) -> Result<Option<Block>, Error> {
         if number == self.root.len() {
             return Ok(None);
         }
@@ -263,8 +278,8 @@ impl File {
         })
     }
 
-    pub fn cached(&self, at: &Handle) -> Option<Arc<Block>> {
-        self.folder.blocks.get(&(self.id, at.offset))
+    pub fn cached(&self, at: &Handle) -> Option<Block> {
+        self.folder.blocks.get(&(self.id, at.offset)).inspect(|it| if crate::knob(0) == 1 {it.prefetch_keys()})
     }
 
     pub fn read(
@@ -272,9 +287,9 @@ impl File {
         at: &Handle,
         window: &mut Window,
         caches: bool,
-    ) -> Result<Arc<Block>, Error> {
+    ) -> Result<Block, Error> {
         window.wanted_end = window.wanted_end.min(self.disk_bytes());
-        let block = Arc::new(self.folder.read_block(self.id, at, window)?);
+        let block = self.folder.read_block(self.id, at, window)?;
         if caches {
             self.cached_bytes.fetch_add(block.memory_bytes() as u64, Ordering::Relaxed);
             self.folder.blocks.insert((self.id, at.offset), block.clone());
@@ -283,7 +298,7 @@ impl File {
     }
 
     pub fn read_lone(&self, at: &Handle) -> Result<Vec<u8>, Error> {
-        self.folder.read(self.id, at, &mut Window::default())
+        self.folder.read_lone(self.id, at)
     }
 
     /// Reads it all from the disk.

@@ -60,7 +60,7 @@ impl FileWriter {
     /// With `None` it deletes the key.
     pub fn add(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Error> {
         let bytes = key.len() + value.map_or(0, <[u8]>::len);
-        if self.data.bytes().max(bytes) >= BLOCK_BYTES {
+        if self.data.bytes().max(bytes) >= if self.tree.codec.is_some() {crate::knob(2)} else {crate::knob(1)} {
             self.end_block()?;
         }
         self.tree.total_bytes += bytes as u64;

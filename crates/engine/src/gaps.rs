@@ -10,7 +10,8 @@ use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 
-use crate::merge::{Flow, merge};
+use crate::cursor::Flow;
+use crate::merge::merge;
 use crate::shards::{Key, Shard};
 
 /// To pass over so many deletions costs about as much as a jump.

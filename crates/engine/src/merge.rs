@@ -4,10 +4,8 @@ use std::cmp::Ordering;
 use std::ops::ControlFlow;
 
 use crate::Error;
-use crate::cursor::Cursor;
+use crate::cursor::{Cursor, Flow};
 use crate::shards::Run;
-
-pub type Flow = Result<ControlFlow<()>, Error>;
 
 /// Visits the newest entry of each key from `from` until before `to`, in order, deletions included.
 pub fn merge(
@@ -27,11 +25,11 @@ pub fn merge(
         }
     }
     while let Some(&first) = order.first() {
-        let (key, value) = cursors[first].entry()?;
-        if visit(key, value)?.is_break() {
+        let limit = order.get(1).map(|&second| cursors[second].key());
+        let ControlFlow::Continue(count) = cursors[first].visit_before(limit, &mut visit)? else {
             return Ok(ControlFlow::Break(()));
-        }
-        match cursors[first].advance()? {
+        };
+        match cursors[first].advance_by(count)? {
             true => reorder(&mut cursors, &mut order)?,
             false => _ = order.remove(0),
         }
@@ -49,7 +47,7 @@ fn reorder(cursors: &mut [Cursor<'_>], order: &mut Vec<usize>) -> Result<(), Err
             Ordering::Greater => order.swap(at - 1, at),
             Ordering::Equal => {
                 (order[at - 1], order[at]) = (moved.max(next), moved.min(next));
-                if !cursors[order[at]].advance()? {
+                if !cursors[order[at]].advance_by(1)? {
                     order.remove(at);
                     break;
                 }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use waypoint_place::{Base, Visitor};
 
 use crate::Error;
+use crate::cursor::Flow;
 use crate::keys::{HEAD_BYTES, SPACE_BYTES, Space, end_of_prefix, split_tail, successor, tail_of};
-use crate::merge::Flow;
 use crate::shards::Shards;
 
 #[derive(Clone, Default)]
