@@ -43,7 +43,8 @@ fn value(group: u64, row: u64) -> Vec<u8> {
     let mut random = Rng::with_seed(group << 40 | row);
     let lot = String::from_iter((0..48).map(|_| random.alphanumeric()));
     let (quantity, price) = (random.u16(..1000), random.u16(..));
-    format!(r#"{{"qty":{quantity},"rev":0,"price":{price},"date":"2026-01-01","lot":"{lot}"}}"#).into_bytes()
+    format!(r#"{{"qty":{quantity},"rev":0,"price":{price},"date":"2026-01-01","lot":"{lot}"}}"#)
+        .into_bytes()
 }
 
 /// About Zipf 1.0.
@@ -158,7 +159,8 @@ fn read(what: &str, engine: &Engine, mut pick: impl FnMut() -> (u64, u64)) {
 fn main() {
     let rows = std::env::args().find_map(|it| it.parse().ok()).unwrap_or(4_000_000) / GROUPS;
     let (folder, mut random) = (tempfile::tempdir().unwrap(), Rng::new());
-    let options = Options { cache_bytes: rows * GROUPS * CACHE_BYTES_PER_ROW, ..Options::default() };
+    let options =
+        Options { cache_bytes: rows * GROUPS * CACHE_BYTES_PER_ROW, ..Options::default() };
     let engine = Engine::open(folder.path(), options).unwrap();
     engine.set_thrifty(std::env::args().any(|it| it == "thrifty"));
     let step = FLUSH_ROWS / GROUPS;

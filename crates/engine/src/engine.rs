@@ -201,7 +201,9 @@ impl Engine {
         let (is_base, bytes) = (merges[0].first == 0, merges[0].bytes().max(self.file_bytes));
         let share =
             if is_base { bytes.div_ceil(bytes.div_ceil(self.file_bytes)) } else { u64::MAX };
-        let codec = if is_base && self.is_thrifty.load(Ordering::Relaxed) { Codec::Zstd } else { Codec::Lz4 };
+        // The other runs are a small part of the bytes, but most of those that are written.
+        let is_thrifty = is_base && self.is_thrifty.load(Ordering::Relaxed);
+        let codec = if is_thrifty { Codec::Zstd } else { Codec::Lz4 };
         let codec = merges[0].compresses(self.file_bytes).then_some(codec);
         let mut writer = Writer::new(&self.folder, codec, share);
         let (forgotten, mut ends) = (self.forgotten.lock().clone(), vec![0]);

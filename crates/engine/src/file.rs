@@ -29,7 +29,7 @@ const SCRUB_READ_BYTES: u64 = 1 << 20;
 /// It keeps this share of the files open that the process may have, within these bounds.
 const OPEN_FILES_DIVISOR: u64 = 8;
 const OPEN_FILES: Range<u64> = 384..8192;
-const USUAL_BLOCK_BYTES: u64 = 4 << 10;
+const USUAL_BLOCK_BYTES: u64 = 6 << 10;
 /// The cache is searched for the blocks of deleted files once they may take this share of it.
 const STALE_DIVISOR: u64 = 8;
 
@@ -248,11 +248,7 @@ impl File {
 
     /// Finds the first block that has this key or a greater one. Gives the number of its index block, that block, and
     /// its position there.
-    pub fn locate(
-        &self,
-        key: &[u8],
-        caches: bool,
-    ) -> Result<Option<(usize, Block, usize)>, Error> {
+    pub fn locate(&self, key: &[u8], caches: bool) -> Result<Option<(usize, Block, usize)>, Error> {
         let number = self.root.count_before(key);
         let Some(index) = self.index_block(number, caches)? else { return Ok(None) };
         let at = index.count_before(key);
@@ -279,15 +275,10 @@ impl File {
     }
 
     pub fn cached(&self, at: &Handle) -> Option<Block> {
-        self.folder.blocks.get(&(self.id, at.offset)).inspect(|it| if crate::knob(0) == 1 {it.prefetch_keys()})
+        self.folder.blocks.get(&(self.id, at.offset)).inspect(Block::prefetch_keys)
     }
 
-    pub fn read(
-        &self,
-        at: &Handle,
-        window: &mut Window,
-        caches: bool,
-    ) -> Result<Block, Error> {
+    pub fn read(&self, at: &Handle, window: &mut Window, caches: bool) -> Result<Block, Error> {
         window.wanted_end = window.wanted_end.min(self.disk_bytes());
         let block = self.folder.read_block(self.id, at, window)?;
         if caches {

@@ -13,6 +13,8 @@ use crate::{Error, filter};
 
 /// A value of this size or more has a block to itself, so that reading its neighbours does not read it.
 const BLOCK_BYTES: usize = 8 << 10;
+/// A run that is not compressed is small, and so has few keys of any one range.
+const PLAIN_BLOCK_BYTES: usize = 4 << 10;
 /// Such a value is never cached, and is read only when it is asked for.
 const LONE_BYTES_MIN: usize = 64 << 10;
 const INDEX_BLOCK_ENTRIES: usize = 32;
@@ -60,7 +62,8 @@ impl FileWriter {
     /// With `None` it deletes the key.
     pub fn add(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Error> {
         let bytes = key.len() + value.map_or(0, <[u8]>::len);
-        if self.data.bytes().max(bytes) >= if self.tree.codec.is_some() {crate::knob(2)} else {crate::knob(1)} {
+        let block_bytes = if self.tree.codec.is_some() { BLOCK_BYTES } else { PLAIN_BLOCK_BYTES };
+        if self.data.bytes().max(bytes) >= block_bytes {
             self.end_block()?;
         }
         self.tree.total_bytes += bytes as u64;

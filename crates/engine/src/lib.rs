@@ -42,5 +42,3 @@ pub use engine::{Engine, Options};
 pub use error::Error;
 pub use keys::Space;
 pub use snapshot::Snapshot;
-
-fn knob(n: usize) -> usize { static K: std::sync::LazyLock<Vec<usize>> = std::sync::LazyLock::new(|| std::env::var("K").unwrap().split(',').map(|it| it.parse().unwrap()).collect()); K[n] }

@@ -7,8 +7,9 @@ use crate::shards::{Run, Shard, Shards};
 
 /// A scan reads a block of each.
 const RUNS_MAX: usize = 5;
-/// The base is rewritten once the runs above it are this share of it.
-const BASE_DIVISOR: u64 = 2;
+/// A merge takes in the next older run unless that is so many times as large. Runs of more similar sizes would hold the
+/// same busy keys again and again (journal/decisions/360-rows-in-a-long-night.md).
+const SIZE_RATIO: u64 = 3;
 /// A file of which less than this share is still used is emptied, so that it can be deleted.
 const USED_DIVISOR: u64 = 2;
 /// A run of this share of a file is compressed.
@@ -39,7 +40,7 @@ impl Merge {
 pub fn choose(shards: &Shards, is_free: impl Fn(&Shard) -> bool, file_bytes: u64) -> Vec<Merge> {
     let mut used = BTreeMap::<u64, u64>::new();
     shards.runs().for_each(|run| *used.entry(run.file.id()).or_default() += run.extent.bytes);
-    let is_stranded = |run: &Run| used[&run.file.id()] < run.extent.file_bytes / crate::knob(6) as u64;
+    let is_stranded = |run: &Run| used[&run.file.id()] < run.extent.file_bytes / USED_DIVISOR;
     let due = shards.0.iter().filter(|shard| is_free(shard)).filter_map(|shard| {
         Some(Merge { first: first_to_merge(shard, is_stranded, file_bytes)?, shard: shard.clone() })
     });
@@ -66,18 +67,17 @@ fn first_to_merge(
 ) -> Option<usize> {
     let runs = &shard.runs;
     let (base, above) = runs.split_first()?;
-    let is_deep = runs.len() > crate::knob(3) || bytes_of(above) > file_bytes.max(base.extent.bytes);
+    let is_deep = runs.len() > RUNS_MAX || bytes_of(above) > file_bytes.max(base.extent.bytes);
     let stranded = runs.iter().position(is_stranded);
     let mut first = is_deep.then(|| runs.len() - 2).into_iter().chain(stranded).min()?;
-    // Each run stays larger than all above it together.
-    while first >= crate::knob(3) || first > 0 && runs[first - 1].extent.bytes <= bytes_of(&runs[first..]) * crate::knob(5) as u64 / 10
-    {
+    let is_too_small = |at: usize| runs[at].extent.bytes <= SIZE_RATIO * bytes_of(&runs[at + 1..]);
+    while first >= RUNS_MAX || first > 0 && is_too_small(first - 1) {
         first -= 1;
     }
     // A deletion weighs as much as what it probably deletes.
     let deletions: u64 = above.iter().map(|run| run.extent.deletions).sum();
     let weight = bytes_of(above) + deletions * (base.extent.bytes / base.extent.entries);
-    Some(if weight >= base.extent.bytes / crate::knob(4) as u64 { 0 } else { first })
+    Some(if weight >= base.extent.bytes / SIZE_RATIO { 0 } else { first })
 }
 
 fn bytes_of(runs: &[Run]) -> u64 {
