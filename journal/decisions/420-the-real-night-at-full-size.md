@@ -1,0 +1,6 @@
+# The real night at full size
+
+## The question
+
+Does the real night end at its full size, with no violation and no operator, and how long does it take? It needs 32 idle cores and about 60 GB of disk for over an hour.
+Our own machine is busy with builds, and one borrowed machine has 24 GB. So it takes four of eight cores.
