@@ -16,8 +16,10 @@ use crate::settings::Settings;
 const MEMORY_RESERVED_FRACTION: u64 = 3;
 /// A byte of work under way is in the state, in the record that brought it, and in a flush.
 const MEMORY_COPIES: u64 = 3;
-/// A stored byte may have an older copy, in the store or the log, that has yet to be deleted.
-const DISK_COPIES: u64 = 2;
+/// A stored byte may have an older copy, in the store or the log, that has yet to be deleted. Half of a small disk is
+/// spared for those. A large store is rewritten in small parts, so this part of its disk and this many bytes are enough.
+const SPARE_FRACTION: u64 = 5;
+const SPARE_BYTES: u64 = 1 << 30;
 /// Beyond this size, states count at what they take on the disk, but at half their size or more. A flush does not compress.
 const UNDISCOUNTED_BYTES: u64 = 1 << 30;
 /// A node is behind once its unflushed changes take this part of its memory, within these numbers of flushes. One that
@@ -111,7 +113,9 @@ impl Account {
             is_behind,
             is_busy: is_behind || settings.memory_bytes.is_some_and(moves_much),
             disk: disk.map(|it| {
-                let whole_bytes = (it.usable_bytes - reserved_bytes) / DISK_COPIES;
+                let all_bytes = it.usable_bytes - reserved_bytes;
+                let spare_bytes = all_bytes / SPARE_FRACTION + SPARE_BYTES;
+                let whole_bytes = all_bytes.saturating_sub(spare_bytes).max(all_bytes / 2);
                 let taken_bytes = it.usable_bytes.saturating_sub(it.free_bytes)
                     + held.unflushed_bytes
                     + held.working_bytes;
@@ -193,6 +197,16 @@ mod tests {
             [used_gib(21, 30), used_gib(21, 15), used_gib(21, 1), used_gib(1, 0)],
             [21, 15, 11, 1]
         );
+    }
+
+    #[test]
+    fn states_may_fill_half_of_a_small_disk_and_most_of_a_large_one() {
+        let whole_mib = |mib: u64| {
+            let bytes = (mib << 20) + DISK_RESERVED_BYTES;
+            let disk = DiskSpace { free_bytes: bytes, usable_bytes: bytes };
+            account(Holdings::default(), Some(disk)).disk.unwrap().whole_mib
+        };
+        assert_eq!([200, 3000, 20_000, 500_000].map(whole_mib), [100, 1500, 14_976, 398_976]);
     }
 
     #[test]
