@@ -18,7 +18,8 @@ class Lasting:
 
     def any(self):
         self.await_layout()
-        self.rng.choice([self.single_fault, self.single_fault, self.many_cuts, self.blackout])()
+        faults = [self.single_fault, self.single_fault, self.many_cuts, self.blackout]
+        self.rng.choice([self.cut_region] if self.nodes.settings["cuts_regions"] else faults)()
 
     def await_layout(self):
         """A node that has just come back may still be about to take replicas, which would spoil the choice of faults."""
@@ -35,7 +36,7 @@ class Lasting:
             place["name"]: set(place["replicas"]) for place in whole["places"] if place["replicas"]
         }
 
-    def tolerate(self, name, fault, restarted=(), work=None):
+    def tolerate(self, name, fault, restarted=(), work=None, what="tolerated"):
         self.history.write("episode", acts=[f"lasting {name}"])
         with fault:
             began = now()
@@ -49,7 +50,7 @@ class Lasting:
             has_ended = crew.finish([worker], PATIENCE_S)
             text = f"a batch did not end in {PATIENCE_S} s under a lasting {name}"
             self.history.write(
-                "progress", what="tolerated", holds=has_ended, text=text, began=began
+                "progress", what=what, holds=has_ended, text=text, began=began
             )
             if not has_ended:
                 self.episodes.diagnose()
@@ -60,6 +61,20 @@ class Lasting:
         kind, node = self.rng.choice(SINGLE_FAULTS), self.storm.victim()
         harm = [] if kind in ("kill", "pause") else [self.rng.choice(["drop", "reset"])]
         self.tolerate(" ".join([kind, *harm, node]), getattr(self.storm, kind)(node, *harm))
+
+    def cut_region(self):
+        region, nodes = self.nodes.regions[self.storm.victim()], list(self.nodes.nodes)
+        inside = {node for node in nodes if self.nodes.regions[node] == region}
+        links = [it for it in itertools.permutations(nodes, 2) if len(inside & set(it)) == 1]
+        places = [it for it in self.episodes.places.lasting if not self.groups()[it] & inside]
+        tag = self.episodes.count
+        self.tolerate(
+            f"cut of the region {region}",
+            self.storm.cut("split", links, self.rng.choice(["drop", "reset"])),
+            work=lambda: self.await_signatures(self.waves.launch_signers(tag, places), inside),
+            what="regional",
+        )
+        self.waves.read(f"b{tag}")
 
     def many_cuts(self):
         """Each place keeps a replica that reaches both others, and each cut link has a detour through a neighbour."""
@@ -115,16 +130,16 @@ class Lasting:
                     time.sleep(0.7)
                 yield
 
-        def await_signatures():
-            for place, key in signatures:
-                path, up = (
-                    f"places/{place}/tables/manifests/{key}",
-                    [node for node in nodes if node not in down],
-                )
-                while self.nodes.ask("signature", self.rng.choice(up), "GET", path)[
-                    "status"
-                ] != 200 and not crew.aborted.wait(0.3):
-                    pass
-
-        self.tolerate(f"outage of {down}", outage(), work=await_signatures)
+        self.tolerate(
+            f"outage of {down}", outage(), work=lambda: self.await_signatures(signatures, down)
+        )
         self.waves.read(f"b{self.episodes.count}")
+
+    def await_signatures(self, signatures, down):
+        """`results` would wait for every place, since any might have launches of the batch."""
+        up = [node for node in self.nodes.nodes if node not in down]
+        for place, key in signatures:
+            path = f"places/{place}/tables/manifests/{key}"
+            while self.nodes.ask("signature", self.rng.choice(up), "GET", path)["status"] != 200:
+                if crew.aborted.wait(0.3):
+                    return
