@@ -368,8 +368,8 @@ impl Replica {
                 let answer = self.own_answer(view);
                 let stance = self.exclusion.stance_towards(from, is_learner);
                 self.talks.void_proposals();
-                let answer =
-                    Item::Answer { group: self.outputs.group, epoch, nonce, answer, stance };
+                let (group, lineage) = (self.outputs.group, view.lineage);
+                let answer = Item::Answer { group, epoch, nonce, answer, stance, lineage };
                 self.outputs.push(Output::SendOnceSynced(from, answer));
             }
         }
@@ -660,6 +660,6 @@ impl Replica {
         let received = self.receiver.iter().flat_map(|receiver| receiver.programs());
         let sent = senders.flat_map(|sender| &sender.source.programs).chain(received).copied();
         let stored = self.checkpoints.programs().chain(self.pinned_programs());
-        stored.chain(self.place.programs_not_proposed()).chain(sent)
+        stored.chain(self.place.programs_not_proposed()).chain(self.preloads.programs()).chain(sent)
     }
 }

@@ -30,6 +30,8 @@ use crate::value::Value;
 
 /// Up to this many entries, scanning beats hashing.
 const SCAN_ENTRIES_MAX: usize = 8;
+/// A table that has just outgrown that is probably still growing.
+const INDEX_ENTRIES_MIN: usize = 28;
 /// A new key is hashed again, and now and then the index is made anew.
 const NEW_KEY_FUEL: usize = 2;
 
@@ -87,6 +89,12 @@ impl Dict {
             has_complex_keys |= !key.is_unbound() && !is_simple(*key);
         }
         Dict { entries, holes, has_complex_keys, extra: OnceLock::new() }
+    }
+
+    /// The same if all the keys are strings.
+    #[inline(always)]
+    pub(super) fn of_names(entries: Vec<(Value, Value)>, has_long_names: bool) -> Dict {
+        Dict { entries, holes: 0, has_complex_keys: has_long_names, extra: OnceLock::new() }
     }
 
     /// The position of the first entry that is not a hole, unless the table is slotted. This is what lets
@@ -720,7 +728,7 @@ impl Heap {
     /// operation that leaves a table without its index calls [`Heap::charge_for_index`] instead.
     #[cold]
     fn build_index<'a>(&self, dict: &'a Dict) -> Result<&'a HashTable<Indexed>> {
-        let mut index = HashTable::with_capacity(dict.len());
+        let mut index = HashTable::with_capacity(dict.len().max(INDEX_ENTRIES_MIN));
         for position in dict.positions() {
             let indexed =
                 Indexed { hash: self.hash_at(dict, position)?, position: position as u32 };
