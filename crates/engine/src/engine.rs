@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::codec::Codec;
-use crate::file::Folder;
+use crate::file::{Blocking, Folder};
 use crate::keys::{Space, end_of_prefix};
 use crate::merge::merge;
 use crate::policy::{self, Merge};
@@ -31,11 +31,12 @@ pub struct Options {
     pub file_bytes: u64,
     /// Stands for the node. A store that was created with another number counts as damaged.
     pub owner: u64,
+    pub blocking: Blocking,
 }
 
 impl Default for Options {
     fn default() -> Options {
-        Options { cache_bytes: 64 << 20, file_bytes: 64 << 20, owner: 0 }
+        Options { cache_bytes: 64 << 20, file_bytes: 64 << 20, owner: 0, blocking: |read| read() }
     }
 }
 
@@ -74,7 +75,7 @@ impl Engine {
             fs::File::open(path.join(".."))?.sync_all()?;
         }
         let next_id = unlisted.last().map_or(0, |last| last + 1);
-        let folder = Folder::new(path.join(FILES), options.cache_bytes, next_id);
+        let folder = Folder::new(path.join(FILES), options.cache_bytes, options.blocking, next_id);
         let shards = manifest::read(path, options.owner, &folder)?;
         // A killed process may have renamed the manifest, and a power cut would bring back the one before.
         fs::File::open(path)?.sync_all()?;

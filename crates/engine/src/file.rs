@@ -6,6 +6,7 @@
 
 use std::cell::RefCell;
 use std::fs;
+use std::io::IoSliceMut;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -17,6 +18,7 @@ use foldhash::quality::FixedState;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
@@ -37,6 +39,9 @@ thread_local! {
     static DECOMPRESSED: RefCell<Vec<u8>> = RefCell::default();
 }
 
+/// Runs a read that has to wait for the disk. The host may give the thread's core other work meanwhile.
+pub type Blocking = fn(&mut dyn FnMut());
+
 /// The directory of the files, and what they share.
 pub struct Folder {
     pub path: PathBuf,
@@ -45,6 +50,7 @@ pub struct Folder {
     /// The deleted files that may have blocks in the cache, and at most how large those are.
     deleted: Mutex<(HashSet<u64>, u64)>,
     descriptors: Cache<u64, Arc<fs::File>>,
+    blocking: Blocking,
     next_id: AtomicU64,
     pub written_bytes: AtomicU64,
 }
@@ -109,7 +115,7 @@ impl Window {
 }
 
 impl Folder {
-    pub fn new(path: PathBuf, cache_bytes: u64, next_id: u64) -> Arc<Folder> {
+    pub fn new(path: PathBuf, cache_bytes: u64, blocking: Blocking, next_id: u64) -> Arc<Folder> {
         let blocks = (cache_bytes / USUAL_BLOCK_BYTES).max(1) as usize;
         let open_files = getrlimit(Resource::Nofile).current.unwrap_or(0) / OPEN_FILES_DIVISOR;
         Arc::new(Folder {
@@ -123,6 +129,7 @@ impl Folder {
             ),
             deleted: Mutex::default(),
             descriptors: Cache::new(open_files.clamp(OPEN_FILES.start, OPEN_FILES.end) as usize),
+            blocking,
             next_id: next_id.into(),
             written_bytes: AtomicU64::default(),
         })
@@ -142,7 +149,6 @@ impl Folder {
         }
         let opened = Arc::new(fs::File::open(self.path_of(id))?);
         // Readers know better than the kernel how far to read ahead.
-        #[cfg(target_os = "linux")]
         let _ = rustix::fs::fadvise(&*opened, 0, None, rustix::fs::Advice::Random);
         self.descriptors.insert(id, opened.clone());
         Ok(opened)
@@ -162,12 +168,24 @@ impl Folder {
         Error::Damaged(format!("{} {how}", self.path_of(id).display()))
     }
 
+    fn read_at(&self, id: u64, offset: u64, bytes: &mut [u8]) -> Result<(), Error> {
+        let (file, mut result) = (self.descriptor(id)?, Ok(()));
+        match read_if_cached(&file, offset, bytes) {
+            None => result = file.read_exact_at(bytes, offset),
+            Some(done) if done == bytes.len() => {}
+            Some(done) => (self.blocking)(&mut || {
+                result = file.read_exact_at(&mut bytes[done..], offset + done as u64);
+            }),
+        }
+        Ok(result?)
+    }
+
     /// Checks a block, and gives where it is in the window.
     fn fetch(&self, id: u64, at: &Handle, window: &mut Window) -> Result<Range<usize>, Error> {
         if at.offset < window.range.start || window.range.end < at.end() {
             window.range = at.offset..window.wanted_end.max(at.end());
             window.bytes = vec![0; (window.range.end - at.offset) as usize];
-            self.descriptor(id)?.read_exact_at(&mut window.bytes, at.offset)?;
+            self.read_at(id, at.offset, &mut window.bytes)?;
         }
         let start = (at.offset - window.range.start) as usize;
         let range = start..start + at.stored_bytes;
@@ -194,6 +212,14 @@ impl Folder {
             }),
         };
         block.ok_or_else(|| self.damaged(id, "is garbled"))
+    }
+}
+
+/// Reads as far as the page cache has the file. `None` if the file system cannot tell.
+fn read_if_cached(file: &fs::File, offset: u64, bytes: &mut [u8]) -> Option<usize> {
+    match preadv2(file, &mut [IoSliceMut::new(bytes)], offset, ReadWriteFlags::NOWAIT) {
+        Err(Errno::AGAIN) => Some(0),
+        result => result.ok(),
     }
 }
 

@@ -85,16 +85,18 @@ impl Workers {
         let StepThreads { short, long, spare } = step_threads;
         // A step may wait for its replica (`handed_in.rs`), so steps must never have every thread.
         let reserved = 1;
+        // The budgets of twice as many short steps still fit in memory, unless there is room for only one.
+        let substitutes = short - 1;
         Workers {
             supervisor,
             main: Pool::with_threads(
                 "worker",
-                Threads { common: short, spare: 0, reserved },
+                Threads { common: short, spare: 0, reserved, substitutes },
                 WORKER_NICENESS,
             ),
             steps: Pool::with_threads(
                 "step",
-                Threads { common: long, spare, reserved: 0 },
+                Threads { common: long, spare, ..Threads::default() },
                 STEP_NICENESS,
             ),
             isolated_steps: Pool::new("isolated step", 1, STEP_NICENESS),

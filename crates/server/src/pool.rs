@@ -11,9 +11,12 @@
 //!
 //! An *urgent* task belongs to no tenant, and starts before all of theirs. It may also use threads that they may not.
 //!
+//! While a task waits for the disk, its core is free, so a pool may start one more (see [`blocking`]).
+//!
 //! The thread that became idle last is woken first. Its core's caches are the most likely to be still
 //! warm, and the threads that are not needed can end.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -31,6 +34,11 @@ const LOOKS_PER_TASK: usize = 16;
 
 type Task = Box<dyn FnOnce() + Send>;
 
+thread_local! {
+    /// The pool that this thread works for.
+    static EMPLOYER: OnceCell<Pool> = const { OnceCell::new() };
+}
+
 pub struct Pool {
     shared: Arc<Shared>,
 }
@@ -43,6 +51,8 @@ pub struct Threads {
     pub spare: usize,
     /// So many more again, for urgent tasks.
     pub reserved: usize,
+    /// Up to so many more of any kind: one for each task that is blocked.
+    pub substitutes: usize,
 }
 
 struct Shared {
@@ -59,6 +69,9 @@ struct State {
     urgent: VecDeque<Task>,
     /// The tenants' tasks.
     running: usize,
+    running_urgent: usize,
+    /// Of both kinds.
+    blocked: usize,
     threads: usize,
     /// How to wake each idle thread, in the order in which they became idle.
     idle: Vec<Arc<Condvar>>,
@@ -126,19 +139,21 @@ impl Pool {
         let served = state.tenants.values().map(|it| it.served).min().unwrap_or_default();
         let tenant = state.tenants.entry(tenant).or_insert(Tenant { served, ..Tenant::default() });
         tenant.push(urgency, Box::new(task));
-        if self.shared.next_to_start(&state).is_some() {
-            self.wake_thread(state);
-        }
+        self.wake_thread(state);
     }
 
+    /// Unless no task may start.
     fn wake_thread(&self, mut state: MutexGuard<'_, State>) {
+        if !self.shared.may_start_urgent(&state) && self.shared.next_to_start(&state).is_none() {
+            return;
+        }
         if let Some(idle) = state.idle.pop() {
             drop(state);
             idle.notify_one();
             return;
         }
-        let Threads { common, spare, reserved } = self.shared.threads;
-        if state.threads == common + spare + reserved {
+        let Threads { common, spare, reserved, substitutes } = self.shared.threads;
+        if state.threads == common + spare + reserved + substitutes {
             return;
         }
 
@@ -154,16 +169,44 @@ impl Pool {
     }
 }
 
+/// Runs a wait for the disk. If this thread works for a pool, another task may start meanwhile.
+pub fn blocking(wait: &mut dyn FnMut()) {
+    EMPLOYER.with(|pool| {
+        let Some(pool) = pool.get() else { return wait() };
+        let mut state = pool.shared.state.lock();
+        state.blocked += 1;
+        pool.wake_thread(state);
+        wait();
+        pool.shared.state.lock().blocked -= 1;
+    });
+}
+
 impl Shared {
-    fn work(&self) {
+    fn work(self: Arc<Self>) {
+        EMPLOYER.with(|it| _ = it.set(Pool { shared: Arc::clone(&self) }));
         process::lower_thread_priority(self.niceness);
         let woken = Arc::new(Condvar::new());
         let mut finished = None;
         while let Some((tenant, task)) = self.next_task(&woken, finished) {
             let began = Instant::now();
             task();
-            finished = tenant.map(|tenant| (tenant, began.elapsed()));
+            finished = Some((tenant, began.elapsed()));
         }
+    }
+
+    fn common_threads(&self, state: &State) -> usize {
+        self.threads.common + state.blocked.min(self.threads.substitutes)
+    }
+
+    fn is_full(&self, state: &State) -> bool {
+        let Threads { spare, reserved, .. } = self.threads;
+        state.running + state.running_urgent >= self.common_threads(state) + spare + reserved
+    }
+
+    /// Tasks that were blocked may overfill the pool, but cannot take the reserved threads.
+    fn may_start_urgent(&self, state: &State) -> bool {
+        !state.urgent.is_empty()
+            && (state.running_urgent < self.threads.reserved || !self.is_full(state))
     }
 
     /// The tenant whose task may start now, if there is one.
@@ -171,16 +214,19 @@ impl Shared {
         let waiting = state.tenants.iter().filter(|(_, it)| it.is_waiting());
         let (name, tenant) = waiting.min_by_key(|(_, it)| (it.running, it.served))?;
         let spare = if tenant.running == 0 { self.threads.spare } else { 0 };
-        (state.running < self.threads.common + spare).then(|| name.clone())
+        (state.running < self.common_threads(state) + spare && !self.is_full(state))
+            .then(|| name.clone())
     }
 
     fn next_task(
         &self,
         woken: &Arc<Condvar>,
-        finished: Option<(Name, Duration)>,
+        finished: Option<(Option<Name>, Duration)>,
     ) -> Option<(Option<Name>, Task)> {
         let mut state = self.state.lock();
-        if let Some((name, taken)) = finished {
+        if let Some((None, _)) = finished {
+            state.running_urgent -= 1;
+        } else if let Some((Some(name), taken)) = finished {
             state.running -= 1;
             let tenant = state.tenants.get_mut(&name).expect("it had a task running");
             (tenant.running, tenant.served) = (tenant.running - 1, tenant.served + taken);
@@ -190,8 +236,9 @@ impl Shared {
         }
         let mut has_timed_out = false;
         loop {
-            if let Some(task) = state.urgent.pop_front() {
-                return Some((None, task));
+            if self.may_start_urgent(&state) {
+                state.running_urgent += 1;
+                return Some((None, state.urgent.pop_front()?));
             }
             if let Some(name) = self.next_to_start(&state) {
                 state.running += 1;
@@ -218,7 +265,8 @@ mod tests {
 
     #[test]
     fn a_tenant_whose_tasks_fill_the_pool_does_not_hold_up_another() {
-        let pool = Pool::with_threads("test", Threads { common: 2, spare: 1, reserved: 0 }, 0);
+        let pool =
+            Pool::with_threads("test", Threads { common: 2, spare: 1, ..Threads::default() }, 0);
         let gate = Arc::new(Mutex::new(()));
         let _closed = gate.lock();
         for _ in 0..10 {
@@ -249,7 +297,11 @@ mod tests {
 
     #[test]
     fn an_urgent_task_runs_while_tenants_hold_all_of_their_threads() {
-        let pool = Pool::with_threads("test", Threads { common: 1, spare: 1, reserved: 1 }, 0);
+        let pool = Pool::with_threads(
+            "test",
+            Threads { common: 1, spare: 1, reserved: 1, substitutes: 0 },
+            0,
+        );
         let gate = Arc::new(Mutex::new(()));
         let _closed = gate.lock();
         for tenant in ["ann", "bob", "cy"] {
@@ -262,6 +314,25 @@ mod tests {
             pool.run(move || done.send(()).unwrap());
             finished.recv_timeout(Duration::from_secs(60)).unwrap();
         }
+    }
+
+    #[test]
+    fn blocked_tasks_make_room_for_others_and_then_leave_the_reserved_thread_free() {
+        let threads = Threads { common: 1, spare: 0, reserved: 1, substitutes: 2 };
+        let (pool, gate) = (Pool::with_threads("test", threads, 0), Arc::new(Mutex::new(())));
+        let (_closed, (done, finished)) = (gate.lock(), mpsc::channel());
+        let all_blocked = Arc::new(Barrier::new(3));
+        for _ in 0..3 {
+            let (gate, all_blocked, done) = (Arc::clone(&gate), all_blocked.clone(), done.clone());
+            pool.run_for("ann".into(), Urgency::default(), move || {
+                blocking(&mut || _ = all_blocked.wait());
+                done.send(()).unwrap();
+                drop(gate.lock());
+            });
+        }
+        (0..3).for_each(|_| finished.recv_timeout(Duration::from_secs(60)).unwrap());
+        pool.run(move || done.send(()).unwrap());
+        finished.recv_timeout(Duration::from_secs(60)).unwrap();
     }
 
     #[test]

@@ -196,3 +196,18 @@ fn cleared_ranges_stay_empty_through_the_compactions_that_overlap_them() {
     ledger::compact(&engine).unwrap();
     assert_eq!((engine.snapshot().disk_bytes(), engine.written_bytes()), (0, written_bytes));
 }
+
+#[test]
+fn files_that_have_partly_left_the_page_cache_read_the_same() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let engine = Engine::open(folder.path(), Options { cache_bytes: 0, ..SMALL }).unwrap();
+    for number in 1..=12 {
+        ledger::flush(&engine, number).unwrap();
+        for file in folder.path().join("tables").read_dir().unwrap() {
+            let file = std::fs::File::open(file.unwrap().path()).unwrap();
+            let kept_bytes = [0, 4 << 10, 8 << 10][number as usize % 3];
+            rustix::fs::fadvise(file, kept_bytes, None, rustix::fs::Advice::DontNeed).unwrap();
+        }
+        assert_eq!(ledger::check(&engine.snapshot()).unwrap(), number);
+    }
+}

@@ -6,7 +6,8 @@ use std::ops::ControlFlow;
 use waypoint_engine::{Batch, Engine, Error, Options, Snapshot, Space};
 
 /// Files are small, so that a few flushes fill several levels.
-pub const SMALL: Options = Options { cache_bytes: 256 << 10, file_bytes: 16 << 10, owner: 1 };
+pub const SMALL: Options =
+    Options { cache_bytes: 256 << 10, file_bytes: 16 << 10, owner: 1, blocking: |read| read() };
 const GROUPS: u32 = 20;
 const NUMBER: &[u8] = b"number";
 

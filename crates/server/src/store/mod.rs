@@ -26,6 +26,7 @@ use self::bases::Bases;
 use self::failure::Failure;
 pub use self::threads::StoreThreads;
 use crate::data_directory::Copies;
+use crate::pool::blocking;
 use crate::usage::Meters;
 
 /// A compaction needs room for two files, so they are smaller on a small disk.
@@ -59,7 +60,8 @@ impl DiskStore {
         let whole_bytes = disk.map_or(u64::MAX, |it| it.f_blocks.saturating_mul(it.f_frsize));
         let file_bytes =
             (whole_bytes / FILES_PER_DISK_MIN).clamp(FILE_BYTES_MIN, Options::default().file_bytes);
-        let engine = Arc::new(Engine::open(path, Options { cache_bytes, file_bytes, owner })?);
+        let options = Options { cache_bytes, file_bytes, owner, blocking };
+        let engine = Arc::new(Engine::open(path, options)?);
         let bases = Arc::new(Bases::new(Arc::clone(&engine), Arc::clone(&failure)));
         let (path, meters) = (path.to_owned(), Arc::default());
         let store = DiskStore { path, file_bytes, meters, engine, bases, failure };
