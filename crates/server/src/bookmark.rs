@@ -20,8 +20,6 @@ use waypoint_node::Bookmark;
 
 use crate::watermark::RunId;
 
-/// Unlike `/run`, every user may write here.
-pub const SHARED_MEMORY: &str = "/dev/shm";
 /// Long enough to restart a process, and short for moving a node to another machine and back.
 const AGE_MAX: Duration = Duration::from_secs(120);
 const PRIVATE: u32 = 0o700;

@@ -68,6 +68,7 @@ mod process;
 mod recovery;
 mod serve;
 mod set_aside;
+mod side_thread;
 mod store;
 pub mod transport;
 mod uptimes;

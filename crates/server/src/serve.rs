@@ -13,7 +13,7 @@ use waypoint_config::{Cluster, is_loopback};
 use waypoint_node::{ClusterMap, NodeEntry, NodeId, PROTOCOL_VERSION, Settings, StartError};
 
 use crate::backstop::Supervisor;
-use crate::bookmark::{BookmarkFile, SHARED_MEMORY};
+use crate::bookmark::BookmarkFile;
 use crate::clock::Clock;
 use crate::configuration::Configuration;
 use crate::data_directory::{self, Copies, DataDirectory, Identity};
@@ -32,7 +32,7 @@ use crate::recovery::recover;
 use crate::store::StoreThreads;
 use crate::transport::Transport;
 use crate::uptimes::{self, UptimeWriter};
-use crate::watermark::WatermarkFile;
+use crate::watermark::{SHARED_MEMORY, WatermarkFile};
 
 /// With 32 cores, twice as many were no faster. One connection can use only one of them at a time.
 const NETWORK_THREADS_MAX: usize = 4;
@@ -218,7 +218,7 @@ fn assemble(
         node,
         cluster: cluster.clone(),
         data_path: data.path().to_owned(),
-        event_log: EventLog::new(clock.now().moment, watermark.writing.clone()),
+        event_log: EventLog::new(clock.now().moment),
         uptimes: UptimeWriter::start(data.path(), clock),
         clock,
         store: StoreThreads::start(store, cores)?,

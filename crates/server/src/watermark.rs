@@ -1,5 +1,5 @@
 //! Keeps a node's watermark (see [`Watermark`]) in the file `NODE.started` of the cluster's directory. If the
-//! node cannot write there, it keeps it beside its data directory instead.
+//! node cannot write there, or that file system hangs, it keeps it in a *spare* file beside its data directory meanwhile.
 //!
 //! The log's thread writes the file when the log falls quiet, and marks it as inexact before it reports the
 //! next sync. The file is synced only when it is lowered, so an ordinary commit never waits for a second disk.
@@ -25,6 +25,14 @@ use twox_hash::XxHash3_64;
 use waypoint_config::Cluster;
 use waypoint_node::{Watermark, Write};
 
+use crate::side_thread::SideThread;
+
+/// Unlike `/run`, every user may write here. Its files last until a reboot.
+pub const SHARED_MEMORY: &str = "/dev/shm";
+/// How long a commit waits for the cluster's directory, if that is on another file system than the data.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// The usual file is tried again this long after a failure.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A log that is never quiet updates the file this often.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(10);
 /// How far the file's time of change may be from the one in it, when the node itself wrote it.
@@ -39,47 +47,87 @@ type Origin = (SystemTime, Vec<u8>);
 #[derive(Clone, Copy)]
 pub struct RunId(pub u64);
 
-/// The watermark's path, for as long as it is being written.
-pub type Writing = Arc<Mutex<Option<PathBuf>>>;
+impl RunId {
+    /// While this file exists, no watermark of the run is exact. A hung file cannot be marked itself, and the
+    /// spare one may be lost together with the data.
+    fn retraction(self) -> PathBuf {
+        Path::new(SHARED_MEMORY).join(format!("waypoint-{:016x}.inexact", self.0))
+    }
+}
 
 pub struct WatermarkFile {
-    pub writing: Writing,
     pub run: RunId,
     origin_path: PathBuf,
     usual_path: PathBuf,
-    spare_path: PathBuf,
-    cluster: String,
-    boot: Option<String>,
-    file: Option<File>,
+    usual: Arc<Mutex<Sink>>,
+    /// Writes the usual file, unless the log would hang together with that anyway.
+    side_thread: Option<SideThread<(Watermark, Need)>>,
+    spare: Sink,
+    may_have_spare: bool,
     watermark: Watermark,
     /// The watermark of the log as it was opened, until the first sync makes it the current one.
     opened: Option<Watermark>,
     written_at: Instant,
-    has_failed: bool,
+    /// When the usual file was last tried, if that failed.
+    failed_at: Option<Instant>,
+}
+
+/// One of the two files.
+struct Sink {
+    path: PathBuf,
+    file: Option<File>,
+    cluster: String,
+    boot: Option<String>,
+    run: RunId,
+}
+
+/// What must have become of a write before the log's thread goes on.
+#[derive(Clone, Copy, PartialEq)]
+enum Need {
+    Nothing,
+    Written,
+    Synced,
 }
 
 impl WatermarkFile {
     pub fn new(cluster: &Cluster, node: &str, data: &Path) -> WatermarkFile {
         let data = std::path::absolute(data).unwrap_or_else(|_| data.to_owned());
-        WatermarkFile {
-            writing: Writing::default(),
-            run: RunId(RandomState::new().hash_one(node)),
+        let run = RunId(RandomState::new().hash_one(node));
+        let sink = |path| {
+            let (cluster, boot) = (cluster.id().to_string(), crate::clock::boot_id());
+            Sink { path, file: None, cluster, boot, run }
+        };
+        let usual_path = cluster.dir().join(format!("{node}.started"));
+        let mut file = WatermarkFile {
+            run,
             origin_path: data.join("origin"),
-            usual_path: cluster.dir().join(format!("{node}.started")),
-            spare_path: data.with_file_name(format!("{node}.{}.started", cluster.id())),
-            cluster: cluster.id().to_string(),
-            boot: crate::clock::boot_id(),
-            file: None,
+            usual: Arc::new(sink(usual_path.clone()).into()),
+            usual_path,
+            side_thread: None,
+            spare: sink(data.with_file_name(format!("{node}.{}.started", cluster.id()))),
+            may_have_spare: true,
             watermark: Watermark::default(),
             opened: None,
             written_at: Instant::now(),
-            has_failed: false,
+            failed_at: None,
+        };
+        let device = |path: &Path| fs::metadata(path).map(|it| it.dev()).ok();
+        if device(&data).is_some_and(|it| Some(it) != device(cluster.dir())) {
+            file.start_side_thread();
         }
+        file
+    }
+
+    /// If there is no thread to be had, the log's thread does the writing.
+    fn start_side_thread(&mut self) {
+        let usual = self.usual.clone();
+        let write = move |(watermark, need)| usual.lock().write(&watermark, need);
+        self.side_thread = SideThread::start("watermark", write).ok();
     }
 
     /// The spare file exists only while it is the newer of the two.
     pub fn path(&self) -> &Path {
-        if self.spare_path.exists() { &self.spare_path } else { &self.usual_path }
+        if self.spare.path.exists() { &self.spare.path } else { &self.usual_path }
     }
 
     /// Returns `None` if the node has never run with this directory.
@@ -95,7 +143,7 @@ impl WatermarkFile {
     /// Whether the node has run, and its machine has been started again or its data has been moved since. A
     /// restore of whole disks, or to another directory, leaves no other trace.
     pub fn may_be_restored(&self) -> bool {
-        let is_of_this_boot = self.contents().is_some_and(|(_, boot, ..)| boot == self.boot);
+        let is_of_this_boot = self.contents().is_some_and(|(_, boot, ..)| boot == self.spare.boot);
         let has_moved = self.origins().is_some_and(|(noted, found)| noted != found);
         self.origin_path.exists() && (!is_of_this_boot || has_moved)
     }
@@ -105,7 +153,7 @@ impl WatermarkFile {
         let bytes = fs::read(self.path()).ok()?;
         let ((_, boot, ..), rest) = decode(&bytes)?;
         let run = RunId(u64::from_le_bytes(*rest.first_chunk()?));
-        (boot.is_some() && boot == self.boot).then_some(run)
+        (boot.is_some() && boot == self.spare.boot).then_some(run)
     }
 
     fn contents(&self) -> Option<Contents> {
@@ -149,14 +197,14 @@ impl WatermarkFile {
             Err(error) if error.kind() == ErrorKind::NotFound => return None,
             read => read.unwrap_or_default(),
         };
-        let Some(((cluster, boot, _, _, mut watermark), _)) = decode(&bytes) else {
+        let Some(((cluster, .., mut watermark), _)) = decode(&bytes) else {
             return Some(Watermark::default());
         };
-        watermark.is_exact &= boot.is_some() && boot == self.boot;
+        watermark.is_exact &= self.last_run().is_some_and(|run| !run.retraction().exists());
         if File::options().write(true).open(self.path()).is_err() {
             watermark = watermark.without_logs();
         }
-        (cluster == self.cluster).then_some(watermark)
+        (cluster == self.spare.cluster).then_some(watermark)
     }
 
     /// Sets the watermark of the log as it was opened. The one that was found may show a loss that the node
@@ -168,7 +216,7 @@ impl WatermarkFile {
     /// Call this before writes go to the log.
     pub fn lower<'a>(&mut self, writes: impl Iterator<Item = &'a Write>) {
         if writes.filter(|write| self.watermark.lower(write)).count() > 0 {
-            self.write(false, true);
+            self.write(false, Need::Synced);
         }
     }
 
@@ -180,87 +228,115 @@ impl WatermarkFile {
         if is_first || (was_alone && self.watermark.has_peers) {
             let _ = self.renew_origin();
         }
-        // A node without peers has nothing else that could show it a loss.
-        let is_due = self.watermark.is_exact
-            || !self.watermark.has_peers
-            || self.written_at.elapsed() >= REFRESH_INTERVAL;
-        if is_first || (has_changed && is_due) {
-            self.write(false, is_first);
+        if is_first {
+            self.write(false, Need::Synced);
+        } else if has_changed && (self.watermark.is_exact || !self.watermark.has_peers) {
+            // A node without peers has nothing else that could show it a loss.
+            self.write(false, Need::Written);
+        } else if has_changed && self.written_at.elapsed() >= REFRESH_INTERVAL {
+            self.write(false, Need::Nothing);
         }
     }
 
     pub fn is_behind(&self) -> bool {
-        self.file.is_some() && self.opened.is_none() && !self.watermark.is_exact
+        self.opened.is_none() && !self.watermark.is_exact
     }
 
     /// Call this when the log is quiet, or is being closed.
     pub fn catch_up(&mut self) {
         if self.is_behind() {
-            self.write(true, false);
+            self.write(true, Need::Written);
         }
     }
 
-    fn write(&mut self, is_exact: bool, must_sync: bool) {
+    fn write(&mut self, is_exact: bool, need: Need) {
         (self.watermark.is_exact, self.written_at) = (is_exact, Instant::now());
-        *self.writing.lock() = (!self.has_failed).then(|| self.usual_path.clone());
-        let written = self.try_write(must_sync);
-        *self.writing.lock() = None;
-        let Err(error) = written else { return };
-        // An earlier watermark must not pass for a current one.
-        let _ = self.file.as_ref().map(|file| file.set_len(0).and_then(|()| file.sync_data()));
-        self.warn(&error);
+        if self.failed_at.is_none_or(|at| at.elapsed() >= RETRY_INTERVAL) {
+            let written = self.write_usual(if self.may_have_spare { Need::Synced } else { need });
+            let Err(error) = written.and_then(|()| self.drop_spare()) else { return };
+            if self.failed_at.replace(Instant::now()).is_none() {
+                tracing::warn!(
+                    event = "watermark_unwritten",
+                    "cannot write {}: {error}. Until it can, this node may take a disk that has \
+                     been replaced, or is not mounted, for a new one. Let it write there",
+                    self.usual_path.display()
+                );
+            }
+        }
+        self.may_have_spare = true;
+        let _ = self.spare.write(&self.watermark, need);
     }
 
-    fn warn(&mut self, error: &io::Error) {
-        if !std::mem::replace(&mut self.has_failed, true) {
-            tracing::warn!(
-                event = "watermark_unwritten",
-                "cannot write {}: {error}. Until it can, this node may take a disk that has been \
-                 replaced, or is not mounted, for a new one. Let it write there",
-                self.usual_path.display()
-            );
+    fn write_usual(&mut self, need: Need) -> io::Result<()> {
+        let Some(thread) = &mut self.side_thread else {
+            return self.usual.lock().write(&self.watermark, need);
+        };
+        let hung = || Err(io::Error::other("its file system does not respond"));
+        match (thread.wait(Duration::ZERO), need) {
+            (None, _) if self.failed_at.is_some() => return hung(),
+            (None, Need::Nothing) => return Ok(()),
+            (earlier, _) => earlier.unwrap_or(Ok(()))?,
+        }
+        thread.send((self.watermark.clone(), need));
+        if need == Need::Nothing {
+            return Ok(());
+        }
+        loop {
+            if let Some(written) = thread.wait(PATIENCE) {
+                return written;
+            }
+            let retraction = self.run.retraction();
+            if File::create_new(&retraction).is_ok() || retraction.exists() {
+                return hung();
+            }
         }
     }
 
-    fn encode(&self, file: &File) -> Vec<u8> {
+    /// Call this when the usual file is current.
+    fn drop_spare(&mut self) -> io::Result<()> {
+        if !std::mem::take(&mut self.may_have_spare) {
+            return Ok(());
+        }
+        (self.spare.file, self.failed_at) = (None, None);
+        let removed = fs::remove_file(&self.spare.path);
+        let _ = fs::remove_file(self.run.retraction());
+        removed.map_or(Ok(()), |()| sync_parent(&self.spare.path))
+    }
+}
+
+impl Sink {
+    fn write(&mut self, watermark: &Watermark, need: Need) -> io::Result<()> {
+        let Some(file) = &self.file else { return self.open(watermark) };
+        // An earlier watermark must not pass for a current one.
+        let erase = |_: &io::Error| _ = file.set_len(0).and_then(|()| file.sync_data());
+        self.overwrite(file, watermark, need).inspect_err(erase)
+    }
+
+    fn open(&mut self, watermark: &Watermark) -> io::Result<()> {
+        let file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
+        file.write_all_at(&self.encode(&file, watermark), 0)?;
+        file.sync_all()?;
+        sync_parent(&self.path).map(|()| self.file = Some(file))
+    }
+
+    fn overwrite(&self, file: &File, watermark: &Watermark, need: Need) -> io::Result<()> {
+        let began = Instant::now();
+        file.write_all_at(&self.encode(file, watermark), 0)?;
+        // A write that was held up would look like somebody else's.
+        if began.elapsed() > Duration::from_millis(WRITING_MILLIS_MAX / 2) && !watermark.has_peers {
+            file.write_all_at(&self.encode(file, watermark), 0)?;
+        }
+        if need == Need::Synced { file.sync_data() } else { Ok(()) }
+    }
+
+    fn encode(&self, file: &File, watermark: &Watermark) -> Vec<u8> {
         let made_at = file.metadata().and_then(|file| file.created()).ok();
         let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_millis() as i64);
-        let contents = (&self.cluster, &self.boot, made_at, now, &self.watermark);
+        let contents = (&self.cluster, &self.boot, made_at, now, watermark);
         let mut bytes = postcard::to_stdvec(&contents).expect("writing to a vector cannot fail");
         bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
         bytes.extend(self.run.0.to_le_bytes());
         bytes
-    }
-
-    fn try_write(&mut self, must_sync: bool) -> io::Result<()> {
-        let Some(file) = &self.file else { return self.open() };
-        file.write_all_at(&self.encode(file), 0)?;
-        // A write that was held up would look like somebody else's.
-        let is_late = self.written_at.elapsed() > Duration::from_millis(WRITING_MILLIS_MAX / 2);
-        if is_late && !self.watermark.has_peers {
-            file.write_all_at(&self.encode(file), 0)?;
-        }
-        if must_sync { file.sync_data() } else { Ok(()) }
-    }
-
-    fn open(&mut self) -> io::Result<()> {
-        match self.write_durably(&self.usual_path) {
-            Ok(file) => {
-                self.file = Some(file);
-                fs::remove_file(&self.spare_path).map_or(Ok(()), |()| sync_parent(&self.spare_path))
-            }
-            Err(error) => {
-                self.warn(&error);
-                self.write_durably(&self.spare_path).map(|file| self.file = Some(file))
-            }
-        }
-    }
-
-    fn write_durably(&self, path: &Path) -> io::Result<File> {
-        let file = File::options().write(true).create(true).truncate(false).open(path)?;
-        file.write_all_at(&self.encode(&file), 0)?;
-        file.sync_all()?;
-        sync_parent(path).map(|()| file)
     }
 }
 
@@ -394,6 +470,31 @@ mod tests {
             }
         }
         assert!(file.read().unwrap().is_copy);
+    }
+
+    #[test]
+    fn a_hung_file_holds_up_no_commit_and_no_longer_counts_as_exact() {
+        let machine = Machine::new();
+        let mut file = machine.start();
+        file.note([&entry_of(1)].into_iter());
+        file.catch_up();
+        let stale = file.read().unwrap();
+        assert!(stale.is_exact);
+
+        file.start_side_thread();
+        let usual = file.usual.clone();
+        let hang = usual.lock();
+        file.note([&entry_of(2)].into_iter());
+        assert_eq!(file.read().as_ref(), Some(&file.watermark));
+        fs::remove_file(&file.spare.path).unwrap();
+        assert!(!file.read().unwrap().is_exact);
+
+        drop(hang);
+        file.side_thread.take().unwrap().wait(Duration::MAX).unwrap().unwrap();
+        file.failed_at = Some(Instant::now() - RETRY_INTERVAL);
+        file.catch_up();
+        assert_eq!(file.path(), file.usual_path);
+        assert!(file.read().is_some_and(|it| it.is_exact && it != stale));
     }
 
     #[test]

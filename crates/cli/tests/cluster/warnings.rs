@@ -221,7 +221,7 @@ fn an_idle_node_whose_disk_hangs_says_so_and_loses_its_places_until_the_disk_res
 
 #[test]
 #[ignore = "freezes a file system of its own, which needs root on Linux"]
-fn a_node_names_the_clusters_directory_if_that_is_what_hangs() {
+fn a_node_goes_on_committing_while_the_clusters_directory_hangs() {
     let (disk, mut cluster) = (LoopDisk::mount(), Cluster::stopped(3, 1));
     cluster.start_nodes([1, 2]);
     let original = cluster.directory();
@@ -234,8 +234,9 @@ fn a_node_names_the_clusters_directory_if_that_is_what_hangs() {
     cluster.run(&["status", "--wait-healthy"], "").succeeds();
 
     let _frozen = disk.freeze();
+    cluster.kill_nodes([2]);
     let row = json!({"place": "depot-0", "key": "k", "value": 1}).to_string();
     cluster.run(&["table", "load", "inventory"], &row).succeeds();
-    wait_until("it logs why", || !events(&node, "disk_hung").is_empty());
-    assert!(node.stderr().contains("mount/n0.started does not complete"), "{}", node.stderr());
+    wait_until("it logs why", || !events(&node, "watermark_unwritten").is_empty());
+    assert!(node.stderr().contains("mount/n0.started: its file system"), "{}", node.stderr());
 }

@@ -11,7 +11,6 @@ use waypoint_node::{METADATA_GROUP, Node, NodeMetrics};
 use waypoint_place::{Moment, PlaceId};
 
 use super::news::{self, Outlook};
-use crate::watermark::Writing;
 
 const POLL_EVERY: Duration = Duration::from_secs(1);
 /// For this long after the start, unreachable peers and missing leaders are not reported.
@@ -33,13 +32,12 @@ pub struct EventLog {
     poll_at: Moment,
     /// Whether the node has run a round since the last poll.
     is_behind: bool,
-    watermark: Writing,
 }
 
 impl EventLog {
-    pub fn new(now: Moment, watermark: Writing) -> EventLog {
+    pub fn new(now: Moment) -> EventLog {
         let (told, leaderless) = Default::default();
-        EventLog { told, leaderless, started_at: now, poll_at: now, is_behind: false, watermark }
+        EventLog { told, leaderless, started_at: now, poll_at: now, is_behind: false }
     }
 
     /// Polls the node if a poll is due. Call this after each round.
@@ -80,7 +78,6 @@ impl EventLog {
             awaited: long_doubts.map(|doubt| doubt.to).collect(),
             is_recovering: metrics.recovering > 0,
             is_disk_hung: metrics.is_disk_hung,
-            watermark_in_writing: self.watermark.lock().clone(),
             ..Outlook::default()
         };
         if now >= self.started_at + GREETING_TIME {

@@ -31,17 +31,10 @@ pub struct Outlook {
     pub awaits_callers: bool,
     pub is_recovering: bool,
     pub is_disk_hung: bool,
-    pub watermark_in_writing: Option<std::path::PathBuf>,
 }
 
 pub fn tell(before: &Outlook, after: &Outlook, map: &ClusterMap) {
     match (before.is_disk_hung, after.is_disk_hung) {
-        (false, true) if let Some(path) = &after.watermark_in_writing => error!(
-            event = "disk_hung",
-            "a write to {} does not complete, so this node takes no part in the cluster. Check the \
-             file system of the cluster's directory. The node will carry on when that responds",
-            path.display()
-        ),
         (false, true) => error!(
             event = "disk_hung",
             "this node's disk has stopped completing writes, so the node takes no part in the \
