@@ -127,6 +127,26 @@ fn binding_says_what_is_wrong_and_shows_no_password() {
 }
 
 #[test]
+fn a_role_that_does_not_own_the_schema_commits_but_can_neither_read_nor_alter_it() {
+    let (cluster, postgres) = start(1);
+    let grants = "create role clerk login password 'a'; grant usage on schema waypoint to clerk; grant insert on ledger to clerk; \
+        create function run(sql text) returns int language plpgsql as 'begin execute sql; return 1; end'";
+    sql(&postgres, grants);
+    bind(
+        &cluster,
+        "depot-0",
+        &format!("postgresql://clerk:a@127.0.0.1:{}/postgres", postgres.port()),
+    );
+    let program = "from waypoint import rebind\ndef main(sql):\n    rebind('db').query('select run($1)', sql)\n";
+    cluster.write("job.py", program);
+    let run = |sql: &str| cluster.run(&["run", "job.py", &json!(sql).to_string()], "");
+    run("insert into ledger values (1)").succeeds();
+    assert_eq!(lines(&postgres), 1);
+    run("select from waypoint.slots").fails(1, "permission denied");
+    run("drop trigger refuse_agents on waypoint.slots").fails(1, "must be owner");
+}
+
+#[test]
 fn each_visit_has_one_line_through_faults_of_nodes_connections_and_the_server() {
     let (mut cluster, mut postgres) = start(3);
     bind(&cluster, "depot-1", &unreliable_url(&postgres));

@@ -28,8 +28,7 @@ const RUNS_MAX: usize = 32;
 const CHECK_LIFETIME: Duration = Duration::from_millis(100);
 const FULL_SERVER_PAUSE: Duration = Duration::from_millis(100);
 
-const COMMITS: &str =
-    "select coalesce(sum(count), 0)::bigint from waypoint.slots where resource = $1";
+const COMMITS: &str = "select waypoint.commits($1)";
 
 pub struct Database {
     pub server: Server,

@@ -22,9 +22,8 @@ const BEGIN_OWN: &str =
     "begin isolation level read committed read write; set local synchronous_commit = on";
 const END_TRANSACTIONS: &str = "select pg_terminate_backend(pid) from pg_stat_activity \
     where application_name = any($1) and usename = current_user";
-const FENCE: &str = "insert into waypoint.slots as old (resource, slot, epoch) select $1, unnest($2::integer[]), $3 \
-    on conflict (resource, slot) do update set epoch = greatest(old.epoch, $3) \
-    returning slot, epoch, count, case count when ($4::bigint[])[array_position($2, slot)] then '' else receipt end";
+/// The trigger of `schema.sql` knows the driver's statements by how they begin.
+const FENCE: &str = "select waypoint.* from waypoint.fence($1, $2, $3, $4) as waypoint";
 
 pub struct Session {
     pub client: Client,
@@ -80,9 +79,8 @@ impl Session {
 
     /// Creates the schema unless it exists, and checks that this role may use it.
     pub async fn install(&self) -> Result<(), Failure> {
-        let checks = "update waypoint.slots set count = count where false; \
-            insert into waypoint.slots select * from waypoint.slots where false";
-        let sql = format!("{BEGIN_OWN}; {}; {checks}; commit", include_str!("schema.sql"));
+        let (schema, check) = (include_str!("schema.sql"), "select waypoint.commits('')");
+        let sql = format!("{BEGIN_OWN}; {schema}; commit; {check}");
         Ok(self.client.batch_execute(&sql).await?)
     }
 

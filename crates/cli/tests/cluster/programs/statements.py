@@ -64,6 +64,9 @@ def errors() -> None:
     assert raised(db.execute, "begin") == raised(db.execute, "do 'begin commit; end'") == "RuntimeError"
     hidden = "do $$ begin execute 'delete from way' || 'point.slots'; end $$"
     assert raised(db.execute, "delete from waypoint.slots") == raised(db.execute, hidden) == "42501"
+    db.execute("create function run(sql text) returns int language plpgsql as 'begin execute sql; return 1; end'")
+    for write in "delete from waypoint.slots", "truncate waypoint.slots", "select waypoint.fence('', '{0}', 9, '{0}')":
+        assert raised(value, "run($1)", write) == "42501"
     assert raised(db.query, "copy notes to stdout") == "0A000"
     assert raised(in_block, db.execute, "set local transaction_read_only = on") == "25006"
     db.execute("set search_path = nowhere")
