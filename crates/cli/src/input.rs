@@ -54,6 +54,18 @@ pub fn decoded(bytes: impl Read + Send) -> impl Read + Send {
     DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(bytes)
 }
 
+/// What to add to the error about a line, if the whole file seems to have another form.
+fn likely_cause(line: &[u8]) -> String {
+    match line.trim_ascii_start() {
+        b"{" => ": each object must be on one line, as `jq -c .` writes it".to_owned(),
+        _ if line.contains(&b'\r') => {
+            ": a carriage return alone does not end a line, so use `tr '\\r' '\\n'`".to_owned()
+        }
+        [b'{' | b'[', ..] => String::new(),
+        other => format!(", not `{:.40}`", String::from_utf8_lossy(other)),
+    }
+}
+
 impl<T: Send + 'static> Source for JsonLines<T> {
     type Item = T;
 
@@ -65,8 +77,9 @@ impl<T: Send + 'static> Source for JsonLines<T> {
             if self.line.is_empty() {
                 return Ok(None);
             } else if !self.line.trim_ascii().is_empty() {
-                let item = (self.parse)(self.line.trim_ascii_end());
-                return Ok(Some((self.number, item.map_err(|problem| bad(problem.message))?)));
+                let line = self.line.trim_ascii_end();
+                let item = (self.parse)(line).map_err(|it| bad(it.message + &likely_cause(line)));
+                return Ok(Some((self.number, item?)));
             }
         }
     }

@@ -8,6 +8,7 @@ use waypoint_client::api::check_new_name;
 use waypoint_map::PlannedPlace;
 
 use crate::error::Error;
+use crate::output;
 use crate::spreadsheet::Sheet;
 
 pub fn read(path: &Path) -> Result<Vec<PlannedPlace>, Error> {
@@ -41,14 +42,24 @@ fn parse(file: File) -> Result<Vec<PlannedPlace>, String> {
         }
         places.push(place);
     }
+    // A row of totals, or a note below the table, looks like this.
+    if places.iter().any(|it| it.region.is_some())
+        && let Some(PlannedPlace { name, .. }) =
+            places.iter().find(|it| it.region.is_none() && it.host.is_none())
+    {
+        let line = lines[name];
+        output::note(&format!("line {line}: `{name}` has no region or host, so it gets any"));
+    }
     if places.is_empty() { Err("it lists no place".to_owned()) } else { Ok(places) }
 }
 
 fn parse_place([name, region, host, capacity]: [Option<&str>; 4]) -> Result<PlannedPlace, String> {
-    let name = name.unwrap_or_default();
+    let name = name.ok_or("the `name` is empty")?;
     check_new_name("a place's name", name).map_err(|problem| problem.message)?;
     let number = |text: &str| {
-        text.parse().map_err(|_| format!("the `capacity`, `{text}`, must have only digits"))
+        // A column of whole numbers that has gaps is often exported as `5000.0`.
+        let digits = text.strip_suffix(".0").or(text.strip_suffix(".00")).unwrap_or(text);
+        digits.parse().map_err(|_| format!("the `capacity`, `{text}`, must have only digits"))
     };
     Ok(PlannedPlace {
         name: name.to_owned(),

@@ -4,6 +4,7 @@ use waypoint_client::api::{Code, Json};
 
 use crate::connection::ClusterOption;
 use crate::error::Error;
+use crate::input::decoded;
 
 #[derive(clap::Args)]
 pub struct Send {
@@ -24,9 +25,8 @@ impl Send {
             ))
         };
         let text = match self.value.as_str() {
-            "-" => {
-                std::io::read_to_string(std::io::stdin()).map_err(|it| not_json(it.to_string()))?
-            }
+            "-" => std::io::read_to_string(decoded(std::io::stdin()))
+                .map_err(|it| not_json(it.to_string()))?,
             _ => self.value,
         };
         let value = Json::parse(&text).map_err(|problem| not_json(problem.message))?;

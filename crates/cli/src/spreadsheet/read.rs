@@ -1,6 +1,7 @@
 //! Reading a CSV file that has a header. The header is the first row that has the columns which the caller needs, and it shows
 //! which separator the file has. Anything above it is a title.
 
+use std::cmp::Reverse;
 use std::collections::HashSet;
 use std::io::{self, Read};
 
@@ -117,12 +118,16 @@ fn find_header(head: &[u8], needed: &[&str]) -> Result<(u8, usize), String> {
         let rows = reader(separator, head).into_byte_records().map_while(Result::ok).enumerate();
         rows.map(move |(above, row)| {
             let has = |name| row.iter().any(|cell| is_named(&String::from_utf8_lossy(cell), name));
-            (Vec::from_iter(needed.iter().filter(|name| !has(name))), above, separator)
+            (Vec::from_iter(needed.iter().filter(|name| !has(name))), above, separator, row)
         })
     });
-    let (missing, above, separator) =
-        rows.min_by_key(|(missing, above, _)| (missing.len(), *above)).ok_or("it has no header")?;
-    missing
-        .first()
-        .map_or(Ok((separator, above)), |name| Err(format!("the header has no column `{name}`")))
+    let (missing, above, separator, row) = rows
+        .min_by_key(|(missing, above, _, row)| match missing.len() {
+            0 => (0, Reverse(0), *above),
+            count => (count, Reverse(row.len()), *above),
+        })
+        .ok_or("it has no header")?;
+    let Some(name) = missing.first() else { return Ok((separator, above)) };
+    let found = Vec::from_iter(row.iter().map(String::from_utf8_lossy)).join(", ");
+    Err(format!("the header has no column `{name}`, only `{found:.200}`: see --help"))
 }

@@ -102,8 +102,10 @@ fn a_file_of_places_gives_each_its_host_region_and_capacity() {
         run(&mut waypoint(&["cluster", "init", text(&cluster), "--places-file", text(&file)]), "")
     };
     init("name\nLeeds\nYork\nLeeds\n").fails(2, "line 4: `Leeds` is on line 2 too");
+    init("Depots\ntown;region\nLeeds;north\n").fails(2, "no column `name`, only `town, region`");
+    init("name,capacity\nLeeds,5.000\n").fails(2, "line 2: the `capacity`");
     init("name,region\nLeeds,north\n").fails(2, "`Leeds` needs a node in the region `north`");
-    init("Name;Region;Host;Capacity\nLeeds;north;a.test;5\nYork;north;b.test\nHull;north;c.test\nRipon;north;b.test;\n").succeeds();
+    init("Name;Region;Host;Capacity\nLeeds;north;a.test;5.0\nYork;north;b.test\nHull;north;c.test\nRipon;north;b.test;\n").succeeds();
     let description = std::fs::read(cluster.join("cluster.json")).unwrap();
     let map = &serde_json::from_slice::<Value>(&description).unwrap()["map"];
     let ripon = &map["places"][3];
