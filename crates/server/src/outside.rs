@@ -21,7 +21,7 @@ use crate::backstop::isolate;
 use crate::handle::NodeHandle;
 use crate::process;
 
-const THREADS_MAX: usize = 4;
+const THREADS_MAX: usize = 8;
 const REPORT_PAUSE_MIN: Duration = Duration::from_millis(10);
 const REPORT_PAUSE_MAX: Duration = Duration::from_millis(500);
 /// How long a node that is told to stop waits for the requests that would otherwise be in doubt.

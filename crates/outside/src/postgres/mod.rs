@@ -1,24 +1,27 @@
 //! The driver for a PostgreSQL database, of version 13 or later.
 //!
 //! `transaction.rs` runs one transaction on a connection (`session.rs`) to the server (`server.rs`). This file chooses the
-//! connection, and runs a transaction again after a conflict. `values.rs` converts the values.
+//! connection (`lease.rs`), and runs a transaction again after a conflict. `values.rs` converts the values.
 
+mod lease;
 mod server;
 mod session;
 mod transaction;
 mod values;
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use waypoint_place::Script;
 use waypoint_place::outside::{AttemptResult, Binding, Slot, SlotRow};
 
+use self::lease::Lease;
 use self::server::Failure;
 pub use self::server::Server;
 use self::session::Session;
-use self::transaction::{Ending, Transaction};
+use self::transaction::{Ending, Transaction, next_cue};
 use crate::pool::Pool;
 use crate::{Advance, CONNECT_TIMEOUT};
 
@@ -32,7 +35,7 @@ const COMMITS: &str = "select waypoint.commits($1)";
 
 pub struct Database {
     pub server: Server,
-    pub pool: Pool<Session>,
+    pub pool: Pool<Arc<Session>>,
     /// By identity, when the database was last seen to have all of a place's transactions.
     checked: Mutex<HashMap<u128, Instant>>,
     spare_connection: tokio::sync::Mutex<()>,
@@ -72,7 +75,7 @@ impl Database {
         Ok(rows)
     }
 
-    /// Fails only if the transaction has not begun.
+    /// Fails only if the transaction has had no effect.
     pub async fn transact(
         &self,
         identity: u128,
@@ -81,16 +84,21 @@ impl Database {
         script: &Script,
         advance: &Advance,
     ) -> Result<AttemptResult, String> {
-        let _permit = self.pool.permit().await;
-        let session = self.session().await?;
-        self.check_not_restored(&session, identity, commits).await.map_err(|it| it.to_string())?;
-        let (mut is_quick, mut conflict) = (true, String::new());
+        let (mut is_quick, mut conflict, mut kept) = (true, String::new(), None);
         for _ in 0..RUNS_MAX {
-            let mut transaction = Transaction::new(&self.server, &session, identity, slot, script);
-            match transaction.run(script.rehearse(is_quick), advance).await {
+            // No connection need wait while the agent is restored.
+            let start = next_cue(script.rehearse(is_quick), advance).await;
+            let start = start.map_err(|it| it.to_string())?;
+            let mut lease = match kept.take() {
+                Some(lease) => lease,
+                None => self.lease(identity, commits).await?,
+            };
+            let mut transaction =
+                Transaction::new(&self.server, &mut lease, identity, slot, script);
+            match transaction.run(start, advance).await {
                 Ok(Ending::Ended(receipt)) => {
                     if transaction.leaves_session_clean() {
-                        self.pool.give_back(session);
+                        lease.release();
                     }
                     return Ok(AttemptResult::Ended(receipt.into()));
                 }
@@ -101,8 +109,16 @@ impl Database {
                 }
                 Err(failure) => return Ok(AttemptResult::Aborted(failure.to_string())),
             }
+            kept = Some(lease).filter(|it| !it.is_released());
         }
         Ok(AttemptResult::Aborted(conflict))
+    }
+
+    async fn lease(&self, identity: u128, commits: u64) -> Result<Lease<'_>, String> {
+        let permit = self.pool.permit().await;
+        let session = self.session().await?;
+        self.check_not_restored(&session, identity, commits).await.map_err(|it| it.to_string())?;
+        Ok(Lease::new(session, &self.pool, permit))
     }
 
     /// A transaction's own slot shows a restore only if it has been used since the database's backup.
@@ -131,7 +147,7 @@ impl Database {
     }
 
     /// If the server takes no more connections, this waits a while for it, or for one of the pool's.
-    async fn session(&self) -> Result<Session, String> {
+    async fn session(&self) -> Result<Arc<Session>, String> {
         let began = Instant::now();
         loop {
             let mut idle = std::iter::from_fn(|| self.pool.take());
@@ -147,9 +163,9 @@ impl Database {
         }
     }
 
-    async fn open(&self) -> Result<Session, Failure> {
+    async fn open(&self) -> Result<Arc<Session>, Failure> {
         let (client, settings) = (self.server.connect().await?, self.server.session_settings());
         self.server.in_time(async { Ok(client.batch_execute(&settings).await?) }).await?;
-        Ok(Session::new(client))
+        Ok(Session::new(client).into())
     }
 }

@@ -1,6 +1,6 @@
 //! One run of a transaction, from its `begin` to its `commit` or `rollback`.
 
-use futures_util::future::join;
+use futures_util::future::{join, join3};
 use tokio_postgres::error::{DbError, SqlState};
 use tokio_postgres::types::ToSql;
 use waypoint_machine::{Answer, Problem, Statement};
@@ -9,8 +9,9 @@ use waypoint_place::outside::{
 };
 use waypoint_place::{Cue, Rehearsal, Script};
 
+use super::lease::Lease;
 use super::server::{Failure, Server};
-use super::session::{Session, tag};
+use super::session::tag;
 use crate::Advance;
 
 /// What a transaction that writes has read is stored with it.
@@ -24,9 +25,9 @@ const HAS_TOUCHED_SLOTS: &str = "select exists (select from pg_catalog.pg_locks 
 const FENCED: &str = "WP001";
 const USE_SLOT: &str = "select waypoint.use_slot($1, $2, $3, $4, $5, $6)";
 
-pub struct Transaction<'a> {
+pub struct Transaction<'a, 'p> {
     server: &'a Server,
-    session: &'a Session,
+    lease: &'a mut Lease<'p>,
     identity: u128,
     slot: Slot,
     /// It leaves together with the first statement.
@@ -67,7 +68,7 @@ fn too_much(who: &str, bytes_max: usize) -> Answer {
 }
 
 /// Advances the rehearsal on this thread if it is quick, and otherwise on one that may block.
-async fn next_cue(
+pub async fn next_cue(
     mut rehearsal: Rehearsal,
     advance: &Advance,
 ) -> Result<(Cue, Rehearsal), Failure> {
@@ -79,10 +80,10 @@ async fn next_cue(
     advancing.await.map_err(|error| Failure::Lost(error.to_string()))
 }
 
-impl<'a> Transaction<'a> {
+impl<'a, 'p> Transaction<'a, 'p> {
     pub fn new(
         server: &'a Server,
-        session: &'a Session,
+        lease: &'a mut Lease<'p>,
         identity: u128,
         slot: Slot,
         script: &Script,
@@ -93,7 +94,7 @@ impl<'a> Transaction<'a> {
         );
         Transaction {
             server,
-            session,
+            lease,
             identity,
             slot,
             unsent_begin: Some(begin),
@@ -111,12 +112,10 @@ impl<'a> Transaction<'a> {
     /// If it fails, it has not committed.
     pub async fn run(
         &mut self,
-        mut rehearsal: Rehearsal,
+        (mut cue, mut rehearsal): (Cue, Rehearsal),
         advance: &Advance,
     ) -> Result<Ending, Failure> {
         loop {
-            let cue;
-            (cue, rehearsal) = next_cue(rehearsal, advance).await?;
             match cue {
                 Cue::Statement(statement) => rehearsal.answer(self.perform(&statement).await?),
                 Cue::Commit => return self.commit(rehearsal).await,
@@ -128,24 +127,25 @@ impl<'a> Transaction<'a> {
                 }
                 Cue::TooLong => return self.roll_back().await.map(|()| Ending::TooLong),
             }
+            (cue, rehearsal) = next_cue(rehearsal, advance).await?;
         }
     }
 
     pub async fn roll_back(&self) -> Result<(), Failure> {
-        if self.unsent_begin.is_some() || self.has_unread_rows {
+        if self.unsent_begin.is_some() || self.has_unread_rows || self.lease.is_released() {
             return Ok(());
         }
         self.server
-            .in_time(async { Ok(self.session.client.batch_execute("rollback").await?) })
+            .in_time(async { Ok(self.lease.session.client.batch_execute("rollback").await?) })
             .await
     }
 
     async fn is(&self, question: &str) -> Result<bool, Failure> {
-        Ok(self.server.in_time(self.session.ask(question, &[])).await?.try_get(0)?)
+        Ok(self.server.in_time(self.lease.session.ask(question, &[])).await?.try_get(0)?)
     }
 
     async fn perform(&mut self, statement: &Statement) -> Result<Answer, Failure> {
-        let (session, begin) = (self.session, self.unsent_begin.take());
+        let (session, begin) = (&*self.lease.session, self.unsent_begin.take());
         let performing = session.perform(statement, BYTES_MAX.saturating_sub(self.read_bytes));
         let performed = self.server.in_time(async {
             let Some(begin) = begin else { return performing.await };
@@ -187,20 +187,26 @@ impl<'a> Transaction<'a> {
     }
 
     async fn commit(&mut self, rehearsal: Rehearsal) -> Result<Ending, Failure> {
-        let (receipt, client) = (rehearsal.receipt_of_commit(), &self.session.client);
+        let (receipt, session) = (rehearsal.receipt_of_commit(), self.lease.session.clone());
         if self.unsent_begin.is_some() {
             return Ok(Ending::Ended(receipt.without_writes()));
         }
-        let use_slot = self.server.in_time(self.session.own(USE_SLOT)).await?;
+        let use_slot = self.server.in_time(session.own(USE_SLOT)).await?;
         let (resource, encoded) = (&self.identity.to_be_bytes()[..], receipt.encode());
         let (number, epoch, count) =
             (i32::from(self.slot.number), self.slot.epoch as i64, self.slot.count as i64);
         let parameters: [&(dyn ToSql + Sync); 6] =
             [&resource, &number, &epoch, &count, &encoded, &self.traits.notifies];
-        // If the first fails, the `commit` behind it rolls back, and reports no error.
-        let both = join(client.query_one(&use_slot, &parameters), client.batch_execute("commit"));
-        let (used, committed) = match self.server.in_time(async { Ok(both.await) }).await {
-            Ok((used, committed)) => (used.and_then(|row| row.try_get(0)), committed),
+        // A transaction that waits can send its first statement now, so that the server goes straight on to it.
+        let hands_over = self.leaves_session_clean() && self.lease.is_wanted_by_another();
+        // Each is queued at its first poll. If the first fails, the `commit` behind it rolls back, and reports no error.
+        let all = join3(
+            session.client.query_one(&use_slot, &parameters),
+            session.client.batch_execute("commit"),
+            async { hands_over.then(|| self.lease.release()) },
+        );
+        let (used, committed) = match self.server.in_time(async { Ok(all.await) }).await {
+            Ok((used, committed, _)) => (used.and_then(|row| row.try_get(0)), committed),
             Err(late) => return Ok(Ending::InDoubt(late.to_string())),
         };
         match (used.map_err(Failure::from), committed.map_err(Failure::from)) {
