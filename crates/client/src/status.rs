@@ -1,5 +1,6 @@
 //! The cluster's status and settings. Status does not wait for what is down.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use futures_util::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
@@ -30,7 +31,7 @@ const REQUESTS_MAX: usize = 128;
 impl Client {
     /// Answers within 5 s, with `None` for what it cannot reach.
     pub async fn status(&self) -> Result<Status> {
-        let turn = Mutex::new(());
+        let turn = Mutex::default();
         let nodes = self.nodes.shuffled().zip(1u32..);
         let mut tries: FuturesUnordered<_> =
             nodes.map(|(node, rank)| self.status_at(node, rank, &turn)).collect();
@@ -109,15 +110,25 @@ impl Client {
     }
 
     /// Asks one node for the status. Many nodes may be probed at once, but `turn` lets only one at
-    /// a time gather the status, because that node asks all the others.
-    async fn status_at(&self, node: NodeId, rank: u32, turn: &Mutex<()>) -> Result<Option<Status>> {
+    /// a time gather the status, because that node asks all the others. It holds the nodes that the
+    /// answers so far have shown as up.
+    async fn status_at(&self, node: NodeId, rank: u32, turn: &Mutex<HashSet<NodeId>>) -> Result<Option<Status>> {
         hedge(rank).await;
         drop(turn.lock().await);
         if self.ask::<IgnoredAny>(node, "health").await?.is_none() {
             return Ok(None);
         }
-        let _turn = turn.lock().await;
-        self.ask(node, "status").await
+        let mut seen = turn.lock().await;
+        if seen.contains(&node) {
+            // It is probably on the same side of a cut, and there is time for only one more answer.
+            drop(seen);
+            sleep(HEDGE_INTERVAL).await;
+            seen = turn.lock().await;
+        }
+        let status: Option<Status> = self.ask(node, "status").await?;
+        let up = status.iter().flat_map(|it| &it.nodes).filter(|it| it.up);
+        seen.extend(up.filter_map(|it| self.nodes.map_cache().map.find_node(&it.name)));
+        Ok(status)
     }
 
     /// Returns only when no node has answered for as long as `status` waits.
