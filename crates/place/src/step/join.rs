@@ -1,6 +1,6 @@
 //! `join`, which a step *passes* if it has the answer already (`agent/joins.rs`).
 //!
-//! A `join` is a wait, so the agent must not be able to tell. It gets new fuel there. If it fails later on, the step
+//! A `join` is a wait, so the agent must not be able to tell. It gets new fuel and a new microsecond there. If it fails later on, the step
 //! runs again and does end at that `join`, so that what came before is committed, and the report shows that state.
 
 use waypoint_machine::{Answer, Problem};
@@ -49,6 +49,7 @@ impl<'a> Run<'a> {
             self.meters.joins.passed.push(agent);
             self.note_passed_wait();
             self.refuel();
+            self.tick();
             self.machine.resume(answer.clone());
             return Ok(Next::Continue);
         }

@@ -541,9 +541,13 @@ impl Run<'_> {
             ));
         }
         self.post(Post::Born { agent, is_server });
+        self.tick();
+        Ok(agent)
+    }
+
+    pub(super) fn tick(&mut self) {
         let reading = &mut self.effects.resident.last_reading;
         *reading = reading.map(|reading| self.meters.clock.tick(reading));
-        Ok(agent)
     }
 
     fn spawn(&mut self, task: Bytes, is_server: bool) -> Result<AgentId, Dropped> {

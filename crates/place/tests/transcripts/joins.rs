@@ -52,3 +52,9 @@ fn a_parent_that_polls_by_joining_lets_others_run() {
     while not stock.get('flag'): children[2].join()";
     assert_eq!(result(&World::run(Limits::default(), &parent(12, body))), json!(null));
 }
+
+#[test]
+fn each_join_takes_a_microsecond_as_any_wait_does() {
+    let body = "return len({(it.join(), now())[1] for it in children})";
+    assert_eq!(result(&World::run(Limits::default(), &parent(500, body))), json!(500));
+}
