@@ -37,3 +37,14 @@ def test_rows_pass_in_rounds_and_through_files(
 def test_a_changed_program_is_built_again(cluster: Cluster) -> None:
     for number in [1, 2, 1]:
         assert cluster.run(Program.from_source(f"def main(): return {number}")) == number
+
+
+@pytest.mark.waypoint(places=["Leeds"])
+def test_tiny_rows_and_values_that_look_like_rows_pass_whole(cluster: Cluster) -> None:
+    client = cluster.client
+    assert client.load("inventory", [("Leeds", "", 0)] * 40_000) == 40_000
+    values: list[object] = [0, [["a", 1], ["b", 2]], ["],[", "x"], {"a": '],["'}]
+    for value in values:
+        rows = [("Leeds", f"{number:04}", value if number > 999 else 0) for number in range(3000)]
+        client.load("manifests", rows)
+        assert list(client.dump("manifests")) == rows

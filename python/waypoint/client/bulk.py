@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from gc import is_tracked
-from itertools import islice, repeat
+from itertools import chain, islice, repeat
 from json.encoder import encode_basestring
 from operator import itemgetter
 from tempfile import SpooledTemporaryFile
@@ -22,12 +22,13 @@ from .values import check_name, is_flat, parse, path
 # Rows are written in rounds of this size, while the next round is read.
 ROUND_BYTES = 24 << 20
 LOAD_THREADS_MAX = 16
-# A write is full once it has reached either of these.
-WRITE_ROWS_MAX = 4096
-WRITE_BYTES_MAX = 1 << 20
+# A write is full at this size. It then has fewer rows than a request may, even if all are empty.
+WRITE_BYTES = 384 << 10
 # No row of this length is near any limit.
 SMALL_ROW_LENGTH = 1 << 16
 DUMPS_AT_ONCE = 4
+PAGE_START = b'{"rows":['
+SLICE_BYTES = 6 << 10
 IN_MEMORY_BYTES_MAX = 8 << 20
 
 
@@ -41,7 +42,8 @@ def _flat_encoder() -> Callable[[object, int], Iterable[str]]:
 
 def load(sessions: Sessions, table: str, rows: Iterable[tuple[str, str, object]]) -> int:
     encode_flat, join, abandoned = _flat_encoder(), "".join, threading.Event()
-    backlog: dict[str, list[bytes]] = {}
+    # Each place's writes, in which each put ends in a comma.
+    backlog: dict[str, list[bytearray]] = {}
     writing: Background[None] | None = None
 
     def start_round() -> Background[None]:
@@ -52,19 +54,24 @@ def load(sessions: Sessions, table: str, rows: Iterable[tuple[str, str, object]]
     count = size = 0
     try:
         for count, (place, key, value) in enumerate(rows, 1):
-            if (puts := backlog.get(place)) is None:
-                puts = backlog[_check_place(sessions.nodes, count, place)] = []
+            if (writes := backlog.get(place)) is None:
+                writes = backlog[_check_place(sessions.nodes, count, place)] = [bytearray()]
             put = b""
             try:
                 # An untracked dict holds no dict, list or spelled float. `join` checks its keys.
-                if (type(value) is dict and not is_tracked(value) and join(value)) or is_flat(value):
+                if (type(value) is dict and not is_tracked(value) and join(value)) or is_flat(
+                    value
+                ):
                     text = join(encode_flat(value, 0))
-                    put = f'{{"put":{{"key":{encode_basestring(key)},"value":{text}}}}}'.encode()
+                    put = f'{{"put":{{"key":{encode_basestring(key)},"value":{text}}}}},'.encode()
             except (TypeError, ValueError):
                 pass
             if not 0 < len(put) < SMALL_ROW_LENGTH:
-                put = _encode_with_checks(count, key, value)
-            puts.append(put)
+                put = _encode_with_checks(count, key, value) + b","
+            puts = writes[-1]
+            puts += put
+            if len(puts) >= WRITE_BYTES:
+                writes.append(bytearray())
             size += len(put)
             if size >= ROUND_BYTES:
                 writing, backlog, size = start_round(), {}, 0
@@ -103,16 +110,17 @@ def _in_row(number: int, problem: Problem) -> Problem:
 
 
 def _write_round(
-    sessions: Sessions, table: str, backlog: dict[str, list[bytes]], abandoned: threading.Event
+    sessions: Sessions, table: str, backlog: dict[str, list[bytearray]], abandoned: threading.Event
 ) -> None:
     """A place has one write at a time, which keeps its rows in order."""
     retired: list[PlaceRetired] = []
 
     def write(place: str) -> None:
         try:
-            for puts in _writes(backlog[place]):
-                if not abandoned.is_set():
-                    sessions.transact(place, table, [Operation(puts, True)], abandoned)
+            for puts in backlog[place]:
+                if puts and not abandoned.is_set():
+                    del puts[-1]
+                    sessions.transact(place, table, [Operation(bytes(puts), True)], abandoned)
         except PlaceRetired as problem:
             # It has retired meanwhile. The rows that were read for other places still stand.
             retired.append(problem)
@@ -120,16 +128,6 @@ def _write_round(
     for_each(backlog, write, LOAD_THREADS_MAX, abandoned)
     if retired:
         raise retired[0]
-
-
-def _writes(puts: list[bytes]) -> Iterator[bytes]:
-    start = 0
-    while start < len(puts):
-        some = puts[start : start + WRITE_ROWS_MAX]
-        while len(some) > 1 and sum(map(len, some)) > WRITE_BYTES_MAX:
-            del some[len(some) // 2 :]
-        start += len(some)
-        yield b",".join(some)
 
 
 def dump(nodes: Nodes, table: str, place: str | None) -> Iterator[Row]:
@@ -194,7 +192,22 @@ def _copy_pages(response: Response, pages: IO[bytes]) -> None:
 
 
 def _rows(place: str, pages: Iterator[bytes]) -> Iterator[Row]:
-    for page in pages:
-        pairs = parse(page)["rows"]
+    def rows_of(pairs: list[list[object]]) -> Iterator[Row]:
         columns = repeat(place), map(itemgetter(0), pairs), map(itemgetter(1), pairs)
-        yield from map(partial(tuple.__new__, Row), zip(*columns, strict=False))
+        return map(tuple.__new__, repeat(Row), zip(*columns, strict=False))
+
+    return chain.from_iterable(rows_of(pairs) for page in pages for pairs in _slices(page))
+
+
+def _slices(page: bytes) -> Iterator[list[list[object]]]:
+    """A page's pairs, a few at a time, so that they are gone before the garbage collector looks."""
+    start = len(PAGE_START)
+    while page.startswith(PAGE_START) and (end := page.find(b'],["', start + SLICE_BYTES) + 1):
+        try:
+            pairs = parse(b"[%s]" % page[start:end])
+        except (ValueError, IndexError):
+            # That was inside a value, and not between two pairs.
+            break
+        yield pairs
+        start = end + 1
+    yield parse(page[: len(PAGE_START)] + page[start:])["rows"]
