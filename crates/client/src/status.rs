@@ -112,7 +112,12 @@ impl Client {
     /// Asks one node for the status. Many nodes may be probed at once, but `turn` lets only one at
     /// a time gather the status, because that node asks all the others. It holds the nodes that the
     /// answers so far have shown as up.
-    async fn status_at(&self, node: NodeId, rank: u32, turn: &Mutex<HashSet<NodeId>>) -> Result<Option<Status>> {
+    async fn status_at(
+        &self,
+        node: NodeId,
+        rank: u32,
+        turn: &Mutex<HashSet<NodeId>>,
+    ) -> Result<Option<Status>> {
         hedge(rank).await;
         drop(turn.lock().await);
         if self.ask::<IgnoredAny>(node, "health").await?.is_none() {
