@@ -54,7 +54,8 @@ fn a_parent_that_polls_by_joining_lets_others_run() {
 }
 
 #[test]
-fn each_join_takes_a_microsecond_as_any_wait_does() {
-    let body = "return len({(it.join(), now())[1] for it in children})";
-    assert_eq!(result(&World::run(Limits::default(), &parent(500, body))), json!(500));
+fn joins_that_are_passed_still_take_time() {
+    let body =
+        "began = now()\n    for it in children: it.join()\n    return now() - began > 400e-6";
+    assert_eq!(result(&World::run(Limits::default(), &parent(500, body))), json!(true));
 }
