@@ -44,8 +44,6 @@ struct Entry {
     found: Value,
     access: Access,
     storage: Storage,
-    /// See [`Heap::class_method`].
-    is_class_method: bool,
 }
 
 /// Where an instance keeps its own attribute of some name.
@@ -223,22 +221,6 @@ impl Heap {
             .then(|| ((!entry.found.is_unbound()).then_some(entry.found), entry.storage))
     }
 
-    /// The function in a frozen `classmethod`, if the cache knows that this attribute of a plain class is one.
-    #[inline(always)]
-    pub fn class_method(&self, class: Value, name: Value) -> Option<Value> {
-        let entry = self.class_cache.get(class.as_object()?, name)?;
-        if entry.is_class_method { self.in_frozen_class_method(entry.found) } else { None }
-    }
-
-    #[inline(always)]
-    fn in_frozen_class_method(&self, value: Value) -> Option<Value> {
-        let id = value.as_object()?;
-        match (id.region(), self.program.objects.get(id.index())?) {
-            (Region::Frozen, Object::ClassMethod(inner)) => Some(*inner),
-            _ => None,
-        }
-    }
-
     pub fn storage(&self, class: Value, name: Value) -> Result<Storage> {
         let Some(id) = class.as_object() else { return Ok(Storage::Dict) };
         match self.class_cache.get(id, name) {
@@ -320,10 +302,7 @@ impl Heap {
         let found = Value::int(slot.into());
         let epoch_and_class = self.class_cache.key(id);
         let (access, storage) = (Access::Special, Storage::Dict);
-        self.class_cache.put(
-            id,
-            Entry { epoch_and_class, name, found, access, storage, is_class_method: false },
-        );
+        self.class_cache.put(id, Entry { epoch_and_class, name, found, access, storage });
         Some(self.global(slot))
     }
 
@@ -383,11 +362,6 @@ impl Heap {
             found: found.unwrap_or(Value::UNBOUND),
             access: self.find_access(Value::object(class), name, found, storage)?,
             storage,
-            is_class_method: found
-                .and_then(|it| self.in_frozen_class_method(it))
-                .is_some_and(|it| matches!(self.peek(it), Some(Object::Function(_))))
-                && name.as_short_bytes().is_some_and(|it| !it.starts_with(b"__"))
-                && self.class(Value::object(class))?.is_some_and(|it| it.metaclass().is_none()),
         };
         self.class_cache.put(class, entry);
         Ok(found)

@@ -199,30 +199,6 @@ pub(super) fn replace_attribute(
     heap.replace_by_bits(instance.attributes, name, value)
 }
 
-/// The commonest cases of [`method`], in which the object itself is the receiver.
-#[inline(never)]
-pub(super) fn usual_method(heap: &Heap, object: Value, name: Value) -> Option<Value> {
-    let class = match heap.peek(object) {
-        Some(Object::Class(_)) => return heap.class_method(object, name),
-        stored => builtin_class(object, stored)?,
-    };
-    library::own_method(class, name).map(Value::native)
-}
-
-#[inline(always)]
-fn builtin_class(value: Value, stored: Option<&Object>) -> Option<Type> {
-    Some(match stored {
-        Some(Object::List(_)) => Type::List,
-        Some(Object::Dict(_)) => Type::Dict,
-        Some(Object::Set(_)) => Type::Set,
-        Some(Object::Str { .. } | Object::StrPrefix { .. }) => Type::Str,
-        Some(Object::Tuple(_)) => Type::Tuple,
-        Some(Object::Bytes(_)) => Type::Bytes,
-        None if value.is_short_str() => Type::Str,
-        _ => return None,
-    })
-}
-
 /// The two operands that `LoadMethod` leaves.
 #[inline(never)]
 pub fn method(heap: &Heap, object: Value, name: Value) -> Option<[Value; 2]> {
@@ -240,16 +216,22 @@ pub fn method(heap: &Heap, object: Value, name: Value) -> Option<[Value; 2]> {
 fn find_attribute(heap: &Heap, object: Value, name: Value) -> Option<Attribute> {
     let class = match heap.peek(object) {
         Some(Object::Instance(instance)) => return of_instance(heap, instance, name),
+        Some(Object::List(_)) => Type::List,
+        Some(Object::Dict(_)) => Type::Dict,
+        Some(Object::Set(_)) => Type::Set,
+        Some(Object::Str { .. } | Object::StrPrefix { .. }) => Type::Str,
         Some(Object::Class(class)) => {
             require(
                 class.metaclass().is_none_or(|it| heap.inherited_directly(it, name) == Some(None)),
             )?;
             return of_class(heap, object, name);
         }
+        Some(Object::Tuple(_)) => Type::Tuple,
+        Some(Object::Bytes(_)) => Type::Bytes,
+        None if object.is_short_str() => Type::Str,
         None if object.as_type().is_some() => {
             return common::of_builtin_class(object, name).map(Attribute::Value);
         }
-        stored if let Some(class) = builtin_class(object, stored) => class,
         _ => return of_module(heap, object, name).map(Attribute::Value),
     };
     Some(Attribute::Method(Value::native(library::own_method(class, name)?)))

@@ -3,7 +3,7 @@
 //! Its few variables must stay in the host's registers. So it is a function of its own, each instruction has
 //! only its commonest case in line, and all that may allocate is behind [`Context::pay`].
 
-use super::attribute::{method, plain_attribute, replace_attribute, usual_method};
+use super::attribute::{method, plain_attribute, replace_attribute};
 use super::container::{item, replace_item};
 use super::operator::{compare, float_arithmetic, truth};
 use super::registers::{Instruction, Jump, NO_ENTRY, Position, Registers, Slot};
@@ -287,11 +287,6 @@ impl Dash<'_, '_> {
                 self.pass()
             }
             Method(to, a, name) => {
-                if let Some(function) = usual_method(self.heap(), self.get(a), self.constant(name)?)
-                {
-                    self.slots[usize::from(to.wrapping_add(1))] = self.bound(a)?;
-                    return self.set(to, function);
-                }
                 let [function, receiver] = method(self.heap(), self.get(a), self.constant(name)?)?;
                 self.slots[usize::from(to.wrapping_add(1))] = receiver.by_words();
                 self.set(to, function.by_words())
