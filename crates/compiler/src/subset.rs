@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 
 use ruff_python_ast::visitor::{self, Visitor};
-use ruff_python_ast::{self as ast, Expr, Stmt};
+use ruff_python_ast::{self as ast, Expr, Pattern, Stmt};
 use ruff_text_size::{Ranged, TextRange};
 
 use crate::diagnostic::Reporter;
@@ -91,6 +91,24 @@ impl<'t> Visitor<'t> for Subset<'_, '_> {
             self.reporter.unsupported(expression, "`await`", INSTEAD_OF_ASYNC);
         }
         visitor::walk_expr(self, expression);
+    }
+
+    /// The parser lets these two mistakes pass.
+    fn visit_pattern(&mut self, pattern: &'t Pattern) {
+        match pattern {
+            Pattern::MatchOr(it)
+                if it.patterns.iter().rev().skip(1).any(Pattern::is_irrefutable) =>
+            {
+                let problem = "a name or a wildcard makes remaining patterns unreachable";
+                self.reporter.syntax_error(pattern, problem, "put it last");
+            }
+            Pattern::MatchValue(it) if it.value.is_f_string_expr() => {
+                let problem = "patterns may only match literals and attribute lookups";
+                self.reporter.syntax_error(pattern, problem, "compare it in an `if` guard");
+            }
+            _ => {}
+        }
+        visitor::walk_pattern(self, pattern);
     }
 
     fn visit_comprehension(&mut self, clause: &'t ast::Comprehension) {

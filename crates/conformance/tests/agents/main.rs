@@ -226,12 +226,23 @@ def changed():
     members = {Record(1)}
     next(iter(members)).count = 2
     return members
+def matched(subject):
+    match subject:
+        case [*_]: pass
+async def later(): pass
+def skipping(table):
+    for key in 0, 1, 2, 3, 4: del table[key]
+    for key in table: table[-key] = table.pop(key)
+import collections
 ";
     for expression in [
         "setattr(json, 'dumps', None)",
         "dir(json.JSONEncoder)",
         "changed() | changed()",
         "changed() == changed()",
+        "matched(type('Both', (collections.UserDict, list), {})())",
+        "later().cr_frame",
+        "skipping(dict.fromkeys(range(8)))",
     ] {
         let main = format!("def main():\n try: {expression}\n except BaseException: pass\n");
         let world = run_text(&format!("{top_level}{main}"));

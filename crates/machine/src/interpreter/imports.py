@@ -459,11 +459,13 @@ class _Coroutine:
         _unsupported("running an `async def`")
 
     throw = __await__ = send
+    cr_await = cr_code = cr_frame = cr_origin = cr_running = cr_suspended = property(send)
 
 
 class _AsyncGenerator:
     __module__ = "builtins"
     __aiter__ = __anext__ = asend = athrow = aclose = _Coroutine.send
+    ag_await = ag_code = ag_frame = ag_running = property(_Coroutine.send)
 
 
 _Coroutine.__name__ = _Coroutine.__qualname__ = "coroutine"

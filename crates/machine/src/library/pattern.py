@@ -6,9 +6,19 @@ _MATCH_WHOLE = (bool, bytearray, bytes, dict, float, frozenset, int, list, set, 
 
 
 def _match_sequence(subject, count, has_star):
-    if not isinstance(subject, (list, tuple, range, memoryview)) and not _match_is_abstract(subject, "Sequence"):
+    if _match_kind(subject) != "Sequence":
         return False
-    return len(subject) >= count if has_star else len(subject) == count
+    return not count or len(subject) >= count if has_star else len(subject) == count
+
+
+def _match_kind(subject):
+    if _class_of(cls := _class_of(subject)) is type and cls in (dict, list, tuple, str, int, float):
+        return "Mapping" if cls is dict else "Sequence" if cls is list or cls is tuple else None
+    is_sequence = isinstance(subject, (list, tuple, range, memoryview)) or _match_is_abstract(subject, "Sequence")
+    is_mapping = isinstance(subject, dict) or _match_is_abstract(subject, "Mapping")
+    if is_sequence and is_mapping:
+        _unsupported("matching an object that is both a sequence and a mapping")
+    return "Sequence" if is_sequence else "Mapping" if is_mapping else None
 
 
 def _match_is_abstract(subject, name):
@@ -20,7 +30,7 @@ def _match_is_abstract(subject, name):
 
 
 def _match_mapping(subject, keys, has_rest):
-    if not (isinstance(subject, dict) or _match_is_abstract(subject, "Mapping")) or len(subject) < len(keys):
+    if _match_kind(subject) != "Mapping" or keys and len(subject) < len(keys):
         return None
     absent = object()
     seen = set()

@@ -4,7 +4,7 @@
 
 use num_bigint::BigInt;
 
-use crate::error::{Interrupt, Result, fault, raise, type_error, value_error};
+use crate::error::{Interrupt, Result, fault, raise, type_error, unsupported, value_error};
 use crate::heap::{Heap, Iter, Object, View};
 use crate::library::modules::collections::is_unfinished;
 use crate::library::modules::itertools::next_of_itertool;
@@ -218,7 +218,14 @@ fn next_of_table(heap: &mut Heap, state: &Iter) -> Result<Found> {
         (from..entries.len()).find(is_live)
     };
     heap.charge(from.abs_diff(entry.unwrap_or(from)) / HOLES_PER_FUEL)?;
-    let Some(entry) = entry else { return Ok(None) };
+    let Some(entry) = entry else {
+        // Keys were replaced, and some have moved behind the iterator. CPython moves them at other moments.
+        let is_of_dict = state.class != Type::SetIterator && state.extra.as_int().is_some();
+        if is_of_dict && !is_reversed && given < table.len() as i64 {
+            return Err(unsupported("replacing keys of a dict during a loop over it"));
+        }
+        return Ok(None);
+    };
     if given >= table.len() as i64 && state.class != Type::SetIterator {
         return Err(raise(Type::RuntimeError, "dictionary keys changed during iteration"));
     }

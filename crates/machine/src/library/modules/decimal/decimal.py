@@ -189,6 +189,9 @@ class SignalDict(dict):
     __module__ = "abc"
     __slots__ = ()
 
+    def __init__(self, *_):
+        _unsupported("calling the class of a decimal context's flags")
+
     def __missing__(self, signal):
         if not self:
             _refuse_lent("a decimal context")
@@ -356,7 +359,7 @@ def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, g
                 raise (ValueError if -2**63 <= value < 2**63 else OverflowError)(f"{name} is out of range")
             general(self, name, value)
             if name in ("flags", "traps"):
-                object.__setattr__(self, name, SignalDict({signal: bool(value[signal]) for signal in by_priority}))
+                object.__setattr__(self, name, _signal_dict({signal: bool(value[signal]) for signal in by_priority}))
 
         return method
 
