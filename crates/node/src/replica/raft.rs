@@ -491,7 +491,8 @@ impl Raft {
             *self.log_mut() = Log::new(self.applied);
             metadata.index
         });
-        let entries: Vec<Entry> = ready.take_entries().into_iter().map(entry_from_raft).collect();
+        // `into_iter` would reuse each vector for the smaller type, and shrinking it costs more than a new one.
+        let entries: Vec<Entry> = ready.take_entries().drain(..).map(entry_from_raft).collect();
         self.log_mut().append(&entries);
         let is_new_leader = self.is_leader() && self.led_term != self.term();
         if is_new_leader {
@@ -511,7 +512,7 @@ impl Raft {
         let messages = (at_once.chain(held))
             .filter_map(|(message, awaits_sync)| self.outgoing(message, awaits_sync))
             .collect();
-        let committed: Vec<(Position, Bytes)> = (ready.take_committed_entries().into_iter())
+        let committed: Vec<(Position, Bytes)> = (ready.take_committed_entries().drain(..))
             .map(|entry| (Position { term: entry.term, index: entry.index }, entry.data))
             .collect();
 
