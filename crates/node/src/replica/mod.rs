@@ -318,6 +318,7 @@ impl Replica {
         }
     }
 
+    pub fn xplace(&self) -> &Place { &self.place }
     pub fn poll_output(&mut self) -> Option<Output> {
         self.outputs.pop()
     }
