@@ -133,7 +133,6 @@ pub use common::delta::{common_prefix, common_suffix};
 pub use common::directory::{BackupOrder, Directory, Listing, Restoration, Standing};
 pub use common::encoding::Malformed;
 pub use common::ledger::Usage;
-pub use common::prefetch::prefetch;
 pub use common::tenant::{OwnerCounts, Tenant};
 pub use common::version::{BASE_VERSION, Options, SUPPORTED_VERSIONS, VERSION};
 pub use handoff::message::{Advice, Body, Cargo, CargoKind, Message};

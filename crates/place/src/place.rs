@@ -39,13 +39,6 @@ impl Place {
         Place { committed: state.into(), leader: None }
     }
 
-    /// See [`prefetch`](crate::prefetch).
-    pub fn prefetch_leader(&self) {
-        self.leader.as_deref().into_iter().for_each(crate::common::prefetch::prefetch);
-    }
-    pub fn xhomes(&self) { if let Some(s) = self.committed.current() { s.homes.values().for_each(crate::prefetch); } }
-    pub fn xsize() -> usize { size_of::<Leader>() }
-
     /// The committed state.
     pub fn state(&self) -> &VersionedState {
         &self.committed

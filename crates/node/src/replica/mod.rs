@@ -318,7 +318,6 @@ impl Replica {
         }
     }
 
-    pub fn xplace(&self) -> &Place { &self.place }
     pub fn poll_output(&mut self) -> Option<Output> {
         self.outputs.pop()
     }

@@ -134,34 +134,12 @@ impl ReplicaBatch {
         let Work { view, buffers: Buffers { waiting, inputs, done, outputs } } =
             &mut *self.work.lock();
         let mut fuel = 0;
-        let v = (self.number.wrapping_mul(0x9E3779B97F4A7C15) >> 62) as usize;
-        let mut waiting = waiting.drain(..);
-        let mut first = true;
-        while let Some((id, replica, count)) = waiting.next() {
+        for (id, replica, count) in waiting.drain(..) {
             if fuel >= view.settings.batch_fuel_max {
                 Arc::make_mut(view).pressure.is_thread_busy = true;
             }
             let before = outputs.len();
-            let t = std::time::Instant::now();
-            if v >= 1 && (v < 3 || first) { waypoint_place::prefetch(&*replica); }
-            first = false;
-            let mut r = replica.lock();
-            if v >= 1 { r.xplace().prefetch_leader(); }
-            if v >= 2 { for i in inputs.range(..count.min(8)) { match i {
-                Input::Stored(s) => s.entries.iter().take(16).for_each(|e| waypoint_place::prefetch(&e.data[..e.data.len().min(512)])),
-                Input::Message { message: waypoint_place::Message { body: waypoint_place::Body::Offer { cargo: waypoint_place::Cargo::Agent(t), .. }, .. }, .. } => { waypoint_place::prefetch(&**t); let b = t.form.bytes(); waypoint_place::prefetch(&*t.terms); waypoint_place::prefetch(&b[..b.len().min(1024)]); }
-                _ => {} } } }
-            if v >= 3 && let Some(n) = waiting.as_slice().first() { waypoint_place::prefetch(&*n.1); }
-            let summary = r.run(view, inputs.drain(..count), outputs);
-            {
-                use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-                static T: [[AtomicU64; 2]; 4] = [const { [const { AtomicU64::new(0) }; 2] }; 4];
-                let e = (t.elapsed().as_nanos() as u64).min(300_000);
-                T[v][0].fetch_add(e, Relaxed);
-                if T[v][1].fetch_add(1, Relaxed) % 10000 == 9999 && v == 0 {
-                    eprintln!("XX {:?} sizes {:?}", T.each_ref().map(|t| t[0].load(Relaxed) / t[1].load(Relaxed).max(1)), [size_of::<Replica>(), waypoint_place::Place::xsize(), size_of::<Input>(), size_of::<Output>(), size_of::<crate::packet::Item>(), size_of::<RunSummary>(), size_of::<waypoint_place::Command>(), size_of::<waypoint_place::Reply>(), size_of::<crate::packet::RaftMessage>(), size_of::<waypoint_place::Message>()]);
-                }
-            }
+            let summary = replica.lock().run(view, inputs.drain(..count), outputs);
             fuel += summary.fuel;
             done.push((id, outputs.len() - before, summary));
         }

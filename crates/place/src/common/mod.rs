@@ -7,7 +7,6 @@ pub mod directory;
 pub mod encoding;
 pub mod ledger;
 pub mod name_set;
-pub mod prefetch;
 pub mod sizes;
 pub mod tenant;
 pub mod version;
