@@ -488,7 +488,10 @@ impl Peers {
 
     pub fn next_deadline(&self) -> Option<Moment> {
         let tick = (!self.neighbour_ids.is_empty()).then_some(self.next_expiry);
-        tick.into_iter().chain(self.overlay.next_deadline()).min()
+        [tick, self.overlay.next_deadline(), self.outbox.next_deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn send(&mut self, to: NodeId, item: Item) {
@@ -573,12 +576,14 @@ impl Peers {
         outputs.extend(self.overlay.poll_report(now));
 
         let (before, mut outbox) = (outputs.len(), take(&mut self.outbox));
-        outbox.flush(|to, packets| {
+        outbox.flush(now, |to, packets| {
             if self.room == Room::Full {
                 return;
             }
-            if self.may_piggyback(now, to) {
-                packets.piggyback_answers();
+            let is_clear = self.may_piggyback(now, to);
+            // The normal lane of a slow link may have a long queue.
+            if is_clear || !self.flows.is_far(to) {
+                packets.piggyback_answers(is_clear);
             }
             for lane in Lane::ALL {
                 for contents in packets.take(lane) {

@@ -91,7 +91,7 @@ impl Square {
                 let living = Vec::from_iter(overlay.map.neighbours_of(overlay.me));
                 overlay.route(now, outbox);
                 overlay.search(now, || living.clone(), outbox);
-                outbox.flush(|to, lanes| {
+                outbox.flush(now, |to, lanes| {
                     let timestamps = overlay.relays.timestamps_for(now, to);
                     for lane in Lane::ALL {
                         packets.extend(lanes.take(lane).map(|it| (overlay.me, to, timestamps, it)));
@@ -286,7 +286,7 @@ fn is_followed(from: u32, via: [Option<u32>; 2], to: u32, item: Item) -> bool {
     let (overlay, outbox) = &mut square.nodes[2];
     let routed = Routed { path, map_version: 1, item };
     let mut is_followed = overlay.receive(Moment(0), N1, routed, outbox).is_some();
-    outbox.flush(|_, _| is_followed = true);
+    outbox.flush(Moment(0), |_, _| is_followed = true);
     is_followed
 }
 
