@@ -57,6 +57,8 @@ pub struct Scheduler {
     waiting_inputs: usize,
     /// The size of the entries among them that the node has stored for followers on standby.
     stored_bytes: usize,
+    /// When the last verdict came that nobody awaited.
+    verdict_at: Moment,
     spare_buffers: Vec<Buffers>,
     alarms: Alarms,
     /// Indexed by [`Permit`].
@@ -168,6 +170,7 @@ impl Scheduler {
             batches_made: 0,
             waiting_inputs: 0,
             stored_bytes: 0,
+            verdict_at: Moment::default(),
             spare_buffers: Vec::new(),
             alarms: Alarms::default(),
             permits,

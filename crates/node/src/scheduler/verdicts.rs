@@ -16,6 +16,8 @@ use crate::replica::Input;
 const WAIT_MAX: Duration = Duration::from_millis(100);
 /// A node is busy while a batch is at another thread, or so many replicas wait to run.
 const BUSY_REPLICAS_MIN: usize = 4;
+/// It is also busy while such verdicts follow each other this closely.
+const BUSY_GAP_MAX: Duration = Duration::from_millis(5);
 /// A place with more on its way than these may be holding other agents or letters back until there are verdicts.
 const UNDER_WAY_MAX: usize = 64;
 const MAIL_BYTES_MAX: usize = 64 << 10;
@@ -23,13 +25,14 @@ const MAIL_BYTES_MAX: usize = 64 << 10;
 impl Scheduler {
     /// Queues the message without waking the replica, if it is such a verdict. Otherwise gives it back.
     pub fn defer_verdict(&mut self, now: Moment, id: GroupId, message: Message) -> Option<Message> {
-        let is_busy = !self.running.is_empty() || self.ready.len() >= BUSY_REPLICAS_MIN;
-        let Some(weight) = message.unawaited_weight().filter(|_| is_busy) else {
-            return Some(message);
-        };
+        let Some(weight) = message.unawaited_weight() else { return Some(message) };
+        let is_busy = now.since(std::mem::replace(&mut self.verdict_at, now)) < BUSY_GAP_MAX
+            || !self.running.is_empty()
+            || self.ready.len() >= BUSY_REPLICAS_MIN;
         let Some(Some(queue)) = self.queues.get_mut(id.slot()) else { return Some(message) };
         let summary = &mut queue.summary;
-        if queue.is_running
+        if !is_busy
+            || queue.is_running
             || summary.leading_term.is_none()
             || summary.load.mail_bytes > MAIL_BYTES_MAX
         {
