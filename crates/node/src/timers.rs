@@ -56,3 +56,11 @@ impl<Key: Copy + Ord> Timers<Key> {
         self.by_time.first().map(|(due, _)| *due)
     }
 }
+
+/// A moment at most `delay` from now, and only a little sooner. Timers that are set at about the same time get the same
+/// one, so their work shares a round, a packet and a sync.
+pub fn coalesced(now: Moment, delay: Duration) -> Moment {
+    const STEPS_PER_DELAY: u32 = 8;
+    let (due, step) = ((now + delay).0, (delay / STEPS_PER_DELAY).as_micros() as u64);
+    Moment(due - due.checked_rem(step).unwrap_or(0))
+}

@@ -24,6 +24,7 @@ use super::raft::{Flow, Raft};
 use super::view::View;
 use crate::health::Stopwatch;
 use crate::packet::Lane;
+use crate::timers::coalesced;
 
 /// The most ticks that an entry waits for its agents to leave. The lazy follower has the same time to
 /// acknowledge an entry.
@@ -236,7 +237,7 @@ impl LazyFollower {
             && (self.roles.is_some_and(is_behind)
                 || self.elided.max(raft.held_by_all()) < raft.applied().index);
         if has_work {
-            self.tick_at.get_or_insert(view.now + view.settings.lazy_follower_tick);
+            self.tick_at.get_or_insert(coalesced(view.now, view.settings.lazy_follower_tick));
         } else {
             self.tick_at = None;
             self.marks.clear();

@@ -9,6 +9,7 @@ use super::Scheduler;
 use crate::disk::GroupId;
 use crate::packet::{Notice, RaftMessage};
 use crate::replica::{Input, Standby, StoredAppend};
+use crate::timers::coalesced;
 
 /// A follower runs once this much has been stored for it. That takes it about a millisecond.
 const STORED_BYTES_PER_REPLICA_MAX: usize = 256 << 10;
@@ -63,7 +64,7 @@ impl Scheduler {
     fn defer(&mut self, now: Moment, id: GroupId, input: Input) {
         self.queue(id).expect("the caller has found it").inputs.push(input);
         self.waiting_inputs += 1;
-        self.alarms.wake_by(id, now + self.settings.deferral_max);
+        self.alarms.wake_by(id, coalesced(now, self.settings.deferral_max));
     }
 
     pub fn wake_those_with_inputs(&mut self) {
