@@ -61,12 +61,6 @@ impl<Key: Copy + Ord> Timers<Key> {
 /// one, so their work shares a round, a packet and a sync.
 pub fn coalesced(now: Moment, delay: Duration) -> Moment {
     const STEPS_PER_DELAY: u32 = 8;
-    if is_off('t') { return now + delay; }
     let (due, step) = ((now + delay).0, (delay / STEPS_PER_DELAY).as_micros() as u64);
     Moment(due - due.checked_rem(step).unwrap_or(0))
-}
-
-pub fn is_off(change: char) -> bool {
-    static OFF: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("TRIAL_OFF").unwrap_or_default());
-    OFF.contains(change)
 }

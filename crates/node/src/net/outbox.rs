@@ -127,7 +127,7 @@ impl Outbox {
 impl Packets {
     fn may_wait(&self, now: Moment) -> bool {
         let all = || self.lanes.iter().flatten();
-        !crate::timers::is_off('w') && now < self.may_wait_until
+        now < self.may_wait_until
             && !all().any(|it| it.is_urgent)
             && all().map(|it| it.unawaited_weight).sum::<usize>() <= WAITING_WEIGHT_MAX
     }

@@ -582,7 +582,7 @@ impl Peers {
             }
             let is_clear = self.may_piggyback(now, to);
             // The normal lane of a slow link may have a long queue.
-            if is_clear || !(self.flows.is_far(to) || crate::timers::is_off('w')) {
+            if is_clear || !self.flows.is_far(to) {
                 packets.piggyback_answers(is_clear);
             }
             for lane in Lane::ALL {

@@ -26,7 +26,7 @@ impl Scheduler {
     /// Queues the message without waking the replica, if it is such a verdict. Otherwise gives it back.
     pub fn defer_verdict(&mut self, now: Moment, id: GroupId, message: Message) -> Option<Message> {
         let Some(weight) = message.unawaited_weight() else { return Some(message) };
-        let is_busy = now.since(std::mem::replace(&mut self.verdict_at, now)) < BUSY_GAP_MAX && !crate::timers::is_off('d')
+        let is_busy = now.since(std::mem::replace(&mut self.verdict_at, now)) < BUSY_GAP_MAX
             || !self.running.is_empty()
             || self.ready.len() >= BUSY_REPLICAS_MIN;
         let Some(Some(queue)) = self.queues.get_mut(id.slot()) else { return Some(message) };
