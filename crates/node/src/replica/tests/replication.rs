@@ -13,9 +13,9 @@ fn a_write_commits_with_the_partner_and_reaches_the_lazy_follower_at_the_next_ti
         4000 ms: n1 syncs [1.2]
         4000 ms: n1 -> n0: has 2
         4000 ms: n0 confirms write 1
-        4150 ms: n0 -> n2: append [1.2] after 1.1, commit 2
-        4150 ms: n2 syncs [1.2]
-        4150 ms: n2 -> n0: has 2
+        4143 ms: n0 -> n2: append [1.2] after 1.1, commit 2
+        4143 ms: n2 syncs [1.2]
+        4143 ms: n2 -> n0: has 2
         4500 ms: n0 -> n1: heartbeat, commit 2
         4500 ms: n1 -> n0: heard
     "#]]);
