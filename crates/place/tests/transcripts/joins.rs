@@ -52,3 +52,10 @@ fn a_parent_that_polls_by_joining_lets_others_run() {
     while not stock.get('flag'): children[2].join()";
     assert_eq!(result(&World::run(Limits::default(), &parent(12, body))), json!(null));
 }
+
+#[test]
+fn joins_that_are_passed_still_take_time() {
+    let body =
+        "began = now()\n    for it in children: it.join()\n    return now() - began > 400e-6";
+    assert_eq!(result(&World::run(Limits::default(), &parent(500, body))), json!(true));
+}
