@@ -23,7 +23,9 @@ const ROWS_PER_VISIT: u64 = 1500;
 const REPORTS: u64 = 3;
 const REPLICAS: u64 = 3;
 const CHANGED_ROWS: u64 = 10;
-const CACHE_BYTES_PER_ROW: u64 = 5;
+/// With fewer rows, files and the cache are smaller in proportion. So there are as many shards, and as many misses.
+const FULL_ROWS: u64 = 100_000_000;
+const FULL_CACHE_BYTES: u64 = 512 << 20;
 
 fn space(group: u64) -> Space {
     Space { group: group as u32, generation: 0 }
@@ -159,8 +161,9 @@ fn read(what: &str, engine: &Engine, mut pick: impl FnMut() -> (u64, u64)) {
 fn main() {
     let rows = std::env::args().find_map(|it| it.parse().ok()).unwrap_or(4_000_000) / GROUPS;
     let (folder, mut random) = (tempfile::tempdir().unwrap(), Rng::new());
-    let options =
-        Options { cache_bytes: rows * GROUPS * CACHE_BYTES_PER_ROW, ..Options::default() };
+    let scaled = |bytes: u64| bytes * rows * GROUPS / FULL_ROWS;
+    let file_bytes = scaled(Options::default().file_bytes);
+    let options = Options { cache_bytes: scaled(FULL_CACHE_BYTES), file_bytes, ..<_>::default() };
     let engine = Engine::open(folder.path(), options).unwrap();
     engine.set_thrifty(std::env::args().any(|it| it == "thrifty"));
     let step = FLUSH_ROWS / GROUPS;
