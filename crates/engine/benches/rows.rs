@@ -17,10 +17,10 @@ const FLUSH_ROWS: u64 = 500_000;
 const GETS: u64 = 100_000;
 const VISITS: u64 = 20_000;
 const SCAN_ROWS: u64 = 200;
-/// A quarter of an hour's flushes. In the two seconds between them, there is a visit for so many stored rows.
-const NIGHT_FLUSHES: u64 = 450;
+/// An hour's flushes. In the two seconds between them, there is a visit for so many stored rows.
+const NIGHT_FLUSHES: u64 = 1800;
 const ROWS_PER_VISIT: u64 = 1500;
-const REPORTS: u64 = 3;
+const REPORTS: u64 = 6;
 const REPLICAS: u64 = 3;
 const CHANGED_ROWS: u64 = 10;
 /// With fewer rows, files and the cache are smaller in proportion. So there are as many shards, and as many misses.
