@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """Times loads and dumps of a table, by the command and by the Python client, on three local nodes.
+It then deletes every row, and watches the disk.
 
 WAYPOINT_BINARY=target/release/waypoint PYTHONPATH=python benches/tables.py --rows 2000000
 """
@@ -11,8 +12,23 @@ import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
+from waypoint.client import Launch
 from waypoint.testing import Cluster
+
+SHRINKING_SECONDS_MAX = 90
+DELETER = """\
+from waypoint import rebind, sleep
+
+table = rebind("inventory")
+
+def main():
+    while rows := table.scan("", limit=1000):
+        for key, _ in rows:
+            table.delete(key)
+        sleep(0)
+"""
 
 
 @contextmanager
@@ -47,6 +63,26 @@ def measure(cluster: Cluster, count: int) -> None:
         client.drop_table("csv", force=True)
 
 
+def delete_and_watch_disk(cluster: Cluster, count: int) -> None:
+    def stored_kib() -> int:
+        stores = Path(cluster.directory).glob("*/store")
+        sizes = subprocess.run(["du", "-sck", *stores], capture_output=True, check=False)
+        return int(sizes.stdout.split()[-2])
+
+    client, before = cluster.client, stored_kib()
+    client.drop_table("lines", force=True)
+    with tempfile.TemporaryDirectory() as scratch, timed("delete by agents", count):
+        program = Path(scratch, "deleter.py")
+        program.write_text(DELETER)
+        client.launch(program, "deleters", (Launch(it, it, []) for it in cluster.places))
+        assert all(outcome.check() is None for outcome in client.results("deleters"))
+    assert client.tables()["inventory"] == 0
+    began = time.monotonic()
+    while stored_kib() > before / 100 and time.monotonic() < began + SHRINKING_SECONDS_MAX:
+        time.sleep(0.5)
+    print(f"the stores: {before:,} KiB, and {stored_kib():,} after {time.monotonic() - began:.0f} s")
+
+
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rows", type=int, default=2_000_000)
@@ -54,3 +90,4 @@ if __name__ == "__main__":
     options = parser.parse_args()
     with Cluster(nodes=3, places=options.places, timeout=600) as started:
         measure(started, options.rows)
+        delete_and_watch_disk(started, options.rows)
