@@ -166,6 +166,14 @@ impl Engine {
         self.carry_out(compactions, &merges)
     }
 
+    /// Rewrites one shard if more than an eighth of the store may be garbage. Returns whether it did.
+    pub fn trim(&self) -> Result<bool, Error> {
+        let compactions = self.compactions.lock();
+        let is_free = |shard: &Shard| !compactions.busy.contains(&shard.from);
+        let merge = policy::dirtiest(&self.snapshot().shards, is_free);
+        self.carry_out(compactions, merge.as_slice())
+    }
+
     /// Rewrites the next shard that may hold deleted, overwritten or forgotten keys, although it is not due.
     /// Returns whether there was one.
     pub fn purge(&self) -> Result<bool, Error> {

@@ -15,6 +15,9 @@ const USED_DIVISOR: u64 = 2;
 /// A run of this share of a file is compressed.
 const COMPRESSED_DIVISOR: u64 = 8;
 
+/// When room is short, the runs above all bases together are kept under this share of them.
+const GARBAGE_DIVISOR: u64 = 8;
+
 /// Of a shard's runs from `first` on.
 pub struct Merge {
     pub shard: Arc<Shard>,
@@ -60,6 +63,21 @@ pub fn choose(shards: &Shards, is_free: impl Fn(&Shard) -> bool, file_bytes: u64
     chosen
 }
 
+/// The shard with the greatest share of garbage, if the store may have too much. Few bytes are then rewritten for
+/// each that is freed.
+pub fn dirtiest(shards: &Shards, is_free: impl Fn(&Shard) -> bool) -> Option<Merge> {
+    let free = shards.0.iter().filter(|shard| is_free(shard));
+    let weighed = Vec::from_iter(free.filter_map(|shard| {
+        let (base, above) = shard.runs.split_first()?;
+        Some((shard, base.extent.bytes, hidden_bytes(base, above)))
+    }));
+    let (base_bytes, garbage_bytes) =
+        weighed.iter().fold((0, 0), |sums, it| (sums.0 + it.1, sums.1 + it.2));
+    let (shard, ..) =
+        weighed.into_iter().max_by_key(|(_, base, hidden)| (1000 * hidden).div_ceil(base + 1))?;
+    (garbage_bytes > base_bytes / GARBAGE_DIVISOR).then(|| Merge { shard: shard.clone(), first: 0 })
+}
+
 fn first_to_merge(
     shard: &Shard,
     is_stranded: impl Fn(&Run) -> bool,
@@ -74,10 +92,13 @@ fn first_to_merge(
     while first >= RUNS_MAX || first > 0 && is_too_small(first - 1) {
         first -= 1;
     }
-    // A deletion weighs as much as what it probably deletes.
+    Some(if hidden_bytes(base, above) >= base.extent.bytes / SIZE_RATIO { 0 } else { first })
+}
+
+/// How much the runs above a base may have made garbage. A deletion weighs as much as what it probably deletes.
+fn hidden_bytes(base: &Run, above: &[Run]) -> u64 {
     let deletions: u64 = above.iter().map(|run| run.extent.deletions).sum();
-    let weight = bytes_of(above) + deletions * (base.extent.bytes / base.extent.entries);
-    Some(if weight >= base.extent.bytes / SIZE_RATIO { 0 } else { first })
+    bytes_of(above) + deletions * (base.extent.bytes / base.extent.entries)
 }
 
 fn bytes_of(runs: &[Run]) -> u64 {

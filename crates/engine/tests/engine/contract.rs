@@ -211,3 +211,29 @@ fn files_that_have_partly_left_the_page_cache_read_the_same() {
         assert_eq!(ledger::check(&engine.snapshot()).unwrap(), number);
     }
 }
+
+#[test]
+fn trimming_bounds_the_garbage_and_leaves_a_cleaner_store_alone() {
+    const ROWS: u16 = 2000;
+    let (folder, mut random) = (tempfile::tempdir().unwrap(), Rng::with_seed(1));
+    let engine = Engine::open(folder.path(), SMALL).unwrap();
+    let mut overwrite_every = |step| {
+        let (mut batch, mut value) = (Batch::default(), [0; 200]);
+        for row in (0..ROWS).step_by(step) {
+            random.fill(&mut value);
+            batch.set(space(1), &row.to_be_bytes(), Some(&value));
+        }
+        engine.flush(&mut batch).unwrap();
+    };
+    overwrite_every(1);
+    while engine.purge().unwrap() {}
+    let clean_bytes = engine.snapshot().disk_bytes();
+    overwrite_every(10);
+    assert!(!engine.trim().unwrap());
+    overwrite_every(10);
+    assert!(!engine.compact().unwrap());
+    let written_bytes = engine.written_bytes();
+    while engine.trim().unwrap() {}
+    assert!(engine.snapshot().disk_bytes() < clean_bytes + clean_bytes / 7);
+    assert!(engine.written_bytes() - written_bytes < clean_bytes / 2);
+}

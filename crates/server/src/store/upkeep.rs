@@ -1,5 +1,6 @@
 //! What the store needs apart from flushes and compactions.
 //!
+//! - Once the store takes much of its disk, it is *trimmed*: the shards with most garbage are rewritten before they are due.
 //! - A *purge* rewrites every file that has garbage. Compactions go by how much has been written, and so would
 //!   never give back the space of a large row that a small deletion has freed.
 //! - A *reserve* file holds the room for that. Otherwise a disk that others have filled could not be emptied.
@@ -22,6 +23,10 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 const PAUSE_PER_PURGE: u32 = 4;
 const RETRY_INTERVAL: Duration = Duration::from_secs(3);
 const GARBAGE_BYTES_MIN: u64 = 1 << 20;
+/// With less free space than this, the store is trimmed.
+const FREE_PER_STORED_BYTE_MIN: u64 = 2;
+/// With more free space than this, mere growth is not worth a purge.
+const TIGHT_BYTES_MAX: u64 = 1 << 30;
 
 const RESERVE_FILE: &str = "reserve";
 /// The reserve is made only if it leaves this much free, which is more than the log asks for.
@@ -75,6 +80,7 @@ impl Upkeep {
                     if self.needs_purge() {
                         self.purge();
                     }
+                    self.trim();
                     self.keep_reserve();
                 }
                 Err(RecvTimeoutError::Timeout) => {
@@ -115,8 +121,21 @@ impl Upkeep {
     fn needs_room(&self) -> bool {
         let (free_bytes, disk_bytes) = (self.store.free_bytes(), self.store.disk_bytes());
         let new_bytes = disk_bytes.saturating_sub(self.purged_bytes + GARBAGE_BYTES_MIN);
-        free_bytes < disk_bytes + UNRESERVED_BYTES_MIN
-            && (new_bytes > free_bytes / 2 || self.has_shrunk_by(16))
+        let has_grown = free_bytes < TIGHT_BYTES_MAX && new_bytes > free_bytes / 2;
+        free_bytes < disk_bytes + UNRESERVED_BYTES_MIN && (has_grown || self.has_shrunk_by(16))
+    }
+
+    /// The last of the room is left to the log and to purges. Flushes go on making garbage, so it stops in time for a scrub.
+    fn trim(&self) {
+        let store = &self.store;
+        let needed_bytes = store.compaction_bytes() + UNRESERVED_BYTES_MIN;
+        while (needed_bytes..FREE_PER_STORED_BYTE_MIN * store.disk_bytes())
+            .contains(&store.free_bytes())
+            && self.flushed_at.elapsed() < SCRUB_INTERVAL
+            && let Ok(true) = store.unless_full(store.engine.trim())
+        {
+            store.note_change();
+        }
     }
 
     fn purge(&mut self) {
