@@ -261,6 +261,14 @@ class Episodes:
             self.nodes.run("verify", "backup", "--verify", folder, parse=str.splitlines)
             self.backups.append(done)
 
+    def back_up_unevenly(self):
+        """A node does not hear one other, so its places may learn of the backup late, while agents still reach them."""
+        nodes = self.rng.sample(list(self.nodes.nodes), len(self.nodes.nodes))
+        with self.storm.cut("shred", list(zip(nodes, nodes[1:] + nodes[:1])), "drop"):
+            command = crew.start(self.back_up)
+            crew.finish([command], 3)
+        command.join()
+
     # Nodes
 
     def add_node(self, region=None):

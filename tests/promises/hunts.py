@@ -27,7 +27,7 @@ HUNTS = {
     "take-a-repeated-message": ("rapid", "sends"),
     "repeat-a-marked-call": ("rapid", "outside"),
     "ignore-a-receipt": ("databases", "database"),
-    "cut-each-place-by-itself": ("backups", "backup"),
+    "cut-each-place-by-itself": ("uneven-backups", "backup"),
     "convert-all-rows-but-one": ("upgrade", "durable"),
     "let-a-reader-write": ("rapid", "roles"),
 }

@@ -214,6 +214,8 @@ PROFILES = {
         "seconds": 40,
         "tolerated_share": 0,
     },
+    "uneven-backups": {"always": ["back_up_unevenly"], "acts": [], "faults": [], "seconds": 20}
+    | {"nodes": 7, "tolerated_share": 0},
     "upgrade": {"is_upgraded": True, "seconds": 40},
     "rollout": {"has_rollout": True, "nodes": 4, "seconds": 40, "tolerated_share": 0}
     | {"acts": ["wipe", *PLACES], "fault_gap_s": 2},
