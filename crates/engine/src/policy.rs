@@ -7,8 +7,9 @@ use crate::shards::{Run, Shard, Shards};
 
 /// A scan reads a block of each.
 const RUNS_MAX: usize = 5;
-/// The base is rewritten once the runs above it are this share of it.
-const BASE_DIVISOR: u64 = 2;
+/// A merge takes in the next older run unless that is so many times as large. Runs of more similar sizes would hold the
+/// same busy keys again and again (journal/decisions/360-rows-in-a-long-night.md).
+const SIZE_RATIO: u64 = 3;
 /// A file of which less than this share is still used is emptied, so that it can be deleted.
 const USED_DIVISOR: u64 = 2;
 /// A run of this share of a file is compressed.
@@ -69,15 +70,14 @@ fn first_to_merge(
     let is_deep = runs.len() > RUNS_MAX || bytes_of(above) > file_bytes.max(base.extent.bytes);
     let stranded = runs.iter().position(is_stranded);
     let mut first = is_deep.then(|| runs.len() - 2).into_iter().chain(stranded).min()?;
-    // Each run stays larger than all above it together.
-    while first >= RUNS_MAX || first > 0 && runs[first - 1].extent.bytes <= bytes_of(&runs[first..])
-    {
+    let is_too_small = |at: usize| runs[at].extent.bytes <= SIZE_RATIO * bytes_of(&runs[at + 1..]);
+    while first >= RUNS_MAX || first > 0 && is_too_small(first - 1) {
         first -= 1;
     }
     // A deletion weighs as much as what it probably deletes.
     let deletions: u64 = above.iter().map(|run| run.extent.deletions).sum();
     let weight = bytes_of(above) + deletions * (base.extent.bytes / base.extent.entries);
-    Some(if weight >= base.extent.bytes / BASE_DIVISOR { 0 } else { first })
+    Some(if weight >= base.extent.bytes / SIZE_RATIO { 0 } else { first })
 }
 
 fn bytes_of(runs: &[Run]) -> u64 {
