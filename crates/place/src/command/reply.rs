@@ -141,7 +141,7 @@ pub enum Rejection {
     /// A registrar reports that this home cannot take the launch now. Nothing was done, so try again
     /// shortly.
     #[error(
-        "it has too many launches waiting to start, or is short of memory or disk (forgetting a batch frees its outcomes and its failed agents' states)"
+        "launches are queueing there. If none starts, it is short of memory or disk (forgetting a batch frees its outcomes and its failed agents' states)"
     )]
     HomeBusy(PlaceId),
     /// A registrar reports that this home has not answered yet. The registrar keeps offering the
