@@ -28,7 +28,7 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-/// Also returns the round trip, which is how long the connection took to open.
+/// Also returns the round trip, which is how long the first packet took to be answered.
 ///
 /// The kernel repeats a lost SYN only after a second. So each time that `try_again` completes, a fresh
 /// attempt begins beside the first one, which goes on in case the link is only slow.
@@ -65,9 +65,39 @@ async fn connect_to(address: SocketAddr) -> io::Result<(TcpStream, Duration)> {
     let began = Instant::now();
     let stream = open(address)?.connect(address).await?;
     stream.set_nodelay(true)?;
-    // On loopback that time shows only how busy the machine is.
-    let round_trip = if address.ip().is_loopback() { Duration::ZERO } else { began.elapsed() };
+    let round_trip = match address.ip().is_loopback() {
+        // There any time shows only how busy the machine is.
+        true => Duration::ZERO,
+        false => kernel_round_trip(&stream).unwrap_or_else(|| began.elapsed()),
+    };
     Ok((stream, round_trip))
+}
+
+/// The kernel's figure leaves out how long this thread has waited for a core, which on a crowded host would make
+/// every peer seem distant. It may have none if the first packet was lost.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn kernel_round_trip(stream: &TcpStream) -> Option<Duration> {
+    use std::os::fd::AsRawFd;
+    let (socket, mut size) = (stream.as_raw_fd(), size_of::<libc::tcp_info>() as libc::socklen_t);
+    // SAFETY: the struct has only integers, so any bytes are valid, and the kernel writes at most `size` of them.
+    let info = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        libc::getsockopt(
+            socket,
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            (&raw mut info).cast(),
+            &mut size,
+        );
+        info
+    };
+    (info.tcpi_rtt > 0).then(|| Duration::from_micros(info.tcpi_rtt.into()))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn kernel_round_trip(_: &TcpStream) -> Option<Duration> {
+    None
 }
 
 /// CUBIC takes every lost packet for congestion, so it uses only a small part of a long link that loses a few.
@@ -115,4 +145,16 @@ pub(super) async fn within<T>(
     operation: impl Future<Output = io::Result<T>>,
 ) -> io::Result<T> {
     timeout(limit, operation).await?
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_kernel_knows_the_round_trip_as_soon_as_a_connection_is_open() {
+        let (listener, began) = (listen(([127, 0, 0, 1], 0).into()).unwrap(), Instant::now());
+        let (stream, _) = connect_to(listener.local_addr().unwrap()).await.unwrap();
+        assert!(kernel_round_trip(&stream).unwrap() <= began.elapsed());
+    }
 }
