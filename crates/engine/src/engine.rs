@@ -166,7 +166,7 @@ impl Engine {
         self.carry_out(compactions, &merges)
     }
 
-    /// Rewrites one shard if more than an eighth of the store may be garbage. Returns whether it did.
+    /// Rewrites one shard if the runs above the bases are more than an eighth of them. Returns whether it did.
     pub fn trim(&self) -> Result<bool, Error> {
         let compactions = self.compactions.lock();
         let is_free = |shard: &Shard| !compactions.busy.contains(&shard.from);
