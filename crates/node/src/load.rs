@@ -58,10 +58,6 @@ impl LoadLimit {
         self.has_bystanders = true;
     }
 
-    pub fn serves_bystanders(&self) -> bool {
-        self.bystanders_until.is_some()
-    }
-
     pub fn note_write(&mut self, now: Moment, number: WriteNumber) {
         self.timed_write.get_or_insert((number, now));
     }

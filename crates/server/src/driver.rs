@@ -235,7 +235,7 @@ impl Driver {
                 self.node.handle_suspended(began, due.elapsed(), was_paused);
             }
             self.keepalive.begin_round(|| self.node.pings());
-            self.pace.begin_round(Instant::now(), self.node.usual_delay(), process_cpu_time);
+            self.pace.begin_round(Instant::now(), self.node.commit_time(), process_cpu_time);
             let now = self.clock.now();
             let mut moment = began.moment;
             for input in batch.drain(..) {

@@ -7,8 +7,7 @@
 //! inputs accumulate. When the node is not busy, the next input starts a round at once.
 //!
 //! The pause grows with the time that commits take anyway. It is therefore a small part of a hop's
-//! latency in a busy cluster, and adds nothing in a quiet one. It does not grow while clients use
-//! tables, because a request waits for several rounds.
+//! latency in a busy cluster, and adds nothing in a quiet one.
 //!
 //! With few peers a pause saves less, so such a node pauses only briefly, and only while it is using most of its cores.
 

@@ -69,8 +69,7 @@ pub fn replica_cost(record_bytes: usize) -> u64 {
 pub fn leader_cost(record_bytes: usize, counters: Counters) -> u64 {
     let verdicts = counters.hops + counters.refusals + counters.letters;
     let bytes_cost = record_bytes as u64 / BYTES_PER_MICROSECOND;
-    let steps_cost = counters.steps * STEP_COST + counters.step_micros;
-    LEADING_RECORD_COST + steps_cost + verdicts * VERDICT_COST + bytes_cost
+    LEADING_RECORD_COST + counters.steps * STEP_COST + verdicts * VERDICT_COST + bytes_cost
 }
 
 /// A rate of work, in which each round counts half as much as the next.

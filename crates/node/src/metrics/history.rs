@@ -138,7 +138,6 @@ mod tests {
         refusals: 0,
         steps: 0,
         long_steps: 0,
-        step_micros: 0,
         conflicts: 0,
         letters: 0,
         launches_ended: 0,

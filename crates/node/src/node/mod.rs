@@ -282,13 +282,9 @@ impl Node {
         self.peers.pings()
     }
 
-    /// How long its work waits anyway: as long as commits lately take, unless clients or small owners are waiting too.
-    pub fn usual_delay(&self) -> Duration {
-        if self.load.serves_bystanders() {
-            Duration::ZERO
-        } else {
-            self.health.assessment().commit_time
-        }
+    /// How long the records of the places that it leads have lately taken to commit.
+    pub fn commit_time(&self) -> Duration {
+        self.health.assessment().commit_time
     }
 
     fn note_input(&mut self, now: Now) {

@@ -200,9 +200,6 @@ pub struct Counters {
     pub steps: u64,
     /// Steps that ended on a worker thread.
     pub long_steps: u64,
-    /// An estimate of the time for which steps have run, inline or as short ones. A long step is left out, because it
-    /// would have to begin again if the leadership moved.
-    pub step_micros: u64,
     /// Attempts on a worker thread that were discarded, because somebody else wanted the same rows.
     pub conflicts: u64,
     pub letters: u64,
@@ -218,7 +215,6 @@ impl std::ops::AddAssign for Counters {
         self.refusals += other.refusals;
         self.steps += other.steps;
         self.long_steps += other.long_steps;
-        self.step_micros += other.step_micros;
         self.conflicts += other.conflicts;
         self.letters += other.letters;
         self.launches_ended += other.launches_ended;

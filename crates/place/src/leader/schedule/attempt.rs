@@ -76,7 +76,6 @@ impl Leader {
         let mut fuel = 0;
         let effects = step.watched_attempt(context.backstop, tier, &mut fuel);
         self.scheduler.charge_inline_fuel(&step.resident.terms.launch, fuel);
-        self.count_load(fuel);
         effects.inspect(|_| self.scheduler.note_fuel_of_step(fuel))
     }
 

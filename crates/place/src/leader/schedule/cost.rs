@@ -49,11 +49,6 @@ impl Scheduler {
 }
 
 impl Leader {
-    /// Counts fuel in the load by which the host balances leaderships.
-    pub(super) fn count_load(&mut self, fuel: u64) {
-        self.draft.counters().step_micros += fuel / FUEL_PER_MICROSECOND;
-    }
-
     pub fn take_costs(&mut self) -> OwnerCounts {
         std::mem::take(&mut self.scheduler.costs)
     }

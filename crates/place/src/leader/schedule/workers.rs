@@ -298,12 +298,9 @@ impl Leader {
             let due = context.now + end.since(self.clock.now());
             return self.scheduler.workers.early.push((due, done));
         }
-        let Running { pool, tenant, steps, .. } = self.scheduler.workers.remove(done.id);
+        let Running { tenant, steps, .. } = self.scheduler.workers.remove(done.id);
         self.scheduler.note_fuel_of_step(done.fuel_spent / done.attempts.len() as u64);
         self.scheduler.charge_fuel(tenant, done.fuel_spent);
-        if pool == Pool::Short {
-            self.count_load(done.fuel_spent);
-        }
         let mut settled = 0;
         for (id, attempt) in done.attempts {
             assert_eq!(id, steps[settled], "a series has changed its order");
