@@ -207,7 +207,7 @@ impl Settings {
             cores: cores.try_into().unwrap_or(u16::MAX),
             replica_threads: threads,
             turns_per_run_max: threads.min(4),
-            agents_under_way_min: one.agents_under_way_min * (3 * cores / 2),
+            agents_under_way_min: one.agents_under_way_min * ((3 * cores).div_ceil(2) - 1),
             agents_under_way_max: one.agents_under_way_max * threads.div_ceil(2),
             unsynced_bytes_max: one.unsynced_bytes_max * threads.div_ceil(4),
             retained_bytes_max: one.retained_bytes_max * threads.div_ceil(4),
