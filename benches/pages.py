@@ -5,8 +5,9 @@
     benches/pages.py --gigabytes 10 --depots 5 backup
 
 `snapshot` wipes a node during a night, and does so again with a kill of each end. `restart` kills
-every node during a night. `night` compares the rates of a night with and without backups. `backup`
-also restores the backup. Each checks every answer of the night, or the number of rows.
+every node during a night, and `rolling` restarts them in turn, as an upgrade does. `night` compares
+the rates of a night with and without backups. `backup` also restores the backup.
+Each checks every answer of the night, or the number of rows.
 """
 
 import argparse
@@ -139,6 +140,20 @@ def restart(cluster: Cluster) -> None:
         print(f"every place serves after {time.monotonic() - began:.1f} s", flush=True)
 
 
+def rolling(cluster: Cluster) -> None:
+    with night(cluster, options.night_seconds, "--rate", 20_000) as figures:
+        time.sleep(3)
+        began = time.monotonic()
+        for node in NODES:
+            cluster.nodes[node].terminate()
+            cluster.nodes[node].wait()
+            cluster.start(node)
+            cluster.status("--wait-healthy")
+        seconds = time.monotonic() - began
+    longest = max(it or 0 for it in figures["longest_hop_ms_by_second"])
+    print(f"a rolling restart: {seconds:.1f} s, longest hop {longest} ms", flush=True)
+
+
 def night_beside_backups(cluster: Cluster) -> None:
     copy, seconds = cluster.directory.with_name("backup"), 10
     for backs_up in False, True, False, True:
@@ -179,7 +194,12 @@ def main() -> None:
         cluster.kill(*NODES)
         cluster = Cluster(directory, stack)
         cluster.status("--wait-healthy")
-        trials = {"snapshot": snapshot, "restart": restart, "night": night_beside_backups}
+        trials = {
+            "snapshot": snapshot,
+            "restart": restart,
+            "rolling": rolling,
+            "night": night_beside_backups,
+        }
         for name, trial in trials.items():
             if name in options.trials:
                 trial(cluster)
@@ -188,7 +208,9 @@ def main() -> None:
 
 
 parser = argparse.ArgumentParser(description=__doc__)
-parser.add_argument("trials", nargs="+", choices=["snapshot", "restart", "night", "backup"])
+parser.add_argument(
+    "trials", nargs="+", choices=["snapshot", "restart", "rolling", "night", "backup"]
+)
 parser.add_argument("--binary", default="target/release/waypoint")
 parser.add_argument("--gigabytes", type=float, default=2)
 parser.add_argument("--depots", type=int, default=1)

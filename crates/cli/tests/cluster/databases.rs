@@ -148,8 +148,22 @@ fn a_role_that_does_not_own_the_schema_commits_but_can_neither_read_nor_alter_it
 
 #[test]
 fn each_visit_has_one_line_through_faults_of_nodes_connections_and_the_server() {
-    let (mut cluster, mut postgres) = start(3);
+    let (cluster, postgres) = start(3);
     bind(&cluster, "depot-1", &unreliable_url(&postgres));
+    visit_through_faults(cluster, postgres);
+}
+
+#[test]
+fn each_visit_has_one_line_through_those_faults_when_transactions_queue_for_connections() {
+    let (cluster, postgres) = start(3);
+    for (place, url) in [("depot-0", postgres.url()), ("depot-1", unreliable_url(&postgres))] {
+        let line = json!({"place": place, "postgres": url, "connections": 2});
+        cluster.run(&["resource", "bind", "db"], &line.to_string()).succeeds();
+    }
+    visit_through_faults(cluster, postgres);
+}
+
+fn visit_through_faults(mut cluster: Cluster, mut postgres: Postgres) {
     cluster.launch(VISITOR, "b", &launches(10, "depot-0"));
     let mut others_additions = 0;
     let mut wait_for_more = |postgres: &Postgres| {
