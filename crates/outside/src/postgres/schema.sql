@@ -59,9 +59,10 @@ do $install$ begin
 
     -- Privileges do not stop an owner or a superuser, so this refuses a write that an agent's statement makes by way of
     -- a function or a trigger. No such statement can name the schema, or change the name that its session began with.
+    -- Behind a pooler, only the transaction's own name shows.
     create or replace function waypoint.refuse_agents() returns trigger language plpgsql
     set search_path = pg_catalog, pg_temp as $$ begin
-        if (select reset_val from pg_settings where name = 'application_name') = 'waypoint' then
+        if (select reset_val = 'waypoint' or setting like 'waypoint %' from pg_settings where name = 'application_name') then
             raise insufficient_privilege using message = 'permission denied for schema waypoint';
         end if;
         return null;
