@@ -31,7 +31,7 @@ pub struct Json(Box<str>);
 
 impl Json {
     pub fn parse(text: &str) -> Result<Json, Problem> {
-        from_slice(text.as_bytes()).map_err(invalid)
+        from_user(text.as_bytes())
     }
 
     pub fn of(value: &impl Serialize) -> Result<Json, Problem> {
@@ -93,6 +93,27 @@ pub fn from_slice<T: DeserializeOwned>(text: &[u8]) -> Result<T, serde_json::Err
     serde_json::from_slice(
         rename_reserved_keys(text, |key| key.push(b'_')).as_deref().unwrap_or(text),
     )
+}
+
+/// Reads what a person or an export has written.
+pub(super) fn from_user<T: DeserializeOwned>(text: &[u8]) -> Result<T, Problem> {
+    let text = without_mark(text);
+    from_slice(text).map_err(|error| {
+        let line = text.split(|byte| *byte == b'\n').nth(error.line().saturating_sub(1));
+        let rest = line.and_then(|it| it.get(error.column().saturating_sub(1)..));
+        let is_there = |word: &&str| rest.is_some_and(|rest| rest.starts_with(word.as_bytes()));
+        match ["NaN", "Infinity"].into_iter().find(is_there) {
+            Some(word) => {
+                invalid(format!("{error}: JSON has no `{word}`, so write `null` or text instead"))
+            }
+            None => invalid(error),
+        }
+    })
+}
+
+/// Leaves out a byte order mark.
+pub(super) fn without_mark(text: &[u8]) -> &[u8] {
+    text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text)
 }
 
 /// Edits the text that ends with each key that is the reserved name, or that name followed by
@@ -235,6 +256,12 @@ fn number_length(text: &str) -> Result<usize, String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_byte_order_mark_is_skipped_and_nan_is_named() {
+        assert_eq!(Json::parse("\u{feff}[1]").unwrap().text(), "[1]");
+        assert!(Json::parse("[1,\n NaN]").unwrap_err().message.contains("no `NaN`"));
+    }
 
     #[test]
     fn only_whitespace_is_lost() {

@@ -121,7 +121,7 @@ fn check_size(what: &str, bytes: usize) -> Result<(), Problem> {
 /// Reads one JSON object. Left to itself, serde would also take an array of the fields.
 pub fn parse_object<T: serde::de::DeserializeOwned>(text: &[u8]) -> Result<T, Problem> {
     let invalid = |message| Err(Problem::new(Code::Invalid, message));
-    match text.trim_ascii_start().first() {
+    match json::without_mark(text).trim_ascii_start().first() {
         Some(b'{') => {}
         Some(b'[') => {
             return invalid(
@@ -130,14 +130,9 @@ pub fn parse_object<T: serde::de::DeserializeOwned>(text: &[u8]) -> Result<T, Pr
         }
         _ => return invalid("expected a JSON object"),
     }
-    from_slice(text).map_err(|error| {
-        // Input is usually one line of many, and the caller knows which.
-        let mut message = error.to_string().replace(" at line 1 column ", " at column ");
-        let rest = text.get(error.column().saturating_sub(1)..).filter(|_| error.line() == 1);
-        let is_there = |word: &&str| rest.is_some_and(|rest| rest.starts_with(word.as_bytes()));
-        if let Some(word) = ["NaN", "Infinity"].into_iter().find(is_there) {
-            message += &format!(": JSON has no `{word}`, so write `null` or text instead");
-        }
-        Problem::new(Code::Invalid, message)
+    // Input is usually one line of many, and the caller knows which.
+    json::from_user(text).map_err(|it| Problem {
+        message: it.message.replace(" at line 1 column ", " at column "),
+        ..it
     })
 }
