@@ -196,11 +196,30 @@ fn the_followers_of_a_large_place_free_a_program_that_its_last_entries_name() {
 }
 
 #[test]
-fn code_is_kept_for_an_agent_whose_image_takes_long_to_reach_a_distant_follower() {
+fn code_is_kept_for_an_agent_whose_image_is_slow_to_reach_a_distant_follower() {
+    require_arrival_despite(|sim| sim.world().network.bytes_per_second = 500_000);
+}
+
+#[test]
+fn code_is_kept_for_an_agent_whose_image_is_lost_on_its_way_to_a_distant_follower() {
+    require_arrival_despite(|sim| {
+        let replicas = sim.map().replicas(PlaceId(3)).to_vec();
+        let cuts = replicas[1..].iter().map(|to| (replicas[0], *to, waypoint_node::Lane::Bulk));
+        sim.world().network.lasting_cuts.extend(cuts);
+    });
+}
+
+fn require_arrival_despite(fault: impl Fn(&Sim)) {
     let text = "from waypoint import travel\n\
                 def main():\n    cargo = 'x' * 2_000_000\n    travel('depot-3')\n    return len(cargo)\n";
+    // Only the agent may bring the code to n3.
+    let keeps_n3_apart = |scenario: &Scenario| {
+        let launch = LaunchKey { batch: "batch".into(), id: "a".into() };
+        let places = [PLACE, scenario.map.directory().registrar_of(&launch)];
+        !places.iter().any(|place| scenario.map.replicas(*place).contains(&N3))
+    };
     let scenario = || {
-        let mut scenario = cluster(6, 6);
+        let mut scenario = (6..20).map(|size| cluster(size, size)).find(keeps_n3_apart).unwrap();
         scenario.settings.code_kept_for = SECOND;
         scenario
     };
@@ -208,17 +227,15 @@ fn code_is_kept_for_an_agent_whose_image_takes_long_to_reach_a_distant_follower(
         for node in sim.nodes() {
             let links = sim.nodes().into_iter().map(|to| ((node, to), SECOND / 100));
             sim.world().network.distances.extend(links);
-            sim.world().stop(node, crate::world::Stop::Killed)?;
+            sim.world().stop(node, Stop::Killed)?;
             sim.world().start(node)?;
         }
         sim.sleep(10 * SECOND).await;
-        let replicas = sim.map().replicas(PlaceId(3)).to_vec();
-        require!(leads(sim, replicas[0], PlaceId(3)), "another node leads");
-        let cuts = replicas[1..].iter().map(|to| (replicas[0], *to, waypoint_node::Lane::Bulk));
-        sim.world().network.lasting_cuts.extend(cuts);
+        require!(leads(sim, N3, PlaceId(3)), "another node leads");
+        fault(sim);
         let code = release(Source { name: "heavy guest", text }, 0);
         let outcome = sim.at_most(30 * SECOND, run_agent(sim, PLACE, &code, "[]")).await;
-        require!(outcome.is_some(), "the agent has not arrived");
+        require!(outcome.as_ref().is_some_and(|it| it.result.is_ok()), "it ended with {outcome:?}");
         Ok(())
     });
 }

@@ -617,10 +617,14 @@ async fn crash_and_recover(sim: &Sim, node: NodeId) -> Checked {
 }
 
 /// Moves n0 to another machine, where it confirms a write after `meanwhile`, and then back to its old disk and bookmark.
-fn move_a_node_away_and_back(meanwhile: impl AsyncFn(&Sim, Stored) -> Checked) {
+fn move_a_node_away_and_back(
+    beforehand: impl AsyncFn(&Sim) -> Checked,
+    meanwhile: impl AsyncFn(&Sim, Stored) -> Checked,
+) {
     run(
         || cluster(3, 1),
         async |sim| {
+            beforehand(sim).await?;
             write(sim, PLACE).await;
             sim.sleep(SECOND).await;
             sim.world().stop(N0, Stop::Killed)?;
@@ -659,13 +663,24 @@ fn move_a_node_away_and_back(meanwhile: impl AsyncFn(&Sim, Stored) -> Checked) {
 
 #[test]
 fn a_node_that_is_moved_back_to_its_old_disk_and_bookmark_waits_for_a_dead_peer() {
-    move_a_node_away_and_back(async |_, _| Ok(()));
+    move_a_node_away_and_back(async |_| Ok(()), async |_, _| Ok(()));
 }
 
 #[test]
 fn a_neighbour_with_an_old_or_empty_disk_still_catches_a_node_that_is_moved_back() {
+    // Otherwise the old disk of n0 would show that n2 has begun a lineage, and n2 would wait for that reason.
+    let make_n0_forget = async |sim: &Sim| {
+        write(sim, PLACE).await;
+        sim.sleep(5 * SECOND).await;
+        crash_and_recover(sim, N2).await?;
+        sim.sleep(5 * SECOND).await;
+        restart_with(sim, N0, Stored::default())?;
+        wait_until_recovered(sim, N0).await?;
+        sim.sleep(10 * SECOND).await;
+        Ok(())
+    };
     for is_empty in [false, true] {
-        move_a_node_away_and_back(async |sim, old_disk| {
+        move_a_node_away_and_back(make_n0_forget, async |sim, old_disk| {
             sim.sleep(5 * SECOND).await;
             crash_and_recover(sim, N0).await?;
             sim.sleep(5 * SECOND).await;
