@@ -17,13 +17,15 @@ const FLUSH_ROWS: u64 = 500_000;
 const GETS: u64 = 100_000;
 const VISITS: u64 = 20_000;
 const SCAN_ROWS: u64 = 200;
-/// A quarter of an hour's flushes. In the two seconds between them, there is a visit for so many stored rows.
-const NIGHT_FLUSHES: u64 = 450;
+/// An hour's flushes. In the two seconds between them, there is a visit for so many stored rows.
+const NIGHT_FLUSHES: u64 = 1800;
 const ROWS_PER_VISIT: u64 = 1500;
-const REPORTS: u64 = 3;
+const REPORTS: u64 = 6;
 const REPLICAS: u64 = 3;
 const CHANGED_ROWS: u64 = 10;
-const CACHE_BYTES_PER_ROW: u64 = 5;
+/// With fewer rows, files and the cache are smaller in proportion. So there are as many shards, and as many misses.
+const FULL_ROWS: u64 = 100_000_000;
+const FULL_CACHE_BYTES: u64 = 512 << 20;
 
 fn space(group: u64) -> Space {
     Space { group: group as u32, generation: 0 }
@@ -159,8 +161,9 @@ fn read(what: &str, engine: &Engine, mut pick: impl FnMut() -> (u64, u64)) {
 fn main() {
     let rows = std::env::args().find_map(|it| it.parse().ok()).unwrap_or(4_000_000) / GROUPS;
     let (folder, mut random) = (tempfile::tempdir().unwrap(), Rng::new());
-    let options =
-        Options { cache_bytes: rows * GROUPS * CACHE_BYTES_PER_ROW, ..Options::default() };
+    let scaled = |bytes: u64| bytes * rows * GROUPS / FULL_ROWS;
+    let file_bytes = scaled(Options::default().file_bytes);
+    let options = Options { cache_bytes: scaled(FULL_CACHE_BYTES), file_bytes, ..<_>::default() };
     let engine = Engine::open(folder.path(), options).unwrap();
     engine.set_thrifty(std::env::args().any(|it| it == "thrifty"));
     let step = FLUSH_ROWS / GROUPS;

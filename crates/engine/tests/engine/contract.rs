@@ -196,3 +196,44 @@ fn cleared_ranges_stay_empty_through_the_compactions_that_overlap_them() {
     ledger::compact(&engine).unwrap();
     assert_eq!((engine.snapshot().disk_bytes(), engine.written_bytes()), (0, written_bytes));
 }
+
+#[test]
+fn files_that_have_partly_left_the_page_cache_read_the_same() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let engine = Engine::open(folder.path(), Options { cache_bytes: 0, ..SMALL }).unwrap();
+    for number in 1..=12 {
+        ledger::flush(&engine, number).unwrap();
+        for file in folder.path().join("tables").read_dir().unwrap() {
+            let file = std::fs::File::open(file.unwrap().path()).unwrap();
+            let kept_bytes = [0, 4 << 10, 8 << 10][number as usize % 3];
+            rustix::fs::fadvise(file, kept_bytes, None, rustix::fs::Advice::DontNeed).unwrap();
+        }
+        assert_eq!(ledger::check(&engine.snapshot()).unwrap(), number);
+    }
+}
+
+#[test]
+fn trimming_bounds_the_garbage_and_leaves_a_cleaner_store_alone() {
+    const ROWS: u16 = 2000;
+    let (folder, mut random) = (tempfile::tempdir().unwrap(), Rng::with_seed(1));
+    let engine = Engine::open(folder.path(), SMALL).unwrap();
+    let mut overwrite_every = |step| {
+        let (mut batch, mut value) = (Batch::default(), [0; 200]);
+        for row in (0..ROWS).step_by(step) {
+            random.fill(&mut value);
+            batch.set(space(1), &row.to_be_bytes(), Some(&value));
+        }
+        engine.flush(&mut batch).unwrap();
+    };
+    overwrite_every(1);
+    while engine.purge().unwrap() {}
+    let clean_bytes = engine.snapshot().disk_bytes();
+    overwrite_every(10);
+    assert!(!engine.trim().unwrap());
+    for _ in 0..10 {
+        overwrite_every(10);
+        while engine.trim().unwrap() || engine.compact().unwrap() {}
+        // An eighth, and as much again in files that shards share, which stay until half is unused.
+        assert!(engine.snapshot().disk_bytes() < clean_bytes + clean_bytes / 4);
+    }
+}
