@@ -25,6 +25,7 @@ pub mod keys;
 pub mod map;
 pub mod mirror;
 pub mod pages;
+pub mod prefetch;
 mod row_page;
 pub mod rows;
 pub mod table;
