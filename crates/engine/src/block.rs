@@ -13,7 +13,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use waypoint_place::prefetch;
 
 /// Where the keys begin, where the lengths do, how many entries there are, and the size of their whole keys.
 type Footer = [[u8; 4]; 4];
@@ -21,6 +20,7 @@ type Footer = [[u8; 4]; 4];
 /// Where an entry's key begins, and where its value does. The latter may have [`DELETION`] added.
 type Start = [[u8; 4]; 2];
 const DELETION: usize = 1 << 31;
+const CACHE_LINE_BYTES: usize = 64;
 
 thread_local! {
     static DECODED: RefCell<Vec<u8>> = RefCell::default();
@@ -73,12 +73,10 @@ impl Block {
         size_of::<Block>() + self.bytes.len()
     }
 
+    /// Has the processor fetch all the keys at once. A search would wait for one after another.
     pub fn prefetch_keys(&self) {
-        prefetch(&self.bytes[..self.values_at as usize]);
-    }
-
-    pub fn prefetch_values(&self) {
-        prefetch(&self.bytes[self.values_at as usize..]);
+        let lines = self.bytes[..self.values_at as usize].iter().step_by(CACHE_LINE_BYTES);
+        std::hint::black_box(lines.fold(0, |all, byte| all | byte));
     }
 
     /// Of this entry and the next.

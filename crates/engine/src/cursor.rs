@@ -146,9 +146,6 @@ impl<'a> Cursor<'a> {
         let cached = self.caches.then(|| self.run.file.cached(&handle)).flatten();
         let block = cached.map_or_else(|| self.read(&handle), Ok)?;
         self.entries = 0..if is_within { block.len() } else { block.count_before(self.span_end) };
-        if is_within {
-            block.prefetch_values();
-        }
         self.contents = Contents::Block(block);
         Ok(())
     }

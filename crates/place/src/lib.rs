@@ -156,4 +156,3 @@ pub use store::base::{Base, MemoryBase, Visitor};
 pub use store::clauses::entity_tag;
 pub use store::digests::{DigestReader, Digests};
 pub use store::pages::{PAGE_BYTES, PageReader, PageSplitter, Pair, store_pairs};
-pub use store::prefetch::prefetch;

@@ -25,7 +25,6 @@ pub mod keys;
 pub mod map;
 pub mod mirror;
 pub mod pages;
-pub mod prefetch;
 mod row_page;
 pub mod rows;
 pub mod table;

@@ -38,10 +38,6 @@ impl Page {
         (&self.text[key..value], &self.text[value..self.start(at + 1)])
     }
 
-    pub fn prefetch(&self) {
-        super::prefetch::prefetch(self.text.as_bytes());
-    }
-
     pub fn search(&self, key: &str) -> Result<usize, usize> {
         let key_of = |(key, value): (u16, u16)| &self.text.as_bytes()[key.into()..value.into()];
         self.starts.binary_search_by(|starts| key_of(*starts).cmp(key.as_bytes()))

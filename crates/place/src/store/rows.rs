@@ -150,7 +150,6 @@ impl Rows {
         let mut rows = rows.take_while(is_small).peekable();
         let Some((root, &(first, _))) = self.root.as_mut().zip(rows.peek()) else { return 0 };
         let ((page, end), mut done) = (Arc::make_mut(root).page_mut(first, None), 0);
-        page.prefetch();
         let may_hold = |(key, _): &Row| first <= *key && end.is_none_or(|end| *key < end);
         for (key, value) in rows.take_while(may_hold) {
             let Ok(old_bytes) = put_unless_full(page, key, value) else { break };
@@ -288,9 +287,7 @@ impl<'a> Cursor<'a> {
     fn new(root: Option<&'a Node>, key: &str) -> Cursor<'a> {
         let mut later = SmallVec::new();
         let page = root.map(|root| root.page_for(key, |children| later.push(children)));
-        let at = page
-            .inspect(|page| page.prefetch())
-            .map_or(0, |page| page.search(key).unwrap_or_else(|at| at));
+        let at = page.map_or(0, |page| page.search(key).unwrap_or_else(|at| at));
         let mut cursor = Cursor { later, page, at };
         cursor.advance_by(0);
         cursor
