@@ -78,9 +78,11 @@ def delete_and_watch_disk(cluster: Cluster, count: int) -> None:
         assert all(outcome.check() is None for outcome in client.results("deleters"))
     assert client.tables()["inventory"] == 0
     began = time.monotonic()
-    while stored_kib() > before / 100 and time.monotonic() < began + SHRINKING_SECONDS_MAX:
+    while stored_kib() > before / 20 and time.monotonic() < began + SHRINKING_SECONDS_MAX:
         time.sleep(0.5)
-    print(f"the stores: {before:,} KiB, and {stored_kib():,} after {time.monotonic() - began:.0f} s")
+    print(
+        f"the stores: {before:,} KiB, and {stored_kib():,} after {time.monotonic() - began:.0f} s"
+    )
 
 
 if __name__ == "__main__":
