@@ -69,7 +69,7 @@ Once the free space is under twice the store, the node now rewrites the dirtiest
 
 ## Wrong guesses
 
-- We expected trimming to bound the disk at an eighth more, and its first test failed for that. Upper runs are compressed less, and a file that shards share stays until half of it is unused. The test now allows a quarter, over ten flushes, and no longer bounds the bytes rewritten.
+- We expected trimming to bound the disk at an eighth more, and its first test failed for that. Upper runs are compressed less, and a file that shards share stays until half of it is unused. The test now allows a quarter, over ten flushes.
 - We suspected that emptying those shared files caused many rewrites. Not doing so saved only 6% of the bytes.
 - Blocks of 16 KiB in bases made a scan read a quarter more.
 - Applying writes to four states waits for memory, so we prefetched each page of rows, and each block's values (8a607ce8). In one pair of nights, writes took 29 µs either way, and scans 71 against 67.

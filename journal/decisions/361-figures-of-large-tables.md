@@ -9,7 +9,7 @@ Each figure is one run of a `quick` build with three nodes, on part of a 32-core
 | Every place serves after all nodes are killed, with a depot of 1.4 GB | 3 s | 1.0 s |
 | A wiped node catches up with that depot | | 4.6 s. The longest hop took 55 ms |
 | The same through a kill of each end | no other depot waits 0.25 s | 7.0 s. The longest hop took 398 ms. The benchmark does not say at which depot, and the killed node led others too |
-| The stores after a table is dropped and agents delete a million rows | | from 83,416 KiB to 2,176, when we looked after 90 s |
+| The stores after a table is dropped and agents delete a million rows | | from 83,416 KiB to 2,176, when we looked after 90 s. In a second run, from 280,608 to 7,060 in 17 s |
 
 The commands are `waypoint night --places 600 --state 4KiB --total-rows N`, `benches/pages.py --gigabytes 1.4 snapshot restart` and `benches/tables.py --rows 1000000`.
 The two comparisons of nights disagree because the machine's load changed. In the profiles of the first, large tables added about 15 µs a hop for reads and 3 for compactions.

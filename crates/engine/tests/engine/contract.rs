@@ -232,7 +232,10 @@ fn trimming_bounds_the_garbage_and_leaves_a_cleaner_store_alone() {
     assert!(!engine.trim().unwrap());
     for _ in 0..10 {
         overwrite_every(10);
-        while engine.trim().unwrap() || engine.compact().unwrap() {}
+        let written_bytes = engine.written_bytes();
+        while engine.trim().unwrap() {}
+        assert!(engine.written_bytes() - written_bytes < clean_bytes / 2);
+        ledger::compact(&engine).unwrap();
         // An eighth, and as much again in files that shards share, which stay until half is unused.
         assert!(engine.snapshot().disk_bytes() < clean_bytes + clean_bytes / 4);
     }
