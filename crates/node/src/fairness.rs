@@ -8,6 +8,7 @@
 //!
 //! An owner that has spent beyond its ceiling is *throttled* at the place where it did, and takes no step there until
 //! time has paid for that. Its places thus go on one by one, in the order in which they were stopped.
+//! A long step is charged only when it ends, and hundreds may be queued. So the ceiling also limits how many run at once.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -42,6 +43,8 @@ pub struct Fairness {
     owners: BTreeMap<Tenant, Owner>,
     reviewed_at: Moment,
     halvings: f64,
+    long_steps_max: OwnerCounts,
+    has_new_limits: bool,
 }
 
 /// Costs are in seconds of one core.
@@ -73,8 +76,13 @@ impl Fairness {
         is_stopped
     }
 
+    pub fn poll_long_steps_max(&mut self) -> Option<OwnerCounts> {
+        std::mem::take(&mut self.has_new_limits).then(|| self.long_steps_max.clone())
+    }
+
     pub fn next_deadline(&self) -> Option<Moment> {
-        let is_awaited = self.owners.values().any(|owner| !owner.queue.is_empty());
+        let is_awaited = self.owners.values().any(|owner| !owner.queue.is_empty())
+            || self.long_steps_max.total() > 0;
         is_awaited.then_some(self.reviewed_at + REVIEW_INTERVAL)
     }
 
@@ -113,12 +121,16 @@ impl Fairness {
         };
         let (all_agents, mut rivals_agents) =
             (owners.iter().map(|(_, it)| it.agents).sum::<f64>(), 0.0);
+        let mut long_steps_max = OwnerCounts::default();
         for (tenant, owner) in owners {
             // An owner that uses least for a moment must not have all its places freed at once.
             let ceilings =
                 [pressed_by(rivals_agents, part), pressed_by(all_agents - owner.agents, 1.0)];
             let ceiling = ceilings.into_iter().flatten().reduce(f64::min);
             owner.pay(elapsed, ceiling);
+            if let Some(ceiling) = ceiling.filter(|it| *it < f64::from(cores)) {
+                long_steps_max.add(*tenant, ceiling.ceil() as usize);
+            }
             while let Some((_, place)) = owner.queue.pop_front_if(|(due, _)| *due <= owner.paid) {
                 owner.throttled.remove(&place);
                 freed.push((place, *tenant));
@@ -131,6 +143,8 @@ impl Fairness {
                 owner.modest_for += elapsed.min(UNSEEN_TIME_MAX);
             }
         }
+        self.has_new_limits |= long_steps_max != self.long_steps_max;
+        self.long_steps_max = long_steps_max;
         self.owners.retain(|_, it| it.cores + it.agents >= NEGLIGIBLE || !it.queue.is_empty());
         freed
     }
@@ -247,10 +261,12 @@ mod tests {
         fairness.charge(GroupId::of_slot(1), bob, 1_000_000);
         fairness.advance(now, &[(ann, 1000)].into_iter().collect(), CORES, true);
         assert!((1..=PLACES).all(|slot| fairness.charge(GroupId::of_slot(slot), bob, 150_000)));
+        assert_eq!(fairness.poll_long_steps_max().unwrap().as_slice(), [(bob, 1)]);
         while let Some(due) = fairness.next_deadline() {
             now = due;
             freed += fairness.advance(now, &OwnerCounts::default(), CORES, true).len();
         }
         assert!(freed == PLACES && now < Moment(2_000_000), "{freed} at {now:?}");
+        assert_eq!(fairness.poll_long_steps_max(), Some(OwnerCounts::default()));
     }
 }

@@ -322,6 +322,9 @@ impl Driver {
     }
 
     fn dispatch_outputs(&mut self) {
+        if let Some(limits) = self.node.poll_long_steps_max() {
+            self.workers.steps.limit(limits);
+        }
         let mut packets = Vec::new();
         while let Some(output) = self.node.poll_output() {
             match output {

@@ -7,7 +7,7 @@
 //! Each task belongs to a *tenant*. The next to start is that of the tenant with the fewest running, and among those,
 //! of the one that has lately had the least time. So tenants share the threads equally, however long their tasks are. A pool
 //! may have a few spare threads for tenants that have none running, so that one tenant's long tasks do not make the
-//! others wait.
+//! others wait. An owner may also have a limit of its own, while another needs the cores for work outside the pool.
 //!
 //! The thread that became idle last is woken first. Its core's caches are the most likely to be still
 //! warm, and the threads that are not needed can end.
@@ -17,8 +17,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
-use waypoint_place::{Moment, Name, Urgency};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use waypoint_place::{Moment, Name, OwnerCounts, Urgency};
 
 use crate::process;
 
@@ -49,6 +49,17 @@ struct State {
     threads: usize,
     /// How to wake each idle thread, in the order in which they became idle.
     idle: Vec<Arc<Condvar>>,
+    limits: OwnerCounts,
+}
+
+impl State {
+    fn is_within_limit(&self, tenant: &str) -> bool {
+        let owner_of = waypoint_place::Tenant::owner_named_by;
+        self.limits.iter().filter(|(owner, _)| *owner == owner_of(tenant)).all(|(owner, limit)| {
+            let own = self.tenants.iter().filter(|(name, _)| owner_of(name) == owner);
+            own.map(|(_, it)| it.running).sum::<usize>() < limit
+        })
+    }
 }
 
 #[derive(Default)]
@@ -115,9 +126,23 @@ impl Pool {
         let served = state.tenants.values().map(|it| it.served).min().unwrap_or_default();
         let tenant = state.tenants.entry(tenant).or_insert(Tenant { served, ..Tenant::default() });
         tenant.push(urgency, Box::new(task));
-        if self.shared.next_to_start(&state).is_none() {
-            return;
+        if self.shared.next_to_start(&state).is_some() {
+            self.wake_thread(state);
         }
+    }
+
+    /// Sets how many tasks each of these owners may run at once. Those that have started go on.
+    pub fn limit(&self, limits: OwnerCounts) {
+        let mut state = self.shared.state.lock();
+        state.limits = limits;
+        if self.shared.next_to_start(&state).is_some() {
+            let free_threads = self.shared.max_threads.saturating_sub(state.running);
+            drop(state);
+            (0..free_threads).for_each(|_| self.wake_thread(self.shared.state.lock()));
+        }
+    }
+
+    fn wake_thread(&self, mut state: MutexGuard<'_, State>) {
         if let Some(idle) = state.idle.pop() {
             drop(state);
             idle.notify_one();
@@ -154,6 +179,7 @@ impl Shared {
     /// The tenant whose task may start now, if there is one.
     fn next_to_start(&self, state: &State) -> Option<Name> {
         let waiting = state.tenants.iter().filter(|(_, it)| it.is_waiting());
+        let waiting = waiting.filter(|(name, _)| state.is_within_limit(name));
         let (name, tenant) = waiting.min_by_key(|(_, it)| (it.running, it.served))?;
         (state.running < self.max_threads || tenant.running == 0).then(|| name.clone())
     }
@@ -240,6 +266,29 @@ mod tests {
         flags[2].store(true, Relaxed);
         std::iter::from_fn(|| tenant.pop()).for_each(|task| task());
         assert_eq!(Vec::from_iter(finished.try_iter()), [4, 1, 2, 3]);
+    }
+
+    #[test]
+    fn an_owners_limit_holds_back_its_queued_tasks_until_it_is_lifted() {
+        let (pool, together) = (Pool::new("test", 3, 0), Arc::new(Barrier::new(3)));
+        let owner = waypoint_place::Tenant::of_owner("bob").unwrap();
+        pool.limit([(owner, 2)].into_iter().collect());
+        let (done, finished) = mpsc::channel();
+        for tenant in ["@bob/", "@bob/", "@bob/", "@ann/"] {
+            let (together, done) = (Arc::clone(&together), done.clone());
+            pool.run_for(tenant.into(), Urgency::default(), move || {
+                if tenant == "@bob/" {
+                    together.wait();
+                }
+                done.send(tenant).unwrap();
+            });
+        }
+        assert_eq!(finished.recv_timeout(Duration::from_secs(60)), Ok("@ann/"));
+        assert!(finished.recv_timeout(Duration::from_millis(100)).is_err());
+        pool.limit(OwnerCounts::default());
+        for _ in 0..3 {
+            assert_eq!(finished.recv_timeout(Duration::from_secs(60)), Ok("@bob/"));
+        }
     }
 
     #[test]

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use waypoint_place::{Moment, PlaceId};
+use waypoint_place::{Moment, OwnerCounts, PlaceId};
 
 use super::Node;
 use crate::balance::Lead;
@@ -94,6 +94,11 @@ impl Node {
         for (id, owner) in self.fairness.advance(now, under_way, cores, is_congested) {
             self.scheduler.post(id, Input::Throttle(owner, false));
         }
+    }
+
+    /// How many long steps of each of these owners the host should run at once, if that has changed.
+    pub fn poll_long_steps_max(&mut self) -> Option<OwnerCounts> {
+        self.fairness.poll_long_steps_max()
     }
 
     fn watch_disk(&mut self) {

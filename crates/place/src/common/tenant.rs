@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, Hash};
 
 use smallvec::SmallVec;
 
-use crate::ids::LaunchKey;
+use crate::ids::{LaunchKey, owner_of};
 
 /// Stands for [`LaunchKey::tenant`]. It is a hash, which is cheaper to keep than the name. The default one stands for
 /// the operator as a whole.
@@ -25,6 +25,11 @@ impl Tenant {
     /// The operator has no one tenant.
     pub fn of_owner(owner: &str) -> Option<Tenant> {
         (!owner.is_empty()).then(|| Tenant(hash(owner) | OWNER_BIT))
+    }
+
+    /// The owner in a [`LaunchKey::tenant`].
+    pub fn owner_named_by(tenant: &str) -> Tenant {
+        Tenant::of_owner(owner_of(tenant)).unwrap_or_default()
     }
 
     /// The same for all of the operator's batches.
