@@ -66,14 +66,14 @@ struct Owner {
 }
 
 impl Fairness {
-    /// Returns whether the place must now throttle the owner.
+    /// Returns whether the place must throttle the owner. It is told again, since a new leader does not know.
     pub fn charge(&mut self, place: GroupId, owner: Tenant, micros: usize) -> bool {
         let owner = self.owners.entry(owner).or_default();
         owner.spent += micros as f64 / 1e6;
         let is_stopped =
             owner.has_ceiling && owner.spent > owner.paid && owner.throttled.insert(place);
         owner.queue.extend(is_stopped.then_some((owner.spent, place)));
-        is_stopped
+        owner.throttled.contains(&place)
     }
 
     pub fn poll_long_steps_max(&mut self) -> Option<OwnerCounts> {
@@ -252,6 +252,15 @@ mod tests {
             }
             assert_eq!(fairness.has_bystander(&under_way), is_bystander);
         }
+    }
+
+    #[test]
+    fn a_place_that_has_forgotten_its_throttle_is_told_again() {
+        let [ann, bob] = ["ann", "bob"].map(|name| Tenant::of_owner(name).unwrap());
+        let (mut fairness, place) = (Fairness::default(), GroupId::of_slot(1));
+        assert!(!fairness.charge(place, bob, 1_000_000));
+        fairness.advance(Moment(1_000_000), &[(ann, 1000)].into_iter().collect(), CORES, true);
+        assert!(fairness.charge(place, bob, 150_000) && fairness.charge(place, bob, 150_000));
     }
 
     #[test]
