@@ -6,6 +6,8 @@
 //! for as long as commits or flushes queue, because cores may not be what it lacks. The owner that uses least takes
 //! all that is left, until it has caught up with another.
 //!
+//! An owner is *heavy* if each of its runs costs much. While it makes commits queue, even a few agents are a crowd to it.
+//!
 //! An owner that has spent beyond its ceiling is *throttled* at the place where it did, and takes no step there until
 //! time has paid for that. Its places thus go on one by one, in the order in which they were stopped.
 //! A long step is charged only when it ends, and hundreds may be queued. So the ceiling also limits how many run at once.
@@ -33,6 +35,8 @@ const BYSTANDER_PART_MAX: f64 = 0.02;
 /// So many waiting agents are a crowd.
 const CROWD_PER_CORE: f64 = 2.5;
 const CROWD_MIN: f64 = 16.0;
+/// An owner is heavy if a run of a place costs it this many seconds on average.
+const HEAVY_RUN_MIN: f64 = 0.02;
 /// An owner can save up for this long.
 const CREDIT_MAX: Duration = Duration::from_millis(10);
 /// An owner is forgotten once its cores and its agents add up to less.
@@ -52,11 +56,13 @@ pub struct Fairness {
 struct Owner {
     spent: f64,
     spent_at_review: f64,
+    runs_since_review: u32,
     /// How much of `spent` time has paid for.
     paid: f64,
     /// The averages.
     cores: f64,
     agents: f64,
+    runs_per_second: f64,
     has_ceiling: bool,
     /// How long it has had agents under way since it last used much.
     modest_for: Duration,
@@ -70,6 +76,7 @@ impl Fairness {
     pub fn charge(&mut self, place: GroupId, owner: Tenant, micros: usize) -> bool {
         let owner = self.owners.entry(owner).or_default();
         owner.spent += micros as f64 / 1e6;
+        owner.runs_since_review += 1;
         let is_stopped =
             owner.has_ceiling && owner.spent > owner.paid && owner.throttled.insert(place);
         owner.queue.extend(is_stopped.then_some((owner.spent, place)));
@@ -123,9 +130,13 @@ impl Fairness {
             (owners.iter().map(|(_, it)| it.agents).sum::<f64>(), 0.0);
         let mut long_steps_max = OwnerCounts::default();
         for (tenant, owner) in owners {
+            let is_heavy = owner.cores > HEAVY_RUN_MIN * owner.runs_per_second;
+            let weight = if is_heavy { CEILING / part } else { 1.0 };
             // An owner that uses least for a moment must not have all its places freed at once.
-            let ceilings =
-                [pressed_by(rivals_agents, part), pressed_by(all_agents - owner.agents, 1.0)];
+            let ceilings = [
+                pressed_by(weight * rivals_agents, part),
+                pressed_by(all_agents - owner.agents, 1.0),
+            ];
             let ceiling = ceilings.into_iter().flatten().reduce(f64::min);
             owner.pay(elapsed, ceiling);
             if let Some(ceiling) = ceiling.filter(|it| *it < f64::from(cores)) {
@@ -154,6 +165,9 @@ impl Fairness {
         for owner in self.owners.values_mut() {
             let spent = owner.spent - std::mem::replace(&mut owner.spent_at_review, owner.spent);
             owner.cores += weight * (spent / elapsed.as_secs_f64() - owner.cores);
+            let runs = f64::from(std::mem::take(&mut owner.runs_since_review));
+            owner.runs_per_second +=
+                weight * (runs / elapsed.as_secs_f64() - owner.runs_per_second);
             owner.agents *= 1.0 - weight;
         }
         let weight = weight.min(UNSEEN_TIME_MAX.div_duration_f64(MEMORY));
@@ -226,6 +240,12 @@ mod tests {
     #[test]
     fn a_few_small_agents_slow_nobody() {
         assert!(parts(10, [(4, 100, 1), (2000, 1000, 100)])[1] >= 98);
+    }
+
+    #[test]
+    fn a_few_agents_keep_a_heavy_owner_from_filling_the_node() {
+        let [modest, heavy] = parts(10, [(4, 100, 10), (200, 60_000, 100)]);
+        assert!(modest >= 5 && heavy >= 40, "{modest} and {heavy}");
     }
 
     #[test]
