@@ -122,3 +122,17 @@ fn a_launch_that_ends_leaves_none_of_its_parts_in_the_store() {
         assert_eq!(world.stores[0].count_keys(), 1, "more than the header is left");
     }
 }
+
+/// This is the known issue "A busy neighbour".
+#[test]
+#[should_panic = "the whole image is written again"]
+fn an_agent_that_changes_little_of_a_large_state_costs_the_disk_little() {
+    let setup = "import random\n    cargo = random.randbytes(2_000_000)\n    travel('home')";
+    let mut world = launch(setup, "len(cargo)", String::new());
+    world.flush(HOME);
+    let written_bytes = world.stores[0].written_bytes;
+    send(&mut world, 1);
+    world.flush(HOME);
+    let more_bytes = world.stores[0].written_bytes - written_bytes;
+    assert!(more_bytes < 200_000, "the whole image is written again");
+}
