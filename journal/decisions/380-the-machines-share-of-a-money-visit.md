@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Journal 270](270-one-record-for-a-working-visit.md) found 475 µs a hop in the interpreter and JSON. That was on a busy host, and without the changes of journals 282 and 310.
+[Journal 270](270-one-record-for-a-working-visit.md) found 475 µs a hop in the interpreter and JSON. That was an earlier commit, on a busy host.
 On an idle core, a visit at `3aaab728` took 102 µs, and its share of the arithmetic loop, 12,000 turns, another 114.
 
 ## The roofline
