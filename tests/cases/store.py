@@ -130,6 +130,10 @@ def hung_reads() -> str:
         site.kill("n0")  # That empties its cache too.
         site.heal()
         wait_until(lambda: site.status()["places"][0]["leader"] == "n0", "n0 leads", 90)
+        for path in (site._data("n0") / "store").rglob("*"):  # Only reads that miss the page cache can hang.
+            if path.is_file():
+                with open(path, "rb") as file:
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         switch.touch()
         try:
             require(site.dump("inventory", timeout_s=60) == rows, "the rows are wrong")
