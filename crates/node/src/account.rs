@@ -61,7 +61,7 @@ pub struct Holdings {
     pub working_bytes: u64,
     /// The changes that have been applied, and are not in the store yet.
     pub unflushed_bytes: u64,
-    /// The records that are not committed, and the writes that are not synced.
+    /// The records that are not committed, the largest behind each snapshot, and the writes that are not synced.
     pub moving_bytes: u64,
     /// The part of `working_bytes` that is being sent from place to place.
     pub mail_bytes: u64,

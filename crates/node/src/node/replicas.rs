@@ -79,7 +79,7 @@ impl Node {
             working_bytes: self.scheduler.load().working_bytes as u64,
             unflushed_bytes: (self.scheduler.load().unflushed_bytes
                 + self.scheduler.load().flushing_bytes) as u64,
-            moving_bytes: (self.scheduler.load().uncommitted_bytes + self.writer.unsynced_bytes())
+            moving_bytes: (self.scheduler.load().moving_bytes + self.writer.unsynced_bytes())
                 as u64,
             mail_bytes: self.scheduler.load().mail_bytes as u64,
             code_bytes: self.code.linked_bytes() + self.code.module_bytes(),

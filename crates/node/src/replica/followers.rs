@@ -40,6 +40,8 @@ pub struct Follower {
     stopwatch: Stopwatch,
     /// The snapshot that the follower waits for.
     pub snapshot: Option<Box<Sender>>,
+    /// Of the entries that wait behind that snapshot, the last that has been measured, and the size of the largest.
+    backlog: (u64, usize),
 }
 
 impl Follower {
@@ -52,6 +54,7 @@ impl Follower {
             progress: (0, 0),
             stopwatch: Stopwatch::default(),
             snapshot: None,
+            backlog: (0, 0),
         }
     }
 
@@ -67,6 +70,20 @@ impl Follower {
     /// The index of the snapshot that is being sent. The follower will need the entries after it.
     pub fn snapshot_index(&self) -> Option<u64> {
         self.snapshot.as_ref().map(|sender| sender.position.index)
+    }
+
+    /// The size of the largest entry that waits behind the snapshot. It is still on its way: further huge ones would
+    /// outrun each snapshot, and all those would pin their states in memory.
+    pub fn largest_waiting_bytes(&self) -> usize {
+        self.backlog.1
+    }
+
+    fn measure_backlog(&mut self, raft: &Raft) {
+        let Some(index) = self.snapshot_index() else { return };
+        let (first, last) = (index.max(self.backlog.0) + 1, raft.applied().index);
+        let new = (first <= last).then(|| raft.log().run(first, last + 1, u64::MAX)).flatten();
+        let sizes = new.into_iter().flatten().map(|entry| entry.data.len());
+        self.backlog = (last, sizes.fold(self.backlog.1, usize::max));
     }
 
     /// The lane by which the follower gets what it is waiting for.
@@ -169,6 +186,7 @@ impl Follower {
             raft.await_snapshot(self.node, raft.applied().index);
             outputs.note(Event::SnapshotSent);
         }
+        self.measure_backlog(raft);
         let is_outrun = self.snapshot_index().is_some_and(|index| index < raft.applied().index)
             && raft.log().size_bytes() > view.settings.retained_bytes_max.max(BACKLOG_BYTES_MAX);
         let deadline = self.snapshot.as_mut()?.advance(view, raft.term(), outputs);
@@ -191,6 +209,7 @@ impl Follower {
     }
 
     pub fn end_snapshot(&mut self, outputs: &mut OutputQueue) {
+        self.backlog = (0, 0);
         self.snapshot.take().into_iter().for_each(|mut sender| sender.return_permit(outputs));
     }
 

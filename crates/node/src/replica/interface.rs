@@ -239,7 +239,7 @@ pub struct Totals {
     pub load_bytes: usize,
     pub state_bytes: usize,
     pub working_bytes: usize,
-    pub uncommitted_bytes: usize,
+    pub moving_bytes: usize,
     pub mail_bytes: usize,
     pub retained_bytes: usize,
     /// What checkpoints that began now would free, and what those that are under way will.
@@ -254,8 +254,7 @@ impl Totals {
         self.paused_bytes = self.paused_bytes + new.paused_bytes - old.paused_bytes;
         self.agent_bytes = self.agent_bytes + new.agent_bytes - old.agent_bytes;
         self.load_bytes = self.load_bytes + new.load_bytes - old.load_bytes;
-        self.uncommitted_bytes =
-            self.uncommitted_bytes + new.uncommitted_bytes - old.uncommitted_bytes;
+        self.moving_bytes = self.moving_bytes + new.moving_bytes - old.moving_bytes;
         self.mail_bytes = self.mail_bytes + new.mail_bytes - old.mail_bytes;
         self.state_bytes = self.state_bytes + new.state_bytes - old.state_bytes;
         self.working_bytes = self.working_bytes + new.working_bytes - old.working_bytes;

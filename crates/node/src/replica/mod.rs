@@ -307,7 +307,8 @@ impl Replica {
                 paused_bytes: self.place.paused_bytes(),
                 agent_bytes: usage.agent_bytes as usize,
                 load_bytes: usage.load_bytes() as usize,
-                uncommitted_bytes: self.place.uncommitted_bytes(),
+                moving_bytes: self.place.uncommitted_bytes()
+                    + self.followers.iter().map(Follower::largest_waiting_bytes).sum::<usize>(),
                 mail_bytes: self.place.mail_bytes() as usize,
                 state_bytes: self.outputs.counted_bytes as usize,
                 working_bytes: working_bytes as usize,
