@@ -1,4 +1,4 @@
-# 400. Two faults of distant replicas that CI found
+# 400. Three faults of replicas that CI found
 
 ## The problem
 
@@ -25,3 +25,20 @@ Once that had been fetched, the offer was held again, and meanwhile the unused p
 
 The program is now fetched first, and kept. A leader that has lost an image also preloads nothing for 5 s, so that not every large agent waits.
 `regressions/large_agents.rs` has the scenario. Its first form passed without the fix too, so it now bounds the time.
+
+## A case that failed only on a crowded machine
+
+The second whole run, at 5d25ec31 and a load average of 200, failed `runaway:failed_states`: the other owner stalled for 20 s. We suspected the day's new pool of threads, but 264e7902 stalled as long beside it.
+Further runs showed worse, on both: the leader passed its host's 3,000 MB.
+
+One record of 200 MB is more than a node retains, so a third replica that is a little late needs a snapshot. The next two records outran that snapshot, and it began again.
+We saw the repeated snapshots, and a follower that got nothing while the leader grew. That the memory was their pinned states and pages is our reading of the source.
+
+The largest entry that waits behind a snapshot now counts as on its way, so further bulky steps wait. Counting the whole backlog would slow large agents after every restart, so that was not built.
+
+| side by side, at a load average of about 110 | runs that held | largest node, MB | longest stall, s |
+|---|--:|---|---|
+| 5d25ec31 | 1 of 3 | 2,634, and twice over 3,000 | 13.4 |
+| with the change, and the merges since | 6 of 6 | 2,071 to 2,507 | 4.4 to 11.2 |
+
+The stall still grows with the machine's load. The case is unchanged.
