@@ -21,3 +21,6 @@ rule of recovery. We did not build it.
 fails at once and names it. None of CI's seeds did when this was written. One of 5,500 others did: 6102467 of `--replacements --overlapping-commands`.
 
 **Closed since.** The coordinator founds a place on the disks that its nodes have when they are up: see [explicit founding](../decisions/131-founding.md).
+
+**What remains.** The coordinator may found the place on a report from just before a node lost its disk. At 5d25ec31, seed 5600081 of `--member-changes --other-descriptions` did so with one that was at least 0.19 s old, while a second node was down
+with an empty disk. That was one of 30,090 runs. Founding could ignore reports that are older than the place. That was not built, and a disk that is lost just after its report would do the same.
