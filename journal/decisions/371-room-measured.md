@@ -38,3 +38,10 @@ Each 200,000 after the first took 22 to 30 s and 68 to 87 s of CPU, and a node h
 
 We suspected that a parent which catches up with its children asks for too few of their values. But in a second run, which noted each wait, its joins took 7.0 s and about 23 steps.
 A parent that has left waits for the children themselves, which all run at one place. At home that time passes before the first join.
+
+With the children already ended, and the clock read after one more wait, a join took 38 and 54 µs among 1,000, and 28 and 34 µs among 16,000.
+
+## 600 idle processes
+
+In two runs of `benches/crowd.py idle`, at about 5486959e, the median node had 37 to 39 MB resident, and the largest 60 to 62. In the second, 20 to 27 nodes were over the goal of 40.
+About 30 MB of each are pages of files, such as the binary, which they share. A node's own memory was 7 MB at the median, and 30 MB at the largest. We did not look into why that one has more.
