@@ -37,4 +37,6 @@ At first a heavy owner stayed held for over a second after its rival had left. A
 ## What is left
 
 A flush writes an agent's whole image, however little of it has changed. With 280 places, the tours stood still for over a second at a time while the hoarder was throttled, which we put down to the disk.
-Flushes and compactions are not shared by owner. Nothing was measured with 600 places after these changes.
+Flushes and compactions are not shared by owner.
+
+With all the changes, 600 places and 1,000 tours, one run each left 54% beside `spin`, 52% beside `loop`, 66% beside `grind` and 41% beside `conflict`. We did not trace the last, and did not run `hoard` at that size.
