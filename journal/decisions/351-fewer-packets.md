@@ -41,6 +41,22 @@ Flat out, the median rate of sixteen nodes was 5% lower, with ranges that overla
 In `waypoint-sim crowd --agents-per-node 100`, the first two changes took a hop from 4.41 packets to 3.85 on 3 nodes, from 5.17 to 4.61 on 16, and from 6.61 to 5.22 on 64, which use relays.
 With nine hops a second at each node they save nothing. Wire bytes are unchanged: an image still crosses twice.
 
+## Against the release
+
+**The goal is missed, and on three nodes a hop is dearer than at `f37bc3b1`.** The two commits ran in turn three times, for 3 s a night, on 32 cores, without link-time optimisation. None had a violation.
+The machine's host was busy during the first two pairs, so the third is the best guide. Nights have three nodes, 600 places and 4 KiB unless the row says otherwise.
+
+| | `f37bc3b1`, thousands of hops/s | `fb354fa9` | `f37bc3b1`, µs a hop | `fb354fa9` |
+|---|---|---|---|---|
+| plain | 87 · 112 · 118 | 90 · 89 · 103 | 240 · 200 · 191 | 248 · 243 · 222 |
+| 16 nodes | 65 · 68 · 86 | 69 · 75 · 83 | 284 · 271 · 236 | 268 · 259 · 242 |
+| the mix | 70 · 71 · 87 | 45 · 60 · 75 | 307 · 308 · 265 | 420 · 358 · 313 |
+| `--talk` | 33 · 38 · 40 | 30 · 27 · 36 | 628 · 586 · 567 | 697 · 754 · 634 |
+| `--hub 0.33` | 46 · 54 · 52 | 37 · 42 · 47 | 274 · 238 · 240 | 326 · 293 · 260 |
+| two cores, 60 places | 15.5 · 14.5 · 16.2 | 9.8 · 10.3 · 15.9 | 105 · 113 · 108 | 171 · 169 · 110 |
+
+We had believed that the release took about 240 µs on this machine, and so that we were slightly ahead. It did so only in the first run. We cannot explain the two slow runs on two cores.
+
 ## What lost
 
 | option | result |
