@@ -1,4 +1,4 @@
-# 400. Three faults of replicas that CI found
+# 400. What the first whole runs of CI found
 
 ## The problem
 
@@ -42,3 +42,10 @@ The largest entry that waits behind a snapshot now counts as on its way, so furt
 | with the change, and the merges since | 6 of 6 | 2,071 to 2,507 | 4.4 to 11.2 |
 
 The stall still grows with the machine's load. The case is unchanged.
+
+## One case broke another
+
+`ci:cancel-outlives-home` failed once: three restarted nodes all waited for dead neighbours, as if they had no bookmarks. Eight runs by themselves held.
+Another case starts a node with its clock a day ahead. That node took every bookmark on the machine for expired, and deleted it.
+
+Started 2 s apart with a shared `/dev/shm`, the two failed in the same way at the first try. Each case now has its own directory of bookmarks. The harness and the clusters' tests ran beside that case too, and were as exposed.
