@@ -36,3 +36,15 @@ A second reader agreed with the four corrections of the check, and named two gap
 ## The nine fault tests
 
 None was restored beyond [241](241-restoring-the-fault-tests.md). The causes in [320](320-verdicts-that-depended-on-the-machine.md) remain: the strict tests of K2, K2c and R14d still fail as expected.
+
+## The final code
+
+The code of 7a5d5bab, built with the profile `quick`, ran each of the 42 profiles once: `tests/promises/run --minutes 0 --seconds 30`, with the new seeds 130302 to 130343.
+Two runs at a time shared eight cores of a machine that also ran CI. That is 30 s of faults in a run, where the default is 75.
+
+| launches | hops | HTTP requests | faults and changes | promises judged | lost data or wrong answers |
+|--:|--:|--:|--:|--:|--:|
+| 52,621 | 969,924 | 150,792 | 1,154 | 66 | 0 |
+
+41 runs broke no promise. In `rollout`, seed 130322, the judge took two calls of `upgrade finalize` for early successes. No node was new at either, and both left the format at 13.
+The judge now allows just that. With the correction, that seed and one other passed. The planted bugs were hunted on builds from before the last merges.
