@@ -6,8 +6,11 @@
 //! for as long as commits or flushes queue, because cores may not be what it lacks. The owner that uses least takes
 //! all that is left, until it has caught up with another.
 //!
+//! An owner is *heavy* if each of its runs costs much. While it makes commits queue, even a few agents are a crowd to it.
+//!
 //! An owner that has spent beyond its ceiling is *throttled* at the place where it did, and takes no step there until
 //! time has paid for that. Its places thus go on one by one, in the order in which they were stopped.
+//! A long step is charged only when it ends, and hundreds may be queued. So the ceiling also limits how many run at once.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -32,6 +35,8 @@ const BYSTANDER_PART_MAX: f64 = 0.02;
 /// So many waiting agents are a crowd.
 const CROWD_PER_CORE: f64 = 2.5;
 const CROWD_MIN: f64 = 16.0;
+/// An owner is heavy if a run of a place costs it this many seconds on average.
+const HEAVY_RUN_MIN: f64 = 0.02;
 /// An owner can save up for this long.
 const CREDIT_MAX: Duration = Duration::from_millis(10);
 /// An owner is forgotten once its cores and its agents add up to less.
@@ -42,6 +47,8 @@ pub struct Fairness {
     owners: BTreeMap<Tenant, Owner>,
     reviewed_at: Moment,
     halvings: f64,
+    long_steps_max: OwnerCounts,
+    has_new_limits: bool,
 }
 
 /// Costs are in seconds of one core.
@@ -49,11 +56,13 @@ pub struct Fairness {
 struct Owner {
     spent: f64,
     spent_at_review: f64,
+    runs_since_review: u32,
     /// How much of `spent` time has paid for.
     paid: f64,
     /// The averages.
     cores: f64,
     agents: f64,
+    runs_per_second: f64,
     has_ceiling: bool,
     /// How long it has had agents under way since it last used much.
     modest_for: Duration,
@@ -63,18 +72,24 @@ struct Owner {
 }
 
 impl Fairness {
-    /// Returns whether the place must now throttle the owner.
+    /// Returns whether the place must throttle the owner. It is told again, since a new leader does not know.
     pub fn charge(&mut self, place: GroupId, owner: Tenant, micros: usize) -> bool {
         let owner = self.owners.entry(owner).or_default();
         owner.spent += micros as f64 / 1e6;
+        owner.runs_since_review += 1;
         let is_stopped =
             owner.has_ceiling && owner.spent > owner.paid && owner.throttled.insert(place);
         owner.queue.extend(is_stopped.then_some((owner.spent, place)));
-        is_stopped
+        owner.throttled.contains(&place)
+    }
+
+    pub fn poll_long_steps_max(&mut self) -> Option<OwnerCounts> {
+        std::mem::take(&mut self.has_new_limits).then(|| self.long_steps_max.clone())
     }
 
     pub fn next_deadline(&self) -> Option<Moment> {
-        let is_awaited = self.owners.values().any(|owner| !owner.queue.is_empty());
+        let is_awaited = self.owners.values().any(|owner| !owner.queue.is_empty())
+            || self.long_steps_max.total() > 0;
         is_awaited.then_some(self.reviewed_at + REVIEW_INTERVAL)
     }
 
@@ -113,12 +128,20 @@ impl Fairness {
         };
         let (all_agents, mut rivals_agents) =
             (owners.iter().map(|(_, it)| it.agents).sum::<f64>(), 0.0);
+        let mut long_steps_max = OwnerCounts::default();
         for (tenant, owner) in owners {
+            let is_heavy = owner.cores > HEAVY_RUN_MIN * owner.runs_per_second;
+            let weight = if is_heavy && rivals_agents >= 1.0 { CEILING / part } else { 1.0 };
             // An owner that uses least for a moment must not have all its places freed at once.
-            let ceilings =
-                [pressed_by(rivals_agents, part), pressed_by(all_agents - owner.agents, 1.0)];
+            let ceilings = [
+                pressed_by(weight * rivals_agents, part),
+                pressed_by(all_agents - owner.agents, 1.0),
+            ];
             let ceiling = ceilings.into_iter().flatten().reduce(f64::min);
             owner.pay(elapsed, ceiling);
+            if let Some(ceiling) = ceiling.filter(|it| *it < f64::from(cores)) {
+                long_steps_max.add(*tenant, ceiling.ceil() as usize);
+            }
             while let Some((_, place)) = owner.queue.pop_front_if(|(due, _)| *due <= owner.paid) {
                 owner.throttled.remove(&place);
                 freed.push((place, *tenant));
@@ -131,6 +154,8 @@ impl Fairness {
                 owner.modest_for += elapsed.min(UNSEEN_TIME_MAX);
             }
         }
+        self.has_new_limits |= long_steps_max != self.long_steps_max;
+        self.long_steps_max = long_steps_max;
         self.owners.retain(|_, it| it.cores + it.agents >= NEGLIGIBLE || !it.queue.is_empty());
         freed
     }
@@ -140,6 +165,9 @@ impl Fairness {
         for owner in self.owners.values_mut() {
             let spent = owner.spent - std::mem::replace(&mut owner.spent_at_review, owner.spent);
             owner.cores += weight * (spent / elapsed.as_secs_f64() - owner.cores);
+            let runs = f64::from(std::mem::take(&mut owner.runs_since_review));
+            owner.runs_per_second +=
+                weight * (runs / elapsed.as_secs_f64() - owner.runs_per_second);
             owner.agents *= 1.0 - weight;
         }
         let weight = weight.min(UNSEEN_TIME_MAX.div_duration_f64(MEMORY));
@@ -215,6 +243,12 @@ mod tests {
     }
 
     #[test]
+    fn a_few_agents_keep_a_heavy_owner_from_filling_the_node() {
+        let [modest, heavy] = parts(10, [(4, 100, 10), (200, 60_000, 100)]);
+        assert!(modest >= 2 && heavy >= 40, "{modest} and {heavy}");
+    }
+
+    #[test]
     fn greedy_owners_leave_no_core_idle() {
         let parts = parts(10, [(500, 1000, 100), (500, 5000, 100), (500, 5000, 100)]);
         assert!(parts.iter().sum::<usize>() >= 98 && parts.iter().all(|it| *it >= 25), "{parts:?}");
@@ -241,16 +275,27 @@ mod tests {
     }
 
     #[test]
+    fn a_place_that_has_forgotten_its_throttle_is_told_again() {
+        let [ann, bob] = ["ann", "bob"].map(|name| Tenant::of_owner(name).unwrap());
+        let (mut fairness, place) = (Fairness::default(), GroupId::of_slot(1));
+        assert!(!fairness.charge(place, bob, 1_000_000));
+        fairness.advance(Moment(1_000_000), &[(ann, 1000)].into_iter().collect(), CORES, true);
+        assert!(fairness.charge(place, bob, 150_000) && fairness.charge(place, bob, 150_000));
+    }
+
+    #[test]
     fn every_place_goes_on_once_the_rival_has_left() {
         let [ann, bob] = ["ann", "bob"].map(|name| Tenant::of_owner(name).unwrap());
         let (mut fairness, mut now, mut freed) = (Fairness::default(), Moment(1_000_000), 0);
         fairness.charge(GroupId::of_slot(1), bob, 1_000_000);
         fairness.advance(now, &[(ann, 1000)].into_iter().collect(), CORES, true);
         assert!((1..=PLACES).all(|slot| fairness.charge(GroupId::of_slot(slot), bob, 150_000)));
+        assert_eq!(fairness.poll_long_steps_max().unwrap().as_slice(), [(bob, 1)]);
         while let Some(due) = fairness.next_deadline() {
             now = due;
             freed += fairness.advance(now, &OwnerCounts::default(), CORES, true).len();
         }
         assert!(freed == PLACES && now < Moment(2_000_000), "{freed} at {now:?}");
+        assert_eq!(fairness.poll_long_steps_max(), Some(OwnerCounts::default()));
     }
 }
