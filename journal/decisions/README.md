@@ -221,3 +221,49 @@
 | [242](242-failures-now-and-then.md) | Failures that come only now and then |
 | [240](240-cheaper-ci.md) | The simulator links each program once |
 | [243](243-checking-the-new-promises.md) | Checking the promises of the store, holds and outside calls |
+
+## The real night, and finishing the features
+
+| entry | subject |
+|---|---|
+| [250](250-routine-changes.md) | Routine changes |
+| [260](260-followers-on-standby.md) | Followers on standby, and fewer runs of a replica |
+| [261](261-rounds-threads-and-the-allocator.md) | Rounds, threads and the allocator |
+| [262](262-lineages.md) | Lineages: a bookmark that another machine has outdated |
+| [270](270-one-record-for-a-working-visit.md) | One record for a working visit, and no wasted attempt |
+| [271](271-owners-share-the-cores.md) | Owners share the cores |
+| [272](272-clerks-beside-a-night.md) | Clerks beside a night |
+| [280](280-sorted-files.md) | The engine has its own sorted files |
+| [281](281-deleting-ranges.md) | A flush can delete a range |
+| [282](282-the-path-of-a-row.md) | The path of a row |
+| [290](290-the-parts-of-a-launch.md) | A launch record's parts have keys of their own |
+| [291](291-swapping.md) | Agents that wait for memory are swapped out |
+| [300](300-registries.md) | Claims that no single region holds |
+| [301](301-parcels-and-chunks.md) | Sending less over a wide area |
+| [302](302-slow-links.md) | Small hops on slow links |
+| [310](310-common-cases.md) | One table of common cases, run inside the inner loop |
+| [311](311-files-groups-and-document-types.md) | A package's files, exception groups and document types |
+| [320](320-verdicts-that-depended-on-the-machine.md) | Tests whose verdicts depended on the machine |
+| [330](330-replicas-follow-load.md) | Replicas follow the load |
+| [331](331-the-real-night-again.md) | The real night, with cheaper hops and visits |
+| [332](332-the-wheel.md) | A wheel with the binary |
+| [340](340-one-pool.md) | One pool for replicas and short steps |
+| [341](341-stalls-at-the-busiest-place.md) | Stalls at the busiest place |
+| [350](350-lineages-and-preloads.md) | Three stuck seeds, and a lost write |
+| [351](351-fewer-packets.md) | Fewer packets, and why a hop still costs what it did |
+| [360](360-rows-in-a-long-night.md) | Rows in a long night |
+| [361](361-figures-of-large-tables.md) | What large tables were measured to do |
+| [370](370-leaks-in-the-ceiling.md) | Three leaks in an owner's ceiling |
+| [371](371-room-measured.md) | Sleepers, long batches, large agents and joins, measured |
+| [380](380-the-machines-share-of-a-money-visit.md) | The machine's share of a money visit |
+| [381](381-unseen-programs-and-corners.md) | Unseen programs, and the last corners of the library |
+| [390](390-a-hung-cluster-directory.md) | A hung cluster directory |
+| [391](391-guarding-the-slots.md) | Keeping agents' SQL from the slots |
+| [392](392-the-speed-of-transactions.md) | Where a transaction's time goes |
+| [393](393-a-users-walk.md) | Trying everything as a user |
+| [400](400-what-the-first-whole-ci-found.md) | Three faults of replicas that CI found |
+| [401](401-the-last-promise-check.md) | Checking every promise on the final code |
+| [410](410-the-wide-area-again.md) | The wide area again, with bytes that no node has seen |
+| [411](411-the-manual.md) | The documents as a manual |
+| [420](420-the-real-night-at-full-size.md) | The real night at full size |
+| [421](421-scale.md) | A thousand nodes, and 160 cores |
