@@ -33,7 +33,7 @@ pub struct Throwaway {
     /// By node. It is empty unless the cluster has regions.
     hosts: Vec<Host>,
     sweeper: Sweeper,
-    _ports: Ports,
+    ports: Option<Ports>,
 }
 
 impl Throwaway {
@@ -93,7 +93,7 @@ impl Throwaway {
             nodes,
             hosts: Vec::new(),
             sweeper,
-            _ports: ports,
+            ports: Some(ports),
         })
     }
 
@@ -105,6 +105,11 @@ impl Throwaway {
     /// For the nodes that are started from now on.
     pub fn use_binary(&mut self, binary: &Path) {
         binary.clone_into(&mut self.binary);
+    }
+
+    /// For a caller that has put a cluster with other ports in the directory.
+    pub fn release_ports(&mut self) {
+        self.ports.take();
     }
 
     pub fn node_count(&self) -> usize {

@@ -37,7 +37,9 @@ fn matches(found: &Value, expected: &Value) -> bool {
 impl Saved {
     /// Unpacks a cluster, and waits for the ports that its stored map names. No node is started.
     fn unpack(scene: &str, nodes: usize) -> Saved {
-        let cluster = Cluster::stopped(nodes, 1);
+        let mut cluster = Cluster::stopped(nodes, 1);
+        // They may be the very ones that this scene, or another, waits for.
+        cluster.nodes.release_ports();
         let directory = cluster.directory();
         fs::remove_dir_all(&directory).and_then(|()| fs::create_dir(&directory)).unwrap();
         let archive = format!("../../tests/released/f37bc3b1/{scene}.tar.xz");
