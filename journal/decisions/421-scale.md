@@ -18,3 +18,11 @@ In the first, the busiest depot's machine was full: its link took over a core, a
 That node also spent time on compression. It had timed `connect` while it was starved, and taken near peers for distant ones. Round trips now come from the kernel.
 
 In the second, each cut stopped a whole machine for about 5 s, and dropped its unsynced writes. Ten were drawn at random, and we added one at the busiest depot's. Launches kept to their schedule, so the rate includes the last agents' 2 s.
+
+## 160 cores
+
+**The goal of 400,000 hops/s is missed by about four times.** Twenty machines of eight cores made 111,600 hops/s of 4 KiB in a night of 45 s, and 92,300 in the next, of 30 s. That was 867cbbe1, with no violation.
+The nodes used only about 35 of their 160 cores, and p99 was 0.9 and 1.6 s, so agents queued at a few places.
+
+[Journal 330](330-replicas-follow-load.md) had 176,900 on other machines, where the busiest depot's link was the limit. This time the client's machine was also loading another cluster's tables.
+We did not run both commits on the same machines, so we cannot rule out that the code has become slower.
