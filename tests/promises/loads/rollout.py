@@ -22,7 +22,8 @@ def keep_running(clerks, stop):
         time.sleep(1)
 
     def finalize(role):
-        return nodes.run(role, "upgrade", "finalize", parse=str.splitlines)["status"] == 0
+        about = {"is_all_old": not any(nodes.binaries.values())}
+        return nodes.run(role, "upgrade", "finalize", parse=str.splitlines, **about)["status"] == 0
 
     end = time.monotonic() + SHARE_BEFORE_FINALIZING * nodes.settings["seconds"]
     while time.monotonic() < end:
@@ -37,7 +38,10 @@ def keep_running(clerks, stop):
 
 def judge(events, check, _timeline):
     for done in events["early finalize"]:
-        check("rollout", done["status"] != 0, f"it finalized at {done['t']:.1f}, while n0 was old")
+        # While no node is new there is nothing to do. The command may then succeed, but with the old format.
+        has_kept_format = all(done.get("err") != last.get("err") for last in events["finalize"])
+        is_right = done["status"] != 0 or (done.get("is_all_old") and has_kept_format)
+        check("rollout", is_right, f"it finalized at {done['t']:.1f}, while n0 was old")
     for done in events["last status"] if events["finalize"] else ():
         formats = {key: done["out"][0].get(key) for key in ("format", "next_format")}
         check("rollout", not formats["next_format"], f"it was finalized, and has {formats}")
