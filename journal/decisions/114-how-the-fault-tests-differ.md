@@ -60,7 +60,7 @@ or came while another node was down. [K2c's entry](../bugs/K2c-a-death-during-an
 | `launches_that_the_replicas_of_a_lost_place_acknowledge_...` in `cluster/lost.rs` | It has nine places instead of seven, and loses five. A launch that was never claimed is `Refused`. | It now takes two places to acknowledge a launch (K10), so the old layout acknowledges none. Every acknowledged launch must still be `PlaceLost`. |
 | `launches_that_started_at_a_lost_place_...` in `cluster/lost.rs` | The repeat of `near` must now succeed for every id. The refusal is checked with 60 new ids of `far`, and both `launch` and `results` must give exactly the ids whose registrars are not lost. (For a time they were only counted.) | A witness now knows each id of `near` (K10), so none of them is left to refuse. |
 | `cluster/inspect_edges.rs`, the rest of `cluster/lost.rs`, and the harness's `check/` | A batch may be incomplete only after two losses, and no longer after one. | That is stricter. |
-| `harness/src/overlap.rs` | Its script goes on once its first launch has been acknowledged or refused. It used to wait for an acknowledgement alone. | After two losses the id may rightly be refused ([C22](../bugs/C22-a-refusal-that-nobody-was-told-of.md)). A refusal is accepted only after two losses, in a batch that began by the end of the episode after a loss. A launcher that exits 0 after one fails the run. A second reader agreed that the old script was wrong, and asked for that bound on the time. |
+| `harness/src/overlap.rs` | Its script goes on once its first launch has been acknowledged or refused. It used to wait for an acknowledgement alone. | After two losses the id may rightly be refused ([C22](../bugs/C22-a-refusal-that-nobody-was-told-of.md)). A refusal is accepted only after two losses, in a batch that began by the end of the episode after a loss. A launcher that exits 0 after one fails the run. An independent reading agreed that the old script was wrong, and asked for that bound on the time. |
 | `place declare-lost --force`, in the harness and several tests | The command now refuses to give up a place that serves. | With the flag it does what it did. |
 | `cluster/inspect.rs`, `documents.rs`, `scripts.rs`, `stale_maps.rs`, `tokens.rs` | A command that cannot give a whole answer must now exit 1, or wait. | They used to accept success there. |
 | The founder that has forgotten all growth, in `cluster/members.rs` | It must catch up by itself, and no longer just stop. | That is stricter. |

@@ -31,7 +31,7 @@ The judge catches all 94 falsified histories. Each of the 22 planted bugs in `hu
 | `registries`, 954738 | A batch did not end while a region was cut off. | The new episode was wrong. All its agents had ended in 2 s, but `results` waits for every place. |
 | `swapping`, 954737 | An agent was refused as full. | The new profile was wrong: that is how a lack of memory is meant to show. |
 
-A second reader agreed with the four corrections of the check, and named two gaps. The profile `swapping` cannot catch a false refusal. And nothing reads a night's rows again after the last kill of all nodes.
+An independent reading agreed with the four corrections of the check, and named two gaps. The profile `swapping` cannot catch a false refusal. And nothing reads a night's rows again after the last kill of all nodes.
 
 ## The nine fault tests
 

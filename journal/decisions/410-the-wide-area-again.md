@@ -36,7 +36,7 @@ Small hops beside three such agents had a p99 of 254 ms. So both goals hold with
 ## What still misses
 
 With a whole region on 10 Mbit/s, the longest of 15,000 small hops is sometimes over 2 s. We guessed that TCP's timeouts were doubling after repeated losses, since 0.3 + 0.6 + 1.2 s would fit.
-So we set `tcp_thin_linear_timeouts` in every host, which a node could also ask for on its own sockets. Six runs of each, side by side on the crowded machine:
+A first run with new bytes had taken just those 2.3 s. We set `tcp_thin_linear_timeouts` in every host, which a node could also ask for on its own sockets. Six runs of each, side by side on the crowded machine:
 
 | | the longest small hop of each run, s |
 |---|---|
