@@ -44,3 +44,13 @@ We blamed the slow score, which can grow sixteenfold in 3 s. Both trials were si
 | A score that grows a fifth as fast, and 3 s of patience before shedding | 11,000 to 13,200 hops/s, as before. The busiest depot still moved. |
 
 Load is counted in steps, whatever they cost. So our next guess is that the busiest depot's node looks lightly loaded while it commits slowly, and is taken for a slow machine.
+
+## One machine, with a quarter of the data
+
+Three nodes of the release build of 3c863db3 had 25 million rows, 500,000 sleepers and 4 GiB in all.
+
+We first gave each node a limit of its own, and the night made only 4,000 hops/s. A node divides its limit by the number of nodes on its host, so their caches and flushes were far too small.
+With one limit for all three it made 9,452 hops/s for 44 minutes, with no violation. The cores waited for the disk a quarter to a half of the time, at 550 to 800 MB/s each way.
+
+The rate fell by about a third, while the nodes' memory grew from 2.2 to 3.0 GB and left less for the page cache. We did not find what grew.
+The log's thread was often seen waiting for pages. It may be reading evicted pages of reused segments before it overwrites them, which would put a read into commits. That is untested.
