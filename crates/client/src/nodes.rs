@@ -45,7 +45,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// This is shorter than a node's idle timeout, so that a request does not race with the node
 /// closing the connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-const IDLE_CONNECTIONS_MAX: usize = 64;
+/// A node that is held up for a moment needs a connection for each request that comes meanwhile. If those were closed
+/// afterwards, the next such moment would cost it as many handshakes.
+const IDLE_CONNECTIONS_MAX: usize = 256;
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection can die while its node still answers probes. So a request is also abandoned this

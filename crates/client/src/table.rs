@@ -1,7 +1,7 @@
 //! Tables. A write is numbered in a session of its place, so that it applies once however many
 //! nodes it is sent to.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use hyper::Method;
@@ -21,9 +21,10 @@ use crate::{Client, Error, Result};
 /// session was applied. So a session is reused only if it has been idle for less than this.
 const SESSION_IDLE_MAX: Duration = Duration::from_secs(1);
 
-/// The sessions that have no write under way, by place, with each one's next write.
+/// The sessions that have no write under way, by place, with each one's next write. They take turns, so that
+/// those which a burst has needed are still there for the next. To open one takes a commit.
 #[derive(Default)]
-pub struct Sessions(HashMap<PlaceId, Vec<(Once, Instant)>>);
+pub struct Sessions(HashMap<PlaceId, VecDeque<(Once, Instant)>>);
 
 #[derive(Deserialize)]
 struct Dropped {
@@ -85,7 +86,7 @@ impl Client {
             answered.as_ref().err().is_none_or(|it| it.code() == Some(Code::ConditionFailed));
         if let Some(once) = once.filter(|_| is_over) {
             let next = Once { number: once.number + 1, ..once };
-            self.sessions.lock().0.entry(id).or_default().push((next, Instant::now()));
+            self.sessions.lock().0.entry(id).or_default().push_back((next, Instant::now()));
         }
         Ok(answered?.answers)
     }
@@ -113,8 +114,10 @@ impl Client {
     }
 
     async fn take_session(&self, place: PlaceId, route: &mut Route) -> Result<Once> {
-        let idle = self.sessions.lock().0.get_mut(&place).and_then(Vec::pop);
-        if let Some((once, _)) = idle.filter(|(_, since)| since.elapsed() < SESSION_IDLE_MAX) {
+        let idle = self.sessions.lock().0.get_mut(&place).and_then(|idle| {
+            std::iter::from_fn(|| idle.pop_front()).find(|it| it.1.elapsed() < SESSION_IDLE_MAX)
+        });
+        if let Some((once, _)) = idle {
             return Ok(once);
         }
         let directory = self.directory();

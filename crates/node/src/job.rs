@@ -5,10 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use waypoint_machine::{Module, ModuleError, Program, ProgramHash};
-use waypoint_place::{Fault, LaunchKey, Step, Stepped, Urgency};
+use waypoint_map::NodeId;
+use waypoint_place::{Command, Fault, LaunchKey, PublishedTables, Reply, Step, Stepped, Urgency};
 
 use crate::disk::GroupId;
 use crate::linker::Linker;
+use crate::packet::Call;
 use crate::pages::PageRead;
 use crate::request_id::RequestId;
 
@@ -19,13 +21,22 @@ pub struct JobDone(pub(crate) Done);
 pub enum Work {
     Step(GroupId, Box<Step>),
     ReadPages(Box<PageRead>),
+    ReadTable(Box<(PublishedTables, TableRead)>),
     Link { linker: Linker, hash: ProgramHash, modules: Vec<Module>, request: Option<RequestId> },
 }
 
 pub enum Done {
     Stepped(GroupId, Box<Stepped>),
     PagesRead(Box<PageRead>),
+    TableRead(Box<TableRead>),
     Linked(Linked),
+}
+
+/// See `node/reads.rs`.
+pub struct TableRead {
+    pub caller: (NodeId, Call),
+    pub command: Arc<Command>,
+    pub reply: Option<Reply>,
 }
 
 pub struct Linked {
@@ -43,6 +54,10 @@ impl Job {
             Work::ReadPages(mut read) => {
                 read.run();
                 Done::PagesRead(read)
+            }
+            Work::ReadTable(work) => {
+                let (tables, read) = *work;
+                Done::TableRead(Box::new(TableRead { reply: tables.read(&read.command), ..read }))
             }
             Work::Link { linker, hash, modules, request } => {
                 let program = linker.link(&modules);
@@ -67,6 +82,11 @@ impl Job {
     /// See [`Step::is_short`].
     pub fn is_short_step(&self) -> bool {
         matches!(&self.0, Work::Step(_, step) if step.is_short())
+    }
+
+    /// Whether the job reads a few rows for a client. It takes little CPU, but may wait for the disk.
+    pub fn is_read(&self) -> bool {
+        matches!(self.0, Work::ReadTable(_))
     }
 
     pub fn urgency(&self) -> Urgency {
@@ -104,6 +124,7 @@ impl fmt::Debug for Job {
         match &self.0 {
             Work::Step(group, _) => write!(formatter, "Step({group:?})"),
             Work::ReadPages(read) => write!(formatter, "ReadPages({:?})", read.group),
+            Work::ReadTable(work) => write!(formatter, "ReadTable({:?})", work.1.caller),
             Work::Link { hash, .. } => write!(formatter, "Link({hash:?})"),
         }
     }
@@ -114,6 +135,7 @@ impl fmt::Debug for JobDone {
         match &self.0 {
             Done::Stepped(group, _) => write!(formatter, "Stepped({group:?})"),
             Done::PagesRead(read) => write!(formatter, "PagesRead({:?})", read.group),
+            Done::TableRead(read) => write!(formatter, "TableRead({:?})", read.caller),
             Done::Linked(linked) => write!(formatter, "Linked({:?})", linked.hash),
         }
     }

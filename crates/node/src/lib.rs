@@ -42,6 +42,7 @@
 //!   `raft` crate.
 //! - `replica/standby.rs`, `node/standby.rs`: What a replica skips while nothing is wrong, and how the node stores and
 //!   acknowledges appends for a follower that is not running.
+//! - `node/reads.rs`, `replica/role.rs`: How the node answers small reads from a copy of a leader's tables.
 //! - `scheduler/`, `timers.rs`, `permits.rs`: Queues each replica's inputs, and divides the replicas that have work
 //!   among the threads. A replica needs a *permit* for costly work, such as a snapshot, so that only a few do it at
 //!   once.

@@ -329,6 +329,23 @@ pub enum Item {
         lineage: Incarnation,
         group: Option<GroupId>,
     },
+    /// Asks whether the receiver's replica follows the sender's. See `node/reads.rs`.
+    WantVouch {
+        group: GroupId,
+        caller: (NodeId, Call),
+    },
+    Vouch(Vouch),
+}
+
+/// Says whether the sender's replica followed the receiver's at some time after a client's call began.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Vouch {
+    pub group: GroupId,
+    pub caller: (NodeId, Call),
+    /// If it did: the epoch, the term and the id of the history.
+    pub follows: Option<(u64, u64, u32)>,
+    /// Otherwise it goes behind the call itself, in the same lane.
+    pub is_asked: bool,
 }
 
 /// The lineage of the sender's run. See `node/lineage.rs`.
@@ -502,7 +519,9 @@ impl Packet {
         keeps_message: impl Fn(&waypoint_place::Message) -> bool,
     ) {
         let keeps = |item: &Item| match item {
-            Item::Raft { group, .. } => keeps_raft_of(group.place()),
+            Item::Raft { group, .. }
+            | Item::WantVouch { group, .. }
+            | Item::Vouch(Vouch { group, .. }) => keeps_raft_of(group.place()),
             Item::Place { message, .. } => keeps_message(message),
             _ => true,
         };
@@ -567,7 +586,9 @@ impl Item {
                 HEADER_BYTES + part.page.as_ref().map_or(0, |page| page.bytes.len())
             }
             Item::Raft { message: RaftMessage::Preload(_), .. } => self.size_bytes(),
-            Item::Raft { .. } | Item::Place { .. } => HEADER_BYTES,
+            Item::Raft { .. } | Item::Place { .. } | Item::WantVouch { .. } | Item::Vouch(_) => {
+                HEADER_BYTES
+            }
             _ => self.size_bytes(),
         }
     }
@@ -627,6 +648,7 @@ impl Item {
                 Lane::Bulk
             }
             Item::Raft { message: RaftMessage::Snapshot(_), .. } => Lane::Bulk,
+            Item::Vouch(Vouch { is_asked: false, .. }) => Lane::Normal,
             Item::CommandProbe { .. } => Lane::Bulk,
             Item::Mark { lane, .. } | Item::Sample { lane, .. } => *lane,
             Item::Place { message, .. } => match message.body {

@@ -14,7 +14,7 @@ use crate::host::long::{Done, Stepped};
 use crate::host::{Context, Counters, Output, Proposal};
 use crate::ids::{Moment, PlaceId};
 use crate::inspect::place_summary::PlaceSummary;
-use crate::leader::{Leader, SteadyClock};
+use crate::leader::{Leader, PublishedTables, SteadyClock};
 use crate::legacy::{self, VersionedState};
 use crate::record::stored;
 use crate::record::stored::Elided;
@@ -120,6 +120,11 @@ impl Place {
     /// Whether this replica leads, and began to while its cluster was loading a backup.
     pub fn is_loading(&self) -> bool {
         self.leader.as_ref().is_some_and(|leader| leader.is_loading())
+    }
+
+    /// A leader's committed tables, if it may serve reads now.
+    pub fn publish(&self) -> Option<PublishedTables> {
+        self.leader.as_ref()?.publish(self.committed.current()?)
     }
 
     pub fn is_leading(&self) -> bool {

@@ -42,6 +42,8 @@ const INPUTS_PER_ADVANCE_MAX: usize = 1024;
 /// Long steps yield to the workers, so on a busy machine it is they that queue, and not commits.
 const STEP_NICENESS: i32 = WORKER_NICENESS + 5;
 const CHECKPOINT_THREADS_MAX: usize = 2;
+/// So many clients' reads may wait for the disk at once.
+const READ_THREADS_MAX: usize = 16;
 
 /// The thread pools that run the node's jobs.
 ///
@@ -57,6 +59,7 @@ pub struct Workers {
     steps: Pool,
     isolated_steps: Pool,
     checkpoints: Pool,
+    reads: Pool,
     lost_replicas: Pool,
     handed_in: Arc<HandedIn>,
 }
@@ -101,6 +104,7 @@ impl Workers {
             ),
             isolated_steps: Pool::new("isolated step", 1, STEP_NICENESS),
             checkpoints: Pool::new("checkpoint", checkpoint_threads_max, WORKER_NICENESS),
+            reads: Pool::new("read", READ_THREADS_MAX, 0),
             handed_in: Arc::default(),
             lost_replicas: Pool::new("lost replicas", 1, WORKER_NICENESS),
         }
@@ -114,6 +118,9 @@ impl Workers {
     }
 
     fn run(&self, job: Job, inbox: Arc<Inbox>) {
+        if job.is_read() {
+            return self.reads.run(move || inbox.push(Input::JobDone(job.run())));
+        }
         let (supervisor, handed_in) = (self.supervisor, Arc::clone(&self.handed_in));
         if job.owners_work().is_some_and(|(launch, _)| supervisor.is_isolated(launch)) {
             let run = move || handed_in.add(supervisor.run_isolated(job), inbox);

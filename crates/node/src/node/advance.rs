@@ -27,6 +27,7 @@ impl Node {
         self.advance_map_and_tasks();
         self.release_early_packets();
         self.deliver_locally();
+        self.advance_reads();
         self.run_replicas();
         self.note_if_rejoined();
         self.free_code();
@@ -58,6 +59,7 @@ impl Node {
             has_work.then_some(now),
             self.scheduler.next_deadline(now),
             self.requests.next_deadline(now),
+            self.reads.next_deadline(),
             self.fairness.next_deadline(),
             self.coordinator_deadline(),
             self.survey_deadline(),

@@ -1,5 +1,7 @@
 //! Gathering the node's metrics from its parts.
 
+use std::time::Duration;
+
 use waypoint_map::METADATA_GROUP;
 
 use super::Node;
@@ -7,23 +9,37 @@ use crate::disk::Room;
 use crate::metrics::{NodeMetrics, Unreachable};
 use crate::replica::UNFIT_FOR;
 
+const RECENT: Duration = Duration::from_secs(5);
+
 impl Node {
     /// Returns the node's metrics, with a page of its history that starts at the step `since`.
     pub fn metrics(&mut self, since: u64) -> NodeMetrics {
+        self.gather_metrics(since, Duration::ZERO)
+    }
+
+    /// The same without history, for a caller that polls. It seldom waits for a replica that is running, which would hold
+    /// up the whole node, so a busy one's figures may be a few seconds old.
+    pub fn recent_metrics(&mut self) -> NodeMetrics {
+        self.gather_metrics(u64::MAX, RECENT)
+    }
+
+    fn gather_metrics(&mut self, since: u64, age_max: Duration) -> NodeMetrics {
         let history = self.history.page(self.now.moment, since);
         let (view, peers) = (self.view(), &self.peers);
-        let led = self.scheduler.led().iter().filter(|id| id.place() != METADATA_GROUP);
-        let has_leader = |id| self.scheduler.lock(id).and_then(|it| it.serving_leader(&view));
-        let leaderless = self.scheduler.ids().filter(|id| has_leader(*id).is_none());
+        let (mut leaderless, mut led) = (Vec::new(), Vec::new());
+        for (id, sighting) in self.scheduler.sightings(&view, age_max) {
+            leaderless.extend((!sighting.has_leader).then_some(id.place()));
+            led.extend(sighting.metrics.clone().filter(|it| it.place != METADATA_GROUP));
+        }
         let dead = peers.neighbours().filter(|node| !peers.is_alive(*node));
         NodeMetrics {
             replicas: self.scheduler.ids().count() as u64,
             recovering: self.count_recovering(),
             readmitting: self.scheduler.readmitting() as u64,
             is_rejoining: !self.has_rejoined,
-            leaderless: leaderless.map(|id| id.place()).collect(),
+            leaderless,
             halted: self.halted_replicas().map(|(place, _)| place).collect(),
-            led: led.filter_map(|id| self.scheduler.lock(*id)?.metrics(self.now.moment)).collect(),
+            led,
             neighbours: peers.neighbours().count() as u64,
             unreachable: dead
                 .map(|node| Unreachable {

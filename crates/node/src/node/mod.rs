@@ -18,6 +18,7 @@ mod metrics;
 mod open_store;
 mod outages;
 mod reach;
+mod reads;
 mod receive;
 mod regroup;
 mod remap;
@@ -96,6 +97,7 @@ pub struct Node {
     uptimes: uptimes::UptimeExchange,
     router: Router,
     requests: Requests,
+    reads: reads::Reads,
     early: EarlyPackets,
 
     // The disk.
@@ -206,6 +208,7 @@ impl Node {
             ),
             router: Router::new(settings.search_interval),
             requests: Requests::default(),
+            reads: Default::default(),
             early: EarlyPackets::default(),
             writer,
             room: Room::Plenty,
@@ -356,6 +359,7 @@ impl Node {
         self.note_input(now);
         match done.0 {
             Done::Stepped(group, stepped) => self.scheduler.post(group, Input::Stepped(stepped)),
+            Done::TableRead(read) => self.handle_table_read(*read),
             Done::PagesRead(read) => self.scheduler.post(read.group, Input::PagesRead(read)),
             Done::Linked(ref linked @ crate::job::Linked { request: Some(id), .. })
                 if !self.has_room_for(linked) =>
@@ -450,6 +454,10 @@ impl Node {
         } else if self.requests.len() >= self.settings.requests_max {
             self.outputs.respond(id, Response::Reply(Reply::Rejected(Rejection::Busy)));
         } else {
+            if command.reads_table() {
+                let call = Call { incarnation: self.peers.incarnation(), id };
+                self.reads.note_forwarded(place.into(), call);
+            }
             self.requests.start(id, Target::Place(place), RequestBody::Command(at, command));
         }
     }
@@ -458,6 +466,14 @@ impl Node {
         match self.topology.is_member(node) && self.requests.len() < self.settings.requests_max {
             true => self.requests.start(id, Target::Node(node), body),
             false => self.outputs.respond(id, Response::Unreachable),
+        }
+    }
+
+    /// A reply to one of this node's own clients need not wait for the next round.
+    fn send_reply(&mut self, to: NodeId, call: Call, reply: Reply) {
+        match to == self.me && !call.id.is_own() {
+            true => self.handle_response(call, Response::Reply(reply)),
+            false => self.peers.send(to, Item::Reply { call, reply }),
         }
     }
 

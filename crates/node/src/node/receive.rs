@@ -218,8 +218,12 @@ impl Node {
             }
             Item::Command { call, at, command } => {
                 self.load.note_command(&command);
-                self.post_to_place(from, at, Input::Command { from, call, at, command });
+                if let Some(command) = self.take_read((from, call), at, command) {
+                    self.post_to_place(from, at, Input::Command { from, call, at, command });
+                }
             }
+            Item::WantVouch { group, caller } => self.vouch(from, group, caller, true),
+            Item::Vouch(vouch) => self.handle_vouch(from, vouch),
             Item::CommandProbe { call, at, attempt } => {
                 self.post_to_place(from, at, Input::CommandProbe { from, call, attempt });
             }
@@ -308,7 +312,7 @@ impl Node {
 
     /// Gives the input to the replica that answers for the place, or tells the sender that it is not
     /// here.
-    fn post_to_place(&mut self, from: NodeId, at: PlaceId, input: Input) {
+    pub(super) fn post_to_place(&mut self, from: NodeId, at: PlaceId, input: Input) {
         let place = self.topology.directory.resolve(at);
         match self.scheduler.contains(place.into()) {
             true => self.scheduler.post(place.into(), input),

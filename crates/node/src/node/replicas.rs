@@ -43,6 +43,7 @@ impl Node {
             hints: self.hints.clone(),
             nodes: self.peers.states(),
             followers: Arc::clone(self.health.followers()),
+            has_readers: self.reads.has_readers(self.now.moment),
             turns_max: self.settings.turns_per_run_max,
             owners_load_percent: self.load.percents(self.scheduler.under_way(), &self.settings),
             pressure: Pressure {
@@ -190,6 +191,7 @@ impl Node {
             return;
         }
         match output {
+            Output::Send(to, Item::Reply { call, reply }) => self.send_reply(to, call, reply),
             Output::Send(to, item) => self.peers.send(to, item),
             Output::SendOnceSynced(to, item) => {
                 let write = self.scheduler.last_write(id);

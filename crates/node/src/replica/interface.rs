@@ -215,6 +215,7 @@ pub struct RunSummary {
     pub lazy_follower: Option<NodeId>,
     pub commit: u64,
     pub standby: Option<Standby>,
+    pub role: Option<super::role::Role>,
     /// Whether it leads or misses a member, so that the entries in its memory are likely to be needed.
     pub expects_laggard: bool,
     /// Whether recovery is over. The disk can be relied on once the writes so far are synced too.

@@ -30,6 +30,7 @@ mod raft;
 mod readmission;
 mod reads;
 mod receive;
+mod role;
 mod slots;
 mod snapshot;
 mod standby;
@@ -57,6 +58,7 @@ use self::progress::Progress;
 pub use self::progress::{Trouble, UNFIT_FOR};
 use self::raft::{HardState, Outgoing, Raft, Ready};
 use self::readmission::Talks;
+pub use self::role::Role;
 use self::slots::Slots;
 pub use self::standby::{Leadership, Standby, StoredAppend};
 use self::tenure::Tenure;
@@ -294,6 +296,7 @@ impl Replica {
                 .find(|it| self.lazy_follower.is_lazy(*it)),
             commit: self.raft.commit(),
             standby: self.standby(view),
+            role: self.role(view),
             expects_laggard: self.raft.is_leader()
                 || self.followers.iter().any(|it| !view.is_alive(it.node)),
             has_caught_up: self.recovery.is_done(),

@@ -48,6 +48,8 @@ pub struct View {
     pub nodes: Vec<(NodeId, NodeState)>,
     pub followers: Arc<FollowerLatencies>,
     pub pressure: Pressure,
+    /// Whether clients have lately read tables at this node.
+    pub has_readers: bool,
     pub owners_load_percent: waypoint_place::OwnerCounts,
     /// How many turns a place may take in one run. With none, the replica runs no agent.
     pub turns_max: usize,

@@ -22,9 +22,12 @@ impl Scheduler {
         self.queue(id).filter(|it| !it.is_woken && !it.is_running)?.summary.standby.as_mut()
     }
 
-    /// Makes every follower handle its next message itself.
+    /// Makes every follower handle its next message itself, and every replica its next read.
     pub fn end_standbys(&mut self) {
-        self.queues.iter_mut().flatten().for_each(|queue| queue.summary.standby = None);
+        self.queues
+            .iter_mut()
+            .flatten()
+            .for_each(|queue| (queue.summary.standby, queue.summary.role) = (None, None));
     }
 
     pub fn post_stored(&mut self, now: Moment, id: GroupId, append: StoredAppend, bytes: usize) {

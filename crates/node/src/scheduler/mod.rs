@@ -16,6 +16,7 @@
 
 mod alarms;
 mod defer;
+mod sightings;
 mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -30,7 +31,7 @@ use self::alarms::Alarms;
 use crate::bookmark::IntactGroups;
 use crate::disk::{GroupId, WriteNumber};
 use crate::permits::Permits;
-use crate::replica::{Input, Output, Permit, Replica, RunSummary, Totals, View};
+use crate::replica::{Input, Output, Permit, Replica, Role, RunSummary, Totals, View};
 use crate::settings::Settings;
 use crate::writer::{Held, Writer};
 
@@ -84,9 +85,12 @@ struct InputQueue {
     /// Whether the replica has a reason to run, as soon as it is in no batch.
     is_woken: bool,
     is_running: bool,
+    /// Whether an input has come since its last run began that may change its role.
+    is_role_in_doubt: bool,
     /// Peers that have restarted since the replica was put in its batch.
     restarted: Vec<NodeId>,
     summary: RunSummary,
+    sighting: Option<sightings::Sighting>,
     is_in_retained: bool,
     /// The batch of writes that must be synced before the replica's votes and acknowledgements are sent.
     last_write: WriteNumber,
@@ -194,8 +198,10 @@ impl Scheduler {
             stored_bytes: 0,
             is_woken: false,
             is_running: false,
+            is_role_in_doubt: false,
             restarted: Vec::new(),
             summary: RunSummary { is_intact, ..RunSummary::default() },
+            sighting: None,
             is_in_retained: false,
             last_write: WriteNumber::default(),
         }));
@@ -247,6 +253,11 @@ impl Scheduler {
 
     pub fn is_running(&self, id: GroupId) -> bool {
         self.queues.get(id.slot()).and_then(Option::as_ref).is_some_and(|it| it.is_running)
+    }
+
+    /// As of the replica's last run whose outputs have been carried out.
+    pub fn role(&self, id: GroupId) -> Option<&Role> {
+        self.queues.get(id.slot())?.as_ref()?.summary.role.as_ref()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -317,6 +328,9 @@ impl Scheduler {
             // was meant for the old one. See `is_stale`.
             queue.inputs.retain(|it| !matches!(it, Input::Raft { from, .. } if *from == peer));
             queue.restarted.extend(queue.is_running.then_some(peer));
+        }
+        if !input.keeps_role() {
+            (queue.summary.role, queue.is_role_in_doubt) = (None, true);
         }
         let may_wait = matches!(input, Input::Synced(_)) && queue.summary.may_defer_sync;
         queue.inputs.push(input);
@@ -442,7 +456,7 @@ impl Scheduler {
             }
             self.ready.pop_front();
             let queue = self.queue(id).expect("a ready replica has a queue");
-            (queue.is_woken, queue.is_running) = (false, true);
+            (queue.is_woken, queue.is_running, queue.is_role_in_doubt) = (false, true, false);
             let (count, stored_bytes) = (queue.inputs.len(), take(&mut queue.stored_bytes));
             buffers.waiting.push((id, Arc::clone(&queue.replica), count));
             buffers.inputs.extend(queue.inputs.drain(..));
@@ -524,11 +538,12 @@ impl Scheduler {
         &mut self,
         now: Moment,
         id: GroupId,
-        summary: RunSummary,
+        mut summary: RunSummary,
         writer: &Writer,
     ) -> Option<u64> {
         let queue = self.queues[id.slot()].as_mut().expect("a running replica has a queue");
-        let before = replace(&mut queue.summary, summary.clone());
+        let role = summary.role.take().filter(|_| !queue.is_role_in_doubt);
+        let before = replace(&mut queue.summary, RunSummary { role, ..summary.clone() });
         summary.under_way.iter().for_each(|(it, count)| self.under_way.add(it, count));
         before.under_way.iter().for_each(|(it, count)| self.under_way.subtract(it, count));
         queue.is_running = false;

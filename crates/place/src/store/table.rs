@@ -102,6 +102,10 @@ impl Table {
         if let Rest::Beneath(beneath, _) = &self.rest { Some(beneath) } else { None }
     }
 
+    pub fn bytes_at_hand(&self, key: &str) -> Option<usize> {
+        self.rows.get(key).map(str::len).or(self.is_all_in_memory().then_some(0))
+    }
+
     pub fn get(&self, key: &str) -> Option<Cow<'_, str>> {
         self.rows.get(key).map(Cow::Borrowed).or_else(|| self.beneath()?.get(key).map(Cow::Owned))
     }

@@ -152,6 +152,11 @@ impl Tables {
         self.tables.keys()
     }
 
+    /// The length of a row's value, or zero if there is no such row, unless the base would have to be read.
+    pub fn bytes_at_hand(&self, table: &str, key: &str) -> Option<usize> {
+        self.get(table)?.bytes_at_hand(key)
+    }
+
     pub fn exists(&self, name: &str) -> bool {
         self.tables.contains_key(name)
     }

@@ -56,7 +56,7 @@ impl EventLog {
 
     pub fn poll(&mut self, now: Moment, node: &mut Node) {
         self.poll_at = now + POLL_EVERY;
-        let mut metrics = node.metrics(u64::MAX);
+        let mut metrics = node.recent_metrics();
         let may_be_called = node.map().nodes.len() == 1 && now < self.started_at + CALLING_TIME;
         let awaits_callers = may_be_called && !std::mem::take(&mut metrics.halted).is_empty();
         let mut outlook = Outlook { awaits_callers, ..self.outlook(now, metrics) };

@@ -1,7 +1,7 @@
 //! An outside client that takes tickets at one place, among its agents, and reads the counter.
 
 use waypoint_machine::{Answer, TableOperation};
-use waypoint_place::{Command, Once, PlaceId, Reply};
+use waypoint_place::{Command, Once, PlaceId, Read, Reply};
 
 use super::{Client, Ledger};
 use crate::check::Checked;
@@ -59,7 +59,13 @@ async fn use_counters(
     once: Option<Once>,
 ) -> Result<u64, String> {
     let operations = COUNTERS.map(operation).to_vec();
-    let command = Command::Table { name: "counters".into(), operations, once };
+    let name = "counters".into();
+    let command = match once {
+        Some(_) => Command::Table { name, operations, once },
+        None => {
+            Command::Read { read: Box::new(Read::Table { name, operations }), bytes_max: u64::MAX }
+        }
+    };
     let reply = client.command(place, command).await;
     let ticket = match &reply {
         Reply::Answers(answers) => match &answers[..] {

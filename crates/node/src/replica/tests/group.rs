@@ -282,6 +282,7 @@ impl Group {
         let map = self.hosts[&me].map.as_ref().unwrap_or(&self.map);
         let wall_clock = Timestamp(if self.has_wall_clocks { self.now.0 } else { 0 });
         View {
+            has_readers: false,
             me,
             incarnation: self.hosts[&me]
                 .process
