@@ -14,7 +14,7 @@ from it (`node/src/node/disk_ids.rs`). They are its neighbours, the next three n
 Another id than its own counts as a watermark that shows a loss. A replica stores that it began its group from nothing, so that it halts even if the reply comes later, or after a restart.
 Once all its referees have agreed, a disk believes no other id. Our first version did, and halted a sound place when a node went back to its first disk, and a newer node knew only its second.
 
-**The tests.** The four tests of machines that are installed afresh, and the one of a late first start, in `crates/sim/src/regressions/old_disks.rs`, and `status_says_what_to_do_if_no_node_has_a_map` in
+**The tests.** The four tests of machines that are installed afresh, and the one of a late first start, in `crates/sim/src/regressions/reinstalls.rs`, and `status_says_what_to_do_if_no_node_has_a_map` in
 `crates/cli/tests/cluster/disks.rs`. In the simulator's surveys, a bad disk now sometimes loses its watermark too.
 
 **The cost.** Two kinds of message at each start, a stored list of ids, and a byte in each provenance. A new cluster's places begin 3 s later if a referee of their nodes has not started.

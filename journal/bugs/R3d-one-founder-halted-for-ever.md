@@ -10,6 +10,6 @@ The simulator's random seeds found this bug.
 because one halted replica never stopped the other two. The rule is in `find_halt`, so the third replica gives the same reason. It used to advise `accept-loss`, which did nothing.
 
 **The test.** `a_group_halts_only_once_two_of_its_founders_have_learned_of_earlier_disks`, in `crates/node/src/replica/tests/provenance.rs`. `one_machine_that_is_installed_afresh_while_the_cluster_begins_halts_nothing`,
-in `crates/sim/src/regressions/old_disks.rs`, draws the moments at random. Without the fix, one of its first 3,000 seeds failed.
+in `crates/sim/src/regressions/reinstalls.rs`, draws the moments at random. Without the fix, one of its first 3,000 seeds failed.
 
 **The cost.** None.

@@ -2,7 +2,7 @@
 
 | bug | what was tried |
 |---|---|
-| [R3c](../bugs/R3c-machines-installed-afresh.md) | Other nodes now remember each node's first disk, and the place halts as soon as one of them is reached. Until then the three are bit for bit a new cluster, so no fix is possible. The test is in `crates/sim/src/regressions/old_disks.rs`. |
+| [R3c](../bugs/R3c-machines-installed-afresh.md) | Other nodes now remember each node's first disk, and the place halts as soon as one of them is reached. Until then the three are bit for bit a new cluster, so no fix is possible. The test is in `crates/sim/src/regressions/reinstalls.rs`. |
 | [R4b](../bugs/R4b-whole-first-machine-restored.md) | A restore of files in place is now noticed, and the node stops serving as soon as any peer calls. The rest is bit for bit a true cluster of one after a reboot or a move, so only refusing all of those could close it. |
 | [R15b](../bugs/R15-a-map-from-an-abandoned-history.md#what-is-left-r15b) | Maps now record their history, and such a map is refused where that proves it foreign. That needs a change to the nodes, places or tokens both before the backup and after the restore, and the journal lists rarer gaps. Otherwise it looks like a true newer map, which a node that has been away must believe. The test is in `crates/sim/src/regressions/restores.rs`. |
 | [K8c](../bugs/K8c-a-replica-that-returns-late.md) | The outcomes are now restored, and `inspect --full` shows the output, messages and agents that only that node knew of. The cluster cannot tell such a node from one that is dead for good, whose launches must be reported. The journal shows that only a copy of every outcome at a second place could close the rest, which needs a new protocol. The test is at the end of `crates/place/tests/transcripts/launches.rs`. |
@@ -35,7 +35,7 @@
 | [K6e](../bugs/K6d-changes-that-wait-for-a-link.md) | Either fault alone is borne by a group of three. Only the group itself can cancel its move. Sending its messages by a detour was built, and cured the first case, but a late vote could then elect a second leader. The tests are in the same file. |
 | [C16c](../bugs/C16b-large-answers-ended-sessions.md) | The session itself now stays, so new writes go on. To keep every answer, a place would have to refuse such writes for minutes, or hold up to 64 GiB. Neither was built. The test is in `crates/place/tests/transcripts/clients.rs`. |
 | [K6f](../bugs/K6f-a-cut-off-replica-keeps-its-slot.md) | Its slot can now move on that command. Moving it unasked needs a new rule for membership, which was not built. The test is in `crates/sim/src/regressions/stalls.rs`. |
-| [K14b](../bugs/K14b-a-new-place-on-two-emptied-disks.md) | The command avoids nodes that are down, so they must fail during it, or the others be too few. The two cannot tell the new place from one whose writes they have lost. The third replica could, by a new rule of recovery, which was not built. The test is in `crates/sim/src/regressions/old_disks.rs`. |
+| [K14b](../bugs/K14b-a-new-place-on-two-emptied-disks.md) | The command avoids nodes that are down, so they must fail during it, or the others be too few. The two cannot tell the new place from one whose writes they have lost. The third replica could, by a new rule of recovery, which was not built. The test is in `crates/sim/src/regressions/new_places.rs`. |
 | [K4d](../bugs/K4d-leaders-return-after-a-minute.md) | The fixes of K4b and K6 cause this. No fix was built. A shorter time would give the place back more often to a node that is still broken. |
 | [D3g](../bugs/D3g-a-consumer-that-waits-for-others.md) | A consumer that only prints or replies now has room of its own. Giving that room to whatever it waits for would let a producer take it too. A lower limit for sends to large mailboxes was not built, for lack of time. |
 | [D3h](../bugs/D3h-a-consumer-beside-its-producer.md) | No fix was built. Its place holds every step that posts to the full home, and cannot see which of them would free the room. |

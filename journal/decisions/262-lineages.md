@@ -3,7 +3,7 @@
 ## The problem
 
 [190](190-bookmarks.md) left a hole. A node is moved to another machine, confirms a write with one peer, and within two minutes is moved back onto its old data while that peer is dead.
-Its old bookmark matches its old disk, so it elects a leader with the third replica, which lacks the write. A scenario in `sim/src/regressions/old_disks.rs` showed two different committed entries at one index.
+Its old bookmark matches its old disk, so it elects a leader with the third replica, which lacks the write. A scenario in `sim/src/regressions/lineages.rs` showed two different committed entries at one index.
 
 ## Options
 

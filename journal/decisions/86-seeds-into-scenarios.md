@@ -23,8 +23,8 @@ went into one build, each behind a value of an environment variable, so trying o
 | 7500609 | A new coordinator begins a loss recovery again. | `launches.rs`: `a_place_that_waits_in_a_later_phase…` |
 | 5000081 | Only a slot's previous node is free to take it. | `removals.rs`: `a_removed_newcomers_slot…` |
 | 5000497 | A wiped node knows none of the remaining nodes. | `old_disks.rs`: `a_node_with_an_empty_disk_is_found…` |
-| 5001443 | The first node of a cluster that has grown is wiped. | `old_disks.rs`: `the_first_node…` |
-| 5004615 | It is rolled back to when it was alone. | `old_disks.rs`: `a_replica_that_is_rolled_back…` |
+| 5001443 | The first node of a cluster that has grown is wiped. | `grown_from_one.rs`: `the_first_node…` |
+| 5004615 | It is rolled back to when it was alone. | `grown_from_one.rs`: `a_replica_that_is_rolled_back…` |
 | 5200118 | A moving replica frees code that its disk names. | `code.rs`: `a_replica_that_is_moving_away…` |
 | 7497971 | A launch ends, its home is lost, and it is repeated. | `launches.rs`: `a_launch_whose_registrar_and_first_place_are_both_lost…` |
 | 5000321 | A leader leaves and returns in maps that a follower skips. | `removals.rs`: `a_follower_stops_following…` (both halves of the fix) |
