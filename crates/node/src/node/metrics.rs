@@ -29,7 +29,7 @@ impl Node {
         let (mut leaderless, mut led) = (Vec::new(), Vec::new());
         for (id, sighting) in self.scheduler.sightings(&view, age_max) {
             leaderless.extend((!sighting.has_leader).then_some(id.place()));
-            led.extend(sighting.metrics.clone().filter(|it| it.place != METADATA_GROUP));
+            led.extend(sighting.metrics.filter(|it| it.place != METADATA_GROUP));
         }
         let dead = peers.neighbours().filter(|node| !peers.is_alive(*node));
         NodeMetrics {
