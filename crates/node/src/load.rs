@@ -58,6 +58,11 @@ impl LoadLimit {
         self.has_bystanders = true;
     }
 
+    /// Whether there have lately been any, beside many agents.
+    pub fn has_bystanders(&self) -> bool {
+        self.bystanders_until.is_some()
+    }
+
     pub fn note_write(&mut self, now: Moment, number: WriteNumber) {
         self.timed_write.get_or_insert((number, now));
     }

@@ -42,6 +42,7 @@
 //!   `place/src/common/backstop.rs` is the interface.
 //! - `keepalive.rs`: Pings the neighbours from another thread while the node's thread applies a very large record.
 //! - `pace.rs`, `pings.rs`: A busy node batches its inputs, to save CPU. An idle one wakes seldom.
+//! - `crowding.rs`: Fewer steps run at once while they keep clients waiting for a core.
 //! - `crates/server/console/`: The web console (`docs/console.md`): plain ES modules and CSS, which `http/console.rs`
 //!   builds into the binary. `main.js` chooses a page, `feed.js` polls the API, and `dom.js` draws.
 
@@ -49,6 +50,7 @@ mod backstop;
 mod bookmark;
 mod clock;
 mod configuration;
+mod crowding;
 mod data_directory;
 mod driver;
 mod error;

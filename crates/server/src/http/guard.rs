@@ -3,12 +3,14 @@
 
 use std::sync::Arc;
 
+use axum::Router;
 use axum::body::to_bytes;
 use axum::extract::{Extension, MatchedPath, Request, State};
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, WWW_AUTHENTICATE};
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use tower_service::Service;
 use waypoint_api::{
     CLUSTER_HEADER, Code, MAP_HEADER, NODES_HEADER, PROTOCOL_HEADER, Problem, Refusal,
 };
@@ -44,18 +46,15 @@ impl IntoResponse for Refused {
 }
 
 /// Authenticates a request before its body is read, and adds the common headers to the response.
-pub async fn guard(
-    State(gateway): State<Arc<Gateway>>,
-    mut request: Request,
-    next: Next,
-) -> Answered {
-    let caller = admit(&gateway, request.headers(), request.uri().path()).await?;
+pub async fn guard(gateway: &Gateway, mut request: Request, mut routes: Router) -> Answered {
+    let caller = admit(gateway, request.headers(), request.uri().path()).await?;
     if let Some(connection) = request.extensions().get::<Arc<Connection>>() {
         *connection.caller.lock() = Some(caller.clone());
     }
     request.extensions_mut().insert(caller);
     let (method, uri) = (request.method().clone(), request.uri().clone());
-    let mut response = in_our_shape(next.run(request).await, method, uri).await.into_response();
+    let Ok(response) = routes.call(request).await;
+    let mut response = in_our_shape(response, method, uri).await.into_response();
     response.headers_mut().insert(MAP_HEADER, gateway.node.map().version.into());
     response.headers_mut().insert(PROTOCOL_HEADER, u16::from(PROTOCOL_VERSION).into());
     Ok(response)

@@ -7,11 +7,10 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
+use axum::body::Body;
 use hyper::server::conn::http1;
-use hyper::service::{Service, service_fn};
+use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -21,6 +20,7 @@ use tokio_rustls::TlsAcceptor;
 use waypoint_config::{Cluster, ClusterId};
 use waypoint_node::NodeId;
 
+use super::Routers;
 use super::caller::Caller;
 use super::connection::{Connection, Watched};
 use super::gateway::Gateway;
@@ -85,7 +85,7 @@ impl Api {
     pub async fn serve(self, node: NodeHandle) {
         let gateway = Arc::new(Gateway::new(self.cluster, self.trust, node));
         tokio::spawn(adopt_old_token(gateway.clone()));
-        let router = super::router(gateway.clone());
+        let router = Arc::new(Routers::new(gateway.clone()));
         let (mut tasks, mut clients) = (JoinSet::new(), Clients::default());
         let (mut number, mut waiting) = (0, None);
         loop {
@@ -167,7 +167,7 @@ impl Clients {
     }
 }
 
-async fn greet(socket: TcpStream, tls: Tls, router: Router, connection: Arc<Connection>) {
+async fn greet(socket: TcpStream, tls: Tls, router: Arc<Routers>, connection: Arc<Connection>) {
     // These fail only for a connection that has already gone.
     let _ = socket.set_nodelay(true);
     let _ = SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIMEOUT));
@@ -186,15 +186,15 @@ async fn greet(socket: TcpStream, tls: Tls, router: Router, connection: Arc<Conn
 
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    router: Router,
+    router: Arc<Routers>,
     connection: Arc<Connection>,
 ) {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(BUFFER_BYTES_MAX);
-    let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: hyper::Request<_>| {
         request.extensions_mut().insert(connection.clone());
-        router.call(request)
+        let router = router.clone();
+        async move { router.answer(request.map(Body::new)).await }
     });
     if let Err(error) = http.serve_connection(TokioIo::new(stream), service).await {
         tracing::debug!("a client's connection ended: {error}");

@@ -58,27 +58,55 @@ mod uploads;
 
 pub(crate) use outcomes::publish as publish_outcome;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
+use axum::extract::Request;
+use axum::response::{IntoResponse, Response};
 use axum::{Router, middleware};
 use gateway::Gateway;
 pub use listen::Api;
 pub use openapi::openapi_document;
+use tower_service::Service;
 use utoipa_axum::router::{OpenApiRouter, UtoipaMethodRouter};
 use utoipa_axum::routes;
+
+const API_PREFIX: &str = "/v1/";
 
 /// A handler, with the path and the description that its `#[utoipa::path]` gives.
 type Route = UtoipaMethodRouter<Arc<Gateway>>;
 
-/// Builds the router. Authentication comes before routing, so that an unauthenticated client does
-/// not even learn which methods a path has.
-fn router(gateway: Arc<Gateway>) -> Router {
-    let guard = middleware::from_fn_with_state(gateway.clone(), guard::guard);
-    let permit = middleware::from_fn_with_state(gateway.clone(), guard::permit);
-    let routes = Router::from(join(routes())).route_layer(permit);
-    let api = Router::new().fallback_service(routes.with_state(gateway.clone())).layer(guard);
-    let open = Router::from(join(probes())).with_state(gateway).merge(console::routes());
-    open.layer(middleware::from_fn(guard::keep_shape)).fallback_service(api)
+/// Takes each request to its handler.
+struct Routers {
+    gateway: Arc<Gateway>,
+    api: Router,
+    /// The routes that need no token. None of them is under [`API_PREFIX`].
+    open: Router,
+}
+
+impl Routers {
+    fn new(gateway: Arc<Gateway>) -> Routers {
+        let permit = middleware::from_fn_with_state(gateway.clone(), guard::permit);
+        let api = Router::from(join(routes())).route_layer(permit).with_state(gateway.clone());
+        let guarded = (gateway.clone(), api.clone());
+        let open = Router::from(join(probes())).with_state(gateway.clone());
+        let open = (open.merge(console::routes()).layer(middleware::from_fn(guard::keep_shape)))
+            .fallback(|request: Request| async move {
+                guard::guard(&guarded.0, request, guarded.1).await
+            });
+        Routers { gateway, api, open }
+    }
+
+    /// Authentication comes before routing, so that an unauthenticated client does not even learn which methods a
+    /// path has.
+    async fn answer(&self, request: Request) -> Result<Response, Infallible> {
+        match request.uri().path().starts_with(API_PREFIX) {
+            true => {
+                Ok(guard::guard(&self.gateway, request, self.api.clone()).await.into_response())
+            }
+            false => self.open.clone().call(request).await,
+        }
+    }
 }
 
 fn join(routes: Vec<Route>) -> OpenApiRouter<Arc<Gateway>> {
