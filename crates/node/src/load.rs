@@ -5,6 +5,9 @@
 //! measured delay: it shrinks while commits take much longer than the disk and the distance explain, and grows while they do not.
 //! The delay that is allowed is short only while there are *bystanders*: clients that use tables, or an owner that uses little.
 //!
+//! Agents that wait for one busy place are spread over all the nodes, whose own commits stay quick. So in a large cluster
+//! a node must also *earn* its limit, by getting that many agents through in a short time.
+//!
 //! Homes turn an owner's load into a gap between its launches (`place/src/leader/admission.rs`).
 
 use std::time::Duration;
@@ -26,12 +29,22 @@ const QUICKEST_MEMORY: Duration = Duration::from_secs(5);
 /// With bystanders, the limit is at most this many times what has been tried. Agents that have started cannot be taken back.
 const UNTRIED_FACTOR_MAX: usize = 3;
 
+/// However many nodes there are, together they have only so many full limits without earning them.
+const UNEARNED_LIMITS: usize = 8;
+/// A node earns as many agents as it takes steps in this time, and in that of so many of its quickest commits.
+const EARNING_TIME: Duration = Duration::from_secs(1);
+const EARNING_COMMITS: u32 = 16;
+
 #[derive(Default)]
 pub struct LoadLimit {
+    /// How many the cluster has.
+    pub nodes: usize,
+    earned: usize,
     /// With `None`, it is [`Settings::agents_under_way_max`].
     agents: Option<usize>,
     next_review: Moment,
     /// Since the last review.
+    steps: u64,
     commits: usize,
     late_commits: usize,
     /// Those that would be late for bystanders.
@@ -63,6 +76,10 @@ impl LoadLimit {
         self.bystanders_until.is_some()
     }
 
+    pub fn note_steps(&mut self, steps: u64) {
+        self.steps += steps;
+    }
+
     pub fn note_write(&mut self, now: Moment, number: WriteNumber) {
         self.timed_write.get_or_insert((number, now));
     }
@@ -88,12 +105,15 @@ impl LoadLimit {
         if now < self.next_review && (self.had_bystanders || !has_bystanders) {
             return;
         }
+        self.earn(REVIEW_INTERVAL + now.since(self.next_review));
         self.next_review = now + REVIEW_INTERVAL;
         if now >= self.next_period {
             (self.quickest, self.next_period) = ([self.quickest[1], None], now + QUICKEST_MEMORY);
         }
         let (agents, most) = (under_way.total(), settings.agents_under_way_max);
         let fewest = settings.agents_under_way_min.min(most);
+        let unearned = most.saturating_mul(UNEARNED_LIMITS) / self.nodes.max(1);
+        let most = unearned.max(self.earned).clamp(fewest, most);
         // So few agents are not the reason for any delay.
         let is_quiet = agents < fewest / 4;
         (self.had_bystanders, self.has_bystanders) = (has_bystanders, false);
@@ -112,6 +132,14 @@ impl LoadLimit {
             };
         let limit = if has_bystanders { limit.min(UNTRIED_FACTOR_MAX * agents) } else { limit };
         self.agents = Some(limit.clamp(fewest, most));
+    }
+
+    /// What was earned before is lost only slowly, so that a failover costs little of it.
+    fn earn(&mut self, elapsed: Duration) {
+        let quickest = self.quickest.into_iter().flatten().min().unwrap_or_default();
+        let times = (EARNING_TIME + quickest * EARNING_COMMITS).div_duration_f64(elapsed);
+        let earned = (std::mem::take(&mut self.steps) as f64 * times) as usize;
+        self.earned = earned.max(self.earned * 7 / 8);
     }
 
     /// Each owner's agents under way, as a percentage of its share of the limit: an equal one, or all that the others leave.
@@ -170,6 +198,25 @@ mod tests {
         assert_eq!(limit.agents, Some(settings.agents_under_way_min));
         limit.advance(Moment(1) + REVIEW_INTERVAL, &none, &settings);
         assert_eq!(limit.agents, Some(settings.agents_under_way_max));
+    }
+
+    #[test]
+    fn in_a_large_cluster_a_node_admits_many_agents_only_if_they_keep_moving() {
+        let limit_of = |nodes, steps_per_second: u64| {
+            let mut limit = LoadLimit { nodes, ..LoadLimit::default() };
+            let under_way = [(Tenant::default(), 1000)].into_iter().collect();
+            for review in 0..50 {
+                limit.note_steps(steps_per_second / 10);
+                limit.advance(
+                    Moment(0) + REVIEW_INTERVAL * review,
+                    &under_way,
+                    &Settings::default(),
+                );
+            }
+            limit.agents.unwrap()
+        };
+        assert_eq!([0, 400, 10_000].map(|rate| limit_of(200, rate)), [128, 400, 2000]);
+        assert_eq!(limit_of(UNEARNED_LIMITS, 0), 2000);
     }
 
     #[test]

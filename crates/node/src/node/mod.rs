@@ -258,6 +258,7 @@ impl Node {
         let map = &self.topology.map;
         self.tasks.has_coordinator_work = Coordinator::has_work(map);
         self.router.adopt(map);
+        self.load.nodes = self.topology.members().count();
         self.peers.adopt(&self.topology);
     }
 

@@ -235,6 +235,7 @@ impl Node {
             Event::Applied { cost, counters } => {
                 self.balancer.meter.add(cost);
                 self.counters.add_place(counters);
+                self.load.note_steps(counters.steps);
                 self.history.count_record(counters);
             }
             Event::Committed(taken) => {
