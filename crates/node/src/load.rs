@@ -10,9 +10,10 @@
 //!
 //! Homes turn an owner's load into a gap between its launches (`place/src/leader/admission.rs`).
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use waypoint_place::{Command, Moment, OwnerCounts};
+use waypoint_place::{Command, Moment, OwnerCounts, Tenant};
 
 use crate::disk::WriteNumber;
 use crate::settings::Settings;
@@ -40,6 +41,8 @@ pub struct LoadLimit {
     /// How many the cluster has.
     pub nodes: usize,
     earned: usize,
+    /// The owners whose agents queue at some place, which may be on another node, and until when.
+    backlogs: BTreeMap<Tenant, Moment>,
     /// With `None`, it is [`Settings::agents_under_way_max`].
     agents: Option<usize>,
     next_review: Moment,
@@ -76,6 +79,10 @@ impl LoadLimit {
         self.bystanders_until.is_some()
     }
 
+    pub fn note_backlog(&mut self, owner: Tenant, until: Moment) {
+        self.backlogs.insert(owner, until);
+    }
+
     pub fn note_steps(&mut self, steps: u64) {
         self.steps += steps;
     }
@@ -105,6 +112,7 @@ impl LoadLimit {
         if now < self.next_review && (self.had_bystanders || !has_bystanders) {
             return;
         }
+        self.backlogs.retain(|_, until| now < *until);
         self.earn(REVIEW_INTERVAL + now.since(self.next_review));
         self.next_review = now + REVIEW_INTERVAL;
         if now >= self.next_period {
@@ -143,6 +151,7 @@ impl LoadLimit {
     }
 
     /// Each owner's agents under way, as a percentage of its share of the limit: an equal one, or all that the others leave.
+    /// A backlog adds a full share.
     pub fn percents(&self, under_way: &OwnerCounts, settings: &Settings) -> OwnerCounts {
         let (owners, total) = (under_way.iter().count(), under_way.total());
         let most = settings.agents_under_way_max;
@@ -151,14 +160,13 @@ impl LoadLimit {
             let limit = self.agents.unwrap_or(most).max(total - own).min(most);
             100 * own / limit.div_ceil(owners).max(limit.saturating_sub(total - own))
         };
-        under_way.iter().map(|(owner, own)| (owner, percent(own))).collect()
+        let backlogs = self.backlogs.keys().map(|owner| (*owner, 100));
+        under_way.iter().map(|(owner, own)| (owner, percent(own))).chain(backlogs).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use waypoint_place::Tenant;
-
     use super::*;
 
     /// How many agents end up under way, if launches keep the load at 70%, and each agent adds to a commit's time.

@@ -190,6 +190,7 @@ pub enum Event {
     /// A follower took this long to acknowledge an entry.
     Acknowledged(NodeId, Duration),
     Hopped(Duration),
+    SlowLaunches(waypoint_place::Tenant, Moment),
     PartnerChanged,
     SnapshotSent,
     SnapshotInstalled,

@@ -200,6 +200,9 @@ impl Tenure {
                 FromPlace::Exchange(exchange) => Output::Exchange(exchange),
                 FromPlace::ConfirmMap => Output::ConfirmMap,
                 FromPlace::Broadcast(hint) => Output::Broadcast(hint),
+                FromPlace::SlowLaunches(owner, until) => {
+                    Output::Event(Event::SlowLaunches(owner, until))
+                }
                 FromPlace::Hopped(time) => Output::Event(Event::Hopped(time)),
             };
             outputs.push(output);

@@ -128,10 +128,12 @@ impl Leader {
         kind: CargoKind,
         verdict: Verdict,
     ) {
+        let backlog_tenths = self.scheduler.arrivals.backlog_tenths(offer);
         let Message { from, to: at, sequence, .. } = *offer;
         self.draft.change(Change::Decide { at, from, sequence, floor, verdict });
         let advice = Advice {
             is_crowded: is_crowded(self.draft.state()),
+            backlog_tenths,
             free_mib: self.copier.free_mib,
             unawaited_weight: unawaited_weight(offer).filter(|_| verdict == Verdict::Accepted),
             ..Advice::default()

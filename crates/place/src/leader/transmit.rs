@@ -372,6 +372,10 @@ impl Leader {
                 if verdict == Verdict::Accepted {
                     self.outputs.push_back(Output::Hopped(now.since(attempts.since)));
                 }
+                if advice.backlog_tenths > 0 && !advice.is_impaired {
+                    let time = Duration::from_millis(100) * advice.backlog_tenths.into();
+                    self.outputs.push_back(Output::SlowLaunches(attempts.owner, now + time));
+                }
                 self.admission.hear_verdict(now, was_full, advice)
             }
             Some(Item::Launch(claimed)) => {

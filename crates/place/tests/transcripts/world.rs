@@ -339,7 +339,10 @@ impl World {
                 Output::Run(step) => place.handle_stepped(context, step.run()),
                 Output::Exchange(exchange) => self.exchanges.push_back(exchange),
                 Output::Broadcast(hint) if !self.loses_hints => hints.push(hint),
-                Output::Broadcast(_) | Output::Hopped(_) | Output::ConfirmMap => {}
+                Output::Broadcast(_)
+                | Output::Hopped(_)
+                | Output::SlowLaunches(..)
+                | Output::ConfirmMap => {}
             }
         }
         for hint in hints {
