@@ -123,6 +123,7 @@ mod topology;
 mod writer;
 
 pub use account::DiskSpace;
+pub use balance::CpuUse;
 pub use disk::{
     BlobKey, Checkpoint, Entry, GroupId, Room, Stored, StoredGroup, Write, WriteNumber,
 };

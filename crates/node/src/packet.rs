@@ -160,16 +160,15 @@ pub struct Envelope {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LoadReport {
     pub load: u32,
-    /// The load at which the node last shed a place, unless it has been idle since.
-    pub ceiling: Option<u32>,
-    /// The node's slow score, minus the neutral 100%. `load` has already been multiplied by the score.
-    pub slow_score_percent: i16,
+    /// The load that the node could carry. It is zero until the node's first balancing round.
+    pub capacity: u32,
+    /// The load up to which the node takes back its places, if it has had to shed some.
+    pub welcome: Option<u32>,
     pub commit_time_ms: u16,
     /// See `health/link.rs`.
     pub link_kib_per_second: u32,
     /// Whether the node is so slow that it should lead nothing.
     pub is_too_slow: bool,
-    pub cores: u16,
 }
 
 /// Identifies a client's request. The incarnation keeps a later run of the node from taking the reply

@@ -21,6 +21,7 @@ use waypoint_place::{Backstop, PlaceId, State};
 use crate::backstop::Supervisor;
 use crate::bookmark::BookmarkFile;
 use crate::clock::Clock;
+use crate::cpu::CpuMeter;
 use crate::data_directory;
 use crate::handed_in::HandedIn;
 use crate::inbox::{Inbox, Input};
@@ -150,6 +151,7 @@ pub struct Driver {
     pub transport: Arc<Transport>,
     pub workers: Workers,
     pub pace: Pace,
+    pub cpu: CpuMeter,
     pub keepalive: Keepalive<waypoint_node::Packet>,
     pub event_log: EventLog,
     pub maps: watch::Sender<Arc<ClusterMap>>,
@@ -212,6 +214,7 @@ impl Driver {
             if self.log.progress.take() {
                 self.node.handle_disk_progress(began);
             }
+            self.cpu.poll().into_iter().for_each(|it| self.node.handle_cpu_use(it));
             self.node.advance(began);
             self.dispatch_outputs();
             if self.node.may_stop() {

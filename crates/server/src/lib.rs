@@ -41,6 +41,7 @@
 //!   does the same there. After inline attempts that were merely slow, the owner's similar steps run as long ones.
 //!   `place/src/common/backstop.rs` is the interface.
 //! - `keepalive.rs`: Pings the neighbours from another thread while the node's thread applies a very large record.
+//! - `cpu.rs`: Measures the CPU that the node uses and has to spare, for balancing leadership.
 //! - `pace.rs`, `pings.rs`: A busy node batches its inputs, to save CPU. An idle one wakes seldom.
 //! - `crates/server/console/`: The web console (`docs/console.md`): plain ES modules and CSS, which `http/console.rs`
 //!   builds into the binary. `main.js` chooses a page, `feed.js` polls the API, and `dom.js` draws.
@@ -49,6 +50,7 @@ mod backstop;
 mod bookmark;
 mod clock;
 mod configuration;
+mod cpu;
 mod data_directory;
 mod driver;
 mod error;

@@ -229,6 +229,7 @@ fn assemble(
         transport,
         workers: Workers::new(step_threads, supervisor),
         pace: Pace::new(Instant::now(), settings.replica_threads, cores),
+        cpu: crate::cpu::CpuMeter::new(cores, machine_cores()),
         responders: Default::default(),
     };
     Ok((driver, handle, api))

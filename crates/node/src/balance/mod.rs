@@ -1,25 +1,21 @@
-//! Leadership balancing: deciding which leaderships a node should transfer to others, so that no single
-//! node's thread limits the cluster.
+//! Leadership balancing: deciding which leaderships a node should transfer to others, so that no single node limits the cluster.
 //!
-//! There is no central decision. Each node measures its own load and reports it to its neighbours in
-//! every envelope. A few times a second, in a *balancing round*, it applies two rules to the places
-//! that it leads:
+//! There is no central decision. Each node counts its *load* (`meter.rs`) and measures its *capacity* (`capacity.rs`),
+//! and reports both to its neighbours in every envelope. Their ratio says how *busy* it is. A few times a second, in a
+//! *balancing round*, it applies these rules to the places that it leads:
 //!
-//! - If agents are queueing at the node, and its load is clearly above the mean of itself and its
-//!   neighbours, it *sheds* places until it is down to that mean. It transfers each to a replica that
-//!   would still be clearly less busy than this node.
-//! - A place returns to its preferred leader, unless that would bring the preferred leader close to the
-//!   load at which it last had to shed. A cluster that keeps up with its work is therefore led as its
-//!   map says.
+//! - If agents have been queueing at the node, and it is clearly busier than the mean of itself and its neighbours, it
+//!   *sheds* places until it is down to that mean. Each goes to a replica that would still be clearly less busy.
+//! - A place returns to its preferred leader if that would still be clearly less busy than this node, or far less
+//!   busy than when it last had to shed. A cluster that keeps up with its work is therefore led as its map says.
+//! - A node keeps its *main* place, and sheds the others around it. That place has the most agents to offer again and the
+//!   most rows to cache again, and would strain its next leader just as much. It leaves only a node that is very slow with little else to do.
 //!
-//! The gap between the two rules usually keeps a leadership from moving back and forth, and [`Pauses`]
-//! slows down any that still does. Each node sheds only its own excess, so that many nodes together do
-//! not overload one that has just come back.
-//!
-//! Load is estimated by counting work, not by timing it. A thread that works in batches looks busy at
-//! any load, and on a crowded machine its times mostly reflect the scheduler. If a node proves to be
-//! slow, its count is multiplied by its slow score (see `health`).
+//! A node acts only on what has been true for two seconds, and then waits as long to see the effect. [`Pauses`] slows down any
+//! leadership that still moves back and forth.
 
+mod capacity;
+mod meter;
 mod pause;
 
 use std::cmp::Reverse;
@@ -27,97 +23,57 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use waypoint_map::NodeId;
-use waypoint_place::{Counters, Moment};
+use waypoint_place::Moment;
 
+pub use self::capacity::CpuUse;
+use self::capacity::{Capacity, SHARE_MIN};
+pub use self::meter::{Load, Meter, leader_cost, replica_cost};
 use self::pause::Pauses;
 use crate::disk::GroupId;
-use crate::health::{Assessment, EVEN_PERCENT, Evidence, Status};
+use crate::health::{Assessment, Evidence, Lag, Status};
 use crate::packet::LoadReport;
 use crate::settings::Settings;
 
-/// A rate of work: roughly the microseconds of a node's thread that are used in each second.
-pub type Load = u64;
-
 const ROUND: Duration = Duration::from_millis(250);
-/// One load is clearly above another if they differ by this fraction of it.
-const MARGIN_DIVISOR: u64 = 16;
-/// A reason for a transfer must hold for this many consecutive rounds. Nodes measure at different
-/// moments, so a surge or a stall of the whole cluster looks at first like a difference between them.
-const ROUNDS_BEFORE_SHEDDING: u32 = 3;
-const ROUNDS_BEFORE_RETURNING: u32 = 8;
-/// A node takes its places back up to this share of the load at which it shed them.
-const WELCOME_PERCENT: u64 = 67;
+/// A busy place is not transferred again for this long. By then its load has been measured, and is included in its node's load.
+pub const LED_FOR_MIN: Duration = Duration::from_secs(2);
+/// One node is clearly busier than another if it is this many times as busy.
+const MARGIN: f64 = 1.07;
+/// A reason for a transfer must hold for this many rounds. Nodes measure at different moments, so a surge or a stall of
+/// the whole cluster looks at first like a difference between them.
+const PATIENCE_ROUNDS: u32 = 8;
+/// A node that lags takes itself to be this many times as busy as its neighbours, and more each time that has not helped.
+const LAGGING_EXCESSES: [f64; 4] = [1.15, 1.3, 1.5, 2.0];
+/// A node takes its places back until it is this many times as busy as when it shed them.
+const WELCOME: f64 = 0.67;
 /// A place with less than this fraction of its node's load is not worth an election.
-const NEGLIGIBLE_DIVISOR: u64 = 500;
+const NEGLIGIBLE_DIVISOR: u64 = 1000;
+/// A node's busiest place is its main one if it has more than this fraction of its load.
+const MAIN_DIVISOR: u64 = 5;
+/// A main place stays with a new leader for a second for each so much of its load, up to a limit.
+const LOAD_PER_SECOND_OF_STAY: Load = 5_000;
+const STAY_MAX: Duration = Duration::from_secs(60);
 /// A new leader copies the whole state, and offers everything again. With more agents than this, that costs more
 /// than an even load gains, so only a slow node sheds the place.
 const SHED_AGENTS_MAX: u64 = 20_000;
-
-/// What things cost, in microseconds. Only their proportions matter, and those only roughly.
-const RECORD_COST: u64 = 6;
-const LEADING_RECORD_COST: u64 = 12;
-const STEP_COST: u64 = 30;
-const VERDICT_COST: u64 = 10;
-const BYTES_PER_MICROSECOND: u64 = 1024;
-
-/// What a record costs every replica.
-pub fn replica_cost(record_bytes: usize) -> u64 {
-    RECORD_COST + record_bytes as u64 / BYTES_PER_MICROSECOND
-}
-
-/// What a record costs the leader in addition. This is the part that moves with the leadership.
-pub fn leader_cost(record_bytes: usize, counters: Counters) -> u64 {
-    let verdicts = counters.hops + counters.refusals + counters.letters;
-    let bytes_cost = record_bytes as u64 / BYTES_PER_MICROSECOND;
-    LEADING_RECORD_COST + counters.steps * STEP_COST + verdicts * VERDICT_COST + bytes_cost
-}
-
-/// A rate of work, in which each round counts half as much as the next.
-#[derive(Clone, Copy, Default)]
-pub struct Meter {
-    cost: u64,
-    load: Load,
-}
-
-impl Meter {
-    pub fn add(&mut self, cost: u64) {
-        self.cost += cost;
-    }
-
-    pub fn end_round(&mut self, length: Duration) -> Load {
-        let latest = std::mem::take(&mut self.cost) * 1000 / (length.as_millis() as u64).max(1);
-        self.load = (self.load + latest) / 2;
-        self.load
-    }
-}
-
-impl LoadReport {
-    /// Scales a load that another node counted by this node's slow score.
-    fn weigh(&self, load: Load) -> Load {
-        load * EVEN_PERCENT.saturating_add_signed(self.slow_score_percent.into()) / EVEN_PERCENT
-    }
-
-    /// Makes it comparable with the load of a node that has so many cores. A smaller neighbour counts as a slower one.
-    pub fn scale_to(&mut self, cores: u16) {
-        let theirs = std::mem::replace(&mut self.cores, cores);
-        let scaled = |it: u64| (it * u64::from(cores)).checked_div(theirs.into()).unwrap_or(it);
-        let load = |it: u32| u32::try_from(scaled(it.into())).unwrap_or(u32::MAX);
-        (self.load, self.ceiling) = (load(self.load), self.ceiling.map(load));
-        let score = i16::try_from(scaled(self.weigh(EVEN_PERCENT))).unwrap_or(i16::MAX);
-        self.slow_score_percent = score - EVEN_PERCENT as i16;
-    }
-}
 
 /// A place that this node leads, and is free to hand over.
 pub struct Lead {
     pub group: GroupId,
     pub load: Load,
+    pub led_for: Duration,
     pub agents: u64,
     /// The other replicas that could take over now.
     pub transferees: Vec<NodeId>,
     pub preferred_leader: NodeId,
     /// Whether the place should stay with its preferred leader whatever the load.
     pub is_tied: bool,
+}
+
+impl Lead {
+    fn has_stayed(&self) -> bool {
+        self.led_for >= Duration::from_secs(self.load / LOAD_PER_SECOND_OF_STAY).min(STAY_MAX)
+    }
 }
 
 /// The places that this node has led in a round that is over, as far as their replicas have been asked.
@@ -127,25 +83,63 @@ pub struct Census {
     pub unasked: Vec<GroupId>,
 }
 
-#[derive(Default)]
+impl LoadReport {
+    fn busyness_with(&self, more: Load) -> f64 {
+        (Load::from(self.load) + more) as f64 / f64::from(self.capacity.max(1))
+    }
+}
+
 pub struct Balancer {
     pub census: Option<Census>,
     pub meter: Meter,
     /// The node's health in the last round.
     pub health: Assessment,
+    capacity: Capacity,
     round_began_at: Moment,
+    /// The living ones' latest reports.
+    neighbours: BTreeMap<NodeId, LoadReport>,
     /// The load that has been transferred to each neighbour, and that its reports do not show yet.
     handed: BTreeMap<NodeId, Load>,
+    /// The rounds in which that was so, less those in which it was not, since the node last tried to shed.
     rounds_overloaded: u32,
-    ceiling: Option<Load>,
-    /// The agents under way here, smoothed as a load is.
+    rounds_lagging: u32,
+    /// How often its capacity has been cut since it last did not lag.
+    cuts: usize,
+    /// How busy the node was when it last shed a place, unless it has been idle since.
+    shed_at: Option<f64>,
+    /// A moving average of the agents under way here.
     queue: usize,
     /// For how many consecutive rounds each place could have returned to its preferred leader.
     rounds_away: BTreeMap<GroupId, u32>,
     pauses: Pauses,
+    moves: Vec<(GroupId, NodeId)>,
 }
 
 impl Balancer {
+    pub fn new(cores: u16) -> Balancer {
+        Balancer {
+            census: None,
+            meter: Meter::default(),
+            health: Assessment::default(),
+            capacity: Capacity::new(cores),
+            round_began_at: Moment::default(),
+            neighbours: BTreeMap::new(),
+            handed: BTreeMap::new(),
+            rounds_overloaded: 0,
+            rounds_lagging: 0,
+            cuts: 0,
+            shed_at: None,
+            queue: 0,
+            rounds_away: BTreeMap::new(),
+            pauses: Pauses::default(),
+            moves: Vec::new(),
+        }
+    }
+
+    pub fn note_cpu_use(&mut self, cpu: CpuUse) {
+        self.capacity.note_cpu_use(cpu, self.meter.load);
+    }
+
     /// Ends the round if that is due, and says how long it was. There is no timer for it, since the
     /// node wakes often enough to ping.
     pub fn end_round(&mut self, now: Moment, agents_under_way: usize) -> Option<Duration> {
@@ -155,20 +149,19 @@ impl Balancer {
         }
         self.round_began_at = now;
         self.queue = (self.queue + agents_under_way) / 2;
+        self.capacity.regain(length);
         if self.meter.end_round(length) == 0 {
-            self.ceiling = None;
+            self.shed_at = None;
         }
         Some(length)
     }
 
     pub fn load_report(&self) -> LoadReport {
-        let narrow = |load| u32::try_from(load).unwrap_or(u32::MAX);
         let commit_time_ms = self.health.commit_time.as_micros().div_ceil(1000);
         LoadReport {
-            load: narrow(self.load()),
-            ceiling: self.ceiling.map(narrow),
-            slow_score_percent: (self.health.slow_score_percent - EVEN_PERCENT) as i16,
-            cores: 0,
+            load: self.meter.load.try_into().unwrap_or(u32::MAX),
+            capacity: self.capacity.get() as u32,
+            welcome: self.shed_at.map(|it| (WELCOME * it * self.capacity.get()) as u32),
             commit_time_ms: commit_time_ms.try_into().unwrap_or(u16::MAX),
             link_kib_per_second: self.health.link_kib_per_second,
             is_too_slow: self.health.is_too_slow,
@@ -183,129 +176,176 @@ impl Balancer {
     ) -> Evidence {
         let times = load_reports.values().map(|it| Duration::from_millis(it.commit_time_ms.into()));
         let links = load_reports.values().map(|it| it.link_kib_per_second);
-        let total: Load = load_reports.values().map(|it| Load::from(it.load)).sum();
-        let mean = total / load_reports.len().max(1) as u64;
+        let usual = mean(load_reports.values().map(|it| it.busyness_with(0)));
+        let fair_load = (usual * self.capacity.of_cores()) as Load;
         Evidence {
             has_queue: self.queue >= settings.busy_agents,
-            is_lightly_loaded: self.meter.load < (settings.busy_load / 4).max(mean * 3 / 4),
+            is_lightly_loaded: self.meter.load < (settings.busy_load / 4).max(fair_load * 3 / 4),
             neighbours_commit_times: times.collect(),
             fastest_link_kib_per_second: links.max().unwrap_or(0),
             is_transferring: false,
         }
     }
 
-    fn load(&self) -> Load {
-        self.weigh(self.meter.load)
-    }
-
-    fn weigh(&self, load: Load) -> Load {
-        load * self.health.slow_score_percent / EVEN_PERCENT
-    }
-
-    /// Returns the places to transfer, each with its transferee. `load_reports` are the living
-    /// neighbours'.
+    /// Returns the places to transfer, each with its transferee. Call it once in each round, with the living neighbours' reports.
     pub fn plan(
         &mut self,
         mut leads: Vec<Lead>,
-        load_reports: &BTreeMap<NodeId, LoadReport>,
+        load_reports: BTreeMap<NodeId, LoadReport>,
         settings: &Settings,
     ) -> Vec<(GroupId, NodeId)> {
-        let mut loads = self.estimate(load_reports);
-        let own = self.load();
-        let mean = (own + loads.values().sum::<Load>()) / (loads.len() as u64 + 1);
-        let is_overloaded = self.health.status != Status::Healthy
-            && own > settings.busy_load.max(mean + mean / MARGIN_DIVISOR);
-        self.rounds_overloaded =
-            if is_overloaded { self.rounds_overloaded.saturating_add(1) } else { 0 };
-        let may_shed = self.rounds_overloaded >= ROUNDS_BEFORE_SHEDDING;
-        let earlier_rounds_away = std::mem::take(&mut self.rounds_away);
+        self.neighbours = load_reports;
         self.pauses.end_round();
-
         // The heaviest first, so that it takes few elections.
         leads.sort_by_key(|lead| Reverse(lead.load));
-        let mut moves = Vec::new();
-        for lead in leads {
-            let returns_to_preferred = preferred_can_lead(&lead, &loads, load_reports) && {
-                let rounds = earlier_rounds_away.get(&lead.group).map_or(1, |rounds| rounds + 1);
-                self.rounds_away.insert(lead.group, rounds);
-                rounds >= ROUNDS_BEFORE_RETURNING || lead.is_tied || lead.load == 0
-            };
-            let transferee = if returns_to_preferred {
-                lead.preferred_leader
-            } else if may_shed
-                && let Some(transferee) = self.shed_to(&lead, &loads, load_reports, mean)
-            {
-                self.ceiling = Some(own);
-                self.pauses.begin(lead.group);
-                transferee
-            } else {
-                continue;
-            };
-            self.meter.load = self.meter.load.saturating_sub(lead.load);
-            let added = weigh_at(transferee, &lead, load_reports);
-            *self.handed.entry(transferee).or_default() += added;
-            *loads.entry(transferee).or_default() += added;
-            moves.push((lead.group, transferee));
-        }
-        moves
-    }
+        let main = leads.first().filter(|it| it.load > self.meter.load / MAIN_DIVISOR);
+        let main = main.map(|it| it.group);
+        self.return_places(&mut leads, main);
 
-    /// Estimates the neighbours' loads, including recent transfers to them. Call this once in each
-    /// round: it halves those additions, as the neighbours' own reports begin to include them.
-    fn estimate(&mut self, load_reports: &BTreeMap<NodeId, LoadReport>) -> BTreeMap<NodeId, Load> {
-        let handed = |node| self.handed.get(node).copied().unwrap_or(0);
-        let loads =
-            load_reports.iter().map(|(node, it)| (*node, Load::from(it.load) + handed(node)));
-        let loads = loads.collect();
-        self.handed.values_mut().for_each(|load| *load /= 2);
+        let (load, busy_load) = (self.meter.load as f64, settings.busy_load as f64);
+        let is_lagging = self.health.lag != Lag::None && load > busy_load * SHARE_MIN;
+        let is_overloaded = self.health.status != Status::Healthy
+            && load > busy_load
+            && self.busyness() > MARGIN * self.mean_busyness();
+        let count = |rounds: u32, holds| if holds { rounds + 1 } else { rounds.saturating_sub(1) };
+        self.rounds_lagging = count(self.rounds_lagging, is_lagging);
+        self.rounds_overloaded = count(self.rounds_overloaded, is_overloaded);
+        self.cuts = if is_lagging { self.cuts } else { 0 };
+        if self.rounds_lagging >= PATIENCE_ROUNDS {
+            (self.rounds_lagging, self.rounds_overloaded) = (0, 0);
+            self.relieve_lag(&leads, main);
+        } else if self.rounds_overloaded >= PATIENCE_ROUNDS {
+            self.rounds_overloaded = 0;
+            self.shed_excess(&leads, main);
+        }
+
+        self.handed.values_mut().for_each(|load| *load = meter::faded(*load));
         self.handed.retain(|_, load| *load > 0);
-        loads
+        std::mem::take(&mut self.moves)
     }
 
-    fn shed_to(
-        &self,
-        lead: &Lead,
-        loads: &BTreeMap<NodeId, Load>,
-        load_reports: &BTreeMap<NodeId, LoadReport>,
-        mean: Load,
-    ) -> Option<NodeId> {
-        let (own, relief) = (self.load(), self.weigh(lead.load));
-        // A place that is most of this node's load would make its next leader look just as slow.
-        let is_too_large = (lead.agents > SHED_AGENTS_MAX || relief > own / 2)
-            && self.health.status != Status::Slow;
-        let must_stay = lead.is_tied || is_too_large || !self.pauses.is_over(lead.group);
-        if must_stay || relief <= own / NEGLIGIBLE_DIVISOR || own < mean + relief / 2 {
-            return None;
+    fn busyness(&self) -> f64 {
+        self.meter.load as f64 / self.capacity.get()
+    }
+
+    fn handed_to(&self, node: NodeId) -> Load {
+        self.handed.get(&node).copied().unwrap_or(0)
+    }
+
+    /// How busy a neighbour would be with so much more load.
+    fn busyness_of(&self, node: NodeId, more: Load) -> Option<f64> {
+        Some(self.neighbours.get(&node)?.busyness_with(self.handed_to(node) + more))
+    }
+
+    fn neighbours_busyness(&self) -> impl Iterator<Item = f64> {
+        self.neighbours.keys().filter_map(|node| self.busyness_of(*node, 0))
+    }
+
+    fn mean_busyness(&self) -> f64 {
+        mean(self.neighbours_busyness().chain([self.busyness()]))
+    }
+
+    fn return_places(&mut self, leads: &mut Vec<Lead>, main: Option<GroupId>) {
+        let earlier = std::mem::take(&mut self.rounds_away);
+        leads.retain(|lead| {
+            if !self.is_welcome_back(lead) {
+                return true;
+            }
+            let rounds = earlier.get(&lead.group).map_or(1, |rounds| rounds + 1);
+            self.rounds_away.insert(lead.group, rounds);
+            let is_due = lead.is_tied
+                || lead.load == 0
+                || (rounds >= PATIENCE_ROUNDS && (main != Some(lead.group) || lead.has_stayed()));
+            if is_due {
+                self.transfer(lead, lead.preferred_leader);
+            }
+            !is_due
+        });
+    }
+
+    fn is_welcome_back(&self, lead: &Lead) -> bool {
+        let node = lead.preferred_leader;
+        let has_room = self.neighbours.get(&node).is_none_or(|report| {
+            let more = self.handed_to(node) + lead.load;
+            report.welcome.is_none_or(|most| Load::from(report.load) + more <= most.into())
+                || MARGIN * report.busyness_with(more) < self.busyness_without(lead.load)
+        });
+        lead.transferees.contains(&node) && (lead.is_tied || has_room)
+    }
+
+    fn busyness_without(&self, load: Load) -> f64 {
+        self.busyness() - load as f64 / self.capacity.get()
+    }
+
+    fn relieve_lag(&mut self, leads: &[Lead], main: Option<GroupId>) {
+        let busyness = LAGGING_EXCESSES[self.cuts] * mean(self.neighbours_busyness());
+        self.cuts = (self.cuts + 1).min(LAGGING_EXCESSES.len() - 1);
+        self.capacity.cut_to(self.meter.load as f64 / busyness);
+        if self.shed_excess(leads, main) {
+            return;
         }
-        let transferees =
-            lead.transferees.iter().filter_map(|node| Some((*loads.get(node)?, *node)));
-        let has_room = |(load, node): &(Load, NodeId)| {
-            load + weigh_at(*node, lead, load_reports) + own / MARGIN_DIVISOR <= own
-        };
-        let best = transferees
-            .filter(has_room)
-            .min_by_key(|(load, node)| (*node != lead.preferred_leader, *load));
-        best.map(|(_, node)| node)
+        // What is left is too large for that rule. Only a trial can tell whether another node would do better.
+        let is_very_slow = self.health.lag == Lag::Far && self.health.status == Status::Slow;
+        let mut lightest = leads.iter().rev().filter(|it| self.may_shed(it) && it.has_stayed());
+        if is_very_slow
+            && let Some((lead, node)) =
+                lightest.find_map(|it| Some((it, self.transferee(it, f64::MAX)?)))
+        {
+            self.shed(lead, node, self.busyness());
+        }
+    }
+
+    /// Returns whether it has shed anything.
+    fn shed_excess(&mut self, leads: &[Lead], main: Option<GroupId>) -> bool {
+        let (before, mean, count) = (self.busyness(), self.mean_busyness(), self.moves.len());
+        let (away, at_home): (Vec<_>, Vec<_>) =
+            leads.iter().partition(|it| it.transferees.contains(&it.preferred_leader));
+        for lead in away.into_iter().chain(at_home) {
+            if main != Some(lead.group)
+                && self.may_shed(lead)
+                && self.busyness_without(lead.load / 2) >= mean
+                && let Some(node) = self.transferee(lead, self.busyness() / MARGIN)
+            {
+                self.shed(lead, node, before);
+            }
+        }
+        self.moves.len() > count
+    }
+
+    fn may_shed(&self, lead: &Lead) -> bool {
+        !lead.is_tied
+            && self.pauses.is_over(lead.group)
+            && lead.load > self.meter.load / NEGLIGIBLE_DIVISOR
+            && (lead.agents <= SHED_AGENTS_MAX || self.health.status == Status::Slow)
+    }
+
+    /// Of those that would be at most so busy with the place, its preferred leader, or else the least busy.
+    fn transferee(&self, lead: &Lead, busyness_max: f64) -> Option<NodeId> {
+        let with_place = |node: &NodeId| Some((*node, self.busyness_of(*node, lead.load)?));
+        let fit = lead.transferees.iter().filter_map(with_place).filter(|it| it.1 <= busyness_max);
+        let rank = |(node, busyness)| if node == lead.preferred_leader { 0.0 } else { busyness };
+        Some(fit.min_by(|a, b| f64::total_cmp(&rank(*a), &rank(*b)))?.0)
+    }
+
+    fn shed(&mut self, lead: &Lead, node: NodeId, busyness: f64) {
+        (self.shed_at, self.rounds_lagging) = (Some(busyness), 0);
+        self.pauses.begin(lead.group);
+        self.transfer(lead, node);
+    }
+
+    fn transfer(&mut self, lead: &Lead, node: NodeId) {
+        self.meter.load = self.meter.load.saturating_sub(lead.load);
+        *self.handed.entry(node).or_default() += lead.load;
+        self.moves.push((lead.group, node));
     }
 }
 
-fn weigh_at(node: NodeId, lead: &Lead, load_reports: &BTreeMap<NodeId, LoadReport>) -> Load {
-    load_reports.get(&node).map_or(lead.load, |load_report| load_report.weigh(lead.load))
+fn mean(values: impl Iterator<Item = f64>) -> f64 {
+    let (sum, count) = values.fold((0.0, 0), |(sum, count), it| (sum + it, count + 1));
+    sum / f64::from(count.max(1))
 }
 
-fn preferred_can_lead(
-    lead: &Lead,
-    loads: &BTreeMap<NodeId, Load>,
-    load_reports: &BTreeMap<NodeId, LoadReport>,
-) -> bool {
-    let ceiling =
-        load_reports.get(&lead.preferred_leader).and_then(|load_report| load_report.ceiling);
-    let load = loads.get(&lead.preferred_leader).copied().unwrap_or(0)
-        + weigh_at(lead.preferred_leader, lead, load_reports);
-    let has_room =
-        ceiling.is_none_or(|ceiling| load <= Load::from(ceiling) * WELCOME_PERCENT / 100);
-    lead.transferees.contains(&lead.preferred_leader) && (lead.is_tied || has_room)
-}
-
+#[cfg(test)]
+mod cluster_tests;
 #[cfg(test)]
 mod tests;

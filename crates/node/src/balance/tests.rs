@@ -1,3 +1,5 @@
+//! The rules, one at a time. `cluster_tests.rs` has what they come to together.
+
 use waypoint_place::PlaceId;
 
 use super::*;
@@ -10,31 +12,39 @@ fn settings() -> Settings {
     Settings { busy_load: 100, busy_agents: 10, ..Settings::default() }
 }
 
-fn overloaded() -> Balancer {
-    let health = Assessment { status: Status::Overloaded, ..Assessment::default() };
-    Balancer { health, ..Balancer::default() }
+/// It has been so for long enough to act.
+fn overloaded(load: Load) -> Balancer {
+    let mut balancer = Balancer { rounds_overloaded: PATIENCE_ROUNDS - 1, ..Balancer::new(1) };
+    (balancer.meter.load, balancer.health.status) = (load, Status::Overloaded);
+    balancer
 }
 
 fn load_report(load: Load) -> LoadReport {
-    LoadReport { load: load as u32, ceiling: Some(500), ..LoadReport::default() }
+    LoadReport { welcome: Some(335), ..overloaded(load).load_report() }
+}
+
+fn lead(number: u32, load: Load) -> Lead {
+    Lead {
+        group: PlaceId(number).into(),
+        load,
+        led_for: STAY_MAX,
+        agents: 0,
+        transferees: vec![A, B],
+        preferred_leader: ME,
+        is_tied: false,
+    }
 }
 
 /// Each place is given as its load and its preferred leader. Returns the number of each place that
 /// moves, with its transferee.
 fn plan(loads: [Load; 3], places: &[(Load, NodeId)], is_tied: bool) -> Vec<(u32, NodeId)> {
-    let meter = Meter { cost: 0, load: loads[0] };
-    let rounds_overloaded = ROUNDS_BEFORE_SHEDDING;
-    let mut balancer = Balancer { meter, rounds_overloaded, ..overloaded() };
     let leads = places.iter().zip(0..).map(|(&(load, preferred_leader), number)| Lead {
-        group: PlaceId(number).into(),
-        load,
-        agents: 0,
-        transferees: vec![A, B],
         preferred_leader,
         is_tied,
+        ..lead(number, load)
     });
-    let load_reports = BTreeMap::from([(A, load_report(loads[1])), (B, load_report(loads[2]))]);
-    let moves = balancer.plan(leads.collect(), &load_reports, &settings());
+    let load_reports = [(A, load_report(loads[1])), (B, load_report(loads[2]))].into();
+    let moves = overloaded(loads[0]).plan(leads.collect(), load_reports, &settings());
     moves.into_iter().map(|(group, transferee)| (group.place().0, transferee)).collect()
 }
 
@@ -49,31 +59,24 @@ fn a_node_keeps_the_place_that_is_most_of_its_load_and_sheds_the_others() {
 }
 
 #[test]
+fn two_busy_places_on_one_node_are_parted() {
+    assert_eq!(plan([1100, 200, 300], &[(600, ME), (500, ME)], false), [(1, A)]);
+}
+
+#[test]
 fn a_neighbour_with_fewer_cores_counts_as_busier() {
-    let mut report = LoadReport { cores: 2, ..load_report(100) };
-    report.scale_to(8);
-    assert_eq!((report.load, report.ceiling, report.weigh(10)), (400, Some(2000), 40));
+    let [small, large] = [2, 8].map(|cores| Balancer::new(cores).load_report().busyness_with(100));
+    assert_eq!(small, 4.0 * large);
 }
 
 #[test]
 fn a_passing_surge_moves_nothing_and_nor_does_a_load_without_a_queue() {
-    let mut balancer = Balancer::default();
+    let mut balancer = Balancer::new(1);
     let surges = [600, 600, 300, 600, 600].map(|load| (load, Status::Overloaded));
-    for (load, status) in surges.into_iter().chain([(600, Status::Healthy); 5]) {
+    for (load, status) in surges.into_iter().chain([(600, Status::Healthy); 20]) {
         (balancer.meter.load, balancer.health.status) = (load, status);
-        let group = PlaceId(0).into();
-        let lead = Lead {
-            group,
-            load: 100,
-            agents: 0,
-            transferees: vec![A],
-            preferred_leader: ME,
-            is_tied: false,
-        };
-        assert_eq!(
-            balancer.plan(vec![lead], &BTreeMap::from([(A, load_report(300))]), &settings()),
-            []
-        );
+        let load_reports = [(A, load_report(300))].into();
+        assert_eq!(balancer.plan(vec![lead(0, 100)], load_reports, &settings()), []);
     }
 }
 
@@ -81,15 +84,15 @@ fn a_passing_surge_moves_nothing_and_nor_does_a_load_without_a_queue() {
 fn a_load_is_light_if_it_is_clearly_below_the_neighbours() {
     let load_reports = [A, B].map(|node| (node, load_report(1000))).into();
     for (load, is_light) in [(500, true), (1000, false)] {
-        let balancer = Balancer { meter: Meter { cost: 0, load }, ..Balancer::default() };
-        assert_eq!(balancer.evidence(&load_reports, &settings()).is_lightly_loaded, is_light);
+        let evidence = overloaded(load).evidence(&load_reports, &settings());
+        assert_eq!(evidence.is_lightly_loaded, is_light);
     }
 }
 
 #[test]
 fn a_few_waiting_agents_are_not_a_queue() {
     for (queue, has_queue) in [(9, false), (10, true)] {
-        let balancer = Balancer { queue, ..Balancer::default() };
+        let balancer = Balancer { queue, ..Balancer::new(1) };
         assert_eq!(balancer.evidence(&BTreeMap::new(), &settings()).has_queue, has_queue);
     }
 }
@@ -97,22 +100,12 @@ fn a_few_waiting_agents_are_not_a_queue() {
 /// Counts the sheddings in ten minutes at an overloaded node, if the place returns `rounds_away` rounds
 /// after each.
 fn count_sheddings(rounds_away: u32) -> u32 {
-    let mut balancer = overloaded();
-    let load_reports = BTreeMap::from([(A, load_report(100))]);
+    let mut balancer = overloaded(600);
     let (mut count, mut back_in_round) = (0, 0);
     for round in 0..2400 {
         balancer.meter.load = 600;
-        let group = PlaceId(0).into();
-        let lead = Lead {
-            group,
-            load: 100,
-            agents: 0,
-            transferees: vec![A],
-            preferred_leader: ME,
-            is_tied: false,
-        };
-        let leads = if round < back_in_round { Vec::new() } else { vec![lead] };
-        if !balancer.plan(leads, &load_reports, &settings()).is_empty() {
+        let leads = if round < back_in_round { Vec::new() } else { vec![lead(0, 100)] };
+        if !balancer.plan(leads, [(A, load_report(100))].into(), &settings()).is_empty() {
             (count, back_in_round) = (count + 1, round + rounds_away);
         }
     }
@@ -127,7 +120,7 @@ fn a_lead_that_keeps_coming_straight_back_is_shed_ever_more_seldom() {
     }
 }
 
-/// This happens at a slow node, which is given more work whenever its slow score has decayed.
+/// This happens at a slow node, which is given more work as it regains its capacity.
 #[test]
 fn a_lead_that_was_long_away_is_shed_again_at_once() {
     assert_eq!(count_sheddings(80), 30);
@@ -159,19 +152,10 @@ fn a_tied_place_is_led_at_home_whatever_the_load() {
 
 #[test]
 fn a_place_with_a_crowd_of_agents_is_shed_only_by_a_slow_node() {
-    let reports = BTreeMap::from([(A, load_report(100))]);
     for (status, moves) in [(Status::Overloaded, 0), (Status::Slow, 1)] {
-        let mut balancer = Balancer { rounds_overloaded: ROUNDS_BEFORE_SHEDDING, ..overloaded() };
-        (balancer.meter.load, balancer.health.status) = (600, status);
-        let (group, transferees) = (PlaceId(0).into(), vec![A]);
-        let lead = Lead {
-            group,
-            load: 100,
-            agents: 50_000,
-            transferees,
-            preferred_leader: ME,
-            is_tied: false,
-        };
-        assert_eq!(balancer.plan(vec![lead], &reports, &settings()).len(), moves);
+        let mut balancer = overloaded(600);
+        balancer.health.status = status;
+        let (lead, reports) = (Lead { agents: 50_000, ..lead(0, 100) }, [(A, load_report(100))]);
+        assert_eq!(balancer.plan(vec![lead], reports.into(), &settings()).len(), moves);
     }
 }

@@ -27,12 +27,6 @@ pub use self::disk::DiskWatch;
 pub use self::latency::{FollowerLatencies, SAMPLE_MAX, Stopwatch};
 use self::latency::{Latency, is_slow, median};
 
-pub const EVEN_PERCENT: u64 = 100;
-const SLOW_SCORE_PERCENT_MAX: u64 = 1600;
-/// The slow score's change in each round. It doubles in under a second, and halves in about twenty,
-/// because the only way to learn that the node could handle more work is to give it more.
-const GROWTH_DIVISOR: u64 = 4;
-const FADING_DIVISOR: u64 = 100;
 /// The commit time is forgotten after this many rounds without a commit.
 const IDLE_ROUNDS_MAX: u32 = 12;
 /// A node is too slow after this many rounds in which followers answered, and each was slow.
@@ -51,30 +45,25 @@ pub enum Status {
     Overloaded,
 }
 
+/// How far the node's commits lag behind its neighbours', if agents are also queueing at it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Lag {
+    #[default]
+    None,
+    Some,
+    /// They would be slow even if they took half as long.
+    Far,
+}
+
 /// What the tracker concluded at the end of the last balancing round.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Assessment {
     pub status: Status,
-    /// The factor by which the node multiplies its load, so that a slow machine sheds leadership. It
-    /// grows while commits are slow and agents are queueing.
-    pub slow_score_percent: u64,
+    pub lag: Lag,
     /// Zero if the node has lately committed nothing.
     pub commit_time: Duration,
     pub link_kib_per_second: u32,
     pub is_too_slow: bool,
-}
-
-impl Default for Assessment {
-    fn default() -> Assessment {
-        let (status, commit_time, link_kib_per_second, is_too_slow) = Default::default();
-        Assessment {
-            status,
-            slow_score_percent: EVEN_PERCENT,
-            commit_time,
-            link_kib_per_second,
-            is_too_slow,
-        }
-    }
 }
 
 /// What the rest of the node knows at the end of a balancing round.
@@ -145,26 +134,20 @@ impl Health {
         };
         let is_too_slow = self.slow_rounds >= SLOW_ROUNDS_MIN
             || self.link.is_slow_beside(evidence.fastest_link_kib_per_second);
-        let (is_slow, link_kib_per_second) =
-            (is_slow(commit_time, usual), self.link.kib_per_second());
         // An overloaded node commits slowly too.
-        let status = match (is_slow && evidence.is_lightly_loaded, evidence.has_queue) {
-            (true, _) => Status::Slow,
-            (false, true) => Status::Overloaded,
-            (false, false) => Status::Healthy,
+        let status =
+            match (is_slow(commit_time, usual) && evidence.is_lightly_loaded, evidence.has_queue) {
+                (true, _) => Status::Slow,
+                (false, true) => Status::Overloaded,
+                (false, false) => Status::Healthy,
+            };
+        let lag = match evidence.has_queue {
+            true if is_slow(commit_time / 2, usual) => Lag::Far,
+            true if is_slow(commit_time, usual) => Lag::Some,
+            _ => Lag::None,
         };
-        let score = self.assessment.slow_score_percent;
-        let slow_score_percent = match is_slow && evidence.has_queue {
-            true => (score + score / GROWTH_DIVISOR).min(SLOW_SCORE_PERCENT_MAX),
-            false => (score - score / FADING_DIVISOR).max(EVEN_PERCENT),
-        };
-        self.assessment = Assessment {
-            status,
-            slow_score_percent,
-            commit_time,
-            link_kib_per_second,
-            is_too_slow,
-        };
+        let link_kib_per_second = self.link.kib_per_second();
+        self.assessment = Assessment { status, lag, commit_time, link_kib_per_second, is_too_slow };
         self.assessment
     }
 }
@@ -218,14 +201,14 @@ mod tests {
     }
 
     #[test]
-    fn the_slow_score_grows_only_while_the_node_lags_behind_most_of_its_neighbours() {
+    fn a_node_lags_only_with_a_queue_and_behind_most_of_its_neighbours() {
         let health = &mut Health::default();
-        let mut score = |rounds, own_ms, others_ms| {
-            after(health, rounds, QUEUEING, own_ms, others_ms).slow_score_percent
-        };
-        assert_eq!(score(10, 300, [5, 200, 250]), EVEN_PERCENT);
-        assert_eq!(score(30, 300, [20, 30, 400]), SLOW_SCORE_PERCENT_MAX);
-        assert_eq!(score(400, 15, [2, 2, 2]), EVEN_PERCENT);
+        let mut lag = |load, own_ms, others_ms| after(health, 20, load, own_ms, others_ms).lag;
+        assert_eq!(lag(QUEUEING, 300, [5, 200, 250]), Lag::None);
+        assert_eq!(lag(QUEUEING, 300, [20, 100, 400]), Lag::Some);
+        assert_eq!(lag(QUEUEING, 300, [20, 30, 400]), Lag::Far);
+        assert_eq!(lag(HEAVY, 300, [20, 30, 400]), Lag::None);
+        assert_eq!(lag(QUEUEING, 15, [2, 2, 2]), Lag::None);
     }
 
     #[test]

@@ -5,11 +5,15 @@
 use std::time::Duration;
 
 use super::Node;
-use crate::balance::{Census, Lead};
+use crate::balance::{Census, CpuUse, Lead};
 use crate::disk::Room;
-use crate::packet::LoadReport;
 
 impl Node {
+    /// Until the host reports this, the node takes its cores to be as fast as its neighbours'.
+    pub fn handle_cpu_use(&mut self, cpu: CpuUse) {
+        self.balancer.note_cpu_use(cpu);
+    }
+
     pub(super) fn balance(&mut self) {
         let Some(mut census) = self.balancer.census.take().or_else(|| self.begin_census()) else {
             return;
@@ -43,8 +47,8 @@ impl Node {
 
     fn rebalance(&mut self, leads: Vec<Lead>, length: Duration) {
         let (now, view) = (self.now.moment, self.view());
-        let (mut load_reports, cores) = (self.peers.load_reports(), self.settings.cores);
-        load_reports.values_mut().for_each(|it| it.scale_to(cores));
+        let mut load_reports = self.peers.load_reports();
+        load_reports.retain(|_, it| it.capacity > 0);
         // Only the neighbours in this region could lead the node's places.
         let (map, mut rivals) = (&self.topology.map, load_reports.clone());
         rivals.retain(|node, _| map.region_of_node(*node) == map.region_of_node(self.me));
@@ -60,11 +64,11 @@ impl Node {
                 || view.outgrown_node(lead.group.place()) == Some(view.me)
         });
         let mut moves = match self.room {
-            Room::Plenty => self.balancer.plan(leads, &load_reports, &self.settings),
+            Room::Plenty => self.balancer.plan(leads, load_reports, &self.settings),
             _ => Vec::new(),
         };
         moves.extend(unwanted.iter().filter_map(|it| Some((it.group, *it.transferees.first()?))));
-        self.peers.set_load_report(LoadReport { cores, ..self.balancer.load_report() });
+        self.peers.set_load_report(self.balancer.load_report());
         for (id, transferee) in moves {
             self.scheduler.update(id, |replica| replica.transfer_leadership(transferee));
         }

@@ -227,7 +227,7 @@ impl Node {
             health: Health::default(),
             resigned_at: None,
             has_rejoined: false,
-            balancer: Balancer::default(),
+            balancer: Balancer::new(settings.cores),
             strain: Default::default(),
             load: Default::default(),
             fairness: Default::default(),

@@ -165,6 +165,7 @@ impl Node {
         for (id, count, summary) in buffers.done.drain(..) {
             buffers.outputs.drain(..count).for_each(|output| self.carry_out(id, output));
             for (owner, micros) in summary.costs.iter() {
+                self.balancer.meter.add(micros as u64);
                 if self.fairness.charge(id, owner, micros) {
                     self.scheduler.post(id, Input::Throttle(owner, true));
                 }

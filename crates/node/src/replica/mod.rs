@@ -280,12 +280,14 @@ impl Replica {
         self.outputs.stored_bytes = self.outputs.counted_bytes.saturating_sub(working_bytes);
         let usage = self.place.state().usage();
         let under_way = self.place.agents_under_way();
+        let costs = self.place.take_costs();
+        self.tenure.iter_mut().for_each(|it| it.meter.add(costs.total() as u64));
         RunSummary {
             deadline: deadlines.into_iter().flatten().min(),
             may_defer_sync: !self.raft.is_held_up_by_sync(),
             has_backlog: turn.is_some_and(|due| due <= view.now),
             fuel,
-            costs: self.place.take_costs(),
+            costs,
             leading_term: self.leading_term(),
             lazy_follower: self
                 .followers
@@ -607,7 +609,8 @@ impl Replica {
             .filter(|node| view.outgrown_node(group.place()) != Some(*node))
             .collect();
         let agents = self.place.state().current()?.agents();
-        Some(Lead { group, load, agents, transferees, preferred_leader, is_tied })
+        let led_for = self.tenure.as_ref()?.led_for;
+        Some(Lead { group, load, led_for, agents, transferees, preferred_leader, is_tied })
     }
 
     /// How long the commit that is being timed has taken so far.

@@ -21,10 +21,6 @@ use crate::job::Work;
 use crate::metrics::Rate;
 use crate::packet::{Call, Item};
 
-/// A busy place is not transferred again for this many balancing rounds. By then its load has been
-/// measured, and is included in its node's load.
-const ROUNDS_LED_MIN: u32 = 4;
-
 /// What all the places of a node may write together while its flushes must catch up.
 const CRAMPED_BYTES_PER_SECOND: f64 = 30e6;
 const CRAMPED_PAUSE_MAX: Duration = Duration::from_secs(1);
@@ -48,8 +44,9 @@ pub struct Tenure {
     timed: Option<(u64, Moment)>,
     pub hops: Rate,
     /// Measures the work that would move to another node with the leadership.
-    meter: Meter,
-    rounds_led: u32,
+    pub meter: Meter,
+    /// As of the last balancing round.
+    pub led_for: Duration,
 }
 
 impl Tenure {
@@ -147,8 +144,8 @@ impl Tenure {
     /// Ends a balancing round. Returns the place's load, unless it is too soon to know it.
     pub fn end_round(&mut self, length: Duration) -> Option<Load> {
         let load = self.meter.end_round(length);
-        self.rounds_led = self.rounds_led.saturating_add(1);
-        (load == 0 || self.rounds_led >= ROUNDS_LED_MIN).then_some(load)
+        self.led_for += length;
+        (load == 0 || self.led_for >= balance::LED_FOR_MIN).then_some(load)
     }
 
     /// How long the commit that is being timed has taken so far.
