@@ -13,6 +13,7 @@ use super::meter::Load;
 const CORE_LOAD: f64 = 1e6;
 /// Flushes and compactions come in bursts, so CPU is averaged over about this long.
 const CPU_MEMORY: Duration = Duration::from_secs(8);
+const AVAILABLE_MEMORY: Duration = Duration::from_secs(2);
 /// This many cores are added to what is counted and to what is used. An idle node's CPU says little of its speed.
 const PRIOR_CORES: f64 = 0.05;
 pub const SHARE_MIN: f64 = 1.0 / 16.0;
@@ -46,6 +47,7 @@ impl Capacity {
         let weight = cpu.length.div_duration_f64(CPU_MEMORY).min(1.0);
         self.counted_cores += weight * (load as f64 / CORE_LOAD - self.counted_cores);
         self.used_cores += weight * (cpu.used_cores - self.used_cores);
+        let weight = cpu.length.div_duration_f64(AVAILABLE_MEMORY).min(1.0);
         self.available_cores += weight * (cpu.available_cores - self.available_cores);
     }
 

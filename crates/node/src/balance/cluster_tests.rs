@@ -151,14 +151,14 @@ impl Cluster {
             leads.push(Lead {
                 group: PlaceId(number as u32).into(),
                 load: place.meter.end_round(ROUND),
-                led_for: place.led_for,
+                away_for: (replicas[0].0 as usize != node).then_some(place.led_for),
                 agents: 0,
                 transferees: replicas.into_iter().filter(|it| reports.contains_key(it)).collect(),
                 preferred_leader: replicas[0],
                 is_tied: false,
             });
         }
-        leads.retain(|it| it.led_for >= LED_FOR_MIN);
+        leads.retain(|it| self.places[it.group.place().0 as usize].led_for >= LED_FOR_MIN);
 
         let (noise, machine) = (self.noise(), &mut self.machines[node]);
         let available_cores = f64::from(CORES);
@@ -196,6 +196,15 @@ fn a_machine_with_slow_cores_or_a_slow_link_gets_what_it_can_carry() {
         assert!(outcome.efficiency > 0.9 && outcome.moves < PLACES / 2, "{outcome:?}");
         assert_eq!(outcome.moves_of_hub, 0);
     }
+}
+
+#[test]
+fn the_hub_leaves_a_machine_with_slow_cores_once() {
+    let mut cluster = Cluster::new();
+    cluster.machines[0].cpu_limit = FULL / 3.0;
+    assert_eq!(cluster.run(15).moves_of_hub, 1);
+    let outcome = cluster.run(300);
+    assert!(outcome.efficiency > 0.9 && outcome.moves_of_hub == 0, "{outcome:?}");
 }
 
 #[test]

@@ -9,7 +9,8 @@
 //! - A place returns to its preferred leader if that would still be clearly less busy than this node, or far less
 //!   busy than when it last had to shed. A cluster that keeps up with its work is therefore led as its map says.
 //! - A node keeps its *main* place, and sheds the others around it. That place has the most agents to offer again and the
-//!   most rows to cache again, and would strain its next leader just as much. It leaves only a node that is very slow with little else to do.
+//!   most rows to cache again, and would strain its next leader just as much. It leaves only for far more CPU, or if its
+//!   node is very slow with little else to do.
 //!
 //! A node acts only on what has been true for two seconds, and then waits as long to see the effect. [`Pauses`] slows down any
 //! leadership that still moves back and forth.
@@ -50,6 +51,8 @@ const WELCOME: f64 = 0.67;
 const NEGLIGIBLE_DIVISOR: u64 = 1000;
 /// A node's busiest place is its main one if it has more than this fraction of its load.
 const MAIN_DIVISOR: u64 = 5;
+/// A main place goes to a neighbour that has this many times the capacity of the node's cores.
+const STRONGER: f64 = 1.6;
 /// A main place stays with a new leader for a second for each so much of its load, up to a limit.
 const LOAD_PER_SECOND_OF_STAY: Load = 5_000;
 const STAY_MAX: Duration = Duration::from_secs(60);
@@ -61,7 +64,8 @@ const SHED_AGENTS_MAX: u64 = 20_000;
 pub struct Lead {
     pub group: GroupId,
     pub load: Load,
-    pub led_for: Duration,
+    /// For how long this node has led it, unless it is the preferred leader.
+    pub away_for: Option<Duration>,
     pub agents: u64,
     /// The other replicas that could take over now.
     pub transferees: Vec<NodeId>,
@@ -72,7 +76,8 @@ pub struct Lead {
 
 impl Lead {
     fn has_stayed(&self) -> bool {
-        self.led_for >= Duration::from_secs(self.load / LOAD_PER_SECOND_OF_STAY).min(STAY_MAX)
+        let stay = Duration::from_secs(self.load / LOAD_PER_SECOND_OF_STAY).min(STAY_MAX);
+        self.away_for.is_none_or(|it| it >= stay)
     }
 }
 
@@ -301,11 +306,12 @@ impl Balancer {
         let (away, at_home): (Vec<_>, Vec<_>) =
             leads.iter().partition(|it| it.transferees.contains(&it.preferred_leader));
         for lead in away.into_iter().chain(at_home) {
-            if main != Some(lead.group)
-                && self.may_shed(lead)
-                && self.busyness_without(lead.load / 2) >= mean
-                && let Some(node) = self.transferee(lead, self.busyness() / MARGIN)
-            {
+            let transferee = match main == Some(lead.group) {
+                true => self.stronger_transferee(lead).filter(|_| lead.has_stayed()),
+                false if self.busyness_without(lead.load / 2) < mean => None,
+                false => self.transferee(lead, self.busyness() / MARGIN),
+            };
+            if let Some(node) = transferee.filter(|_| self.may_shed(lead)) {
                 self.shed(lead, node, before);
             }
         }
@@ -325,6 +331,13 @@ impl Balancer {
         let fit = lead.transferees.iter().filter_map(with_place).filter(|it| it.1 <= busyness_max);
         let rank = |(node, busyness)| if node == lead.preferred_leader { 0.0 } else { busyness };
         Some(fit.min_by(|a, b| f64::total_cmp(&rank(*a), &rank(*b)))?.0)
+    }
+
+    /// It need not have room now, because it will shed its other places.
+    fn stronger_transferee(&self, lead: &Lead) -> Option<NodeId> {
+        let capacity = |node: &NodeId| Some((self.neighbours.get(node)?.capacity, *node));
+        let (capacity, node) = lead.transferees.iter().filter_map(capacity).max()?;
+        (f64::from(capacity) > STRONGER * self.capacity.of_cores()).then_some(node)
     }
 
     fn shed(&mut self, lead: &Lead, node: NodeId, busyness: f64) {

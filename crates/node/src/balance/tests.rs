@@ -27,7 +27,7 @@ fn lead(number: u32, load: Load) -> Lead {
     Lead {
         group: PlaceId(number).into(),
         load,
-        led_for: STAY_MAX,
+        away_for: None,
         agents: 0,
         transferees: vec![A, B],
         preferred_leader: ME,

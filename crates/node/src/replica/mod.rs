@@ -609,8 +609,8 @@ impl Replica {
             .filter(|node| view.outgrown_node(group.place()) != Some(*node))
             .collect();
         let agents = self.place.state().current()?.agents();
-        let led_for = self.tenure.as_ref()?.led_for;
-        Some(Lead { group, load, led_for, agents, transferees, preferred_leader, is_tied })
+        let away_for = (preferred_leader != view.me).then_some(self.tenure.as_ref()?.led_for);
+        Some(Lead { group, load, away_for, agents, transferees, preferred_leader, is_tied })
     }
 
     /// How long the commit that is being timed has taken so far.
