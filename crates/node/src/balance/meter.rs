@@ -8,10 +8,10 @@ use waypoint_place::Counters;
 pub type Load = u64;
 
 /// What things cost, in microseconds. The place itself says what its steps cost, from their fuel and their writes.
-const RECORD_COST: u64 = 6;
-const LEADING_RECORD_COST: u64 = 12;
+const RECORD_COST: u64 = 10;
 const VERDICT_COST: u64 = 10;
-const BYTES_PER_MICROSECOND: u64 = 1024;
+/// To receive or send a record, and to log it.
+const BYTES_PER_MICROSECOND: u64 = 200;
 /// A meter shows nothing after this many rounds without work.
 const IDLE_ROUNDS_MAX: u8 = 8;
 
@@ -23,7 +23,7 @@ pub fn replica_cost(record_bytes: usize) -> u64 {
 /// What a record costs the leader in addition, apart from its steps.
 pub fn leader_cost(record_bytes: usize, counters: Counters) -> u64 {
     let verdicts = counters.hops + counters.refusals + counters.letters;
-    LEADING_RECORD_COST + verdicts * VERDICT_COST + record_bytes as u64 / BYTES_PER_MICROSECOND
+    verdicts * VERDICT_COST + replica_cost(record_bytes)
 }
 
 /// A moving average of a load, over about four balancing rounds.
