@@ -44,8 +44,11 @@ impl Place {
         &self.committed
     }
 
-    /// A copy of the committed state, for a checkpoint.
-    pub fn copy_state(&self) -> VersionedState {
+    /// A copy of the committed state, for a checkpoint. Any earlier flush must have ended or failed.
+    pub fn begin_flush(&mut self) -> VersionedState {
+        if let Some(leader) = &mut self.leader {
+            leader.begin_flush(self.committed.upgrade());
+        }
         self.committed.clone()
     }
 
@@ -54,7 +57,7 @@ impl Place {
         let committed = self.committed.current_mut().expect("the copy came from it");
         committed.handle_flushed(copy, base);
         if let Some(leader) = &mut self.leader {
-            leader.rebase(committed, copy, base);
+            leader.rebase(copy, base);
         }
     }
 
@@ -66,7 +69,6 @@ impl Place {
     /// adjacent.
     pub fn repack(&mut self) {
         let Some(committed) = self.committed.current_mut() else { return };
-        committed.tables.repack();
         *committed = committed.clone();
         if let Some(leader) = &mut self.leader {
             leader.repack(committed);
@@ -83,7 +85,8 @@ impl Place {
     pub fn working_bytes(&self) -> u64 {
         let of = |state: &State| state.memory_bytes().saturating_sub(state.unflushed_bytes());
         let committed = self.committed.current().map_or_else(|| self.committed.memory_bytes(), of);
-        committed.max(self.leader.as_ref().map_or(0, |it| of(it.speculative())))
+        let of_leader = |it: &Leader| of(it.speculative()) + it.small_tables_bytes();
+        committed.max(self.leader.as_deref().map_or(0, of_leader))
     }
 
     /// The size of the letters and launches in the outbox, as far as they may all be on their way at once.

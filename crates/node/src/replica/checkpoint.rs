@@ -213,7 +213,7 @@ impl Checkpoints {
             || view.node(view.me).account.is_behind
             || (self.is_urgent && place.state().usage().agent_bytes == 0);
         let flush_at = view.now + view.settings.checkpoint_delay * u32::from(!is_hurried);
-        self.stage = Stage::Copied { position, state: Box::new(place.state().clone()), flush_at };
+        self.stage = Stage::Copied { position, state: Box::new(place.begin_flush()), flush_at };
         self.flushing_log_bytes = std::mem::take(&mut self.log_bytes);
         self.flushing_changed_bytes = self.changed_bytes;
         self.peak_bytes = place.state().size_bytes() as usize;

@@ -232,7 +232,7 @@ impl Leader {
             Body::Offer { cargo: Cargo::Letter(letter), .. } => {
                 // Update the clock first, so that a timeout in the letter counts from now.
                 self.draft.change(Change::Clock(self.clock.now()));
-                self.draft.change(Change::Read { at: message.to, from: message.from, letter });
+                self.read_letter(message.to, message.from, letter);
             }
             _ => {}
         }

@@ -17,7 +17,7 @@ impl Leader {
     }
 
     fn catalogue(&self) -> Catalogue {
-        let tables = self.draft.tables().totals().into_iter();
+        let tables = self.draft.state().tables.totals().into_iter();
         Catalogue {
             tables: tables.map(|(name, totals)| (name, totals.rows, totals.bytes)).collect(),
             edition: (self.scheduler.tenure, self.tables_dropped),

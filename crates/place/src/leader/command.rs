@@ -89,7 +89,9 @@ impl Leader {
             Command::Table { name, operations, once: None }
                 if self.can_read(at, &name, &operations) =>
             {
-                if let Some(result) = read_committed(committed, &name, &operations) {
+                if let Some(result) =
+                    read_committed(committed, self.draft.committed_tables(), &name, &operations)
+                {
                     let reply = result.unwrap_or_else(Reply::Rejected).within(bytes_max);
                     return self.outputs.push_back(Output::ReplyIfLeading { ticket, reply });
                 }

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use waypoint_machine::ProgramHash;
 
+use super::draft_tables::DraftTables;
 use super::fair::Tenant;
 use super::recent_writes::RecentWrites;
 use super::rest::Rests;
@@ -26,6 +27,7 @@ use crate::record::{BackupChange, Change, ResidentDelta};
 use crate::state::{Event, State};
 use crate::store::base::Base;
 use crate::store::tables::{Tables, Write};
+use crate::store::writes::Writes;
 
 /// While this many records are uncommitted, changes collect in the open record. This is group commit:
 /// the busier the place is, the larger its records are.
@@ -100,7 +102,9 @@ impl Record {
 }
 
 pub struct Draft {
+    /// It has only the totals of its tables.
     state: State,
+    tables: DraftTables,
     events: Vec<Event>,
     open: Record,
     /// When the open record must be proposed, if it has anything in it.
@@ -123,8 +127,9 @@ pub struct Draft {
 }
 
 impl Draft {
-    pub fn new(state: State, is_wide_area: bool) -> Draft {
+    pub fn new(mut state: State, is_wide_area: bool) -> Draft {
         Draft {
+            tables: DraftTables::new(&mut state),
             state,
             events: Vec::new(),
             open: Record::default(),
@@ -145,7 +150,7 @@ impl Draft {
     pub fn repack(&mut self, committed: &State) {
         self.state = self.state.clone();
         if self.open.changes.is_empty() && self.proposed.is_empty() {
-            self.state.tables.share_pages_of(&committed.tables);
+            self.tables.repack(committed);
         }
         self.events.shrink_to_fit();
         self.proposed.shrink_to_fit();
@@ -160,7 +165,11 @@ impl Draft {
     }
 
     pub fn tables(&self) -> &Tables {
-        &self.state.tables
+        &self.tables.speculative
+    }
+
+    pub fn committed_tables(&self) -> &Tables {
+        &self.tables.committed
     }
 
     pub fn counters(&mut self) -> &mut Counters {
@@ -232,30 +241,31 @@ impl Draft {
             && self.uncommitted_bytes() < PROPOSED_BYTES_MAX
     }
 
-    /// The committed state is on the new base already. To move a busy place's tables there takes many milliseconds,
-    /// so that is not done twice if it can be helped.
-    pub fn rebase(&mut self, committed: &State, copy: &State, base: &Arc<dyn Base>) {
-        let Some(tables) = self.replay_writes(committed.tables.clone()) else {
-            return self.state.handle_flushed(copy, base);
-        };
-        let earlier = std::mem::take(&mut self.state.tables);
-        debug_assert!(tables == earlier, "a change has altered the tables and not their version");
-        self.state.handle_flushed(copy, base);
-        self.state.tables = tables;
+    /// Sets apart the rows that the flush will store, so that they can be dropped at once when it ends.
+    pub fn begin_flush(&mut self, committed: &State) {
+        if self.has_been_restored_since(committed) {
+            return;
+        }
+        let version = self.tables().version();
+        self.tables.freeze(committed);
+        for (record, _) in &self.proposed {
+            record.changes.iter().for_each(|change| self.tables.apply(change));
+            self.tables.propose();
+        }
+        self.open.changes.iter().for_each(|change| self.tables.apply(change));
+        assert_eq!(self.tables().version(), version, "the tables have had an unrecorded change");
     }
 
-    /// Makes the speculative tables from the committed ones, unless anything but plain writes lies between them.
-    fn replay_writes(&self, mut tables: Tables) -> Option<Tables> {
-        let records = self.proposed.iter().map(|(record, _)| record).chain([&self.open]);
-        for change in records.flat_map(|record| &record.changes) {
-            match change {
-                Change::Writes(writes) => tables.write_all(writes),
-                // A restore replaces the tables, along with their version.
-                Change::Backup(_) => return None,
-                _ => {}
-            }
+    pub fn rebase(&mut self, copy: &State, base: &Arc<dyn Base>) {
+        self.state.handle_flushed(copy, base);
+        if !self.has_been_restored_since(copy) {
+            self.tables.rebase(base);
         }
-        tables.has_had_as_many_changes(self.tables()).then_some(tables)
+    }
+
+    /// A restore replaces the tables, along with their version. Until then they are empty.
+    fn has_been_restored_since(&self, earlier: &State) -> bool {
+        self.state.backup.is_loaded != earlier.backup.is_loaded
     }
 
     pub fn drain_events(&mut self) -> impl Iterator<Item = Event> {
@@ -273,10 +283,12 @@ impl Draft {
     }
 
     pub fn write(&mut self, mut writes: Vec<Write>) {
-        writes.iter_mut().for_each(|write| self.state.tables.measure(write));
-        if !writes.is_empty() {
-            self.change(Change::Writes(writes.into()));
-        }
+        writes.iter_mut().for_each(|write| self.tables().measure(write));
+        let packed = writes.chunk_by(|a, b| a.table == b.table).map(Writes::pack).map(Arc::new);
+        let packed: SmallVec<[_; 2]> = packed.collect();
+        // They may be large, and each change is copied twice.
+        drop(writes);
+        packed.into_iter().for_each(|writes| self.change(Change::Writes(writes)));
     }
 
     /// Switches the place to the cluster's version, unless it has that already.
@@ -294,7 +306,7 @@ impl Draft {
     }
 
     fn apply(&mut self, mut change: Change) {
-        self.open.items += if let Change::Writes(writes) = &change { writes.len() } else { 1 };
+        self.open.items += if let Change::Writes(writes) = &change { writes.count() } else { 1 };
         for program in change.programs() {
             if let Err(at) = self.open.programs.binary_search(&program) {
                 self.open.programs.insert(at, program);
@@ -316,8 +328,15 @@ impl Draft {
         }
         self.open.bytes += change.size_bytes();
         let version = self.tables().version();
+        self.tables.apply(&change);
         match &change {
             &Change::Backup(BackupChange::Reach(number, stage)) => self.state.reach(number, stage),
+            Change::Backup(BackupChange::Load(_)) => {
+                self.state.apply(change.clone(), &mut self.events);
+                if self.state.tables.has_rows() {
+                    self.tables.speculative = self.state.take_rows();
+                }
+            }
             change => self.state.apply(change.clone(), &mut self.events),
         }
         self.recent_writes.note(&change, version, self.tables().version());
@@ -365,6 +384,7 @@ impl Draft {
         let programs = std::mem::take(&mut open.programs);
         let passing_bytes = open.passing_bytes().min(record.len());
         self.proposed.push_back((open, record.len()));
+        self.tables.propose();
         Some(Proposal { record, programs, passing_bytes })
     }
 
@@ -385,6 +405,7 @@ impl Draft {
             let rest = self.step_bytes.remove(&tenant).unwrap_or(0) - bytes;
             self.step_bytes.extend((rest > 0).then_some((tenant, rest)));
         }
+        self.tables.commit();
         oldest.changes.into_iter().for_each(|change| committed.apply(change, events));
         if self.proposed.is_empty() && self.open.changes.is_empty() {
             let outline = |it: &State| {

@@ -17,6 +17,7 @@ mod command;
 mod credits;
 mod data_loss;
 mod draft;
+mod draft_tables;
 mod duties;
 mod fair;
 mod hold;
@@ -234,8 +235,16 @@ impl Leader {
         }
     }
 
-    pub fn rebase(&mut self, committed: &State, copy: &State, base: &Arc<dyn Base>) {
-        self.draft.rebase(committed, copy, base);
+    pub fn begin_flush(&mut self, committed: &State) {
+        self.draft.begin_flush(committed);
+    }
+
+    pub fn rebase(&mut self, copy: &State, base: &Arc<dyn Base>) {
+        self.draft.rebase(copy, base);
+    }
+
+    pub fn small_tables_bytes(&self) -> u64 {
+        self.draft.tables().small_bytes()
     }
 
     pub fn steady_clock(&self) -> SteadyClock {

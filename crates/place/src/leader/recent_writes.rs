@@ -6,12 +6,11 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Included, Unbounded};
 
-use crate::handoff::letter::Letter;
 use crate::ids::Name;
 use crate::record::Change;
 use crate::step::{Reads, SeriesId};
 use crate::store::footprint::{ABSENT_TABLES, Span};
-use crate::store::tables::{Tables, written_key};
+use crate::store::tables::Tables;
 
 /// Beyond this all keys are forgotten, and a step conflicts with any write to a table that it has read.
 const BYTES_MAX: usize = 32 << 20;
@@ -32,38 +31,24 @@ pub struct RecentWrites {
     pub writer: Option<SeriesId>,
 }
 
-/// The tables and keys that a change may write.
-fn rows_of(change: &Change) -> impl Iterator<Item = (Name, Name)> {
-    let (writes, called) = match change {
-        Change::Writes(writes) => (&writes[..], None),
-        Change::Read { letter, .. } | Change::Mail { letter, .. }
-            if let Letter::TableCall { table, operation, .. } = &**letter =>
-        {
-            (&[][..], written_key(operation).map(|key| (table.into(), key.into())))
-        }
-        _ => (&[][..], None),
-    };
-    writes.iter().map(|it| (it.table.clone(), it.key.clone())).chain(called)
-}
-
 impl RecentWrites {
     /// Call this when a copy of the tables is kept beyond the next change.
     pub fn watch(&mut self, tables: &Tables) {
         self.since.get_or_insert(tables.version());
     }
 
-    /// Notes that a change has taken the tables from one version to another. Unless that is by one step for each of its
-    /// rows, it counts as a write to every row of the tables that it has touched.
+    /// Notes that a change has taken the tables from one version to another. Unless it is made of writes, it counts as a
+    /// write to every row of the tables that it has touched.
     pub fn note(&mut self, change: &Change, before: u64, after: u64) {
         if self.since.is_none() || after == before {
             return;
         }
-        let is_explained = rows_of(change).count() as u64 == after.wrapping_sub(before);
-        if !is_explained {
+        let Change::Writes(writes) = change else {
             self.last_creation = after;
             return self.trim(after);
-        }
-        for ((table, key), version) in rows_of(change).zip(before + 1..) {
+        };
+        for (write, version) in writes.iter().zip(before + 1..) {
+            let (table, key) = (writes.table.clone(), Name::from(write.key));
             if self.bytes >= BYTES_MAX {
                 self.trim(version);
             }

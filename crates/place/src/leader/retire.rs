@@ -35,7 +35,7 @@ impl Leader {
             // An agent at another place may be waiting for a call that this one makes.
             agents: state.residents.agents().max(state.outside.calls.len() as u64),
             servers: state.residents.servers(),
-            rows: self.saving.unsaved_rows(self.draft.tables()),
+            rows: if self.saving.has_saved(self.draft.tables()) { 0 } else { state.tables.rows() },
             has_overdue_letters: self.has_overdue_letters(context),
             handover_bytes,
             room_bytes: room_bytes.max(SMALL_HANDOVER_BYTES_MAX),

@@ -327,7 +327,7 @@ impl Leader {
         match holder {
             Holder::Owner(owner) => self.draft.state().usage_of(owner).into(),
             Holder::Table(table) => Holding {
-                total_bytes: self.draft.tables().size_bytes_of(table),
+                total_bytes: self.draft.state().tables.size_bytes_of(table),
                 working_bytes: None,
             },
         }

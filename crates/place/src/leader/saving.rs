@@ -40,8 +40,8 @@ impl TableSaving {
         }
     }
 
-    pub(super) fn unsaved_rows(&self, tables: &Tables) -> u64 {
-        if self.saved == Some(self.revision(tables)) { 0 } else { tables.rows() }
+    pub(super) fn has_saved(&self, tables: &Tables) -> bool {
+        self.saved == Some(self.revision(tables))
     }
 
     pub(super) fn pauses_writes(&self, now: Moment) -> bool {

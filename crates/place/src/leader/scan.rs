@@ -26,7 +26,9 @@ use crate::home::Verdict;
 use crate::host::long::{RemoteScan, Work};
 use crate::ids::{Moment, Name, PlaceId};
 use crate::record::Change;
-use crate::store::tables::{QUICK_SCAN_BYTES_MAX, Tables, Transaction, answer_bytes, is_write};
+use crate::store::tables::{
+    QUICK_SCAN_BYTES_MAX, Tables, Transaction, answer_bytes, is_write, no_such_table,
+};
 
 /// Further long scans are rejected, and their senders try again.
 const LONG_SCANS_AT_ONCE_MAX: usize = 4;
@@ -47,8 +49,8 @@ pub struct Snapshots {
     /// A random number, which keeps a cursor from an earlier leader from matching.
     tenure: u64,
     taken: u64,
-    /// Each with the time of its last use.
-    all: BTreeMap<(u64, u64), (Tables, Moment)>,
+    /// Each with its size, and the time of its last use.
+    all: BTreeMap<(u64, u64), (Tables, u64, Moment)>,
 }
 
 impl Snapshots {
@@ -58,24 +60,23 @@ impl Snapshots {
     }
 
     pub fn expire(&mut self, now: Moment) {
-        self.all.retain(|_, (_, used_at)| now.since(*used_at) < SNAPSHOT_IDLE_MAX);
+        self.all.retain(|_, (_, _, used_at)| now.since(*used_at) < SNAPSHOT_IDLE_MAX);
     }
 
-    fn take(&mut self, tables: Tables, now: Moment) -> Result<RowCursor, Rejection> {
-        while !self.has_room_for(&tables) {
-            let idlest = self.all.iter().map(|(id, (_, used_at))| (*used_at, *id)).min();
+    fn take(&mut self, tables: Tables, bytes: u64, now: Moment) -> Result<RowCursor, Rejection> {
+        while !self.has_room_for(bytes) {
+            let idlest = self.all.iter().map(|(id, (_, _, used_at))| (*used_at, *id)).min();
             let idlest = idlest.filter(|(used_at, _)| now.since(*used_at) >= SNAPSHOT_GRACE);
             self.all.remove(&idlest.ok_or(Rejection::Busy)?.1);
         }
         self.taken += 1;
         let snapshot = (self.tenure, self.taken);
-        self.all.insert(snapshot, (tables, now));
+        self.all.insert(snapshot, (tables, bytes, now));
         Ok(RowCursor { snapshot, next_key: String::new() })
     }
 
-    fn has_room_for(&self, tables: &Tables) -> bool {
-        let all = self.all.values().map(|(kept, _)| kept).chain([tables]);
-        let fits = all.map(Tables::size_bytes).sum::<u64>() <= SNAPSHOTS_BYTES_MAX;
+    fn has_room_for(&self, bytes: u64) -> bool {
+        let fits = self.all.values().map(|it| it.1).sum::<u64>() + bytes <= SNAPSHOTS_BYTES_MAX;
         self.all.len() < if fits { SNAPSHOTS_MAX } else { LARGE_SNAPSHOTS_MAX }
     }
 }
@@ -83,11 +84,11 @@ impl Snapshots {
 /// A small read, which then need wait for no record. Nobody can know yet of a write that is not committed.
 pub(super) fn read_committed(
     committed: &crate::state::State,
+    tables: &Tables,
     name: &str,
     operations: &[TableOperation],
 ) -> Option<CommandResult> {
-    let tables =
-        Some(&committed.tables).filter(|it| it.exists(name) && !committed.lifecycle.is_frozen())?;
+    let tables = Some(tables).filter(|it| it.exists(name) && !committed.lifecycle.is_frozen())?;
     Transaction::new(tables).perform_all(name, operations, QUICK_SCAN_BYTES_MAX).map(answered)
 }
 
@@ -150,11 +151,12 @@ impl Leader {
         let is_first = from.is_none();
         let RowCursor { snapshot, next_key } = match from {
             Some(cursor) => cursor,
-            None => self
-                .snapshots
-                .take(self.draft.tables().only(name).ok_or_else(no_such_table)?, now)?,
+            None => {
+                let table = self.draft.tables().only(name).ok_or_else(no_such_table)?;
+                self.snapshots.take(table, self.draft.state().tables.size_bytes_of(name), now)?
+            }
         };
-        let (tables, used_at) =
+        let (tables, _, used_at) =
             self.snapshots.all.get_mut(&snapshot).ok_or(Rejection::SnapshotGone)?;
         *used_at = now;
         let page = tables.page(name, &next_key, bytes_max.min(PAGE_BYTES));
@@ -167,9 +169,7 @@ impl Leader {
         Ok(Reply::Rows { json, next: next_key.map(|next_key| RowCursor { snapshot, next_key }) })
     }
 
-    /// Returns whether the offer contains a long scan, and so must not be decided yet. Every replica
-    /// performs a short scan itself. A long scan runs once, on a worker thread, and only its answer is
-    /// replicated.
+    /// Returns whether the offer contains a long scan, and so must not be decided yet. That runs on a worker thread.
     pub(super) fn put_off_long_scan(&mut self, offer: &Message) -> bool {
         let Body::Offer { cargo: Cargo::Letter(letter), .. } = &offer.body else { return false };
         let Letter::TableCall { reply_to, table, operation, launch } = &**letter else {
@@ -214,6 +214,27 @@ impl Leader {
         self.answer_call(&call.offer, call.reply_to, &call.owner, Wakeup::Answer(answer));
     }
 
+    /// Records a letter that has been accepted. Followers read no rows, so of a table call they get only the writes and
+    /// the answer.
+    pub(super) fn read_letter(&mut self, at: PlaceId, from: PlaceId, letter: Box<Letter>) {
+        let Letter::TableCall { reply_to, launch, table, operation } = &*letter else {
+            return self.draft.change(Change::Read { at, from, letter });
+        };
+        let mut transaction = Transaction::new(self.draft.tables());
+        let answer = match at == self.draft.state().id {
+            true => transaction.perform(table, operation),
+            false => no_such_table(table),
+        };
+        let writes = transaction.into_writes();
+        self.draft.write(writes);
+        self.send_answer(*reply_to, launch.owner(), Wakeup::Answer(answer));
+    }
+
+    fn send_answer(&mut self, to: Address, owner: &str, wakeup: Wakeup) {
+        let letter = Letter::Wakeup { resident: to.resident, owner: owner.into(), wakeup };
+        self.draft.change(Change::Mail { to: to.place, letter: Box::new(letter) });
+    }
+
     /// Accepts an offer of a table call, and answers it without making the call.
     pub(super) fn answer_call(
         &mut self,
@@ -226,9 +247,7 @@ impl Leader {
             && self.is_undecided(offer)
         {
             self.record_verdict(offer, floor, CargoKind::Letter, Verdict::Accepted);
-            let letter =
-                Letter::Wakeup { resident: reply_to.resident, owner: owner.into(), wakeup };
-            self.draft.change(Change::Mail { to: reply_to.place, letter: Box::new(letter) });
+            self.send_answer(reply_to, owner, wakeup);
         }
     }
 

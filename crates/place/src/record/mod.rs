@@ -31,7 +31,7 @@ use crate::ids::{
     AgentId, Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Stamp, Timestamp,
 };
 use crate::launchers::Launcher;
-use crate::store::tables::Write;
+use crate::store::writes::Writes;
 
 /// One change to a place's state. Most changes are small, and each is moved in memory many times, so
 /// large contents are boxed.
@@ -50,7 +50,7 @@ pub enum Change {
     Rouse,
 
     // The outcome of a step.
-    Writes(Arc<[Write]>),
+    Writes(Arc<Writes>),
     /// Stores a resident. If the resident waits for a hop, this change is its departure, and the agent
     /// is in doubt from here on.
     Put {
@@ -241,12 +241,7 @@ impl Change {
     pub fn size_bytes(&self) -> usize {
         const CHANGE_BYTES: usize = 32;
         let contents = match self {
-            Change::Writes(writes) => {
-                let of = |it: &Write| {
-                    CHANGE_BYTES + it.key.len() + it.value.as_deref().map_or(0, str::len)
-                };
-                return writes.iter().map(of).sum();
-            }
+            Change::Writes(writes) => return CHANGE_BYTES * writes.count() + writes.size_bytes(),
             Change::Put { resident, .. } => resident.size_bytes(),
             Change::PutDelta { resident_delta, .. } => resident_delta.size_bytes(),
             Change::KeepState { state, .. } => state.bytes.size_bytes(),

@@ -1,6 +1,6 @@
 //! Keeping a state in its host's store, at the cost of what has changed.
 //!
-//! The host takes a copy of the committed state, and stores what [`State::flush`] gives in one atomic
+//! The host takes a copy of the committed state from `Place::begin_flush`, and stores what [`State::flush`] gives in one atomic
 //! write, on any thread. It then passes the copy and the new base to `Place::handle_flushed`. Only one
 //! flush may be under way, and one that fails is simply dropped.
 
@@ -12,9 +12,10 @@ use std::sync::Arc;
 use super::State;
 use crate::common::encoding::{self, FORMAT_VERSION, Malformed};
 use crate::home::Home;
-use crate::store::base::{Base, MemoryBase, Setter};
+use crate::store::base::{Base, MemoryBase, SMALL_TABLES_BYTES_MAX, Setter};
 use crate::store::collection::{Collection, Weight, listed};
 use crate::store::keys::{self, Prefix};
+use crate::store::stored_tables::StoredTables;
 use crate::store::tables::Tables;
 
 /// What one replica knows of its own store.
@@ -62,6 +63,16 @@ impl State {
         self.storage.base.clone()
     }
 
+    /// A leader keeps tables of this size in all in memory.
+    pub(crate) fn small_tables_bytes(&self) -> u64 {
+        self.storage.base.as_ref().map_or(SMALL_TABLES_BYTES_MAX, |it| it.small_tables_bytes())
+    }
+
+    /// Makes this a speculative state. See [`StoredTables::take_rows`].
+    pub(crate) fn take_rows(&mut self) -> Tables {
+        self.tables.take_rows(self.small_tables_bytes())
+    }
+
     /// The prefixes of the keys that have been dropped since the last flush. A flush deletes those first.
     pub fn cleared_prefixes(&self) -> Vec<Vec<u8>> {
         let of_collections =
@@ -95,10 +106,10 @@ impl State {
         state.storage.base = Some(base.clone());
         // The keys in the base are the backup's, and the state itself is still empty.
         if state.backup.loading_bytes() > 0 {
-            state.tables = Tables::flushed(totals, &(Arc::new(MemoryBase::default()) as _));
+            state.tables = StoredTables::flushed(totals, &(Arc::new(MemoryBase::default()) as _));
             return Ok(state);
         }
-        state.tables = Tables::flushed(totals, base);
+        state.tables = StoredTables::flushed(totals, base);
         let mut error = None;
         state
             .for_each_collection(|prefix, it| error = error.take().or(it.open(prefix, base).err()));

@@ -63,7 +63,7 @@ use crate::launchers::Launchers;
 use crate::record::{Anchor, Change, Lifecycle};
 use crate::store::alarms::Alarms;
 use crate::store::mirror::Mirror;
-use crate::store::tables::Tables;
+use crate::store::stored_tables::StoredTables;
 
 /// The limit on the large answers that wait at one place for the steps of one owner's agents.
 const UNUSED_ANSWERS_BYTES_MAX: u64 = 16 << 20;
@@ -83,7 +83,7 @@ pub struct State {
     /// How far the time of day is ahead of that clock.
     pub(crate) wall_offset_micros: i64,
     pub(crate) anchor: Option<Anchor>,
-    pub(crate) tables: Tables,
+    pub(crate) tables: StoredTables,
     #[serde(skip)]
     pub(crate) tally: sizes::Tally,
     pub(crate) residents: Residents,
@@ -181,7 +181,7 @@ impl State {
             clock: Timestamp::default(),
             wall_offset_micros: 0,
             anchor: None,
-            tables: Tables::default(),
+            tables: StoredTables::default(),
             tally: Default::default(),
             residents: Residents::default(),
             alarms: Alarms::default(),
@@ -312,7 +312,7 @@ impl State {
             Change::Rouse => self.rouse(events),
             Change::WallOffset { micros } => self.wall_offset_micros = micros,
             Change::Anchor(anchor) => self.anchor = anchor,
-            Change::Writes(writes) => self.tables.write_all(&writes),
+            Change::Writes(writes) => self.tables.write(writes),
             Change::Put { id, resident } => self.put(id, resident, events),
             Change::PutDelta { id, resident_delta } => {
                 let earlier = self.residents.get(id).expect("only a resident is revised");
@@ -466,17 +466,8 @@ impl State {
             }
             Letter::Outside(letter) => self.take_call(at, letter, events),
             Letter::Wakeup { .. } => {}
-            Letter::TableCall { reply_to, launch, table, operation } => {
-                let tables = &mut self.tables;
-                let mut transaction = crate::store::tables::Transaction::new(tables);
-                let answer = match at == self.id {
-                    true => transaction.perform(&table, &operation),
-                    false => crate::store::tables::no_such_table(&table),
-                };
-                let writes = transaction.into_writes();
-                tables.write_all(&writes);
-                self.answer(reply_to, &launch, Wakeup::Answer(answer), events);
-            }
+            // The leader makes the call, and records only its writes and its answer.
+            Letter::TableCall { .. } => {}
             Letter::HandoverState(handover_state) => {
                 self.receive_handover(from, *handover_state, events)
             }

@@ -75,7 +75,7 @@ impl State {
 
     /// About how much memory a flush would free. Replicas differ in this.
     pub fn unflushed_bytes(&self) -> u64 {
-        self.tables.unflushed_bytes() + self.weight().unflushed_bytes
+        self.tables.memory_bytes() + self.weight().unflushed_bytes
     }
 
     /// The size of the large values that are in constant use. Like the header, each flush may write them again.

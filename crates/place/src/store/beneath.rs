@@ -1,8 +1,9 @@
-//! The rows that a table has in the base, less those that were deleted since the last flush.
+//! The rows that a table has beneath its overlay, less those that have been deleted since the overlay began.
 //!
 //! A table that serves as a queue is scanned from its start again and again, while deleted rows pile up
 //! there. So a scan jumps over them.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::ops::Bound::{Included, Unbounded};
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -12,11 +13,13 @@ use imbl::OrdMap;
 
 use super::base::Base;
 use super::keys;
-use super::rows::Rows;
+use super::table::Table;
 use crate::ids::Name;
 
 /// Passing over so many rows costs about as much as a new search of the base.
 const PASSED_ROWS_MAX: usize = if cfg!(test) { 2 } else { 32 };
+/// After each so many searches for one call's deleted rows, one more row between searches is hidden without any.
+const SEARCHES_PER_SKIP: usize = if cfg!(test) { 2 } else { 16 };
 const NOT_TEXT: &str = "a row is not text";
 
 /// The key before which a range ends, or `None` if it runs to the end of the table.
@@ -25,40 +28,91 @@ type End = Option<Name>;
 #[derive(Clone)]
 pub struct Beneath {
     stored: Arc<Stored>,
-    /// The keys of the base's rows that have been deleted. Some may have been written again since.
-    pub deleted: Rows,
-    /// The same as ranges, each from a deleted row up to the next row that is not.
+    /// Each range runs from a deleted row, as far as the next row that is not at most. None overlap or touch. Rows that
+    /// have been written again are in the overlay.
     hidden: OrdMap<Name, End>,
 }
 
-struct Stored {
+enum Stored {
+    Flushed(Flushed),
+    /// The table as it was when the flush that is under way began.
+    Frozen(Arc<Table>),
+}
+
+struct Flushed {
     base: Arc<dyn Base>,
     prefix: Vec<u8>,
 }
 
 impl Beneath {
     pub fn new(table: &str, base: &Arc<dyn Base>) -> Beneath {
-        let stored = Stored { base: base.clone(), prefix: keys::rows_of(table) };
-        Beneath { stored: Arc::new(stored), deleted: Rows::default(), hidden: OrdMap::new() }
+        let flushed = Flushed { base: base.clone(), prefix: keys::rows_of(table) };
+        Beneath { stored: Stored::Flushed(flushed).into(), hidden: OrdMap::new() }
     }
 
-    pub fn get(&self, key: &str) -> Option<String> {
-        if self.deleted.get(key).is_some() {
-            return None;
+    pub fn frozen(table: Arc<Table>) -> Beneath {
+        Beneath { stored: Stored::Frozen(table).into(), hidden: OrdMap::new() }
+    }
+
+    pub fn rebased(&self, table: &str, base: &Arc<dyn Base>) -> Beneath {
+        Beneath { hidden: self.hidden.clone(), ..Beneath::new(table, base) }
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        matches!(*self.stored, Stored::Frozen(_))
+    }
+
+    pub fn hides_nothing(&self) -> bool {
+        self.hidden.is_empty()
+    }
+
+    fn is_hidden(&self, key: &str) -> bool {
+        self.hidden.get_prev(key).is_some_and(|(_, end)| is_before(key, end))
+    }
+
+    pub fn get(&self, key: &str) -> Option<Cow<'_, str>> {
+        match &*self.stored {
+            _ if self.is_hidden(key) => None,
+            Stored::Frozen(table) => table.get(key),
+            Stored::Flushed(flushed) => {
+                let value = String::from_utf8(flushed.base.get(&flushed.key(key))?);
+                Some(value.unwrap_or_else(|_| flushed.base.damaged(NOT_TEXT)).into())
+            }
         }
-        let value = self.stored.base.get(&self.stored.key(key))?;
-        Some(String::from_utf8(value).unwrap_or_else(|_| self.stored.base.damaged(NOT_TEXT)))
     }
 
-    /// The row must be there.
-    pub fn delete(&mut self, key: Name) {
-        let find_next =
-            |next: &str, _: &str| if next > &*key { Break(next.into()) } else { Continue(()) };
-        let next: End = self.stored.scan(&key, find_next).break_value();
-        let end = next.as_ref().and_then(|next| self.hidden.remove(next)).unwrap_or(next);
-        let earlier = self.hidden.get_prev(&key).filter(|(_, end)| end.as_ref() == Some(&key));
-        self.hidden.insert(earlier.map_or(&key, |(start, _)| start).clone(), end);
-        self.deleted.set(key, Some(Name::default()));
+    /// Neighbours share one search, and become one range. A new leader may have very many rows to hide, so if they are
+    /// scattered, it searches for fewer and fewer of them.
+    pub fn hide_all(&mut self, mut keys: Vec<&str>) {
+        keys.retain(|key| !self.is_hidden(key));
+        keys.sort_unstable();
+        let (mut keys, mut searches) = (keys.into_iter().peekable(), 0);
+        while let Some(&first) = keys.peek() {
+            let end = self.stored.scan(first, |key, _| {
+                match std::iter::from_fn(|| keys.next_if(|it| *it <= key)).last() == Some(key) {
+                    true => Continue(()),
+                    false => Break(Name::from(key)),
+                }
+            });
+            let Break(end) = end else { return self.hide(first, None) };
+            self.hide(first, Some(end));
+            searches += 1;
+            for key in keys.by_ref().take(searches / SEARCHES_PER_SKIP) {
+                self.hide(key, Some(Name::from_iter([key, "\0"])));
+            }
+        }
+    }
+
+    /// Adds a range, which takes in those that it overlaps or touches.
+    fn hide(&mut self, first: &str, mut end: End) {
+        let reaches = |end: &End, key: &str| end.as_deref().is_none_or(|end| key <= end);
+        let earlier = self.hidden.get_prev(first).filter(|(_, end)| reaches(end, first));
+        let first = earlier.map_or_else(|| Name::from(first), |(start, _)| start.clone());
+        while let Some((start, _)) = self.hidden.get_next(&first).filter(|it| reaches(&end, it.0)) {
+            let its_end = self.hidden.remove(&start.clone()).flatten();
+            end = end.zip(its_end).map(|(one, other)| one.max(other));
+        }
+        self.hidden.insert(first, end);
     }
 
     /// Visits the rows in order, from this key on.
@@ -98,6 +152,32 @@ impl Beneath {
 }
 
 impl Stored {
+    fn scan<Stop>(
+        &self,
+        from: &str,
+        mut visit: impl FnMut(&str, &str) -> ControlFlow<Stop>,
+    ) -> ControlFlow<Stop> {
+        let mut flow = Continue(());
+        let mut visit = |key: &str, value: &str| {
+            flow = visit(key, value);
+            if flow.is_break() { Break(()) } else { Continue(()) }
+        };
+        match self {
+            Stored::Frozen(table) => scan_frozen(table, from, &mut visit),
+            Stored::Flushed(it) => it.base.scan(&it.prefix, &it.key(from), &mut |key, value| {
+                visit(it.text(&key[it.prefix.len()..]), it.text(value))
+            }),
+        }
+        flow
+    }
+}
+
+/// It is not generic, because the compiler cannot know that a frozen table has none beneath it.
+fn scan_frozen(table: &Table, from: &str, visit: &mut dyn FnMut(&str, &str) -> ControlFlow<()>) {
+    let _ = table.scan(from, visit);
+}
+
+impl Flushed {
     fn key(&self, key: &str) -> Vec<u8> {
         [&self.prefix, key.as_bytes()].concat()
     }
@@ -105,20 +185,6 @@ impl Stored {
     #[inline]
     fn text<'a>(&self, bytes: &'a [u8]) -> &'a str {
         simdutf8::basic::from_utf8(bytes).unwrap_or_else(|_| self.base.damaged(NOT_TEXT))
-    }
-
-    fn scan<Stop>(
-        &self,
-        from: &str,
-        mut visit: impl FnMut(&str, &str) -> ControlFlow<Stop>,
-    ) -> ControlFlow<Stop> {
-        let mut flow = Continue(());
-        self.base.scan(&self.prefix, &self.key(from), &mut |key, value| {
-            let key = self.text(&key[self.prefix.len()..]);
-            flow = visit(key, self.text(value));
-            if flow.is_break() { Break(()) } else { Continue(()) }
-        });
-        flow
     }
 }
 

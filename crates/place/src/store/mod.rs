@@ -4,7 +4,7 @@
 //!
 //! | part | holds | in memory |
 //! |---|---|---|
-//! | a [`table::Table`] | rows | the changes since the last flush |
+//! | the [`stored_tables::StoredTables`] | rows | the writes since the last flush |
 //! | a [`map::Map`] | parked agents, alarms, launch records, claims and outcomes | the same, and what was read since |
 //! | a [`mirror::Mirror`] | the work under way: active agents, the outbox and the queue | everything |
 //! | the *header* | the rest, such as clocks, channels and counters | everything |
@@ -12,6 +12,7 @@
 //! Replicas flush at different times, so no behaviour may depend on where a value is.
 
 pub mod alarms;
+mod backlog;
 pub mod base;
 mod beneath;
 pub mod clauses;
@@ -27,5 +28,7 @@ pub mod mirror;
 pub mod pages;
 mod row_page;
 pub mod rows;
+pub mod stored_tables;
 pub mod table;
 pub mod tables;
+pub mod writes;

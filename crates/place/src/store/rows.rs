@@ -7,14 +7,11 @@
 //!
 //! The boundaries between pages depend on the order of the writes, and have no meaning.
 
-use std::cmp::Ordering;
 use std::iter::Peekable;
 use std::ops::Bound;
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use serde::ser::SerializeSeq;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use super::row_page::{PAGE_ROWS_MAX, PAGED_ROW_BYTES_MAX, Page};
@@ -26,7 +23,6 @@ const CHILDREN_MAX: usize = if cfg!(test) { 4 } else { 16 };
 #[derive(Clone, Debug, Default)]
 pub struct Rows {
     root: Option<Arc<Node>>,
-    paged_count: usize,
     large: OrdMap<Name, Name>,
     bytes: u64,
 }
@@ -59,8 +55,8 @@ struct Iter<'a, Large: Iterator> {
 type Row<'a> = (&'a str, &'a str);
 
 impl Rows {
-    pub fn len(&self) -> usize {
-        self.paged_count + self.large.len()
+    pub fn is_empty(&self) -> bool {
+        self.bytes == 0
     }
 
     /// About how much memory the rows take.
@@ -79,91 +75,52 @@ impl Rows {
 
     /// In order, from this key on.
     pub fn starting_at<'a>(&'a self, key: &str) -> impl Iterator<Item = Row<'a>> {
-        self.iter(key)
-    }
-
-    fn iter<'a>(&'a self, key: &str) -> Iter<'a, impl Iterator<Item = Row<'a>> + use<'a>> {
         let large = self.large.range::<_, str>((Bound::Included(key), Bound::Unbounded));
         let large = large.map(|(key, value)| (key.as_str(), value.as_str())).peekable();
         Iter { paged: Cursor::new(self.root.as_deref(), key), large }
     }
 
-    /// In order, each key whose row differs from that in `earlier`, with its value now.
-    pub fn changes_since<'a>(
-        &'a self,
-        earlier: &'a Rows,
-    ) -> impl Iterator<Item = (&'a str, Option<&'a str>)> {
-        let (mut now, mut then) = (self.iter(""), earlier.iter(""));
-        std::iter::from_fn(move || {
-            loop {
-                now.paged.pass_rows_shared_with(&mut then.paged);
-                let order = match (now.peek(), then.peek()) {
-                    (Some(new), Some(old)) => new.0.cmp(old.0),
-                    (new, _) => new.map_or(Ordering::Greater, |_| Ordering::Less),
-                };
-                let old = if order.is_ge() { Some(then.next()?) } else { None };
-                let new = if order.is_le() { now.next() } else { None };
-                if new.map(|it| it.1) != old.map(|it| it.1) {
-                    return Some((new.or(old)?.0, new.map(|it| it.1)));
-                }
-            }
-        })
-    }
-
-    /// With `None` it deletes the row. Returns the [`row_bytes`] of the row that was there, or zero.
-    pub fn set(&mut self, key: Name, value: Option<Name>) -> u64 {
-        let large_bytes = self.large.get(&key).map_or(0, |old| row_bytes(&key, old));
-        if large_bytes > 0 {
-            self.large.remove(&key);
-        }
-        self.bytes += value.as_ref().map_or(0, |value| row_bytes(&key, value));
-        let paged_bytes = match value {
-            Some(value) if is_paged(&key, &value) => self.put(&key, &value),
-            large => {
-                let paged_bytes = self.remove_paged(&key);
-                self.large.extend(large.map(|value| (key, value)));
-                paged_bytes
-            }
-        };
-        self.bytes -= large_bytes + paged_bytes;
-        large_bytes + paged_bytes
-    }
-
-    /// Like `set`, for text that is not shared.
     pub fn insert(&mut self, key: &str, value: &str) {
-        if !is_paged(key, value) || self.large.contains_key(key) {
-            self.set(key.into(), Some(value.into()));
-            return;
-        }
         self.bytes += row_bytes(key, value);
-        self.bytes -= self.put(key, value);
+        if is_paged(key, value) {
+            self.bytes -= self.remove_large(key) + self.put(key, value);
+        } else {
+            self.remove(key);
+            self.large.insert(key.into(), value.into());
+        }
     }
 
-    /// Sets the first rows, for as long as they fit in the page of the first one, and returns how many that is. `count`
-    /// is given each one's position, and the [`row_bytes`] of the row that was there.
+    pub fn remove(&mut self, key: &str) {
+        self.bytes -= self.remove_large(key) + self.remove_paged(key);
+    }
+
+    /// Takes and sets the first rows, for as long as they fit in the page of the first one. Returns how many that is.
     pub fn set_neighbours<'a>(
         &mut self,
-        rows: impl Iterator<Item = Row<'a>>,
-        mut count: impl FnMut(usize, u64),
+        rows: &mut Peekable<impl Iterator<Item = (&'a str, Option<&'a str>)>>,
     ) -> usize {
-        let is_small = |(key, value): &Row| is_paged(key, value) && !self.large.contains_key(*key);
-        let mut rows = rows.take_while(is_small).peekable();
-        let Some((root, &(first, _))) = self.root.as_mut().zip(rows.peek()) else { return 0 };
+        let small = |&(key, value): &(&'a str, Option<&'a str>)| {
+            Some((key, value.filter(|it| is_paged(key, it) && !self.large.contains_key(key))?))
+        };
+        let Some((root, (first, _))) = self.root.as_mut().zip(rows.peek().and_then(small)) else {
+            return 0;
+        };
         let ((page, end), mut done) = (Arc::make_mut(root).page_mut(first, None), 0);
         let may_hold = |(key, _): &Row| first <= *key && end.is_none_or(|end| *key < end);
-        for (key, value) in rows.take_while(may_hold) {
+        while let Some((key, value)) = rows.peek().and_then(small).filter(may_hold) {
             let Ok(old_bytes) = put_unless_full(page, key, value) else { break };
-            self.paged_count += usize::from(old_bytes == 0);
             self.bytes = self.bytes + row_bytes(key, value) - old_bytes;
-            count(done, old_bytes);
+            rows.next();
             done += 1;
         }
         done
     }
 
-    /// A copy that shares no page with this map, and has little unused capacity.
-    pub fn repacked(&self) -> Rows {
-        Rows { root: self.root.as_deref().map(Node::repacked), large: self.large.clone(), ..*self }
+    /// This and the next two give the [`row_bytes`] of the row that was there, or zero.
+    fn remove_large(&mut self, key: &str) -> u64 {
+        let Some(old_bytes) = self.large.get(key).map(|old| row_bytes(key, old)) else { return 0 };
+        self.large.remove(key);
+        old_bytes
     }
 
     fn put(&mut self, key: &str, value: &str) -> u64 {
@@ -172,13 +129,11 @@ impl Rows {
         if let Some(upper) = upper {
             *root = Node::Branch(vec![(Name::default(), root.clone()), upper]).into();
         }
-        self.paged_count += usize::from(old_bytes == 0);
         old_bytes
     }
 
     fn remove_paged(&mut self, key: &str) -> u64 {
         let Some(old_bytes) = self.get_paged(key).map(|old| row_bytes(key, old)) else { return 0 };
-        self.paged_count -= 1;
         self.root.take_if(|root| Arc::make_mut(root).remove(key));
         old_bytes
     }
@@ -242,14 +197,6 @@ impl Node {
             }
         }
     }
-
-    fn repacked(&self) -> Arc<Node> {
-        let repack = |(lowest, child): &Child| (lowest.clone(), child.repacked());
-        Arc::new(match self {
-            Node::Page(page) => Node::Page(page.clone()),
-            Node::Branch(children) => Node::Branch(children.iter().map(repack).collect()),
-        })
-    }
 }
 
 /// Gives the size of the row that was there, or else the position at which the page has no room for a new one.
@@ -310,27 +257,6 @@ impl<'a> Cursor<'a> {
             break;
         }
     }
-
-    fn pass_rows_shared_with(&mut self, other: &mut Cursor<'a>) {
-        while let Some((page, its_page)) = self.page.zip(other.page) {
-            if self.at == other.at && std::ptr::eq(page, its_page) {
-                self.next_page();
-                other.next_page();
-            } else if page.row(self.at) == its_page.row(other.at) {
-                self.advance_by(1);
-                other.advance_by(1);
-            } else {
-                return;
-            }
-        }
-    }
-}
-
-impl<'a, Large: Iterator<Item = Row<'a>>> Iter<'a, Large> {
-    fn peek(&mut self) -> Option<Row<'a>> {
-        let paged = self.paged.page.map(|page| page.row(self.paged.at));
-        self.large.peek().copied().into_iter().chain(paged).min_by_key(|row| row.0)
-    }
 }
 
 impl<'a, Large: Iterator<Item = Row<'a>>> Iterator for Iter<'a, Large> {
@@ -358,32 +284,6 @@ fn find(children: &[Child], key: &str) -> usize {
     children[1..].partition_point(|(lowest, _)| lowest.as_bytes() <= key.as_bytes())
 }
 
-impl PartialEq for Rows {
-    fn eq(&self, other: &Rows) -> bool {
-        self.starting_at("").eq(other.starting_at(""))
-    }
-}
-
-impl Serialize for Rows {
-    fn serialize<S: Serializer>(&self, bytes: S) -> Result<S::Ok, S::Error> {
-        let mut list = bytes.serialize_seq(Some(self.len()))?;
-        self.starting_at("").try_for_each(|row| list.serialize_element(&row))?;
-        list.end()
-    }
-}
-
-impl<'de> Deserialize<'de> for Rows {
-    fn deserialize<D: Deserializer<'de>>(bytes: D) -> Result<Rows, D::Error> {
-        let list = Vec::<(&str, &str)>::deserialize(bytes)?;
-        if !list.is_sorted_by(|a, b| a.0 < b.0) {
-            return Err(serde::de::Error::custom("a table's rows are out of order"));
-        }
-        let mut rows = Rows::default();
-        list.into_iter().for_each(|(key, value)| rows.insert(key, value));
-        Ok(rows)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
@@ -391,7 +291,6 @@ mod tests {
     use super::*;
 
     fn assert_same(rows: &Rows, tree: &BTreeMap<Name, Name>, key: &Name) {
-        assert_eq!(rows.len(), tree.len());
         assert_eq!(rows.get(key), tree.get(key).map(Name::as_str));
         let later = tree.range(key.clone()..).map(|(key, value)| (key.as_str(), value.as_str()));
         assert!(rows.starting_at(key).take(70).eq(later.take(70)));
@@ -409,34 +308,16 @@ mod tests {
                 assert_same(&rows, &tree, &key);
                 let value = Name::from("ü".repeat(random.usize(..150)));
                 let value = (random.u8(..100) >= deletes_percent).then_some(value);
-                rows.set(key.clone(), value.clone());
                 match value {
-                    Some(value) => tree.insert(key.clone(), value),
-                    None => tree.remove(&key),
+                    Some(value) => (rows.insert(&key, &value), tree.insert(key.clone(), value)),
+                    None => (rows.remove(&key), tree.remove(&key)),
                 };
                 assert_same(&rows, &tree, &key);
                 assert_same(&copy, &copied_tree, &key);
             }
-            let earlier = rows;
-            rows = postcard::from_bytes(&postcard::to_stdvec(&earlier).unwrap()).unwrap();
-            assert_eq!((&rows, rows.size_bytes()), (&earlier, earlier.size_bytes()));
-        }
-    }
-
-    #[test]
-    fn repacked_rows_are_the_same_and_hold_none_of_the_old_pages() {
-        let mut rows = Rows::default();
-        for number in 0..1000 {
-            rows.set((number * 7 % 1000).to_string().into(), Some("v".repeat(number % 300).into()));
-        }
-        let repacked = rows.repacked();
-        assert_eq!((&repacked, repacked.len()), (&rows, 1000));
-        let mut nodes = Vec::from_iter(&rows.root);
-        while let Some(node) = nodes.pop() {
-            assert_eq!(Arc::strong_count(node), 1);
-            if let Node::Branch(children) = &**node {
-                nodes.extend(children.iter().map(|(_, child)| child));
-            }
+            assert!(rows.starting_at("").eq(tree.iter().map(|(key, value)| (&**key, &**value))));
+            let sizes = tree.iter().map(|(key, value)| row_bytes(key, value));
+            assert_eq!(rows.size_bytes(), sizes.sum::<u64>());
         }
     }
 }

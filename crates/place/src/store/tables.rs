@@ -1,21 +1,20 @@
-//! A place's tables. They are persistent maps, so a copy is cheap. A step works on its own view of the
+//! A place's tables, as its leader reads them. They are persistent maps, so a copy is cheap. A step works on its own view of the
 //! tables, so the step can be discarded without undoing anything.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{Break, Continue};
-use std::ops::{Add, Sub};
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, Clause, Problem, Rows, TableOperation, add_json};
 
 use crate::common::sizes;
 use crate::ids::Name;
-use crate::store::base::{Base, SMALL_TABLES_BYTES_MAX, Setter};
-use crate::store::table::{Table, Totals, size};
-use crate::store::{clauses, keys};
+use crate::store::base::{Base, SMALL_TABLES_BYTES_MAX};
+use crate::store::clauses;
+use crate::store::table::{Table, size};
+use crate::store::writes::Writes;
 
 /// The most that one scan may return.
 const SCAN_BYTES_MAX: usize = 512 << 20;
@@ -34,20 +33,16 @@ pub const TABLE_NAME_BYTES_MAX: usize = 256;
 /// A client's transaction may not go on once its answers have passed this.
 const ANSWERS_BYTES_MAX: usize = 64 << 20;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(from = "Vec<(Name, Table)>", into = "Vec<(Name, Table)>")]
+#[derive(Clone, Debug, Default)]
 pub struct Tables {
     /// Values are JSON text.
     tables: OrdMap<Name, Listed>,
-    sums: Sums,
+    /// The size of those that are all in memory, when they were last opened or frozen.
+    small_bytes: u64,
     /// Counts the changes to this copy and to the copies that it came from. Replicas need not agree on
     /// it.
     version: u64,
-    /// Counts the drops in the same way.
-    drops: u64,
     last_drop_version: u64,
-    /// The dropped tables whose rows the base may still have, each with the number of its last drop.
-    dropped: OrdMap<Name, u64>,
 }
 
 #[derive(Clone, Debug)]
@@ -57,49 +52,8 @@ struct Listed {
     changed_at: u64,
 }
 
-/// Over some tables.
-#[derive(Clone, Copy, Debug, Default)]
-struct Sums {
-    rows: u64,
-    size_bytes: u64,
-    memory_bytes: u64,
-    /// The part of that which is of tables that are all in memory.
-    whole_bytes: u64,
-}
-
-impl Sums {
-    fn combine(&mut self, table: &Table, operator: impl Fn(u64, u64) -> u64) {
-        let (Totals { rows, bytes }, memory_bytes) = (table.totals(), table.memory_bytes());
-        self.rows = operator(self.rows, rows);
-        self.size_bytes = operator(self.size_bytes, bytes);
-        self.memory_bytes = operator(self.memory_bytes, memory_bytes);
-        self.whole_bytes =
-            operator(self.whole_bytes, memory_bytes * u64::from(table.is_all_in_memory()));
-    }
-}
-
-impl PartialEq for Tables {
-    fn eq(&self, other: &Tables) -> bool {
-        self.iter().eq(other.iter())
-    }
-}
-
-impl From<Vec<(Name, Table)>> for Tables {
-    fn from(list: Vec<(Name, Table)>) -> Tables {
-        let mut tables = Tables::default();
-        list.into_iter().for_each(|(name, table)| tables.put(name, table.into()));
-        tables
-    }
-}
-
-impl From<Tables> for Vec<(Name, Table)> {
-    fn from(tables: Tables) -> Self {
-        tables.iter().map(|(name, table)| (name.clone(), table.clone())).collect()
-    }
-}
-
 /// Sets a row, or with `None` deletes it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Write {
     pub table: Name,
     pub key: Name,
@@ -110,42 +64,35 @@ pub struct Write {
 }
 
 impl Tables {
+    pub(super) fn of(tables: impl Iterator<Item = (Name, Table)>) -> Tables {
+        let list = |(name, table)| (name, Listed { table: Arc::new(table), changed_at: 0 });
+        let mut all = Tables { tables: tables.map(list).collect(), ..Tables::default() };
+        all.count_small_bytes();
+        all
+    }
+
     pub fn create(&mut self, name: Name) {
         if !self.exists(&name) {
             self.version += 1;
-            self.put(name, Arc::default());
+            self.tables.insert(name, Listed { table: Arc::default(), changed_at: self.version });
         }
     }
 
     /// Drops a table with all its rows.
-    pub fn remove(&mut self, name: Name) {
-        let Some(Listed { table, .. }) = self.tables.remove(&name) else { return };
-        self.sums.combine(&table, u64::sub);
-        self.version += 1;
-        self.drops += 1;
-        self.last_drop_version = self.version;
-        self.dropped.insert(name, self.drops);
-    }
-
-    /// Adds a table, or replaces it by one with the same rows.
-    fn put(&mut self, name: Name, table: Arc<Table>) {
-        let old = self.tables.get(&name).inspect(|old| self.sums.combine(&old.table, u64::sub));
-        let changed_at = old.map_or(self.version, |old| old.changed_at);
-        self.sums.combine(&table, u64::add);
-        self.tables.insert(name, Listed { table, changed_at });
+    pub fn remove(&mut self, name: &str) {
+        if self.tables.remove(name).is_some() {
+            self.version += 1;
+            self.last_drop_version = self.version;
+        }
     }
 
     fn get(&self, name: &str) -> Option<&Table> {
         self.tables.get(name).map(|listed| &*listed.table)
     }
 
-    fn iter(&self) -> impl Iterator<Item = (&Name, &Table)> {
-        self.tables.iter().map(|(name, listed)| (name, &*listed.table))
-    }
-
     /// A copy that has only this table.
     pub fn only(&self, name: &Name) -> Option<Tables> {
-        Some(vec![(name.clone(), self.get(name)?.clone())].into())
+        Some(Tables::of([(name.clone(), self.get(name)?.clone())].into_iter()))
     }
 
     pub fn names(&self) -> impl Iterator<Item = &Name> {
@@ -160,39 +107,13 @@ impl Tables {
         self.version
     }
 
-    pub fn has_had_as_many_changes(&self, other: &Tables) -> bool {
-        (self.version, self.drops) == (other.version, other.drops)
-    }
-
     pub fn has_changed_since(&self, table: &str, version: u64) -> bool {
         self.tables.get(table).map_or(self.last_drop_version, |it| it.changed_at) > version
     }
 
-    pub fn rows(&self) -> u64 {
-        self.sums.rows
-    }
-
-    pub fn size_bytes(&self) -> u64 {
-        self.sums.size_bytes
-    }
-
-    pub fn memory_bytes(&self) -> u64 {
-        self.sums.memory_bytes
-    }
-
-    /// The memory that a flush would free.
-    pub fn unflushed_bytes(&self) -> u64 {
-        if self.sums.whole_bytes <= SMALL_TABLES_BYTES_MAX {
-            return self.sums.memory_bytes - self.sums.whole_bytes;
-        }
-        let whole = self.iter().map(|(_, table)| table).filter(|table| table.is_all_in_memory());
-        let keep =
-            |room: u64, table: &Table| room.checked_sub(table.memory_bytes()).unwrap_or(room);
-        self.memory_bytes() - (SMALL_TABLES_BYTES_MAX - whole.fold(SMALL_TABLES_BYTES_MAX, keep))
-    }
-
-    pub fn size_bytes_of(&self, table: &str) -> u64 {
-        self.get(table).map_or(0, |rows| rows.totals().bytes)
+    /// About how much memory they take that no flush would free.
+    pub fn small_bytes(&self) -> u64 {
+        self.small_bytes
     }
 
     /// How much larger the table would be if this row were set.
@@ -243,17 +164,6 @@ impl Tables {
         Some(size(key, self.get(table)?.get(key).as_deref()))
     }
 
-    pub fn try_for_each_row<E>(
-        &self,
-        mut visit: impl FnMut(&str, &str, &str) -> Result<(), E>,
-    ) -> Result<(), E> {
-        self.iter().try_for_each(|(table, rows)| {
-            let flow =
-                rows.scan("", |key, value| visit(table, key, value).map_or_else(Break, Continue));
-            flow.break_value().map_or(Ok(()), Err)
-        })
-    }
-
     /// The rows from `first_key` on that fit in `bytes_max`, but at least one, as a scan gives them. The
     /// key of the next row comes with them.
     pub fn page(
@@ -275,68 +185,63 @@ impl Tables {
         Some((json + "]", next_key.break_value()))
     }
 
-    /// Tables all of whose rows are in the base.
-    pub fn flushed(totals: Vec<(Name, Totals)>, base: &Arc<dyn Base>) -> Tables {
-        let room = &mut base.small_tables_bytes();
-        let table =
-            |(name, totals): (Name, _)| (name.clone(), Table::flushed(&name, totals, base, room));
-        Vec::from_iter(totals.into_iter().map(table)).into()
+    /// Call this when a flush of exactly these rows begins. Tables of `small_bytes` in all stay in memory.
+    pub fn freeze(&mut self, mut small_bytes: u64) {
+        self.replace_each(|_, table| table.frozen(&mut small_bytes));
+        self.count_small_bytes();
     }
 
-    pub fn totals(&self) -> Vec<(Name, Totals)> {
-        self.iter().map(|(name, table)| (name.clone(), table.totals())).collect()
+    /// Moves onto the base that the latest flush has made.
+    pub fn rebase(&mut self, base: &Arc<dyn Base>) {
+        self.replace_each(|name, table| table.rebased(name, base));
     }
 
-    pub fn cleared_prefixes(&self) -> impl Iterator<Item = Vec<u8>> {
-        self.dropped.keys().map(|name| keys::rows_of(name))
+    /// Takes the memory of tables that have the same rows, and keeps its own versions.
+    pub fn replace_by_equal(&mut self, other: Tables) {
+        self.replace_each(|name, table| {
+            debug_assert!(
+                other.get(name) == Some(table),
+                "a leader reads other rows than it stores"
+            );
+            other.get(name).cloned()
+        });
+        self.small_bytes = other.small_bytes;
     }
 
-    pub fn flush(&self, set: &mut Setter<'_>) {
-        self.iter().for_each(|(name, table)| table.flush(name, set));
-    }
-
-    pub fn rebase(&mut self, copy: &Tables, base: &Arc<dyn Base>) {
-        let dropped = std::mem::take(&mut self.dropped).into_iter();
-        self.dropped = dropped.filter(|(_, number)| *number > copy.drops).collect();
-        let room = &mut base.small_tables_bytes();
-        for (name, copied) in copy.iter() {
-            // A table that has been dropped since still takes its room, so that a leader's two states decide alike.
-            let own = self.get(name).filter(|_| !self.dropped.contains_key(name));
-            let mut table = own.unwrap_or(copied).clone();
-            table.rebase(name, copied, base, room);
-            if own.is_some() {
-                self.put(name.clone(), table.into());
+    /// Each replacement must have the same rows.
+    fn replace_each(&mut self, mut replacement: impl FnMut(&str, &Arc<Table>) -> Option<Table>) {
+        for (name, Listed { table, changed_at }) in &self.tables.clone() {
+            if let Some(table) = replacement(name, table).map(Arc::new) {
+                self.tables.insert(name.clone(), Listed { table, changed_at: *changed_at });
             }
         }
     }
 
-    pub fn repack(&mut self) {
-        self.clone()
-            .iter()
-            .for_each(|(name, table)| self.put(name.clone(), table.repacked().into()));
-    }
-
-    /// Replaces this copy's pages with those of `other`, to save memory. Both must have had the same changes.
-    pub fn share_pages_of(&mut self, other: &Tables) {
-        debug_assert!(self == other, "tables that differ would share their pages");
-        other.tables.iter().for_each(|(name, it)| self.put(name.clone(), it.table.clone()));
+    fn count_small_bytes(&mut self) {
+        let whole_bytes = self.tables.values().filter_map(|it| it.table.whole_bytes()).sum();
+        self.small_bytes = SMALL_TABLES_BYTES_MAX.min(whole_bytes);
     }
 
     pub fn write_all(&mut self, writes: &[Write]) {
         for writes in writes.chunk_by(|a, b| a.table == b.table) {
-            let Some(Listed { table, changed_at }) = self.tables.get_mut(&writes[0].table) else {
-                continue;
-            };
-            self.sums.combine(table, u64::sub);
-            Arc::make_mut(table).set_all(writes);
-            self.sums.combine(table, u64::add);
-            self.version += writes.len() as u64;
-            *changed_at = self.version;
+            if let Some(table) = self.change(&writes[0].table, writes.len()) {
+                table.set_all(writes.iter().map(|it| (&*it.key, it.value.as_deref())));
+            }
         }
     }
 
-    pub fn write(&mut self, write: Write) {
-        self.write_all(&[write]);
+    pub fn write_packed(&mut self, writes: &Writes) {
+        if let Some(table) = self.change(&writes.table, writes.count()) {
+            table.set_all(writes.iter().map(|it| (it.key, it.value)));
+        }
+    }
+
+    /// Each write makes a version.
+    fn change(&mut self, name: &str, writes: usize) -> Option<&mut Table> {
+        let Listed { table, changed_at } = self.tables.get_mut(name)?;
+        self.version += writes as u64;
+        *changed_at = self.version;
+        Some(Arc::make_mut(table))
     }
 }
 
@@ -490,7 +395,7 @@ impl<'a> Transaction<'a> {
         let old_bytes = got.or_else(|| Some(size(key, Some(scanned()?))));
         let (value_bytes, value) = (value.map_or(0, str::len), value.map(Name::from));
         if let Some(rows) = self.buffer.scanned.get_mut(name) {
-            rows.set(key.into(), value.clone(), None);
+            rows.set_all([(key, value.as_deref())].into_iter());
         }
         self.buffer.written_bytes += value_bytes;
         // Only the first write of a row replaces the one that is stored.
@@ -512,9 +417,7 @@ impl<'a> Transaction<'a> {
         }
         self.buffer.scanned.entry(name.clone()).or_insert_with(|| {
             let mut rows = stored.clone();
-            changed.for_each(|((_, key), (value, old_bytes))| {
-                rows.set(key.clone(), value.clone(), *old_bytes)
-            });
+            rows.set_all(changed.map(|((_, key), (value, _))| (&**key, value.as_deref())));
             rows
         })
     }
@@ -613,19 +516,6 @@ pub fn operation_bytes(operation: &TableOperation) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::store::base::MemoryBase;
-
-    /// Creates a table, drops it, or writes a row, as the seed decides.
-    fn change(tables: &mut Tables, seed: u64) {
-        let mut random = fastrand::Rng::with_seed(seed);
-        let (table, key) = (random.u8(..2).to_string().into(), random.u8(..30).to_string().into());
-        let value = (random.u8(..5) > 0).then(|| seed.to_string().into());
-        match random.u8(..30) {
-            0 => tables.remove(table),
-            1..10 => tables.create(table),
-            _ => tables.write(Write { table, key, value, old_bytes: None }),
-        }
-    }
 
     #[test]
     fn writes_that_are_measured_together_get_the_sizes_of_their_own_rows() {
@@ -646,34 +536,6 @@ mod tests {
             tables.measure_all(&mut writes);
             assert!(writes.iter().all(|it| it.old_bytes == tables.row_bytes("t", &it.key)));
             tables.write_all(&writes);
-        }
-    }
-
-    #[test]
-    fn no_row_outlives_its_table_however_drops_and_flushes_overlap() {
-        let mut random = fastrand::Rng::with_seed(1);
-        let [mut committed, mut ahead, mut unflushed] = [(); 3].map(|()| Tables::default());
-        let (mut memory, mut log) = (MemoryBase::default(), Vec::new());
-        for _ in 0..3000 {
-            let copy = committed.clone();
-            for _ in 0..random.usize(..20) {
-                let seed = random.u64(..);
-                [&mut ahead, &mut unflushed].into_iter().for_each(|it| change(it, seed));
-                log.push(seed);
-            }
-            log.drain(..random.usize(..=log.len())).for_each(|seed| change(&mut committed, seed));
-            if random.u8(..4) > 0 {
-                copy.cleared_prefixes().for_each(|prefix| memory.clear(&prefix));
-                copy.flush(&mut |key, value| memory.set(key, value));
-                let base: Arc<dyn Base> = Arc::new(memory.clone());
-                [&mut committed, &mut ahead].into_iter().for_each(|it| it.rebase(&copy, &base));
-                assert_eq!(Tables::flushed(copy.totals(), &base), copy);
-            }
-            assert_eq!((&ahead, ahead.size_bytes()), (&unflushed, unflushed.size_bytes()));
-            assert_eq!(
-                ahead.memory_bytes(),
-                ahead.iter().map(|it| it.1.memory_bytes()).sum::<u64>()
-            );
         }
     }
 }

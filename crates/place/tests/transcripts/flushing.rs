@@ -52,14 +52,14 @@ impl Flushing {
         if let Some(copy) = self.under_way.take() {
             place.handle_flushed(&copy, &self.write(&copy));
         }
-        self.under_way = place.state().current().cloned();
+        self.under_way = place.begin_flush().current().cloned();
     }
 
     /// Flushes until nothing is left to flush, as a node does for an idle place.
     pub fn flush_all(&mut self, place: &mut Place) {
         self.under_way = None;
         while place.state().unflushed_bytes() > 0 {
-            let copy = place.state().current().unwrap().clone();
+            let copy = place.begin_flush().into_current();
             place.handle_flushed(&copy, &self.write(&copy));
         }
     }

@@ -41,7 +41,7 @@ fn the_state_is_the_same_however_the_records_are_divided() {
                     run.chunks(1).for_each(|record| singly.follow(record).unwrap());
                     in_runs.follow(run).unwrap();
                     assert!(in_runs.state() == singly.state());
-                    assert_eq!(in_runs.size_bytes(), in_runs.copy_state().size_bytes());
+                    assert_eq!(in_runs.size_bytes(), in_runs.begin_flush().size_bytes());
                 }
                 assert!(in_runs.state().current() == Some(world.state(at)));
             }

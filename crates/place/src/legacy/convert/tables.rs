@@ -5,23 +5,15 @@ use waypoint_machine::TableOperation;
 use super::Convert;
 use crate::legacy::v10;
 use crate::state::session::{Session, Sessions};
-use crate::store::tables::{Tables, Write};
+use crate::store::stored_tables::StoredTables;
 
 impl Convert for v10::tables::Tables {
-    type New = Tables;
+    type New = StoredTables;
 
-    fn convert(self) -> Tables {
-        let mut tables = Tables::default();
+    fn convert(self) -> StoredTables {
+        let mut tables = StoredTables::default();
         for (table, rows) in self.tables {
-            tables.create(table.clone());
-            for (key, value) in rows.starting_at("") {
-                tables.write(Write {
-                    table: table.clone(),
-                    key: key.into(),
-                    value: Some(value.into()),
-                    old_bytes: None,
-                });
-            }
+            tables.create_with(table, rows.starting_at(""));
         }
         tables
     }
