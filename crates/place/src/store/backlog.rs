@@ -111,6 +111,11 @@ mod tests {
             backlog.push(writes.into());
             expected.insert(key, number.to_string());
         }
-        assert!(backlog.sorted().eq(expected.iter().map(|(key, value)| (&**key, Some(&**value)))));
+        assert!(
+            backlog
+                .sorted()
+                .map(|it| (it.key, it.value))
+                .eq(expected.iter().map(|(key, value)| (&**key, Some(&**value))))
+        );
     }
 }

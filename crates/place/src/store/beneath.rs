@@ -88,7 +88,7 @@ impl Beneath {
         keys.sort_unstable();
         let (mut keys, mut searches) = (keys.into_iter().peekable(), 0);
         while let Some(&first) = keys.peek() {
-            let end = self.stored.scan(first, |key, _| {
+            let end = self.stored.scan("", first, |key, _| {
                 match std::iter::from_fn(|| keys.next_if(|it| *it <= key)).last() == Some(key) {
                     true => Continue(()),
                     false => Break(Name::from(key)),
@@ -115,21 +115,22 @@ impl Beneath {
         self.hidden.insert(first, end);
     }
 
-    /// Visits the rows in order, from this key on.
+    /// See [`Table::scan`].
     pub fn scan<Stop>(
         &self,
+        prefix: &str,
         from: &str,
         mut visit: impl FnMut(&str, &str) -> ControlFlow<Stop>,
     ) -> ControlFlow<Stop> {
         if self.hidden.is_empty() {
-            return self.stored.scan(from, visit);
+            return self.stored.scan(prefix, from, visit);
         }
         let first = self.hidden.get_prev(from).map_or(from, |(start, _)| start);
         let mut ranges = self.hidden.range::<_, str>((Included(first), Unbounded)).peekable();
         let mut next = Some(from);
         while let Some(from) = next.take() {
             let mut passed = 0;
-            let flow = self.stored.scan(from, |key, value| {
+            let flow = self.stored.scan(prefix, from, |key, value| {
                 while ranges.next_if(|(_, end)| !is_before(key, end)).is_some() {
                     passed = 0;
                 }
@@ -154,6 +155,7 @@ impl Beneath {
 impl Stored {
     fn scan<Stop>(
         &self,
+        prefix: &str,
         from: &str,
         mut visit: impl FnMut(&str, &str) -> ControlFlow<Stop>,
     ) -> ControlFlow<Stop> {
@@ -163,18 +165,25 @@ impl Stored {
             if flow.is_break() { Break(()) } else { Continue(()) }
         };
         match self {
-            Stored::Frozen(table) => scan_frozen(table, from, &mut visit),
-            Stored::Flushed(it) => it.base.scan(&it.prefix, &it.key(from), &mut |key, value| {
-                visit(it.text(&key[it.prefix.len()..]), it.text(value))
-            }),
+            Stored::Frozen(table) => scan_frozen(table, prefix, from, &mut visit),
+            Stored::Flushed(it) => {
+                it.base.scan(&it.key(prefix), &it.key(from), &mut |key, value| {
+                    visit(it.text(&key[it.prefix.len()..]), it.text(value))
+                })
+            }
         }
         flow
     }
 }
 
 /// It is not generic, because the compiler cannot know that a frozen table has none beneath it.
-fn scan_frozen(table: &Table, from: &str, visit: &mut dyn FnMut(&str, &str) -> ControlFlow<()>) {
-    let _ = table.scan(from, visit);
+fn scan_frozen(
+    table: &Table,
+    prefix: &str,
+    from: &str,
+    visit: &mut dyn FnMut(&str, &str) -> ControlFlow<()>,
+) {
+    let _ = table.scan(prefix, from, visit);
 }
 
 impl Flushed {

@@ -31,7 +31,7 @@ impl Table {
             return self;
         }
         let mut rows = Rows::default();
-        let _ = self.scan("", |key, value| {
+        let _ = self.scan("", "", |key, value| {
             rows.insert(key, value);
             ControlFlow::<()>::Continue(())
         });
@@ -66,16 +66,18 @@ impl Table {
         }
     }
 
-    /// Visits the rows in order, from this key on.
+    /// Visits in order the rows that begin with `prefix`, from this key on. The base reads ahead no further than those.
     pub fn scan<Stop>(
         &self,
+        prefix: &str,
         from: &str,
         mut visit: impl FnMut(&str, &str) -> ControlFlow<Stop>,
     ) -> ControlFlow<Stop> {
+        let from = from.max(prefix);
         let mut overlay = self.rows.starting_at(from);
         let mut newer = overlay.next();
         if let Some(beneath) = &self.beneath {
-            beneath.scan(from, |key, value| {
+            beneath.scan(prefix, from, |key, value| {
                 while let Some((newer_key, newer_value)) = newer
                     && let order @ (Less | Equal) = newer_key.cmp(key)
                 {
@@ -88,7 +90,9 @@ impl Table {
                 visit(key, value)
             })?;
         }
-        newer.into_iter().chain(overlay).try_for_each(|(key, value)| visit(key, value))
+        let mut rest =
+            newer.into_iter().chain(overlay).take_while(|(key, _)| key.starts_with(prefix));
+        rest.try_for_each(|(key, value)| visit(key, value))
     }
 
     /// The same rows beneath an empty overlay, unless there is no need. A table stays all in memory if it fits in
@@ -114,7 +118,7 @@ impl Table {
             true => ControlFlow::Continue(()),
             false => ControlFlow::Break(()),
         };
-        other.scan("", compare).is_continue()
+        other.scan("", "", compare).is_continue()
     }
 }
 

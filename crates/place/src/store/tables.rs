@@ -141,7 +141,8 @@ impl Tables {
             && let Some(table) = self.get(table).filter(|_| writes.len() >= MEASURED_TOGETHER_MIN)
         {
             let (from, mut count, mut passed_bytes) = (key.clone(), 0, 0);
-            let flow = table.scan(&from, |key, value| {
+            let prefix = common_prefix(&from, &writes[writes.len() - 1].key);
+            let flow = table.scan(prefix, &from, |key, value| {
                 while let Some(write) = writes.get_mut(count).filter(|it| *it.key <= *key) {
                     write.old_bytes = Some(size(key, (write.key == key).then_some(value)));
                     count += 1;
@@ -173,7 +174,7 @@ impl Tables {
         bytes_max: usize,
     ) -> Option<(String, Option<String>)> {
         let mut json = String::from("[");
-        let next_key = self.get(name)?.scan(first_key, |key, value| {
+        let next_key = self.get(name)?.scan("", first_key, |key, value| {
             // A byte of the key can take six when it is escaped.
             let most_bytes = json.len() + 6 * key.len() + value.len() + r#",["",]]"#.len();
             if json.len() > 1 && most_bytes > bytes_max {
@@ -432,8 +433,8 @@ fn scan(
 ) -> Option<Arc<Rows>> {
     let expected = limit.min(EXPECTED_ROWS);
     let mut rows = Rows::with_capacity(expected, expected * EXPECTED_ROW_BYTES);
-    let fits = table.scan(after.unwrap_or(prefix).max(prefix), |key, value| {
-        if limit == 0 || !key.starts_with(prefix) {
+    let fits = table.scan(prefix, after.unwrap_or(prefix), |key, value| {
+        if limit == 0 {
             return Break(true);
         }
         if !rows.is_empty() || Some(key) != after {
@@ -445,6 +446,11 @@ fn scan(
         if rows.len() == limit { Break(true) } else { Continue(()) }
     });
     (fits != Break(false)).then(|| rows.into())
+}
+
+fn common_prefix<'a>(one: &'a str, other: &str) -> &'a str {
+    let bytes = one.bytes().zip(other.bytes()).take_while(|(a, b)| a == b).count();
+    &one[..one.floor_char_boundary(bytes)]
 }
 
 /// A client gets a scan's rows as JSON.

@@ -192,7 +192,7 @@ fn try_for_each<E>(
     rows: &Table,
     mut visit: impl FnMut(&str, &str) -> Result<(), E>,
 ) -> Result<(), E> {
-    let flow = rows.scan("", |key, value| visit(key, value).map_or_else(Break, Continue));
+    let flow = rows.scan("", "", |key, value| visit(key, value).map_or_else(Break, Continue));
     flow.break_value().map_or(Ok(()), Err)
 }
 
