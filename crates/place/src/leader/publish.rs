@@ -22,7 +22,7 @@ impl Leader {
     pub fn publish(&self, committed: &State) -> Option<PublishedTables> {
         let is_serving = |state: &State| !state.is_halted && !state.lifecycle.is_frozen();
         (!self.is_loading() && is_serving(committed) && is_serving(self.draft.state()))
-            .then(|| PublishedTables(committed.tables.clone()))
+            .then(|| PublishedTables(self.draft.committed_tables().clone()))
     }
 }
 

@@ -44,7 +44,7 @@ impl Table {
     }
 
     pub fn bytes_at_hand(&self, key: &str) -> Option<usize> {
-        self.rows.get(key).map(str::len).or(self.is_all_in_memory().then_some(0))
+        self.rows.get(key).map(str::len).or(self.beneath.is_none().then_some(0))
     }
 
     pub fn get(&self, key: &str) -> Option<Cow<'_, str>> {
