@@ -335,7 +335,10 @@ impl Balancer {
 
     /// It need not have room now, because it will shed its other places.
     fn stronger_transferee(&self, lead: &Lead) -> Option<NodeId> {
-        let capacity = |node: &NodeId| Some((self.neighbours.get(node)?.capacity, *node));
+        // The capacity of a node that does little is only a guess.
+        let is_proven = |it: &&LoadReport| Load::from(it.load) >= self.meter.load;
+        let capacity =
+            |node: &NodeId| Some((self.neighbours.get(node).filter(is_proven)?.capacity, *node));
         let (capacity, node) = lead.transferees.iter().filter_map(capacity).max()?;
         (f64::from(capacity) > STRONGER * self.capacity.of_cores()).then_some(node)
     }
