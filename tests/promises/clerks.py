@@ -9,7 +9,9 @@ import crew
 from harness import from_lines, to_lines
 
 RETRIED = ("silent", "unavailable", "busy")
-READ = [{"get": {"key": "ticket"}}, {"get": {"key": "last"}}, {"scan": {"prefix": "a/"}}]
+GETS = [{"get": {"key": "ticket"}}, {"get": {"key": "last"}}]
+# A node may answer a few gets in another way than a scan.
+READS = [{"operations": GETS}, {"operations": [*GETS, {"scan": {"prefix": "a/"}}]}]
 
 
 def bulk(version, key, size):
@@ -71,7 +73,7 @@ class Clerks:
         """Every write takes a ticket, and counts itself in a row of its own."""
         rng, sessions, written = self.rng(tag), {}, []
         for serial in itertools.count():
-            if stop.wait(0.03):
+            if stop.wait(self.settings["teller_gap_s"]):
                 return
             place, marker, choice = (
                 rng.choice(self.places.open()),
@@ -83,9 +85,8 @@ class Clerks:
                 {"add": {"key": key, "amount": 1}} for key in ("ticket", f"a/{serial % 5}", marker)
             ]
             if choice < 0.5:
-                self.nodes.ask(
-                    "read", self.any_node(rng), "POST", path, {"operations": READ}, place=place
-                )
+                for body in rng.sample(READS, len(READS)):
+                    self.nodes.ask("read", self.any_node(rng), "POST", path, body, place=place)
             elif choice < 0.65:
                 self.nodes.ask(
                     "write", self.any_node(rng), "POST", path, {"operations": write}, **about
@@ -123,18 +124,12 @@ class Clerks:
     def ambush(self, node):
         """Has reads waiting at a node when its fault ends, and it may still take itself for their places' leader."""
 
-        def read(place):
-            self.nodes.ask(
-                "read",
-                node,
-                "POST",
-                f"places/{place}/tables/manifests",
-                {"operations": READ},
-                place=place,
-            )
+        def read(place, body):
+            path = f"places/{place}/tables/manifests"
+            self.nodes.ask("read", node, "POST", path, body, place=place)
 
-        for place in self.places.open()[:30]:
-            crew.start(read, place)
+        for place, body in itertools.product(self.places.open()[:30], READS):
+            crew.start(read, place, body)
         for batch, _ in self.waves.acknowledged[-6::3]:
             crew.start(
                 lambda batch=batch: self.nodes.ask(

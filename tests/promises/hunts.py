@@ -16,6 +16,8 @@ HUNTS = {
     "leave-a-sorted-file-unsynced": ("syncs", "no crash"),
     "acknowledge-before-the-sync": ("syncs", "durable"),
     "acknowledge-for-a-standby-before-the-sync": ("syncs", "durable"),
+    "read-a-copy-without-a-quorum": ("reads", "current"),
+    "read-the-copy-of-an-earlier-run": ("reads", "current"),
     "store-an-abridged-entry": ("distant", "no crash"),
     "swap-in-without-the-answer": ("swapping", "swapping"),
     "keep-a-registry-in-one-region": ("registries", "registries"),

@@ -138,16 +138,17 @@ class Tickets:
     def reads(self):
         for asked in self.events["read"]:
             if asked["status"] == 200:
-                place, (ticket, last, parts) = (
+                place, (ticket, last, *scans) = (
                     asked["place"],
                     [each.get("value") for each in asked["out"][0]["answers"]],
                 )
-                total = sum(amount for _, amount in parts)
-                self.check(
-                    "atomic",
-                    total == (ticket or 0),
-                    f"a read at {place} saw {ticket} tickets, and parts that add up to {total}",
-                )
+                for parts in scans:
+                    total = sum(amount for _, amount in parts)
+                    self.check(
+                        "atomic",
+                        total == (ticket or 0),
+                        f"a read at {place} saw {ticket} tickets, and parts that add up to {total}",
+                    )
                 self.timed[place, "t"].append(
                     (
                         asked["began"],

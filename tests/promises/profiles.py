@@ -51,6 +51,7 @@ BASE = {
     "crowd_size": 0,
     "only_load": None,  # One of `loads/`, in place of them all and of the errands.
     "tellers": 6,
+    "teller_gap_s": 0.03,
     "grants_share": 0.5,  # Of runs, those in which tokens are granted and revoked all the time.
     "row_bytes": 2000,
     "tide_places": 2,
@@ -117,6 +118,9 @@ PROFILES = {
         "tolerated_share": 0,
     }
     | {"waves_max": 6, "cores": [2, 6], "replace_after_s": 1},
+    # Many clients at few places, so that most reads begin just after a write has been confirmed.
+    "reads": {"nodes": 4, "places": 3, "lasting_places": 1, "cores": [4, 8], "waves_max": 2}
+    | {"tellers": 16, "teller_gap_s": 0.002, "acts": DISKS + NODES, "tolerated_share": 0},
     # Hardly any load, so that no later traffic can make up for a message that was lost.
     "quiet": {
         "nodes": 6,
