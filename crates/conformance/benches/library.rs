@@ -5,30 +5,34 @@
 //! `PYTHON` names the CPython, which should be an optimised 3.11, as a distribution's is.
 //!
 //! In the group `visit`, `scan` gives 200 rows of about 100 bytes. The machine scans a table, and
-//! CPython parses the same rows as one JSON text.
+//! CPython parses the same rows as one JSON text. Rows that are `wide` or `nested` have twenty more values.
 
+use std::collections::HashMap;
 use std::error::Error;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Instant;
 
 use waypoint_compiler::{Sources, build};
-use waypoint_machine::{Answer, Budget, Machine, Output, Program, Request, Rows, Stop};
+use waypoint_machine::{
+    Answer, Budget, Machine, Output, Program, Request, Rows, Stop, TableOperation,
+};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const BUDGET: Budget = Budget { fuel: u64::MAX, memory_bytes: 1 << 30 };
 const ROWS: u32 = 200;
+const KINDS: [&str; 3] = ["narrow", "wide", "nested"];
 const DRIVER: &str = r#"
 import sys as _sys, time as _time
 if "cpython" in _sys.argv:
     import decimal as _decimal, json as _json
-    scan = lambda decimals: _json.loads(_ROWS, parse_float=_decimal.Decimal if decimals else None)
+    scan = lambda decimals, kind="narrow": _json.loads(_ROWS[kind], parse_float=_decimal.Decimal if decimals else None)
 else:
     import waypoint as _waypoint
     _tables = [_waypoint.rebind("stock", decimals) for decimals in (False, True)]
-    scan = lambda decimals: _tables[decimals].scan()
+    scan = lambda decimals, kind="narrow": _tables[decimals].scan(kind)
 
 def _seconds(case, turns):
     start = _time.perf_counter()
@@ -79,16 +83,20 @@ fn main() -> Result<()> {
 
 fn source(setup: &[&str], cases: &[&str]) -> String {
     let mut lines = Vec::from_iter(setup.iter().map(|line| line.replacen("    ", "", 1)));
-    let pairs = Vec::from_iter(rows().iter().map(|(key, json)| format!("[{key:?},{json}]")));
     let runs = waypoint_conformance::setting("WAYPOINT_BENCH_RUNS", 15);
-    lines.push(format!("_CASES, _RUNS, _ROWS = [], {runs}, '[{}]'", pairs.join(",")));
+    lines.push(format!("_CASES, _RUNS, _ROWS = [], {runs}, {{}}"));
+    for kind in KINDS {
+        let pairs =
+            Vec::from_iter(rows(kind).iter().map(|(key, json)| format!("[{key:?},{json}]")));
+        lines.push(format!("_ROWS['{kind}'] = '[{}]'", pairs.join(",")));
+    }
     for case in cases {
         lines.push(format!("@_CASES.append\ndef _(turns):\n for _ in range(turns):\n  {case}"));
     }
     lines.join("\n") + DRIVER
 }
 
-fn rows() -> Rows {
+fn rows(kind: &str) -> Rows {
     let (mut rows, mut random) = (Rows::default(), fastrand::Rng::with_seed(1));
     for row in 0..ROWS {
         let (qty, cents) = (random.u32(..1000), random.u32(..100_000));
@@ -96,6 +104,17 @@ fn rows() -> Rows {
         let date = format!("2026-{:02}-{:02}", random.u8(1..=8), random.u8(1..=28));
         let lot = String::from_iter((0..20).map(|_| random.alphanumeric()));
         let numbers = format!(r#""qty":{qty},"cents":{cents},"price":{price},"cost":"{price}""#);
+        let more = Vec::from_iter((0..5).map(|n| {
+            let (count, word) = (row * 7919 % 10u32.pow(n + 1), &lot[..(row + n) as usize % 12]);
+            format!(
+                r#""count{n}":{count},"rate{n}":{price},"code{n}":"{word}","note{n}":"{lot}{word}""#
+            )
+        }));
+        let numbers = match kind {
+            "wide" => format!("{},{numbers}", more.join(",")),
+            "nested" => format!(r#""lines":[{{{}}}],{numbers}"#, more.join("},{")),
+            _ => numbers,
+        };
         rows.push(
             &format!("a17/{row:05}"),
             &format!(r#"{{{numbers},"date":"{date}","lot":"{lot}"}}"#),
@@ -109,13 +128,16 @@ fn run(sources: &Sources) -> Result<String> {
     let program = Arc::new(Program::link(&build(sources, BUDGET)?.modules)?);
     let mut machine =
         Machine::launch(program, "[]", &[], BUDGET).map_err(|it| format!("{it:?}"))?;
-    let (start, rows) = (Instant::now(), Arc::new(rows()));
+    let (start, rows) = (Instant::now(), HashMap::from(KINDS.map(|it| (it, Arc::new(rows(it))))));
     loop {
         let answer = match machine.run() {
             Stop::Request(Request::Now | Request::SteadyClock) => {
                 Answer::Number(start.elapsed().as_secs_f64())
             }
-            Stop::Request(Request::Table { .. }) => Answer::Rows(rows.clone()),
+            Stop::Request(Request::Table {
+                operation: TableOperation::Scan { prefix, .. },
+                ..
+            }) => Answer::Rows(rows[&*prefix].clone()),
             Stop::Ended(_) => break,
             other => return Err(format!("the program stopped with {other:?}").into()),
         };

@@ -25,6 +25,8 @@ impl Default for Budget {
 
 pub struct Machine {
     pub(crate) heap: Heap,
+    /// What [`Machine::run`] borrows code from, kept between requests because every core writes the program's count.
+    pub(crate) spare_program: Option<Arc<Program>>,
     pub(crate) frames: Vec<Frame>,
     pub(crate) stack: Stack,
     /// How many frames the program may have. It follows from `sys`, so it is not saved.
@@ -72,6 +74,7 @@ impl Machine {
         heap.fuel = Fuel::new(budget.fuel);
         Machine {
             heap,
+            spare_program: None,
             frames: Vec::new(),
             stack: Stack::default(),
             frames_max: FRAMES_MAX,

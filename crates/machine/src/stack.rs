@@ -3,6 +3,8 @@
 //! A frame's slots start at its `base`: its locals, then its operands, then any answers. The slot
 //! just below `base` is its *anchor*, which holds what its role needs.
 
+use std::cell::Cell;
+
 use crate::heap::Position;
 use crate::program::RoutineId;
 use crate::value::Value;
@@ -14,7 +16,13 @@ pub const SLOTS_PER_FUEL: usize = 8;
 /// Room for a few calls, so that a shallow stack does not grow at each.
 const SPARE_SLOTS_MIN: usize = 32;
 /// A restored stack begins with that, and with the 256 slots that the inner loop can address in a frame.
-pub const RESTORED_SPARE_SLOTS: usize = SPARE_SLOTS_MIN + 256;
+const RESTORED_SPARE_SLOTS: usize = SPARE_SLOTS_MIN + 256;
+const KEPT_SLOTS_MAX: usize = 4096;
+
+thread_local! {
+    /// The room of an earlier stack, which need not be filled again.
+    static SPARE_ROOM: Cell<Vec<Value>> = const { Cell::new(Vec::new()) };
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Frame {
@@ -62,11 +70,10 @@ pub struct Stack {
 }
 
 impl Stack {
-    /// These values, with the vector's spare capacity for room.
-    pub fn with_room(mut values: Vec<Value>) -> Stack {
-        let len = values.len();
-        values.resize(values.capacity(), Value::UNBOUND);
-        Stack { room: values, len }
+    pub fn of(values: &[Value]) -> Stack {
+        let mut stack = Stack { room: SPARE_ROOM.take(), len: values.len() };
+        stack.parts(values.len() + RESTORED_SPARE_SLOTS).0[..values.len()].copy_from_slice(values);
+        stack
     }
 
     /// All the room, which is made at least this large, and how much of it is in use.
@@ -130,6 +137,14 @@ impl Stack {
     #[cold]
     fn grow(&mut self) {
         self.room.resize(self.len + self.len / 2 + SPARE_SLOTS_MIN, Value::UNBOUND);
+    }
+}
+
+impl Drop for Stack {
+    fn drop(&mut self) {
+        if (RESTORED_SPARE_SLOTS..=KEPT_SLOTS_MAX).contains(&self.room.capacity()) {
+            _ = SPARE_ROOM.try_with(|spare| spare.set(std::mem::take(&mut self.room)));
+        }
     }
 }
 

@@ -75,3 +75,20 @@ def divided(number):
 
 for start in 0, -1, 1317624576693539400, -(2**63), 2**63 - 1:
     print([scaled(start, turns) for turns in (2, 5, 9)], divided(start))
+
+
+def hashed(state, first, last):
+    kept = other = 0
+    for digit in range(first, last):
+        state = (state * 31 + digit) % 1000000007
+        other = (state * -1103515245 + 12345 + digit) % 2147483647
+        kept = digit * 10
+        other += (kept + other) % 97
+        other = other * 3
+        other = (other + other) % 4294967311
+        other = (other * 4294967291 + 5) % 65521
+    return state, kept, other
+
+
+for start in 0, -1, 2**33, 2**58 + 5, 2**63 - 1:
+    print([hashed(start, first, first + 30) for first in (-15, 2**33, 2**63 - 31)])

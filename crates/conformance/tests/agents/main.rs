@@ -5,6 +5,7 @@ mod lending;
 mod lifetimes;
 mod module_state;
 mod oracle;
+mod scans;
 
 use std::sync::Arc;
 

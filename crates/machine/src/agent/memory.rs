@@ -174,8 +174,10 @@ impl Walk<'_> {
     fn reach(&mut self, value: Value) {
         self.work_left = self.work_left.saturating_sub(1);
         let Some(id) = value.as_object().filter(|id| id.region() != Region::Frozen) else { return };
-        let is_seen = self.is_seen[id.region() as usize].get_mut(id.index());
-        if is_seen.is_some_and(|is_seen| !std::mem::replace(is_seen, true)) {
+        // Looking at an unread row makes more objects.
+        let is_seen = &mut self.is_seen[id.region() as usize];
+        is_seen.resize(is_seen.len().max(id.index() + 1), false);
+        if !std::mem::replace(&mut is_seen[id.index()], true) {
             self.pending.push(id);
         }
     }

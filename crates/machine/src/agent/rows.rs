@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::error::Result;
+use crate::heap::{BYTES_PER_FUEL, Object, VALUE_BYTES};
 use crate::library::Args;
 use crate::machine::Machine;
 use crate::value::Value;
@@ -45,9 +46,7 @@ impl Rows {
     /// The key and the JSON of a row.
     #[inline]
     pub fn get(&self, at: usize) -> Option<(&str, &str)> {
-        let [key_end, end] = self.ends.get(at)?.map(|it| it as usize);
-        let start = at.checked_sub(1).map_or(0, |earlier| self.ends[earlier][1] as usize);
-        Some((self.text.get(start..key_end)?, self.text.get(key_end..end)?))
+        Some((self.key(at)?, self.text.get(self.extent_of_json(at))?))
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&str, &str)> {
@@ -59,17 +58,29 @@ impl Rows {
         let (mut low, mut high) = (0, self.len());
         while low < high {
             let middle = (low + high) / 2;
-            if self.get(middle)?.0 < key { low = middle + 1 } else { high = middle }
+            if self.key(middle)? < key { low = middle + 1 } else { high = middle }
         }
         self.get(low).filter(|row| row.0 == key).map(|row| row.1)
+    }
+
+    #[inline(always)]
+    pub(crate) fn key(&self, at: usize) -> Option<&str> {
+        let start = self.ends.get(at.wrapping_sub(1)).map_or(0, |it| it[1] as usize);
+        self.text.get(start..self.ends.get(at)?[0] as usize)
     }
 
     pub(crate) fn text(&self) -> &str {
         &self.text
     }
 
-    pub(crate) fn start_of_json(&self, at: usize) -> usize {
-        self.ends[at][0] as usize
+    #[inline]
+    pub(crate) fn extent_of_json(&self, at: usize) -> std::ops::Range<usize> {
+        self.ends[at][0] as usize..self.ends[at][1] as usize
+    }
+
+    /// Whether most of its room is unused.
+    pub(crate) fn is_sparse(&self) -> bool {
+        self.text.capacity() / 8 > self.text.len()
     }
 }
 
@@ -77,14 +88,24 @@ impl Rows {
 pub(super) fn size(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let (mut pending, mut bytes) = (Vec::from(args.exactly::<1>()?), 0);
     while let Some(value) = pending.pop() {
-        let Some(object) = machine.heap.object(value)? else { continue };
-        bytes += object.size_bytes();
-        machine.heap.charge_bytes(object.size_bytes())?;
-        machine.heap.reserve(pending.len() * crate::heap::VALUE_BYTES)?;
-        // A decimal's class is not its own.
-        if !matches!(object, crate::heap::Object::Instance(_)) {
-            object.for_each_part(|part| pending.extend(part.as_object().map(Value::object)));
+        let Some(id) = value.as_object() else { continue };
+        let paid = bytes / BYTES_PER_FUEL;
+        if let Some(size_bytes) = machine.heap.visit_unread(id, |part| pending.push(part)) {
+            bytes += size_bytes;
+        } else {
+            let object = machine.heap.get(id)?;
+            bytes += object.size_bytes();
+            // The rows share the names of their fields, and the class of their decimals.
+            let is_object = |part: &Value| part.as_object().is_some();
+            match object {
+                Object::Dict(dict) => pending.extend(dict.iter().map(|it| it.1).filter(is_object)),
+                Object::List(items) => pending.extend(items.iter().copied().filter(is_object)),
+                Object::Tuple(items) => pending.extend_from_slice(items),
+                _ => {}
+            }
         }
+        machine.heap.charge(bytes / BYTES_PER_FUEL - paid)?;
+        machine.heap.reserve(pending.len() * VALUE_BYTES)?;
     }
     Ok(Value::count(bytes))
 }

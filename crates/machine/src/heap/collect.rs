@@ -35,6 +35,7 @@ struct Marks {
     /// Empty in a minor collection.
     restored: Vec<bool>,
     pending: Vec<Id>,
+    unread: Vec<Id>,
     young_bytes: usize,
     restored_bytes: usize,
     /// The longest live prefix of each hidden string buffer, in bytes and in characters.
@@ -102,7 +103,13 @@ impl Heap {
     /// Frees what neither the roots nor the module state reach, and fails if the rest is over the budget.
     pub fn collect(&mut self, roots: &[&[Value]]) -> Result<()> {
         let roots_bytes = roots.iter().map(|values| values.len() * VALUE_BYTES).sum::<usize>();
+        self.take_in_late();
         let mut marks = self.mark_minor(roots)?;
+        // A sheet may hold keys that only dead rows have.
+        let is_over = self.check_live(marks.live_bytes() + roots_bytes).is_err();
+        if self.drop_sheets(&marks.unread, is_over)? {
+            marks = self.mark_minor(roots)?;
+        }
         if self.check_live(marks.live_bytes() + roots_bytes).is_err() && self.has_restored() {
             marks = self.mark_major(roots)?;
             self.note_dropped_generators(&marks);
@@ -153,7 +160,13 @@ impl Heap {
         marks.young = vec![false; self.young.len()];
         roots.iter().copied().flatten().for_each(|root| marks.reach(*root));
         self.module_state.roots().for_each(|root| marks.reach(root));
+        self.held_by_sheets().for_each(|root| marks.reach(root));
         while let Some(id) = marks.pending.pop() {
+            if let Some(size_bytes) = self.visit_unread(id, |part| marks.reach(part)) {
+                marks.young_bytes = marks.young_bytes.saturating_add(size_bytes);
+                marks.unread.push(id);
+                continue;
+            }
             let size_bytes = match self.stored(id)? {
                 Stored::Leaf(leaf) => leaf.size_bytes,
                 Stored::Object(object) => {

@@ -4,7 +4,7 @@
 
 use std::cell::Cell;
 
-use super::{Dict, ENTRY_BYTES, Heap, LARGE_BYTES, OBJECT_BYTES, Object, VALUE_BYTES};
+use super::{Heap, LARGE_BYTES, OBJECT_BYTES, Object, PAIR_BYTES};
 use crate::error::Result;
 use crate::value::Value;
 
@@ -20,7 +20,10 @@ thread_local! {
 impl Drop for Heap {
     fn drop(&mut self) {
         if (SPARE_SLOTS_MIN..=EXPECTED_SLOTS_MAX).contains(&self.young.capacity()) {
-            self.young.clear();
+            for object in self.young.iter_mut().filter(|it| !it.surely_owns_nothing()) {
+                *object = Object::Free;
+            }
+            self.young.drain(..).for_each(std::mem::forget);
             _ = SPARE_SLOTS.try_with(|spare| spare.set(std::mem::take(&mut self.young)));
         }
     }
@@ -38,36 +41,33 @@ impl Heap {
         Ok(())
     }
 
-    /// Like `new_str`, if the caller knows that the text is ASCII.
+    /// A pair of a key and a value. It adds their size to `size_bytes`, which the caller pays.
     #[inline(always)]
-    pub fn new_ascii(&mut self, text: &str) -> Result<Value> {
-        let make = || Object::Str { text: text.into(), chars: text.len() };
-        match Value::short_str(text) {
-            Some(short) => Ok(short),
-            None => self.make_in_place(OBJECT_BYTES + text.len(), make),
-        }
+    pub fn store_row(&mut self, key: &str, value: Value, size_bytes: &mut usize) -> Value {
+        let key = Value::short_str(key).unwrap_or_else(|| {
+            let chars = if is_long_ascii(key.as_bytes()) { key.len() } else { key.chars().count() };
+            *size_bytes += OBJECT_BYTES + key.len();
+            self.store_with(|| Object::Str { text: key.into(), chars })
+        });
+        *size_bytes += PAIR_BYTES;
+        self.store_with(|| Object::Tuple(smallvec::SmallVec::from_buf([key, value])))
     }
+}
 
-    #[inline(always)]
-    pub fn new_pair(&mut self, first: Value, second: Value) -> Result<Value> {
-        let make = || Object::Tuple(smallvec::SmallVec::from_buf([first, second]));
-        self.make_in_place(OBJECT_BYTES + 2 * VALUE_BYTES, make)
-    }
+/// It has no loop for the last few bytes, and so needs at least 16.
+#[inline(always)]
+pub fn is_long_ascii(text: &[u8]) -> bool {
+    let Some(last) = text.last_chunk().copied().map(u128::from_le_bytes) else { return false };
+    let bits = text.as_chunks().0.iter().fold(last, |bits, it| bits | u128::from_le_bytes(*it));
+    bits & u128::from_le_bytes([0x80; 16]) == 0
+}
 
-    /// A dict whose keys are known to be distinct strings.
+impl Object {
+    /// For the commonest objects, this is quicker to find out than how to drop them.
     #[inline(always)]
-    pub fn new_record(
-        &mut self,
-        entries: Vec<(Value, Value)>,
-        has_long_names: bool,
-    ) -> Result<Value> {
-        let bytes = OBJECT_BYTES + entries.len() * ENTRY_BYTES;
-        self.make_in_place(bytes, || Object::Dict(Dict::of_names(entries, has_long_names)))
-    }
-
-    #[inline(always)]
-    fn make_in_place(&mut self, size_bytes: usize, make: impl FnOnce() -> Object) -> Result<Value> {
-        self.grow(size_bytes)?;
-        Ok(self.store_with(make))
+    pub(super) fn surely_owns_nothing(&self) -> bool {
+        matches!(self, Object::Instance(_) | Object::Unread(_) | Object::Free)
+            || matches!(self, Object::Tuple(items) if !items.spilled())
+            || matches!(self, Object::Str { text, .. } if !text.is_heap_allocated())
     }
 }

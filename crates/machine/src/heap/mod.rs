@@ -27,6 +27,7 @@ mod object;
 mod packed;
 mod reach;
 mod restored;
+mod unread;
 mod versions;
 mod view;
 mod watch;
@@ -39,12 +40,14 @@ pub use dict::{DUMMY, Dict};
 pub use fuel::{Fuel, count_as_spent, fuel_spent_in_this_process, fuel_spent_on_this_thread};
 pub use hash::{Demand, hash_of_bytes, hash_of_tuple, valid_hash};
 pub use identity::{Identities, Identity};
+pub use in_place::is_long_ascii;
 pub use key::{Key, check_identity, is_simple};
 pub use module_state::Changed;
 pub use names::{Maker, Name, Named};
 pub use object::*;
 pub use packed::{Kind, Packed};
 pub use restored::{Restored, Stored};
+pub use unread::Sheet;
 pub use versions::Versions;
 pub use view::View;
 pub use watch::{Watch, Watched};
@@ -126,6 +129,7 @@ pub struct Heap {
     /// The slots of `young` that are empty, the lowest last.
     free: Vec<Id>,
     restored: Restored,
+    sheets: unread::Sheets,
     module_state: module_state::ModuleState,
     class_cache: attributes::ClassCache,
     hints: dict::Hints,
@@ -160,6 +164,7 @@ impl Heap {
             young: Vec::with_capacity(YOUNG_OBJECTS_AT_FIRST),
             free: Vec::new(),
             restored: Restored::default(),
+            sheets: Default::default(),
             module_state: Default::default(),
             class_cache,
             hints: Default::default(),
@@ -202,7 +207,7 @@ impl Heap {
     #[inline]
     pub fn get_or_tombstone(&self, id: Id) -> Result<&Object> {
         let object = match id.region() {
-            Region::Young => self.young.get(id.index()),
+            Region::Young => self.young_object(id),
             Region::Restored => return self.restored.get(id.index(), &self.program),
             Region::Frozen => match self.module_state.copy_of(id) {
                 None => self.program.objects.get(id.index()),
@@ -221,7 +226,7 @@ impl Heap {
     #[inline(always)]
     pub fn get(&self, id: Id) -> Result<&Object> {
         match self.young.get(id.to_bits() as usize) {
-            None | Some(Object::Moved) => self.get_in_any_region(id),
+            None | Some(Object::Moved | Object::Unread(_)) => self.get_in_any_region(id),
             Some(object) => Ok(object),
         }
     }
@@ -248,7 +253,7 @@ impl Heap {
         self.note_change(id);
         let index = id.to_bits() as usize;
         match self.young.get(index) {
-            None | Some(Object::Moved) => self.get_mut_in_any_region(id),
+            None | Some(Object::Moved | Object::Unread(_)) => self.get_mut_in_any_region(id),
             Some(_) => Ok(&mut self.young[index]),
         }
     }
@@ -256,7 +261,7 @@ impl Heap {
     #[inline(never)]
     fn get_mut_in_any_region(&mut self, id: Id) -> Result<&mut Object> {
         let object = match id.region() {
-            Region::Young => self.young.get_mut(id.index()),
+            Region::Young => self.read_in_place(id).map(|()| self.young.get_mut(id.index()))?,
             Region::Restored => Some(self.restored.get_mut(id.index(), &self.program)?),
             Region::Frozen => {
                 let copy = self.copy_on_write(id)?;
@@ -278,8 +283,8 @@ impl Heap {
         let id = value.as_object()?;
         // A young object's address is its index, and any other address is out of bounds.
         match self.young.get(id.to_bits() as usize) {
-            Some(object) => Some(object),
-            None => self.peek_old(id),
+            None | Some(Object::Unread(_)) => self.peek_old(id),
+            object => object,
         }
     }
 
@@ -303,7 +308,10 @@ impl Heap {
         let id = value.as_object()?;
         self.note_change(id);
         let index = id.to_bits() as usize;
-        if index < self.young.len() { self.young.get_mut(index) } else { self.peek_old_mut(id) }
+        match self.young.get(index) {
+            None | Some(Object::Unread(_)) => self.peek_old_mut(id),
+            Some(_) => self.young.get_mut(index),
+        }
     }
 
     /// Only for changing its position, of which nobody needs to be told.
@@ -359,6 +367,7 @@ impl Heap {
     #[cold]
     #[inline(never)]
     fn add_free_slots(&mut self) -> Id {
+        self.take_in_late();
         let first = self.young.len();
         let end = first + first.clamp(YOUNG_OBJECTS_AT_FIRST, NEW_SLOTS_MAX);
         self.young.resize_with(end, || Object::Free);
@@ -445,6 +454,13 @@ impl Heap {
     #[inline(always)]
     pub fn grow(&mut self, bytes: usize) -> Result<()> {
         self.reserve(bytes)?;
+        self.used_bytes += bytes;
+        self.charge_bytes(bytes)
+    }
+
+    /// The same for many objects, which like garbage may together be over the budget until the next collection.
+    pub fn grow_by_many(&mut self, bytes: usize) -> Result<()> {
+        self.reserve_scratch(bytes)?;
         self.used_bytes += bytes;
         self.charge_bytes(bytes)
     }

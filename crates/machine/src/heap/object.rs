@@ -12,6 +12,7 @@ use crate::value::Value;
 pub const OBJECT_BYTES: usize = 56;
 pub const VALUE_BYTES: usize = 16;
 pub const ENTRY_BYTES: usize = 40;
+pub const PAIR_BYTES: usize = OBJECT_BYTES + 2 * VALUE_BYTES;
 
 #[derive(Clone, Debug)]
 pub enum Object {
@@ -19,6 +20,8 @@ pub enum Object {
     Free,
     /// The tombstone of an object that has left by `move` or `ref`.
     Moved,
+    /// A dict that is still the text of its row. Only the heap itself sees one.
+    Unread(super::unread::Unread),
     /// Never one that fits 64 bits.
     BigInt(BigInt),
     /// Never one that fits in a value. One of up to 24 bytes, as most keys are, needs no allocation.
@@ -244,6 +247,7 @@ impl Object {
     #[inline(always)]
     pub fn size_bytes(&self) -> usize {
         let contents = match self {
+            Object::Unread(row) => return row.size_bytes,
             Object::BigInt(number) => number.bits().div_ceil(8) as usize,
             Object::Str { text, .. } => text.len(),
             Object::StrPrefix { bytes, .. } => *bytes,
@@ -271,7 +275,7 @@ impl Object {
         let mut all = |values: &[Value]| values.iter().copied().for_each(&mut visit);
         match self {
             Object::Free | Object::Moved | Object::BigInt(_) | Object::Range(_) => {}
-            Object::Nan { .. } | Object::Complex(_) | Object::ByteArray(_) => {}
+            Object::Nan { .. } | Object::Complex(_) | Object::ByteArray(_) | Object::Unread(_) => {}
             Object::MemoryView(view) => all(&[view.owner]),
             Object::WideRange(bounds) => all(bounds),
             Object::Str { .. } | Object::Bytes(_) | Object::SpelledFloat { .. } => {}
@@ -322,7 +326,9 @@ impl Object {
     pub fn for_each_value_mut(&mut self, visit: impl FnMut(&mut Value)) {
         let values: Vec<&mut Value> = match self {
             Object::Free | Object::Moved | Object::BigInt(_) | Object::Range(_) => return,
-            Object::Nan { .. } | Object::Complex(_) | Object::ByteArray(_) => return,
+            Object::Nan { .. } | Object::Complex(_) | Object::ByteArray(_) | Object::Unread(_) => {
+                return;
+            }
             Object::Str { .. } | Object::StrPrefix { .. } | Object::Bytes(_) => return,
             Object::WideRange(_) | Object::SpelledFloat { .. } => return,
             Object::List(items) => return items.iter_mut().for_each(visit),

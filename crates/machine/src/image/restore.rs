@@ -14,7 +14,7 @@ use crate::interpreter::Unwound;
 use crate::machine::{Budget, Machine};
 
 use crate::program::Program;
-use crate::stack::{RESTORED_SPARE_SLOTS, Stack};
+use crate::stack::Stack;
 
 impl Machine {
     pub fn program(&self) -> &Arc<Program> {
@@ -35,7 +35,7 @@ impl Machine {
         let flags = roots.input.choice(&[0, 1, 2, 3])?;
         machine.is_waiting = flags & 1 != 0;
         machine.frames = frames::read(&mut roots)?;
-        machine.stack = Stack::with_room(roots.sequence_with_room(RESTORED_SPARE_SLOTS)?);
+        machine.stack = Stack::of(&roots.sequence()?);
         let changes = roots.sequence()?;
         if flags & 2 != 0 {
             machine.unwound = Unwound::read(&mut roots)?;

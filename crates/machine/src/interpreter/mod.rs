@@ -93,7 +93,7 @@ impl Machine {
     pub fn run(&mut self) -> Stop {
         self.heap.join_thread();
         self.read_recursion_limit();
-        let program = Arc::clone(self.heap.program());
+        let program = self.spare_program.take().unwrap_or_else(|| self.heap.program().clone());
         loop {
             if self.heap.fuel.is_pause_due() {
                 return Stop::Paused;
@@ -104,6 +104,7 @@ impl Machine {
                     |fast| if fast.is_break() { Ok(None) } else { self.try_advance(&program) },
                 );
             if let Some(stop) = self.settle(outcome) {
+                self.spare_program = matches!(stop, Stop::Request(_)).then_some(program);
                 return stop;
             }
         }

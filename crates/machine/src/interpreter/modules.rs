@@ -11,6 +11,7 @@ use crate::bytecode::{Constant, OTHER_GLOBALS, Origin};
 use crate::cpython::cpython_module_lacks;
 use crate::error::{Cause, Result, unsupported};
 use crate::heap::{Function, Object};
+use crate::library::shortcut::Known;
 use crate::library::{Args, Native};
 use crate::machine::{Machine, Stop};
 use crate::program::{ModuleId, RoutineId};
@@ -277,8 +278,7 @@ impl Machine {
     }
 
     fn recursion_limit(&self) -> Option<usize> {
-        let sys = self.program().module(self.program().module_named("sys")?);
-        Some(self.heap.global(*sys.globals.get("_recursion_limit")?).as_int()? as usize)
+        Some(self.heap.known(Known::RecursionLimit)?.as_int()? as usize)
     }
 
     /// A limit below CPython's default is one that the program means to reach.

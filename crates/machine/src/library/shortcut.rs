@@ -55,6 +55,7 @@ known! {
     NextOfMap "builtins" "_next_of_map",
     NextOfZip "builtins" "_next_of_zip",
     NextOr "builtins" "_next_or",
+    RecursionLimit "sys" "_recursion_limit",
     FieldGetter "_records" "_FIELD_GETTER",
     QuickInitializer "dataclasses" "_QUICK_INITIALIZER",
     AbcMeta "abc" "ABCMeta",

@@ -82,6 +82,7 @@ impl Dict {
     }
 
     /// From entries whose keys are known to be distinct. There may be holes among them.
+    #[inline]
     pub fn from_entries(entries: Vec<(Value, Value)>) -> Dict {
         let (mut holes, mut has_complex_keys) = (0, false);
         for (key, _) in &entries {
@@ -441,11 +442,23 @@ impl Heap {
     /// The same for a key that is written in the program, and so is looked up in many tables.
     #[inline(always)]
     pub fn lookup_name(&self, dict: &Dict, name: Value) -> Option<Value> {
-        let hint = &self.hints.0[(name.scramble(0) >> 56) as usize];
+        let hint = self.hint(name);
         match dict.entries.get(usize::from(hint.get())) {
             Some((key, value)) if *key == name => Some(*value),
             _ => self.lookup_and_hint(dict, name, hint).copied(),
         }
+    }
+
+    /// The position of a name, if it is where [`Heap::lookup_name`] last found it.
+    #[inline(always)]
+    pub(super) fn hinted_position(&self, dict: &Dict, name: Value) -> Option<usize> {
+        let position = usize::from(self.hint(name).get());
+        (dict.entries.get(position)?.0 == name).then_some(position)
+    }
+
+    #[inline(always)]
+    fn hint(&self, name: Value) -> &Cell<u8> {
+        &self.hints.0[(name.scramble(0) >> 56) as usize]
     }
 
     #[inline(never)]

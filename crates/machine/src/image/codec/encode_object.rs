@@ -25,7 +25,9 @@ impl Encoder<'_> {
             self.kind(kind::WITH_SNAPSHOTS).sequence(snapshots);
         }
         match object {
-            Object::Free => return Err(fault("a reference leads to no object")),
+            Object::Free | Object::Unread(_) => {
+                return Err(fault("a reference leads to no object"));
+            }
             Object::Moved => self.leaf(kind::MOVED, &[]),
             Object::BigInt(number) => self.big_int(number),
             Object::Str { text, .. } => self.leaf(kind::STR, text.as_bytes()),

@@ -1,6 +1,6 @@
 //! Making and advancing the iterators of the built-in containers, where that cannot fail half way.
 
-use crate::heap::{Heap, Iter, OBJECT_BYTES, Object, VALUE_BYTES};
+use crate::heap::{Heap, Iter, Object, PAIR_BYTES};
 use crate::interpreter::dispatch::NEXT;
 use crate::library::container::{ENTRY_BITS, builtin_iter, next_native};
 use crate::library::modules::collections::ring;
@@ -10,7 +10,6 @@ use crate::types::Type;
 use crate::value::Value;
 
 const ITER: Value = Value::name("__iter__");
-const PAIR_BYTES: usize = OBJECT_BYTES + 2 * VALUE_BYTES;
 
 #[inline(never)]
 pub fn iterator(heap: &mut Heap, iterable: Value) -> Option<Value> {

@@ -66,7 +66,8 @@ pub fn operate(heap: &mut Heap, op: Op, operands: &[Value]) -> Option<Value> {
         (Op::Compare(op), &[left, right]) => compare(heap, op, left, right).map(Value::bool),
         (Op::Unary(op), &[operand]) => unary(heap, op, operand),
         (Op::Contains(negated), &[item, container]) => {
-            Some(Value::bool(contains(heap, container, item)? != negated))
+            let has_field = heap.unread_field(container, item).map(|it| it.is_some());
+            Some(Value::bool(has_field.or_else(|| contains(heap, container, item))? != negated))
         }
         (Op::GetItem, &[container, key]) => get_item(heap, container, key),
         (Op::SetItem, &[value, container, key]) => {
@@ -243,6 +244,9 @@ fn plain_dict(heap: &Heap, container: Value, method: Value) -> Option<Value> {
 
 #[inline(never)]
 fn get_item(heap: &mut Heap, container: Value, key: Value) -> Option<Value> {
+    if let Some(field) = heap.unread_item(container, key) {
+        return Some(field);
+    }
     let method = const { Value::name("__getitem__") };
     if let Some(dict) = plain_dict(heap, container, method) {
         let found = heap.lookup(heap.dict(dict).ok()?, key).ok()?;

@@ -202,6 +202,33 @@ pub(super) fn replace_attribute(
 /// The two operands that `LoadMethod` leaves.
 #[inline(never)]
 pub fn method(heap: &Heap, object: Value, name: Value) -> Option<[Value; 2]> {
+    let of_builtin = |class| Some([Value::native(library::own_method(class, name)?), object]);
+    if heap.is_unread(object) {
+        return of_builtin(Type::Dict);
+    }
+    match heap.peek(object) {
+        Some(Object::List(_)) => of_builtin(Type::List),
+        Some(Object::Dict(_)) => of_builtin(Type::Dict),
+        Some(Object::Str { .. }) => of_builtin(Type::Str),
+        None if object.is_short_str() => of_builtin(Type::Str),
+        Some(Object::Class(class)) if class.lineage.is_none() => {
+            class_method(heap, object, name).or_else(|| other_method(heap, object, name))
+        }
+        _ => other_method(heap, object, name),
+    }
+}
+
+#[inline(always)]
+fn class_method(heap: &Heap, class: Value, name: Value) -> Option<[Value; 2]> {
+    require(!name.as_short_bytes()?.starts_with(b"_"))?;
+    let &Object::ClassMethod(inner) = heap.peek(heap.inherited(class, name).ok()??)? else {
+        return None;
+    };
+    matches!(heap.peek(inner)?, Object::Function(_)).then_some([inner, class])
+}
+
+#[inline(never)]
+fn other_method(heap: &Heap, object: Value, name: Value) -> Option<[Value; 2]> {
     if let Some(&Object::Super { class, receiver }) = heap.peek(object) {
         return of_super(heap, class, receiver, name);
     }

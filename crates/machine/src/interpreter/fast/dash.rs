@@ -261,6 +261,9 @@ impl Dash<'_, '_> {
             Item(to, a, key) => self.item(to, self.get(a), self.get(key)),
             ItemConstant(to, a, key) => {
                 let (container, key) = (self.get(a), self.constant(key)?);
+                if let Some(value) = self.context.heap.unread_item(container, key) {
+                    return self.set(to, value);
+                }
                 if let Some(Object::Dict(dict)) = self.heap().peek(container)
                     && key.is_short_str()
                     && let Some(value) = self.heap().lookup_name(dict, key)
@@ -399,6 +402,9 @@ impl Dash<'_, '_> {
 
     #[inline(always)]
     fn item(&mut self, to: Slot, container: Value, key: Value) -> Option<()> {
+        if let Some(value) = self.context.heap.unread_item(container, key) {
+            return self.set(to, value);
+        }
         let value = match item(self.heap(), container, key) {
             Some(value) => value,
             None => self.context.with_two(self.at, container, key)?,

@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 
 use super::container::item;
 use super::dash::WINDOW_SLOTS;
-use super::divisor::Divisor;
+use super::divisor::{Divisor, Residue};
 use super::registers::{Instruction, IntOp, Jump, Position, Slot};
 use super::require;
 use crate::bytecode::{BinaryOp, Comparison};
@@ -52,6 +52,9 @@ enum Step {
     Scale(Slot, i64, i64),
     Quotient(Slot, Divisor),
     Remainder(Slot, Divisor),
+    /// A `Scale` and a `Remainder`. The second has an `Add` between them.
+    Modular(Slot, Residue),
+    ModularSum(Slot, Slot, Residue),
     WithConstant(Slot, IntOp, i64),
     BinaryConstant(Slot, BinaryOp, i64),
     Next(Slot),
@@ -82,17 +85,21 @@ impl IntegerLoop {
         let is_target =
             |at| translated.iter().any(|(_, step)| { *step }.jump().is_some_and(|it| it.to == at));
         let (mut steps, mut origins, mut used, mut held) = (vec![], vec![], vec![], None);
+        let mut joinable_from = 0;
         for (at, &(left, step)) in (head as u32..).zip(&translated) {
             require(at == head as u32 || !matches!(step, Step::Next(_)))?;
             held = held.filter(|_| !is_target(at));
-            // A sum joins the product before it, if it pops or overwrites that.
-            if let (Some(Step::Scale(product, _, addend @ 0)), Step::AddConstant(to, number)) =
-                (steps.last_mut(), step)
-                && [held, left] == [Some(*product); 2]
-                && (to == *product || u32::from(*product) >= positions[at as usize + 1].top)
+            if is_target(at) {
+                joinable_from = steps.len();
+            }
+            let is_popped = |slot: Slot| u32::from(slot) >= positions[at as usize + 1].top;
+            if left == held
+                && let Some((count, joined)) = step.joined_to(&steps[joinable_from..], is_popped)
             {
-                (*product, *addend, held) = (to, number, Some(to));
-                used.push(to);
+                steps.splice(steps.len() - count.., [joined]);
+                origins.truncate(steps.len());
+                held = joined.slots()[0];
+                used.extend(held);
                 continue;
             }
             steps.extend(left.filter(|_| left != held).map(Step::Read).into_iter().chain([step]));
@@ -201,6 +208,30 @@ fn translate(routine: &Routine, instruction: Instruction) -> Option<(Option<Slot
 }
 
 impl Step {
+    /// One step for this and the last few before it, and their count, if nothing else needs their results.
+    fn joined_to(
+        self,
+        earlier: &[Step],
+        is_popped: impl Fn(Slot) -> bool,
+    ) -> Option<(usize, Step)> {
+        use Step::*;
+        let (count, joined) = match (earlier, self) {
+            (&[.., Scale(_, factor, 0)], AddConstant(to, addend)) => (1, Scale(to, factor, addend)),
+            (&[.., Scale(_, factor, addend)], Remainder(to, modulus)) => {
+                (1, Modular(to, Residue::new(factor, addend, modulus)))
+            }
+            (&[.., Scale(scaled, factor, addend), Add(_, other)], Remainder(to, modulus))
+                if other != scaled =>
+            {
+                (2, ModularSum(to, other, Residue::new(factor, addend, modulus)))
+            }
+            _ => return None,
+        };
+        let mut results = earlier[earlier.len() - count..].iter().map(|it| it.slots()[0]);
+        let is_unused = |it: Option<Slot>| it == joined.slots()[0] || it.is_some_and(&is_popped);
+        results.all(is_unused).then_some((count, joined))
+    }
+
     fn jump(&mut self) -> Option<&mut Jump> {
         let (Step::Go(jump) | Step::If(.., jump) | Step::IfConstant(.., jump)) = self else {
             return None;
@@ -221,7 +252,8 @@ impl Step {
             AddConstant(to, _) | Scale(to, ..) | Quotient(to, _) | Remainder(to, _) => {
                 [Some(to), None]
             }
-            WithConstant(to, ..) | BinaryConstant(to, ..) => [Some(to), None],
+            ModularSum(to, right, _) => [Some(to), Some(right)],
+            WithConstant(to, ..) | BinaryConstant(to, ..) | Modular(to, _) => [Some(to), None],
             Read(right) | If(_, _, right, _) => [None, Some(right)],
             Go(_) | IfConstant(..) | AgainAsItIs(..) => [None, None],
         }
@@ -283,6 +315,8 @@ impl Turn<'_, '_> {
             Scale(to, factor, addend) => (to, left.checked_mul(factor)?.checked_add(addend)?),
             Quotient(to, ref divisor) => (to, divisor.quotient(left)),
             Remainder(to, ref divisor) => (to, divisor.remainder(left)),
+            Modular(to, ref residue) => (to, residue.of(left, 0)?),
+            ModularSum(to, right, ref residue) => (to, residue.of(left, *self.slot(right))?),
             WithConstant(to, op, right) => (to, op.apply(left, right)?),
             BinaryConstant(to, op, right) => (to, small_binary(op, left, right)?.as_int()?),
             Next(to) => (to, self.count()?),

@@ -51,12 +51,17 @@ fn call_method(heap: &mut Heap, args: &[Value]) -> Option<Value> {
 
 pub fn items(heap: &mut Heap, args: &[Value]) -> Option<Value> {
     let &[getter, container] = args else { return None };
-    let first = plain_item(heap, container, heap.slot(getter, "_key")?)?;
+    let item = |heap: &mut Heap, key: Value| {
+        let field = key.is_short_str().then(|| heap.unread_item(container, key)).flatten();
+        field.or_else(|| plain_item(heap, container, key))
+    };
+    let first = item(heap, heap.slot(getter, "_key")?)?;
     let more @ [_, ..] = heap.items(heap.slot(getter, "_more")?).ok()? else { return Some(first) };
     heap.pay(more.len())?;
     let mut found = SmallVec::<[Value; 4]>::from_slice(&[first]);
-    for key in more {
-        found.push(plain_item(heap, container, *key)?);
+    found.extend_from_slice(more);
+    for key in &mut found[1..] {
+        *key = item(heap, *key)?;
     }
     heap.new_tuple(&found[..]).ok()
 }

@@ -24,7 +24,10 @@ pub const TABLE: super::Table = &[
     }),
     ("dict.get", |heap, args| {
         let (&[dict, key] | &[dict, key, _]) = args else { return None };
-        let found = heap.lookup(heap.dict(plain_dict(heap, dict)?).ok()?, key).ok()?;
+        let found = match heap.unread_field(dict, key) {
+            Some(found) => found,
+            None => heap.lookup(heap.dict(plain_dict(heap, dict)?).ok()?, key).ok()?,
+        };
         Some(found.or(args.get(2).copied()).unwrap_or(Value::NONE))
     }),
     ("dict.setdefault", |heap, args| {

@@ -8,7 +8,7 @@ mod format;
 mod parse;
 mod zones;
 
-use time::{Date, Month};
+use time::Date;
 
 pub use self::arithmetic::{hash, key, operate, order, rank};
 pub use self::format::to_str;
@@ -227,9 +227,16 @@ fn date_time(heap: &Heap, args: &[Value]) -> Option<Moment> {
 
 #[inline(always)]
 fn ordinal([year, month, day]: [i64; 3]) -> Option<i64> {
-    let month = Month::try_from(u8::try_from(month).ok()?).ok()?;
-    let date = Date::from_calendar_date(year.try_into().ok()?, month, day.try_into().ok()?).ok()?;
-    Some((date.to_julian_day() - JULIAN_DAY_ZERO).into())
+    // The crate `time` branches on the month, which a processor cannot guess.
+    const DAYS_BEFORE: [i64; 13] = [0, 31, 59, 90, 120, 151, 181, 212, 243, 273, 304, 334, 365];
+    require(matches!([year, month], [1..=9999, 1..=12]))?;
+    let before = |months: usize| {
+        let years = year as u32 - u32::from(months < 2);
+        DAYS_BEFORE[months] + i64::from(years / 4 - years / 100 + years / 400)
+    };
+    let start = before(month as usize - 1);
+    require(day >= 1 && (day <= 28 || day <= before(month as usize) - start))?;
+    Some(365 * (year - 1) + start + day)
 }
 
 #[inline]

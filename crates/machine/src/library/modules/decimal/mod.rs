@@ -211,10 +211,15 @@ pub fn digits(packed: Packed) -> String {
 
 /// The `Decimal` that has these digits, so many of them after its point.
 #[inline(always)]
-pub fn with_places(heap: &mut Heap, is_negative: bool, digits: u64, places: i8) -> Option<Value> {
+pub fn with_places(is_negative: bool, digits: u64, places: i8) -> Option<Packed> {
     let number =
         Finite { is_negative, coefficient: u128::from(digits), exponent: (-places).into() };
-    heap.new_packed(heap.known(Known::Decimal)?, number.packed()?, Value::NONE)
+    number.packed()
+}
+
+/// What [`from_json`] makes, if that is packed.
+pub fn packed_from_json(text: &str) -> Option<Packed> {
+    text::parse(text.as_bytes())?.packed()
 }
 
 /// The `Decimal` for a JSON number.

@@ -5,7 +5,7 @@
 //! rest are objects that hold their text. Every operation sees only the float, so its result has
 //! no digits of its own, and `json.dumps` writes what CPython does.
 
-use super::scan::{Number, Scanner, SmallNumber};
+use super::scan::{Number, POWERS_OF_TEN, Scanner, SmallNumber};
 use crate::error::{Result, fault};
 use crate::heap::{Heap, Object};
 use crate::library::number::float_repr;
@@ -14,14 +14,19 @@ use crate::value::Value;
 /// The value of a JSON number that has a fraction or an exponent, or of a constant such as `NaN`.
 #[inline]
 pub fn read(heap: &mut Heap, text: &str) -> Result<Value> {
+    without_text(text)?
+        .or_else(|number| heap.allocate(Object::SpelledFloat { number, text: text.into() }))
+}
+
+/// The same if it needs no object, and otherwise only its number.
+#[inline]
+pub fn without_text(text: &str) -> Result<std::result::Result<Value, f64>> {
     let number: f64 = text.parse().map_err(|_| fault("a JSON float was misread"))?;
-    match padding_of(number, text) {
+    Ok(match padding_of(number, text) {
         Some(zeros) => Ok(Value::padded_float(number, zeros)),
-        None if number.is_finite() => {
-            heap.allocate(Object::SpelledFloat { number, text: text.into() })
-        }
+        None if number.is_finite() => Err(number),
         None => Ok(Value::float(number)),
-    }
+    })
 }
 
 /// The same without its text, if it is surely a `repr` and zeros. Both operands of the division are exact, so
@@ -30,7 +35,7 @@ pub fn read(heap: &mut Heap, text: &str) -> Result<Value> {
 pub fn read_small(
     SmallNumber { is_negative, digits, places, length }: SmallNumber,
 ) -> Option<Value> {
-    let magnitude = digits as i64 as f64 / 10i64.pow(places as u32) as f64;
+    let magnitude = digits as i64 as f64 / *POWERS_OF_TEN.get(places)? as i64 as f64;
     let (mut rest, mut zeros) = (digits, 0);
     while zeros + 1 < places && rest.is_multiple_of(10) {
         (rest, zeros) = (rest / 10, zeros + 1);

@@ -9,7 +9,13 @@ mod digits;
 mod read;
 mod rows;
 mod scan;
+mod spot;
+mod text;
 mod write;
+
+use std::sync::Arc;
+
+use wide::{CmpEq, CmpGt, CmpLt, i8x16};
 
 use crate::agent::Rows;
 use crate::error::{Result, fault, raise, value_error};
@@ -22,6 +28,8 @@ pub use digits::finite_float;
 pub use read::Fractions;
 use read::Reader;
 use scan::{Problem, Scanner};
+pub use spot::Spot;
+pub use text::{Made, Text};
 use write::{Style, Writer};
 
 /// CPython's default recursion limit, which is what stops it.
@@ -82,7 +90,7 @@ pub fn decode_as(heap: &mut Heap, text: &str, fractions: Fractions) -> Result<Va
 }
 
 /// A list of `(key, value)`.
-pub fn decode_rows(heap: &mut Heap, rows: &Rows, fractions: Fractions) -> Result<Value> {
+pub fn decode_rows(heap: &mut Heap, rows: &Arc<Rows>, fractions: Fractions) -> Result<Value> {
     let scanner = Scanner::new(rows.text(), 0, true);
     raising(Reader::building(heap, scanner).with(fractions).read_rows(rows))
 }
@@ -168,6 +176,10 @@ fn verbatim_length(bytes: &[u8], ascii_only: bool) -> usize {
             break;
         }
     }
+    if bytes.len() - plain < 16 && bytes.last_chunk().is_some_and(|it| plain_bytes(it) == it.len())
+    {
+        return bytes.len();
+    }
     let highest = if ascii_only { b'~' } else { u8::MAX };
     let is_special = |byte: &u8| matches!(*byte, ..b' ' | b'"' | b'\\') || *byte > highest;
     let special = bytes[plain..].iter().position(is_special);
@@ -177,10 +189,23 @@ fn verbatim_length(bytes: &[u8], ascii_only: bool) -> usize {
 /// How many of these come before the first that is a quote, a backslash, or not printable ASCII.
 #[inline(always)]
 fn plain_bytes(chunk: &[u8; 16]) -> usize {
-    use wide::{CmpEq, CmpLt, i8x16};
     let (bytes, each) = (bytemuck::cast::<_, i8x16>(*chunk), |byte: u8| i8x16::splat(byte as i8));
     // A byte that is not ASCII is negative.
     let unprintable = bytes.cmp_lt(each(b' ')) | bytes.cmp_eq(each(0x7f));
     let special = unprintable | bytes.cmp_eq(each(b'"')) | bytes.cmp_eq(each(b'\\'));
     (special.move_mask() as u16).trailing_zeros() as usize
+}
+
+/// A bit for each byte that is the same in both.
+#[inline(always)]
+fn bytes_equal(chunk: &[u8; 16], other: [u8; 16]) -> u32 {
+    let [one, other] = [*chunk, other].map(bytemuck::cast::<_, i8x16>);
+    one.cmp_eq(other).move_mask() as u32
+}
+
+/// A bit for each byte that is not a digit.
+#[inline(always)]
+fn non_digits(chunk: &[u8; 16]) -> u32 {
+    let (bytes, each) = (bytemuck::cast::<_, i8x16>(*chunk), |byte: u8| i8x16::splat(byte as i8));
+    (bytes.cmp_lt(each(b'0')) | bytes.cmp_gt(each(b'9'))).move_mask() as u32
 }

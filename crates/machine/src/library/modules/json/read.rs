@@ -43,9 +43,11 @@ pub struct Reader<'h, 't> {
     /// The items, or the keys and values in turn, of every open container.
     waiting: SmallVec<[Value; 16]>,
     /// Records repeat their keys. Sharing them also makes equal keys equal in their bits.
-    long_keys: HashMap<Cow<'t, str>, Value>,
+    pub(super) long_keys: HashMap<Cow<'t, str>, Value>,
+    /// Whether a value that was only measured has any of those.
+    pub(super) has_nested_long_keys: bool,
     /// The keys of the last object that had no key twice.
-    pub(super) distinct_keys: SmallVec<[Value; 8]>,
+    distinct_keys: SmallVec<[Value; 8]>,
     pub(super) fractions: Fractions,
     /// For a program with hooks, a list to fill instead of building containers: a step's name and
     /// its operand in turn, in the order in which values are completed.
@@ -61,7 +63,17 @@ struct Open {
 impl<'h, 't> Reader<'h, 't> {
     pub fn building(heap: &'h mut Heap, scanner: Scanner<'t>) -> Reader<'h, 't> {
         let (open, waiting, long_keys, distinct_keys, fractions) = Default::default();
-        Reader { heap, scanner, open, waiting, long_keys, distinct_keys, fractions, steps: None }
+        Reader {
+            heap,
+            scanner,
+            open,
+            waiting,
+            long_keys,
+            has_nested_long_keys: false,
+            distinct_keys,
+            fractions,
+            steps: None,
+        }
     }
 
     pub fn with(&mut self, fractions: Fractions) -> &mut Self {
@@ -72,13 +84,6 @@ impl<'h, 't> Reader<'h, 't> {
     pub fn listing_steps(heap: &'h mut Heap, scanner: Scanner<'t>) -> Result<Reader<'h, 't>> {
         let steps = Some(heap.new_list(Vec::new())?);
         Ok(Reader { steps, ..Reader::building(heap, scanner) })
-    }
-
-    /// Forgets a value that was begun.
-    pub(super) fn restart(&mut self, scanner: Scanner<'t>) {
-        self.scanner = scanner;
-        self.open.clear();
-        self.waiting.clear();
     }
 
     pub fn steps(&self) -> Option<Value> {
@@ -219,7 +224,7 @@ impl<'h, 't> Reader<'h, 't> {
         Ok(self.key(key)?)
     }
 
-    fn key(&mut self, text: Cow<'t, str>) -> Result<Value> {
+    pub(super) fn key(&mut self, text: Cow<'t, str>) -> Result<Value> {
         if let Some(key) = Value::short_str(&text).or_else(|| self.long_keys.get(&text).copied()) {
             return Ok(key);
         }
@@ -288,19 +293,28 @@ impl<'h, 't> Reader<'h, 't> {
     }
 }
 
+/// For keys that are equal only if their bits are.
+#[inline]
+pub(super) fn are_distinct(mut keys: impl ExactSizeIterator<Item = Value> + Clone) -> bool {
+    if keys.len() > PAIRWISE_KEYS_MAX {
+        return keys.len() == foldhash::HashSet::from_iter(keys).len();
+    }
+    while let Some(key) = keys.next() {
+        if keys.clone().any(|later| later == key) {
+            return false;
+        }
+    }
+    true
+}
+
 fn new_dict(
     heap: &mut Heap,
     pairs: &[[Value; 2]],
     distinct: &mut SmallVec<[Value; 8]>,
 ) -> Result<Value> {
     let keys = || pairs.iter().map(|[key, _]| *key);
-    let is_new = |at: usize| keys().take(at).all(|key| key != pairs[at][0]);
-    let are_distinct = || match pairs.len() <= PAIRWISE_KEYS_MAX {
-        true => (1..pairs.len()).all(is_new),
-        false => foldhash::HashSet::from_iter(keys()).len() == pairs.len(),
-    };
     let is_like_the_last = keys().eq(distinct.iter().copied());
-    if is_like_the_last || are_distinct() {
+    if is_like_the_last || are_distinct(keys()) {
         if !is_like_the_last {
             *distinct = keys().collect();
         }

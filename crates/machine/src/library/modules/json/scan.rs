@@ -7,6 +7,15 @@ use crate::error::{Interrupt, unsupported};
 use crate::library::shortcut::require;
 use crate::value::Value;
 
+pub const POWERS_OF_TEN: [u64; 19] = {
+    let (mut powers, mut at) = ([1; 19], 1);
+    while at < powers.len() {
+        powers[at] = 10 * powers[at - 1];
+        at += 1;
+    }
+    powers
+};
+
 pub enum Problem {
     /// `at` counts bytes.
     Syntax {
@@ -52,7 +61,7 @@ impl SmallNumber {
 
 #[derive(Clone, Copy)]
 pub struct Scanner<'t> {
-    text: &'t str,
+    pub text: &'t str,
     /// In bytes, and always between two characters.
     pub position: usize,
     /// Whether a control character in a string is an error.
@@ -109,23 +118,6 @@ impl<'t> Scanner<'t> {
         Some(value)
     }
 
-    /// Passes the string whose opening quote is next, if it is plain ASCII and not too near the end.
-    #[inline(always)]
-    pub fn plain_string(&mut self) -> Option<&'t str> {
-        let (start, bytes) = (self.position + 1, self.text.as_bytes());
-        let mut end = start;
-        loop {
-            let chunk = bytes.get(end..)?.first_chunk()?;
-            let count = plain_bytes(chunk);
-            if let Some(&special) = chunk.get(count) {
-                require(special == b'"')?;
-                self.position = end + count + 1;
-                return self.text.get(start..end + count);
-            }
-            end += chunk.len();
-        }
-    }
-
     /// Passes an integer that surely fits 64 bits.
     #[inline(always)]
     pub fn small_int(&mut self) -> Option<Value> {
@@ -139,24 +131,17 @@ impl<'t> Scanner<'t> {
     pub fn small_number_ahead(&self) -> Option<SmallNumber> {
         let rest = self.rest();
         let first = usize::from(*rest.first()? == b'-');
-        let (mut digits, mut at) = (0u64, first);
-        let mut count_digits = |at: &mut usize| {
-            let start = *at;
-            while let digit @ 0..10 = rest.get(*at)?.wrapping_sub(b'0') {
-                digits = digits.wrapping_mul(10).wrapping_add(digit.into());
-                *at += 1;
-            }
-            Some(*at - start).filter(|count| *count > 0)
-        };
-        if count_digits(&mut at)? > 1 && rest[first] == b'0' {
-            return None;
+        let (mut digits, count) = leading_digits(&rest[first..]);
+        require(count > 0 && (count == 1) | (rest[first] != b'0'))?;
+        let (mut at, mut places) = (first + count, 0);
+        if *rest.get(at)? == b'.' {
+            let (fraction, count) = leading_digits(&rest[at + 1..]);
+            let scale = POWERS_OF_TEN.get(count).filter(|_| count > 0)?;
+            digits = digits.wrapping_mul(*scale).wrapping_add(fraction);
+            (at, places) = (at + 1 + count, count);
         }
-        let mut places = 0;
-        if rest[at] == b'.' {
-            at += 1;
-            places = count_digits(&mut at)?;
-        }
-        let is_small = at < i64::MAX.ilog10() as usize && matches!(rest[at], b',' | b'}' | b']');
+        let is_small =
+            at < i64::MAX.ilog10() as usize && matches!(*rest.get(at)?, b',' | b'}' | b']');
         is_small.then_some(SmallNumber { is_negative: first == 1, digits, places, length: at })
     }
 
@@ -261,6 +246,33 @@ impl<'t> Scanner<'t> {
         self.position += 5;
         Ok(unit)
     }
+}
+
+/// The number that they spell, which may wrap, and how many they are. It has no branch for each digit, since a
+/// processor cannot guess their count.
+#[inline(always)]
+fn leading_digits(text: &[u8]) -> (u64, usize) {
+    let each = |byte: u8| u64::from_le_bytes([byte; 8]);
+    let word = text.first_chunk().map_or(0, |it| u64::from_le_bytes(*it) ^ each(b'0'));
+    let bits = ((word | word.wrapping_add(each(6))) & each(0xf0)).trailing_zeros() & !7;
+    if !(8..64).contains(&bits) {
+        return any_leading_digits(text);
+    }
+    (number_of_digits(word << (64 - bits)), bits as usize / 8)
+}
+
+/// Each byte is a digit or zero, and the lowest is the first.
+#[inline(always)]
+pub fn number_of_digits(word: u64) -> u64 {
+    let pairs = (word & 0x0f0f_0f0f_0f0f_0f0f).wrapping_mul(10 << 8 | 1) >> 8;
+    let fours = (pairs & 0x00ff_00ff_00ff_00ff).wrapping_mul(100 << 16 | 1) >> 16;
+    (fours & 0x0000_ffff_0000_ffff).wrapping_mul(10_000 << 32 | 1) >> 32
+}
+
+#[inline(never)]
+fn any_leading_digits(text: &[u8]) -> (u64, usize) {
+    let digits = text.iter().take_while(|it| it.is_ascii_digit()).map(|it| u64::from(it - b'0'));
+    digits.fold((0, 0), |(sum, count), digit| (sum.wrapping_mul(10).wrapping_add(digit), count + 1))
 }
 
 fn unescape(letter: u8) -> Option<char> {

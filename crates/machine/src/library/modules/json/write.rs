@@ -4,9 +4,9 @@ use std::io::Write;
 
 use smallvec::SmallVec;
 
-use super::{check_nesting, digits, verbatim_length};
+use super::{check_nesting, digits, plain_bytes, verbatim_length};
 use crate::error::{Result, fault, type_error, value_error};
-use crate::heap::{Dict, Heap, Object, View};
+use crate::heap::{BYTES_PER_FUEL, Dict, Heap, Object, View};
 use crate::library::modules::collections::unless_overridden;
 use crate::library::modules::decimal;
 use crate::library::number;
@@ -83,7 +83,7 @@ enum Progress {
 
 impl<'a> Writer<'a> {
     pub fn new(machine: &'a Machine, style: Style<'a>, outer_depth: usize) -> Writer<'a> {
-        let text = Vec::with_capacity(128);
+        let text = Vec::with_capacity(192);
         Writer {
             machine,
             heap: &machine.heap,
@@ -107,6 +107,7 @@ impl<'a> Writer<'a> {
                 None => break,
             }
         }
+        self.heap.reserve(self.text.len())?;
         let text = std::mem::take(&mut self.text);
         String::from_utf8(text).map(Some).map_err(|_| fault("JSON was not UTF-8"))
     }
@@ -149,8 +150,25 @@ impl<'a> Writer<'a> {
         self.verbatim_string(value)
     }
 
-    #[inline]
+    #[inline(always)]
     fn verbatim_string(&mut self, value: Value) -> Result<bool> {
+        if let Some(short) = value.as_short_bytes() {
+            // Its bytes follow its tag. Copying all of them and taking some back beats a copy of variable length.
+            let bytes = (u128::from_le_bytes(bytemuck::cast(value)) >> 8).to_le_bytes();
+            if plain_bytes(&bytes) == short.len() {
+                let end = self.text.len() + 1 + short.len();
+                self.heap.reserve(end)?;
+                self.text.push(b'"');
+                self.text.extend_from_slice(&bytes);
+                self.text.truncate(end);
+                self.text.push(b'"');
+                return Ok(true);
+            }
+        }
+        self.other_verbatim_string(value)
+    }
+
+    fn other_verbatim_string(&mut self, value: Value) -> Result<bool> {
         let bytes = match (value.as_short_bytes(), self.heap.object(value)?) {
             (Some(short), _) => short,
             (_, Some(Object::Str { text, .. })) => text.as_bytes(),
@@ -351,9 +369,12 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn new_line(&mut self) -> Result<()> {
-        let Some(indent) = self.style.indent else { return Ok(()) };
+        self.style.indent.map_or(Ok(()), |indent| self.indented_line(indent))
+    }
+
+    fn indented_line(&mut self, indent: &str) -> Result<()> {
         let depth = self.outer_depth + self.open.len();
         self.heap.charge(depth)?;
         self.text.push(b'\n');
@@ -363,8 +384,10 @@ impl<'a> Writer<'a> {
     #[inline(always)]
     fn put(&mut self, piece: impl AsRef<[u8]>) -> Result<()> {
         let piece = piece.as_ref();
-        self.heap.charge_bytes(piece.len())?;
-        self.heap.reserve(self.text.len() + piece.len())?;
+        if piece.len() >= BYTES_PER_FUEL || piece.len() > self.text.capacity() - self.text.len() {
+            self.heap.charge_bytes(piece.len())?;
+            self.heap.reserve(self.text.len() + piece.len())?;
+        }
         // Separators are too short to be worth a call of `memcpy`.
         match *piece {
             [only] => self.text.push(only),
