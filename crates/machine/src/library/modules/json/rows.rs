@@ -186,7 +186,7 @@ impl<'t> Reader<'_, 't> {
         let (text, first, width) = (rows.text(), cells.len(), 1 + labels.len());
         cells.resize(first + cursors.len() * width, Cell::default());
         for (&(label, sample), field) in labels.iter().zip(1..) {
-            let column = &cells[first + field..];
+            let column = cells.get(first + field..).unwrap_or_default();
             let unlike = match sample {
                 b'"' => self.pass_column::<true>(text, label, cursors, column, width),
                 _ => self.pass_column::<false>(text, label, cursors, column, width),
