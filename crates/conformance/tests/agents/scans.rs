@@ -104,8 +104,7 @@ fn run(
                 }
             }
             Stop::Request(Request::Table { .. }) => {
-                outcome.live_bytes =
-                    machine.memory_report(Extent::Agent, usize::MAX).total_bytes;
+                outcome.live_bytes = machine.memory_report(Extent::Agent, usize::MAX).total_bytes;
                 outcome.image = machine.save_exact().unwrap_or_default();
                 machine.resume(Answer::Done);
             }
