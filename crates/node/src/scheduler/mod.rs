@@ -432,7 +432,9 @@ impl Scheduler {
     ) -> Option<ReplicaBatch> {
         let &Settings { replica_threads, batch_cost_min, batch_cost_max, .. } = &*self.settings;
         let cost: usize = self.ready.iter().map(|id| self.cost(*id)).sum();
-        if replica_threads <= 1 || cost < self.settings.handed_over_cost_min {
+        // Even one input may take a replica long, for example to read the disk. A busy node cannot risk waiting for that.
+        let is_small = cost < self.settings.handed_over_cost_min && !view.pressure.is_thread_busy;
+        if replica_threads <= 1 || is_small {
             return Some(self.make_batch(&view, batch_cost_max));
         }
         let count = (cost / batch_cost_min).clamp(1, replica_threads - self.running.len());

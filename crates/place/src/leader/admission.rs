@@ -9,7 +9,7 @@
 //! it waits for a verdict. A start therefore shows in the load at once, and a bottleneck anywhere soon
 //! slows every home. But a wait for a verdict is a sign of overload only if fewer launches would shorten
 //! it, so [`Destinations`] discounts the agents that are bound for a broken place.
-//! A place whose steps wait for too long gives its verdicts first, and reports its queue in them (`schedule/arrivals.rs`).
+//! A place whose steps wait for too long gives its verdicts first, and reports its queue in them (`schedule/backlog.rs`).
 //!
 //! The same gap keeps launches from filling places. Two full places can refuse each other's agents for
 //! ever, so launches give way long before a place is full enough to refuse hops.

@@ -128,7 +128,7 @@ impl Leader {
         kind: CargoKind,
         verdict: Verdict,
     ) {
-        let backlog_tenths = self.scheduler.arrivals.backlog_tenths(offer);
+        let backlog_tenths = self.scheduler.backlog_tenths(offer);
         let Message { from, to: at, sequence, .. } = *offer;
         self.draft.change(Change::Decide { at, from, sequence, floor, verdict });
         let advice = Advice {

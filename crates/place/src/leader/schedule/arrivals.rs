@@ -6,7 +6,6 @@
 //!
 //! Meanwhile the agent has a *provisional* id, which only the scheduler knows. If the step takes long, the offer is
 //! decided without it, and the agent is stored as it arrived. Its step keeps the provisional id until it is in no queue.
-//! Its source then no longer counts it as under way, so verdicts report a long queue of such steps as a *backlog*.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,20 +13,14 @@ use std::time::Duration;
 use waypoint_machine::ProgramHash;
 
 use crate::agent::resident::Resident;
-use crate::handoff::message::{Body, Cargo, Message};
+use crate::handoff::message::Message;
 use crate::host::Context;
 use crate::ids::{Moment, ResidentId};
 use crate::leader::Leader;
-use crate::leader::fair::Tenant;
 use crate::record::Change;
 
 /// How long a verdict waits for its agent's step. The source would soon begin to probe.
 const STEP_PATIENCE: Duration = Duration::from_millis(250);
-/// A queue that will take longer than this to drain is a backlog. A shorter one only keeps the place busy.
-const DRAIN_TIME_MAX: Duration = Duration::from_secs(1);
-/// A place that has taken few steps lately may only have been held up, so these bound the estimate.
-const STEPS_ASSUMED_MIN: u64 = 16;
-const BACKLOG_TENTHS_MAX: u128 = 50;
 /// No place has ever had so many residents.
 const FIRST_PROVISIONAL_ID: u64 = 1 << 63;
 
@@ -37,17 +30,12 @@ pub struct Arrivals {
     /// Those with lower ids have been decided.
     first_undecided: u64,
     bytes: usize,
-    /// How many have left.
-    served: u64,
-    /// The owner of the last one whose verdict was overdue, and how long the place took for each step meanwhile.
-    overdue: Option<(Tenant, Duration)>,
 }
 
 struct Arrival {
     resident: Resident,
     standing: Standing,
     decide_by: Moment,
-    served_before: u64,
 }
 
 enum Standing {
@@ -81,27 +69,6 @@ impl Arrivals {
         self.all.values().map(|arrival| arrival.resident.terms.program)
     }
 
-    fn note_overdue(&mut self, now: Moment, arrival: &Arrival) {
-        let steps = (self.served - arrival.served_before).max(STEPS_ASSUMED_MIN);
-        let waited = STEP_PATIENCE + now.since(arrival.decide_by);
-        let owner = Tenant::of(&arrival.resident.terms.launch).owner();
-        self.overdue = Some((owner, waited.div_f64(steps as f64)));
-    }
-
-    /// See [`Advice::backlog_tenths`](crate::Advice::backlog_tenths).
-    pub fn backlog_tenths(&self, offer: &Message) -> u8 {
-        if let Some((owner, step_time)) = self.overdue
-            && self.all.first_key_value().is_some_and(|(id, _)| id.0 < self.first_undecided)
-            && let Body::Offer { cargo: Cargo::Agent(agent), .. } = &offer.body
-            && Tenant::of(&agent.terms.launch).owner() == owner
-        {
-            let excess =
-                step_time.saturating_mul(self.all.len() as u32).saturating_sub(DRAIN_TIME_MAX);
-            return (excess.as_millis() / 100).min(BACKLOG_TENTHS_MAX) as u8;
-        }
-        0
-    }
-
     fn oldest_undecided(&self) -> Option<(ResidentId, Moment)> {
         let (id, arrival) = self.all.range(ResidentId(self.first_undecided)..).next()?;
         Some((*id, arrival.decide_by))
@@ -125,9 +92,7 @@ impl Leader {
         self.scheduler.arrivals.bytes += resident.size_bytes();
         self.scanned_offers.insert((offer.from, offer.sequence));
         let (standing, decide_by) = (Standing::Undecided(offer), context.now + STEP_PATIENCE);
-        let served_before = self.scheduler.arrivals.served;
-        let arrival = Arrival { resident, standing, decide_by, served_before };
-        self.scheduler.arrivals.all.insert(id, Box::new(arrival));
+        self.scheduler.arrivals.all.insert(id, Box::new(Arrival { resident, standing, decide_by }));
         self.run_inline(context, id);
     }
 
@@ -140,7 +105,6 @@ impl Leader {
         let (Arrival { resident, standing, .. }, retry) =
             (*arrival, self.scheduler.retries.remove(&id));
         self.scheduler.arrivals.bytes -= resident.size_bytes();
-        self.scheduler.arrivals.served += 1;
         let accepted = match standing {
             Standing::Undecided(offer) if self.decide_after_step(context, &offer) => {
                 Accepted { id: self.draft.state().residents.next_id(), unstored: Some(resident) }

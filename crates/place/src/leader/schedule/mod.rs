@@ -13,10 +13,11 @@
 //!
 //! `attempt.rs` runs a step inline, and `workers.rs` elsewhere. `gate.rs` decides whether it may commit, and
 //! `record.rs` then makes its changes. One that may not commit yet waits in `blocked.rs`, or for a lock (`locks.rs`).
-//! `arrivals.rs` lets a visit's step come before the verdict on its hop.
+//! `arrivals.rs` lets a visit's step come before the verdict on its hop. `backlog.rs` tells the homes of a long queue.
 
 mod arrivals;
 mod attempt;
+mod backlog;
 mod blocked;
 mod confirm;
 mod cost;
@@ -66,6 +67,7 @@ pub struct Scheduler {
     isolated: VecDeque<ResidentId>,
     lanes: Lanes,
     habits: Habits,
+    drain_rate: backlog::DrainRate,
     pub(super) arrivals: Arrivals,
     workers: Workers,
 }
@@ -223,6 +225,7 @@ impl Scheduler {
 
     /// Forgets the earlier attempts at a step that has been recorded.
     fn note_step(&mut self, id: ResidentId) {
+        self.drain_rate.steps += 1;
         self.retries.remove(&id);
         self.workers.postponed.remove(&id);
     }

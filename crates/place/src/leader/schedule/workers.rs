@@ -364,6 +364,7 @@ impl Leader {
 
     /// Stops the long steps that must begin again, and finishes those that have waited for the time.
     pub(in crate::leader) fn review_workers(&mut self, context: Context<'_>) {
+        self.scheduler.measure_drain_rate(context.now);
         self.decide_overdue_arrivals(context);
         self.scheduler.lanes.expire(context.now);
         if self.locks.advance(context.now) {
