@@ -23,19 +23,22 @@ def main(route: list[Any], shape: str, size: int, seed: int) -> dict[str, object
     cargo = random_bytes(seed, size) if shape == "blob" else manifest(seed, size)
     findings = []
     hop_times_us = []
+    transaction_times_us = []
     started = now()
 
     while route:
         depot, sku, correction = route.pop(0)
         left = now()
         travel(depot)
-        hop_times_us.append(round((now() - left) * 1e6))
+        arrived = now()
+        hop_times_us.append(round((arrived - left) * 1e6))
 
         with db.transaction("read committed"):
             [row] = db.query(READ, depot, sku)
             db.execute(WRITE, depot, sku, row["qty"] + correction, row["rev"] + 1)
             db.execute(RECORD, depot, sku, row["rev"], correction)
             findings.append((depot, sku, row["qty"], row["rev"]))  # once, however often it is tried
+        transaction_times_us.append(round((now() - arrived) * 1e6))
         if shape == "records":
             amend(cargo, len(findings), correction)
 
@@ -46,4 +49,5 @@ def main(route: list[Any], shape: str, size: int, seed: int) -> dict[str, object
         "digest": sha256(content).hexdigest(),
         "started": started,
         "hop_times_us": hop_times_us,
+        "transaction_times_us": transaction_times_us,
     }

@@ -320,6 +320,9 @@ impl Summary {
         if let Some(times) = &self.figures.talk_times {
             write_spread(to, "message and answer", times)?;
         }
+        if let Some(times) = &self.figures.transaction_times {
+            write_spread(to, "transaction", times)?;
+        }
         if let Some(times) = &self.company.clerk_times {
             write_spread(to, "clerk's read", &times.reads)?;
             write_spread(to, "  at the busiest", &times.reads_at_busiest)?;

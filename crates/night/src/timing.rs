@@ -35,6 +35,7 @@ struct Books {
     cargo_bytes: u64,
     last_outcome: Duration,
     talk_times: Durations,
+    transaction_times: Durations,
     hop_times: [Durations; BANDS.len()],
     times_within_region: [Durations; BANDS.len()],
     times_across_regions: [Durations; BANDS.len()],
@@ -101,6 +102,8 @@ pub struct Figures {
     pub hop_times_across_regions: Vec<BandTimes>,
     /// From sending a message to a partner to having its answer.
     pub talk_times: Option<Spread>,
+    /// From arriving at a depot to the end of the transaction there.
+    pub transaction_times: Option<Spread>,
     /// From the moment at which a launch was due to its acknowledgement.
     pub launch_wait: Spread,
     pub crashes: Vec<Crash>,
@@ -173,6 +176,10 @@ impl Timing {
                 books.talk_times.record(time_us.max(0) as u64);
                 left += time_us as f64 / 1e6;
             }
+            if let Some(&time_us) = journey.transaction_times_us.get(stop) {
+                books.transaction_times.record(time_us.max(0) as u64);
+                left += time_us as f64 / 1e6;
+            }
         }
     }
 
@@ -193,6 +200,8 @@ impl Timing {
             hops_per_second: if seconds > 0.0 { books.hops as f64 / seconds } else { 0.0 },
             mean_state_bytes: books.cargo_bytes as f64 / books.hops.max(1) as f64,
             talk_times: Some(books.talk_times.spread()).filter(|times| times.count > 0),
+            transaction_times: Some(books.transaction_times.spread())
+                .filter(|times| times.count > 0),
             longest_hop_ms_by_second: books.longest_hop_ms_by_second.clone(),
             hop_times: by_band(&books.hop_times),
             hop_times_within_region: by_band(&books.times_within_region),
@@ -316,6 +325,7 @@ mod tests {
             started: timing.started_since_1970,
             hop_times_us,
             talk_times_us: Vec::new(),
+            transaction_times_us: Vec::new(),
             crossings: Vec::new(),
         };
         timing.note_outcome(timing.started + Duration::from_secs(25), Some(&journey));
@@ -327,5 +337,23 @@ mod tests {
         assert_eq!(figures.hops_by_second[9..13], [1, 0, 1, 1]);
         assert_eq!(figures.hop_times[0].band, "8-128 KiB");
         assert_eq!(figures.hop_times[0].times.max_ms, 9500.0);
+    }
+
+    #[test]
+    fn a_hop_begins_when_the_transaction_before_it_has_ended() {
+        let timing = Timing::start();
+        let journey = Journey {
+            cargo_bytes: 9000,
+            started: timing.started_since_1970,
+            hop_times_us: vec![100_000; 2],
+            talk_times_us: Vec::new(),
+            transaction_times_us: vec![2_000_000; 2],
+            crossings: Vec::new(),
+        };
+        timing.note_outcome(timing.started + Duration::from_secs(5), Some(&journey));
+
+        let figures = timing.figures();
+        assert_eq!(figures.hops_by_second, [1, 0, 1]);
+        assert_eq!(figures.transaction_times.unwrap().count, 2);
     }
 }

@@ -58,6 +58,8 @@ pub struct Journey {
     pub hop_times_us: Vec<i64>,
     /// After each hop, the exchange with its partner. Empty if it has none.
     pub talk_times_us: Vec<i64>,
+    /// After each hop, its transaction in PostgreSQL. Empty if it made none.
+    pub transaction_times_us: Vec<i64>,
     /// For each hop, whether it left its region. Empty if there are no regions.
     pub crossings: Vec<bool>,
 }
@@ -76,6 +78,8 @@ struct AgentResult<'a> {
     totals: Vec<i64>,
     #[serde(default)]
     talk_times_us: Vec<i64>,
+    #[serde(default)]
+    transaction_times_us: Vec<i64>,
     #[serde(default)]
     old_lots: u32,
     #[serde(default)]
@@ -196,13 +200,14 @@ impl Checker {
         if (result.old_lots, result.audit) != (old_lots, workload::stock::audit(turns)) {
             self.note(Violation::WrongWork { id: id.to_owned() });
         }
-        let AgentResult { started, hop_times_us, talk_times_us, .. } = result;
+        let AgentResult { started, hop_times_us, talk_times_us, transaction_times_us, .. } = result;
         let crossings = self.workload.crossings(&plan);
         Ok(Journey {
             cargo_bytes: plan.cargo_bytes,
             started,
             hop_times_us,
             talk_times_us,
+            transaction_times_us,
             crossings,
         })
     }
