@@ -7,7 +7,8 @@ const VISITOR: &str = "\
 from waypoint import travel
 def main():
     travel('depot-0')
-    return sum(i % 7 for i in range(5000))
+    for _ in range(200):
+        bytes(32_000)
 ";
 
 #[test]
