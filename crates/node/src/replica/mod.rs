@@ -22,6 +22,7 @@ mod intact;
 mod interface;
 mod lazy_follower;
 mod log;
+mod members;
 mod membership;
 mod preload;
 mod progress;

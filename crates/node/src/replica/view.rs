@@ -7,11 +7,11 @@ use foldhash::HashMap;
 use waypoint_machine::{Program, ProgramHash};
 use waypoint_map::{Incarnation, NodeId};
 use waypoint_place::{
-    Backstop, Context, FreeDisk, Headroom, Hints, MapFreshness, Moment, PlaceId, Timestamp, Uptimes,
+    Backstop, Context, Headroom, Hints, MapFreshness, Moment, PlaceId, Timestamp, Uptimes,
 };
 
 use super::interface::OutputQueue;
-use crate::account::Account;
+use super::members::Members;
 use crate::disk::{Room, WriteNumber};
 use crate::health::FollowerLatencies;
 use crate::packet::Lineage;
@@ -85,88 +85,48 @@ impl View {
         self.programs.contains_key(&hash)
     }
 
-    fn living_members(&self, place: PlaceId) -> impl Iterator<Item = (NodeId, NodeState)> {
-        let members = self.topology.map.members(place).map(|node| (node, self.node(node)));
-        members.filter(|(_, state)| state.alive_since.is_some())
+    fn members(&self, place: PlaceId) -> Members {
+        Members::new(self.me, self.topology.map.members(place).map(|node| (node, self.node(node))))
     }
 
-    /// The one node of a place whose disk is tight, if two others are alive and theirs are not. The place then carries
-    /// on as it would if that node were dead.
+    /// See [`Members::outgrown`].
     pub fn outgrown_node(&self, place: PlaceId) -> Option<NodeId> {
-        let is_tight = |it: &NodeState| it.account.is_disk_tight() || it.is_short_of_disk;
-        let (node, _) = self.living_members(place).find(|(_, it)| is_tight(it))?;
-        (self.living_members(place).filter(|(_, it)| !is_tight(it)).count() >= 2).then_some(node)
-    }
-
-    /// The accounts of the disks that limit the place. It carries on without a follower whose disk is full or outgrown.
-    fn disk_accounts(&self, place: PlaceId) -> impl Iterator<Item = Account> {
-        let outgrown = self.outgrown_node(place);
-        let members = self.living_members(place).filter(move |(node, it)| {
-            *node == self.me || (!it.is_short_of_disk && Some(*node) != outgrown)
-        });
-        members.map(|(_, it)| it.account)
-    }
-
-    /// Whether every majority of the replicas has one that is known to be short of disk.
-    fn needs_short_disk(&self, place: PlaceId) -> bool {
-        let short = self.living_members(place).filter(|(_, it)| it.is_short_of_disk).count();
-        2 * short >= self.topology.map.members(place).count().max(1)
-    }
-
-    /// The free space that a majority of the replicas have, and the same if every disk that limits the place counts.
-    fn free_disk(&self, place: PlaceId) -> Option<FreeDisk> {
-        let bytes = |it: Account| it.free_disk_mib.map_or(u64::MAX, |mib| u64::from(mib) << 20);
-        let all = || self.living_members(place).map(|(_, it)| bytes(it.account));
-        let majority = self.topology.map.members(place).count() / 2 + 1;
-        let is_common = |bytes: &u64| all().filter(|it| it >= bytes).count() >= majority;
-        let majority_bytes = all().filter(is_common).max().or_else(|| all().min())?;
-        let least_bytes = self.disk_accounts(place).map(bytes).fold(majority_bytes, u64::min);
-        (least_bytes < u64::MAX).then_some(FreeDisk { majority_bytes, least_bytes })
-    }
-
-    /// The place's node that has least of some room. It is this one if this one `is_short` by a measure of its own.
-    fn node_with_least(
-        &self,
-        place: PlaceId,
-        is_short: bool,
-        room: fn(Account) -> Option<Headroom>,
-    ) -> NodeId {
-        let all = self.living_members(place).filter(|_| !is_short);
-        let least = all.filter_map(|(node, it)| Some((room(it.account)?.free_mib, node))).min();
-        least.map_or(self.me, |(_, node)| node)
+        self.members(place).outgrown
     }
 
     /// Whether the place must give the flushes of one of its nodes time to catch up.
     pub fn outruns_flushes(&self, place: PlaceId) -> bool {
-        self.disk_accounts(place).any(|account| account.is_disk_cramped || account.is_behind)
+        self.members(place)
+            .disk_accounts()
+            .any(|account| account.is_disk_cramped || account.is_behind)
     }
 
     /// What a record adds to that which the flushes must free.
     pub fn burden_bytes(&self, place: PlaceId, proposal: &waypoint_place::Proposal) -> usize {
-        let is_cramped = self.disk_accounts(place).any(|account| account.is_disk_cramped);
+        let is_cramped = self.members(place).disk_accounts().any(|account| account.is_disk_cramped);
         proposal.record.len() - if is_cramped { 0 } else { proposal.passing_bytes }
     }
 
     /// The context for a call in which the place decides what may grow.
     pub fn context_at(&self, outputs: &OutputQueue) -> Context<'_> {
-        let place = outputs.group.place();
-        let accounts = || self.living_members(place).map(|(_, it)| it.account);
+        let members = self.members(outputs.group.place());
+        let accounts = || members.accounts();
         let memory = Headroom::least(accounts().filter_map(|it| it.memory));
         let room = waypoint_place::Room {
             memory,
             memory_beside_mail: Headroom::least(accounts().filter_map(|it| it.memory_beside_mail)),
-            disk: Headroom::least(self.disk_accounts(place).filter_map(|it| it.disk)),
-            free_disk: self.free_disk(place),
+            disk: Headroom::least(members.disk_accounts().filter_map(|it| it.disk)),
+            free_disk: members.free_disk(),
             share_bytes: self.pressure.share_bytes,
             counted_bytes: outputs.counted_bytes,
             stored_bytes: outputs.stored_bytes,
             is_busy: accounts().any(|it| it.is_busy),
-            has_short_disk: self.needs_short_disk(place),
-            node_with_least_memory: self
-                .node_with_least(place, self.pressure.is_short_of_room, |it| it.memory)
+            has_short_disk: members.needs_short_disk(),
+            node_with_least_memory: members
+                .node_with_least(self.pressure.is_short_of_room, |it| it.memory)
                 .0,
-            node_with_least_disk: self
-                .node_with_least(place, self.pressure.disk != Room::Plenty, |it| it.disk)
+            node_with_least_disk: members
+                .node_with_least(self.pressure.disk != Room::Plenty, |it| it.disk)
                 .0,
         };
         Context { room, ..self.context() }
