@@ -17,8 +17,10 @@ pub struct Rows {
 }
 
 impl Rows {
-    pub fn with_capacity(rows: usize, bytes: usize) -> Rows {
-        Rows { text: String::with_capacity(bytes), ends: Vec::with_capacity(rows) }
+    /// `text` has each key and its JSON, end to end, and `ends` says where each ends. That must be between characters.
+    pub fn from_parts(text: String, ends: Vec<[u32; 2]>) -> Option<Rows> {
+        let is_sound = ends.as_flattened().iter().all(|end| text.is_char_boundary(*end as usize));
+        is_sound.then_some(Rows { text, ends })
     }
 
     /// All the rows together must be under 4 GiB.
@@ -40,7 +42,12 @@ impl Rows {
 
     /// About as much as the rows would take as a JSON array of pairs.
     pub fn size_bytes(&self) -> usize {
-        self.text.len() + r#"["",],"#.len() * self.len()
+        Rows::size_bytes_of(self.text.len(), self.len())
+    }
+
+    #[inline]
+    pub fn size_bytes_of(text_bytes: usize, rows: usize) -> usize {
+        text_bytes + r#"["",],"#.len() * rows
     }
 
     /// The key and the JSON of a row.
@@ -76,11 +83,6 @@ impl Rows {
     #[inline]
     pub(crate) fn extent_of_json(&self, at: usize) -> std::ops::Range<usize> {
         self.ends[at][0] as usize..self.ends[at][1] as usize
-    }
-
-    /// Whether most of its room is unused.
-    pub(crate) fn is_sparse(&self) -> bool {
-        self.text.capacity() / 8 > self.text.len()
     }
 }
 

@@ -7,8 +7,10 @@ use std::sync::Arc;
 
 use super::writes::{PackedWrite, Writes};
 
-/// Small writes are gathered into chunks of this size.
-const CHUNK_BYTES: usize = if cfg!(test) { 256 } else { 32 << 10 };
+/// Small writes are gathered into chunks, each about twice as large as the last, up to this size.
+const CHUNK_BYTES_MAX: usize = if cfg!(test) { 128 } else { 32 << 10 };
+/// A new chunk has room for so many writes like its first.
+const CHUNK_WRITES_MIN: usize = 4;
 /// Keys are sorted by so many of their bytes, with their length in one more.
 const HEAD_BYTES: usize = size_of::<u128>() - 1;
 
@@ -51,10 +53,18 @@ fn head_of(key: &[u8]) -> u128 {
 impl Backlog {
     pub fn push(&mut self, writes: Arc<Writes>) {
         let last = self.chunks.last_mut().and_then(Arc::get_mut);
-        match last.filter(|last| last.size_bytes() + writes.size_bytes() <= CHUNK_BYTES) {
-            Some(last) => last.append(&writes),
-            None => self.chunks.push(writes),
+        if let Some(last) = last.filter(|last| last.has_room_for(&writes)) {
+            return last.append(&writes);
         }
+        let least_bytes = CHUNK_WRITES_MIN * writes.size_bytes();
+        if least_bytes > CHUNK_BYTES_MAX {
+            return self.chunks.push(writes);
+        }
+        let doubled = self.chunks.last().map_or(0, |last| 2 * last.size_bytes());
+        let mut chunk =
+            Writes::with_room(writes.table.clone(), doubled.clamp(least_bytes, CHUNK_BYTES_MAX));
+        chunk.append(&writes);
+        self.chunks.push(chunk.into());
     }
 
     pub fn size_bytes(&self) -> u64 {

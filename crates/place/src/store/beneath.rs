@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 
-use super::base::Base;
+use super::base::{Base, Visitor};
 use super::keys;
 use super::table::Table;
 use crate::ids::Name;
@@ -20,7 +20,6 @@ use crate::ids::Name;
 const PASSED_ROWS_MAX: usize = if cfg!(test) { 2 } else { 32 };
 /// After each so many searches for one call's deleted rows, one more row between searches is hidden without any.
 const SEARCHES_PER_SKIP: usize = if cfg!(test) { 2 } else { 16 };
-const NOT_TEXT: &str = "a row is not text";
 
 /// The key before which a range ends, or `None` if it runs to the end of the table.
 type End = Option<Name>;
@@ -67,7 +66,14 @@ impl Beneath {
     }
 
     fn is_hidden(&self, key: &str) -> bool {
-        self.hidden.get_prev(key).is_some_and(|(_, end)| is_before(key, end))
+        self.hidden.get_prev(key).is_some_and(|(_, end)| is_before(key.as_bytes(), end))
+    }
+
+    pub fn stop_for_damaged_row(&self) -> ! {
+        match &*self.stored {
+            Stored::Frozen(table) => table.stop_for_damaged_row(),
+            Stored::Flushed(flushed) => flushed.base.damaged("a row is not text"),
+        }
     }
 
     pub fn get(&self, key: &str) -> Option<Cow<'_, str>> {
@@ -76,7 +82,7 @@ impl Beneath {
             Stored::Frozen(table) => table.get(key),
             Stored::Flushed(flushed) => {
                 let value = String::from_utf8(flushed.base.get(&flushed.key(key))?);
-                Some(value.unwrap_or_else(|_| flushed.base.damaged(NOT_TEXT)).into())
+                Some(value.unwrap_or_else(|_| self.stop_for_damaged_row()).into())
             }
         }
     }
@@ -89,9 +95,10 @@ impl Beneath {
         let (mut keys, mut searches) = (keys.into_iter().peekable(), 0);
         while let Some(&first) = keys.peek() {
             let end = self.stored.scan("", first, |key, _| {
-                match std::iter::from_fn(|| keys.next_if(|it| *it <= key)).last() == Some(key) {
-                    true => Continue(()),
-                    false => Break(Name::from(key)),
+                let last = std::iter::from_fn(|| keys.next_if(|it| it.as_bytes() <= key)).last();
+                match std::str::from_utf8(key).unwrap_or_else(|_| self.stop_for_damaged_row()) {
+                    key if Some(key) == last => Continue(()),
+                    key => Break(Name::from(key)),
                 }
             });
             let Break(end) = end else { return self.hide(first, None) };
@@ -115,12 +122,12 @@ impl Beneath {
         self.hidden.insert(first, end);
     }
 
-    /// See [`Table::scan`].
+    /// See [`Table::scan_bytes`].
     pub fn scan<Stop>(
         &self,
         prefix: &str,
         from: &str,
-        mut visit: impl FnMut(&str, &str) -> ControlFlow<Stop>,
+        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<Stop>,
     ) -> ControlFlow<Stop> {
         if self.hidden.is_empty() {
             return self.stored.scan(prefix, from, visit);
@@ -134,7 +141,7 @@ impl Beneath {
                 while ranges.next_if(|(_, end)| !is_before(key, end)).is_some() {
                     passed = 0;
                 }
-                match ranges.peek().filter(|(start, _)| start.as_str() <= key) {
+                match ranges.peek().filter(|(start, _)| start.as_bytes() <= key) {
                     None => return visit(key, value).map_break(Some),
                     Some((_, end)) if passed == PASSED_ROWS_MAX => {
                         next = end.as_deref();
@@ -157,10 +164,10 @@ impl Stored {
         &self,
         prefix: &str,
         from: &str,
-        mut visit: impl FnMut(&str, &str) -> ControlFlow<Stop>,
+        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<Stop>,
     ) -> ControlFlow<Stop> {
         let mut flow = Continue(());
-        let mut visit = |key: &str, value: &str| {
+        let mut visit = |key: &[u8], value: &[u8]| {
             flow = visit(key, value);
             if flow.is_break() { Break(()) } else { Continue(()) }
         };
@@ -168,7 +175,7 @@ impl Stored {
             Stored::Frozen(table) => scan_frozen(table, prefix, from, &mut visit),
             Stored::Flushed(it) => {
                 it.base.scan(&it.key(prefix), &it.key(from), &mut |key, value| {
-                    visit(it.text(&key[it.prefix.len()..]), it.text(value))
+                    visit(&key[it.prefix.len()..], value)
                 })
             }
         }
@@ -177,28 +184,18 @@ impl Stored {
 }
 
 /// It is not generic, because the compiler cannot know that a frozen table has none beneath it.
-fn scan_frozen(
-    table: &Table,
-    prefix: &str,
-    from: &str,
-    visit: &mut dyn FnMut(&str, &str) -> ControlFlow<()>,
-) {
-    let _ = table.scan(prefix, from, visit);
+fn scan_frozen(table: &Table, prefix: &str, from: &str, visit: &mut Visitor<'_>) {
+    let _ = table.scan_bytes(prefix, from, visit);
 }
 
 impl Flushed {
     fn key(&self, key: &str) -> Vec<u8> {
         [&self.prefix, key.as_bytes()].concat()
     }
-
-    #[inline]
-    fn text<'a>(&self, bytes: &'a [u8]) -> &'a str {
-        simdutf8::basic::from_utf8(bytes).unwrap_or_else(|_| self.base.damaged(NOT_TEXT))
-    }
 }
 
-fn is_before(key: &str, end: &End) -> bool {
-    end.as_deref().is_none_or(|end| key < end)
+fn is_before(key: &[u8], end: &End) -> bool {
+    end.as_deref().is_none_or(|end| key < end.as_bytes())
 }
 
 impl fmt::Debug for Beneath {

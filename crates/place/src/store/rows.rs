@@ -19,6 +19,9 @@ use crate::ids::Name;
 
 /// To copy a branch touches each of its children.
 const CHILDREN_MAX: usize = if cfg!(test) { 4 } else { 16 };
+/// What a row takes besides its key and value.
+const PAGED_OVERHEAD_BYTES: usize = 12;
+const LARGE_OVERHEAD_BYTES: usize = 128;
 
 #[derive(Clone, Debug, Default)]
 pub struct Rows {
@@ -46,12 +49,6 @@ struct Cursor<'a> {
     at: usize,
 }
 
-/// A position among all the rows.
-struct Iter<'a, Large: Iterator> {
-    paged: Cursor<'a>,
-    large: Peekable<Large>,
-}
-
 type Row<'a> = (&'a str, &'a str);
 
 impl Rows {
@@ -70,14 +67,25 @@ impl Rows {
 
     fn get_paged(&self, key: &str) -> Option<&str> {
         let page = self.root.as_ref()?.page_for(key, |_| ());
-        Some(page.row(page.search(key).ok()?).1)
+        Some(simdutf8::basic::from_utf8(page.row(page.search(key).ok()?).1).expect("it was text"))
     }
 
     /// In order, from this key on.
-    pub fn starting_at<'a>(&'a self, key: &str) -> impl Iterator<Item = Row<'a>> {
-        let large = self.large.range::<_, str>((Bound::Included(key), Bound::Unbounded));
-        let large = large.map(|(key, value)| (key.as_str(), value.as_str())).peekable();
-        Iter { paged: Cursor::new(self.root.as_deref(), key), large }
+    pub fn starting_at<'a>(&'a self, key: &str) -> impl Iterator<Item = (&'a [u8], &'a [u8])> {
+        let mut paged = Cursor::new(self.root.as_deref(), key);
+        let later = (Bound::Included(key), Bound::Unbounded);
+        let mut later =
+            (!self.large.is_empty()).then(|| Box::new(self.large.range::<_, str>(later)));
+        let mut next_large =
+            move || later.as_mut()?.next().map(|it| (it.0.as_bytes(), it.1.as_bytes()));
+        let mut large = next_large();
+        std::iter::from_fn(move || {
+            let row = paged.page.map(|page| page.row(paged.at));
+            match large.is_some_and(|large| row.is_none_or(|row| large.0 < row.0)) {
+                true => std::mem::replace(&mut large, next_large()),
+                false => row.inspect(|_| paged.advance_by(1)),
+            }
+        })
     }
 
     pub fn insert(&mut self, key: &str, value: &str) {
@@ -203,7 +211,7 @@ impl Node {
 fn put_unless_full(page: &mut Page, key: &str, value: &str) -> Result<u64, usize> {
     match page.search(key) {
         Ok(at) => {
-            let old_bytes = row_bytes(key, page.row(at).1);
+            let old_bytes = (PAGED_OVERHEAD_BYTES + key.len() + page.row(at).1.len()) as u64;
             page.replace(at, value);
             Ok(old_bytes)
         }
@@ -227,7 +235,8 @@ fn put_in_page(page: &mut Page, key: &str, value: &str) -> (u64, Option<Child>) 
         Some(at) => upper.insert(at, key, value),
         None => page.insert(at, key, value),
     }
-    (0, Some((upper.row(0).0.into(), Node::Page(upper).into())))
+    let lowest = std::str::from_utf8(upper.row(0).0).expect("it was text").into();
+    (0, Some((lowest, Node::Page(upper).into())))
 }
 
 impl<'a> Cursor<'a> {
@@ -259,23 +268,12 @@ impl<'a> Cursor<'a> {
     }
 }
 
-impl<'a, Large: Iterator<Item = Row<'a>>> Iterator for Iter<'a, Large> {
-    type Item = Row<'a>;
-
-    #[inline]
-    fn next(&mut self) -> Option<Row<'a>> {
-        let paged = self.paged.page.map(|page| page.row(self.paged.at));
-        let large = self.large.next_if(|row| paged.is_none_or(|other| row.0 < other.0));
-        large.or_else(|| paged.inspect(|_| self.paged.advance_by(1)))
-    }
-}
-
 pub fn is_paged(key: &str, value: &str) -> bool {
     key.len() + value.len() <= PAGED_ROW_BYTES_MAX
 }
 
 pub fn row_bytes(key: &str, value: &str) -> u64 {
-    let overhead = if is_paged(key, value) { 12 } else { 128 };
+    let overhead = if is_paged(key, value) { PAGED_OVERHEAD_BYTES } else { LARGE_OVERHEAD_BYTES };
     (overhead + key.len() + value.len()) as u64
 }
 
@@ -292,7 +290,7 @@ mod tests {
 
     fn assert_same(rows: &Rows, tree: &BTreeMap<Name, Name>, key: &Name) {
         assert_eq!(rows.get(key), tree.get(key).map(Name::as_str));
-        let later = tree.range(key.clone()..).map(|(key, value)| (key.as_str(), value.as_str()));
+        let later = tree.range(key.clone()..).map(|it| (it.0.as_bytes(), it.1.as_bytes()));
         assert!(rows.starting_at(key).take(70).eq(later.take(70)));
     }
 
@@ -315,7 +313,9 @@ mod tests {
                 assert_same(&rows, &tree, &key);
                 assert_same(&copy, &copied_tree, &key);
             }
-            assert!(rows.starting_at("").eq(tree.iter().map(|(key, value)| (&**key, &**value))));
+            assert!(
+                rows.starting_at("").eq(tree.iter().map(|it| (it.0.as_bytes(), it.1.as_bytes())))
+            );
             let sizes = tree.iter().map(|(key, value)| row_bytes(key, value));
             assert_eq!(rows.size_bytes(), sizes.sum::<u64>());
         }

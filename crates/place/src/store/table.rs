@@ -10,6 +10,8 @@ use std::cmp::Ordering::{Equal, Less};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use simdutf8::basic::from_utf8;
+
 use super::base::Base;
 use super::beneath::Beneath;
 use super::rows::{Rows, row_bytes};
@@ -77,6 +79,24 @@ impl Table {
         from: &str,
         mut visit: impl FnMut(&str, &str) -> ControlFlow<Stop>,
     ) -> ControlFlow<Stop> {
+        self.scan_bytes(prefix, from, |key, value| match (from_utf8(key), from_utf8(value)) {
+            (Ok(key), Ok(value)) => visit(key, value),
+            _ => self.stop_for_damaged_row(),
+        })
+    }
+
+    /// Call this if a row is not text.
+    pub fn stop_for_damaged_row(&self) -> ! {
+        self.beneath.as_ref().expect("the rows in memory are text").stop_for_damaged_row()
+    }
+
+    /// Like `scan`, for a caller that checks for itself that the rows are text.
+    pub fn scan_bytes<Stop>(
+        &self,
+        prefix: &str,
+        from: &str,
+        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<Stop>,
+    ) -> ControlFlow<Stop> {
         let from = from.max(prefix);
         let mut overlay = self.rows.starting_at(from);
         let mut newer = overlay.next();
@@ -94,8 +114,10 @@ impl Table {
                 visit(key, value)
             })?;
         }
-        let mut rest =
-            newer.into_iter().chain(overlay).take_while(|(key, _)| key.starts_with(prefix));
+        let mut rest = newer
+            .into_iter()
+            .chain(overlay)
+            .take_while(|(key, _)| key.starts_with(prefix.as_bytes()));
         rest.try_for_each(|(key, value)| visit(key, value))
     }
 

@@ -12,7 +12,9 @@ use waypoint_machine::{Answer, Clause, Problem, Rows, TableOperation, add_json};
 use crate::common::sizes;
 use crate::ids::Name;
 use crate::store::base::{Base, SMALL_TABLES_BYTES_MAX};
+use crate::store::changed_rows::ChangedRows;
 use crate::store::clauses;
+use crate::store::scan::scan;
 use crate::store::table::{Table, size};
 use crate::store::writes::Writes;
 
@@ -20,9 +22,6 @@ use crate::store::writes::Writes;
 const SCAN_BYTES_MAX: usize = 512 << 20;
 /// A larger scan takes too long to run inline.
 pub const QUICK_SCAN_BYTES_MAX: usize = 128 << 10;
-/// A scan begins with room for so many rows of this size.
-const EXPECTED_ROWS: usize = 256;
-const EXPECTED_ROW_BYTES: usize = 128;
 /// What a write counts for, besides its key and value.
 const WRITE_BYTES: usize = 72;
 /// To scan so much costs about as much as to look up one row, and to begin a scan as much as a few lookups.
@@ -260,8 +259,7 @@ pub struct Transaction<'a> {
 /// What a transaction has done so far.
 #[derive(Default)]
 pub struct Buffer {
-    /// Each new value and its [`Write::old_bytes`], by table and key.
-    changed: BTreeMap<(Name, Name), (Option<Name>, Option<u64>)>,
+    changed: ChangedRows,
     /// The table, key and size of the last row that was read. A row that is written has usually just been read.
     last_row: Option<(Name, Name, u64)>,
     last_scan: Option<(Name, Arc<Rows>)>,
@@ -383,13 +381,12 @@ impl<'a> Transaction<'a> {
     }
 
     pub fn into_writes(self) -> Vec<Write> {
-        let write = |((table, key), (value, old_bytes))| Write { table, key, value, old_bytes };
-        self.buffer.changed.into_iter().map(write).collect()
+        self.buffer.changed.into_writes()
     }
 
     fn get<'s>(&'s self, name: &Name, rows: &'s Table, key: &str) -> Option<Cow<'s, str>> {
-        match self.buffer.changed.get(&(name.clone(), key.into())) {
-            Some((value, _)) => value.as_deref().map(Cow::Borrowed),
+        match self.buffer.changed.get(name, key) {
+            Some(value) => value.map(Cow::Borrowed),
             None => rows.get(key),
         }
     }
@@ -404,53 +401,29 @@ impl<'a> Transaction<'a> {
             rows.set_all([(key, value.as_deref())].into_iter());
         }
         self.buffer.written_bytes += value_bytes;
-        // Only the first write of a row replaces the one that is stored.
-        let (latest, _) =
-            self.buffer.changed.entry((name.clone(), key.into())).or_insert_with(|| {
-                self.buffer.written_bytes += WRITE_BYTES + key.len();
-                (None, old_bytes)
-            });
-        self.buffer.written_bytes -=
-            std::mem::replace(latest, value).map_or(0, |earlier| earlier.len());
+        match self.buffer.changed.set(Write {
+            table: name.clone(),
+            key: key.into(),
+            value,
+            old_bytes,
+        }) {
+            Some(earlier) => self.buffer.written_bytes -= earlier.map_or(0, |it| it.len()),
+            None => self.buffer.written_bytes += WRITE_BYTES + key.len(),
+        }
         Answer::Done
     }
 
     fn current_rows<'s>(&'s mut self, name: &Name, stored: &'s Table) -> &'s Table {
-        let later = self.buffer.changed.range((name.clone(), Name::default())..);
-        let mut changed = later.take_while(|((table, _), _)| table == name).peekable();
+        let mut changed = self.buffer.changed.of_table(name).peekable();
         if changed.peek().is_none() {
             return stored;
         }
         self.buffer.scanned.entry(name.clone()).or_insert_with(|| {
             let mut rows = stored.clone();
-            rows.set_all(changed.map(|((_, key), (value, _))| (&**key, value.as_deref())));
+            rows.set_all(changed);
             rows
         })
     }
-}
-
-fn scan(
-    table: &Table,
-    prefix: &str,
-    after: Option<&str>,
-    limit: usize,
-    bytes_max: usize,
-) -> Option<Arc<Rows>> {
-    let expected = limit.min(EXPECTED_ROWS);
-    let mut rows = Rows::with_capacity(expected, expected * EXPECTED_ROW_BYTES);
-    let fits = table.scan(prefix, after.unwrap_or(prefix), |key, value| {
-        if limit == 0 {
-            return Break(true);
-        }
-        if !rows.is_empty() || Some(key) != after {
-            if rows.size_bytes() + key.len() + value.len() > bytes_max {
-                return Break(false);
-            }
-            rows.push(key, value);
-        }
-        if rows.len() == limit { Break(true) } else { Continue(()) }
-    });
-    (fits != Break(false)).then(|| rows.into())
 }
 
 fn common_prefix<'a>(one: &'a str, other: &str) -> &'a str {

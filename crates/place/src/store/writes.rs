@@ -147,10 +147,16 @@ impl Writes {
         self.count += 1;
     }
 
-    /// Adds later writes to the same table. Its memory grows by powers of two.
+    pub(super) fn with_room(table: Name, bytes: usize) -> Writes {
+        Writes { text: String::with_capacity(bytes), ..Writes::new(table) }
+    }
+
+    pub(super) fn has_room_for(&self, later: &Writes) -> bool {
+        self.text.len() + later.text.len() <= self.text.capacity()
+    }
+
+    /// Adds later writes to the same table.
     pub(super) fn append(&mut self, later: &Writes) {
-        let bytes = self.text.len() + later.text.len();
-        self.text.reserve_exact(bytes.next_power_of_two() - self.text.len());
         self.text.push_str(&later.text);
         self.old.rows = self.old.rows.saturating_add(later.old.rows);
         self.old.bytes = self.old.bytes.saturating_add(later.old.bytes);

@@ -110,7 +110,7 @@ impl<'t> Reader<'_, 't> {
     fn keep(&self, rows: &Arc<Rows>, decimal: Option<Value>) -> Text {
         let long_keys = || self.long_keys.iter().map(|(text, key)| (text.to_string(), *key));
         Text {
-            rows: if rows.is_sparse() { Arc::new(Rows::clone(rows)) } else { rows.clone() },
+            rows: rows.clone(),
             decimal,
             long_keys: self.has_nested_long_keys.then(|| Arc::new(long_keys().collect())),
         }
