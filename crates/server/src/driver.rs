@@ -72,9 +72,8 @@ impl StepThreads {
     /// `cores` includes those that the node may borrow from others on its machine.
     pub fn new(own_cores: usize, cores: usize, node_bytes: u64) -> StepThreads {
         let (long, spare) = crate::memory_limit::steps_max(node_bytes);
-        // A short step holds little, but may take its whole budget for a moment before it is stopped.
         // With a thread for every core, they only make commits slower.
-        let short = (3 * long - 2).min((3 * cores).div_ceil(4)).min(2 * own_cores);
+        let short = crate::memory_limit::short_steps_max().min((3 * cores).div_ceil(4)).min(2 * own_cores);
         StepThreads { short, long: long.min(cores), spare }
     }
 }

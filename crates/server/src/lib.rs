@@ -54,6 +54,7 @@ mod driver;
 mod error;
 mod handed_in;
 mod handle;
+mod host_memory;
 mod http;
 mod inbox;
 mod keepalive;

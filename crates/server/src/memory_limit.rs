@@ -4,18 +4,19 @@
 //! back it, the kernel kills the process. So an agent must be stopped before it outgrows the host,
 //! even if its budget is larger.
 
-use std::fs;
-use std::path::Path;
+use std::sync::LazyLock;
 
-use rustix::process::{Resource, getrlimit};
 use waypoint_machine::Budget;
 use waypoint_node::Settings;
+
+use crate::host_memory::HostMemory;
 
 /// Counting garbage and unused capacity, a runaway agent takes about three times its budget.
 const HOST_BYTES_PER_BUDGET_BYTE: u64 = 3;
 const SPARE_STEPS_MAX: u64 = 2;
-/// For a system that does not say how much it has.
-const ASSUMED_HOST_BYTES: u64 = 8 << 30;
+/// A node counts on this much even if its share is less, or it would fail agents of a few megabytes. Nodes that
+/// crowd a host so seldom fill up together.
+const NODE_BYTES_MIN: u64 = 1 << 30;
 
 /// A node's cache is this part of its memory, once the host has set aside what one step may take.
 const CACHE_FRACTION: u64 = 8;
@@ -59,22 +60,28 @@ pub fn steps_max(node_bytes: u64) -> (usize, usize) {
     (usual as usize, (all - usual).min(SPARE_STEPS_MAX) as usize)
 }
 
-/// Fills in the settings that depend on memory, for one of this many nodes on the host.
-pub fn divide(settings: Settings, nodes: usize, cache_bytes: Option<u64>) -> Settings {
-    divide_bytes(host_bytes(), settings, nodes.max(1) as u64, cache_bytes)
+/// How many threads may run short steps. Such a step holds little, but may take its whole budget for a moment before it is
+/// stopped. That is too brief to set memory aside for, so nodes do not divide this. A thread that waits may have a substitute.
+pub fn short_steps_max() -> usize {
+    (host_bytes() / 4 * 3 / Budget::default().memory_bytes / 2).max(1) as usize
 }
 
-fn divide_bytes(host_bytes: u64, settings: Settings, nodes: u64, cache: Option<u64>) -> Settings {
+/// Fills in the settings that depend on memory, for one of this many nodes on the host.
+pub fn divide(settings: Settings, nodes: usize, cache_bytes: Option<u64>) -> Settings {
+    divide_memory(HostMemory::measure(nodes), settings, cache_bytes)
+}
+
+fn divide_memory(memory: HostMemory, settings: Settings, cache: Option<u64>) -> Settings {
+    let HostMemory { whole_bytes, own_bytes } = memory;
+    let sharers = (whole_bytes / own_bytes.max(1)).max(1);
     let step_bytes = HOST_BYTES_PER_BUDGET_BYTE * Budget::default().memory_bytes;
-    let usual_cache_bytes = (host_bytes.saturating_sub(step_bytes) / nodes / CACHE_FRACTION)
+    let usual_cache_bytes = (own_bytes.saturating_sub(step_bytes / sharers) / CACHE_FRACTION)
         .clamp(CACHE_BYTES_MIN, CACHE_BYTES_MAX);
     let cache_bytes = cache.unwrap_or(usual_cache_bytes);
-    // Apart from their caches, nodes that share a host seldom fill up together. So each may count on a few
-    // gibibytes however many there are.
-    let node_bytes = (host_bytes / nodes).max(host_bytes.min(ASSUMED_HOST_BYTES));
+    let node_bytes = own_bytes.max(whole_bytes.min(NODE_BYTES_MIN));
     let extra_cache_bytes = cache_bytes.saturating_sub(usual_cache_bytes).min(node_bytes / 2);
     let part =
-        |fraction, most| ((host_bytes / nodes / fraction) as usize).clamp(PART_BYTES_MIN, most);
+        |fraction, most| ((own_bytes / fraction) as usize).clamp(PART_BYTES_MIN, most);
     Settings {
         memory_bytes: Some(node_bytes - extra_cache_bytes),
         cache_bytes,
@@ -87,38 +94,25 @@ fn divide_bytes(host_bytes: u64, settings: Settings, nodes: u64, cache: Option<u
 }
 
 fn host_bytes() -> u64 {
-    let of_process = [Resource::As, Resource::Data].map(|resource| getrlimit(resource).current);
-    let limits = of_process.into_iter().chain([control_group_bytes()]).flatten();
-    limits.fold(physical_bytes().unwrap_or(ASSUMED_HOST_BYTES), u64::min)
-}
-
-fn physical_bytes() -> Option<u64> {
-    let text = fs::read_to_string("/proc/meminfo").ok()?;
-    let line = text.lines().find_map(|line| line.strip_prefix("MemTotal:"))?;
-    Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
-}
-
-/// The lowest limit of this process's control group and those above it, in version 1 or 2.
-fn control_group_bytes() -> Option<u64> {
-    let groups = fs::read_to_string("/proc/self/cgroup").ok()?;
-    let limits = groups.lines().filter_map(|line| {
-        let (controllers, group) = line.split_once(':')?.1.split_once(':')?;
-        let (root, files): (_, &[_]) = match controllers {
-            "" => ("/sys/fs/cgroup", &["memory.max", "memory.high"]),
-            "memory" => ("/sys/fs/cgroup/memory", &["memory.limit_in_bytes"]),
-            _ => return None,
-        };
-        let groups = Path::new(group).ancestors().map(Path::display);
-        let paths =
-            groups.flat_map(|group| files.iter().map(move |it| format!("{root}{group}/{it}")));
-        paths.filter_map(|path| fs::read_to_string(path).ok()?.trim().parse().ok()).min()
-    });
-    limits.min()
+    static BYTES: LazyLock<u64> = LazyLock::new(|| HostMemory::measure(1).whole_bytes);
+    *BYTES
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn shared(gibibytes: u64, nodes: u64, cache: Option<u64>) -> Settings {
+        let whole_bytes = gibibytes << 30;
+        let memory = HostMemory { whole_bytes, own_bytes: whole_bytes / nodes };
+        divide_memory(memory, Settings::default(), cache)
+    }
+
+    #[test]
+    fn nodes_together_count_on_no_more_than_they_share_unless_they_are_a_crowd() {
+        let mib = |(gibibytes, nodes)| shared(gibibytes, nodes, None).memory_bytes.unwrap() >> 20;
+        assert_eq!([(4, 1), (4, 3), (16, 4), (16, 600)].map(mib), [4096, 1365, 4096, 1024]);
+    }
 
     #[test]
     fn the_steps_of_all_tenants_together_fit_their_host() {
@@ -128,9 +122,7 @@ mod tests {
 
     #[test]
     fn the_cache_follows_the_memory_unless_the_operator_sets_it() {
-        let cache_mib = |gibibytes: u64, nodes, cache| {
-            divide_bytes(gibibytes << 30, Settings::default(), nodes, cache).cache_bytes >> 20
-        };
+        let cache_mib = |gibibytes, nodes, cache| shared(gibibytes, nodes, cache).cache_bytes >> 20;
         assert_eq!([cache_mib(1, 1, None), cache_mib(16, 16, None)], [32, 122]);
         assert_eq!([cache_mib(16, 600, None), cache_mib(16, 1, Some(1 << 20))], [16, 1]);
     }
