@@ -4,7 +4,10 @@
 //!
 //! The disk holds all of every state. Memory holds only the *work under way*, such as agents that can run or are in
 //! doubt, and the changes that have yet to be flushed. Those changes are in no account, and nothing is refused for
-//! their sake. A node that has too many is *behind*, and its places wait until flushes have caught up.
+//! their sake. A node that has too many is *behind*, and its places slow down until flushes have caught up.
+//!
+//! That is only a request to the leaders, which may go by old news, and a small record can change much. So a node with still
+//! more is *swamped*, and protects itself: it takes no entries and no turns. The other two replicas can go on without it.
 
 use serde::{Deserialize, Serialize};
 use waypoint_place::Headroom;
@@ -26,6 +29,9 @@ const UNDISCOUNTED_BYTES: u64 = 1 << 30;
 /// keeps up with a heavy load holds between two and three.
 const MEMORY_BEHIND_FRACTION: u64 = 10;
 const FLUSHES_BEHIND: [u64; 2] = [3, 8];
+/// It is swamped at this part, or at this many flushes if that is more. A change really takes about three times its size.
+const MEMORY_SWAMPED_FRACTION: u64 = 7;
+const FLUSHES_SWAMPED_MIN: u64 = 4;
 /// Each byte that is on its way exists about six times, so only this part of the memory may be.
 const MEMORY_MOVING_FRACTION: u64 = 40;
 /// A letter is copied into a packet, into its destination's inputs, and into a record there.
@@ -70,6 +76,20 @@ pub struct Holdings {
     pub module_bytes: u64,
 }
 
+impl Holdings {
+    /// Whether the node is swamped, or would be by so many more changes.
+    pub fn is_swamped(self, more_bytes: u64, settings: &Settings, disk: Option<DiskSpace>) -> bool {
+        let bytes_max = (settings.memory_bytes.unwrap_or(0) / MEMORY_SWAMPED_FRACTION)
+            .max(FLUSHES_SWAMPED_MIN * settings.flush_bytes as u64);
+        self.unflushed_bytes + more_bytes > bytes_max && self.can_be_flushed(disk)
+    }
+
+    /// Nobody waits for flushes that have no room. The log will soon have none either.
+    fn can_be_flushed(self, disk: Option<DiskSpace>) -> bool {
+        disk.is_none_or(|it| it.free_bytes > self.unflushed_bytes)
+    }
+}
+
 /// `None` means that there is no limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Account {
@@ -101,9 +121,8 @@ impl Account {
         });
         let [least, most] = FLUSHES_BEHIND.map(|count| count * settings.flush_bytes as u64);
         let behind_bytes = settings.memory_bytes.unwrap_or(0) / MEMORY_BEHIND_FRACTION;
-        // Nobody waits for flushes that have no room. The log will soon have none either.
-        let is_behind = held.unflushed_bytes > behind_bytes.clamp(least, most)
-            && disk.is_none_or(|it| it.free_bytes > held.unflushed_bytes);
+        let is_behind =
+            held.unflushed_bytes > behind_bytes.clamp(least, most) && held.can_be_flushed(disk);
         let moves_much = |all| held.moving_bytes > all / MEMORY_MOVING_FRACTION;
         Account {
             memory: memory_beside(0),

@@ -112,6 +112,12 @@ impl Place {
         self.leader.as_mut().map(|leader| leader.take_costs()).unwrap_or_default()
     }
 
+    /// If many agents in the store are overdue, when the place will be ready to wake more. It does so only in a turn without
+    /// [`Room::holds_backlog`](crate::Room::holds_backlog), and after one with that it sets no deadline for them.
+    pub fn backlog_paused_until(&self) -> Option<Moment> {
+        self.leader.as_ref()?.backlog_paused_until()
+    }
+
     /// A throttled owner's agents begin no step here. A new leader throttles nobody.
     pub fn set_throttled(&mut self, owner: crate::common::tenant::Tenant, is_throttled: bool) {
         self.leader.iter_mut().for_each(|leader| leader.set_throttled(owner, is_throttled));

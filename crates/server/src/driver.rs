@@ -73,7 +73,8 @@ impl StepThreads {
     pub fn new(own_cores: usize, cores: usize, node_bytes: u64) -> StepThreads {
         let (long, spare) = crate::memory_limit::steps_max(node_bytes);
         // With a thread for every core, they only make commits slower.
-        let short = crate::memory_limit::short_steps_max().min((3 * cores).div_ceil(4)).min(2 * own_cores);
+        let short =
+            crate::memory_limit::short_steps_max().min((3 * cores).div_ceil(4)).min(2 * own_cores);
         StepThreads { short, long: long.min(cores), spare }
     }
 }

@@ -80,8 +80,7 @@ fn divide_memory(memory: HostMemory, settings: Settings, cache: Option<u64>) -> 
     let cache_bytes = cache.unwrap_or(usual_cache_bytes);
     let node_bytes = own_bytes.max(whole_bytes.min(NODE_BYTES_MIN));
     let extra_cache_bytes = cache_bytes.saturating_sub(usual_cache_bytes).min(node_bytes / 2);
-    let part =
-        |fraction, most| ((own_bytes / fraction) as usize).clamp(PART_BYTES_MIN, most);
+    let part = |fraction, most| ((own_bytes / fraction) as usize).clamp(PART_BYTES_MIN, most);
     Settings {
         memory_bytes: Some(node_bytes - extra_cache_bytes),
         cache_bytes,

@@ -58,6 +58,7 @@ impl Node {
                     .share_bytes(self.settings.load_bytes_max, self.scheduler.replica_count()),
                 replicas: self.scheduler.replica_count(),
                 is_impaired: self.health.assessment().status == Status::Slow,
+                is_swamped: self.holdings().is_swamped(0, &self.settings, self.disk_space()),
                 retains_much: retained_bytes > self.settings.retained_bytes_max / 2,
             },
         }
@@ -74,7 +75,17 @@ impl Node {
     }
 
     pub(super) fn account(&self) -> Account {
-        let held = Holdings {
+        Account::new(self.holdings(), &self.settings, self.disk_space())
+    }
+
+    /// If not, the node drops appends, and Raft sends them again. Each group's own window is no bound for hundreds.
+    pub(super) fn has_room_for_entries(&self) -> bool {
+        let coming_bytes = self.scheduler.waiting_entry_bytes() + self.writer.unsynced_bytes();
+        !self.holdings().is_swamped(coming_bytes as u64, &self.settings, self.disk_space())
+    }
+
+    fn holdings(&self) -> Holdings {
+        Holdings {
             state_bytes: self.scheduler.load().state_bytes as u64,
             working_bytes: self.scheduler.load().working_bytes as u64,
             unflushed_bytes: (self.scheduler.load().unflushed_bytes
@@ -84,8 +95,7 @@ impl Node {
             mail_bytes: self.scheduler.load().mail_bytes as u64,
             code_bytes: self.code.linked_bytes() + self.code.module_bytes(),
             module_bytes: self.code.module_bytes(),
-        };
-        Account::new(held, &self.settings, self.disk_space())
+        }
     }
 
     /// Whether a client's program may be kept. One that a peer has must be, because an entry may name it.

@@ -1,6 +1,6 @@
 //! Answers a leader's ordinary appends and heartbeats for a follower on standby. See `replica/standby.rs`.
 
-use waypoint_map::Position;
+use waypoint_map::{METADATA_GROUP, Position};
 use waypoint_place::{SteadyClock, Timestamp};
 
 use super::Node;
@@ -25,6 +25,9 @@ impl Node {
             _ => &[],
         };
         let bytes = entries.iter().map(Entry::size_bytes).sum();
+        if bytes > 0 && group.place() != METADATA_GROUP && !self.has_room_for_entries() {
+            return self.peers.send(from, Item::Notice { group, notice: Notice::Working });
+        }
         let standby = self.scheduler.standby(group).filter(|standby| {
             standby.leader == sender
                 && bytes <= APPEND_BYTES_MAX
@@ -33,6 +36,7 @@ impl Node {
         });
         let Some(standby) = standby else {
             let input = Input::Raft { from, epoch, term, message, clock, history };
+            self.scheduler.note_entries(group, bytes);
             return self.scheduler.post_from_peer(now, group, from, input);
         };
 

@@ -168,11 +168,14 @@ pub enum Permit {
     Snapshot,
     /// Receiving one.
     Receive,
+    /// Waking many agents that are in the store.
+    Wake,
     Transfer,
 }
 
 impl Permit {
-    pub const ALL: [Permit; 3] = [Permit::Snapshot, Permit::Receive, Permit::Transfer];
+    pub const ALL: [Permit; 4] =
+        [Permit::Snapshot, Permit::Receive, Permit::Wake, Permit::Transfer];
 }
 
 /// Something for the node to count or to average.

@@ -38,6 +38,7 @@ mod tenure;
 mod tests;
 mod transfer;
 mod view;
+mod waking;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -87,6 +88,7 @@ pub struct Replica {
     checkpoints: Checkpoints,
     /// Present while the place acts as leader, which begins shortly after Raft's election is won.
     tenure: Option<Tenure>,
+    waking: waking::Waking,
     /// The term of the last record that was applied, or of the checkpoint that has it.
     record_term: u64,
     /// See `standby.rs`.
@@ -183,6 +185,7 @@ impl Replica {
             preloads: Default::default(),
             checkpoints,
             tenure: None,
+            waking: Default::default(),
             record_term: stored.base().term,
             recovery: Recovery::new([]),
             is_intact: false,
@@ -253,6 +256,7 @@ impl Replica {
         let tick = self.advance_lazy_follower(view);
         self.handle_ready(view);
         self.advance_provenance();
+        let waking = self.advance_waking(view);
         let turn = self.end_turn(view);
         let reads = self.confirm_reads(view);
         let followers = self.advance_followers(view);
@@ -273,7 +277,8 @@ impl Replica {
 
         let more = self.raft.has_ready().then_some(view.now);
         let deadlines = [
-            standing, tick, turn, reads, followers, snapshot, preloads, checkpoint, progress, more,
+            standing, tick, turn, waking, reads, followers, snapshot, preloads, checkpoint,
+            progress, more,
         ];
         self.outputs.counted_bytes = self.place.size_bytes();
         let working_bytes = self.place.working_bytes();
@@ -283,7 +288,8 @@ impl Replica {
         RunSummary {
             deadline: deadlines.into_iter().flatten().min(),
             may_defer_sync: !self.raft.is_held_up_by_sync(),
-            has_backlog: turn.is_some_and(|due| due <= view.now),
+            has_backlog: turn.is_some_and(|due| due <= view.now)
+                || self.place.backlog_paused_until().is_some(),
             fuel,
             costs: self.place.take_costs(),
             leading_term: self.leading_term(),
@@ -470,8 +476,23 @@ impl Replica {
     /// place must never have one dropped.
     fn take_turn(&mut self, view: &View) {
         if let Some(tenure) = self.tenure.as_mut().filter(|_| self.raft.transferee().is_none()) {
-            tenure.take_turn(view, &mut self.raft, &mut self.outputs, &mut self.place);
+            tenure.take_turn(
+                view,
+                &mut self.raft,
+                &mut self.outputs,
+                (&mut self.place, &mut self.waking),
+            );
         }
+    }
+
+    fn advance_waking(&mut self, view: &View) -> Option<Moment> {
+        let may_take_turns = self.raft.transferee().is_none()
+            && self.tenure.as_ref().is_some_and(|it| !it.is_paused(view.now));
+        // It asks for a permit in that turn.
+        if !may_take_turns && self.place.backlog_paused_until().is_some() {
+            self.request_turn();
+        }
+        self.waking.advance(view.now, &mut self.outputs, &self.place, may_take_turns)
     }
 
     /// Passes on the place's outputs, and returns when it needs its next turn.

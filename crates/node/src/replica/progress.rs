@@ -260,7 +260,8 @@ impl Replica {
 
     /// Tells the leader that this follower is not stalled, if it has yet to store what it was sent.
     pub(super) fn tell_if_working(&mut self, view: &View, leader: NodeId) {
-        let is_storing = self.receiver.as_ref().is_some_and(|it| it.is_held_up_here());
+        let is_storing = view.pressure.is_swamped
+            || self.receiver.as_ref().is_some_and(|it| it.is_held_up_here());
         if is_storing || self.awaited_program(view).is_some() || !self.raft.is_synced() {
             let item = Item::Notice { group: self.outputs.group, notice: Notice::Working };
             self.outputs.push(Output::Send(leader, item));

@@ -208,6 +208,11 @@ impl Replica {
         if message.is_heartbeat_or_probe() {
             self.tell_if_working(view, from);
         }
+        if view.is_swamped(self.outputs.group.place())
+            && matches!(&message, RaftMessage::Append { entries, .. } if !entries.is_empty())
+        {
+            return self.tell_if_working(view, from);
+        }
         if let Some(hash) = self.missing_program(view, &message) {
             self.awaited_program = Some((hash, view.now));
             let (group, epoch) = (self.outputs.group, self.outputs.epoch);

@@ -15,6 +15,7 @@ use super::raft::Raft;
 use super::reads::Reads;
 use super::slots::Slots;
 use super::view::View;
+use super::waking::Waking;
 use crate::balance::{self, Load, Meter};
 use crate::disk::Entry;
 use crate::job::Work;
@@ -94,18 +95,25 @@ impl Tenure {
         view: &View,
         raft: &mut Raft,
         outputs: &mut OutputQueue,
-        place: &mut Place,
+        (place, waking): (&mut Place, &mut Waking),
     ) {
+        if view.is_swamped(outputs.group.place()) {
+            self.paused_until = self.paused_until.max(view.now + CRAMPED_RECHECK_INTERVAL);
+            return;
+        }
         for _ in 0..view.turns_max {
-            if view.now < self.paused_until && view.outruns_flushes(outputs.group.place()) {
+            if self.is_paused(view.now) && view.outruns_flushes(outputs.group.place()) {
                 return;
             }
             self.paused_until = Moment::default();
+            let may_wake = waking.begin(outputs, place);
             let is_due = || place.next_deadline(view.now).is_some_and(|due| due <= view.now);
-            if !std::mem::take(&mut self.wants_turn) && !is_due() {
+            if !std::mem::take(&mut self.wants_turn) && !may_wake && !is_due() {
                 return;
             }
-            place.advance(view.context_at(outputs));
+            let mut context = view.context_at(outputs);
+            context.room.holds_backlog = !may_wake;
+            place.advance(context);
             while let Some(proposal) = place.poll_proposal(view.now) {
                 if view.outruns_flushes(outputs.group.place()) {
                     let bytes = view.burden_bytes(outputs.group.place(), &proposal)
@@ -119,6 +127,10 @@ impl Tenure {
                 outputs.note(Event::Proposed);
             }
         }
+    }
+
+    pub fn is_paused(&self, now: Moment) -> bool {
+        now < self.paused_until
     }
 
     /// When the place needs its next turn.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use waypoint_machine::{Program, ProgramHash};
-use waypoint_map::{Incarnation, NodeId};
+use waypoint_map::{Incarnation, METADATA_GROUP, NodeId};
 use waypoint_place::{
     Backstop, Context, FreeDisk, Headroom, Hints, MapFreshness, Moment, PlaceId, Timestamp, Uptimes,
 };
@@ -67,6 +67,8 @@ pub struct Pressure {
     pub is_impaired: bool,
     /// Whether log entries take much of the memory that is allowed for them.
     pub retains_much: bool,
+    /// See `account.rs`.
+    pub is_swamped: bool,
 }
 
 impl View {
@@ -139,6 +141,11 @@ impl View {
         self.disk_accounts(place).any(|account| account.is_disk_cramped || account.is_behind)
     }
 
+    /// Whether the place may add nothing to what this node must flush. The map must be free to change.
+    pub fn is_swamped(&self, place: PlaceId) -> bool {
+        self.pressure.is_swamped && place != METADATA_GROUP
+    }
+
     /// What a record adds to that which the flushes must free.
     pub fn burden_bytes(&self, place: PlaceId, proposal: &waypoint_place::Proposal) -> usize {
         let is_cramped = self.disk_accounts(place).any(|account| account.is_disk_cramped);
@@ -159,6 +166,7 @@ impl View {
             counted_bytes: outputs.counted_bytes,
             stored_bytes: outputs.stored_bytes,
             is_busy: accounts().any(|it| it.is_busy),
+            holds_backlog: true,
             has_short_disk: self.needs_short_disk(place),
             node_with_least_memory: self
                 .node_with_least(place, self.pressure.is_short_of_room, |it| it.memory)

@@ -43,6 +43,18 @@ impl Scheduler {
         }
     }
 
+    /// Counts the entries of an append that the replica will handle itself.
+    pub fn note_entries(&mut self, id: GroupId, bytes: usize) {
+        let Some(queue) = self.queue(id) else { return };
+        queue.stored_bytes += bytes;
+        self.stored_bytes += bytes;
+    }
+
+    /// The size of the entries that wait for their replicas to run.
+    pub fn waiting_entry_bytes(&self) -> usize {
+        self.stored_bytes
+    }
+
     /// Gives the replica an input from another member of its group.
     pub fn post_from_peer(&mut self, now: Moment, id: GroupId, from: NodeId, input: Input) {
         let Some(queue) = self.queue(id) else { return };

@@ -55,7 +55,7 @@ pub struct Scheduler {
     batches_made: u64,
     /// How many inputs all the queues hold.
     waiting_inputs: usize,
-    /// The size of the entries among them that the node has stored for followers on standby.
+    /// The size of the entries among them, most of which the node has stored for followers on standby.
     stored_bytes: usize,
     /// When the last verdict came that nobody awaited.
     verdict_at: Moment,
@@ -159,6 +159,7 @@ impl Scheduler {
             Permit::Snapshot => Permits::new(settings.snapshots_max),
             // A receiver holds twice as many pages as a sender.
             Permit::Receive => Permits::new(settings.snapshots_max.div_ceil(2)),
+            Permit::Wake => Permits::new(settings.replica_threads / 2 + 1),
             Permit::Transfer => Permits::new(settings.transfers_max),
         });
         Scheduler {

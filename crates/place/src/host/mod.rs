@@ -97,6 +97,8 @@ pub struct Room {
     pub stored_bytes: u64,
     /// Whether a node has as many bytes on their way to its disk or its peers as its memory allows.
     pub is_busy: bool,
+    /// Whether the place must leave its [backlog of sleepers](crate::Place::backlog_paused_until) alone in this turn.
+    pub holds_backlog: bool,
     /// Whether a commit needs a disk that is nearly full, so that any record may be the place's last.
     pub has_short_disk: bool,
     /// The numbers of the nodes that set the limits, for display.

@@ -90,9 +90,7 @@ pub struct Leader {
     draft: Draft,
     calm: duties::Calm,
     clock: Clock,
-    next_rousing: Moment,
-    /// The least size of the active agents, since waits began to be overdue.
-    rousing_floor: Option<u64>,
+    rousing: rouse::Rousing,
     doubted_offers: transit::DoubtedOffers,
     /// Owners take turns. The clients' commands together have one, and so have the operator's agents.
     inputs: FairQueue<Input>,
@@ -195,8 +193,7 @@ impl Leader {
             calm: Default::default(),
             doubted_offers: Default::default(),
             clock: Clock::new(committed, heard, context),
-            next_rousing: Moment(0),
-            rousing_floor: None,
+            rousing: Default::default(),
             inputs: FairQueue::default(),
             input_bytes: 0,
             queued_offers: BTreeSet::new(),

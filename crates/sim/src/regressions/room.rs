@@ -9,7 +9,7 @@ use super::*;
 const ROW_BYTES: usize = 100_000;
 
 /// Writes or deletes a row, and returns whether the place took it.
-async fn set_row(sim: &Sim, key: usize, is_present: bool) -> bool {
+pub(super) async fn set_row(sim: &Sim, key: usize, is_present: bool) -> bool {
     let (key, mut client) = (key.to_string(), Client::new(sim));
     let Reply::Session(session) = Client::new(sim).command(PLACE, Command::OpenSession).await
     else {
