@@ -10,62 +10,77 @@
 use std::time::Duration;
 
 use super::Leader;
-use crate::host::{Context, Room};
+use crate::host::{Context, Headroom, Room};
 use crate::ids::Moment;
 use crate::record::Change;
 
 const ROUSED_PER_TURN_MAX: usize = 512;
-/// How much one turn may read from the store, without a backlog and with one. That is about as much as it can run.
-const UNASKED_BYTES_MAX: u64 = 32 << 10;
-const ROUSED_BYTES_MAX: u64 = 192 << 10;
+/// How much one turn may read from the store. The second is about as much as it can run.
+const FEW_BYTES: u64 = 32 << 10;
+const MANY_BYTES: u64 = 192 << 10;
 /// The pause for each byte once all the memory is in use. It goes with the cube of the part that is.
 const PAUSE_SECONDS_PER_BYTE: f64 = 2e-6;
 const PAUSE_MAX: Duration = Duration::from_secs(3);
 /// A node that has yet to store what it has been given counts as at least this full.
 const BUSY_FULLNESS: f64 = 0.6;
 /// One that holds too much counts as this full, so that the trickle can outlast an outage.
-const OVERDRAWN_FULLNESS: f64 = 2.0;
+const OVERDRAWN_FULLNESS: f64 = 3.0;
+/// From here on, even agents that fall due one by one are a backlog.
+const SCARCE_FULLNESS: f64 = 0.7;
 
 #[derive(Default)]
 pub struct Rousing {
     has_backlog: bool,
+    /// Whether the last ones came from the store.
+    has_read: bool,
     lacks_leave: bool,
     paused_until: Moment,
 }
 
-fn pause_after(bytes: u64, room: Room) -> Duration {
-    let free =
-        room.memory.map_or(1.0, |it| f64::from(it.free_mib) / f64::from(it.whole_mib.max(1)));
-    let fullness = (1.0 - free).max(if room.is_busy { BUSY_FULLNESS } else { 0.0 });
-    let fullness = if fullness > 1.0 { OVERDRAWN_FULLNESS } else { fullness };
-    let seconds = PAUSE_SECONDS_PER_BYTE * bytes as f64 * fullness * fullness * fullness;
-    Duration::from_secs_f64(seconds.min(PAUSE_MAX.as_secs_f64()))
+/// The part of the memory that counts as in use, at the place's fullest node.
+fn fullness(room: Room) -> f64 {
+    let free = |it: Headroom| f64::from(it.free_mib) / f64::from(it.whole_mib.max(1));
+    match room.memory.map_or(1.0, free) {
+        ..=0.0 => OVERDRAWN_FULLNESS,
+        free if room.is_busy => BUSY_FULLNESS.max(1.0 - free),
+        free => 1.0 - free,
+    }
 }
 
 impl Leader {
     pub(super) fn rouse(&mut self, context: Context<'_>) {
-        if !self.is_any_overdue() {
-            self.rousing = Rousing::default();
+        if context.now < self.rousing.paused_until {
             return;
         }
-        let Rousing { has_backlog, paused_until, .. } = self.rousing;
-        self.rousing.lacks_leave = has_backlog && context.room.holds_backlog;
-        if !self.can_work() || self.rousing.lacks_leave || context.now < paused_until {
+        let (is_any_overdue, fullness) = (self.is_any_overdue(), fullness(context.room));
+        let is_scarce = fullness >= SCARCE_FULLNESS;
+        let Rousing { has_backlog, has_read, lacks_leave, .. } = &mut self.rousing;
+        *has_backlog = is_any_overdue && (*has_backlog || (*has_read && is_scarce));
+        *lacks_leave = *has_backlog && context.room.holds_backlog;
+        let bytes_max = if *has_backlog && !is_scarce { MANY_BYTES } else { FEW_BYTES };
+        if !is_any_overdue || *lacks_leave || !self.can_work() {
             return;
         }
+        let bytes = self.rouse_up_to(bytes_max);
+        let has_backlog = (bytes >= FEW_BYTES && self.is_any_overdue()) || (bytes > 0 && is_scarce);
+        self.rousing = Rousing { has_backlog, has_read: bytes > 0, ..Rousing::default() };
+        if has_backlog {
+            let seconds = PAUSE_SECONDS_PER_BYTE * bytes as f64 * fullness * fullness * fullness;
+            self.rousing.paused_until =
+                context.now + Duration::from_secs_f64(seconds).min(PAUSE_MAX);
+        }
+    }
+
+    /// Returns how much it has read from the store.
+    fn rouse_up_to(&mut self, bytes_max: u64) -> u64 {
         self.draft.change(Change::Clock(self.clock.now()));
-        let bytes_max = if has_backlog { ROUSED_BYTES_MAX } else { UNASKED_BYTES_MAX };
         let (memory_bytes, mut count, mut bytes) = (self.draft.state().memory_bytes(), 0, 0);
         while count < ROUSED_PER_TURN_MAX && bytes < bytes_max && self.is_any_overdue() {
             self.draft.change(Change::Rouse);
             count += 1;
             bytes = self.draft.state().memory_bytes().saturating_sub(memory_bytes);
         }
-        self.rousing = Rousing::default();
-        if bytes >= UNASKED_BYTES_MAX && self.is_any_overdue() {
-            self.rousing.has_backlog = true;
-            self.rousing.paused_until = context.now + pause_after(bytes, context.room);
-        }
+        bytes
     }
 
     /// See [`Place::backlog_paused_until`](crate::Place::backlog_paused_until).
