@@ -8,6 +8,9 @@ use std::collections::BTreeMap;
 use super::tables::Write;
 use crate::ids::Name;
 
+/// The list begins with room for so many, because growing it costs as much as several writes.
+const USUAL_WRITES: usize = 16;
+
 /// One of the two is empty.
 #[derive(Default)]
 pub struct ChangedRows {
@@ -39,6 +42,7 @@ impl ChangedRows {
         match self.search(&write.table, &write.key) {
             Ok(at) => return Some(std::mem::replace(&mut self.list[at].value, write.value)),
             Err(at) if at == self.list.len() && self.tree.is_empty() => {
+                self.list.reserve(USUAL_WRITES.saturating_sub(at));
                 self.list.push(write);
                 return None;
             }
