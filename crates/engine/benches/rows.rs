@@ -12,18 +12,21 @@ use waypoint_engine::{Batch, Engine, Options, Snapshot, Space};
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-const GROUPS: u64 = 30;
+/// Groups and files have their full size, and fewer rows make fewer groups.
+const GROUP_ROWS: u64 = 133_400;
 const FLUSH_ROWS: u64 = 500_000;
+const ROWS_PER_SLEEPER: u64 = 50;
+const SLEEPER_BYTES: usize = 4400;
 const GETS: u64 = 100_000;
 const VISITS: u64 = 20_000;
 const SCAN_ROWS: u64 = 200;
-/// An hour's flushes. In the two seconds between them, there is a visit for so many stored rows.
+/// Half an hour's flushes. In the second between them, there is a visit for so many stored rows.
 const NIGHT_FLUSHES: u64 = 1800;
-const ROWS_PER_VISIT: u64 = 1500;
-const REPORTS: u64 = 6;
+const ROWS_PER_VISIT: u64 = 2500;
+const REPORTS: u64 = 2;
 const REPLICAS: u64 = 3;
 const CHANGED_ROWS: u64 = 10;
-/// With fewer rows, files and the cache are smaller in proportion. So there are as many shards, and as many misses.
+/// With fewer rows, the cache is smaller in proportion, so there are as many misses.
 const FULL_ROWS: u64 = 100_000_000;
 const FULL_CACHE_BYTES: u64 = 512 << 20;
 
@@ -110,7 +113,7 @@ fn charge(account: &mut [f64; 4], work: impl FnOnce()) {
 }
 
 /// Each visit changes a few rows of a range. If the node leads its group, it scans the range first.
-fn night(engine: &Engine, visits_per_flush: u64, mut pick: impl FnMut() -> (u64, u64)) {
+fn night(engine: &Engine, is_thrifty: bool, visits_per_flush: u64, mut pick: impl FnMut() -> (u64, u64)) {
     let [mut scanning, mut flushing, mut compacting] = [[0.0; 4]; 3];
     for _ in 0..NIGHT_FLUSHES / REPORTS {
         let visits = Vec::from_iter((0..visits_per_flush).map(|_| pick()));
@@ -130,7 +133,7 @@ fn night(engine: &Engine, visits_per_flush: u64, mut pick: impl FnMut() -> (u64,
             made.iter().for_each(|(at, key, value)| batch.set(space(*at), key, Some(value)));
             engine.flush(&mut batch).unwrap();
         });
-        charge(&mut compacting, || while engine.compact().unwrap() {});
+        charge(&mut compacting, || while engine.compact().unwrap() || is_thrifty && engine.trim().unwrap() {});
     }
     let visits = (NIGHT_FLUSHES / REPORTS * visits_per_flush / REPLICAS) as f64;
     let parts = [("scan", scanning), ("flush", flushing), ("compact", compacting)];
@@ -159,25 +162,36 @@ fn read(what: &str, engine: &Engine, mut pick: impl FnMut() -> (u64, u64)) {
 }
 
 fn main() {
-    let rows = std::env::args().find_map(|it| it.parse().ok()).unwrap_or(4_000_000) / GROUPS;
+    let (rows, all) =
+        (GROUP_ROWS, std::env::args().find_map(|it| it.parse().ok()).unwrap_or(4_000_000));
     let (folder, mut random) = (tempfile::tempdir().unwrap(), Rng::new());
-    let scaled = |bytes: u64| bytes * rows * GROUPS / FULL_ROWS;
-    let file_bytes = scaled(Options::default().file_bytes);
-    let options = Options { cache_bytes: scaled(FULL_CACHE_BYTES), file_bytes, ..<_>::default() };
+    let (groups, cache_bytes) = (u64::div_ceil(all, rows), FULL_CACHE_BYTES * all / FULL_ROWS);
+    let options = Options { cache_bytes, ..<_>::default() };
     let engine = Engine::open(folder.path(), options).unwrap();
-    engine.set_thrifty(std::env::args().any(|it| it == "thrifty"));
-    let step = FLUSH_ROWS / GROUPS;
+    let is_thrifty = std::env::args().any(|it| it == "thrifty");
+    engine.set_thrifty(is_thrifty);
+    let step = FLUSH_ROWS / groups;
     let load = |first: u64| {
         let of = move |group| (first..rows.min(first + step)).map(move |row| (group, row));
-        (0..GROUPS).flat_map(of).collect()
+        (0..groups).flat_map(of).collect()
     };
     write("load", &engine, (0..rows).step_by(step as usize).map(load));
 
+    for group in 0..groups {
+        let (mut batch, mut image) = (Batch::default(), [0; SLEEPER_BYTES]);
+        for number in 0..rows / ROWS_PER_SLEEPER {
+            random.fill(&mut image);
+            batch.set(space(group), format!("\x21{number:08}").as_bytes(), Some(&image));
+        }
+        engine.flush(&mut batch).unwrap();
+        while engine.compact().unwrap() {}
+    }
+
     // The busy ranges are spread over the table.
     let ranges = rows / SCAN_ROWS;
-    let visit = |it: &mut Rng| (it.u64(..GROUPS), skewed(it, ranges) * 7919 % ranges * SCAN_ROWS);
+    let visit = |it: &mut Rng| (it.u64(..groups), skewed(it, ranges) * 7919 % ranges * SCAN_ROWS);
     for _ in 0..REPORTS {
-        night(&engine, rows * GROUPS / ROWS_PER_VISIT, || visit(&mut random));
+        night(&engine, is_thrifty, rows * groups / ROWS_PER_VISIT, || visit(&mut random));
     }
 
     drop(engine);
@@ -185,6 +199,6 @@ fn main() {
     let engine = Engine::open(folder.path(), options).unwrap();
     println!("open: {:.1} ms", began.elapsed().as_secs_f64() * 1e3);
     read("skewed", &engine, || visit(&mut random));
-    read("uniform", &engine, || (random.u64(..GROUPS), random.u64(..ranges) * SCAN_ROWS));
+    read("uniform", &engine, || (random.u64(..groups), random.u64(..ranges) * SCAN_ROWS));
     println!("peak memory: {:.0} MB", own("status", "VmHWM:") / 1e3);
 }

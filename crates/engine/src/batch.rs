@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use crate::keys::{HEAD_BYTES, Space, join_tail, tail_of};
+use crate::keys::{HEAD_BYTES, Space, join_tail, kind_of, tail_of};
 
 /// A smaller value is packed beside its key, which saves an allocation. A larger one is not copied twice.
 const PACKED_BYTES_MAX: usize = 1024;
 
 #[derive(Default)]
 pub struct Batch {
-    spaces: BTreeMap<Space, Changes>,
-    /// Prefixes of stored keys.
-    pub(crate) cleared: Vec<Vec<u8>>,
+    /// By kind and space.
+    sections: BTreeMap<(u8, Space), Changes>,
+    pub(crate) cleared: Vec<(Space, Vec<u8>)>,
 }
 
 #[derive(Default)]
@@ -42,12 +42,13 @@ impl Batch {
     /// number. The prefix may have 4 KiB at most.
     pub fn clear(&mut self, space: Space, prefix: &[u8]) {
         assert!(prefix.len() <= HEAD_BYTES, "the keys with so long a prefix are not one range");
-        self.cleared.push(space.head(prefix));
+        self.cleared.push((space, prefix.to_vec()));
     }
 
     /// Deletes a stored key, unless the batch sets it.
     pub(crate) fn delete_first(&mut self, key: &[u8]) {
-        let Changes { packed, earlier, .. } = self.spaces.entry(Space::of(key)).or_default();
+        let Changes { packed, earlier, .. } =
+            self.sections.entry((kind_of(key), Space::of(key))).or_default();
         earlier.push(Change {
             at: packed.len(),
             key_bytes: key.len() as u16,
@@ -59,7 +60,8 @@ impl Batch {
     /// With `None` it deletes the key. Of two changes to one key, the later counts.
     pub fn set(&mut self, space: Space, key: &[u8], value: Option<&[u8]>) {
         let joined = tail_of(key).zip(value).map(|(tail, value)| join_tail(tail, value));
-        let Changes { packed, large, changes, .. } = self.spaces.entry(space).or_default();
+        let Changes { packed, large, changes, .. } =
+            self.sections.entry((kind_of(key), space)).or_default();
         let at = packed.len();
         space.push_stored_key(key, packed);
         let key_bytes = (packed.len() - at) as u16;
@@ -77,8 +79,13 @@ impl Batch {
         changes.push(Change { at, key_bytes, value });
     }
 
+    /// Some come several times.
+    pub(crate) fn spaces(&self) -> impl Iterator<Item = Space> {
+        self.sections.keys().map(|(_, space)| *space)
+    }
+
     pub(crate) fn sorted(&mut self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
-        self.spaces.values_mut().flat_map(|Changes { packed, large, changes, earlier }| {
+        self.sections.values_mut().flat_map(|Changes { packed, large, changes, earlier }| {
             changes.splice(..0, earlier.drain(..));
             let (packed, large) = (&*packed, &*large);
             let key = move |change: &Change| &packed[change.at..][..change.key_bytes.into()];

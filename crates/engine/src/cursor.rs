@@ -3,10 +3,12 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 
-use crate::Error;
 use crate::block::Block;
 use crate::file::{Handle, Window};
+use crate::keys::prefix_of_range;
+use crate::reading::{Purpose, SEARCH_COST};
 use crate::shards::Run;
+use crate::{Error, filter};
 
 /// A scan may stop at any moment, so it begins with a short read, and doubles that each time.
 const READ_BYTES: Range<u64> = 16 << 10..512 << 10;
@@ -20,7 +22,7 @@ pub struct Cursor<'a> {
     /// Where the range ends, and where its present part does. They differ if a hole comes first.
     to: &'a [u8],
     span_end: &'a [u8],
-    caches: bool,
+    purpose: Purpose,
     window: Window,
     index_number: usize,
     index: Block,
@@ -42,17 +44,26 @@ impl<'a> Cursor<'a> {
         run: &'a Run,
         from: &'a [u8],
         to: &'a [u8],
-        caches: bool,
+        purpose: Purpose,
     ) -> Result<Option<Cursor<'a>>, Error> {
         for Range { start, end: span_end } in run.extent.spans(from, to) {
-            let Some((index_number, index, in_index)) = run.file.locate(start, caches)? else {
+            let Some((index_number, index, in_index)) = run.file.locate(start, purpose.recurs())?
+            else {
                 break;
             };
+            if let Some(prefix) = prefix_of_range(start, to)
+                && let (Handle { is_lone: false, .. }, filter) =
+                    Handle::listed_in(&index, in_index)?
+                && !filter::may_have_prefix(filter, index.key(in_index), prefix)
+            {
+                run.read_cost.add(if purpose.recurs() { SEARCH_COST } else { 0 });
+                break;
+            }
             let mut cursor = Cursor {
                 run,
                 to,
                 span_end,
-                caches,
+                purpose,
                 window: Window::default(),
                 index_number,
                 index,
@@ -60,7 +71,7 @@ impl<'a> Cursor<'a> {
                 contents: Contents::Lone(Handle::default()),
                 entries: 0..0,
             };
-            cursor.enter_block()?;
+            cursor.enter_block(true)?;
             if let Contents::Block(block) = &cursor.contents {
                 cursor.entries.start = block.count_before(start);
             }
@@ -115,10 +126,10 @@ impl<'a> Cursor<'a> {
 
     fn next_block(&mut self) -> Result<bool, Error> {
         if self.index.key(self.in_index) < self.span_end && self.advance_in_index()? {
-            self.enter_block()?;
+            self.enter_block(false)?;
         }
         if self.entries.is_empty()
-            && let Some(next) = Cursor::open(self.run, self.span_end, self.to, self.caches)?
+            && let Some(next) = Cursor::open(self.run, self.span_end, self.to, self.purpose)?
         {
             *self = next;
         }
@@ -129,35 +140,58 @@ impl<'a> Cursor<'a> {
     fn advance_in_index(&mut self) -> Result<bool, Error> {
         self.in_index += 1;
         if self.in_index == self.index.len()
-            && let Some(index) = self.run.file.index_block(self.index_number + 1, self.caches)?
+            && let Some(index) = self.run.file.index_block(
+                self.index_number + 1,
+                self.purpose.recurs(),
+                &mut self.window,
+            )?
         {
             (self.index_number, self.index, self.in_index) = (self.index_number + 1, index, 0);
         }
         Ok(self.in_index < self.index.len())
     }
 
-    fn enter_block(&mut self) -> Result<(), Error> {
+    fn enter_block(&mut self, is_first: bool) -> Result<(), Error> {
         let (handle, _) = Handle::listed_in(&self.index, self.in_index)?;
         let is_within = self.index.key(self.in_index) < self.span_end;
         if handle.is_lone {
             (self.contents, self.entries) = (Contents::Lone(handle), 0..is_within.into());
             return Ok(());
         }
-        let cached = self.caches.then(|| self.run.file.cached(&handle)).flatten();
-        let block = cached.map_or_else(|| self.read(&handle), Ok)?;
+        // Ranges that are smaller than a block share the work of decompressing it.
+        let is_shared = is_first && !is_within && handle.codec.is_some();
+        let caches = self.purpose == Purpose::Blocks || self.purpose == Purpose::Range && is_shared;
+        let cached = caches.then(|| self.run.file.cached(&handle)).flatten();
+        let block = cached.map_or_else(|| self.read(&handle, caches), Ok)?;
+        if self.purpose.recurs() {
+            let search_cost = if is_first { SEARCH_COST } else { 0 };
+            self.run.read_cost.add(search_cost + std::mem::take(&mut self.window.cost));
+        }
         self.entries = 0..if is_within { block.len() } else { block.count_before(self.span_end) };
         self.contents = Contents::Block(block);
         Ok(())
     }
 
-    fn read(&mut self, handle: &Handle) -> Result<Block, Error> {
-        let ahead = (2 * self.window.len()).clamp(READ_BYTES.start, READ_BYTES.end);
+    fn read(&mut self, handle: &Handle, caches: bool) -> Result<Block, Error> {
+        if !self.window.has(handle) {
+            self.window.wanted_end = self.end_of_read(handle.offset)?;
+        }
+        self.run.file.read(handle, &mut self.window, caches)
+    }
+
+    fn end_of_read(&self, start: u64) -> Result<u64, Error> {
+        let is_whole = self.purpose == Purpose::Compaction;
+        let ahead = if is_whole { READ_BYTES.end } else { 2 * self.window.len() };
+        let ahead = ahead.clamp(READ_BYTES.start, READ_BYTES.end);
         let needed_end = match self.index.count_before(self.span_end) {
             last if last < self.index.len() => Handle::listed_in(&self.index, last)?.0.end(),
+            _ if is_whole => match self.run.file.locate(self.span_end, false)? {
+                Some((_, index, last)) => Handle::listed_in(&index, last)?.0.end(),
+                None => u64::MAX,
+            },
             _ => u64::MAX,
         };
-        let is_short = needed_end <= handle.offset + ahead.max(SHORT_RANGE_BYTES_MAX);
-        self.window.wanted_end = if is_short { needed_end } else { handle.offset + ahead };
-        self.run.file.read(handle, &mut self.window, self.caches)
+        let is_short = needed_end <= start + ahead.max(SHORT_RANGE_BYTES_MAX);
+        Ok(if is_short { needed_end } else { start + ahead })
     }
 }

@@ -11,10 +11,11 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::codec::Codec;
 use crate::file::{Blocking, Folder};
-use crate::keys::{Space, end_of_prefix};
+use crate::keys::{SECTION_BYTES, Space, end_of_prefix, kind_of};
 use crate::merge::merge;
-use crate::policy::{self, Merge};
-use crate::shards::{Key, Shard, Shards};
+use crate::policy::{self, Merge, Target};
+use crate::reading::Purpose;
+use crate::shards::{Key, Run, Shard, Shards};
 use crate::snapshot::Snapshot;
 use crate::writer::Writer;
 use crate::{Batch, Error, manifest};
@@ -22,10 +23,14 @@ use crate::{Batch, Error, manifest};
 const FILES: &str = "tables";
 /// A smaller range is deleted key by key. That bounds the number of holes, which the manifest lists.
 const HOLE_BYTES_MIN: u64 = 128 << 10;
+/// A flush begins a new file for the next kind once it has this share of one, so that each is deleted in its own time.
+const FLUSHED_KIND_DIVISOR: u64 = 32;
+/// A section of this share of a file ends its shard, since its neighbour may have other readers, or none.
+const SECTION_DIVISOR: u64 = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// For blocks of data, indexes and filters together.
+    /// For merged ranges, blocks of data, indexes and filters together.
     pub cache_bytes: u64,
     /// Of keys and values. A compaction usually needs room for two such files.
     pub file_bytes: u64,
@@ -47,6 +52,7 @@ pub struct Engine {
     file_bytes: u64,
     owner: u64,
     is_thrifty: AtomicBool,
+    is_crowded: AtomicBool,
     /// Held while the manifest is replaced, which waits for syncs.
     committing: Mutex<()>,
     newest: Mutex<Snapshot>,
@@ -76,7 +82,8 @@ impl Engine {
         }
         let next_id = unlisted.last().map_or(0, |last| last + 1);
         let folder = Folder::new(path.join(FILES), options.cache_bytes, options.blocking, next_id);
-        let shards = manifest::read(path, options.owner, &folder)?;
+        let mut shards = manifest::read(path, options.owner, &folder)?;
+        shards.spaces = Snapshot::new(shards.clone()).spaces()?.into_iter().collect();
         // A killed process may have renamed the manifest, and a power cut would bring back the one before.
         fs::File::open(path)?.sync_all()?;
         shards.runs().for_each(|run| _ = unlisted.remove(&run.file.id()));
@@ -87,6 +94,7 @@ impl Engine {
             file_bytes: options.file_bytes,
             owner: options.owner,
             is_thrifty: false.into(),
+            is_crowded: false.into(),
             committing: Mutex::default(),
             newest: Mutex::new(Snapshot::new(shards)),
             compactions: Mutex::default(),
@@ -107,10 +115,17 @@ impl Engine {
     /// Stores the whole batch durably, or none of it.
     pub fn flush(&self, batch: &mut Batch) -> Result<(), Error> {
         let holes = self.plan_clearing(batch)?;
-        let starts = Vec::from_iter(self.snapshot().shards.0.iter().map(|it| it.from.clone()));
+        let starts = Vec::from_iter(self.snapshot().shards.list.iter().map(|it| it.from.clone()));
         let mut starts = starts.iter().peekable();
         let mut writer = Writer::new(&self.folder, None, self.file_bytes);
+        let (spaces, mut kind) = (Vec::from_iter(batch.spaces()), 0);
         for (key, value) in batch.sorted() {
+            if std::mem::replace(&mut kind, kind_of(key)) != kind {
+                writer.end_run();
+                if writer.bytes_in_file() >= self.file_bytes / FLUSHED_KIND_DIVISOR {
+                    writer.end_file()?;
+                }
+            }
             while starts.next_if(|start| start[..] <= *key).is_some() {
                 writer.end_run();
             }
@@ -124,7 +139,8 @@ impl Engine {
             for prefix in holes {
                 shards.clear(&prefix, end_of_prefix(prefix.clone()).as_deref())?;
             }
-            runs.iter().for_each(|run| shards.push(run));
+            runs.into_iter().for_each(|run| shards.push(&Run { version: shards.version, ..run }));
+            shards.spaces.extend(spaces);
             Ok(())
         })
     }
@@ -132,18 +148,23 @@ impl Engine {
     /// Adds deletions to the batch for the small ranges that it clears, and gives the prefixes of the others.
     fn plan_clearing(&self, batch: &mut Batch) -> Result<Vec<Vec<u8>>, Error> {
         let (snapshot, mut large) = (self.snapshot(), Vec::new());
-        for prefix in batch.cleared.clone() {
-            let (end, mut keys, mut bytes) = (end_of_prefix(prefix.clone()), Vec::new(), 0);
-            let flow = snapshot.entries(&prefix, end.as_deref(), true, |key, value| {
-                keys.push(key.to_vec());
-                bytes += (key.len() + value.len()) as u64;
-                let is_small = bytes < HOLE_BYTES_MIN.min(self.file_bytes);
-                Ok(if is_small { Continue(()) } else { Break(()) })
-            })?;
-            match flow {
-                Break(()) => large.push(prefix),
-                Continue(()) => keys.iter().for_each(|key| batch.delete_first(key)),
+        'prefixes: for (space, prefix) in batch.cleared.clone() {
+            let (mut keys, mut bytes) = (Vec::new(), 0);
+            for head in space.heads(&prefix) {
+                let end = end_of_prefix(head.clone());
+                let flow =
+                    snapshot.entries(&head, end.as_deref(), Purpose::Blocks, |key, value| {
+                        keys.push(key.to_vec());
+                        bytes += (key.len() + value.len()) as u64;
+                        let is_small = bytes < HOLE_BYTES_MIN.min(self.file_bytes);
+                        Ok(if is_small { Continue(()) } else { Break(()) })
+                    })?;
+                if flow.is_break() {
+                    large.extend(space.heads(&prefix));
+                    continue 'prefixes;
+                }
             }
+            keys.iter().for_each(|key| batch.delete_first(key));
         }
         Ok(large)
     }
@@ -158,11 +179,22 @@ impl Engine {
         self.is_thrifty.store(is_thrifty, Ordering::Relaxed);
     }
 
+    /// Says whether the store outgrows the page cache. Compactions then take out of it what they write for no reader.
+    pub fn set_crowded(&self, is_crowded: bool) {
+        self.is_crowded.store(is_crowded, Ordering::Relaxed);
+    }
+
     /// Does one compaction, if any is due. Returns whether it did.
     pub fn compact(&self) -> Result<bool, Error> {
         let compactions = self.compactions.lock();
         let is_free = |shard: &Shard| !compactions.busy.contains(&shard.from);
-        let merges = policy::choose(&self.snapshot().shards, is_free, self.file_bytes);
+        let forgotten = self.forgotten.lock().clone();
+        let is_forgotten = |Run { extent, .. }: &Run| {
+            forgotten.contains(&Space::of(&extent.from))
+                && extent.to.starts_with(&extent.from[..SECTION_BYTES])
+        };
+        let merges =
+            policy::choose(&self.snapshot().shards, is_free, is_forgotten, self.file_bytes);
         self.carry_out(compactions, &merges)
     }
 
@@ -170,7 +202,7 @@ impl Engine {
     pub fn trim(&self) -> Result<bool, Error> {
         let compactions = self.compactions.lock();
         let is_free = |shard: &Shard| !compactions.busy.contains(&shard.from);
-        let merge = policy::dirtiest(&self.snapshot().shards, is_free);
+        let merge = policy::dirtiest(&self.snapshot().shards, is_free, self.file_bytes);
         self.carry_out(compactions, merge.as_slice())
     }
 
@@ -179,7 +211,7 @@ impl Engine {
     pub fn purge(&self) -> Result<bool, Error> {
         let mut compactions = self.compactions.lock();
         let (shards, forgotten) = (self.snapshot().shards, self.forgotten.lock().clone());
-        let (done, ahead) = shards.0.split_at(shards.position_of(&compactions.last_purged) + 1);
+        let (done, ahead) = shards.list.split_at(shards.position_of(&compactions.last_purged) + 1);
         let mut merges = Vec::new();
         for shard in ahead.iter().chain(done) {
             if !compactions.busy.contains(&shard.from) && has_waste(shard, &forgotten)? {
@@ -207,32 +239,26 @@ impl Engine {
     }
 
     fn merge_all(&self, merges: &[Merge]) -> Result<(), Error> {
-        let (is_base, bytes) = (merges[0].first == 0, merges[0].bytes().max(self.file_bytes));
+        let target = merges[0].target(self.file_bytes);
+        let is_base = merges[0].first == 0 && target == Target::OwnFiles;
+        let bytes = merges[0].bytes().max(self.file_bytes);
         let share =
             if is_base { bytes.div_ceil(bytes.div_ceil(self.file_bytes)) } else { u64::MAX };
         // The other runs are a small part of the bytes, but most of those that are written.
         let is_thrifty = is_base && self.is_thrifty.load(Ordering::Relaxed);
         let codec = if is_thrifty { Codec::Zstd } else { Codec::Lz4 };
-        let codec = merges[0].compresses(self.file_bytes).then_some(codec);
-        let mut writer = Writer::new(&self.folder, codec, share);
-        let (forgotten, mut ends) = (self.forgotten.lock().clone(), vec![0]);
+        let mut writer =
+            Writer::new(&self.folder, (target == Target::OwnFiles).then_some(codec), share);
+        let mut ends = vec![0];
         for each in merges {
-            let mut from = Some(Vec::new());
-            while let Some(start) = from.take() {
-                let _ = merge(each.runs(), &start, None, false, |key, value| {
-                    if forgotten.contains(&Space::of(key)) {
-                        from = Space::of(key).end();
-                        return Ok(Break(()));
-                    }
-                    if value.is_some() || !is_base {
-                        writer.add(key, value)?;
-                    }
-                    Ok(Continue(()))
-                })?;
-            }
+            self.write_merged(each, &mut writer)?;
             ends.push(writer.end_run());
         }
         let mut runs = writer.finish()?;
+        let is_cold = target != Target::Brief && !merges[0].shard.is_read();
+        if is_cold && self.is_crowded.load(Ordering::Relaxed) {
+            runs.chunk_by(|a, b| a.file.id() == b.file.id()).for_each(|runs| runs[0].file.evict());
+        }
         self.commit(|shards| {
             merges.iter().zip(ends.windows(2)).try_for_each(|(each, ends)| {
                 shards.replace(&each.shard, each.first, &mut runs[ends[0]..ends[1]])
@@ -240,10 +266,37 @@ impl Engine {
         })
     }
 
+    fn write_merged(&self, each: &Merge, writer: &mut Writer) -> Result<(), Error> {
+        let (forgotten, is_base) = (self.forgotten.lock().clone(), each.first == 0);
+        let (mut from, mut space, mut section_bytes) = (Some(Vec::new()), None, 0);
+        while let Some(start) = from.take() {
+            let _ = merge(each.runs(), &start, None, Purpose::Compaction, |key, value| {
+                if space.replace(Space::of(key)) != space {
+                    if forgotten.contains(&Space::of(key)) {
+                        from = end_of_prefix(key[..SECTION_BYTES].to_vec());
+                        return Ok(Break(()));
+                    }
+                    if is_base
+                        && std::mem::take(&mut section_bytes) >= self.file_bytes / SECTION_DIVISOR
+                    {
+                        writer.end_file()?;
+                    }
+                }
+                if value.is_some() || !is_base {
+                    section_bytes += (key.len() + value.map_or(0, <[u8]>::len)) as u64;
+                    writer.add(key, value)?;
+                }
+                Ok(Continue(()))
+            })?;
+        }
+        Ok(())
+    }
+
     fn commit(&self, change: impl FnOnce(&mut Shards) -> Result<(), Error>) -> Result<(), Error> {
         let committing = self.committing.lock();
         let old = self.snapshot();
         let mut shards = Shards::clone(&old.shards);
+        shards.version += 1;
         change(&mut shards)?;
         manifest::write(&self.path, self.owner, &shards)?;
         let listed = BTreeSet::from_iter(shards.runs().map(|run| run.file.id()));
@@ -259,8 +312,10 @@ impl Engine {
 fn has_waste(shard: &Shard, forgotten: &BTreeSet<Space>) -> Result<bool, Error> {
     let [run] = &shard.runs[..] else { return Ok(!shard.runs.is_empty()) };
     for space in forgotten.range(Space::of(&run.extent.from)..=Space::of(&run.extent.to)) {
-        let (from, to) = (space.head(&[]), space.end());
-        if merge(&shard.runs, &from, to.as_deref(), false, |_, _| Ok(Break(())))?.is_break() {
+        let from = space.section(kind_of(&shard.from));
+        let to = end_of_prefix(from.to_vec());
+        if merge(&shard.runs, &from, to.as_deref(), Purpose::Once, |_, _| Ok(Break(())))?.is_break()
+        {
             return Ok(true);
         }
     }

@@ -13,27 +13,21 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use foldhash::HashSet;
-use foldhash::quality::FixedState;
-use parking_lot::Mutex;
-use quick_cache::Weighter;
-use quick_cache::sync::Cache;
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use crate::block::{Block, room_in, take};
+use crate::cache::Cache;
 use crate::codec::Codec;
+use crate::reading::{DISK_COST, REQUEST_COST};
 use crate::{Error, filter};
 
 const SCRUB_READ_BYTES: u64 = 1 << 20;
 /// It keeps this share of the files open that the process may have, within these bounds.
 const OPEN_FILES_DIVISOR: u64 = 8;
 const OPEN_FILES: Range<u64> = 384..8192;
-const USUAL_BLOCK_BYTES: u64 = 6 << 10;
-/// The cache is searched for the blocks of deleted files once they may take this share of it.
-const STALE_DIVISOR: u64 = 8;
 
 thread_local! {
     static DECOMPRESSED: RefCell<Vec<u8>> = RefCell::default();
@@ -45,23 +39,11 @@ pub type Blocking = fn(&mut dyn FnMut());
 /// The directory of the files, and what they share.
 pub struct Folder {
     pub path: PathBuf,
-    /// By file and offset.
-    blocks: Cache<(u64, u64), Block, ByMemory, FixedState>,
-    /// The deleted files that may have blocks in the cache, and at most how large those are.
-    deleted: Mutex<(HashSet<u64>, u64)>,
-    descriptors: Cache<u64, Arc<fs::File>>,
+    cache: Cache,
+    descriptors: quick_cache::sync::Cache<u64, Arc<fs::File>>,
     blocking: Blocking,
     next_id: AtomicU64,
     pub written_bytes: AtomicU64,
-}
-
-#[derive(Clone)]
-struct ByMemory;
-
-impl<K> Weighter<K, Block> for ByMemory {
-    fn weight(&self, _: &K, block: &Block) -> u64 {
-        block.memory_bytes() as u64
-    }
 }
 
 pub struct File {
@@ -106,29 +88,29 @@ pub struct Window {
     bytes: Vec<u8>,
     /// How far the next read should go.
     pub wanted_end: u64,
+    /// Of the reads so far.
+    pub cost: u64,
 }
 
 impl Window {
     pub fn len(&self) -> u64 {
-        self.bytes.len() as u64
+        self.range.end - self.range.start
+    }
+
+    pub fn has(&self, block: &Handle) -> bool {
+        self.range.start <= block.offset && block.end() <= self.range.end
     }
 }
 
 impl Folder {
     pub fn new(path: PathBuf, cache_bytes: u64, blocking: Blocking, next_id: u64) -> Arc<Folder> {
-        let blocks = (cache_bytes / USUAL_BLOCK_BYTES).max(1) as usize;
         let open_files = getrlimit(Resource::Nofile).current.unwrap_or(0) / OPEN_FILES_DIVISOR;
         Arc::new(Folder {
             path,
-            blocks: Cache::with(
-                blocks,
-                cache_bytes,
-                ByMemory,
-                FixedState::default(),
-                <_>::default(),
+            cache: Cache::new(cache_bytes),
+            descriptors: quick_cache::sync::Cache::new(
+                open_files.clamp(OPEN_FILES.start, OPEN_FILES.end) as usize,
             ),
-            deleted: Mutex::default(),
-            descriptors: Cache::new(open_files.clamp(OPEN_FILES.start, OPEN_FILES.end) as usize),
             blocking,
             next_id: next_id.into(),
             written_bytes: AtomicU64::default(),
@@ -154,27 +136,19 @@ impl Folder {
         Ok(opened)
     }
 
-    fn note_deleted(&self, id: u64, cached_bytes: u64) {
-        let (ids, bytes) = &mut *self.deleted.lock();
-        ids.extend((cached_bytes > 0).then_some(id));
-        *bytes += cached_bytes;
-        if *bytes > self.blocks.capacity() / STALE_DIVISOR {
-            self.blocks.retain(|(file, _), _| !ids.contains(file));
-            (*ids, *bytes) = Default::default();
-        }
-    }
-
     fn damaged(&self, id: u64, how: &str) -> Error {
         Error::Damaged(format!("{} {how}", self.path_of(id).display()))
     }
 
-    fn read_at(&self, id: u64, offset: u64, bytes: &mut [u8]) -> Result<(), Error> {
-        let (file, mut result) = (self.descriptor(id)?, Ok(()));
+    /// Gives its cost.
+    fn read_at(&self, id: u64, offset: u64, bytes: &mut [u8]) -> Result<u64, Error> {
+        let (file, mut result) = (self.descriptor(id)?, Ok(REQUEST_COST));
         match read_if_cached(&file, offset, bytes) {
-            None => result = file.read_exact_at(bytes, offset),
+            None => file.read_exact_at(bytes, offset)?,
             Some(done) if done == bytes.len() => {}
             Some(done) => (self.blocking)(&mut || {
-                result = file.read_exact_at(&mut bytes[done..], offset + done as u64);
+                let read = file.read_exact_at(&mut bytes[done..], offset + done as u64);
+                result = read.map(|()| REQUEST_COST + DISK_COST);
             }),
         }
         Ok(result?)
@@ -182,10 +156,10 @@ impl Folder {
 
     /// Checks a block, and gives where it is in the window.
     fn fetch(&self, id: u64, at: &Handle, window: &mut Window) -> Result<Range<usize>, Error> {
-        if at.offset < window.range.start || window.range.end < at.end() {
+        if !window.has(at) {
             window.range = at.offset..window.wanted_end.max(at.end());
-            window.bytes = vec![0; (window.range.end - at.offset) as usize];
-            self.read_at(id, at.offset, &mut window.bytes)?;
+            let bytes = window.len() as usize;
+            window.cost += self.read_at(id, at.offset, room_in(&mut window.bytes, bytes))?;
         }
         let start = (at.offset - window.range.start) as usize;
         let range = start..start + at.stored_bytes;
@@ -258,13 +232,13 @@ impl File {
     }
 
     /// `None` if it has no entry for the key, and `Some(None)` if that is a deletion.
-    pub fn get(&self, key: &[u8]) -> Result<Option<Option<Vec<u8>>>, Error> {
+    pub fn get(&self, key: &[u8], window: &mut Window) -> Result<Option<Option<Vec<u8>>>, Error> {
         let Some((_, index, at)) = self.locate(key, true)? else { return Ok(None) };
-        let ((handle, filter), window) = (Handle::listed_in(&index, at)?, &mut Window::default());
+        let (handle, filter) = Handle::listed_in(&index, at)?;
         if handle.is_lone && index.key(at) == key {
             return Ok(Some(Some(self.read_lone(&handle)?)));
         }
-        if handle.is_lone || !filter::may_have(filter, filter::hash(key)) {
+        if handle.is_lone || !filter::may_have(filter, key) {
             return Ok(None);
         }
         let block = self.cached(&handle).map_or_else(|| self.read(&handle, window, true), Ok)?;
@@ -276,18 +250,27 @@ impl File {
     /// its position there.
     pub fn locate(&self, key: &[u8], caches: bool) -> Result<Option<(usize, Block, usize)>, Error> {
         let number = self.root.count_before(key);
-        let Some(index) = self.index_block(number, caches)? else { return Ok(None) };
+        let Some(index) = self.index_block(number, caches, &mut Window::default())? else {
+            return Ok(None);
+        };
         let at = index.count_before(key);
         Ok(Some((number, index, at)))
     }
 
-    pub fn index_block(&self, number: usize, caches: bool) -> Result<Option<Block>, Error> {
+    /// It uses the window if that has the block, but does not move it.
+    pub fn index_block(
+        &self,
+        number: usize,
+        caches: bool,
+        window: &mut Window,
+    ) -> Result<Option<Block>, Error> {
         if number == self.root.len() {
             return Ok(None);
         }
         let (handle, _) = Handle::listed_in(&self.root, number)?;
         let cached = caches.then(|| self.cached(&handle)).flatten();
-        cached.map_or_else(|| self.read(&handle, &mut Window::default(), caches), Ok).map(Some)
+        let window = if window.has(&handle) { window } else { &mut Window::default() };
+        cached.map_or_else(|| self.read(&handle, window, caches), Ok).map(Some)
     }
 
     /// Of the keys and values before this key, to within a block.
@@ -300,8 +283,19 @@ impl File {
         })
     }
 
+    pub fn cache(&self) -> &Cache {
+        &self.folder.cache
+    }
+
+    /// Takes it out of the page cache, if the system agrees.
+    pub fn evict(&self) {
+        if let Ok(file) = self.folder.descriptor(self.id) {
+            let _ = rustix::fs::fadvise(&*file, 0, None, rustix::fs::Advice::DontNeed);
+        }
+    }
+
     pub fn cached(&self, at: &Handle) -> Option<Block> {
-        self.folder.blocks.get(&(self.id, at.offset)).inspect(Block::prefetch_keys)
+        self.cache().block(self.id, at.offset).inspect(Block::prefetch_keys)
     }
 
     pub fn read(&self, at: &Handle, window: &mut Window, caches: bool) -> Result<Block, Error> {
@@ -309,7 +303,7 @@ impl File {
         let block = self.folder.read_block(self.id, at, window)?;
         if caches {
             self.cached_bytes.fetch_add(block.memory_bytes() as u64, Ordering::Relaxed);
-            self.folder.blocks.insert((self.id, at.offset), block.clone());
+            self.cache().add_block(self.id, at.offset, block.clone());
         }
         Ok(block)
     }
@@ -324,13 +318,17 @@ impl File {
         self.folder.descriptors.remove(&self.id);
         let (mut window, mut number) = (Window::default(), 0);
         self.folder.fetch(self.id, &self.root_handle, &mut window)?;
-        while let Some(index) = self.index_block(number, false)? {
+        while let Some(index) = self.index_block(number, false, &mut window)? {
             for at in 0..index.len() {
                 let (handle, _) = Handle::listed_in(&index, at)?;
                 window.wanted_end = self.disk_bytes().min(handle.offset + SCRUB_READ_BYTES);
                 self.folder.fetch(self.id, &handle, &mut window)?;
             }
             number += 1;
+        }
+        // Any reader would have cached a block of its index.
+        if self.cached_bytes.load(Ordering::Relaxed) == 0 {
+            self.evict();
         }
         Ok(())
     }
@@ -339,7 +337,7 @@ impl File {
 impl Drop for File {
     fn drop(&mut self) {
         if !*self.is_listed.get_mut() {
-            self.folder.note_deleted(self.id, *self.cached_bytes.get_mut());
+            self.folder.cache.note_deleted(self.id, *self.cached_bytes.get_mut());
             self.folder.descriptors.remove(&self.id);
             // What cannot be removed now is removed at the next start.
             let _ = fs::remove_file(self.folder.path_of(self.id));

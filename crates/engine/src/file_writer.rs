@@ -6,10 +6,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use crate::Error;
 use crate::block::{BlockBuilder, put};
 use crate::codec::Codec;
 use crate::file::{File, Folder, Handle, checksum};
-use crate::{Error, filter};
+use crate::filter::FilterBuilder;
 
 /// A value of this size or more has a block to itself, so that reading its neighbours does not read it.
 const BLOCK_BYTES: usize = 8 << 10;
@@ -25,7 +26,7 @@ pub struct FileWriter {
     id: u64,
     data: BlockBuilder,
     /// Of the keys in `data`.
-    hashes: Vec<u64>,
+    filter: FilterBuilder,
     tree: Tree,
     unfinished: Unfinished,
 }
@@ -48,10 +49,12 @@ impl FileWriter {
         let id = folder.new_id();
         let file = fs::File::create_new(folder.path_of(id))?;
         let output = BufWriter::with_capacity(BUFFER_BYTES, file);
-        let (data, index, root, hashes) = Default::default();
+        let (data, index, root) = Default::default();
+        // A compressed run is large, and so has keys of nearly every range.
+        let filter = FilterBuilder::new(codec.is_none());
         let tree = Tree { output, codec, offset: 0, total_bytes: 0, index, root };
         let unfinished = Unfinished(Some(folder.path_of(id)));
-        Ok(FileWriter { folder: folder.clone(), id, data, hashes, tree, unfinished })
+        Ok(FileWriter { folder: folder.clone(), id, data, filter, tree, unfinished })
     }
 
     /// Of keys and values.
@@ -70,16 +73,14 @@ impl FileWriter {
         if let Some(lone) = value.filter(|it| it.len() >= LONE_BYTES_MIN) {
             return self.tree.add(key, lone, None);
         }
-        self.data.add(key, value);
-        self.hashes.push(filter::hash(key));
+        self.filter.add(key, self.data.add(key, value));
         Ok(())
     }
 
-    /// The file is then durable, but unlisted.
+    /// The file is then durable once its directory has been synced. It is unlisted.
     pub fn finish(mut self) -> Result<Arc<File>, Error> {
         self.end_block()?;
         let root = self.tree.finish()?;
-        fs::File::open(&self.folder.path)?.sync_all()?;
         let file = File::open(&self.folder, self.id, root)?;
         file.set_listed(false);
         self.unfinished.0 = None;
@@ -91,8 +92,7 @@ impl FileWriter {
         if self.data.len() == 0 {
             return Ok(());
         }
-        let (block, filter) = (self.data.finish(), filter::build(&self.hashes));
-        self.hashes.clear();
+        let (block, filter) = (self.data.finish(), self.filter.finish());
         self.tree.add(self.data.last_key(), &block, Some(&filter))
     }
 }

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use crate::cursor::Flow;
 use crate::merge::merge;
+use crate::reading::Purpose;
 use crate::shards::{Key, Shard};
 
 /// To pass over so many deletions costs about as much as a jump.
@@ -55,7 +56,7 @@ impl Shard {
         &self,
         from: &[u8],
         to: Option<&[u8]>,
-        caches: bool,
+        purpose: Purpose,
         mut visit: impl FnMut(&[u8], &[u8]) -> Flow,
     ) -> Flow {
         let mut jump = self.gaps.end_of(from);
@@ -63,7 +64,7 @@ impl Shard {
             let landing = jump.take();
             let from = landing.as_deref().unwrap_or(from);
             let (mut is_first, mut passed, mut gap) = (true, 0, None);
-            let flow = merge(&self.runs, from, to, caches, |key, value| {
+            let flow = merge(&self.runs, from, to, purpose, |key, value| {
                 if let Some(value) = value {
                     (is_first, passed) = (false, 0);
                     gap.take().into_iter().for_each(|start| self.gaps.add(start, key.into()));
@@ -100,12 +101,13 @@ mod tests {
         let (folder, mut random) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(1));
         let engine = Engine::open(folder.path(), Options::default()).unwrap();
         let (space, mut model) = (Space { group: 1, generation: 1 }, BTreeSet::new());
-        let stored = |number: u16| space.head(&number.to_be_bytes());
+        let key = |number: u16| u32::from(number).to_be_bytes();
+        let stored = |number: u16| space.head(&key(number));
         for round in 0..20 {
             let (mut batch, first) = (Batch::default(), random.u16(..3000));
             for number in (first..first + 1000).step_by([1, 1, 90][round % 3]) {
                 let is_deleted = round % 3 == 1;
-                batch.set(space, &number.to_be_bytes(), (!is_deleted).then_some(b""));
+                batch.set(space, &key(number), (!is_deleted).then_some(b""));
                 _ = if is_deleted {
                     model.remove(&stored(number))
                 } else {
@@ -113,15 +115,16 @@ mod tests {
                 };
             }
             engine.flush(&mut batch).unwrap();
-            let shard = engine.snapshot().shards.0[0].clone();
+            let shard = engine.snapshot().shards.list[1].clone();
             let starts = Vec::from_iter((0..50).map(|_| random.u16(..4000)));
             for (start, length) in starts.into_iter().map(|it| (it, it % 700)).chain([(0, 5000)]) {
                 let mut expected = model.range(stored(start)..stored(start + length));
                 let to = Some(stored(start + length)).filter(|_| length < 5000);
-                let scanned = shard.scan(&stored(start), to.as_deref(), true, |key, _| {
-                    assert_eq!(key, expected.next().unwrap());
-                    Ok(Continue(()))
-                });
+                let scanned =
+                    shard.scan(&stored(start), to.as_deref(), Purpose::Blocks, |key, _| {
+                        assert_eq!(key, expected.next().unwrap());
+                        Ok(Continue(()))
+                    });
                 assert_eq!((scanned.unwrap(), expected.next()), (Continue(()), None));
             }
             let end = shard.gaps.end_of(&stored(first + 100));

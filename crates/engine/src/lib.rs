@@ -8,7 +8,8 @@
 //! - `shards`, `manifest`: which files hold which keys, and how that is stored.
 //! - `policy`: what to compact. `engine`: carrying out flushes and compactions.
 //! - `file`, `block`, `filter`, `codec`, `file_writer`: one sorted file (journal/decisions/280-sorted-files.md).
-//! - `writer`, `cursor`, `merge`, `gaps`, `snapshot`: writing and reading. `keys`: spaces and long keys.
+//! - `writer`, `cursor`, `merge`, `gaps`, `snapshot`: writing and reading. `keys`: kinds, spaces and long keys.
+//! - `cache`, `ranges`: what is kept in memory. `reading`: what reads cost.
 //!
 //! Invariants:
 //!
@@ -21,6 +22,7 @@
 
 mod batch;
 mod block;
+mod cache;
 mod codec;
 mod cursor;
 mod engine;
@@ -33,6 +35,8 @@ mod keys;
 mod manifest;
 mod merge;
 mod policy;
+mod ranges;
+mod reading;
 mod shards;
 mod snapshot;
 mod writer;
@@ -41,4 +45,5 @@ pub use batch::Batch;
 pub use engine::{Engine, Options};
 pub use error::Error;
 pub use keys::Space;
+pub use policy::RUNS_MAX;
 pub use snapshot::Snapshot;

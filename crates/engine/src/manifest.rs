@@ -2,7 +2,7 @@
 //!
 //! It is a [`Listing`] in `postcard`, and then the XXH3-128 of that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::Write;
 use std::path::Path;
@@ -13,6 +13,7 @@ use twox_hash::XxHash3_128;
 
 use crate::Error;
 use crate::file::{File, Folder, Handle};
+use crate::keys::Space;
 use crate::shards::{Extent, Key, Run, Shard, Shards};
 
 const CURRENT: &str = "current";
@@ -24,6 +25,7 @@ struct Listing {
     /// By id.
     roots: Vec<(u64, Handle)>,
     shards: Vec<(Key, Vec<(u64, Extent)>)>,
+    spaces: BTreeSet<Space>,
 }
 
 pub fn exists(directory: &Path) -> Result<bool, Error> {
@@ -36,20 +38,20 @@ pub fn read(directory: &Path, owner: u64, folder: &Arc<Folder>) -> Result<Shards
     let is_sound =
         |(body, sum): &(&[u8], &[u8; 16])| XxHash3_128::oneshot(body).to_le_bytes() == **sum;
     let (body, _) = bytes.split_last_chunk().filter(is_sound).ok_or_else(damaged)?;
-    let Listing { owner: found, roots, shards } =
+    let Listing { owner: found, roots, shards, spaces } =
         postcard::from_bytes(body).map_err(|_| damaged())?;
     if found != owner {
         return Err(Error::Damaged("it belongs to another node".to_owned()));
     }
     let open = |(id, root)| Ok((id, File::open(folder, id, root)?));
     let files = roots.into_iter().map(open).collect::<Result<BTreeMap<_, _>, Error>>()?;
-    let run = |(id, extent)| Run { file: files[&id].clone(), extent };
+    let run = |(id, extent)| Run::new(files[&id].clone(), extent);
     let shard = |(from, runs): (Key, Vec<_>)| Shard {
         from,
         runs: runs.into_iter().map(run).collect(),
         ..Shard::default()
     };
-    Ok(Shards(shards.into_iter().map(shard).map(Arc::new).collect()))
+    Ok(Shards { list: shards.into_iter().map(shard).map(Arc::new).collect(), spaces, version: 0 })
 }
 
 /// If the disk is full, the old manifest stands.
@@ -59,7 +61,8 @@ pub fn write(directory: &Path, owner: u64, shards: &Shards) -> Result<(), Error>
     let listing = Listing {
         owner,
         roots: files.iter().map(|file| (file.id(), file.root_handle())).collect(),
-        shards: shards.0.iter().map(|shard| (shard.from.clone(), runs(shard))).collect(),
+        shards: shards.list.iter().map(|shard| (shard.from.clone(), runs(shard))).collect(),
+        spaces: shards.spaces.clone(),
     };
     let mut bytes = postcard::to_stdvec(&listing).expect("writing to a vector cannot fail");
     bytes.extend(XxHash3_128::oneshot(&bytes).to_le_bytes());

@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 
 use crate::Error;
 use crate::cursor::{Cursor, Flow};
+use crate::reading::Purpose;
 use crate::shards::Run;
 
 /// Visits the newest entry of each key from `from` until before `to`, in order, deletions included.
@@ -12,13 +13,13 @@ pub fn merge(
     runs: &[Run],
     from: &[u8],
     to: Option<&[u8]>,
-    caches: bool,
+    purpose: Purpose,
     mut visit: impl FnMut(&[u8], Option<&[u8]>) -> Flow,
 ) -> Flow {
     // `order` has positions in `cursors`, by their present keys, of which no two are equal.
     let (mut cursors, mut order) = (Vec::with_capacity(runs.len()), Vec::with_capacity(runs.len()));
     for run in runs {
-        if let Some(cursor) = Cursor::open(run, from, to.unwrap_or(&run.extent.to), caches)? {
+        if let Some(cursor) = Cursor::open(run, from, to.unwrap_or(&run.extent.to), purpose)? {
             order.insert(0, cursors.len());
             cursors.push(cursor);
             reorder(&mut cursors, &mut order)?;

@@ -1,27 +1,57 @@
-//! Which runs to merge. The aim is few runs for readers, and few rewrites of each byte.
+//! Which runs to merge (journal/decisions/430-a-store-that-works-for-its-readers.md).
+//!
+//! A merge is due for one of three reasons.
+//!
+//! - **Growth.** It moves each byte into a run that is many times as large, so no byte is rewritten often. That is all
+//!   that happens to a shard which nobody reads, such as a follower's.
+//! - **Reads.** Readers have spent as much on going through separate runs as it costs to merge those.
+//! - **Room.** The runs hide much of their base, or keep a file that is mostly unused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::shards::{Run, Shard, Shards};
 
-/// A scan reads a block of each.
-const RUNS_MAX: usize = 5;
-/// A merge takes in the next older run unless that is so many times as large. Runs of more similar sizes would hold the
-/// same busy keys again and again (journal/decisions/360-rows-in-a-long-night.md).
-const SIZE_RATIO: u64 = 3;
-/// A file of which less than this share is still used is emptied, so that it can be deleted.
+pub fn knob(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |it| it.parse().unwrap())
+} // KNOB
+static GROWTH: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("GROWTH", 6)); // KNOB
+static READS: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("READS", 100)); // KNOB
+static COMP: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("COMP", 8)); // KNOB
+pub const RUNS_MAX: usize = 24;
+/// A merge takes in the base if the runs above may hide this share of it.
+const HIDDEN_DIVISOR: u64 = 2;
+/// To rewrite a byte of a base costs so many times as much as another, since it is compressed.
+const BASE_COST: u64 = 4;
+/// Runs that outweigh their base wait until they have so many files' size. Short-lived values die meanwhile.
+const FILES_ABOVE_MAX: u64 = 2;
+/// A file of which less than the first share is used may be emptied, so that it can be deleted. That is done once the
+/// unused parts of such files exceed the second share of the store.
 const USED_DIVISOR: u64 = 2;
-/// A run of this share of a file is compressed.
-const COMPRESSED_DIVISOR: u64 = 8;
-
+const UNUSED_DIVISOR: u64 = 32;
 /// When room is short, the runs above all bases together are kept under this share of them.
 const GARBAGE_DIVISOR: u64 = 8;
+
+/// These are shares of a file's size. The syncs and the manifest of a compaction cost as much as rewriting the first.
+const COMMIT_DIVISOR: u64 = 32;
+/// A smaller merge is soon merged again.
+const LASTING_DIVISOR: u64 = 64;
 
 /// Of a shard's runs from `first` on.
 pub struct Merge {
     pub shard: Arc<Shard>,
     pub first: usize,
+}
+
+/// Where a merge writes. Merges share a file, and so its syncs, with others whose runs will last about as long.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Target {
+    Brief,
+    Lasting {
+        is_read: bool,
+    },
+    /// Bases and large runs are most of the bytes, and are seldom rewritten, so only they are worth compressing.
+    OwnFiles,
 }
 
 impl Merge {
@@ -33,72 +63,114 @@ impl Merge {
         bytes_of(self.runs())
     }
 
-    /// Bases and large runs are most of the bytes, and are seldom rewritten, so only they are worth compressing.
-    pub fn compresses(&self, file_bytes: u64) -> bool {
-        self.first == 0 || self.bytes() >= file_bytes / COMPRESSED_DIVISOR
+    pub fn target(&self, file_bytes: u64) -> Target {
+        match self.bytes() {
+            bytes if bytes < file_bytes / LASTING_DIVISOR => Target::Brief,
+            bytes if self.first == 0 || bytes >= file_bytes / *COMP => Target::OwnFiles,
+            _ => Target::Lasting { is_read: self.shard.is_read() },
+        }
     }
 }
 
-/// The deepest shard that is due. If that merge is small, later ones share its file, and so its syncs.
-pub fn choose(shards: &Shards, is_free: impl Fn(&Shard) -> bool, file_bytes: u64) -> Vec<Merge> {
-    let mut used = BTreeMap::<u64, u64>::new();
-    shards.runs().for_each(|run| *used.entry(run.file.id()).or_default() += run.extent.bytes);
-    let is_stranded = |run: &Run| used[&run.file.id()] < run.extent.file_bytes / USED_DIVISOR;
-    let due = shards.0.iter().filter(|shard| is_free(shard)).filter_map(|shard| {
-        Some(Merge { first: first_to_merge(shard, is_stranded, file_bytes)?, shard: shard.clone() })
-    });
-    let mut due = Vec::from_iter(due);
-    let Some(deepest) = (0..due.len()).rev().max_by_key(|it| due[*it].shard.runs.len()) else {
-        return due;
-    };
-    let mut later = due.drain(deepest..);
-    let mut chosen = Vec::from_iter(later.next());
-    if !chosen[0].compresses(file_bytes) {
-        let mut bytes = chosen[0].bytes();
-        chosen.extend(later.filter(|merge| !merge.compresses(file_bytes)).take_while(|merge| {
-            bytes += merge.bytes();
-            bytes < file_bytes
-        }));
+/// The merges of the next compaction. They have one target.
+pub fn choose(
+    shards: &Shards,
+    is_free: impl Fn(&Shard) -> bool,
+    is_forgotten: impl Fn(&Run) -> bool,
+    file_bytes: u64,
+) -> Vec<Merge> {
+    let emptied = files_to_empty(shards);
+    let must_go = |run: &Run| emptied.contains(&run.file.id()) || is_forgotten(run);
+    let mut compactions = BTreeMap::<_, (Vec<Merge>, u64, u64)>::new();
+    for shard in shards.list.iter().filter(|shard| is_free(shard)) {
+        let Some((first, gain)) = first_to_merge(shard, must_go, file_bytes) else { continue };
+        let merge = Merge { first, shard: shard.clone() };
+        let target = merge.target(file_bytes);
+        let owner = (target == Target::OwnFiles).then_some(&shard.from);
+        let (merges, bytes, gains) = compactions.entry((target, owner)).or_default();
+        if merges.is_empty() || *bytes + merge.bytes() < file_bytes {
+            (*bytes, *gains) = (*bytes + merge.bytes(), gains.saturating_add(gain));
+            merges.push(merge);
+        }
     }
-    chosen
+    let worthwhile = compactions.into_values().filter(|it| it.2 >= file_bytes / COMMIT_DIVISOR);
+    let depth = |merges: &Vec<Merge>| merges.iter().map(|it| it.shard.runs.len()).max();
+    worthwhile.map(|(merges, ..)| merges).max_by_key(depth).unwrap_or_default()
 }
 
-/// The shard with the greatest share of garbage, if the store may have too much. Few bytes are then rewritten for
-/// each that is freed.
-pub fn dirtiest(shards: &Shards, is_free: impl Fn(&Shard) -> bool) -> Option<Merge> {
-    let free = shards.0.iter().filter(|shard| is_free(shard));
+/// The shard that frees most for each byte that is rewritten, if the store may have too much garbage.
+pub fn dirtiest(
+    shards: &Shards,
+    is_free: impl Fn(&Shard) -> bool,
+    file_bytes: u64,
+) -> Option<Merge> {
+    let free = shards.list.iter().filter(|shard| is_free(shard));
     let weighed = Vec::from_iter(free.filter_map(|shard| {
         let (base, above) = shard.runs.split_first()?;
         Some((shard, base.extent.bytes, hidden_bytes(base, above)))
     }));
     let (base_bytes, garbage_bytes) =
         weighed.iter().fold((0, 0), |sums, it| (sums.0 + it.1, sums.1 + it.2));
-    let (shard, ..) =
-        weighed.into_iter().max_by_key(|(_, base, hidden)| (1000 * hidden).div_ceil(base + 1))?;
+    let share =
+        |base: u64, hidden: u64| (1000 * hidden).div_ceil(base + file_bytes / COMMIT_DIVISOR + 1);
+    let (shard, ..) = weighed.into_iter().max_by_key(|&(_, base, hidden)| share(base, hidden))?;
     (garbage_bytes > base_bytes / GARBAGE_DIVISOR).then(|| Merge { shard: shard.clone(), first: 0 })
 }
 
+/// Their ids. The emptiest go first.
+fn files_to_empty(shards: &Shards) -> BTreeSet<u64> {
+    let mut files = foldhash::HashMap::<u64, (u64, u64)>::default();
+    for Run { file, extent, .. } in shards.runs() {
+        files.entry(file.id()).or_insert((0, extent.file_bytes)).0 += extent.bytes;
+    }
+    let allowed_bytes = files.values().map(|(used, _)| used).sum::<u64>() / UNUSED_DIVISOR;
+    let mut sparse =
+        Vec::from_iter(files.into_iter().filter(|(_, (used, all))| *used < all / USED_DIVISOR));
+    sparse.sort_unstable_by_key(|&(id, (used, all))| (1000 * (all - used) / all, id));
+    let mut unused_bytes = 0;
+    let beyond = sparse.into_iter().filter(|(_, (used, all))| {
+        unused_bytes += all - used;
+        unused_bytes > allowed_bytes || *used == 0
+    });
+    beyond.map(|(id, _)| id).collect()
+}
+
+/// Also gives by how much the readers' costs exceed the merge's. That is unbounded if it is due for another reason.
 fn first_to_merge(
     shard: &Shard,
-    is_stranded: impl Fn(&Run) -> bool,
+    must_go: impl Fn(&Run) -> bool,
     file_bytes: u64,
-) -> Option<usize> {
+) -> Option<(usize, u64)> {
     let runs = &shard.runs;
     let (base, above) = runs.split_first()?;
-    let is_deep = runs.len() > RUNS_MAX || bytes_of(above) > file_bytes.max(base.extent.bytes);
-    let stranded = runs.iter().position(is_stranded);
-    let mut first = is_deep.then(|| runs.len() - 2).into_iter().chain(stranded).min()?;
-    let is_too_small = |at: usize| runs[at].extent.bytes <= SIZE_RATIO * bytes_of(&runs[at + 1..]);
-    while first >= RUNS_MAX || first > 0 && is_too_small(first - 1) {
-        first -= 1;
+    let (mut bytes, mut largest, mut read_cost) = (0, 1, 0);
+    let (mut first, mut gain, mut best_growth) = (None, 0, (0, 0));
+    for (at, run) in runs.iter().enumerate().rev() {
+        (bytes, largest) = (bytes + run.extent.bytes, run.extent.bytes.max(largest));
+        let cost = if at == 0 { BASE_COST * bytes } else { bytes };
+        if bytes >= *GROWTH * largest || must_go(run) {
+            (first, gain) = (Some(at), u64::MAX);
+        } else if read_cost > cost {
+            (first, gain) = (Some(at), gain.max(read_cost - cost));
+        }
+        if at < RUNS_MAX {
+            best_growth = best_growth.max((1000 * bytes / largest, at));
+        }
+        read_cost += run.read_cost.get() * *READS / 100;
     }
-    Some(if hidden_bytes(base, above) >= base.extent.bytes / SIZE_RATIO { 0 } else { first })
+    let is_top_heavy = bytes_of(above) > base.extent.bytes.max(FILES_ABOVE_MAX * file_bytes);
+    let forced =
+        if is_top_heavy { Some(0) } else { (runs.len() > RUNS_MAX).then_some(best_growth.1) };
+    let first = first.into_iter().chain(forced).min()?;
+    let hides_much = hidden_bytes(base, above) >= base.extent.bytes / HIDDEN_DIVISOR;
+    Some((if hides_much { 0 } else { first }, if forced.is_some() { u64::MAX } else { gain }))
 }
 
 /// How much the runs above a base may have made garbage. A deletion weighs as much as what it probably deletes.
 fn hidden_bytes(base: &Run, above: &[Run]) -> u64 {
     let deletions: u64 = above.iter().map(|run| run.extent.deletions).sum();
-    bytes_of(above) + deletions * (base.extent.bytes / base.extent.entries)
+    let deleted_bytes = deletions * (base.extent.bytes / base.extent.entries);
+    bytes_of(above) + deleted_bytes.min(base.extent.bytes)
 }
 
 fn bytes_of(runs: &[Run]) -> u64 {

@@ -1,12 +1,13 @@
 //! Which files hold which keys.
 //!
-//! All keys are divided into *shards*: ranges of about one file's size. A shard is a stack of *runs*, each
+//! All keys are divided into *shards*: ranges of one kind, of up to about a file's size. A shard is a stack of *runs*, each
 //! a range of one file. The oldest is its *base*. A flush writes one file for many shards, so it needs
 //! few syncs. Each shard is compacted by itself, so that needs little room, and busy keys cost idle ones
 //! nothing.
 //!
 //! A large range is deleted by noting it as a *hole* in each run that it meets.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -15,6 +16,8 @@ use serde::{Deserialize, Serialize};
 use crate::Error;
 use crate::file::File;
 use crate::gaps::Gaps;
+use crate::keys::Space;
+use crate::reading::ReadCost;
 
 pub type Key = Arc<[u8]>;
 
@@ -22,6 +25,9 @@ pub type Key = Arc<[u8]>;
 pub struct Run {
     pub file: Arc<File>,
     pub extent: Extent,
+    /// The version of the store that its newest flush made.
+    pub version: u64,
+    pub read_cost: ReadCost,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -67,9 +73,13 @@ impl Extent {
 }
 
 impl Run {
+    pub fn new(file: Arc<File>, extent: Extent) -> Run {
+        Run { file, extent, version: 0, read_cost: ReadCost::default() }
+    }
+
     /// With no `to`, the range has no end.
     fn clear(&mut self, from: &[u8], to: Option<&[u8]>) -> Result<(), Error> {
-        let Run { file, extent } = self;
+        let Run { file, extent, .. } = self;
         let spans = extent.spans(from, to.unwrap_or(&extent.to));
         for hole in Vec::from_iter(spans.map(|it| Key::from(it.start)..Key::from(it.end))) {
             let bytes = file.bytes_before(&hole.end)? - file.bytes_before(&hole.start)?;
@@ -86,30 +96,50 @@ pub struct Shard {
     /// Oldest first.
     pub runs: Vec<Run>,
     pub gaps: Gaps,
+    /// Every change after this version of the store is an entry of a run. Older deletions may have left none.
+    pub since: u64,
 }
 
-/// In order. The first begins at the empty key. A copy is cheap.
+impl Shard {
+    /// Whether anybody has read it since its base was written.
+    pub fn is_read(&self) -> bool {
+        self.runs.iter().any(|run| run.read_cost.get() > 0)
+    }
+
+    pub fn has_kind_of(&self, stored_key: &[u8]) -> bool {
+        self.from.first() == stored_key.first()
+    }
+}
+
+/// A copy is cheap.
 #[derive(Clone)]
-pub struct Shards(pub Vec<Arc<Shard>>);
+pub struct Shards {
+    /// In order. The first begins at the empty key, and so has no kind and no runs.
+    pub list: Vec<Arc<Shard>>,
+    /// All that may have keys.
+    pub spaces: BTreeSet<Space>,
+    /// Counts the changes since the engine was opened.
+    pub version: u64,
+}
 
 impl Default for Shards {
     fn default() -> Shards {
-        Shards(vec![Arc::default()])
+        Shards { list: vec![Arc::default()], spaces: BTreeSet::new(), version: 0 }
     }
 }
 
 impl Shards {
     pub fn position_of(&self, key: &[u8]) -> usize {
-        self.0.partition_point(|shard| &shard.from[..] <= key) - 1
+        self.list.partition_point(|shard| &shard.from[..] <= key) - 1
     }
 
     /// Where the next shard begins.
     pub fn end_of(&self, position: usize) -> Option<&Key> {
-        self.0.get(position + 1).map(|next| &next.from)
+        self.list.get(position + 1).map(|next| &next.from)
     }
 
     pub fn runs(&self) -> impl Iterator<Item = &Run> {
-        self.0.iter().flat_map(|shard| &shard.runs)
+        self.list.iter().flat_map(|shard| &shard.runs)
     }
 
     /// Each once, in the order of their ids.
@@ -123,11 +153,15 @@ impl Shards {
     /// Puts it on top of each shard that it reaches. That is one, unless it has split meanwhile.
     pub fn push(&mut self, run: &Run) {
         let Extent { from, to, bytes, entries, deletions, file_bytes, holes } = &run.extent;
-        let reached = self.position_of(from)..self.0.partition_point(|shard| shard.from < *to);
+        let before = self.position_of(from);
+        if !self.list[before].has_kind_of(from) {
+            self.list.insert(before + 1, self.new_shard(from[..1].into()));
+        }
+        let reached = self.position_of(from)..self.list.partition_point(|shard| shard.from < *to);
         let count = reached.len() as u64;
         for position in reached {
             let extent = Extent {
-                from: from.max(&self.0[position].from).clone(),
+                from: from.max(&self.list[position].from).clone(),
                 to: self.end_of(position).map_or(to, |end| end.min(to)).clone(),
                 bytes: bytes.div_ceil(count),
                 entries: entries.div_ceil(count),
@@ -135,23 +169,32 @@ impl Shards {
                 file_bytes: *file_bytes,
                 holes: holes.clone(),
             };
-            Arc::make_mut(&mut self.0[position]).runs.push(Run { file: run.file.clone(), extent });
+            let part = Run { version: run.version, ..Run::new(run.file.clone(), extent) };
+            part.read_cost.add(run.read_cost.get() / count);
+            Arc::make_mut(&mut self.list[position]).runs.push(part);
         }
+    }
+
+    fn new_shard(&self, from: Key) -> Arc<Shard> {
+        Arc::new(Shard { from, since: self.version, ..Shard::default() })
     }
 
     /// Deletes a range. With no `to`, it has no end.
     pub fn clear(&mut self, from: &[u8], to: Option<&[u8]>) -> Result<(), Error> {
         let first = self.position_of(from);
         let reached =
-            self.0[first..].iter_mut().take_while(|it| to.is_none_or(|to| *it.from < *to));
-        reached.flat_map(|it| &mut Arc::make_mut(it).runs).try_for_each(|run| run.clear(from, to))
+            self.list[first..].iter_mut().take_while(|it| to.is_none_or(|to| *it.from < *to));
+        reached.map(Arc::make_mut).try_for_each(|shard| {
+            shard.since = self.version;
+            shard.runs.iter_mut().try_for_each(|run| run.clear(from, to))
+        })
     }
 
     /// Replaces `old`'s runs from `first` on with what merging them gave, beneath any that have come since.
     /// If that took in its base, each new run begins a shard.
     pub fn replace(&mut self, old: &Shard, first: usize, merged: &mut [Run]) -> Result<(), Error> {
         let position = self.position_of(&old.from);
-        let runs = &mut Arc::make_mut(&mut self.0[position]).runs;
+        let runs = &mut Arc::make_mut(&mut self.list[position]).runs;
         let newer = runs.split_off(old.runs.len());
         // The merge has kept what was cleared while it ran.
         for (now, then) in runs.iter().zip(&old.runs).skip(first) {
@@ -160,14 +203,23 @@ impl Shards {
             }
         }
         runs.truncate(first);
+        for run in merged.iter_mut() {
+            run.version = old.runs.last().map_or(0, |newest| newest.version);
+            // What was spent on the oldest of them did not count towards this merge, so it does towards the next.
+            run.read_cost.add(if first > 0 { old.runs[first].read_cost.get() } else { 0 });
+        }
         if first == 0 {
-            let begin =
-                |run: &Run| Arc::new(Shard { from: run.extent.from.clone(), ..Shard::default() });
-            self.0.splice(position + 1..position + 1, merged.iter().skip(1).map(begin));
+            let starts =
+                [&old.from].into_iter().chain(merged.iter().skip(1).map(|it| &it.extent.from));
+            let new = Vec::from_iter(starts.map(|from| self.new_shard(from.clone())));
+            self.list.splice(position..=position, new);
         }
         merged.iter().chain(&newer).for_each(|run| self.push(run));
-        if position > 0 && self.0[position].runs.is_empty() {
-            self.0.remove(position);
+        if self.list[position].runs.is_empty() {
+            self.list.remove(position);
+            if self.list[position - 1].has_kind_of(&old.from) {
+                Arc::make_mut(&mut self.list[position - 1]).since = self.version;
+            }
         }
         Ok(())
     }

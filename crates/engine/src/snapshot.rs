@@ -8,7 +8,11 @@ use waypoint_place::{Base, Visitor};
 
 use crate::Error;
 use crate::cursor::Flow;
-use crate::keys::{HEAD_BYTES, SPACE_BYTES, Space, end_of_prefix, split_tail, successor, tail_of};
+use crate::file::Window;
+use crate::keys::{
+    HEAD_BYTES, SECTION_BYTES, Space, end_of_prefix, kind_of, split_tail, successor, tail_of,
+};
+use crate::reading::{Purpose, SEARCH_COST};
 use crate::shards::Shards;
 
 #[derive(Clone, Default)]
@@ -25,9 +29,12 @@ impl Snapshot {
 
     pub fn get(&self, space: Space, key: &[u8]) -> Result<Option<Vec<u8>>, Error> {
         let stored = &space.stored_key(key)[..];
-        let runs = self.shards.0[self.shards.position_of(stored)].runs.iter().rev();
+        let runs = self.shards.list[self.shards.position_of(stored)].runs.iter().rev();
         for run in runs.filter(|it| it.extent.has(stored)) {
-            return match run.file.get(stored)? {
+            let mut window = Window::default();
+            let found = run.file.get(stored, &mut window)?;
+            run.read_cost.add(SEARCH_COST + window.cost);
+            return match found {
                 None => continue,
                 Some(Some(joined)) if tail_of(key).is_some() => {
                     Ok(Some(split_tail(&joined)?.1.to_vec()))
@@ -46,7 +53,8 @@ impl Snapshot {
         from: &[u8],
         visit: &mut Visitor<'_>,
     ) -> Result<(), Error> {
-        self.scan_keys(space, prefix, from, true, visit)
+        let purpose = if from <= prefix { Purpose::Range } else { Purpose::Blocks };
+        self.scan_keys(space, prefix, from, purpose, visit).map(drop)
     }
 
     /// As [`Base::scan_once`].
@@ -57,7 +65,7 @@ impl Snapshot {
         from: &[u8],
         visit: &mut Visitor<'_>,
     ) -> Result<(), Error> {
-        self.scan_keys(space, prefix, from, false, visit)
+        self.scan_keys(space, prefix, from, Purpose::Once, visit).map(drop)
     }
 
     fn scan_keys(
@@ -65,14 +73,34 @@ impl Snapshot {
         space: Space,
         prefix: &[u8],
         from: &[u8],
-        caches: bool,
+        purpose: Purpose,
         visit: &mut Visitor<'_>,
-    ) -> Result<(), Error> {
+    ) -> Flow {
         let from = from.max(prefix);
-        let (mut next, end) = (Some(space.head(from)), end_of_prefix(space.head(prefix)));
+        for head in space.heads(prefix).filter(|head| kind_of(head) >= kind_of(from)) {
+            let (start, end) = (space.head(from).max(head.clone()), end_of_prefix(head));
+            if self.scan_section(start, end.as_deref(), prefix, from, purpose, visit)?.is_break() {
+                return Ok(Break(()));
+            }
+        }
+        Ok(Continue(()))
+    }
+
+    /// `start` and `end` bound the stored keys, and `prefix` and `from` the whole ones.
+    fn scan_section(
+        &self,
+        start: Vec<u8>,
+        end: Option<&[u8]>,
+        prefix: &[u8],
+        from: &[u8],
+        mut purpose: Purpose,
+        visit: &mut Visitor<'_>,
+    ) -> Flow {
+        let (space, mut next, mut flow) = (Space::of(&start), Some(start), Continue(()));
         while let Some(start) = next.take() {
-            let _ = self.entries(&start, end.as_deref(), caches, |stored, value| {
-                let key = &stored[SPACE_BYTES..];
+            let mut resumed = None;
+            flow = self.entries(&start, end, purpose, |stored, value| {
+                let key = &stored[SECTION_BYTES..];
                 if key.len() <= HEAD_BYTES {
                     // The head of a long `from` may be a key too.
                     let is_due = key.len() < HEAD_BYTES || key >= from;
@@ -85,22 +113,24 @@ impl Snapshot {
                         return Ok(Break(()));
                     }
                 }
-                next = end_of_prefix(space.head(key));
+                resumed = Some(end_of_prefix(space.head(key)));
                 Ok(Break(()))
             })?;
+            if let Some(rest) = resumed {
+                // That is no whole prefix.
+                purpose = if purpose == Purpose::Range { Purpose::Blocks } else { purpose };
+                (next, flow) = (rest, Continue(()));
+            }
         }
-        Ok(())
+        Ok(flow)
     }
 
     /// Every space that has a key, in order.
     pub fn spaces(&self) -> Result<Vec<Space>, Error> {
-        let (mut spaces, mut next) = (Vec::new(), Some(Vec::new()));
-        while let Some(start) = next.take() {
-            let _ = self.entries(&start, None, true, |stored, _| {
-                spaces.push(Space::of(stored));
-                next = Space::of(stored).end();
-                Ok(Break(()))
-            })?;
+        let mut spaces = Vec::new();
+        for &space in &self.shards.spaces {
+            let flow = self.scan_keys(space, &[], &[], Purpose::Once, &mut |_, _| Break(()))?;
+            spaces.extend(flow.is_break().then_some(space));
         }
         Ok(spaces)
     }
@@ -131,16 +161,16 @@ impl Snapshot {
         self.disk_bytes
     }
 
-    /// The most files that a read of one key may need. It is five or less while compaction keeps up.
+    /// The most files that a read of one key may need. It is [`crate::RUNS_MAX`] or less while compaction keeps up.
     pub fn depth(&self) -> usize {
-        self.shards.0.iter().map(|shard| shard.runs.len()).max().unwrap_or(0)
+        self.shards.list.iter().map(|shard| shard.runs.len()).max().unwrap_or(0)
     }
 
     /// The whole keys that go on beyond this head, in order.
     fn long_keys(&self, space: Space, head: &[u8]) -> Result<Vec<Vec<u8>>, Error> {
         let (from, to) = (successor(&space.head(head)), end_of_prefix(space.head(head)));
         let mut keys = Vec::new();
-        let _ = self.entries(&from, to.as_deref(), true, |_, value| {
+        let _ = self.entries(&from, to.as_deref(), Purpose::Blocks, |_, value| {
             keys.push([head, split_tail(value)?.0].concat());
             Ok(Continue(()))
         })?;
@@ -148,17 +178,28 @@ impl Snapshot {
         Ok(keys)
     }
 
-    /// Visits each stored key that has not been deleted.
+    /// Visits each stored key of `from`'s kind that has not been deleted. For [`Purpose::Range`], `from` is a prefix that
+    /// ends at `to`.
     pub(crate) fn entries(
         &self,
         from: &[u8],
         to: Option<&[u8]>,
-        caches: bool,
+        purpose: Purpose,
         mut visit: impl FnMut(&[u8], &[u8]) -> Flow,
     ) -> Flow {
-        let shards = self.shards.0[self.shards.position_of(from)..].iter();
-        for shard in shards.take_while(|shard| to.is_none_or(|to| &shard.from[..] < to)) {
-            let flow = shard.scan(from, to, caches, &mut visit)?;
+        let first = self.shards.position_of(from);
+        let shards = self.shards.list[first..].iter();
+        let reached = shards.take_while(|shard| to.is_none_or(|to| &shard.from[..] < to));
+        let is_in_one = |to: &&[u8]| self.shards.end_of(first).is_none_or(|end| **to <= **end);
+        let end_of_prefix = to.filter(|to| purpose == Purpose::Range && is_in_one(to));
+        for shard in reached.filter(|shard| shard.has_kind_of(from)) {
+            let flow = match end_of_prefix {
+                Some(to) => shard.scan_prefix(from, to, self.shards.version, &mut visit)?,
+                None if purpose == Purpose::Range => {
+                    shard.scan(from, to, Purpose::Blocks, &mut visit)?
+                }
+                None => shard.scan(from, to, purpose, &mut visit)?,
+            };
             if flow.is_break() {
                 return Ok(flow);
             }

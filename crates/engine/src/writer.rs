@@ -1,5 +1,6 @@
 //! Writing runs, in the order of their keys, into as few files as their size allows.
 
+use std::fs;
 use std::sync::Arc;
 
 use crate::Error;
@@ -57,14 +58,22 @@ impl Writer {
     /// The files are then durable.
     pub fn finish(mut self) -> Result<Vec<Run>, Error> {
         self.end_file()?;
+        if !self.runs.is_empty() {
+            fs::File::open(&self.folder.path)?.sync_all()?;
+        }
         Ok(self.runs)
     }
 
-    fn end_file(&mut self) -> Result<(), Error> {
+    /// Of the keys and values in the unfinished file.
+    pub fn bytes_in_file(&self) -> u64 {
+        self.file.as_ref().map_or(0, FileWriter::bytes)
+    }
+
+    pub fn end_file(&mut self) -> Result<(), Error> {
         self.end_run();
         let Some(writer) = self.file.take() else { return Ok(()) };
         let (file_bytes, file) = (writer.bytes(), writer.finish()?);
-        let run = |extent| Run { file: file.clone(), extent: Extent { file_bytes, ..extent } };
+        let run = |extent| Run::new(file.clone(), Extent { file_bytes, ..extent });
         self.runs.extend(self.extents.drain(..).map(run));
         Ok(())
     }

@@ -76,8 +76,7 @@ fn start_from_log(
         data.check_release(release, &reason)?;
     }
     let unreadable = |source| ServeError::StoreUnreadable { path: data.store_path(), source };
-    let store =
-        DiskStore::open(&data.store_path(), data.owner(), settings.cache_bytes, data.copies());
+    let store = DiskStore::open(&data.store_path(), data.owner(), settings, data.copies());
     let store = store.map_err(unreadable)?;
     let mut groups = Vec::from_iter(&mut stored.groups);
     let share = groups.len().div_ceil(settings.replica_threads).max(GROUPS_PER_THREAD_MIN);

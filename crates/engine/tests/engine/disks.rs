@@ -123,6 +123,8 @@ fn a_full_disk_changes_nothing_and_work_goes_on_once_there_is_room() {
             let is_refused = is_disk_full(ledger::flush(&engine, number));
             assert!(!is_refused || files() <= before, "an unfinished file is left");
             refused_flushes += u32::from(is_refused);
+            // These reads also make a compaction due.
+            assert_eq!(ledger::check(&engine.snapshot()).unwrap(), number - u64::from(is_refused));
             refused_compactions += u32::from(is_disk_full(ledger::compact(&engine)));
             assert_eq!(ledger::check(&engine.snapshot()).unwrap(), number - u64::from(is_refused));
             file.set_len(0).unwrap();

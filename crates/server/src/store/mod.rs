@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use waypoint_engine::{Batch, Engine, Error, Options};
-use waypoint_node::{DiskFull, Generation, GroupId, Space, SpaceSetter, Store};
+use waypoint_node::{DiskFull, Generation, GroupId, Settings, Space, SpaceSetter, Store};
 use waypoint_place::Base;
 
 use self::bases::Bases;
@@ -36,12 +36,15 @@ const FILE_BYTES_MIN: u64 = 1 << 20;
 const SPARED_BYTES: u64 = 1 << 20;
 /// With less room than this, the engine compresses harder.
 const FREE_PER_STORED_BYTE: u64 = 4;
+/// A store of more than this share of the memory cannot count on staying in the page cache.
+const CROWDED_DIVISOR: u64 = 4;
 
 /// Clones refer to the same store. Only one of them may write.
 #[derive(Clone)]
 pub struct DiskStore {
     path: PathBuf,
     file_bytes: u64,
+    memory_bytes: u64,
     pub meters: Arc<Meters>,
     engine: Arc<Engine>,
     bases: Arc<Bases>,
@@ -52,7 +55,7 @@ impl DiskStore {
     pub fn open(
         path: &Path,
         owner: u64,
-        cache_bytes: u64,
+        settings: &Settings,
         copies: Copies,
     ) -> Result<DiskStore, Error> {
         let failure = Arc::new(Failure::check(path, copies)?);
@@ -60,11 +63,12 @@ impl DiskStore {
         let whole_bytes = disk.map_or(u64::MAX, |it| it.f_blocks.saturating_mul(it.f_frsize));
         let file_bytes =
             (whole_bytes / FILES_PER_DISK_MIN).clamp(FILE_BYTES_MIN, Options::default().file_bytes);
-        let options = Options { cache_bytes, file_bytes, owner, blocking };
+        let options = Options { cache_bytes: settings.cache_bytes, file_bytes, owner, blocking };
         let engine = Arc::new(Engine::open(path, options)?);
         let bases = Arc::new(Bases::new(Arc::clone(&engine), Arc::clone(&failure)));
         let (path, meters) = (path.to_owned(), Arc::default());
-        let store = DiskStore { path, file_bytes, meters, engine, bases, failure };
+        let memory_bytes = settings.memory_bytes.unwrap_or(u64::MAX);
+        let store = DiskStore { path, file_bytes, memory_bytes, meters, engine, bases, failure };
         store.note_change();
         Ok(store)
     }
@@ -86,6 +90,7 @@ impl DiskStore {
     fn note_change(&self) -> bool {
         let are_some_held = self.bases.refresh();
         self.engine.set_thrifty(self.free_bytes() < FREE_PER_STORED_BYTE * self.disk_bytes());
+        self.engine.set_crowded(self.disk_bytes() > self.memory_bytes / CROWDED_DIVISOR);
         self.meters.measure_store(self.disk_bytes(), self.engine.written_bytes());
         are_some_held
     }

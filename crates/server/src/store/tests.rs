@@ -14,7 +14,7 @@ fn space(group: u32, generation: u32) -> Space {
 }
 
 fn open(root: &tempfile::TempDir) -> DiskStore {
-    DiskStore::open(&root.path().join("store"), 0, 1 << 20, Copies::OnlyHere).unwrap()
+    DiskStore::open(&root.path().join("store"), 0, &Settings::default(), Copies::OnlyHere).unwrap()
 }
 
 fn assert_has(base: &dyn Base, expected: &Keys) {

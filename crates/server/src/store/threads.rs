@@ -17,7 +17,7 @@ const NICENESS: i32 = process::WORKER_NICENESS;
 const CORES_PER_COMPACTOR: usize = 2;
 const COMPACTORS_MAX: usize = 4;
 /// While a read may need more files than this, flushes wait for compactions. The node then slows its places down.
-const DEPTH_MAX: usize = 20;
+const DEPTH_MAX: usize = waypoint_engine::RUNS_MAX + 16;
 const DEPTH_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct StoreThreads {

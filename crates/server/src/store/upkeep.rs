@@ -84,6 +84,8 @@ impl Upkeep {
                     self.keep_reserve();
                 }
                 Err(RecvTimeoutError::Timeout) => {
+                    // Reads alone can make a compaction due.
+                    while let Ok(true) = self.store.compact() {}
                     let is_idle = self.flushed_at.elapsed() >= SCRUB_INTERVAL;
                     if (is_idle && std::mem::take(&mut self.has_garbage)) || self.needs_room() {
                         self.purge();
