@@ -113,7 +113,12 @@ fn charge(account: &mut [f64; 4], work: impl FnOnce()) {
 }
 
 /// Each visit changes a few rows of a range. If the node leads its group, it scans the range first.
-fn night(engine: &Engine, is_thrifty: bool, visits_per_flush: u64, mut pick: impl FnMut() -> (u64, u64)) {
+fn night(
+    engine: &Engine,
+    is_thrifty: bool,
+    visits_per_flush: u64,
+    mut pick: impl FnMut() -> (u64, u64),
+) {
     let [mut scanning, mut flushing, mut compacting] = [[0.0; 4]; 3];
     for _ in 0..NIGHT_FLUSHES / REPORTS {
         let visits = Vec::from_iter((0..visits_per_flush).map(|_| pick()));
@@ -133,7 +138,9 @@ fn night(engine: &Engine, is_thrifty: bool, visits_per_flush: u64, mut pick: imp
             made.iter().for_each(|(at, key, value)| batch.set(space(*at), key, Some(value)));
             engine.flush(&mut batch).unwrap();
         });
-        charge(&mut compacting, || while engine.compact().unwrap() || is_thrifty && engine.trim().unwrap() {});
+        charge(&mut compacting, || {
+            while engine.compact().unwrap() || is_thrifty && engine.trim().unwrap() {}
+        });
     }
     let visits = (NIGHT_FLUSHES / REPORTS * visits_per_flush / REPLICAS) as f64;
     let parts = [("scan", scanning), ("flush", flushing), ("compact", compacting)];

@@ -12,18 +12,16 @@ use std::sync::Arc;
 
 use crate::shards::{Run, Shard, Shards};
 
-pub fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-} // KNOB
-static GROWTH: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("GROWTH", 6)); // KNOB
-static READS: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("READS", 100)); // KNOB
-static COMP: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("COMP", 8)); // KNOB
+/// A merge is due once it is so many times as large as the largest of its runs.
+const GROWTH: u64 = 6;
+/// Of one shard, while compaction keeps up.
 pub const RUNS_MAX: usize = 24;
 /// A merge takes in the base if the runs above may hide this share of it.
 const HIDDEN_DIVISOR: u64 = 2;
 /// To rewrite a byte of a base costs so many times as much as another, since it is compressed.
 const BASE_COST: u64 = 4;
-/// Runs that outweigh their base wait until they have so many files' size. Short-lived values die meanwhile.
+/// Runs may not outweigh their base. But those of a kind's first shard may have so many files' size, so that short-lived
+/// values die before they are merged.
 const FILES_ABOVE_MAX: u64 = 2;
 /// A file of which less than the first share is used may be emptied, so that it can be deleted. That is done once the
 /// unused parts of such files exceed the second share of the store.
@@ -36,6 +34,8 @@ const GARBAGE_DIVISOR: u64 = 8;
 const COMMIT_DIVISOR: u64 = 32;
 /// A smaller merge is soon merged again.
 const LASTING_DIVISOR: u64 = 64;
+/// A smaller merge is not compressed, unless it makes a base.
+const COMPRESSED_DIVISOR: u64 = 8;
 
 /// Of a shard's runs from `first` on.
 pub struct Merge {
@@ -66,7 +66,9 @@ impl Merge {
     pub fn target(&self, file_bytes: u64) -> Target {
         match self.bytes() {
             bytes if bytes < file_bytes / LASTING_DIVISOR => Target::Brief,
-            bytes if self.first == 0 || bytes >= file_bytes / *COMP => Target::OwnFiles,
+            bytes if self.first == 0 || bytes >= file_bytes / COMPRESSED_DIVISOR => {
+                Target::OwnFiles
+            }
             _ => Target::Lasting { is_read: self.shard.is_read() },
         }
     }
@@ -148,7 +150,7 @@ fn first_to_merge(
     for (at, run) in runs.iter().enumerate().rev() {
         (bytes, largest) = (bytes + run.extent.bytes, run.extent.bytes.max(largest));
         let cost = if at == 0 { BASE_COST * bytes } else { bytes };
-        if bytes >= *GROWTH * largest || must_go(run) {
+        if bytes >= GROWTH * largest || must_go(run) {
             (first, gain) = (Some(at), u64::MAX);
         } else if read_cost > cost {
             (first, gain) = (Some(at), gain.max(read_cost - cost));
@@ -156,9 +158,10 @@ fn first_to_merge(
         if at < RUNS_MAX {
             best_growth = best_growth.max((1000 * bytes / largest, at));
         }
-        read_cost += run.read_cost.get() * *READS / 100;
+        read_cost += run.read_cost.get();
     }
-    let is_top_heavy = bytes_of(above) > base.extent.bytes.max(FILES_ABOVE_MAX * file_bytes);
+    let allowed_bytes = if shard.begins_kind() { FILES_ABOVE_MAX * file_bytes } else { 0 };
+    let is_top_heavy = bytes_of(above) > base.extent.bytes.max(allowed_bytes);
     let forced =
         if is_top_heavy { Some(0) } else { (runs.len() > RUNS_MAX).then_some(best_growth.1) };
     let first = first.into_iter().chain(forced).min()?;

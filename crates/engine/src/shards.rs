@@ -106,6 +106,10 @@ impl Shard {
         self.runs.iter().any(|run| run.read_cost.get() > 0)
     }
 
+    pub fn begins_kind(&self) -> bool {
+        self.from.len() == 1
+    }
+
     pub fn has_kind_of(&self, stored_key: &[u8]) -> bool {
         self.from.first() == stored_key.first()
     }
