@@ -4,3 +4,4 @@ mod contract;
 mod damage;
 mod disks;
 mod ledger;
+mod readers;

@@ -1,0 +1,120 @@
+//! What the engine does for its readers: it caches their ranges, and merges the runs that they read.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow::{Break, Continue};
+
+use fastrand::Rng;
+use waypoint_engine::{Batch, Engine, Options, RUNS_MAX, Snapshot};
+
+use crate::ledger::{self, SMALL, space};
+
+type Model = BTreeMap<Vec<u8>, Vec<u8>>;
+
+const RANGES: u8 = 12;
+
+fn assert_scan_agrees(snapshot: &Snapshot, model: &Model, prefix: &[u8], limit: usize) {
+    let mut found = Vec::new();
+    let mut visit = |key: &[u8], value: &[u8]| {
+        found.push((key.to_vec(), value.to_vec()));
+        if found.len() < limit { Continue(()) } else { Break(()) }
+    };
+    snapshot.scan(space(1), prefix, &[], &mut visit).unwrap();
+    let expected = model.range(prefix.to_vec()..).take_while(|(key, _)| key.starts_with(prefix));
+    assert!(expected.take(limit).eq(found.iter().map(|(key, value)| (key, value))));
+}
+
+#[test]
+fn a_cached_range_follows_every_change_and_old_snapshots_see_none() {
+    let (folder, mut random) = (tempfile::tempdir().unwrap(), Rng::with_seed(1));
+    let options = Options { cache_bytes: 8 << 20, file_bytes: 2 << 10, ..SMALL };
+    let engine = Engine::open(folder.path(), options).unwrap();
+    let (mut model, mut copies) = (Model::new(), Vec::new());
+    for round in 0..=u8::MAX {
+        let (mut batch, first) = (Batch::default(), random.u8(..RANGES));
+        match random.u8(..10) {
+            0 => {
+                let prefix = &[1, first][..random.usize(1..=2)];
+                batch.clear(space(1), prefix);
+                model.retain(|key, _| !key.starts_with(prefix));
+            }
+            // This empties whole shards.
+            1 => {
+                model.split_off(&[1, first][..]).keys().for_each(|it| batch.set(space(1), it, None))
+            }
+            _ => {}
+        }
+        for _ in 0..random.choice([0, 2, 2, 2, 10, 10, 200]).unwrap() {
+            let key = vec![1, random.u8(..RANGES), random.u8(..3), random.u8(..6)];
+            let value = (random.u8(..4) > 0).then(|| vec![round; random.usize(..60)]);
+            batch.set(space(1), &key, value.as_deref());
+            model.remove(&key);
+            model.extend(value.map(|value| (key, value)));
+        }
+        engine.flush(&mut batch).unwrap();
+        match random.u8(..5) {
+            0 => while engine.purge().unwrap() {},
+            _ => ledger::compact(&engine).unwrap(),
+        }
+        copies.push((engine.snapshot(), model.clone()));
+        for _ in 0..random.choice([0, 0, 5, 60]).unwrap() {
+            let age = if random.u8(..5) == 0 { random.usize(..copies.len().min(8)) } else { 0 };
+            let (snapshot, model) = &copies[copies.len() - 1 - age];
+            let prefix = &[1, random.u8(..RANGES), random.u8(..3)][..random.usize(2..=3)];
+            assert_scan_agrees(snapshot, model, prefix, random.usize(1..60));
+        }
+    }
+}
+
+/// Flushes so many keys of one kind, with random values.
+fn flush(engine: &Engine, group: u32, kind: u8, numbers: impl Iterator<Item = u32>) {
+    let (mut batch, mut value) = (Batch::default(), [0; 100]);
+    for number in numbers {
+        Rng::with_seed(number.into()).fill(&mut value);
+        batch.set(space(group), &[&[kind], &number.to_be_bytes()[..]].concat(), Some(&value));
+    }
+    engine.flush(&mut batch).unwrap();
+    ledger::compact(engine).unwrap();
+}
+
+#[test]
+fn runs_pile_up_within_a_bound_until_somebody_reads_them() {
+    let folder = tempfile::tempdir().unwrap();
+    let engine = Engine::open(folder.path(), Options::default()).unwrap();
+    // Each is so much smaller than the last that no merge grows much.
+    for size in (0..RUNS_MAX as i32 + 5).rev() {
+        flush(&engine, 1, 1, 0..1.3f64.powi(size) as u32);
+        assert!(engine.snapshot().depth() <= RUNS_MAX);
+        assert!(size != 5 || engine.snapshot().depth() == RUNS_MAX);
+    }
+    (0..3).for_each(|_| flush(&engine, 1, 1, 0..10));
+    assert!(engine.snapshot().depth() > 3);
+    (0..100_000).for_each(|_| _ = engine.snapshot().get(space(1), &[1, 0, 0, 0, 0, 0]).unwrap());
+    ledger::compact(&engine).unwrap();
+    assert_eq!(engine.snapshot().depth(), 1);
+}
+
+#[test]
+fn busy_keys_cause_no_rewrite_of_another_kind_or_of_a_large_neighbour() {
+    let folder = tempfile::tempdir().unwrap();
+    let engine = Engine::open(folder.path(), Options { file_bytes: 4 << 20, ..SMALL }).unwrap();
+    [(1, 1), (2, 2), (2, 0)].into_iter().for_each(|it| flush(&engine, it.0, it.1, 0..10_000));
+    flush(&engine, 2, 1, 0..100);
+    while engine.purge().unwrap() {}
+    let written_bytes = engine.written_bytes();
+    for _ in 0..20 {
+        flush(&engine, 2, 1, 0..100);
+        while engine.purge().unwrap() {}
+    }
+    assert!(engine.written_bytes() - written_bytes < 500_000);
+}
+
+#[test]
+fn a_forgotten_space_that_has_its_own_shard_goes_without_a_purge() {
+    let folder = tempfile::tempdir().unwrap();
+    let engine = Engine::open(folder.path(), Options { file_bytes: 1 << 20, ..SMALL }).unwrap();
+    (1..=3).for_each(|group| flush(&engine, group, 1, 0..2000));
+    while engine.purge().unwrap() {}
+    engine.forget(space(2));
+    ledger::compact(&engine).unwrap();
+    assert_eq!(engine.snapshot().spaces().unwrap(), [space(1), space(3)]);
+}
