@@ -120,6 +120,7 @@ fn night(
     mut pick: impl FnMut() -> (u64, u64),
 ) {
     let [mut scanning, mut flushing, mut compacting] = [[0.0; 4]; 3];
+    let mut stored_bytes = 0;
     for _ in 0..NIGHT_FLUSHES / REPORTS {
         let visits = Vec::from_iter((0..visits_per_flush).map(|_| pick()));
         let led = visits.iter().filter(|(at, _)| at % REPLICAS == 0);
@@ -141,6 +142,7 @@ fn night(
         charge(&mut compacting, || {
             while engine.compact().unwrap() || is_thrifty && engine.trim().unwrap() {}
         });
+        stored_bytes += engine.snapshot().disk_bytes() / (NIGHT_FLUSHES / REPORTS);
     }
     let visits = (NIGHT_FLUSHES / REPORTS * visits_per_flush / REPLICAS) as f64;
     let parts = [("scan", scanning), ("flush", flushing), ("compact", compacting)];
@@ -149,7 +151,7 @@ fn night(
         let [micros, reads, read, written] = account.map(|it| it / visits);
         print!(" {name} {micros:.1} µs, {reads:.1} reads, {read:.0} B in, {written:.0} B out;");
     }
-    println!(" {} MB stored", engine.snapshot().disk_bytes() / 1_000_000);
+    println!(" {} MB stored on average", stored_bytes / 1_000_000);
 }
 
 fn read(what: &str, engine: &Engine, mut pick: impl FnMut() -> (u64, u64)) {

@@ -6,9 +6,15 @@ use crate::keys::{HEAD_BYTES, Space, join_tail, kind_of, tail_of};
 
 /// A smaller value is packed beside its key, which saves an allocation. A larger one is not copied twice.
 const PACKED_BYTES_MAX: usize = 1024;
+const CHUNK_BYTES: usize = 256 << 10;
+/// Any stored key fits in this, with a packed value.
+const ROOM_BYTES: usize = 2 * HEAD_BYTES;
 
 #[derive(Default)]
 pub struct Batch {
+    /// Keys and values, as they are stored. No chunk outgrows its capacity, so nothing is copied again.
+    chunks: Vec<Vec<u8>>,
+    large: Vec<Box<[u8]>>,
     /// By kind and space.
     sections: BTreeMap<(u8, Space), Changes>,
     pub(crate) cleared: Vec<(Space, Vec<u8>)>,
@@ -16,16 +22,14 @@ pub struct Batch {
 
 #[derive(Default)]
 struct Changes {
-    /// Keys and values, as they are stored.
-    packed: Vec<u8>,
-    large: Vec<Box<[u8]>>,
     changes: Vec<Change>,
     /// They count as made before `changes`.
     earlier: Vec<Change>,
 }
 
 struct Change {
-    at: usize,
+    chunk: u32,
+    at: u32,
     key_bytes: u16,
     value: Value,
 }
@@ -47,21 +51,17 @@ impl Batch {
 
     /// Deletes a stored key, unless the batch sets it.
     pub(crate) fn delete_first(&mut self, key: &[u8]) {
-        let Changes { packed, earlier, .. } =
-            self.sections.entry((kind_of(key), Space::of(key))).or_default();
-        earlier.push(Change {
-            at: packed.len(),
-            key_bytes: key.len() as u16,
-            value: Value::Deleted,
-        });
+        let (chunk, packed) = with_room(&mut self.chunks);
+        let (at, key_bytes) = (packed.len() as u32, key.len() as u16);
         packed.extend_from_slice(key);
+        let section = self.sections.entry((kind_of(key), Space::of(key))).or_default();
+        section.earlier.push(Change { chunk, at, key_bytes, value: Value::Deleted });
     }
 
     /// With `None` it deletes the key. Of two changes to one key, the later counts.
     pub fn set(&mut self, space: Space, key: &[u8], value: Option<&[u8]>) {
         let joined = tail_of(key).zip(value).map(|(tail, value)| join_tail(tail, value));
-        let Changes { packed, large, changes, .. } =
-            self.sections.entry((kind_of(key), space)).or_default();
+        let ((chunk, packed), large) = (with_room(&mut self.chunks), &mut self.large);
         let at = packed.len();
         space.push_stored_key(key, packed);
         let key_bytes = (packed.len() - at) as u16;
@@ -76,7 +76,8 @@ impl Batch {
                 Value::Large(large.len() as u32 - 1)
             }
         };
-        changes.push(Change { at, key_bytes, value });
+        let section = self.sections.entry((kind_of(key), space)).or_default();
+        section.changes.push(Change { chunk, at: at as u32, key_bytes, value });
     }
 
     /// Some come several times.
@@ -85,15 +86,16 @@ impl Batch {
     }
 
     pub(crate) fn sorted(&mut self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
-        self.sections.values_mut().flat_map(|Changes { packed, large, changes, earlier }| {
+        let (chunks, large) = (&self.chunks, &self.large);
+        let packed = move |change: &Change| &chunks[change.chunk as usize][change.at as usize..];
+        let key = move |change: &Change| &packed(change)[..change.key_bytes.into()];
+        self.sections.values_mut().flat_map(move |Changes { changes, earlier }| {
             changes.splice(..0, earlier.drain(..));
-            let (packed, large) = (&*packed, &*large);
-            let key = move |change: &Change| &packed[change.at..][..change.key_bytes.into()];
             // The sort is stable, and quick on the sorted runs that replicas add.
             changes.sort_by(|a, b| key(a).cmp(key(b)));
             let latest = changes.chunk_by(move |a, b| key(a) == key(b)).filter_map(<[_]>::last);
             latest.map(move |change| {
-                let rest = &packed[change.at + usize::from(change.key_bytes)..];
+                let rest = &packed(change)[change.key_bytes.into()..];
                 let value = match change.value {
                     Value::Deleted => None,
                     Value::Packed(bytes) => Some(&rest[..bytes.into()]),
@@ -103,4 +105,13 @@ impl Batch {
             })
         })
     }
+}
+
+/// The last chunk, and its position.
+fn with_room(chunks: &mut Vec<Vec<u8>>) -> (u32, &mut Vec<u8>) {
+    if chunks.last().is_none_or(|last| last.len() + ROOM_BYTES > CHUNK_BYTES) {
+        chunks.push(Vec::with_capacity(CHUNK_BYTES));
+    }
+    let last = chunks.len() - 1;
+    (last as u32, &mut chunks[last])
 }

@@ -198,7 +198,7 @@ impl Engine {
         self.carry_out(compactions, &merges)
     }
 
-    /// Rewrites one shard if the runs above the bases are more than an eighth of them. Returns whether it did.
+    /// Rewrites one shard if the runs above the bases are more than a ninth of them. Returns whether it did.
     pub fn trim(&self) -> Result<bool, Error> {
         let compactions = self.compactions.lock();
         let is_free = |shard: &Shard| !compactions.busy.contains(&shard.from);
@@ -244,18 +244,19 @@ impl Engine {
         let bytes = merges[0].bytes().max(self.file_bytes);
         let share =
             if is_base { bytes.div_ceil(bytes.div_ceil(self.file_bytes)) } else { u64::MAX };
-        // The other runs are a small part of the bytes, but most of those that are written.
-        let is_thrifty = is_base && self.is_thrifty.load(Ordering::Relaxed);
-        let codec = if is_thrifty { Codec::Zstd } else { Codec::Lz4 };
-        let mut writer =
-            Writer::new(&self.folder, (target == Target::OwnFiles).then_some(codec), share);
+        let is_thrifty = self.is_thrifty.load(Ordering::Relaxed);
+        let is_cold = target != Target::Brief && !merges[0].shard.is_read();
+        let codec = match is_thrifty && (is_base || is_cold) {
+            true => Some(Codec::Zstd),
+            false => (target == Target::OwnFiles).then_some(Codec::Lz4),
+        };
+        let mut writer = Writer::new(&self.folder, codec, share);
         let mut ends = vec![0];
         for each in merges {
             self.write_merged(each, &mut writer)?;
             ends.push(writer.end_run());
         }
         let mut runs = writer.finish()?;
-        let is_cold = target != Target::Brief && !merges[0].shard.is_read();
         if is_cold && self.is_crowded.load(Ordering::Relaxed) {
             runs.chunk_by(|a, b| a.file.id() == b.file.id()).for_each(|runs| runs[0].file.evict());
         }

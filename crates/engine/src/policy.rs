@@ -27,8 +27,8 @@ const FILES_ABOVE_MAX: u64 = 2;
 /// unused parts of such files exceed the second share of the store.
 const USED_DIVISOR: u64 = 2;
 const UNUSED_DIVISOR: u64 = 32;
-/// When room is short, the runs above all bases together are kept under this share of them.
-const GARBAGE_DIVISOR: u64 = 8;
+/// When room is short, the runs above all bases together may take as much disk as this share of the bases' data.
+const GARBAGE_DIVISOR: u64 = 9;
 
 /// These are shares of a file's size. The syncs and the manifest of a compaction cost as much as rewriting the first.
 const COMMIT_DIVISOR: u64 = 32;
@@ -109,7 +109,8 @@ pub fn dirtiest(
     let free = shards.list.iter().filter(|shard| is_free(shard));
     let weighed = Vec::from_iter(free.filter_map(|shard| {
         let (base, above) = shard.runs.split_first()?;
-        Some((shard, base.extent.bytes, hidden_bytes(base, above)))
+        let stored_bytes: u64 = above.iter().map(Run::stored_bytes).sum();
+        Some((shard, base.extent.bytes, stored_bytes + deleted_bytes(base, above)))
     }));
     let (base_bytes, garbage_bytes) =
         weighed.iter().fold((0, 0), |sums, it| (sums.0 + it.1, sums.1 + it.2));
@@ -165,15 +166,15 @@ fn first_to_merge(
     let forced =
         if is_top_heavy { Some(0) } else { (runs.len() > RUNS_MAX).then_some(best_growth.1) };
     let first = first.into_iter().chain(forced).min()?;
-    let hides_much = hidden_bytes(base, above) >= base.extent.bytes / HIDDEN_DIVISOR;
+    let hides_much =
+        bytes_of(above) + deleted_bytes(base, above) >= base.extent.bytes / HIDDEN_DIVISOR;
     Some((if hides_much { 0 } else { first }, if forced.is_some() { u64::MAX } else { gain }))
 }
 
-/// How much the runs above a base may have made garbage. A deletion weighs as much as what it probably deletes.
-fn hidden_bytes(base: &Run, above: &[Run]) -> u64 {
+/// A deletion weighs as much as what it probably deletes.
+fn deleted_bytes(base: &Run, above: &[Run]) -> u64 {
     let deletions: u64 = above.iter().map(|run| run.extent.deletions).sum();
-    let deleted_bytes = deletions * (base.extent.bytes / base.extent.entries);
-    bytes_of(above) + deleted_bytes.min(base.extent.bytes)
+    (deletions * (base.extent.bytes / base.extent.entries)).min(base.extent.bytes)
 }
 
 fn bytes_of(runs: &[Run]) -> u64 {

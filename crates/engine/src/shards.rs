@@ -77,6 +77,12 @@ impl Run {
         Run { file, extent, version: 0, read_cost: ReadCost::default() }
     }
 
+    /// About how much of the disk it takes.
+    pub fn stored_bytes(&self) -> u64 {
+        let share = self.extent.bytes as f64 / self.extent.file_bytes as f64;
+        (share * self.file.disk_bytes() as f64) as u64
+    }
+
     /// With no `to`, the range has no end.
     fn clear(&mut self, from: &[u8], to: Option<&[u8]>) -> Result<(), Error> {
         let Run { file, extent, .. } = self;

@@ -161,6 +161,10 @@ impl Snapshot {
         self.disk_bytes
     }
 
+    pub fn shard_count(&self) -> usize {
+        self.shards.list.len()
+    }
+
     /// The most files that a read of one key may need. It is [`crate::RUNS_MAX`] or less while compaction keeps up.
     pub fn depth(&self) -> usize {
         self.shards.list.iter().map(|shard| shard.runs.len()).max().unwrap_or(0)

@@ -146,9 +146,9 @@ impl Upkeep {
             let _ = fs::remove_file(store.path.join(RESERVE_FILE));
         }
         // Flushes go on making garbage, so this must end by itself. If one file has no room, the next may free some.
-        let files = self.peak_live_bytes.max(store.disk_bytes()) / store.file_bytes;
         let mut had_room = true;
-        for _ in 0..=2 * files {
+        let shards = store.engine.snapshot().shard_count();
+        for _ in 0..2 * shards {
             let purged = store.unless_full(store.engine.purge());
             store.note_change();
             had_room &= purged.is_ok();
