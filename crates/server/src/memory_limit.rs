@@ -47,6 +47,11 @@ pub fn text_bytes_max() -> u64 {
     host_bytes() / 6
 }
 
+/// The most memory in which the log keeps what it has lately written.
+pub fn log_bytes_max(settings: &Settings) -> usize {
+    (settings.cache_bytes / 4) as usize
+}
+
 /// How many long steps a node with this much memory can run at once, if each uses its default budget. The second
 /// number is how many more there may be, of tenants that have no other running.
 pub fn steps_max(node_bytes: u64) -> (usize, usize) {

@@ -14,6 +14,7 @@ use crate::clock::Clock;
 use crate::data_directory::DataDirectory;
 use crate::error::ServeError;
 use crate::log::{Directory, Log, LogError, Space};
+use crate::memory_limit::log_bytes_max;
 use crate::store::DiskStore;
 use crate::watermark::WatermarkFile;
 
@@ -67,9 +68,9 @@ fn start_from_log(
 
     let path = data.log_path();
     let replicas = map.places.iter().filter(|place| place.replicas.contains(&id)).count();
-    let (log, mut stored) =
-        Log::open(Directory::open(&path)?, Space::for_replicas(replicas), log_seed)
-            .map_err(|source| ServeError::LogUnreadable { path, source })?;
+    let space = Space::for_replicas(replicas).with_memory(log_bytes_max(settings));
+    let (log, mut stored) = Log::open(Directory::open(&path)?, space, log_seed)
+        .map_err(|source| ServeError::LogUnreadable { path, source })?;
     if data.is_new_release(release)
         && let Some(reason) = stored.find_unreadable()
     {

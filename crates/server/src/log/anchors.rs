@@ -1,11 +1,11 @@
-//! An index that suggests where in the log some bytes may have been written before.
+//! An index that suggests where in the ring some bytes may be found.
 //!
 //! Data is divided into blocks of 1 KiB. A block's *anchor* is the position in it whose four bytes
 //! have the highest hash. That position depends on the contents and not on where the block begins,
 //! so data that has shifted by an insertion keeps about two thirds of its anchors.
 //!
 //! A hash table of fixed size records where each anchor was last written. The caller checks every
-//! hint against the bytes in the log, so the table may safely lose entries or be wrong.
+//! hint against the bytes in the ring, so the table may safely lose entries or be wrong.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -53,8 +53,8 @@ impl Anchor {
         self.hash as usize % SLOTS
     }
 
-    fn tag(self) -> u16 {
-        (self.hash >> 48) as u16
+    fn tag(self) -> u64 {
+        self.hash >> u32::BITS
     }
 }
 
@@ -76,33 +76,23 @@ fn position_of(scores: &[i16], wanted: i16) -> Option<usize> {
     Some(start + scores[start..].iter().position(|score| *score == wanted)?)
 }
 
-/// Where an anchor was written. The numbers are truncated, since a wrong hint is harmless.
-pub struct Hint {
-    pub segment: u16,
-    pub offset: u32,
-}
-
-/// The table of hints, which several threads read while one writes. A slot holds an anchor's tag,
-/// segment and offset, from the highest bits down. The table is not allocated until the first anchor
-/// is recorded.
+/// The table of hints, which several threads read while one writes. A slot holds an anchor's tag, and
+/// in its lower half the position in the ring. The table is not allocated until the first anchor is recorded.
 #[derive(Default)]
 pub struct Anchors(OnceLock<Vec<AtomicU64>>);
 
 impl Anchors {
-    pub fn find(&self, anchor: Anchor) -> Option<Hint> {
+    pub fn find(&self, anchor: Anchor) -> Option<usize> {
         let slot = self.0.get()?[anchor.slot()].load(Relaxed);
-        let hint = Hint { segment: (slot >> 32) as u16, offset: slot as u32 };
-        ((slot >> 48) as u16 == anchor.tag()).then_some(hint)
+        (slot >> u32::BITS == anchor.tag()).then_some(slot as u32 as usize)
     }
 
-    /// Records where these anchors were written. Their offsets are relative to `start` in the
-    /// segment.
-    pub fn note(&self, anchors: &[Anchor], segment: u64, start: usize) {
+    /// Records where these anchors were written. Their offsets are relative to the position `start`.
+    pub fn note(&self, anchors: &[Anchor], start: usize) {
         for anchor in anchors {
             let slots = self.0.get_or_init(|| (0..SLOTS).map(|_| AtomicU64::new(0)).collect());
-            let (tag, segment) = (u64::from(anchor.tag()), u64::from(segment as u16));
-            let offset = u64::from((start + anchor.offset) as u32);
-            slots[anchor.slot()].store(tag << 48 | segment << 32 | offset, Relaxed);
+            let position = u64::from((start + anchor.offset) as u32);
+            slots[anchor.slot()].store(anchor.tag() << u32::BITS | position, Relaxed);
         }
     }
 }

@@ -14,13 +14,6 @@ use super::deduplicate::Deduplicator;
 use super::frame::Draft;
 use super::item;
 
-/// The smallest entry that is deduplicated. Smaller ones would cost more CPU time than they save.
-/// Tests use a lower threshold, so that many more of their entries are deduplicated.
-const DEDUPLICATED_BYTES_MIN: usize = if cfg!(test) { 2 << 10 } else { 64 << 10 };
-/// The same for a batch that is handed over. Its node is busy and has several cores, so it is more
-/// likely to be limited by its disk than by its CPU.
-const DEDUPLICATED_BYTES_MIN_IF_HANDED_OVER: usize = 4 << 10;
-
 pub struct Batch {
     pub number: WriteNumber,
     pub size_bytes: usize,
@@ -45,13 +38,11 @@ impl Batch {
     /// Prepares the batch once. If another thread is doing so, this waits for it.
     pub fn prepare(&self, deduplicator: &Deduplicator) -> &Prepared {
         self.prepared.get_or_init(|| {
-            let mut draft = item::draft_of(&self.writes);
-            let entry_bytes_min = match self.is_handed_over {
-                true => DEDUPLICATED_BYTES_MIN_IF_HANDED_OVER,
-                false => DEDUPLICATED_BYTES_MIN,
-            };
-            let anchors = deduplicator.deduplicate(&mut draft, entry_bytes_min);
-            Prepared { draft, anchors }
+            let mut search = deduplicator.search();
+            let draft = item::draft_of(&self.writes, |draft, key, fields, data| {
+                search.put(draft, key, fields, data)
+            });
+            Prepared { draft, anchors: search.into_anchors() }
         })
     }
 
@@ -61,6 +52,6 @@ impl Batch {
 
     /// Prepares the batch again, without any reference to earlier frames.
     pub fn prepare_in_full(&self) -> Prepared {
-        Prepared { draft: item::draft_of(&self.writes), anchors: Vec::new() }
+        Prepared { draft: item::draft_of(&self.writes, Draft::put), anchors: Vec::new() }
     }
 }

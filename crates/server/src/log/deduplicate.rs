@@ -5,16 +5,15 @@
 //! the rest. Four rules make this safe:
 //!
 //! - No hash is trusted, because agents choose the bytes. An anchor (see `anchors.rs`) only
-//!   suggests where a match may be. The bytes there are read back from the page cache and compared.
+//!   suggests where a match may be. The bytes are compared with those in the ring.
 //! - A reference names literal bytes in a file, so references never form chains.
 //! - A reference names only synced bytes, so a torn frame cannot harm any other frame.
 //! - The index counts a deduplicated item as part of the oldest segment that it refers to. So the
 //!   item is copied in full before that segment is freed.
 //!
-//! Any thread may deduplicate, so a segment may be freed and overwritten while it is being read. Its
-//! number is never used again, and the log's thread checks those numbers before it writes a draft.
+//! Any thread may deduplicate, so a segment may be freed before the draft that refers to it is written.
+//! Its number is never used again, and the log's thread checks those numbers before it writes a draft.
 
-use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -25,24 +24,18 @@ use waypoint_place::{common_prefix, common_suffix};
 
 use super::LogError;
 use super::anchors::{Anchor, Anchors, STRIDE_BYTES};
-use super::files::{CachedFile, Files};
-use super::frame::{Change, Digest, Draft, Sources};
+use super::files::Files;
+use super::frame::{Digest, Draft, Sources};
 use super::index::Location;
+use super::item::Key;
+use super::ring::{Excerpt, Ring};
 use super::segment::Segment;
 
 const REFERENCE_BYTES_MIN: usize = 256;
 
-/// How far a reference may begin before the anchor that led to it.
-const LOOK_BACK_BYTES: usize = 4 * STRIDE_BYTES;
-
-/// The first read is small because the hint may be wrong. Later reads still fit the processor's
-/// cache.
-const FIRST_READ_BYTES: usize = 8 << 10;
-const READ_BYTES_MAX: usize = 64 << 10;
-
-thread_local! {
-    static READ_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
-}
+/// The smallest entry that is deduplicated. Smaller ones would cost more CPU time than they save.
+/// Tests use a lower threshold, so that many more of their entries are deduplicated.
+const ENTRY_BYTES_MIN: usize = if cfg!(test) { 2 << 10 } else { 4 << 10 };
 
 /// Describes how to rebuild a deduplicated value. It is stored first, and is followed by all the
 /// bytes that no reference covers.
@@ -61,96 +54,105 @@ struct Reference {
 }
 
 /// What the threads that deduplicate know of the log. The log's thread keeps it up to date.
-#[derive(Default)]
-pub struct Deduplicator(Mutex<Arc<Referable>>);
-
-/// The bytes that a new entry may refer to, as they were at one moment.
-#[derive(Default)]
-struct Referable {
-    anchors: Arc<Anchors>,
-    sources: Vec<Source>,
+pub struct Deduplicator {
+    pub ring: Ring,
+    referable: Mutex<Referable>,
 }
 
-/// A segment that may hold some of the data.
-struct Source {
-    number: u64,
-    synced_bytes: usize,
-    file: Arc<dyn CachedFile>,
+#[derive(Clone, Default)]
+struct Referable {
+    anchors: Arc<Anchors>,
+    /// The oldest segment that a new entry may refer to.
+    oldest_segment: Option<u64>,
+}
+
+/// The deduplication of one draft.
+pub struct Search<'a> {
+    ring: &'a Ring,
+    referable: Referable,
+    /// Those of the bytes that remain, with offsets from the start of the draft's values.
+    anchors: Vec<Anchor>,
+    /// Those of the entry in hand.
+    references: Vec<Reference>,
 }
 
 impl Deduplicator {
-    /// Lets new entries refer to the synced frames of these segments, and to nothing else.
-    pub fn refer_to<'a>(
-        &self,
-        anchors: &Arc<Anchors>,
-        segments: impl Iterator<Item = &'a Segment>,
-    ) {
-        let sources = segments.filter_map(|segment| {
-            let file = segment.cached.clone()?;
-            Some(Source { number: segment.number, synced_bytes: segment.used_bytes, file })
-        });
-        *self.0.lock() =
-            Arc::new(Referable { anchors: anchors.clone(), sources: sources.collect() });
+    pub fn new(ring_bytes: usize) -> Deduplicator {
+        Deduplicator { ring: Ring::new(ring_bytes), referable: Mutex::default() }
     }
 
-    /// Replaces repeated bytes with references, in the draft's entries of at least this size. Returns
-    /// the anchors of the bytes that remain, with offsets from the start of the draft's values.
-    pub fn deduplicate(&self, draft: &mut Draft, entry_bytes_min: usize) -> Vec<Anchor> {
-        let referable = self.0.lock().clone();
-        let (mut anchors, mut offset, mut buffer) = (Vec::new(), 0, READ_BUFFER.take());
-        let puts = draft.changes.iter_mut().filter(|change| change.value().is_some());
-        for (change, parts) in puts.zip(draft.parts.as_chunks_mut::<2>().0) {
-            if let Change::Put { key, value } = *change
-                && key.group_of_entry().is_some()
-                && parts[1].len() >= entry_bytes_min
-            {
-                let first_new = anchors.len();
-                let references = referable.add_references(&parts[1], &mut buffer, &mut anchors);
-                if let Some(oldest_segment) = references.iter().map(|it| it.segment).min() {
-                    *parts = cut_out(value, parts, references);
-                    let sources = Sources { oldest_segment, whole_bytes: value.size_bytes };
-                    let value = Digest::of(&parts[0], &parts[1]);
-                    *change = Change::PutDeduplicated { key, value, sources };
-                }
-                for anchor in &mut anchors[first_new..] {
-                    *anchor = anchor.moved_to(offset + parts[0].len() + anchor.offset);
-                }
-            }
-            offset += parts[0].len() + parts[1].len();
-        }
-        READ_BUFFER.set(buffer);
-        anchors
+    /// Lets new entries refer to this segment and to later ones, and to nothing else.
+    pub fn refer_from(&self, oldest_segment: Option<u64>) {
+        self.referable.lock().oldest_segment = oldest_segment;
+    }
+
+    pub fn anchors(&self) -> Arc<Anchors> {
+        self.referable.lock().anchors.clone()
+    }
+
+    /// Forgets all that has been written, and frees the memory.
+    pub fn clear(&self) {
+        self.referable.lock().anchors = Arc::default();
+        self.ring.clear();
+    }
+
+    pub fn search(&self) -> Search<'_> {
+        let referable = self.referable.lock().clone();
+        Search { ring: &self.ring, referable, anchors: Vec::new(), references: Vec::new() }
     }
 }
 
-impl Referable {
-    /// Returns references for the parts of `data` that the log already holds. The anchors of the
-    /// remaining bytes are appended to `anchors`, with the offsets that they have once the
-    /// referenced parts are cut out.
-    fn add_references(
-        &self,
-        data: &[u8],
-        buffer: &mut Vec<u8>,
-        anchors: &mut Vec<Anchor>,
-    ) -> Vec<Reference> {
-        let mut references = Vec::new();
+impl Search<'_> {
+    /// Puts an entry in the draft, with references in place of the bytes that the log already holds.
+    pub fn put(&mut self, draft: &mut Draft, key: Key, fields: &[u8], data: &Bytes) {
+        let first_new = self.anchors.len();
+        let kept_bytes = data.len() - self.find_references(fields.len(), data);
+        match self.references.iter().map(|it| it.segment).min() {
+            None => draft.put(key, fields, data),
+            Some(oldest_segment) => {
+                let whole = Digest::of(fields, data);
+                let recipe = Recipe { whole, references: std::mem::take(&mut self.references) };
+                let sources = Sources { oldest_segment, whole_bytes: whole.size_bytes };
+                let places = || recipe.references.iter().map(|it| &it.place);
+                let starts = [0].into_iter().chain(places().map(|it| it.end - fields.len()));
+                let ends = places().map(|it| it.start - fields.len()).chain([data.len()]);
+                let kept = starts.zip(ends).map(|(start, end)| &data[start..end]);
+                draft.put_deduplicated((key, sources), &recipe, fields, kept);
+                self.references = recipe.references;
+            }
+        }
+        let kept_offset = draft.size_bytes() - kept_bytes;
+        self.anchors[first_new..].iter_mut().for_each(|anchor| anchor.offset += kept_offset);
+    }
+
+    pub fn into_anchors(self) -> Vec<Anchor> {
+        self.anchors
+    }
+
+    /// Finds references for the parts of `data` that the log already holds, and returns how much they cover. The
+    /// anchors of the remaining bytes get the offsets that they have once the referenced parts are cut out.
+    fn find_references(&mut self, fields_bytes: usize, data: &[u8]) -> usize {
+        self.references.clear();
         let (mut block, mut referenced_to, mut referenced_bytes) = (0, 0, 0);
-        let first_new = anchors.len();
-        while let Some(anchor) = Anchor::of_block(data, block) {
-            let reference = self.reference_around(anchor, data, referenced_to, buffer);
-            let Some(reference) = reference else {
-                anchors.push(anchor.moved_to(anchor.offset - referenced_bytes));
+        let first_new = self.anchors.len();
+        while data.len() >= ENTRY_BYTES_MIN
+            && let Some(anchor) = Anchor::of_block(data, block)
+        {
+            let Some(reference) = self.reference_around(anchor, data, referenced_to) else {
+                self.anchors.push(anchor.moved_to(anchor.offset - referenced_bytes));
                 block += STRIDE_BYTES;
                 continue;
             };
-            let kept_bytes = reference.place.start - referenced_bytes;
-            let kept = anchors[first_new..].partition_point(|it| it.offset < kept_bytes);
-            anchors.truncate(first_new + kept);
-            referenced_bytes += reference.place.len();
-            (block, referenced_to) = (reference.place.end, reference.place.end);
-            references.push(reference);
+            let Range { start, end } = reference.place;
+            let kept_bytes = start - referenced_bytes;
+            let kept = self.anchors[first_new..].partition_point(|it| it.offset < kept_bytes);
+            self.anchors.truncate(first_new + kept);
+            referenced_bytes += end - start;
+            (block, referenced_to) = (end, end);
+            let place = fields_bytes + start..fields_bytes + end;
+            self.references.push(Reference { place, ..reference });
         }
-        references
+        referenced_bytes
     }
 
     fn reference_around(
@@ -158,74 +160,20 @@ impl Referable {
         anchor: Anchor,
         data: &[u8],
         referenced_to: usize,
-        buffer: &mut Vec<u8>,
     ) -> Option<Reference> {
-        let hint = self.anchors.find(anchor)?;
-        let source = self.sources.iter().rfind(|source| source.number as u16 == hint.segment)?;
-        let (before, after) = data[referenced_to..].split_at(anchor.offset - referenced_to);
-        let (back_bytes, on_bytes) = source.compare(hint.offset as usize, before, after, buffer)?;
-        (back_bytes + on_bytes >= REFERENCE_BYTES_MIN).then_some(Reference {
-            place: anchor.offset - back_bytes..anchor.offset + on_bytes,
-            segment: source.number,
-            offset: hint.offset as usize - back_bytes,
-        })
+        let Referable { anchors, oldest_segment } = &self.referable;
+        let compare = |Excerpt { segment, offset, before, after }: Excerpt<'_>| {
+            oldest_segment.filter(|oldest| segment >= *oldest)?;
+            let back_bytes = common_suffix(before, &data[referenced_to..anchor.offset]);
+            let on_bytes = common_prefix(after, &data[anchor.offset..]);
+            (on_bytes > 0 && back_bytes + on_bytes >= REFERENCE_BYTES_MIN).then_some(Reference {
+                place: anchor.offset - back_bytes..anchor.offset + on_bytes,
+                segment,
+                offset: offset - back_bytes,
+            })
+        };
+        self.ring.read(anchors.find(anchor)?, compare)?
     }
-}
-
-impl Source {
-    /// Returns how many bytes before `offset` match the end of `before`, and how many from `offset`
-    /// onwards match the start of `after`.
-    fn compare(
-        &self,
-        offset: usize,
-        before: &[u8],
-        after: &[u8],
-        buffer: &mut Vec<u8>,
-    ) -> Option<(usize, usize)> {
-        let back_bytes = before.len().min(offset).min(LOOK_BACK_BYTES);
-        let mut read_bytes = after.len().min(FIRST_READ_BYTES);
-        let read = self.read(offset - back_bytes, back_bytes + read_bytes, buffer);
-        let (earlier, later) = read.split_at_checked(back_bytes)?;
-        let (back_bytes, mut on_bytes) =
-            (common_suffix(earlier, before), common_prefix(later, after));
-        let mut compared_bytes = read_bytes;
-        while on_bytes == compared_bytes && on_bytes < after.len() {
-            read_bytes = (after.len() - on_bytes).min(2 * read_bytes).min(READ_BYTES_MAX);
-            compared_bytes += read_bytes;
-            let read = self.read(offset + on_bytes, read_bytes, buffer);
-            on_bytes += common_prefix(read, &after[on_bytes..]);
-        }
-        (on_bytes > 0).then_some((back_bytes, on_bytes))
-    }
-
-    /// Reads only bytes that are synced and in the page cache. It stops at the end of the last
-    /// frame, because the bytes beyond that will be overwritten.
-    fn read<'a>(&self, offset: usize, size_bytes: usize, buffer: &'a mut Vec<u8>) -> &'a [u8] {
-        let size_bytes = size_bytes.min(self.synced_bytes.saturating_sub(offset));
-        buffer.resize(size_bytes.max(buffer.len()), 0);
-        let read_bytes = self.file.read_if_cached(offset, &mut buffer[..size_bytes]);
-        &buffer[..read_bytes]
-    }
-}
-
-/// Returns the two parts of a deduplicated value: the recipe followed by the fields, and the data
-/// without its referenced ranges.
-fn cut_out(
-    whole: Digest,
-    [fields, data]: &[Bytes; 2],
-    mut references: Vec<Reference>,
-) -> [Bytes; 2] {
-    let referenced_bytes: usize = references.iter().map(|it| it.place.len()).sum();
-    let (mut kept, mut from) = (Vec::with_capacity(data.len() - referenced_bytes), 0);
-    for Reference { place, .. } in &mut references {
-        kept.extend_from_slice(&data[from..place.start]);
-        from = place.end;
-        *place = fields.len() + place.start..fields.len() + place.end;
-    }
-    kept.extend_from_slice(&data[from..]);
-    let mut head = super::frame::encode(&Recipe { whole, references });
-    head.extend_from_slice(fields);
-    [head.into(), kept.into()]
 }
 
 /// Reads an item's value, resolves any references in it, and verifies its checksums.

@@ -3,25 +3,20 @@
 //! space.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
-use std::os::unix::fs::FileExt;
+use std::io::{self, ErrorKind, IoSlice};
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, fstatvfs};
-use rustix::io::{Errno, ReadWriteFlags, preadv2, pwritev, retry_on_intr};
+use rustix::io::{Errno, pwritev, retry_on_intr};
 
 /// Every write begins and ends at a multiple of this. A disk that loses power may spoil the whole
 /// of a block that it was writing, so no block is shared between a synced frame and a later one.
 pub const BLOCK_BYTES: usize = 4096;
-
-/// The most buffers that the operating system accepts in one vectored write.
-const PARTS_PER_CALL_MAX: usize = 1024;
-
-/// A longer write is synced in pieces of about this size, so that the disk is seen to make progress.
-const PIECE_BYTES: usize = 8 << 20;
 
 const OUT_OF_FILES_PAUSE: Duration = Duration::from_millis(20);
 
@@ -30,11 +25,12 @@ pub trait Files {
     fn list(&mut self) -> io::Result<Vec<String>>;
     fn size_bytes(&mut self, name: &str) -> io::Result<usize>;
     fn read(&mut self, name: &str, offset: usize, into: &mut [u8]) -> io::Result<()>;
-    fn open_cached(&mut self, name: &str) -> io::Result<Arc<dyn CachedFile>>;
+    /// Begins to read this part of the file into the page cache, and does not wait for it.
+    fn prefetch(&mut self, _name: &str, _range: Range<usize>) {}
     /// Creates a file and allocates this much disk space for it. If the allocation fails, no file
     /// remains.
     fn create(&mut self, name: &str, size_bytes: usize) -> io::Result<()>;
-    /// Writes the parts one after another. Together they are whole blocks.
+    /// Writes the parts one after another. Each is whole blocks, and is aligned to them in memory.
     fn write(&mut self, name: &str, offset: usize, parts: &[&[u8]]) -> io::Result<()>;
     fn sync(&mut self, name: &str) -> io::Result<()>;
     /// Drops a synced file from the page cache, so that the next reads see what the disk holds.
@@ -51,24 +47,13 @@ pub trait Files {
     fn available_bytes(&mut self) -> io::Result<usize>;
 }
 
-/// The part of a file that is in the page cache. Any thread may read it.
-pub trait CachedFile: Send + Sync {
-    /// Reads as much as it can without waiting for the disk, and says how much that was.
-    fn read_if_cached(&self, offset: usize, into: &mut [u8]) -> usize;
-}
-
-impl CachedFile for File {
-    fn read_if_cached(&self, offset: usize, into: &mut [u8]) -> usize {
-        preadv2(self, &mut [IoSliceMut::new(into)], offset as u64, ReadWriteFlags::NOWAIT)
-            .unwrap_or(0)
-    }
-}
-
-/// A real directory. Writes go through the page cache, because bypassing it made the `night`
-/// benchmark slower by more than a third.
+/// A real directory. Writes are *direct*: they bypass the page cache, which the store needs more, and so
+/// never wait for memory to be reclaimed.
 pub struct Directory {
     path: PathBuf,
     directory: File,
+    /// False once the file system has refused a direct write.
+    pub(super) is_direct: bool,
     written: Option<(String, File)>,
     read: Option<(String, File)>,
     pub(super) progress: Progress,
@@ -93,7 +78,21 @@ impl Progress {
 impl Directory {
     pub fn open(path: &Path) -> io::Result<Directory> {
         let (path, directory) = (path.to_owned(), File::open(path)?);
-        Ok(Directory { path, directory, written: None, read: None, progress: Progress::default() })
+        let progress = Progress::default();
+        Ok(Directory { path, directory, is_direct: true, written: None, read: None, progress })
+    }
+
+    fn file_to_read(&mut self, name: &str) -> io::Result<&File> {
+        keep_open(&mut self.read, name, || File::open(self.path.join(name)))
+    }
+
+    fn file_to_write(&mut self, name: &str) -> io::Result<&File> {
+        let open =
+            |flags| File::options().write(true).custom_flags(flags).open(self.path.join(name));
+        keep_open(&mut self.written, name, || match self.is_direct.then(|| open(libc::O_DIRECT)) {
+            Some(Err(error)) if error.kind() == ErrorKind::InvalidInput => open(0),
+            outcome => outcome.unwrap_or_else(|| open(0)),
+        })
     }
 
     /// Closes a file, because an open file would keep its disk space after it was removed.
@@ -114,12 +113,14 @@ impl Files for Directory {
     }
 
     fn read(&mut self, name: &str, offset: usize, into: &mut [u8]) -> io::Result<()> {
-        let file = keep_open(&mut self.read, name, || File::open(self.path.join(name)))?;
-        file.read_exact_at(into, offset as u64)
+        self.file_to_read(name)?.read_exact_at(into, offset as u64)
     }
 
-    fn open_cached(&mut self, name: &str) -> io::Result<Arc<dyn CachedFile>> {
-        Ok(Arc::new(File::open(self.path.join(name))?))
+    fn prefetch(&mut self, name: &str, range: Range<usize>) {
+        // If this fails, the read only takes longer.
+        if let (Ok(file), Ok(bytes)) = (self.file_to_read(name), (range.len() as u64).try_into()) {
+            let _ = fadvise(file, range.start as u64, Some(bytes), Advice::WillNeed);
+        }
     }
 
     fn create(&mut self, name: &str, size_bytes: usize) -> io::Result<()> {
@@ -134,44 +135,39 @@ impl Files for Directory {
     }
 
     fn write(&mut self, name: &str, mut offset: usize, parts: &[&[u8]]) -> io::Result<()> {
-        let file = keep_open(&mut self.written, name, || open_to_write(&self.path.join(name)))?;
-        let parts = parts.iter().flat_map(|part| part.chunks(PIECE_BYTES));
-        let mut slices: Vec<IoSlice<'_>> = parts.map(IoSlice::new).collect();
-        let (mut rest, mut synced_to) = (&mut slices[..], offset);
+        let mut slices: Vec<IoSlice<'_>> = parts.iter().copied().map(IoSlice::new).collect();
+        let mut rest = &mut slices[..];
         while !rest.is_empty() {
-            let some = first_piece(rest);
-            let written = retry_on_intr(|| pwritev(file, some, offset as u64))?;
-            if written == 0 {
-                return Err(ErrorKind::WriteZero.into());
-            }
-            offset += written;
-            IoSlice::advance_slices(&mut rest, written);
-            if offset - synced_to >= PIECE_BYTES && !rest.is_empty() {
-                // A failed sync must stop the node, so the error must not be reported as a full
-                // disk.
-                file.sync_data().map_err(io::Error::other)?;
-                self.progress.note();
-                synced_to = offset;
+            let file = self.file_to_write(name)?;
+            match retry_on_intr(|| pwritev(file, rest, offset as u64)) {
+                // The disk's blocks are larger than ours.
+                Err(Errno::INVAL) if self.is_direct => {
+                    (self.is_direct, self.written) = (false, None)
+                }
+                Err(error) => return Err(error.into()),
+                Ok(0) => return Err(ErrorKind::WriteZero.into()),
+                Ok(written) => {
+                    offset += written;
+                    IoSlice::advance_slices(&mut rest, written);
+                }
             }
         }
         Ok(())
     }
 
+    /// A direct write may still be in the disk's own cache, and the file's new size only in memory.
     fn sync(&mut self, name: &str) -> io::Result<()> {
-        let file = keep_open(&mut self.written, name, || open_to_write(&self.path.join(name)))?;
-        file.sync_data().inspect(|()| self.progress.note())
+        self.file_to_write(name)?.sync_data().inspect(|()| self.progress.note())
     }
 
     fn drop_cache(&mut self, name: &str) -> io::Result<()> {
-        let file = keep_open(&mut self.read, name, || File::open(self.path.join(name)))?;
-        Ok(fadvise(file, 0, None, Advice::DontNeed)?)
+        Ok(fadvise(self.file_to_read(name)?, 0, None, Advice::DontNeed)?)
     }
 
     /// A frozen file system blocks even an empty write, and a hung device blocks the sync.
     fn probe(&mut self, name: &str) -> io::Result<()> {
-        let file = keep_open(&mut self.written, name, || open_to_write(&self.path.join(name)))?;
         // Only the wait matters. If this fails, the next real write will too.
-        let _ = file.write_at(&[], 0);
+        let _ = self.file_to_write(name)?.write_at(&[], 0);
         self.sync(name)
     }
 
@@ -200,16 +196,6 @@ impl Files for Directory {
             disk.f_bavail.saturating_mul(disk.f_frsize) as usize
         })
     }
-}
-
-/// Returns the slices that one system call should write. No slice is longer than `PIECE_BYTES`.
-fn first_piece<'a, 'b>(slices: &'a [IoSlice<'b>]) -> &'a [IoSlice<'b>] {
-    let mut bytes = 0;
-    let has_room = |slice: &&IoSlice<'_>| {
-        bytes += slice.len();
-        bytes - slice.len() < PIECE_BYTES
-    };
-    &slices[..slices.iter().take(PARTS_PER_CALL_MAX).take_while(has_room).count()]
 }
 
 fn keep_open<'a>(
@@ -244,8 +230,4 @@ fn patiently(open: impl Fn() -> io::Result<File>) -> io::Result<File> {
             outcome => return outcome,
         }
     }
-}
-
-fn open_to_write(path: &Path) -> io::Result<File> {
-    File::options().write(true).open(path)
 }

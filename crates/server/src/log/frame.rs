@@ -22,6 +22,8 @@ const WORD_BYTES: usize = size_of::<u64>();
 const HEADER_BYTES: usize = 5 * WORD_BYTES;
 /// A guess at the encoded size of a change.
 const CHANGE_BYTES: usize = 32;
+/// Shorter data is cheaper to copy than to share.
+const SHARED_BYTES_MIN: usize = 1 << 10;
 
 /// A frame's sequence number, counted from the beginning of the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -91,29 +93,56 @@ impl Digest {
     }
 }
 
-/// Changes and their values, for a frame or for a part of one. It shares the values' data with the
-/// node instead of copying it.
+/// Changes and their values, for a frame or for a part of one.
 #[derive(Default)]
 pub struct Draft {
     pub changes: Vec<Change>,
-    /// Two for each [`Draft::put`]: the fields and the data.
-    pub parts: Vec<Bytes>,
+    /// The values one after another, except for the data in `shared`.
+    copied: Vec<u8>,
+    /// Data that is shared with the node, and where in `copied` each belongs.
+    shared: Vec<(usize, Bytes)>,
+    shared_bytes: usize,
 }
 
 impl Draft {
     pub fn with_capacity(writes: usize) -> Draft {
-        Draft { changes: Vec::with_capacity(3 * writes), parts: Vec::with_capacity(4 * writes) }
+        Draft {
+            changes: Vec::with_capacity(3 * writes),
+            copied: Vec::with_capacity(writes * SHARED_BYTES_MIN),
+            shared: Vec::with_capacity(writes),
+            shared_bytes: 0,
+        }
     }
 
-    pub fn put(&mut self, key: Key, fields: &impl Serialize, data: &Bytes) {
-        let fields = encode_exactly(fields);
-        self.changes.push(Change::Put { key, value: Digest::of(&fields, data) });
-        self.parts.extend([fields.into(), data.clone()]);
+    pub fn put(&mut self, key: Key, fields: &[u8], data: &Bytes) {
+        self.copied.extend_from_slice(fields);
+        self.put_again(key, Digest::of(fields, data), data);
     }
 
-    pub fn put_again(&mut self, key: Key, value: Digest, bytes: Bytes) {
+    pub fn put_again(&mut self, key: Key, value: Digest, bytes: &Bytes) {
         self.changes.push(Change::Put { key, value });
-        self.parts.push(bytes);
+        if bytes.len() < SHARED_BYTES_MIN {
+            return self.copied.extend_from_slice(bytes);
+        }
+        self.shared.push((self.copied.len(), bytes.clone()));
+        self.shared_bytes += bytes.len();
+    }
+
+    /// Puts a value that consists of the recipe, the fields, and the parts of the data that are `kept`.
+    pub fn put_deduplicated<'a>(
+        &mut self,
+        (key, sources): (Key, Sources),
+        recipe: &impl Serialize,
+        fields: &[u8],
+        kept: impl Iterator<Item = &'a [u8]>,
+    ) {
+        let start = self.copied.len();
+        encode_onto(&mut self.copied, recipe);
+        self.copied.extend_from_slice(fields);
+        let middle = self.copied.len();
+        kept.for_each(|part| self.copied.extend_from_slice(part));
+        let value = Digest::of(&self.copied[start..middle], &self.copied[middle..]);
+        self.changes.push(Change::PutDeduplicated { key, value, sources });
     }
 
     pub fn remove(&mut self, first: Key, last: Key) {
@@ -122,7 +151,18 @@ impl Draft {
 
     /// The size of the values.
     pub fn size_bytes(&self) -> usize {
-        self.changes.iter().filter_map(Change::value).map(|value| value.size_bytes).sum()
+        self.copied.len() + self.shared_bytes
+    }
+
+    /// The bytes of the values, in order.
+    pub fn parts(&self) -> Vec<&[u8]> {
+        let (mut parts, mut done) = (Vec::with_capacity(2 * self.shared.len() + 1), 0);
+        for (at, data) in &self.shared {
+            parts.extend([&self.copied[done..*at], data]);
+            done = *at;
+        }
+        parts.push(&self.copied[done..]);
+        parts
     }
 
     /// Whether the draft refers to bytes in a segment older than this one.
@@ -140,19 +180,12 @@ pub fn head(drafts: &[&Draft]) -> Vec<u8> {
     let changes: Vec<&Change> = drafts.iter().flat_map(|draft| &draft.changes).collect();
     let mut head = Vec::with_capacity(HEADER_BYTES + changes.len() * CHANGE_BYTES);
     head.resize(HEADER_BYTES, 0);
-    postcard::to_extend(&changes, head).expect("plain data can always be encoded")
+    encode_onto(&mut head, &changes);
+    head
 }
 
-pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("plain data can always be encoded")
-}
-
-/// Encodes a value in one allocation. A vector with unused capacity would need a second allocation
-/// to become [`Bytes`].
-fn encode_exactly(value: &impl Serialize) -> Vec<u8> {
-    postcard::experimental::serialized_size(value)
-        .and_then(|size_bytes| postcard::to_extend(value, Vec::with_capacity(size_bytes)))
-        .expect("plain data can always be encoded")
+pub fn encode_onto(bytes: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::to_io(value, bytes).expect("plain data can always be encoded");
 }
 
 #[derive(Clone, Copy)]

@@ -3,6 +3,7 @@
 //! start.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use foldhash::HashMap;
 use waypoint_node::GroupId;
@@ -36,10 +37,57 @@ impl Location {
 
 #[derive(Default)]
 pub struct Index {
-    /// Most changes are to these, and a small tree for each group is quicker than one for all.
-    entries: HashMap<GroupId, BTreeMap<u64, Location>>,
+    entries: HashMap<GroupId, Entries>,
     others: BTreeMap<Key, Location>,
     pub tally: Tally,
+}
+
+/// A group's entries. Nearly all are appended, and removed by the next checkpoint without ever being looked up.
+#[derive(Default)]
+struct Entries {
+    earlier: BTreeMap<u64, Location>,
+    /// In order, and after all of `earlier`.
+    appended: Vec<(u64, Location)>,
+    last_index: Option<u64>,
+    /// No entry needs an older segment than this.
+    segment_min: u64,
+}
+
+impl Entries {
+    fn insert(&mut self, index: u64, location: Location) -> Option<Location> {
+        let segment = location.oldest_segment();
+        self.segment_min = self.last_index.map_or(segment, |_| segment.min(self.segment_min));
+        if Some(index) > self.last_index {
+            self.last_index = Some(index);
+            self.appended.push((index, location));
+            return None;
+        }
+        self.earlier.extend(self.appended.drain(..));
+        self.earlier.insert(index, location)
+    }
+
+    fn remove(&mut self, range: RangeInclusive<u64>, mut note: impl FnMut((u64, Location))) {
+        if Some(*range.start()) <= self.last_index {
+            self.earlier.extract_if(range.clone(), |_, _| true).for_each(&mut note);
+            self.appended.extract_if(.., |(index, _)| range.contains(index)).for_each(note);
+            self.appended.shrink_to(4 * self.appended.len());
+            let last_index = self.iter().next_back().map(|(index, _)| index);
+            self.last_index = last_index;
+            if self.earlier.is_empty() {
+                let segments = self.appended.iter().map(|(_, it)| it.oldest_segment());
+                self.segment_min = segments.min().unwrap_or_default();
+            }
+        }
+    }
+
+    fn needs(&self, segment: u64) -> bool {
+        self.segment_min <= segment && self.iter().any(|(_, it)| it.oldest_segment() <= segment)
+    }
+
+    fn iter(&self) -> impl DoubleEndedIterator<Item = (u64, Location)> {
+        let earlier = self.earlier.iter().map(|(index, location)| (*index, *location));
+        earlier.chain(self.appended.iter().copied())
+    }
 }
 
 /// Sums over the live items.
@@ -49,8 +97,8 @@ pub struct Tally {
     /// The size of checkpoints, blobs (such as code) and hard states. Checkpointing does not free
     /// these.
     pub settled_bytes: usize,
-    /// For each segment, how many entries of each group need it and no older one.
-    entries_by_segment: BTreeMap<u64, HashMap<GroupId, usize>>,
+    /// For each segment, how many entries need it and no older one.
+    entries_by_segment: BTreeMap<u64, usize>,
 }
 
 impl Index {
@@ -98,10 +146,9 @@ impl Index {
         };
         if let Key::Group(group, Part::Entry(last_index)) = last
             && let Some(entries) = self.entries.get_mut(&group)
-            && entries.last_key_value().is_some_and(|(index, _)| *index >= first_index)
         {
-            let removed = entries.extract_if(first_index..=last_index, |_, _| true);
-            removed.for_each(|(index, old)| self.tally.subtract(Key::entry(group, index), old));
+            let subtract = |(index, old)| self.tally.subtract(Key::entry(group, index), old);
+            entries.remove(first_index..=last_index, subtract);
         }
     }
 
@@ -117,7 +164,7 @@ impl Index {
         let groups = self.entries.iter().filter(move |(group, _)| is_wanted(group));
         let others = self.others.iter().map(|(key, location)| (*key, *location));
         others.chain(groups.flat_map(|(group, entries)| {
-            entries.iter().map(|(index, location)| (Key::entry(*group, *index), *location))
+            entries.iter().map(|(index, location)| (Key::entry(*group, index), location))
         }))
     }
 
@@ -128,8 +175,7 @@ impl Index {
 
     /// Returns the groups that have entries which need this segment or an older one.
     pub fn groups_through(&self, segment: u64) -> BTreeSet<GroupId> {
-        let counts = self.tally.entries_by_segment.range(..=segment);
-        counts.flat_map(|(_, counts)| counts.keys().copied()).collect()
+        self.entries.iter().filter(|(_, it)| it.needs(segment)).map(|(group, _)| *group).collect()
     }
 
     /// Returns the items that need this segment or an older one, in the order of their positions in
@@ -155,23 +201,18 @@ impl Tally {
 
     fn add(&mut self, key: Key, location: Location) {
         *self.bytes_of(key) += location.whole_bytes();
-        if let Some(group) = key.group_of_entry() {
-            let counts = self.entries_by_segment.entry(location.oldest_segment()).or_default();
-            *counts.entry(group).or_default() += 1;
+        if key.group_of_entry().is_some() {
+            *self.entries_by_segment.entry(location.oldest_segment()).or_default() += 1;
         }
     }
 
     fn subtract(&mut self, key: Key, location: Location) {
         *self.bytes_of(key) -= location.whole_bytes();
-        if let Some(group) = key.group_of_entry()
-            && let Some(counts) = self.entries_by_segment.get_mut(&location.oldest_segment())
-            && let Some(count) = counts.get_mut(&group)
+        if key.group_of_entry().is_some()
+            && let Some(count) = self.entries_by_segment.get_mut(&location.oldest_segment())
         {
             *count -= 1;
             if *count == 0 {
-                counts.remove(&group);
-            }
-            if counts.is_empty() {
                 self.entries_by_segment.remove(&location.oldest_segment());
             }
         }

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use waypoint_node::{BlobKey, Checkpoint, Entry, GroupId, Stored, Write};
 
-use super::frame::Draft;
+use super::frame::{Draft, encode_onto};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Key {
@@ -41,40 +41,64 @@ impl Key {
     }
 }
 
-pub fn draft_of(writes: &[Write]) -> Draft {
-    let mut draft = Draft::with_capacity(writes.len());
-    writes.iter().for_each(|write| add(&mut draft, write));
+/// `put_entry` is [`Draft::put`], or something that takes less space.
+pub fn draft_of(
+    writes: &[Write],
+    mut put_entry: impl FnMut(&mut Draft, Key, &[u8], &Bytes),
+) -> Draft {
+    let (mut draft, mut buffer) = (Draft::with_capacity(writes.len()), Vec::new());
+    writes.iter().for_each(|write| add(&mut draft, write, &mut buffer, &mut put_entry));
     draft
 }
 
-fn add(draft: &mut Draft, write: &Write) {
+fn encode<'a>(buffer: &'a mut Vec<u8>, fields: &impl Serialize) -> &'a [u8] {
+    buffer.clear();
+    encode_onto(buffer, fields);
+    buffer
+}
+
+fn add(
+    draft: &mut Draft,
+    write: &Write,
+    buffer: &mut Vec<u8>,
+    put_entry: &mut impl FnMut(&mut Draft, Key, &[u8], &Bytes),
+) {
     match *write {
         Write::Entries { group, ref entries } => {
             let Some(first) = entries.first() else { return };
             draft.remove(Key::entry(group, first.index), Key::entry(group, u64::MAX));
             for Entry { index, term, data, programs } in entries {
-                draft.put(Key::entry(group, *index), &(term, programs), data);
+                put_entry(
+                    draft,
+                    Key::entry(group, *index),
+                    encode(buffer, &(term, programs)),
+                    data,
+                );
             }
         }
         Write::HardState { group, term, vote, commit, led_term } => {
-            let hard_state = (term, vote, commit, led_term);
-            draft.put(Key::Group(group, Part::HardState), &hard_state, &Bytes::new());
+            let hard_state = encode(buffer, &(term, vote, commit, led_term));
+            draft.put(Key::Group(group, Part::HardState), hard_state, &Bytes::new());
         }
         Write::Checkpoint { group, index, term, ref data, discards_log } => {
             let last = if discards_log { u64::MAX } else { index };
             draft.remove(Key::entry(group, 0), Key::entry(group, last));
-            draft.put(Key::Group(group, Part::Checkpoint), &(index, term), data);
+            draft.put(Key::Group(group, Part::Checkpoint), encode(buffer, &(index, term)), data);
         }
         Write::Exclusion { group, ref promises } => {
-            draft.put(Key::Group(group, Part::Exclusion), promises, &Bytes::new());
+            draft.put(Key::Group(group, Part::Exclusion), encode(buffer, promises), &Bytes::new());
         }
         Write::Provenance { group, provenance } => {
-            draft.put(Key::Group(group, Part::Provenance), &provenance, &Bytes::new());
+            draft.put(
+                Key::Group(group, Part::Provenance),
+                encode(buffer, &provenance),
+                &Bytes::new(),
+            );
         }
         Write::DropGroup { group } => {
             draft.remove(Key::Group(group, Part::HardState), Key::entry(group, u64::MAX));
         }
-        Write::PutBlob { key, ref data } => draft.put(Key::Blob(key), &(), data),
+        Write::PutBlob { key, ref data } => draft.put(Key::Blob(key), &[], data),
         Write::DropBlob { key } => draft.remove(Key::Blob(key), Key::Blob(key)),
     }
 }

@@ -15,6 +15,7 @@
 //! | `batch` | the work that other threads can do before a write |
 //! | `frame`, `segment` | the bytes, the names and the checksums |
 //! | `store`, `index` | adding a frame, and knowing where each item lies |
+//! | `ring` | the newest frames in memory, from where they are written |
 //! | `deduplicate`, `anchors` | referring to earlier frames instead of repeating their bytes |
 //! | `reclaim` | freeing segments, and watching the free space on the disk |
 //! | `recover` | reading it all back, and telling a torn tail from damage |
@@ -30,6 +31,7 @@ mod index;
 mod item;
 mod reclaim;
 mod recover;
+mod ring;
 mod segment;
 mod store;
 #[cfg(test)]

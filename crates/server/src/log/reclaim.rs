@@ -6,16 +6,17 @@
 //!    asked to checkpoint. That leaves few live items in those segments.
 //! 2. The live items of the oldest segment are copied to a new frame. The header of that frame
 //!    moves `oldest_needed` past the segment.
+//!    They are asked of the disk one commit earlier, so that commits seldom wait for a read.
 //! 3. The segment's file becomes a *spare*, which waits to be reused.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 use waypoint_node::{DiskSpace, GroupId, Room};
 
 use super::deduplicate::read_value;
 use super::files::Files;
 use super::frame::Draft;
-use super::segment::Segment;
 use super::{Log, LogError};
 
 /// The budget must be large enough that a busy node takes seconds to fill it. Checkpoints contain
@@ -25,6 +26,10 @@ const BUDGET_BYTES_PER_REPLICA: usize = 8 << 20;
 const BUDGET_BYTES_MIN: usize = 32 << 20;
 const BUDGET_BYTES_MAX: usize = 256 << 20;
 const SEGMENTS_PER_BUDGET: usize = 16;
+const BUDGET_PER_REFERABLE_BYTE: usize = 2;
+
+/// Items that lie this close together are prefetched with one request.
+const PREFETCH_GAP_BYTES_MAX: usize = 32 << 10;
 
 /// Code is copied again in each cycle through the segments. A budget of this many times its size keeps that
 /// work a small share of all writes.
@@ -44,12 +49,15 @@ const RESERVE_BYTES: usize = 256 << 10;
 
 pub struct Space {
     usual_budget_bytes: usize,
+    pub(super) ring_bytes: usize,
     /// The free space on the disk and the size of the log's own files together, as last measured.
     usable_bytes: usize,
     pub is_short: bool,
     has_reserve: bool,
     /// The last segment whose groups have been asked to checkpoint.
     asked_through: u64,
+    /// The last segment whose live items have been prefetched.
+    prefetched_through: u64,
 }
 
 impl Space {
@@ -61,11 +69,17 @@ impl Space {
     pub fn with_budget(usual_budget_bytes: usize) -> Space {
         Space {
             usual_budget_bytes,
+            ring_bytes: usual_budget_bytes / BUDGET_PER_REFERABLE_BYTE,
             usable_bytes: usize::MAX,
             is_short: false,
             has_reserve: false,
             asked_through: 0,
+            prefetched_through: 0,
         }
+    }
+
+    pub fn with_memory(self, bytes_max: usize) -> Space {
+        Space { ring_bytes: self.ring_bytes.min(bytes_max), ..self }
     }
 
     pub fn segment_bytes(&self) -> usize {
@@ -131,19 +145,20 @@ impl<F: Files> Log<F> {
         self.segments.len()
     }
 
-    /// Returns the segments that a new entry may refer to, oldest first.
+    /// Returns the oldest segment that a new entry may refer to.
     ///
     /// A reference forces the entry's group to checkpoint when that segment is to be freed, so only
     /// recent segments qualify. None qualifies while the disk is short of space, because there
     /// might be no room later to copy the entries in full.
-    pub(super) fn referable(&self) -> impl Iterator<Item = &Segment> {
-        let reach_bytes = if self.space.is_short { 0 } else { self.budget_bytes() / 2 };
+    pub(super) fn oldest_referable(&self) -> Option<u64> {
+        let reach_bytes =
+            if self.space.is_short { 0 } else { self.budget_bytes() / BUDGET_PER_REFERABLE_BYTE };
         let mut newer_bytes = 0;
         let too_old = self.segments.iter().rposition(|segment| {
             newer_bytes += segment.size_bytes;
             newer_bytes > reach_bytes || segment.number <= self.space.asked_through
         });
-        self.segments.range(too_old.map_or(0, |position| position + 1)..)
+        self.segments.get(too_old.map_or(0, |position| position + 1)).map(|it| it.number)
     }
 
     /// The groups that should checkpoint, and have not been asked yet.
@@ -161,14 +176,43 @@ impl<F: Files> Log<F> {
         self.index.groups_through(segment.number).into_iter().collect()
     }
 
+    /// The numbers of the segments that should be freed now, oldest first.
+    fn due(&self) -> impl Iterator<Item = u64> {
+        let mut used_bytes = self.used_bytes();
+        self.segments.iter().rev().skip(1).rev().map_while(move |segment| {
+            let awaits_checkpoints = self.index.tally.has_entries_in(segment.number);
+            let bound = if awaits_checkpoints { self.limit_bytes() } else { self.budget_bytes() };
+            let is_due = used_bytes > bound;
+            used_bytes -= segment.size_bytes;
+            is_due.then_some(segment.number)
+        })
+    }
+
+    /// Begins to read what freeing so many segments would copy. Returns whether freeing had better wait for that.
+    pub fn prefetch(&mut self, segments_max: usize) -> bool {
+        let due: Vec<u64> = self.due().take(segments_max).collect();
+        let Some(&last) = due.last().filter(|_| due[0] > self.space.prefetched_through) else {
+            return false;
+        };
+        self.space.prefetched_through = last;
+        let mut ranges = BTreeMap::<u64, Vec<Range<usize>>>::new();
+        for (_, location) in self.index.items_through(last) {
+            let (start, end) = (location.offset, location.offset + location.value.size_bytes);
+            let ranges = ranges.entry(location.segment).or_default();
+            let near = ranges.pop_if(|last| start <= last.end + PREFETCH_GAP_BYTES_MAX);
+            ranges.push(near.map_or(start, |near| near.start)..end);
+        }
+        for segment in &self.segments {
+            for range in ranges.get(&segment.number).into_iter().flatten() {
+                self.files.prefetch(&segment.name, range.clone());
+            }
+        }
+        !ranges.is_empty()
+    }
+
     /// Frees the oldest segment if the log has grown too large. Returns whether it freed one.
     pub fn reclaim(&mut self) -> Result<bool, LogError> {
-        let Some(oldest) = self.segments.front().filter(|_| self.segments.len() > 1) else {
-            return Ok(false);
-        };
-        let awaits_checkpoints = self.index.tally.has_entries_in(oldest.number);
-        let bound = if awaits_checkpoints { self.limit_bytes() } else { self.budget_bytes() };
-        let is_due = self.used_bytes() > bound;
+        let is_due = self.due().next().is_some();
         if is_due {
             self.free_oldest()?;
         }
@@ -185,8 +229,7 @@ impl<F: Files> Log<F> {
     /// returns false.
     pub fn shrink(&mut self, mut may_go_on: impl FnMut() -> bool) -> Result<(), LogError> {
         self.remove_spares()?;
-        // The anchors point into the files that are about to be removed.
-        self.anchors = Arc::default();
+        self.deduplicator.clear();
         if !self.must_overwrite {
             self.begin_segment()?;
         }
@@ -241,7 +284,7 @@ impl<F: Files> Log<F> {
         let mut draft = Draft::default();
         for (key, location) in items {
             let (value, bytes) = read_value(&mut self.files, self.segments.iter(), location)?;
-            draft.put_again(key, value, bytes);
+            draft.put_again(key, value, &bytes);
         }
         self.append(&[&draft], oldest_needed)?;
         self.release_unneeded()
@@ -257,6 +300,7 @@ impl<F: Files> Log<F> {
                 self.files.remove(&old.name)?;
                 continue;
             }
+            self.files.drop_cache(&old.name)?;
             let spare = self.name_segment(old.size_bytes);
             match self.files.rename(&old.name, &spare.name) {
                 Ok(()) => self.spares.push_back(spare),
@@ -264,8 +308,7 @@ impl<F: Files> Log<F> {
                 Err(_) => self.files.remove(&old.name)?,
             }
         }
-        // This also closes the freed files, which would otherwise keep their disk space.
-        self.deduplicator.refer_to(&self.anchors, self.referable());
+        self.deduplicator.refer_from(self.oldest_referable());
         Ok(())
     }
 

@@ -38,8 +38,8 @@ pub fn recover(files: &mut impl Files) -> Result<(Replay, Stored), LogError> {
     segments.sort_by_key(|segment| segment.number);
     let (mut replay, mut bytes) = (Replay::default(), Vec::new());
     // The node must act only on what its disk holds. A killed process may have left its last
-    // frame unsynced. And after a failed sync, Linux keeps the frame in the page cache and marks
-    // it clean, so that a second sync succeeds without writing it. Every earlier frame has been synced.
+    // frame unsynced. And where writes are not direct, Linux keeps a frame whose sync failed in the page cache
+    // and marks it clean, so that a second sync succeeds without writing it. Every earlier frame has been synced.
     for segment in segments.iter().rev() {
         files.sync(&segment.name).map_err(LogError::Sync)?;
         bytes.resize(files.size_bytes(&segment.name)?.min(BLOCK_BYTES), 0);
@@ -63,6 +63,7 @@ pub fn recover(files: &mut impl Files) -> Result<(Replay, Stored), LogError> {
         let (_, value) = read_value(files, replay.segments.iter(), location)?;
         item::add_item(&mut stored, key, value).ok_or(LogError::Senseless)?;
     }
+    replay.segments.iter().try_for_each(|segment| files.drop_cache(&segment.name))?;
     Ok((replay, stored))
 }
 

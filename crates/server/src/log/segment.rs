@@ -1,9 +1,6 @@
 //! A segment, which is one file of the log. The file has no header: its number and its salt are in
 //! its name. Frames are checksummed with the salt, so renaming the file in effect empties it.
 
-use std::sync::Arc;
-
-use super::files::CachedFile;
 use super::frame::Sequence;
 
 pub struct Segment {
@@ -16,22 +13,12 @@ pub struct Segment {
     pub used_bytes: usize,
     /// The sequence number that follows that of the segment's last frame.
     pub end: Sequence,
-    /// The open file, once the segment has bytes that deduplication can find.
-    pub cached: Option<Arc<dyn CachedFile>>,
 }
 
 impl Segment {
     pub fn new(number: u64, salt: u64, size_bytes: usize) -> Segment {
         let name = format!("{number:012}-{salt:016x}.segment");
-        Segment {
-            number,
-            salt,
-            name,
-            size_bytes,
-            used_bytes: 0,
-            end: Sequence::default(),
-            cached: None,
-        }
+        Segment { number, salt, name, size_bytes, used_bytes: 0, end: Sequence::default() }
     }
 
     /// Parses a file's name. Returns `None` if the file is not a segment.

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use waypoint_node::Stored;
 
-use super::anchors::Anchors;
 use super::batch::{Batch, Prepared};
 use super::deduplicate::Deduplicator;
 use super::files::{BLOCK_BYTES, Files};
@@ -14,13 +13,13 @@ use super::frame::{self, Draft, Header, Sequence};
 use super::index::Index;
 use super::reclaim::Space;
 use super::recover::{Replay, recover};
+use super::ring::SLAB_BYTES;
 use super::segment::Segment;
 
 /// When a small frame makes its file longer, this many zeros are written after it. The next frames
 /// then overwrite those zeros, so their syncs need not wait for the file system's journal.
 const GROWTH_BYTES: usize = 256 << 10;
 const SMALL_FRAME_BYTES_MAX: usize = GROWTH_BYTES / 4;
-static ZEROS: [u8; BLOCK_BYTES] = [0; _];
 
 /// Why the log cannot be read or written.
 #[derive(Debug, thiserror::Error)]
@@ -71,7 +70,6 @@ pub struct Log<F> {
     /// salt.
     pub(super) spares: VecDeque<Segment>,
     pub(super) index: Index,
-    pub(super) anchors: Arc<Anchors>,
     pub(super) deduplicator: Arc<Deduplicator>,
     pub(super) space: Space,
     /// The header of the next frame.
@@ -101,8 +99,7 @@ impl<F: Files> Log<F> {
             segments: segments.into(),
             spares: spares.into(),
             index,
-            anchors: Arc::default(),
-            deduplicator: Arc::default(),
+            deduplicator: Arc::new(Deduplicator::new(space.ring_bytes)),
             space,
             next: Header { sequence: next, oldest_needed },
             must_overwrite: false,
@@ -129,19 +126,15 @@ impl<F: Files> Log<F> {
             prepared = in_full.iter().collect();
         }
         let drafts: Vec<_> = prepared.iter().map(|it| &it.draft).collect();
-        let mut offset = self.append(&drafts, self.next.oldest_needed)?;
+        let mut position = self.append(&drafts, self.next.oldest_needed)?;
         self.has_end_marker = false;
 
-        let segment = self.segments.back_mut().expect("it holds the frame");
+        let table = self.deduplicator.anchors();
         for Prepared { draft, anchors } in prepared {
-            if !anchors.is_empty() && segment.cached.is_none() {
-                // If the file cannot be opened, nothing will refer to it.
-                segment.cached = self.files.open_cached(&segment.name).ok();
-            }
-            self.anchors.note(anchors, segment.number, offset);
-            offset += draft.size_bytes();
+            table.note(anchors, position);
+            position += draft.size_bytes();
         }
-        self.deduplicator.refer_to(&self.anchors, self.referable());
+        self.deduplicator.refer_from(self.oldest_referable());
         Ok(())
     }
 
@@ -172,7 +165,7 @@ impl<F: Files> Log<F> {
         std::mem::take(&mut self.written_bytes)
     }
 
-    /// Writes and syncs one frame, in the last segment. Returns the offset of its first value.
+    /// Writes and syncs one frame, in the last segment. Returns the position of its first value in the ring.
     pub(super) fn append(
         &mut self,
         drafts: &[&Draft],
@@ -186,21 +179,28 @@ impl<F: Files> Log<F> {
         let (offset, end) = (segment.used_bytes, segment.used_bytes + frame_bytes);
         let grows = end > segment.size_bytes && frame_bytes <= SMALL_FRAME_BYTES_MAX;
         let ahead_bytes = if grows && !self.space.is_short { GROWTH_BYTES } else { 0 };
+        // The zeros stay in the slab in which the next frame will begin.
+        let ahead_bytes = ahead_bytes.min(end.next_multiple_of(SLAB_BYTES) - end);
 
         Header { oldest_needed, ..self.next }.stamp(&mut head, segment.salt);
-        let mut parts =
-            Vec::with_capacity(2 + drafts.iter().map(|it| it.parts.len()).sum::<usize>());
-        parts.push(head.as_slice());
-        parts.extend(drafts.iter().flat_map(|draft| &draft.parts).map(|part| &part[..]));
-        parts.push(&ZEROS[..frame_bytes - content_bytes]);
-        parts.extend(std::iter::repeat_n(&ZEROS[..], ahead_bytes / BLOCK_BYTES));
+        let values = drafts.iter().flat_map(|draft| draft.parts());
+        let mut parts = [head.as_slice()].into_iter().chain(values).collect();
+        let (ring, mut position) = (&self.deduplicator.ring, None);
+        let mut unwritten = offset..end + ahead_bytes;
         self.must_overwrite = true;
-        if let Err(error) = self.files.write(&segment.name, offset, &parts) {
-            segment.size_bytes = self.files.size_bytes(&segment.name)?;
-            return Err(error.into());
+        while !unwritten.is_empty() {
+            let piece = ring.assemble(segment.number, unwritten.clone(), &mut parts)?;
+            let write = |bytes: &[&[u8]]| self.files.write(&segment.name, unwritten.start, bytes);
+            if let Err(error) = ring.with_piece(piece.clone(), write) {
+                segment.size_bytes = self.files.size_bytes(&segment.name)?;
+                return Err(error.into());
+            }
+            self.files.sync(&segment.name).map_err(LogError::Sync)?;
+            position.get_or_insert(piece.start);
+            unwritten.start += piece.len();
         }
-        self.files.sync(&segment.name).map_err(LogError::Sync)?;
         self.must_overwrite = false;
+        ring.confirm(segment.number, offset..end);
 
         self.next = Header { sequence: self.next.sequence.next(), oldest_needed };
         (segment.used_bytes, segment.end) = (end, self.next.sequence);
@@ -208,7 +208,7 @@ impl<F: Files> Log<F> {
         let changes = drafts.iter().flat_map(|draft| &draft.changes);
         self.index.apply(changes, segment.number, offset + head.len());
         self.written_bytes += frame_bytes + ahead_bytes;
-        Ok(offset + head.len())
+        Ok(position.expect("a frame is never empty") + head.len())
     }
 
     /// Begins a new segment if the frame does not fit in the last one. A frame is never split, so a

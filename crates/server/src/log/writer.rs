@@ -265,6 +265,12 @@ impl<F: Files> Writer<F> {
             self.inbox.push(Input::CheckpointsWanted(groups));
         }
         let is_cramped = self.log.is_cramped();
+        if !is_cramped
+            && self.room == Room::Plenty
+            && self.log.prefetch(SEGMENTS_FREED_PER_SYNC_MAX)
+        {
+            return Ok(());
+        }
         for _ in 0..if is_cramped { self.log.segment_count() } else { SEGMENTS_FREED_PER_SYNC_MAX }
         {
             if !unless_full(self.log.reclaim())? {
@@ -292,6 +298,7 @@ impl<F: Files> Writer<F> {
             }))?;
         }
         unless_full(self.log.add_end_marker())?;
+        self.log.deduplicator.clear();
         self.busy_at = Instant::now();
         Ok(next)
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::log::files::{BLOCK_BYTES, CachedFile, Files};
+use crate::log::files::{BLOCK_BYTES, Files};
 
 const SECTOR_BYTES: usize = 512;
 
@@ -91,22 +91,6 @@ fn put(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
     file[offset..][..bytes.len()].copy_from_slice(bytes);
 }
 
-struct OpenFile {
-    disk: Disk,
-    file: usize,
-}
-
-impl CachedFile for OpenFile {
-    /// Some blocks are never in the cache.
-    fn read_if_cached(&self, offset: usize, into: &mut [u8]) -> usize {
-        let cached_bytes = into.len().min(offset.next_multiple_of(7 * BLOCK_BYTES) - offset);
-        let disk = self.disk.contents();
-        let bytes = disk.files[self.file].get(offset..offset + cached_bytes).unwrap_or_default();
-        into[..bytes.len()].copy_from_slice(bytes);
-        bytes.len()
-    }
-}
-
 impl Files for Disk {
     fn list(&mut self) -> io::Result<Vec<String>> {
         Ok(self.contents().names.keys().cloned().collect())
@@ -122,10 +106,6 @@ impl Files for Disk {
         let bytes = disk.files[disk.names[name]].get(offset..offset + into.len());
         into.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())
-    }
-
-    fn open_cached(&mut self, name: &str) -> io::Result<Arc<dyn CachedFile>> {
-        Ok(Arc::new(OpenFile { disk: self.clone(), file: self.contents().names[name] }))
     }
 
     fn create(&mut self, name: &str, size_bytes: usize) -> io::Result<()> {

@@ -19,7 +19,8 @@ use self::disk::Disk;
 use self::model::Model;
 use super::batch::Batch;
 use super::files::{BLOCK_BYTES, Files};
-use super::frame::{self, Header, Sequence};
+use super::frame::{self, Draft, Header, Sequence};
+use super::ring::SLAB_BYTES;
 use super::{Directory, Log, LogError, Space, item};
 
 const BUDGET_BYTES: usize = 1 << 20;
@@ -192,7 +193,7 @@ fn many_more_seeds() {
 fn nonsense_with_the_right_checksums_causes_no_panic() {
     for seed in 0..20_000 {
         let mut model = Model { data_bytes_max: 20, ..Model::new(seed) };
-        let draft = item::draft_of(&model.next_batch());
+        let draft = item::draft_of(&model.next_batch(), Draft::put);
         let (mut bytes, random) = (frame::head(&[&draft]), &mut model.random);
         for _ in 0..random.usize(1..4) {
             let position = random.usize(..bytes.len());
@@ -201,7 +202,7 @@ fn nonsense_with_the_right_checksums_causes_no_panic() {
         let [sequence, oldest_needed] =
             [(); 2].map(|()| Sequence([0, 0, 1, u64::MAX][random.usize(..4)]));
         Header { sequence, oldest_needed }.stamp(&mut bytes, 0);
-        bytes.extend(draft.parts.concat());
+        bytes.extend(draft.parts().concat());
         bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
         assert!(!matches!(frame::find(&bytes, 0), frame::Found::Nothing));
 
@@ -257,16 +258,29 @@ fn real_files_read_back_across_restarts() {
         assert!(stored == model.stored);
         model.data_bytes_max = data_bytes_max;
         write_batches(&mut log, &mut model, 20);
+        assert!(log.files.is_direct, "every write is aligned");
     }
 }
 
 #[test]
-fn a_long_write_shows_progress_before_its_sync_and_a_probe_changes_nothing() {
+fn a_long_frame_is_synced_in_pieces_so_that_the_disk_is_seen_to_make_progress() {
+    let disk = Disk::default();
+    let (mut log, _) = open(disk.clone(), &mut Model::new(0)).unwrap();
+    disk.contents().sync_failure = Some(std::io::ErrorKind::StorageFull);
+    let (key, data) = (waypoint_node::BlobKey::Map, vec![1; 20 * SLAB_BYTES].into());
+    let outcome = log.write_and_sync(&[Write::PutBlob { key, data }]);
+    assert!(matches!(outcome, Err(LogError::Sync(_))));
+    assert_eq!(disk.contents().used_bytes(), 4 * SLAB_BYTES);
+}
+
+#[test]
+fn a_write_that_cannot_be_direct_is_done_anyway_and_a_probe_changes_nothing() {
     let directory = tempfile::tempdir().unwrap();
     let mut files = Directory::open(directory.path()).unwrap();
     let bytes: Vec<u8> = (0..20 << 20).map(|index: u32| (index % 251) as u8).collect();
     files.create("file", 0).unwrap();
     files.write("file", 0, &[&bytes[..100], &[], &bytes[100..]]).unwrap();
+    files.sync("file").unwrap();
     assert!(files.progress.take());
     files.probe("file").unwrap();
     assert!(std::fs::read(directory.path().join("file")).unwrap() == bytes);

@@ -7,7 +7,7 @@ use waypoint_node::{BlobKey, Entry, GroupId, NodeId, Write};
 
 use crate::data_directory::FORMAT;
 use crate::log::deduplicate::Recipe;
-use crate::log::frame::{self, Change, Header, Sequence};
+use crate::log::frame::{self, Change, Draft, Header, Sequence};
 use crate::log::item::draft_of;
 use crate::log::segment::Segment;
 
@@ -15,15 +15,18 @@ use crate::log::segment::Segment;
 fn frame_with_every_kind_of_value() -> Vec<u8> {
     let (group, data) = (GroupId(1), || Bytes::from_static(b"data"));
     let entry = Entry { index: 2, term: 3, data: data(), programs: vec![ProgramHash([4; 32])] };
-    let draft = draft_of(&[
-        Write::Entries { group, entries: vec![entry] },
-        Write::HardState { group, term: 5, vote: Some(NodeId(6)), commit: 7, led_term: 4 },
-        Write::Checkpoint { group, index: 8, term: 9, data: data(), discards_log: false },
-        Write::PutBlob { key: BlobKey::Map, data: data() },
-    ]);
+    let draft = draft_of(
+        &[
+            Write::Entries { group, entries: vec![entry] },
+            Write::HardState { group, term: 5, vote: Some(NodeId(6)), commit: 7, led_term: 4 },
+            Write::Checkpoint { group, index: 8, term: 9, data: data(), discards_log: false },
+            Write::PutBlob { key: BlobKey::Map, data: data() },
+        ],
+        Draft::put,
+    );
     let mut head = frame::head(&[&draft]);
     Header { sequence: Sequence(11), oldest_needed: Sequence(10) }.stamp(&mut head, 12);
-    [head, draft.parts.concat()].concat()
+    [head, draft.parts().concat()].concat()
 }
 
 #[test]
