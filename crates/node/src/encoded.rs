@@ -21,10 +21,12 @@ const BODY_BYTES_MIN: usize = 1 << 10;
 /// A guess at what an item adds to the head.
 const ITEM_BYTES: usize = 128;
 
-#[derive(Debug, PartialEq)]
+#[derive(Debug, Default, PartialEq)]
 pub struct Encoded {
     pub head: Bytes,
     pub bodies: Vec<Bytes>,
+    /// Which of the bodies are agents' images, in order. Only the sender knows that.
+    pub images: Vec<usize>,
 }
 
 impl Encoded {
@@ -34,8 +36,10 @@ impl Encoded {
             Vec::with_capacity(packet.item_count()),
             0u32,
         );
-        visit_strings(&mut packet, |string| {
+        let mut images = Vec::new();
+        visit_strings(&mut packet, |string, is_image| {
             if string.len() >= BODY_BYTES_MIN {
+                images.extend(is_image.then_some(bodies.len()));
                 slots.push(slot);
                 bodies.push(std::mem::take(string));
             }
@@ -44,7 +48,11 @@ impl Encoded {
         let head = Vec::with_capacity((1 + packet.item_count()) * ITEM_BYTES);
         let mut head = postcard::to_extend(&slots, head).expect("writing to a vector cannot fail");
         packet.encode_into(&mut head);
-        Encoded { head: head.into(), bodies }
+        Encoded { head: head.into(), bodies, images }
+    }
+
+    pub fn received(head: Bytes, bodies: Vec<Bytes>) -> Encoded {
+        Encoded { head, bodies, images: Vec::new() }
     }
 
     /// How many bodies follow this head.
@@ -63,7 +71,7 @@ impl Encoded {
         }
         let mut packet = Packet::decode(rest)?;
         let (mut bodies, mut slot) = (slots.into_iter().zip(self.bodies).peekable(), 0);
-        visit_strings(&mut packet, |string| {
+        visit_strings(&mut packet, |string, _| {
             if let Some((_, body)) = bodies.next_if(|(wanted, _)| *wanted == slot) {
                 *string = body;
             }
@@ -80,29 +88,29 @@ fn miscounted() -> MalformedPacket {
     MalformedPacket("it has the wrong number of bodies".to_owned())
 }
 
-/// Visits the byte strings that are often large. All others stay in the head.
-fn visit_strings(packet: &mut Packet, mut visit: impl FnMut(&mut Bytes)) {
+/// Visits the byte strings that are often large, and says whether each is an image. All others stay in the head.
+fn visit_strings(packet: &mut Packet, mut visit: impl FnMut(&mut Bytes, bool)) {
     let routed = packet.routed.iter_mut().map(|routed| &mut routed.item);
     for item in packet.items.iter_mut().chain(routed) {
         match item {
             Item::Raft { message: RaftMessage::Append { entries, .. }, .. } => {
-                entries.iter_mut().for_each(|entry| visit(&mut entry.data));
+                entries.iter_mut().for_each(|entry| visit(&mut entry.data, false));
             }
             Item::Raft { message: RaftMessage::Snapshot(part), .. } => {
-                part.page.iter_mut().for_each(|page| visit(&mut page.bytes));
+                part.page.iter_mut().for_each(|page| visit(&mut page.bytes, false));
             }
             Item::Place {
                 message: Message { body: Body::Offer { cargo: Cargo::Agent(traveller), .. }, .. },
                 ..
-            } => visit(traveller.form.bytes_mut()),
+            } => visit(traveller.form.bytes_mut(), true),
             Item::Place {
                 message: Message { body: Body::Offer { cargo: Cargo::Launch(claimed), .. }, .. },
                 ..
-            } => visit(&mut claimed.launch.arguments),
+            } => visit(&mut claimed.launch.arguments, false),
             Item::Command { command: Command::Launch(launch), .. } => {
-                visit(&mut launch.arguments);
+                visit(&mut launch.arguments, false);
             }
-            Item::Module(bytes) => visit(bytes),
+            Item::Module(bytes) => visit(bytes, false),
             _ => {}
         }
     }
@@ -147,8 +155,8 @@ mod tests {
 
     #[test]
     fn a_body_without_a_place_is_malformed() {
-        let Encoded { head, bodies } = Encoded::of(modules(&[5000]));
+        let Encoded { head, bodies, .. } = Encoded::of(modules(&[5000]));
         let head = [&[1, 9], &head[2..]].concat().into();
-        assert!(Encoded { head, bodies }.decode().is_err());
+        assert!(Encoded::received(head, bodies).decode().is_err());
     }
 }

@@ -45,6 +45,7 @@
 //! - `crates/server/console/`: The web console (`docs/console.md`): plain ES modules and CSS, which `http/console.rs`
 //!   builds into the binary. `main.js` chooses a page, `feed.js` polls the API, and `dom.js` draws.
 
+mod anchors;
 mod backstop;
 mod bookmark;
 mod clock;

@@ -52,6 +52,11 @@ pub fn log_bytes_max(settings: &Settings) -> usize {
     (settings.cache_bytes / 4) as usize
 }
 
+/// The most memory in which the transport keeps agents' images, so that it need not be sent them again.
+pub fn original_bytes_max(settings: &Settings) -> usize {
+    (settings.cache_bytes.min(CACHE_BYTES_MAX) / 4) as usize
+}
+
 /// How many long steps a node with this much memory can run at once, if each uses its default budget. The second
 /// number is how many more there may be, of tenants that have no other running.
 pub fn steps_max(node_bytes: u64) -> (usize, usize) {

@@ -49,7 +49,7 @@ impl Pings {
         if last.get(&from).is_some_and(|last| packet.head == *last) {
             return true;
         }
-        let copy = Encoded { head: packet.head.clone(), bodies: Vec::new() };
+        let copy = Encoded { head: packet.head.clone(), ..Encoded::default() };
         if copy.decode().is_ok_and(|packet| packet.is_ping()) {
             last.insert(from, packet.head.to_vec());
         }

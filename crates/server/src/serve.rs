@@ -188,7 +188,7 @@ fn assemble(
     // The ports open only now, so that peers and clients turn elsewhere while a long log is read.
     let (inbox, meters) = (Arc::new(Inbox::default()), Arc::clone(&store.meters));
     let sink = Arc::clone(&inbox);
-    let transport = Arc::new(Transport::start(cluster, id, settings.dead_after, move |event| {
+    let transport = Arc::new(Transport::start(cluster, id, settings, move |event| {
         sink.push(Input::Transport(event))
     })?);
     let api = Api::bind(cluster, id)?;

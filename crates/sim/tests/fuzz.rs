@@ -18,7 +18,7 @@ fn decode_within_bounds(bytes: Bytes) {
     // As a head by itself, and as one that gives its second string a body.
     for head in [bytes.clone(), [&[1, 1], &bytes[..]].concat().into()] {
         let bodies = vec![bytes.clone(); Encoded::bodies_after(&head).unwrap_or(0)];
-        let used = allocation_counter::measure(|| drop(Encoded { head, bodies }.decode()));
+        let used = allocation_counter::measure(|| drop(Encoded::received(head, bodies).decode()));
         assert!(used.bytes_max <= allowed, "{used:?} for a head with {bytes:?}");
     }
 }

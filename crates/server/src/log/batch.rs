@@ -9,10 +9,10 @@ use std::sync::OnceLock;
 
 use waypoint_node::{Write, WriteNumber};
 
-use super::anchors::Anchor;
 use super::deduplicate::Deduplicator;
 use super::frame::Draft;
 use super::item;
+use crate::anchors::Anchor;
 
 pub struct Batch {
     pub number: WriteNumber,

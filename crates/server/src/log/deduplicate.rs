@@ -4,7 +4,7 @@
 //! entry is written as its new bytes, plus *references* to byte ranges of earlier frames for
 //! the rest. Four rules make this safe:
 //!
-//! - No hash is trusted, because agents choose the bytes. An anchor (see `anchors.rs`) only
+//! - No hash is trusted, because agents choose the bytes. An anchor (see `../anchors.rs`) only
 //!   suggests where a match may be. The bytes are compared with those in the ring.
 //! - A reference names literal bytes in a file, so references never form chains.
 //! - A reference names only synced bytes, so a torn frame cannot harm any other frame.
@@ -23,13 +23,13 @@ use serde::{Deserialize, Serialize};
 use waypoint_place::{common_prefix, common_suffix};
 
 use super::LogError;
-use super::anchors::{Anchor, Anchors, STRIDE_BYTES};
 use super::files::Files;
 use super::frame::{Digest, Draft, Sources};
 use super::index::Location;
 use super::item::Key;
 use super::ring::{Excerpt, Ring};
 use super::segment::Segment;
+use crate::anchors::{Anchor, Anchors, STRIDE_BYTES};
 
 const REFERENCE_BYTES_MIN: usize = 256;
 

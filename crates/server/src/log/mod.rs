@@ -16,13 +16,12 @@
 //! | `frame`, `segment` | the bytes, the names and the checksums |
 //! | `store`, `index` | adding a frame, and knowing where each item lies |
 //! | `ring` | the newest frames in memory, from where they are written |
-//! | `deduplicate`, `anchors` | referring to earlier frames instead of repeating their bytes |
+//! | `deduplicate` | referring to earlier frames instead of repeating their bytes |
 //! | `reclaim` | freeing segments, and watching the free space on the disk |
 //! | `recover` | reading it all back, and telling a torn tail from damage |
 //! | `writer` | the thread, and what it does about a disk that is full or fails |
 //! | `files` | the file system, behind a trait so that tests can inject faults |
 
-mod anchors;
 mod batch;
 mod deduplicate;
 mod files;

@@ -131,7 +131,7 @@ impl<F: Files> Log<F> {
 
         let table = self.deduplicator.anchors();
         for Prepared { draft, anchors } in prepared {
-            table.note(anchors, position);
+            table.note(anchors.iter().copied(), position);
             position += draft.size_bytes();
         }
         self.deduplicator.refer_from(self.oldest_referable());

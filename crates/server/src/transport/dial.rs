@@ -29,13 +29,15 @@ pub(super) async fn dial_lane<P>(
 ) -> io::Result<(Stream, Carriage)> {
     let (tcp, round_trip) = connect(shared, peer, lane, interval).await?;
     let lacks_bbr = round_trip >= BBR_ROUND_TRIP_MIN && !socket::prefer_bbr(&tcp);
+    let is_near = *peer.round_trip.lock() < shared.limits.far_round_trip;
     let carriage = match lane {
-        _ if *peer.round_trip.lock() < shared.limits.far_round_trip => Carriage::Frames,
         Lane::Control => Carriage::Frames,
+        _ if is_near && shared.peers.count() <= shared.limits.delta_nodes => Carriage::Deltas,
+        _ if is_near => Carriage::Frames,
         Lane::Bulk if lacks_bbr && may_stripe => Carriage::Striped,
         Lane::Normal | Lane::Bulk => Carriage::Parcels,
     };
-    if carriage != Carriage::Frames {
+    if matches!(carriage, Carriage::Striped | Carriage::Parcels) {
         socket::limit_unsent(&tcp);
     }
     Ok((open(shared, peer, (lane, carriage), tcp).await?, carriage))

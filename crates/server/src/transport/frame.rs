@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use super::Payload;
 
-const HEADER_BYTES: usize = 4;
+pub(super) const HEADER_BYTES: usize = 4;
 /// The most memory that a peer can make this node allocate by sending only a header. The pages cost
 /// nothing until they are written.
 const FIRST_ALLOCATION_BYTES: usize = 8 << 20;
@@ -43,7 +43,24 @@ pub(super) fn slices<'a>(
     slices
 }
 
-/// Reassembles packets from a byte stream that may arrive in pieces of any size.
+/// Serde would otherwise write a slice one byte at a time.
+pub(super) fn as_bytes<S: serde::Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
+    to.serialize_bytes(bytes)
+}
+
+/// Makes packets of a byte stream that may arrive in pieces of any size.
+pub(super) trait Decoder<P>: Send {
+    fn feed(&mut self, input: &[u8]) -> io::Result<()>;
+    /// Some of the packets that have been completed since the last call, if there are any.
+    fn take_batch(&mut self) -> io::Result<Option<Batch<P>>>;
+    fn is_within_a_packet(&self) -> bool;
+    /// What must be sent back.
+    fn take_replies(&mut self) -> Vec<u8> {
+        Vec::new()
+    }
+}
+
+/// Reassembles packets from their frames.
 ///
 /// Each frame gets its own allocation, of exactly its size. A frame may be kept for hours, and if
 /// frames shared a buffer, one small frame would keep the whole buffer in memory.
@@ -69,7 +86,19 @@ impl<P: Payload> Assembler<P> {
         Assembler { max_bytes, header, body, frames, frames_bytes: 0, batch }
     }
 
-    pub fn feed(&mut self, mut input: &[u8]) -> io::Result<()> {
+    fn finish_frame(&mut self) -> io::Result<()> {
+        self.header.clear();
+        self.frames.push(mem::take(&mut self.body).into());
+        if let Some(packet) = P::assemble(&mut self.frames)? {
+            self.batch.packets.push(packet);
+            self.batch.bytes += mem::take(&mut self.frames_bytes);
+        }
+        Ok(())
+    }
+}
+
+impl<P: Payload> Decoder<P> for Assembler<P> {
+    fn feed(&mut self, mut input: &[u8]) -> io::Result<()> {
         while !input.is_empty() {
             fill(&mut self.header, HEADER_BYTES, &mut input);
             let Some(header) = self.header.first_chunk() else { break };
@@ -88,24 +117,13 @@ impl<P: Payload> Assembler<P> {
         Ok(())
     }
 
-    fn finish_frame(&mut self) -> io::Result<()> {
-        self.header.clear();
-        self.frames.push(mem::take(&mut self.body).into());
-        if let Some(packet) = P::assemble(&mut self.frames)? {
-            self.batch.packets.push(packet);
-            self.batch.bytes += mem::take(&mut self.frames_bytes);
-        }
-        Ok(())
-    }
-
-    pub fn is_within_a_packet(&self) -> bool {
+    fn is_within_a_packet(&self) -> bool {
         !self.header.is_empty() || !self.frames.is_empty()
     }
 
-    /// The packets that have been completed since the last call, if any.
-    pub fn take_batch(&mut self) -> Option<Batch<P>> {
+    fn take_batch(&mut self) -> io::Result<Option<Batch<P>>> {
         let is_ready = !self.batch.packets.is_empty();
-        is_ready.then(|| mem::replace(&mut self.batch, Batch { packets: Vec::new(), bytes: 0 }))
+        Ok(is_ready.then(|| mem::replace(&mut self.batch, Batch { packets: Vec::new(), bytes: 0 })))
     }
 }
 
@@ -136,7 +154,7 @@ mod tests {
         for piece_bytes in 1..=stream.len() {
             let mut assembler = Assembler::<Bytes>::new(HEADER_BYTES + 300);
             stream.chunks(piece_bytes).for_each(|piece| assembler.feed(piece).unwrap());
-            let batch = assembler.take_batch().unwrap();
+            let batch = assembler.take_batch().unwrap().unwrap();
             assert_eq!((batch.packets, batch.bytes), (packets.to_vec(), stream.len()));
         }
     }
@@ -146,6 +164,7 @@ mod tests {
         let packet = |head: &'static [u8], lengths: &[usize]| Encoded {
             head: head.into(),
             bodies: lengths.iter().map(|length| vec![*length as u8; *length].into()).collect(),
+            images: Vec::new(),
         };
         let packets = [packet(&[2, 0, 1], &[90, 7]), packet(&[0], &[]), packet(&[1, 5], &[100])];
         let headers = headers(&packets);
@@ -155,7 +174,7 @@ mod tests {
         for piece_bytes in 1..=stream.len() {
             let mut assembler = Assembler::<Encoded>::new(largest_bytes);
             stream.chunks(piece_bytes).for_each(|piece| assembler.feed(piece).unwrap());
-            let batch = assembler.take_batch().unwrap();
+            let batch = assembler.take_batch().unwrap().unwrap();
             assert_eq!((&batch.packets[..], batch.bytes), (&packets[..], stream.len()));
         }
         assert!(Assembler::<Encoded>::new(largest_bytes - 1).feed(&stream).is_err());

@@ -28,10 +28,12 @@ pub(super) enum Carriage {
     Striped,
     /// Requests for the chunks of the other node's parcels.
     Chunks,
+    /// See `delta/`.
+    Deltas,
 }
 
-const CARRIAGES: [Carriage; 4] =
-    [Carriage::Frames, Carriage::Parcels, Carriage::Striped, Carriage::Chunks];
+const CARRIAGES: [Carriage; 5] =
+    [Carriage::Frames, Carriage::Parcels, Carriage::Striped, Carriage::Chunks, Carriage::Deltas];
 
 #[derive(Clone, Copy)]
 pub(super) struct Greeting {

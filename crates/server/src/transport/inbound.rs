@@ -19,11 +19,11 @@ use tokio_rustls::server::TlsStream;
 use waypoint_config::certificate_names;
 use waypoint_node::{Lane, NodeId};
 
-use super::frame::{Assembler, Batch};
+use super::frame::{Assembler, Batch, Decoder};
 use super::greeting::{Carriage, Greeting, refusal};
 use super::peers::Peer;
 use super::socket::{self, within};
-use super::{Event, Payload, Receipt, Shared, count, far};
+use super::{Event, Payload, Receipt, Shared, count, delta, far};
 use crate::process::open_files_max;
 
 const READ_BYTES: usize = 256 << 10;
@@ -175,12 +175,15 @@ impl<P: Payload> Connection<P> {
     }
 
     async fn receive_all(&mut self) -> io::Result<()> {
-        if self.carriage != Carriage::Frames {
-            let kind = (self.lane, self.carriage);
-            return Box::pin(far::receive_all(&self.shared, &self.peer, kind, &mut self.stream))
-                .await;
-        }
-        let mut assembler = Assembler::new(self.shared.limits.packet_bytes);
+        let (originals, packet_bytes) = (&self.shared.originals, self.shared.limits.packet_bytes);
+        let mut decoder: Box<dyn Decoder<P>> = match self.carriage {
+            Carriage::Frames => Box::new(Assembler::new(packet_bytes)),
+            Carriage::Deltas => Box::new(delta::Receiver::new(originals.clone(), packet_bytes)),
+            carriage => {
+                let (kind, stream) = ((self.lane, carriage), &mut self.stream);
+                return Box::pin(far::receive_all(&self.shared, &self.peer, kind, stream)).await;
+            }
+        };
         let longest_silence = self.shared.limits.longest_silence();
         let mut period = pin!(sleep(longest_silence));
         let (opened_at, mut was_used) = (Instant::now(), false);
@@ -191,7 +194,7 @@ impl<P: Payload> Connection<P> {
         loop {
             let progress = tokio::select! {
                 biased;
-                progress = poll_fn(|context| self.poll_read(context, &mut assembler)) => progress?,
+                progress = poll_fn(|context| self.poll_read(context, &mut *decoder)) => progress?,
                 () = &mut period => {
                     if !std::mem::take(&mut was_used) {
                         return Err(ErrorKind::TimedOut.into());
@@ -208,11 +211,11 @@ impl<P: Payload> Connection<P> {
             if std::mem::replace(&mut is_drained, is_watched) && is_watched {
                 self.shared.vigil.hear(opened_at.into_std());
             }
-            if let Some(batch) = assembler.take_batch() {
-                count(&self.shared.counters.bytes_received, batch.bytes);
+            while let Some(batch) = decoder.take_batch()? {
                 deliver(&self.shared, self.peer.id, self.lane, batch).await;
             }
-            if !assembler.is_within_a_packet() {
+            self.reply(&decoder.take_replies()).await?;
+            if !decoder.is_within_a_packet() {
                 arriving_since = None;
             } else if arriving_since.get_or_insert_with(Instant::now).elapsed() >= ARRIVING_INTERVAL
             {
@@ -227,16 +230,30 @@ impl<P: Payload> Connection<P> {
         }
     }
 
+    async fn reply(&mut self, replies: &[u8]) -> io::Result<()> {
+        if replies.is_empty() {
+            return Ok(());
+        }
+        let write = async {
+            self.stream.write_all(replies).await?;
+            self.stream.flush().await
+        };
+        within(self.shared.limits.write_timeout, write).await
+    }
+
     fn poll_read(
         &mut self,
         context: &mut Context<'_>,
-        assembler: &mut Assembler<P>,
+        decoder: &mut dyn Decoder<P>,
     ) -> Poll<io::Result<Progress>> {
         let (tcp, tls) = self.stream.get_mut();
         CIPHERTEXT.with_borrow_mut(|buffer| {
             let mut buffer = ReadBuf::new(buffer);
             ready!(Pin::new(tcp).poll_read(context, &mut buffer))?;
-            Poll::Ready(decrypt(tls, buffer.filled(), assembler))
+            Poll::Ready(decrypt(tls, buffer.filled(), |plaintext| {
+                count(&self.shared.counters.bytes_received, plaintext.len());
+                decoder.feed(plaintext)
+            }))
         })
     }
 }
@@ -259,12 +276,12 @@ pub(super) async fn deliver<P>(
     (shared.sink)(Event::Packets { from, packets, receipt });
 }
 
-/// Decrypts bytes from the socket into the assembler. Empty `ciphertext` means the end of the
+/// Decrypts bytes from the socket and passes them to `feed`. Empty `ciphertext` means the end of the
 /// stream.
-fn decrypt<P: Payload>(
+fn decrypt(
     tls: &mut ServerConnection,
     mut ciphertext: &[u8],
-    assembler: &mut Assembler<P>,
+    mut feed: impl FnMut(&[u8]) -> io::Result<()>,
 ) -> io::Result<Progress> {
     let progress =
         if ciphertext.len() == READ_BYTES { Progress::Behind } else { Progress::CaughtUp };
@@ -275,7 +292,7 @@ fn decrypt<P: Payload>(
             let mut plaintext = tls.reader();
             let length = match plaintext.fill_buf() {
                 Ok([]) => return Ok(Progress::Closed),
-                Ok(chunk) => assembler.feed(chunk).map(|()| chunk.len())?,
+                Ok(chunk) => feed(chunk).map(|()| chunk.len())?,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 Err(error) => return Err(error),
             };

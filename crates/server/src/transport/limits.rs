@@ -55,6 +55,10 @@ pub(super) struct Limits {
     pub far_round_trip: Duration,
     /// How much is kept of what has been fetched from distant peers.
     pub chunk_cache_bytes: usize,
+    /// How much is kept of the images that deltas may refer to.
+    pub original_bytes: usize,
+    /// In a larger cluster, agents return to a node too seldom for deltas to pay.
+    pub delta_nodes: usize,
     /// The most lanes whose chunks are fetched on many connections.
     pub striped_links: usize,
 }
@@ -101,6 +105,8 @@ impl Default for Limits {
             in_use_for: Duration::from_secs(1),
             far_round_trip: waypoint_node::FAR_ROUND_TRIP_MIN,
             chunk_cache_bytes: 64 * MIB,
+            original_bytes: 64 * MIB,
+            delta_nodes: std::env::var("X_NODES").map_or(32, |it| it.parse().unwrap()),
             striped_links: 32,
         }
     }

@@ -11,13 +11,15 @@
 //! [`Event::Unreachable`]. The transport never retransmits, because only the node knows what is
 //! still worth sending.
 //!
-//! Over a wide area, packets are compressed, and large ones are fetched in chunks (`far/`).
+//! Over a wide area, packets are compressed, and large ones are fetched in chunks (`far/`). Between the
+//! nearby nodes of a small cluster, only what has changed in an agent is sent (`delta/`).
 //!
 //! The node's thread only queues encoded packets, and receives batches of them through the *sink*,
 //! a callback that pushes to its inbox. Encryption and system calls happen on the `tokio` runtime's
 //! threads, which send all of a connection's queued packets together.
 
 mod backoff;
+mod delta;
 mod dial;
 mod far;
 mod frame;
@@ -45,7 +47,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinHandle;
 use waypoint_config::{Cluster, ClusterId, PeerTls};
-use waypoint_node::{ClusterMap, Encoded, Lane, NodeId};
+use waypoint_node::{ClusterMap, Encoded, Lane, NodeId, Settings};
 
 use crate::process::open_files_max;
 use limits::Limits;
@@ -55,15 +57,23 @@ use vigil::Vigil;
 
 /// What the transport needs of a packet. The tests use plain bytes, of any size they like.
 pub trait Payload: Sized + Send + Sync + 'static {
-    fn frames(&self) -> impl Iterator<Item = &[u8]>;
+    fn frames(&self) -> impl Iterator<Item = &Bytes>;
+    /// Whether this frame is an agent's image, so that later frames are likely to repeat much of it.
+    fn is_image(&self, _frame: usize) -> bool {
+        false
+    }
     /// Takes the frames if they form a whole packet. The transport calls this after each frame
     /// arrives.
     fn assemble(frames: &mut Vec<Bytes>) -> io::Result<Option<Self>>;
 }
 
 impl Payload for Encoded {
-    fn frames(&self) -> impl Iterator<Item = &[u8]> {
-        std::iter::once(&self.head).chain(&self.bodies).map(|frame| &frame[..])
+    fn frames(&self) -> impl Iterator<Item = &Bytes> {
+        std::iter::once(&self.head).chain(&self.bodies)
+    }
+
+    fn is_image(&self, frame: usize) -> bool {
+        frame.checked_sub(1).is_some_and(|body| self.images.binary_search(&body).is_ok())
     }
 
     fn assemble(frames: &mut Vec<Bytes>) -> io::Result<Option<Encoded>> {
@@ -72,7 +82,7 @@ impl Payload for Encoded {
             return Ok(None);
         }
         let head = frames.remove(0);
-        Ok(Some(Encoded { head, bodies: std::mem::take(frames) }))
+        Ok(Some(Encoded::received(head, std::mem::take(frames))))
     }
 }
 
@@ -125,6 +135,9 @@ pub enum TransportError {
     /// The operating system refused for another reason.
     #[error("cannot listen for peers on {address}: {cause}")]
     Listen { address: SocketAddr, cause: io::Error },
+    /// The operating system gave no random number.
+    #[error("cannot draw a random number: {0}")]
+    NoRandomness(getrandom::Error),
 }
 
 /// A node's connections to its peers. Dropping the transport closes the port and every connection.
@@ -147,6 +160,7 @@ struct Shared<P> {
     /// How many more lanes, of either direction, may have their chunks fetched on many connections.
     striped_links: Semaphore,
     chunks: parking_lot::Mutex<far::Cache>,
+    originals: Arc<delta::Originals>,
     /// By lane: how many more bytes may be handed to the sink.
     allowances: [Arc<Semaphore>; Lane::ALL.len()],
     counters: Counters,
@@ -184,10 +198,12 @@ impl<P: Payload> Transport<P> {
     pub fn start(
         cluster: &Cluster,
         me: NodeId,
-        failure_timeout: Duration,
+        settings: &Settings,
         sink: impl Fn(Event<P>) + Send + Sync + 'static,
     ) -> Result<Transport<P>, TransportError> {
-        Transport::start_with_limits(cluster, me, Limits::outlasting(failure_timeout), sink)
+        let original_bytes = crate::memory_limit::original_bytes_max(settings);
+        let limits = Limits { original_bytes, ..Limits::outlasting(settings.dead_after) };
+        Transport::start_with_limits(cluster, me, limits, sink)
     }
 
     fn start_with_limits(
@@ -201,6 +217,7 @@ impl<P: Payload> Transport<P> {
             io::ErrorKind::AddrInUse => TransportError::PortTaken(address),
             _ => TransportError::Listen { address, cause },
         })?;
+        let run = getrandom::u64().map_err(TransportError::NoRandomness)?;
         let shared = Arc::new(Shared {
             me,
             cluster: cluster.id(),
@@ -214,6 +231,7 @@ impl<P: Payload> Transport<P> {
                 limits.striped_links.min(open_files_max() / 4 / far::STRIPES),
             ),
             chunks: Default::default(),
+            originals: Arc::new(delta::Originals::new(me, run, limits.original_bytes)),
             allowances: limits.unhandled_bytes.map(|bytes| Arc::new(Semaphore::new(bytes))),
             counters: Counters::default(),
             vigil: Vigil::default(),

@@ -18,12 +18,14 @@ use super::greeting::Carriage;
 use super::outbox::Outbox;
 use super::peers::Peer;
 use super::socket::within;
-use super::{Event, Payload, Shared, count, far, frame};
+use super::{Event, Payload, Shared, count, delta, far, frame};
 
 /// About this much is encrypted and written at a time, and then other tasks get a turn.
 pub(super) const PIECE_BYTES: usize = 256 << 10;
 /// A connection that lasted this long counts as a success, so the backoff is reset when it ends.
 const SOUND_AFTER: Duration = Duration::from_secs(1);
+/// A sender of deltas asks for a receipt at least this often, so that it can let go of their originals.
+const SETTLE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The stream is boxed, because a future reserves space for it in every function that it passes
 /// through.
@@ -96,7 +98,11 @@ impl<P: Payload> Link<P> {
         self.is_urgent = self.lane == Lane::Control;
         let _permit = (carriage == Carriage::Striped).then(|| shared.striped_links.try_acquire());
         let outcome = match carriage {
-            Carriage::Frames => self.send_until_idle(&mut stream).await,
+            Carriage::Frames => self.send_until_idle(&mut stream, None).await,
+            Carriage::Deltas => {
+                let deltas = delta::Sender::new(shared.originals.clone(), self.peer.id);
+                self.send_until_idle(&mut stream, Some(deltas)).await
+            }
             _ => Box::pin(far::send_until_idle(self, &mut stream)).await,
         };
         if outcome.is_ok() || connected_at.elapsed() >= SOUND_AFTER {
@@ -106,35 +112,61 @@ impl<P: Payload> Link<P> {
         within(self.shared.limits.delivery_timeout, close(stream)).await
     }
 
-    async fn send_until_idle(&self, stream: &mut Stream) -> io::Result<()> {
+    async fn send_until_idle(
+        &self,
+        stream: &mut Stream,
+        mut deltas: Option<delta::Sender>,
+    ) -> io::Result<()> {
         let idle_period = self.shared.limits.idle_period;
         // The timer is set once in each period, because resetting it at every write would cost too
         // much.
         let mut period = pin!(sleep(idle_period));
+        let mut settling = pin!(sleep(SETTLE_INTERVAL));
         let mut was_used = false;
         let lease = self.shared.roster.enrol(&self.shared.limits);
         loop {
+            let is_unsettled = deltas.as_ref().is_some_and(|deltas| !deltas.is_settled());
             tokio::select! {
                 biased;
-                // The peer sends nothing after its greeting, so a read completes only if the
-                // connection has failed.
-                outcome = stream.read_u8() => {
-                    return Err(outcome.err().unwrap_or(io::Error::other("it spoke out of turn")));
+                deltas = read_replies(stream, deltas.as_mut()) => {
+                    self.send(stream, &deltas?.answer()?).await?
+                }
+                () = &mut settling, if is_unsettled => {
+                    self.send(stream, deltas.as_mut().and_then(|it| it.settle()).as_slice()).await?;
+                    settling.as_mut().reset(Instant::now() + SETTLE_INTERVAL);
                 }
                 () = self.outbox.wait_for_packets() => {
                     was_used = true;
-                    self.send_queued(stream).await?;
+                    self.send_queued(stream, deltas.as_mut()).await?;
                     lease.renew();
                 }
-                () = lease.ended.notified() => return Ok(()),
+                () = lease.ended.notified() => break,
                 () = &mut period => {
                     if !std::mem::take(&mut was_used) {
-                        return Ok(());
+                        break;
                     }
                     period.as_mut().reset(Instant::now() + idle_period);
                 }
             }
         }
+        if let Some(deltas) = &mut deltas {
+            self.send(stream, deltas.settle().as_slice()).await?;
+            self.answer_until(stream, deltas, delta::Sender::is_settled).await?;
+        }
+        Ok(())
+    }
+
+    async fn answer_until(
+        &self,
+        stream: &mut Stream,
+        deltas: &mut delta::Sender,
+        is_done: fn(&delta::Sender) -> bool,
+    ) -> io::Result<()> {
+        while !is_done(deltas) {
+            within(self.shared.limits.write_timeout, read_replies(stream, Some(deltas))).await?;
+            self.send(stream, &deltas.answer()?).await?;
+        }
+        Ok(())
     }
 
     /// The packets that are to be sent, and their size.
@@ -160,11 +192,33 @@ impl<P: Payload> Link<P> {
         (packets, bytes)
     }
 
-    async fn send_queued(&self, stream: &mut Stream) -> io::Result<()> {
-        let (packets, bytes) = self.take_queued();
-        count(&self.shared.counters.bytes_sent, bytes);
-        let headers = frame::headers(&packets);
-        self.write(stream, &mut frame::slices(&packets, &headers, PIECE_BYTES)).await
+    async fn send_queued(
+        &self,
+        stream: &mut Stream,
+        deltas: Option<&mut delta::Sender>,
+    ) -> io::Result<()> {
+        let (packets, mut bytes_left) = self.take_queued();
+        let Some(deltas) = deltas else { return self.send(stream, &packets).await };
+        let (mut messages, mut piece_bytes) = (Vec::new(), 0);
+        for packet in packets {
+            piece_bytes += frame::size_bytes(&packet);
+            messages.push(deltas.encode(&packet));
+            if piece_bytes >= PIECE_BYTES.min(bytes_left) {
+                self.send(stream, &std::mem::take(&mut messages)).await?;
+                self.answer_until(stream, deltas, |deltas| !deltas.is_full()).await?;
+                bytes_left -= std::mem::take(&mut piece_bytes);
+                if bytes_left > 0 {
+                    yield_now().await;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn send(&self, stream: &mut Stream, packets: &[impl Payload]) -> io::Result<()> {
+        count(&self.shared.counters.bytes_sent, packets.iter().map(frame::size_bytes).sum());
+        let headers = frame::headers(packets);
+        self.write(stream, &mut frame::slices(packets, &headers, PIECE_BYTES)).await
     }
 
     /// Writes the slices a piece at a time. TLS copies them directly into its records.
@@ -205,6 +259,25 @@ impl<P: Payload> Link<P> {
         } else {
             tracing::debug!(lane = ?self.lane, "cannot reach {id} at {address}: {error}");
         }
+    }
+}
+
+/// Only a receiver of deltas sends anything after its greeting. On other connections, this completes only with
+/// their failure.
+async fn read_replies<'a>(
+    stream: &mut Stream,
+    deltas: Option<&'a mut delta::Sender>,
+) -> io::Result<&'a mut delta::Sender> {
+    let Some(deltas) = deltas else {
+        return Err(stream
+            .read_u8()
+            .await
+            .err()
+            .unwrap_or(io::Error::other("it spoke out of turn")));
+    };
+    match stream.read_buf(&mut deltas.replies).await? {
+        0 => Err(io::ErrorKind::UnexpectedEof.into()),
+        _ => Ok(deltas),
     }
 }
 

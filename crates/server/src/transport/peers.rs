@@ -56,6 +56,10 @@ impl<P> Peers<P> {
         by_id.get(&id).cloned()
     }
 
+    pub fn count(&self) -> usize {
+        self.by_id.read().unwrap_or_else(PoisonError::into_inner).len()
+    }
+
     /// Whether it has admitted a node that is not in the list.
     pub fn has_unlisted(&self) -> bool {
         let by_id = self.by_id.read().unwrap_or_else(PoisonError::into_inner);

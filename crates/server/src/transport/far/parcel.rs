@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use zstd::bulk::{Compressor, Decompressor};
 
+use crate::transport::frame::as_bytes;
+
 const CHUNK_BYTES_MIN: u32 = 4 << 10;
 const CHUNK_BYTES_MEAN: u32 = 16 << 10;
 pub const CHUNK_BYTES_MAX: u32 = 64 << 10;
@@ -67,9 +69,4 @@ pub async fn read_block(
         }
     }
     DECOMPRESSOR.with_borrow_mut(|it| it.decompress(&compressed, bytes))
-}
-
-/// Serde would otherwise write a slice one byte at a time.
-fn as_bytes<S: serde::Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
-    to.serialize_bytes(bytes)
 }

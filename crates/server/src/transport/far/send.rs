@@ -97,7 +97,7 @@ async fn write_parcel<P: Payload>(
     packet: P,
 ) -> io::Result<Option<Awaited>> {
     let (packet, mut chunks, mut bytes) = (Arc::new(packet), Chunks::default(), 0);
-    let mut parts = Vec::from_iter(packet.frames().map(Part::Whole));
+    let mut parts = Vec::from_iter(packet.frames().map(|frame| Part::Whole(frame)));
     for (index, part) in parts.iter_mut().enumerate() {
         if matches!(part, Part::Whole(frame) if frame.len() >= LISTED_BYTES_MIN[link.lane as usize])
         {

@@ -25,8 +25,12 @@ const N2: NodeId = NodeId(2);
 const TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Payload for Bytes {
-    fn frames(&self) -> impl Iterator<Item = &[u8]> {
-        std::iter::once(&self[..])
+    fn frames(&self) -> impl Iterator<Item = &Bytes> {
+        std::iter::once(self)
+    }
+
+    fn is_image(&self, _: usize) -> bool {
+        true
     }
 
     fn assemble(frames: &mut Vec<Bytes>) -> io::Result<Option<Bytes>> {

@@ -1,11 +1,11 @@
-//! An index that suggests where in the ring some bytes may be found.
+//! An index that suggests where some bytes may have been seen before. The log and the transport each have one.
 //!
 //! Data is divided into blocks of 1 KiB. A block's *anchor* is the position in it whose four bytes
 //! have the highest hash. That position depends on the contents and not on where the block begins,
 //! so data that has shifted by an insertion keeps about two thirds of its anchors.
 //!
-//! A hash table of fixed size records where each anchor was last written. The caller checks every
-//! hint against the bytes in the ring, so the table may safely lose entries or be wrong.
+//! A hash table of fixed size records where each anchor was last seen. The caller checks every
+//! hint against the bytes there, so the table may safely lose entries or be wrong.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -20,6 +20,7 @@ const WINDOW_BYTES: usize = 48;
 
 /// The table covers 256 MiB of data, and takes 2 MiB of memory.
 const SLOTS: usize = 1 << 18;
+const POSITION_BITS: u32 = 40;
 
 #[derive(Clone, Copy)]
 pub struct Anchor {
@@ -54,7 +55,7 @@ impl Anchor {
     }
 
     fn tag(self) -> u64 {
-        self.hash >> u32::BITS
+        self.hash >> POSITION_BITS
     }
 }
 
@@ -77,22 +78,22 @@ fn position_of(scores: &[i16], wanted: i16) -> Option<usize> {
 }
 
 /// The table of hints, which several threads read while one writes. A slot holds an anchor's tag, and
-/// in its lower half the position in the ring. The table is not allocated until the first anchor is recorded.
+/// below that a position, whose meaning is the caller's. The table is not allocated until the first anchor is recorded.
 #[derive(Default)]
 pub struct Anchors(OnceLock<Vec<AtomicU64>>);
 
 impl Anchors {
     pub fn find(&self, anchor: Anchor) -> Option<usize> {
         let slot = self.0.get()?[anchor.slot()].load(Relaxed);
-        (slot >> u32::BITS == anchor.tag()).then_some(slot as u32 as usize)
+        (slot >> POSITION_BITS == anchor.tag()).then_some((slot % (1 << POSITION_BITS)) as usize)
     }
 
-    /// Records where these anchors were written. Their offsets are relative to the position `start`.
-    pub fn note(&self, anchors: &[Anchor], start: usize) {
+    /// Records where these anchors are. Their offsets are relative to the position `start`.
+    pub fn note(&self, anchors: impl Iterator<Item = Anchor>, start: usize) {
         for anchor in anchors {
             let slots = self.0.get_or_init(|| (0..SLOTS).map(|_| AtomicU64::new(0)).collect());
-            let position = u64::from((start + anchor.offset) as u32);
-            slots[anchor.slot()].store(anchor.tag() << u32::BITS | position, Relaxed);
+            let position = (start + anchor.offset) as u64 % (1 << POSITION_BITS);
+            slots[anchor.slot()].store(anchor.tag() << POSITION_BITS | position, Relaxed);
         }
     }
 }
