@@ -106,7 +106,7 @@ impl Default for Limits {
             far_round_trip: waypoint_node::FAR_ROUND_TRIP_MIN,
             chunk_cache_bytes: 64 * MIB,
             original_bytes: 64 * MIB,
-            delta_nodes: std::env::var("X_NODES").map_or(32, |it| it.parse().unwrap()),
+            delta_nodes: 32,
             striped_links: 32,
         }
     }
