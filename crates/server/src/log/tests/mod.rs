@@ -182,7 +182,8 @@ fn a_torn_frame_in_a_later_segment_does_not_keep_a_start_from_syncing_the_last_w
     log.write_and_sync(&blob(BUDGET_BYTES)).unwrap_err();
 
     let (mut log, _) = open(disk.clone(), model).unwrap();
-    disk.contents().changes_left = Some(1);
+    // It syncs the names and writes, but dies before its sync.
+    disk.contents().changes_left = Some(2);
     assert!(matches!(log.write_and_sync(&blob(2)), Err(LogError::Sync(_))));
     disk.contents().changes_left = None;
     let (_, trusted) = open(disk.clone(), model).unwrap();
