@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use waypoint_place::{Command, Moment, OwnerCounts, Tenant};
+use waypoint_place::{Body, Command, Message, Moment, OwnerCounts, PlaceId, Tenant};
 
 use crate::disk::WriteNumber;
 use crate::settings::Settings;
@@ -42,7 +42,7 @@ pub struct LoadLimit {
     pub nodes: usize,
     earned: usize,
     /// The owners whose agents queue at some place, which may be on another node, and until when.
-    backlogs: BTreeMap<Tenant, Moment>,
+    backlogs: BTreeMap<Tenant, (PlaceId, Moment)>,
     /// With `None`, it is [`Settings::agents_under_way_max`].
     agents: Option<usize>,
     next_review: Moment,
@@ -79,8 +79,17 @@ impl LoadLimit {
         self.bystanders_until.is_some()
     }
 
-    pub fn note_backlog(&mut self, owner: Tenant, until: Moment) {
-        self.backlogs.insert(owner, until);
+    pub fn note_backlog(&mut self, owner: Tenant, at: PlaceId, until: Moment) {
+        self.backlogs.insert(owner, (at, until));
+    }
+
+    /// Any verdict from a place shows whether its backlog is over.
+    pub fn note_message(&mut self, message: &Message) {
+        if !self.backlogs.is_empty()
+            && matches!(message.body, Body::Verdict { advice, .. } if advice.backlog_tenths.is_none())
+        {
+            self.backlogs.retain(|_, (at, _)| *at != message.from);
+        }
     }
 
     pub fn note_steps(&mut self, steps: u64) {
@@ -112,7 +121,7 @@ impl LoadLimit {
         if now < self.next_review && (self.had_bystanders || !has_bystanders) {
             return;
         }
-        self.backlogs.retain(|_, until| now < *until);
+        self.backlogs.retain(|_, (_, until)| now < *until);
         self.earn(REVIEW_INTERVAL + now.since(self.next_review));
         self.next_review = now + REVIEW_INTERVAL;
         if now >= self.next_period {

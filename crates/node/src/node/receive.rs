@@ -210,6 +210,7 @@ impl Node {
             Item::Place { message, .. }
                 if self.topology.directory.listing(message.from).is_none() => {}
             Item::Place { term, message } => {
+                self.load.note_message(&message);
                 self.router.hear(now, from, self.topology.directory.resolve(message.from), term);
                 if let Some(message) = self.scheduler.defer_verdict(now, message.to.into(), message)
                 {

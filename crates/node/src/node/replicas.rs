@@ -255,7 +255,7 @@ impl Node {
             }
             Event::Acknowledged(node, taken) => self.health.note_acknowledgement(node, taken),
             Event::Hopped(time) => self.history.count_hop_time(time),
-            Event::SlowLaunches(owner, until) => self.load.note_backlog(owner, until),
+            Event::SlowLaunches(owner, at, until) => self.load.note_backlog(owner, at, until),
             Event::PartnerChanged => self.counters.partners_changed += 1,
             Event::SnapshotSent => self.counters.snapshots_sent += 1,
             Event::SnapshotInstalled => self.counters.snapshots_installed += 1,

@@ -193,7 +193,7 @@ pub enum Event {
     /// A follower took this long to acknowledge an entry.
     Acknowledged(NodeId, Duration),
     Hopped(Duration),
-    SlowLaunches(waypoint_place::Tenant, Moment),
+    SlowLaunches(waypoint_place::Tenant, waypoint_place::PlaceId, Moment),
     PartnerChanged,
     SnapshotSent,
     SnapshotInstalled,

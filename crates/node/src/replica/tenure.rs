@@ -209,8 +209,8 @@ impl Tenure {
                 FromPlace::Exchange(exchange) => Output::Exchange(exchange),
                 FromPlace::ConfirmMap => Output::ConfirmMap,
                 FromPlace::Broadcast(hint) => Output::Broadcast(hint),
-                FromPlace::SlowLaunches(owner, until) => {
-                    Output::Event(Event::SlowLaunches(owner, until))
+                FromPlace::SlowLaunches(owner, at, until) => {
+                    Output::Event(Event::SlowLaunches(owner, at, until))
                 }
                 FromPlace::Hopped(time) => Output::Event(Event::Hopped(time)),
             };

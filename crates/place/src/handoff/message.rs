@@ -59,8 +59,8 @@ pub struct Advice {
     pub is_crowded: bool,
     /// The destination is slow, and fewer launches would not make it faster.
     pub is_impaired: bool,
-    /// For how many tenths of a second the agent's owner should launch no more, because so many steps wait at the destination.
-    pub backlog_tenths: u8,
+    /// Set while steps queue at the destination. It is for how many tenths of a second the agent's owner should launch no more.
+    pub backlog_tenths: Option<u8>,
     /// How much room the destination had when it last judged copies of outcomes.
     pub free_mib: i32,
     /// Set if the cargo was accepted, and all that its source must do is to delete it. It is how many agents the cargo

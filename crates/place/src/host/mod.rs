@@ -179,8 +179,8 @@ pub enum Output {
     /// An agent from this place was accepted. The duration runs from the first offer to the verdict,
     /// minus the time for which the verdict was held. It is for display only.
     Hopped(Duration),
-    /// This owner's agents queue at another place. Until then, the host should report it as fully loaded to all its homes.
-    SlowLaunches(Tenant, Moment),
+    /// This owner's agents queue at that place. Until then, the host should report it as fully loaded to all its homes.
+    SlowLaunches(Tenant, crate::ids::PlaceId, Moment),
     Exchange(Box<exchange::Exchange>),
 }
 

@@ -135,7 +135,8 @@ impl Leader {
             is_crowded: is_crowded(self.draft.state()),
             backlog_tenths,
             free_mib: self.copier.free_mib,
-            unawaited_weight: unawaited_weight(offer).filter(|_| verdict == Verdict::Accepted),
+            unawaited_weight: unawaited_weight(offer)
+                .filter(|_| verdict == Verdict::Accepted && backlog_tenths.is_none()),
             ..Advice::default()
         };
         self.draft.hold(Held::Verdict(answer(offer, Body::Verdict { verdict, advice })));

@@ -372,9 +372,11 @@ impl Leader {
                 if verdict == Verdict::Accepted {
                     self.outputs.push_back(Output::Hopped(now.since(attempts.since)));
                 }
-                if advice.backlog_tenths > 0 && !advice.is_impaired {
-                    let time = Duration::from_millis(100) * advice.backlog_tenths.into();
-                    self.outputs.push_back(Output::SlowLaunches(attempts.owner, now + time));
+                if let Some(tenths @ 1..) = advice.backlog_tenths
+                    && !advice.is_impaired
+                {
+                    let time = Duration::from_millis(100) * tenths.into();
+                    self.outputs.push_back(Output::SlowLaunches(attempts.owner, to, now + time));
                 }
                 self.admission.hear_verdict(now, was_full, advice)
             }

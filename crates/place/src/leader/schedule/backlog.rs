@@ -3,7 +3,7 @@
 //! An agent that has been accepted no longer counts as under way at its source, however long its step then waits. So
 //! homes on other nodes would go on launching. Instead a place estimates how long each tenant's queue will take to
 //! drain. What is beyond a second is a *backlog*. The verdicts on the tenant's agents report it, and their sources' nodes slow
-//! that owner's launches for as long (`admission.rs`).
+//! that owner's launches for as long, or until a verdict says that it is over (`admission.rs`).
 
 use std::time::Duration;
 
@@ -40,18 +40,18 @@ impl Scheduler {
     }
 
     /// See [`Advice::backlog_tenths`](crate::Advice::backlog_tenths). Long steps may never end, so they do not count.
-    pub fn backlog_tenths(&self, offer: &Message) -> u8 {
-        let step_time = self.drain_rate.step_time;
-        let tenant = match &offer.body {
-            Body::Offer { cargo: Cargo::Agent(agent), .. } if !step_time.is_zero() => {
-                Tenant::of(&agent.terms.launch)
-            }
-            _ => return 0,
+    pub fn backlog_tenths(&self, offer: &Message) -> Option<u8> {
+        let step_time = Some(self.drain_rate.step_time).filter(|it| !it.is_zero())?;
+        let backlog_of = |only: Option<Tenant>| {
+            let queues =
+                self.runnable.lengths().chain(self.short.lengths()).chain(self.lanes.lengths());
+            let queues = queues.filter(|(tenant, _)| only.is_none_or(|it| it == *tenant));
+            let steps: usize = queues.map(|(_, steps)| steps).sum();
+            step_time.saturating_mul(steps as u32).checked_sub(DRAIN_TIME_MIN)
         };
-        let queues =
-            self.runnable.lengths().chain(self.short.lengths()).chain(self.lanes.lengths());
-        let steps: usize = queues.filter(|(it, _)| *it == tenant).map(|(_, steps)| steps).sum();
-        let backlog = step_time.saturating_mul(steps as u32).saturating_sub(DRAIN_TIME_MIN);
-        (backlog.as_millis() / 100).min(TENTHS_MAX) as u8
+        backlog_of(None)?;
+        let Body::Offer { cargo: Cargo::Agent(agent), .. } = &offer.body else { return Some(0) };
+        let own = backlog_of(Some(Tenant::of(&agent.terms.launch))).unwrap_or_default();
+        Some((own.as_millis() / 100).min(TENTHS_MAX) as u8)
     }
 }
