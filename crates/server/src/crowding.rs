@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 /// The machine is crowded if the node's thread waits for a core for over this share of the time.
-const WAITING_SHARE_MAX: f64 = 0.1;
+const WAITING_SHARE_MAX: f64 = 0.2;
 /// The crowd may be another program's, so the node keeps at least this share of its workers.
 const KEPT_SHARE_MIN: f64 = 0.6;
 
