@@ -156,3 +156,4 @@ pub use store::base::{Base, MemoryBase, Visitor};
 pub use store::clauses::entity_tag;
 pub use store::digests::{DigestReader, Digests};
 pub use store::pages::{PAGE_BYTES, PageReader, PageSplitter, Pair, store_pairs};
+#[macro_export] macro_rules! knob { ($n:expr, $d:expr) => {{ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())); *V }} } // KNOB

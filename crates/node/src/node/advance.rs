@@ -17,6 +17,7 @@ impl Node {
     pub fn advance(&mut self, now: Now) {
         self.now = now;
         self.has_input = false;
+        { use std::sync::atomic::{AtomicU64 as A, Ordering::Relaxed as R}; static T: A = A::new(0); static L: A = A::new(0); static G: A = A::new(0); G.fetch_max(now.moment.0 - L.swap(now.moment.0, R), R); if now.moment.0 > T.load(R) { T.store(now.moment.0 + 1000000, R); let l = self.scheduler.load(); let a = self.account(); let st = std::fs::read_to_string("/proc/self/status").unwrap(); let anon: usize = st.lines().find(|l| l.starts_with("RssAnon")).unwrap().split_whitespace().nth(1).unwrap().parse().unwrap(); eprintln!("DIAG t{} anon {} | work {} agent {} unfl {} flng {} ret {} mov {} uns {} state {} | way {} led {} gap {} behind {} elec {} snap {} ck {} rec {}", now.moment.0 / 1000000, anon >> 10, l.working_bytes >> 20, l.agent_bytes >> 20, l.unflushed_bytes >> 20, l.flushing_bytes >> 20, l.retained_bytes >> 20, l.moving_bytes >> 20, self.writer.unsynced_bytes() >> 20, l.state_bytes >> 20, l.agents_under_way, self.scheduler.led().len(), G.swap(0, R) / 1000, a.is_behind as u8, self.counters.elections, self.counters.snapshots_installed, self.counters.checkpoints, self.counters.records); } } // DIAG
         self.history.advance(now.moment);
         self.watch_disk();
         self.fire_timers();

@@ -192,7 +192,11 @@ impl Draft {
 
     /// Counts a step against its tenant until the open record is committed. That had this size before the step.
     pub fn count_step(&mut self, tenant: Tenant, earlier_bytes: usize) {
-        let bytes = self.open.bytes.saturating_sub(earlier_bytes);
+        self.count_bytes(tenant, self.open.bytes.saturating_sub(earlier_bytes));
+    }
+
+    /// The same for bytes that the record does not contain, but that every replica must make from it.
+    pub fn count_bytes(&mut self, tenant: Tenant, bytes: usize) {
         match self.open.step_bytes.last_mut() {
             _ if bytes == 0 => return,
             Some((last, sum)) if *last == tenant => *sum += bytes,

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use super::blocked::Blocked;
 use super::confirm::MapWait;
-use super::cost::item_micros;
+use super::cost::{bulky_image_bytes, item_micros};
 use crate::agent::resident::{Resident, Wait, Wakeup};
 use crate::host::{Context, Output};
 use crate::ids::ResidentId;
@@ -101,6 +101,9 @@ impl Leader {
             self.scheduler.habits.note(step.tenant(), &step.reads.first_scan, &step.effects.writes);
         }
         self.draft.recent_writes.writer = step.series;
+        if let bytes @ 1.. = bulky_image_bytes(&step.effects) {
+            self.draft.count_bytes(Tenant::of(&step.before.terms.launch), bytes * crate::knob!("X_A", 1));
+        }
         let (micros, earlier_bytes) = (item_micros(&step.effects), self.draft.open_bytes());
         self.record_step(context, step.id, step.effects);
         let bytes = self.draft.open_bytes() - earlier_bytes;
