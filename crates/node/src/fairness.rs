@@ -87,9 +87,12 @@ impl Fairness {
         std::mem::take(&mut self.has_new_limits).then(|| self.long_steps_max.clone())
     }
 
+    pub fn throttles_any(&self) -> bool {
+        self.owners.values().any(|owner| !owner.queue.is_empty())
+    }
+
     pub fn next_deadline(&self) -> Option<Moment> {
-        let is_awaited = self.owners.values().any(|owner| !owner.queue.is_empty())
-            || self.long_steps_max.total() > 0;
+        let is_awaited = self.throttles_any() || self.long_steps_max.total() > 0;
         is_awaited.then_some(self.reviewed_at + REVIEW_INTERVAL)
     }
 

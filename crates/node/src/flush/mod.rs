@@ -29,6 +29,9 @@ use crate::disk::{GroupId, Stored};
 
 /// How long a part waits for those of the other replicas that are due at the same moment.
 const GATHERING_TIME: Duration = Duration::from_millis(15);
+/// A rest is this many times as long as the flush before it.
+const REST_PER_FLUSH: u32 = 4;
+const REST_MAX: Duration = Duration::from_secs(2);
 /// How long to wait after the disk has had no room for a flush.
 pub const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -39,6 +42,8 @@ pub struct Flusher {
     waiting: VecDeque<(Space, Option<Content>)>,
     due: Moment,
     is_flushing: bool,
+    began_at: Moment,
+    rests_until: Moment,
     /// The spaces that may have keys, and that nobody has given up.
     spaces: BTreeSet<Space>,
     last_generations: BTreeMap<GroupId, Generation>,
@@ -110,7 +115,11 @@ impl Flusher {
     }
 
     pub fn next_deadline(&self) -> Option<Moment> {
-        (!self.is_flushing && !self.waiting.is_empty()).then_some(self.due)
+        (!self.is_flushing && !self.waiting.is_empty()).then_some(self.due.max(self.rests_until))
+    }
+
+    pub fn waiting_bytes(&self) -> usize {
+        self.waiting.iter().flat_map(|(_, content)| content).map(Content::size_bytes).sum()
     }
 
     /// Begins a flush if one is due. It has at most about `bytes_max`, unless one part is larger.
@@ -122,8 +131,17 @@ impl Flusher {
             bytes <= bytes_max
         });
         let count = fitting.count().max(1);
-        self.is_flushing = true;
+        (self.is_flushing, self.began_at) = (true, now);
         Some(Flush { parts: self.waiting.drain(..count).collect(), live_bytes })
+    }
+
+    /// Leaves the disk to the log for a while. Call it as a flush ends.
+    pub fn rest(&mut self, now: Moment) {
+        self.rests_until = now + (now.since(self.began_at) * REST_PER_FLUSH).min(REST_MAX);
+    }
+
+    pub fn end_rest(&mut self) {
+        self.rests_until = Moment::default();
     }
 
     /// Returns the answers for the replicas.

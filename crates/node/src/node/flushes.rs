@@ -5,7 +5,7 @@ use std::time::Duration;
 use waypoint_place::Moment;
 
 use super::Node;
-use crate::disk::{GroupId, Write};
+use crate::disk::{GroupId, Room, Write};
 use crate::flush::{FlushDone, Space};
 use crate::interface::Output;
 use crate::now::Now;
@@ -16,14 +16,31 @@ use crate::writer::Held;
 const DEMAND_INTERVAL: Duration = Duration::from_millis(100);
 /// A flush takes at most this part of the free space. On a tight disk, a part that does not fit then holds up no other.
 const FREE_DISK_FRACTION: u64 = 4;
+/// A flush that writes more than this for each byte that it frees consists mostly of agents that keep running.
+const WRITTEN_PER_FREED_BYTE: usize = 3;
 
 impl Node {
     /// Takes the result of an [`Output::Flush`].
     pub fn handle_flushed(&mut self, now: Now, done: FlushDone) {
         self.note_input(now);
+        if self.may_put_off_flushes() {
+            self.flusher.rest(now.moment);
+        }
         for (group, flushed) in self.flusher.handle_done(now.moment, done) {
             self.scheduler.post(group, Input::Flushed(Box::new(flushed)));
         }
+    }
+
+    /// What an owner has written before it was throttled may take many seconds to flush, and its rivals' syncs would
+    /// wait behind that. It is in no hurry if it frees little.
+    fn may_put_off_flushes(&self) -> bool {
+        let load = self.scheduler.load();
+        self.fairness.throttles_any()
+            && self.flusher.waiting_bytes()
+                > self.settings.flush_bytes + WRITTEN_PER_FREED_BYTE * load.flushing_bytes
+            && self.room == Room::Plenty
+            && !self.account().is_behind
+            && !self.account().is_disk_cramped
     }
 
     /// Nothing goes into the store until the log has something too. A store without a log counts as damaged.
@@ -42,6 +59,9 @@ impl Node {
             }
         }
         if self.flush_deadline().is_some() {
+            if self.account().is_behind {
+                self.flusher.end_rest();
+            }
             let room_bytes = self.disk_space.map_or(u64::MAX, |it| it.free_bytes);
             let bytes_max =
                 self.settings.flush_bytes.min((room_bytes / FREE_DISK_FRACTION) as usize);

@@ -199,6 +199,7 @@ impl Checkpoints {
             }
             let changed_bytes = self.header_bytes
                 + self.whole_bytes
+                + state.current().map_or(0, |it| it.restless_bytes()) as usize
                 + self.flushing_log_bytes.max(self.flushing_changed_bytes);
             let size_bytes = changed_bytes.min(state.size_bytes() as usize);
             let content = Content::State { position, state, size_bytes };

@@ -7,6 +7,7 @@
 //! since are not counted as memory yet.
 
 use super::State;
+use crate::agent::resident::Wait;
 use crate::common::ledger::{Ledger, Usage};
 use crate::home::Home;
 use crate::store::collection::Weight;
@@ -82,6 +83,12 @@ impl State {
     pub fn busy_bytes(&self) -> u64 {
         let weight = self.weight();
         weight.memory_bytes.saturating_sub(weight.unflushed_bytes)
+    }
+
+    /// Those, and the agents that can run. A flush may write them all, although it frees none.
+    pub fn restless_bytes(&self) -> u64 {
+        let runnable = self.residents.active().filter(|(_, it)| matches!(it.wait, Wait::Over(_)));
+        self.busy_bytes() + runnable.map(|(_, it)| it.size_bytes() as u64).sum::<u64>()
     }
 
     /// What all owners together hold.
