@@ -11,6 +11,9 @@
 //! An owner that has spent beyond its ceiling is *throttled* at the place where it did, and takes no step there until
 //! time has paid for that. Its places thus go on one by one, in the order in which they were stopped.
 //! A long step is charged only when it ends, and hundreds may be queued. So the ceiling also limits how many run at once.
+//!
+//! A rival's launch takes several commits before it has any agent to be noticed by. So even an owner without rivals must not
+//! *clog* the node with *bulky* steps, which rewrite large agents. After one, its place waits in line until the node is clear.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -39,6 +42,8 @@ const CROWD_MIN: f64 = 16.0;
 const HEAVY_RUN_MIN: f64 = 0.02;
 /// An owner can save up for this long.
 const CREDIT_MAX: Duration = Duration::from_millis(10);
+/// While the node stays clogged, perhaps by a place that cannot commit, one place of each owner goes on at this interval.
+const CLOGGED_RELEASE_INTERVAL: Duration = Duration::from_millis(50);
 /// An owner is forgotten once its cores and its agents add up to less.
 const NEGLIGIBLE: f64 = 0.001;
 
@@ -46,6 +51,7 @@ const NEGLIGIBLE: f64 = 0.001;
 pub struct Fairness {
     owners: BTreeMap<Tenant, Owner>,
     reviewed_at: Moment,
+    released_at: Moment,
     halvings: f64,
     long_steps_max: OwnerCounts,
     has_new_limits: bool,
@@ -68,6 +74,8 @@ struct Owner {
     modest_for: Duration,
     /// Where it is throttled, oldest first. Each place goes on when `paid` has reached its figure.
     queue: VecDeque<(f64, GroupId)>,
+    /// Where it is throttled after a bulky step, oldest first.
+    line: VecDeque<GroupId>,
     throttled: BTreeSet<GroupId>,
 }
 
@@ -83,16 +91,41 @@ impl Fairness {
         owner.throttled.contains(&place)
     }
 
+    /// Returns whether the place must throttle the owner.
+    pub fn note_bulky_step(&mut self, place: GroupId, owner: Tenant, is_clogged: bool) -> bool {
+        let owner = self.owners.entry(owner).or_default();
+        let is_stopped = is_clogged && owner.throttled.insert(place);
+        owner.line.extend(is_stopped.then_some(place));
+        is_stopped
+    }
+
+    /// Returns the places that may leave their lines.
+    pub fn release_bulky_steps(&mut self, now: Moment, is_clogged: bool) -> Vec<(GroupId, Tenant)> {
+        let interval = if is_clogged { CLOGGED_RELEASE_INTERVAL } else { REVIEW_INTERVAL };
+        if now.since(self.released_at) < interval {
+            return Vec::new();
+        }
+        self.released_at = now;
+        let solvent = self.owners.iter_mut().filter(|(_, owner)| owner.queue.is_empty());
+        Vec::from_iter(solvent.filter_map(|(tenant, owner)| {
+            let place = owner.line.pop_front()?;
+            owner.throttled.remove(&place);
+            Some((place, *tenant))
+        }))
+    }
+
     pub fn poll_long_steps_max(&mut self) -> Option<OwnerCounts> {
         std::mem::take(&mut self.has_new_limits).then(|| self.long_steps_max.clone())
     }
 
-    pub fn throttles_any(&self) -> bool {
+    /// Whether some owner has spent beyond its ceiling.
+    pub fn has_debtor(&self) -> bool {
         self.owners.values().any(|owner| !owner.queue.is_empty())
     }
 
     pub fn next_deadline(&self) -> Option<Moment> {
-        let is_awaited = self.throttles_any() || self.long_steps_max.total() > 0;
+        let is_awaited = self.owners.values().any(|owner| !owner.throttled.is_empty())
+            || self.long_steps_max.total() > 0;
         is_awaited.then_some(self.reviewed_at + REVIEW_INTERVAL)
     }
 
@@ -159,7 +192,7 @@ impl Fairness {
         }
         self.has_new_limits |= long_steps_max != self.long_steps_max;
         self.long_steps_max = long_steps_max;
-        self.owners.retain(|_, it| it.cores + it.agents >= NEGLIGIBLE || !it.queue.is_empty());
+        self.owners.retain(|_, it| it.cores + it.agents >= NEGLIGIBLE || !it.throttled.is_empty());
         freed
     }
 
@@ -284,6 +317,23 @@ mod tests {
         assert!(!fairness.charge(place, bob, 1_000_000));
         fairness.advance(Moment(1_000_000), &[(ann, 1000)].into_iter().collect(), CORES, true);
         assert!(fairness.charge(place, bob, 150_000) && fairness.charge(place, bob, 150_000));
+    }
+
+    #[test]
+    fn places_that_have_clogged_the_node_go_on_one_by_one_and_slowly_while_it_stays_so() {
+        for (is_clogged, millis) in [(false, 2 * PLACES), (true, 50 * PLACES)] {
+            let (mut fairness, owner) = (Fairness::default(), Tenant::default());
+            let places = Vec::from_iter((1..=PLACES).map(|it| (GroupId::of_slot(it), owner)));
+            assert!(!fairness.note_bulky_step(places[0].0, owner, false));
+            assert!(places.iter().all(|(place, _)| fairness.note_bulky_step(*place, owner, true)));
+            let (mut now, mut freed) = (Moment(0), Vec::new());
+            while let Some(due) = fairness.next_deadline() {
+                now = due;
+                fairness.advance(now, &OwnerCounts::default(), CORES, false);
+                freed.extend(fairness.release_bulky_steps(now, is_clogged));
+            }
+            assert_eq!((freed, now), (places, Moment(1000 * millis as u64)));
+        }
     }
 
     #[test]

@@ -146,7 +146,7 @@ pub use ids::{
     AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Stamp, Timestamp,
 };
 pub use inspect::place_summary::{OldestDoubt, PlaceSummary};
-pub use leader::{PublishedTables, SteadyClock};
+pub use leader::{Costs, PublishedTables, SteadyClock};
 pub use legacy::VersionedState;
 pub use place::Place;
 pub use record::stored::Elided;

@@ -14,7 +14,7 @@ use crate::host::long::{Done, Stepped};
 use crate::host::{Context, Counters, Output, Proposal};
 use crate::ids::{Moment, PlaceId};
 use crate::inspect::place_summary::PlaceSummary;
-use crate::leader::{Leader, PublishedTables, SteadyClock};
+use crate::leader::{Costs, Leader, PublishedTables, SteadyClock};
 use crate::legacy::{self, VersionedState};
 use crate::record::stored;
 use crate::record::stored::Elided;
@@ -110,9 +110,14 @@ impl Place {
         self.leader.as_ref().map_or(0, |leader| leader.inline_fuel())
     }
 
-    /// About how many microseconds of CPU each owner's steps have cost since the last call.
-    pub fn take_costs(&mut self) -> OwnerCounts {
+    /// What each owner's steps have cost since the last call.
+    pub fn take_costs(&mut self) -> Costs {
         self.leader.as_mut().map(|leader| leader.take_costs()).unwrap_or_default()
+    }
+
+    /// Whether those have a step that has rewritten a large agent.
+    pub fn has_taken_bulky_step(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.has_taken_bulky_step())
     }
 
     /// If many agents in the store are overdue, when the place will be ready to wake more. It does so only in a turn without

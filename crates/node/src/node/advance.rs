@@ -90,7 +90,9 @@ impl Node {
             self.load.note_bystander();
         }
         let is_congested = self.load.do_commits_queue || self.account().is_behind;
-        for (id, owner) in self.fairness.advance(now, under_way, cores, is_congested) {
+        let mut freed = self.fairness.advance(now, under_way, cores, is_congested);
+        freed.extend(self.fairness.release_bulky_steps(now, self.is_clogged()));
+        for (id, owner) in freed {
             self.scheduler.post(id, Input::Throttle(owner, false));
         }
     }

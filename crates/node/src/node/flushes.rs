@@ -35,7 +35,7 @@ impl Node {
     /// wait behind that. It is in no hurry if it frees little.
     fn may_put_off_flushes(&self) -> bool {
         let load = self.scheduler.load();
-        self.fairness.throttles_any()
+        self.fairness.has_debtor()
             && self.flusher.waiting_bytes()
                 > self.settings.flush_bytes + WRITTEN_PER_FREED_BYTE * load.flushing_bytes
             && self.room == Room::Plenty

@@ -14,6 +14,9 @@ use crate::packet::Item;
 use crate::replica::{Event, Input, Output, Pressure, View};
 use crate::scheduler::ReplicaBatch;
 
+/// A node is clogged by this part of the bytes that may wait for a sync.
+const CLOGGED_FRACTION: u64 = 3;
+
 impl Node {
     /// What the host must store now and then, for [`Settings::uptimes`](crate::Settings::uptimes).
     pub fn uptimes(&self) -> Option<&Arc<waypoint_place::Uptimes>> {
@@ -69,6 +72,11 @@ impl Node {
     /// elsewhere.
     fn load_percent(&self) -> usize {
         100 * self.writer.unsynced_bytes() / self.settings.unsynced_bytes_max
+    }
+
+    /// Whether so much is on its way to the disks that any commit would wait for it. See `fairness.rs`.
+    pub(super) fn is_clogged(&self) -> bool {
+        self.holdings().moving_bytes > self.settings.unsynced_bytes_max as u64 / CLOGGED_FRACTION
     }
 
     fn is_short_of_room(&self) -> bool {
@@ -175,9 +183,12 @@ impl Node {
         let mut buffers = batch.finish();
         for (id, count, summary) in buffers.done.drain(..) {
             buffers.outputs.drain(..count).for_each(|output| self.carry_out(id, output));
-            for (owner, micros) in summary.costs.iter() {
+            for (owner, micros) in summary.costs.micros.iter() {
                 self.balancer.meter.add(micros as u64);
-                if self.fairness.charge(id, owner, micros) {
+                if self.fairness.charge(id, owner, micros)
+                    || (summary.costs.bulky_steps.of(owner) > 0
+                        && self.fairness.note_bulky_step(id, owner, self.is_clogged()))
+                {
                     self.scheduler.post(id, Input::Throttle(owner, true));
                 }
             }

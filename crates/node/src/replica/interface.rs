@@ -212,7 +212,7 @@ pub struct RunSummary {
     /// What the place's inline steps have spent in this run.
     pub fuel: u64,
     /// See [`Place::take_costs`](waypoint_place::Place::take_costs).
-    pub costs: waypoint_place::OwnerCounts,
+    pub costs: waypoint_place::Costs,
     /// The term in which the place acts as leader.
     pub leading_term: Option<u64>,
     pub lazy_follower: Option<NodeId>,

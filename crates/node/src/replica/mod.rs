@@ -289,7 +289,7 @@ impl Replica {
         let usage = self.place.state().usage();
         let under_way = self.place.agents_under_way();
         let costs = self.place.take_costs();
-        self.tenure.iter_mut().for_each(|it| it.meter.add(costs.total() as u64));
+        self.tenure.iter_mut().for_each(|it| it.meter.add(costs.micros.total() as u64));
         RunSummary {
             deadline: deadlines.into_iter().flatten().min(),
             may_defer_sync: !self.raft.is_held_up_by_sync(),

@@ -123,6 +123,10 @@ impl Tenure {
                 self.timed.get_or_insert((raft.last_index(), view.now));
                 outputs.note(Event::Proposed);
             }
+            // The node may want to throttle its owner before the next one.
+            if place.has_taken_bulky_step() {
+                return;
+            }
         }
     }
 

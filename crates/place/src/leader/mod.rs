@@ -67,6 +67,7 @@ use self::launch::WaitingClients;
 use self::locks::Locks;
 pub use self::publish::PublishedTables;
 use self::room::Shortage;
+pub use self::schedule::Costs;
 use self::schedule::{BlockedSteps, Scheduler};
 use self::shares::Shares;
 use self::transmit::Transmitter;

@@ -306,7 +306,7 @@ fn an_owner_is_charged_for_fuel_on_any_thread_and_for_bytes_and_for_rows() {
     let millis = |body: &str| {
         let mut world = World::new();
         launch_for_ann(&mut world, body);
-        world.place(A).take_costs().of(Tenant::of_owner("ann").unwrap()) / 1000
+        world.place(A).take_costs().micros.of(Tenant::of_owner("ann").unwrap()) / 1000
     };
     assert_eq!(millis("pass"), 0);
     for body in [

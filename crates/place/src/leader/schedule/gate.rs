@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use super::blocked::Blocked;
 use super::confirm::MapWait;
-use super::cost::item_micros;
+use super::cost::price_of;
 use crate::agent::resident::{Resident, Wait, Wakeup};
 use crate::host::{Context, Output};
 use crate::ids::ResidentId;
@@ -101,10 +101,10 @@ impl Leader {
             self.scheduler.habits.note(step.tenant(), &step.reads.first_scan, &step.effects.writes);
         }
         self.draft.recent_writes.writer = step.series;
-        let (micros, earlier_bytes) = (item_micros(&step.effects), self.draft.open_bytes());
+        let (price, earlier_bytes) = (price_of(&step.effects), self.draft.open_bytes());
         self.record_step(context, step.id, step.effects);
         let bytes = self.draft.open_bytes() - earlier_bytes;
-        self.scheduler.charge_record(&step.before.terms.launch, micros, bytes);
+        self.scheduler.charge_record(&step.before.terms.launch, price, bytes);
         self.draft.recent_writes.writer = None;
         Ok(())
     }

@@ -29,6 +29,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use self::arrivals::Arrivals;
 pub use self::blocked::{Blocked, BlockedSteps};
+pub use self::cost::Costs;
 use self::lanes::{Habits, Lanes};
 use self::workers::{Pool, Workers};
 use super::Leader;
@@ -36,7 +37,6 @@ use super::draft::Draft;
 use super::fair::{FairQueue, Tenant};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::resident::{Resident, Wait};
-use crate::common::tenant::OwnerCounts;
 use crate::host::Context;
 use crate::ids::{Moment, ResidentId};
 use crate::state::State;
@@ -54,7 +54,7 @@ pub struct Scheduler {
     /// A moving average of what a step spends.
     usual_fuel: u64,
     /// What the host has yet to hear of.
-    costs: OwnerCounts,
+    costs: Costs,
     /// The steps that were not recorded after their first inline attempt.
     retries: BTreeMap<ResidentId, Box<Retry>>,
     /// The residents that have yet to be sorted into `runnable`.
