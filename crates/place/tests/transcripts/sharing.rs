@@ -312,11 +312,12 @@ fn an_owner_is_charged_for_fuel_on_any_thread_and_for_bytes_and_for_rows() {
     for body in [
         "for _ in range(2_000_000): pass",
         "for _ in range(200): sleep(0)",
-        "cargo = bytes(1_000_000); sleep(0); return len(cargo)",
+        "cargo = bytes(200_000); sleep(0); return len(cargo)",
         "for row in range(1000): stock.put(str(row), 0)",
     ] {
         assert!((4..40).contains(&millis(body)), "{body}: {}", millis(body));
     }
+    assert!((80..120).contains(&millis("cargo = bytes(1_000_000); sleep(0); return len(cargo)")));
 }
 
 fn launch_at_a(world: &mut World, batch: &str, source: &str) {
