@@ -18,8 +18,9 @@ use crate::route::Route;
 use crate::{Client, Error, Result};
 
 /// A place forgets its idlest sessions, and the client cannot tell whether a write in a forgotten
-/// session was applied. So a session is reused only if it has been idle for less than this.
-const SESSION_IDLE_MAX: Duration = Duration::from_secs(1);
+/// session was applied. So a session is reused only if it has been idle for less than this. A new one costs a
+/// commit, and the old one stays in the memory of every replica.
+const SESSION_IDLE_MAX: Duration = Duration::from_secs(10);
 
 /// The sessions that have no write under way, by place, with each one's next write. They take turns, so that
 /// those which a burst has needed are still there for the next. To open one takes a commit.

@@ -17,7 +17,7 @@ from .values import VALUE_BYTES_MAX, check_name, dump, encode, encode_text, path
 
 # A place forgets its idlest sessions, and a write in a forgotten one has an unknown fate. So only a
 # session that was used moments ago is used again.
-SESSION_IDLE_SECONDS_MAX = 1.0
+SESSION_IDLE_SECONDS_MAX = 10.0
 # A scan's answer may be hundreds of megabytes.
 SCAN_TIMEOUT_SECONDS_MAX = 128.0
 # A dump escapes these, because they would steer a terminal.

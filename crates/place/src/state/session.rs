@@ -122,7 +122,8 @@ impl Sessions {
     pub fn remember(&mut self, once: Once, answers: Vec<Answer>) {
         self.uses += 1;
         let runs = answers.chunk_by(|left, right| left == right);
-        let last_answers = runs.map(|run| (run[0].clone(), run.len() as u32)).collect();
+        let mut last_answers = Vec::from_iter(runs.map(|run| (run[0].clone(), run.len() as u32)));
+        last_answers.shrink_to_fit();
         let session = Session {
             last_number: once.number,
             last_answers,
