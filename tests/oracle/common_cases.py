@@ -8,13 +8,14 @@ import random
 import sys
 
 HEAD = """
-import abc, dataclasses, enum, operator, re
+import abc, dataclasses, enum, itertools, operator, re
 from collections import Counter, OrderedDict, defaultdict, deque, namedtuple
 from datetime import date, datetime
 from decimal import Decimal
 
 Point = namedtuple("Point", "x y")
 Line = dataclasses.make_dataclass("Line", ["x", ("y", list, dataclasses.field(default_factory=list))])
+Rank = dataclasses.make_dataclass("Rank", ["x", "y"], order=True)
 State = enum.Enum("State", "OPEN SHUT")
 Shape = abc.ABCMeta("Shape", (), {})
 class Text(str): pass
@@ -47,6 +48,10 @@ str.isdigit(a); str.isspace(a); str.upper(a); str.strip(a); str.lstrip(a, b); st
 str.split(a); str.split(a, b); str.join(a, b); str.partition(a, b); str.rpartition(a, b);
 a | b; a ^ b; a in (None, int, 1, 'x'); (a, 1) == (b, 1); {'x': a, 'y': 1} == {'x': b, 'y': 1};
 str.split(a, ' ', b); sum([a, b]); f'{a:>4}'; f'{a:,.1f}'; '{:.1f}'.format(a); id(a) == id(a);
+max(a, b, 1); min(0, a, b); list.pop(a, b); str.removeprefix(a, b); str.removesuffix(a, b);
+str.replace(a, b, 'é'); str.replace(a, 'x', b); Line(a) == Line(b); Rank(a, 1) < Rank(b, 2);
+Rank(1, a) >= Rank(1, b); Rank(a, b) != Rank(b, a); sorted([Rank(a, 1), Rank(b, 0)]);
+list(zip('abcde', itertools.cycle(a))); list(itertools.chain.from_iterable([a, [], b]));
 Point(a, y=b); Point(a, x=b); Line(a); Line(y=a, x=b); re.findall(r'[^\\sy]+|.*', a)"""
 
 

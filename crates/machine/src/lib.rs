@@ -16,7 +16,8 @@
 //!   large tables of a late module. `import` itself is in `interpreter/imports.py`.
 //! - `bytecode/`: The one table of opcodes with their stack effects, and the verifier.
 //! - `heap/`: Objects, the garbage collector, and the ordered hash table behind dicts and sets. An object is *frozen*
-//!   (part of the program, and copied on write), *restored* (from an image) or *young*. `identity.rs` gives out ids,
+//!   (part of the program, and copied on write), *restored* (from an image) or *young*. A scan's rows stay text until they are used
+//!   (`unread.rs`). `identity.rs` gives out ids,
 //!   `names.rs` gives classes and some other objects names that last through a message, `exports.rs` finds the views
 //!   that forbid a resize, and `dict/slots.rs` keeps sets of numbers in CPython's order.
 //! - `interpreter/`: `dispatch.rs` defines every opcode. `common/` has the cases that need only the heap, and `fast/` runs

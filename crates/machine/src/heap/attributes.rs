@@ -343,12 +343,12 @@ impl Heap {
         if !self.is_free_key(name) || !is_in_table {
             return Ok(Access::Special);
         }
+        // Otherwise its instances have a `__dict__`, even if a base such as `ABC` has empty slots.
+        let defines = |name| self.lookup_str(self.dict(class)?, name).map(|it| it.is_some());
         let is_watched = self.builtin_ancestor(class)? != Type::Object
             || self.str(&name)?.starts_with("__")
             || self.search_bases(class, "__setattr__")?.is_some()
-            || storage == Storage::Dict
-                && (self.search_bases(class, "__slots__")?.is_some()
-                    || self.search_bases(class, "__c_slots__")?.is_some());
+            || storage == Storage::Dict && (defines("__slots__")? || defines("__c_slots__")?);
         Ok(if is_watched { Access::Read } else { Access::Write })
     }
 

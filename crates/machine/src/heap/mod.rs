@@ -288,6 +288,16 @@ impl Heap {
         }
     }
 
+    /// The same for a caller that has no use for a dict, and so need not have an unread row read.
+    #[inline(always)]
+    pub fn glance(&self, value: Value) -> Option<&Object> {
+        let id = value.as_object()?;
+        match self.young.get(id.to_bits() as usize) {
+            None => self.peek_old(id),
+            object => object,
+        }
+    }
+
     #[inline(always)]
     fn peek_old(&self, id: Id) -> Option<&Object> {
         match id.region() == Region::Frozen && !self.module_state.may_have_copy(id) {
@@ -299,7 +309,12 @@ impl Heap {
     #[cold]
     #[inline(never)]
     fn peek_restored(&self, id: Id) -> Option<&Object> {
-        self.get_or_tombstone(id).ok()
+        match id.region() {
+            Region::Restored if let Some(object) = self.restored.decoded(id.index()) => {
+                Some(object)
+            }
+            _ => self.get_or_tombstone(id).ok(),
+        }
     }
 
     /// The same for [`Heap::get_mut`]. It never copies a frozen object, because that costs fuel.
@@ -371,6 +386,7 @@ impl Heap {
         let first = self.young.len();
         let end = first + first.clamp(YOUNG_OBJECTS_AT_FIRST, NEW_SLOTS_MAX);
         self.young.resize_with(end, || Object::Free);
+        self.free.reserve(NEW_SLOTS_MAX.saturating_sub(self.free.len()));
         self.free.extend((first + 1..end).rev().map(|index| Id::new(Region::Young, index)));
         Id::new(Region::Young, first)
     }

@@ -20,7 +20,7 @@ pub enum Object {
     Free,
     /// The tombstone of an object that has left by `move` or `ref`.
     Moved,
-    /// A dict that is still the text of its row. Only the heap itself sees one.
+    /// A dict that is still the text of its row. See `unread.rs`.
     Unread(super::unread::Unread),
     /// Never one that fits 64 bits.
     BigInt(BigInt),

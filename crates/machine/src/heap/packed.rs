@@ -68,6 +68,19 @@ impl Instance {
         Some(Packed { kind, small: (head >> 8) as i8, high: (head >> 24) as i32, low })
     }
 
+    /// The signed coefficient and the exponent of a packed decimal, if that fits a word and is not a negative zero.
+    #[inline(always)]
+    pub fn small_decimal(&self) -> Option<(i64, i8)> {
+        let [head, low] = self.payload.spare_bits()?;
+        let (kind_and_high, magnitude, small) =
+            ((head & !0xff00).wrapping_sub(1), low as i64, (head >> 8) as i8);
+        if kind_and_high == Kind::Decimal as u64 {
+            return (magnitude >= 0).then_some((magnitude, small));
+        }
+        (kind_and_high == Kind::NegativeDecimal as u64 && magnitude > 0)
+            .then(|| (-magnitude, small))
+    }
+
     /// Whether it is packed, and refers to nothing but its class.
     #[inline(always)]
     pub fn is_self_contained(&self) -> bool {
@@ -78,7 +91,7 @@ impl Instance {
 impl Heap {
     #[inline(always)]
     pub fn packed(&self, value: Value) -> Option<(Packed, &Instance)> {
-        let Object::Instance(instance) = self.peek(value)? else { return None };
+        let Object::Instance(instance) = self.glance(value)? else { return None };
         Some((instance.packed()?, instance))
     }
 

@@ -66,7 +66,7 @@ impl Restored {
     }
 
     #[inline]
-    fn decoded(&self, index: usize) -> Option<&Object> {
+    pub(super) fn decoded(&self, index: usize) -> Option<&Object> {
         self.pages.get(index / PAGE_OBJECTS)?.get()?.slots[index % PAGE_OBJECTS].get()
     }
 

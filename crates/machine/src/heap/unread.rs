@@ -2,7 +2,7 @@
 //!
 //! The scan has checked and measured each, and paid for it in memory and fuel. So reading one is free, and a program
 //! cannot tell when that happens. Subscripting makes only the one field. Any other use gets an ordinary dict,
-//! so nothing outside the heap ever sees an [`Object::Unread`].
+//! so only [`Heap::glance`] ever shows an [`Object::Unread`].
 //!
 //! Most code only borrows the heap. What it causes to be made is *late*: it waits in a list whose items never move,
 //! with addresses that follow the young region's, until the heap can be changed and takes it in.
@@ -133,11 +133,6 @@ impl Heap {
         Some(row)
     }
 
-    #[inline(always)]
-    pub fn is_unread(&self, value: Value) -> bool {
-        value.as_object().is_some_and(|id| self.unread(id).is_some())
-    }
-
     /// `container[key]`, if that is a field of an unread row.
     #[inline(always)]
     pub fn unread_item(&mut self, container: Value, key: Value) -> Option<Value> {
@@ -166,11 +161,9 @@ impl Heap {
                 Some(Made::Value(value)) => return Some(value),
                 Some(Made::Decimal(class, packed)) if let Some(free) = self.free.pop() => {
                     cell.set(Spot::object(free));
-                    let decimal = Object::Instance(Instance::of_packed(class, packed, Value::NONE));
-                    std::mem::forget(std::mem::replace(
-                        self.young.get_mut(free.to_bits() as usize)?,
-                        decimal,
-                    ));
+                    let slot = self.young.get_mut(free.to_bits() as usize)?;
+                    let decimal = Instance::of_packed(class, packed, Value::NONE);
+                    std::mem::forget(std::mem::replace(slot, Object::Instance(decimal)));
                     self.shrink_unread(id, OBJECT_BYTES);
                     return Some(Value::object(free));
                 }

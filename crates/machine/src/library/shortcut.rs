@@ -58,6 +58,8 @@ known! {
     RecursionLimit "sys" "_recursion_limit",
     FieldGetter "_records" "_FIELD_GETTER",
     QuickInitializer "dataclasses" "_QUICK_INITIALIZER",
+    RecordEquality "dataclasses" "_EQUALITY",
+    RecordOrdering "dataclasses" "_ORDERING",
     AbcMeta "abc" "ABCMeta",
     Registrations "_abc" "_registrations",
     Decimal "_pydecimal" "_decimal_class",
@@ -98,7 +100,7 @@ impl Heap {
     /// What an instance has in its own table.
     #[inline(always)]
     pub fn slot(&self, instance: Value, name: &str) -> Option<Value> {
-        let Object::Instance(instance) = self.peek(instance)? else { return None };
+        let Object::Instance(instance) = self.glance(instance)? else { return None };
         let Object::Dict(table) = self.peek(instance.attributes)? else { return None };
         match Value::short_str(name) {
             Some(name) => self.lookup_name(table, name),
@@ -109,7 +111,7 @@ impl Heap {
     /// Changes a slot that is set. It declines if the instance is frozen, so only the first change can.
     #[inline(always)]
     pub fn set_slot(&mut self, instance: Value, name: &str, value: Value) -> Option<()> {
-        let Object::Instance(instance) = self.peek(instance)? else { return None };
+        let Object::Instance(instance) = self.glance(instance)? else { return None };
         self.replace_by_bits(instance.attributes, Value::short_str(name)?, value)
     }
 
@@ -123,9 +125,9 @@ impl Heap {
     /// What the shortcut of a special method that takes no arguments gives, with no frame around it.
     #[inline]
     pub fn special_shortcut(&mut self, value: Value, name: Value) -> Option<Value> {
-        let Object::Instance(instance) = self.peek(value)? else { return None };
+        let Object::Instance(instance) = self.glance(value)? else { return None };
         let method = self.inherited(instance.class, name).ok()??;
-        let Object::Function(function) = self.peek(method)? else { return None };
+        let Object::Function(function) = self.glance(method)? else { return None };
         self.program().routine(function.routine).shortcut?(self, &[value])
     }
 
@@ -138,7 +140,7 @@ impl Heap {
     /// The UTF-8 of a `str`, but not of an instance of a subclass.
     #[inline(always)]
     pub fn exact_str<'a>(&'a self, value: &'a Value) -> Option<&'a [u8]> {
-        match self.peek(*value) {
+        match self.glance(*value) {
             None => value.as_short_bytes(),
             Some(Object::Str { text, .. }) => Some(text.as_bytes()),
             Some(Object::StrPrefix { .. }) => self.str_bytes(value).ok(),

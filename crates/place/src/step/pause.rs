@@ -16,7 +16,7 @@ const PAUSED_BYTES_MAX: usize = 16 << 20;
 
 /// A step between two tiers.
 pub struct Paused {
-    pub(super) machine: Machine,
+    pub(super) machine: Box<Machine>,
     pub(super) effects: Effects,
     pub(super) buffer: Buffer,
     pub(super) meters: Meters,

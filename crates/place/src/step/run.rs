@@ -40,7 +40,7 @@ const NARROW_SCAN_ROWS_MAX: u64 = 16;
 pub(super) struct Run<'a> {
     pub step: &'a AgentStep,
     pub tier: Tier,
-    pub machine: Machine,
+    pub machine: Box<Machine>,
     pub effects: Effects,
     pub transaction: Transaction<'a>,
     reads: &'a mut Reads,
@@ -119,7 +119,7 @@ pub(super) fn run(
 /// The step before its first instruction.
 pub(super) fn begin(step: &AgentStep) -> Result<Paused, Dropped> {
     let mut effects = step.no_effects();
-    let mut machine = start(step, &mut effects.resident, step.budget(0))?;
+    let mut machine = Box::new(start(step, &mut effects.resident, step.budget(0))?);
     let mut meters = Meters {
         fuel_given: 0,
         joins: Joins { passed: Vec::new(), passed_max: usize::MAX },

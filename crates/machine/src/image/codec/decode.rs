@@ -86,6 +86,12 @@ impl<'a> Decoder<'a> {
 
     #[inline(always)]
     fn short_str(&mut self, length: usize) -> Result<Value> {
+        if let Some(ascii) =
+            self.input.rest.first_chunk().and_then(|it| Value::short_ascii(*it, length))
+        {
+            self.input.rest = &self.input.rest[length..];
+            return Ok(ascii);
+        }
         let bytes = self.input.slice(length)?;
         match Value::short_if_ascii(bytes) {
             Some(ascii) => Ok(ascii),
@@ -201,11 +207,12 @@ impl<'a> Decoder<'a> {
             if shapes.len() == SHAPES_MAX || count > SHAPE_KEYS_MAX {
                 return Err(fault("the table of shapes is too large"));
             }
-            let keys: Shape = (0..count).map(|_| self.value()).collect::<Result<_>>()?;
+            let mut keys = Vec::with_capacity(count);
+            (0..count).try_for_each(|_| self.give_value(|key| keys.push(key)))?;
             if !keys.iter().copied().all(is_shape_key) {
                 return Err(fault("a shape has a key that no shape may have"));
             }
-            shapes.push(keys);
+            shapes.push(keys.into());
         }
         Ok(shapes)
     }

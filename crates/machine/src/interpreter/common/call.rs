@@ -30,7 +30,7 @@ pub fn call(heap: &mut Heap, callee: Value, arguments: &[Value]) -> Option<Value
 /// The same for a special method of the first argument.
 #[inline]
 pub fn call_special(heap: &mut Heap, name: Value, arguments: &[Value]) -> Option<Value> {
-    let Object::Instance(instance) = heap.peek(*arguments.first()?)? else { return None };
+    let Object::Instance(instance) = heap.glance(*arguments.first()?)? else { return None };
     let method = heap.inherited(instance.class, name).ok()??;
     require(binds_as_method(heap, method))?;
     call_object(heap, method, arguments, &[])
@@ -70,7 +70,7 @@ fn call_object(
     arguments: &[Value],
     names: &[Value],
 ) -> Option<Value> {
-    let Object::Function(function) = heap.peek(callee)? else {
+    let Object::Function(function) = heap.glance(callee)? else {
         return call_indirectly(heap, callee, arguments, names);
     };
     let routine = heap.program().routine(function.routine);

@@ -37,7 +37,7 @@ pub fn next(heap: &mut Heap, iterator: Value) -> Option<Value> {
         ListIterator, ListReverseIterator, Map, RangeIterator, SetIterator, StrAsciiIterator,
         StrIterator, TupleIterator, Zip,
     };
-    let Object::Iterator(state) = heap.peek(iterator)? else {
+    let Object::Iterator(state) = heap.glance(iterator)? else {
         let end = const { Value::name("_end__") };
         return heap
             .special_shortcut(iterator, NEXT)
@@ -81,7 +81,7 @@ fn mapped<const N: usize>(heap: &mut Heap, function: Value, sources: [Value; N])
         changeable(heap, source)?;
         (items[at], positions[at]) = look_ahead(heap, source)?;
         // Given an iterator, the function could advance this very one.
-        require(!matches!(heap.peek(items[at]), Some(Object::Iterator(_))))?;
+        require(!matches!(heap.glance(items[at]), Some(Object::Iterator(_))))?;
         require(heap.special(items[at], "__next__").ok()?.is_none())?;
     }
     let value = super::call(heap, function, &items)?;
@@ -104,7 +104,7 @@ fn take_pair(heap: &mut Heap, iterator: Value) -> Option<[Value; 2]> {
             Some([extra, item])
         }
         Type::Zip => {
-            let Object::Tuple(sources) = heap.peek(source)? else { return None };
+            let Object::Tuple(sources) = heap.glance(source)? else { return None };
             let [left, right] = **sources else { return None };
             changeable(heap, right).filter(|_| left != right)?;
             // An iterator of `itertools` might draw on the other one, unless it has no sources.
@@ -116,7 +116,7 @@ fn take_pair(heap: &mut Heap, iterator: Value) -> Option<[Value; 2]> {
             Some([first, second])
         }
         Type::DictItemIterator => {
-            let Object::Iterator(state) = heap.peek(iterator)? else { return None };
+            let Object::Iterator(state) = heap.glance(iterator)? else { return None };
             let ((key, value), position) = entry_ahead(heap, state)?;
             changeable(heap, iterator)?.position = position;
             Some([key, value])
@@ -138,7 +138,7 @@ pub fn take_next(heap: &mut Heap, iterator: Value) -> Option<Value> {
     if state.class != Type::ListIterator {
         return take_other(heap, iterator);
     }
-    let Object::List(items) = heap.peek(source)? else { return None };
+    let Object::List(items) = heap.glance(source)? else { return None };
     let item = *items.get(at as usize)?;
     heap.young_iterator(iterator)?.position = at + 1;
     Some(item)
@@ -175,7 +175,7 @@ fn changeable(heap: &mut Heap, iterator: Value) -> Option<&mut Iter> {
 /// The next item, and the position after it.
 #[inline(always)]
 pub fn look_ahead(heap: &Heap, iterator: Value) -> Option<(Value, i64)> {
-    let Object::Iterator(state) = heap.peek(iterator)? else { return None };
+    let Object::Iterator(state) = heap.glance(iterator)? else { return None };
     let at = state.position;
     if state.class == Type::RangeIterator {
         let (stop, step) = (state.source.as_int()?, state.extra.as_int()?);

@@ -16,6 +16,7 @@ use super::stand_in::is_same_object;
 use crate::bytecode::{BinaryOp, Comparison, Conversion, Op, UnaryOp};
 use crate::heap::{Access, DictPart, Heap, Object, VALUE_BYTES, is_simple};
 use crate::library::container::{Order, order, position, same, set_operation};
+use crate::library::modules::record_order::compare_records;
 use crate::library::shortcut::{Known, require};
 use crate::library::text::{part, short_decimal};
 use crate::library::{self, packed};
@@ -162,7 +163,7 @@ fn concatenation(heap: &mut Heap, op: Op, left: Value, right: Value) -> Option<V
 #[inline(always)]
 pub fn is_str(heap: &Heap, value: Value) -> bool {
     value.is_short_str()
-        || matches!(heap.peek(value), Some(Object::Str { .. } | Object::StrPrefix { .. }))
+        || matches!(heap.glance(value), Some(Object::Str { .. } | Object::StrPrefix { .. }))
 }
 
 #[inline(never)]
@@ -173,6 +174,9 @@ fn compare(heap: &Heap, op: Comparison, left: Value, right: Value) -> Option<boo
     }
     if heap.packed(left).is_some() || heap.packed(right).is_some() {
         return Some(op.holds(Some(packed::order(heap, left, right)?)));
+    }
+    if let Some(truth) = compare_records(heap, op, left, right) {
+        return Some(truth);
     }
     if !matches!(op, Comparison::Equal | Comparison::NotEqual) {
         require(matches!((heap.peek(left)?, heap.peek(right)?), (Tuple(_), Tuple(_))))?;
@@ -224,7 +228,7 @@ fn insert(heap: &mut Heap, table: Value, key: Value, value: Value) -> Option<Val
 /// `SetAttr`, at the general price.
 #[inline(never)]
 pub fn set_attribute(heap: &mut Heap, object: Value, name: Value, value: Value) -> Option<Value> {
-    let Object::Instance(instance) = heap.peek(object)? else { return None };
+    let Object::Instance(instance) = heap.glance(object)? else { return None };
     require(heap.access(instance.class, name) == Access::Write && instance.packed().is_none())?;
     insert(heap, instance.attributes, name, value)
 }
@@ -338,11 +342,11 @@ fn slice(heap: &mut Heap, sequence: Value, slice: Value) -> Option<Value> {
 /// The items of a list or a tuple, or of an instance of a subclass of `tuple` that iterates as usual.
 #[inline(always)]
 pub fn unpacked(heap: &Heap, value: Value) -> Option<&[Value]> {
-    match heap.peek(value)? {
+    match heap.glance(value)? {
         Object::List(items) => Some(items),
         Object::Tuple(items) => Some(items),
         Object::Instance(it) if heap.lacks(it.class, const { Value::name("__iter__") }) => {
-            let Object::Tuple(items) = heap.peek(it.payload)? else { return None };
+            let Object::Tuple(items) = heap.glance(it.payload)? else { return None };
             Some(items)
         }
         _ => None,
@@ -352,7 +356,7 @@ pub fn unpacked(heap: &Heap, value: Value) -> Option<&[Value]> {
 /// What a property gives, if it is a field of a named tuple.
 #[inline]
 pub fn tuple_field(heap: &Heap, property: Value, payload: Value) -> Option<Value> {
-    let Object::Tuple(items) = heap.peek(payload)? else { return None };
+    let Object::Tuple(items) = heap.glance(payload)? else { return None };
     let &Object::Property { get, .. } = heap.peek(property)? else { return None };
     let [Object::Function(get), Object::Function(model)] =
         [heap.peek(get)?, heap.peek(heap.known(Known::FieldGetter)?)?]
@@ -360,7 +364,7 @@ pub fn tuple_field(heap: &Heap, property: Value, payload: Value) -> Option<Value
         return None;
     };
     require(get.routine == model.routine)?;
-    let Object::Cell(index) = heap.peek(*get.cells.first()?)? else { return None };
+    let Object::Cell(index) = heap.glance(*get.cells.first()?)? else { return None };
     items.get(index.as_int()? as usize).copied()
 }
 

@@ -26,7 +26,7 @@ impl Sprint<'_> {
         match find_attribute(self.heap, object, name)? {
             Attribute::Value(value) => self.give(1, value),
             Attribute::Property(getter) => {
-                let Object::Instance(instance) = self.heap.peek(object)? else { return None };
+                let Object::Instance(instance) = self.heap.glance(object)? else { return None };
                 require(self.heap.lacks(instance.class, const { Value::name("__getattr__") }))?;
                 let entry = Entry {
                     anchor_at: self.top - 1,
@@ -118,7 +118,7 @@ fn by_long_name(heap: &Heap, attributes: &Dict, name: Value) -> Option<Option<Va
 
 /// Whether an instance of a plain class surely has no such attribute.
 pub fn lacks_attribute(heap: &Heap, object: Value, name: Value) -> Option<()> {
-    let Object::Instance(instance) = heap.peek(object)? else { return None };
+    let Object::Instance(instance) = heap.glance(object)? else { return None };
     require(
         heap.class(instance.class).ok()??.builtin == Type::Object
             && !name.as_short_bytes()?.starts_with(b"__"),
@@ -131,7 +131,7 @@ pub fn lacks_attribute(heap: &Heap, object: Value, name: Value) -> Option<()> {
 /// An attribute that is found without running or making anything. Most are an instance's own.
 #[inline(always)]
 pub fn plain_attribute(heap: &Heap, object: Value, name: Value) -> Option<Value> {
-    if let Some(Object::Instance(instance)) = heap.peek(object)
+    if let Some(Object::Instance(instance)) = heap.glance(object)
         && let Some(Object::Dict(attributes)) = heap.peek(instance.attributes)
         && heap.access(instance.class, name) >= Access::Read
         && let Some(own) = heap.lookup_name(attributes, name)
@@ -174,7 +174,7 @@ fn of_class(heap: &Heap, class: Value, name: Value) -> Option<Attribute> {
 
 /// A method along a chain of single bases.
 fn of_super(heap: &Heap, class: Value, receiver: Value, name: Value) -> Option<[Value; 2]> {
-    let Object::Instance(instance) = heap.peek(receiver)? else { return None };
+    let Object::Instance(instance) = heap.glance(receiver)? else { return None };
     require(heap.is_free_key(name) && heap.class(instance.class).ok()??.lineage.is_none())?;
     require(heap.is_subclass(instance.class, class).ok()?)?;
     let method = heap.inherited(heap.class(class).ok()??.base, name).ok()??;
@@ -194,7 +194,7 @@ pub(super) fn replace_attribute(
     name: Value,
     value: Value,
 ) -> Option<()> {
-    let Object::Instance(instance) = heap.peek(object)? else { return None };
+    let Object::Instance(instance) = heap.glance(object)? else { return None };
     require(heap.access(instance.class, name) == Access::Write)?;
     heap.replace_by_bits(instance.attributes, name, value)
 }
@@ -203,12 +203,9 @@ pub(super) fn replace_attribute(
 #[inline(never)]
 pub fn method(heap: &Heap, object: Value, name: Value) -> Option<[Value; 2]> {
     let of_builtin = |class| Some([Value::native(library::own_method(class, name)?), object]);
-    if heap.is_unread(object) {
-        return of_builtin(Type::Dict);
-    }
-    match heap.peek(object) {
+    match heap.glance(object) {
         Some(Object::List(_)) => of_builtin(Type::List),
-        Some(Object::Dict(_)) => of_builtin(Type::Dict),
+        Some(Object::Dict(_) | Object::Unread(_)) => of_builtin(Type::Dict),
         Some(Object::Str { .. }) => of_builtin(Type::Str),
         None if object.is_short_str() => of_builtin(Type::Str),
         Some(Object::Class(class)) if class.lineage.is_none() => {
@@ -221,7 +218,7 @@ pub fn method(heap: &Heap, object: Value, name: Value) -> Option<[Value; 2]> {
 #[inline(always)]
 fn class_method(heap: &Heap, class: Value, name: Value) -> Option<[Value; 2]> {
     require(!name.as_short_bytes()?.starts_with(b"_"))?;
-    let &Object::ClassMethod(inner) = heap.peek(heap.inherited(class, name).ok()??)? else {
+    let &Object::ClassMethod(inner) = heap.glance(heap.inherited(class, name).ok()??)? else {
         return None;
     };
     matches!(heap.peek(inner)?, Object::Function(_)).then_some([inner, class])

@@ -17,7 +17,7 @@ impl Sprint<'_> {
     #[inline(never)]
     pub(super) fn call_keywords(&mut self, count: usize) -> Option<()> {
         let (top, tuple) = (self.top, self.peek(0)?);
-        let Object::Tuple(names) = self.heap.peek(tuple)? else { return None };
+        let Object::Tuple(names) = self.heap.glance(tuple)? else { return None };
         require(names.len() <= count && names.iter().all(|name| name.is_short_str()))?;
         let room = self.stack.get_mut(top - 1..top - 1 + names.len())?;
         room.iter_mut().zip(names).for_each(|(slot, name)| *slot = name.by_words());
@@ -72,7 +72,7 @@ impl Sprint<'_> {
     #[inline(never)]
     pub(super) fn bind_and_enter(&mut self, callee: Value, entry: Entry, role: Role) -> Option<()> {
         let heap = &*self.heap;
-        let Object::Function(function) = heap.peek(callee)? else { return None };
+        let Object::Function(function) = heap.glance(callee)? else { return None };
         let (id, base) = (function.routine, entry.anchor_at + 1);
         let routine = self.program.routine(id);
         let (parameters, slots) = (routine.code.parameters, routine.code.locals.len());
@@ -99,7 +99,7 @@ impl Sprint<'_> {
         }
         require(parameters.has_star_args || extra.is_empty())?;
         require(parameters.has_star_keywords || extra_named.is_empty())?;
-        if let Some(Object::Tuple(defaults)) = heap.peek(function.defaults) {
+        if let Some(Object::Tuple(defaults)) = heap.glance(function.defaults) {
             let pairs = bound[..positional].iter_mut().rev().zip(defaults.iter().rev());
             pairs
                 .filter(|(slot, _)| slot.is_unbound())
@@ -120,7 +120,7 @@ impl Sprint<'_> {
             bound[count] = self.paying(|heap| heap.dict_of_pairs(&extra_named))?;
             count += 1;
         }
-        let Object::Function(function) = self.heap.peek(callee)? else { return None };
+        let Object::Function(function) = self.heap.glance(callee)? else { return None };
         self.stack[entry.anchor_at] = Value::NONE;
         fill_locals(&mut self.stack[base..base + slots], &bound[..count], &function.cells);
         self.top = base + slots;

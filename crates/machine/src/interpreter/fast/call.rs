@@ -47,7 +47,7 @@ impl<'a> Sprint<'a> {
     ) -> Option<()> {
         let callee = *self.stack.get(anchor_at)?;
         let entry = Entry { anchor_at, first, receiver: None, keywords };
-        let Some(object) = self.heap.peek(callee) else {
+        let Some(object) = self.heap.glance(callee) else {
             return self.call_next(callee, entry);
         };
         match *object {
@@ -126,7 +126,7 @@ impl<'a> Sprint<'a> {
 
     #[inline(never)]
     pub(super) fn enter(&mut self, callee: Value, entry: Entry, role: Role) -> Option<()> {
-        let Object::Function(function) = self.heap.peek(callee)? else { return None };
+        let Object::Function(function) = self.heap.glance(callee)? else { return None };
         let (id, base) = (function.routine, entry.anchor_at + 1);
         let routine = self.program.routine(id);
         require(function.cells.len() == routine.code.captures.len())?;
@@ -249,6 +249,13 @@ impl<'a> Sprint<'a> {
         if let (Role::Generator, ForIter(end)) = (frame.role, waiting) {
             return self.end_generator(caller, end);
         }
+        if let (Role::Generator, Send(end)) = (frame.role, waiting) {
+            let value = self.peek(0)?;
+            self.end_generator(caller, end)?;
+            self.stack[self.top] = value;
+            self.top += 1;
+            return Some(());
+        }
         if frame.role == Role::Answer {
             return match waiting {
                 ForIter(end) => self.answer_with_item(caller, end),
@@ -306,7 +313,7 @@ impl<'a> Sprint<'a> {
 
     #[inline(always)]
     pub(super) fn resume(&mut self, pops: usize, value: Value, sent: Value) -> Option<()> {
-        let Object::Generator(generator) = self.heap.peek(value)? else { return None };
+        let Object::Generator(generator) = self.heap.glance(value)? else { return None };
         let has_yet_to_start = generator.state == GeneratorState::Created && sent.is_none();
         require(generator.state == GeneratorState::Suspended || has_yet_to_start)?;
         let (anchor_at, count) = (self.top - pops, generator.slots.len());
@@ -371,7 +378,7 @@ fn missing_arguments<'a>(
     if missing == 0 {
         return Some(&[]);
     }
-    let Object::Tuple(defaults) = heap.peek(function.defaults)? else { return None };
+    let Object::Tuple(defaults) = heap.glance(function.defaults)? else { return None };
     defaults.get(defaults.len().checked_sub(missing)?..)
 }
 

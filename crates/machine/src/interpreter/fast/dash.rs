@@ -188,7 +188,7 @@ impl Dash<'_, '_> {
             Load(to, index) => self.set(to, self.constant(index)?),
             Clear(slot) => self.set(slot, Value::UNBOUND),
             Global(to, slot) => self.set(to, self.heap().global_or_builtin(slot)?),
-            Cell(to, cell) => match self.heap().peek(self.get(cell))? {
+            Cell(to, cell) => match self.heap().glance(self.get(cell))? {
                 Object::Cell(value) => self.set(to, bound(*value)?),
                 _ => None,
             },
@@ -237,7 +237,7 @@ impl Dash<'_, '_> {
             }
             Next(to, iterator, end) => {
                 let iterator = self.get(iterator);
-                if let Object::Generator(_) = self.heap().peek(iterator)? {
+                if let Object::Generator(_) = self.heap().glance(iterator)? {
                     return self.context.decline();
                 }
                 if self.take_next(to, iterator).is_some() {
@@ -261,13 +261,14 @@ impl Dash<'_, '_> {
             Item(to, a, key) => self.item(to, self.get(a), self.get(key)),
             ItemConstant(to, a, key) => {
                 let (container, key) = (self.get(a), self.constant(key)?);
-                if let Some(value) = self.context.heap.unread_item(container, key) {
-                    return self.set(to, value);
-                }
-                if let Some(Object::Dict(dict)) = self.heap().peek(container)
-                    && key.is_short_str()
-                    && let Some(value) = self.heap().lookup_name(dict, key)
-                {
+                let found = match self.heap().glance(container) {
+                    Some(Object::Dict(dict)) if key.is_short_str() => {
+                        self.heap().lookup_name(dict, key)
+                    }
+                    Some(Object::Unread(_)) => self.context.heap.unread_item(container, key),
+                    _ => None,
+                };
+                if let Some(value) = found {
                     return self.set(to, value);
                 }
                 self.item(to, container, key)
@@ -321,7 +322,7 @@ impl Dash<'_, '_> {
                 }
             }
             Call(to, callee, last) => {
-                if let Some(Object::Function(it)) = self.heap().peek(self.get(callee))
+                if let Some(Object::Function(it)) = self.heap().glance(self.get(callee))
                     && self.heap().program().routine(it.routine).shortcut.is_none()
                 {
                     return self.context.decline();

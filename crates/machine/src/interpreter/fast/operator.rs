@@ -61,7 +61,7 @@ impl Sprint<'_> {
 /// The left operand's special method and its name, where the right operand has no claim to go first.
 #[inline(always)]
 fn overload(heap: &Heap, op: Op, left: Value, right: Value) -> Option<(Value, Value)> {
-    let Object::Instance(instance) = heap.peek(left)? else { return None };
+    let Object::Instance(instance) = heap.glance(left)? else { return None };
     let is_alike =
         matches!(heap.peek(right), Some(Object::Instance(it)) if it.class == instance.class);
     require(instance.payload.is_unbound() && (is_alike || right.is_immediate_data()))?;
@@ -154,8 +154,9 @@ pub fn truth(heap: &Heap, value: Value) -> Option<bool> {
 
 #[inline(never)]
 fn truth_of_object(heap: &Heap, value: Value) -> Option<bool> {
-    let Some(object) = heap.peek(value) else { return value.as_float().map(|it| it != 0.0) };
+    let Some(object) = heap.glance(value) else { return value.as_float().map(|it| it != 0.0) };
     match object {
+        Object::Unread(_) => Some(true),
         Object::List(items) => Some(!items.is_empty()),
         Object::Tuple(items) => Some(!items.is_empty()),
         Object::Dict(table) | Object::Set(table) | Object::FrozenSet(table) => {

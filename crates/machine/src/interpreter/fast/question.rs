@@ -64,7 +64,7 @@ fn question_for(heap: &Heap, iterator: Value) -> Option<Question> {
 /// A special method of an instance, if it is a plain function.
 #[inline(always)]
 pub(super) fn special_function(heap: &Heap, instance: Value, name: Value) -> Option<Value> {
-    let Object::Instance(instance) = heap.peek(instance)? else { return None };
+    let Object::Instance(instance) = heap.glance(instance)? else { return None };
     let method = heap.inherited(instance.class, name).ok()??;
     matches!(heap.peek(method)?, Object::Function(_)).then_some(method)
 }

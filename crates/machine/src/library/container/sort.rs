@@ -11,9 +11,11 @@ use std::cmp::Ordering;
 
 use super::compare::{Order, order};
 use super::iterate::drain;
+use crate::bytecode::Comparison;
 use crate::error::{Interrupt, Result, type_error};
 use crate::heap::{Heap, VALUE_BYTES, View};
 use crate::library::modules::datetime;
+use crate::library::modules::record_order::order_of_records;
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::value::Value;
@@ -191,7 +193,12 @@ impl Sorter<'_> {
             Order::Known(None) if !self.is_short => Err(Halt::NeedsProgram),
             Order::Known(order) => Ok(order == Some(Ordering::Less)),
             // The twin meets the same error, and knows what a failed sort leaves behind.
-            Order::Incomparable(..) | Order::NeedsProgram => Err(Halt::NeedsProgram),
+            Order::Incomparable(..) => Err(Halt::NeedsProgram),
+            Order::NeedsProgram => match order_of_records(self.heap, Comparison::Less, left, right)
+            {
+                Some(Some(order)) => Ok(order.is_lt()),
+                _ => Err(Halt::NeedsProgram),
+            },
         }
     }
 

@@ -372,6 +372,10 @@ def _ordering(names, test):
     return compare
 
 
+# record_order.rs knows these methods by their code.
+_EQUALITY, _ORDERING = _equality(None), _ordering(None, None)
+
+
 def _freezing(cls, names):
     def __setattr__(self, name, value):
         if type(self) is cls or name in names:

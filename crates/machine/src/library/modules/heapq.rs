@@ -2,8 +2,10 @@
 //!
 //! Each makes all its comparisons before it moves anything, so that it can still decline.
 
+use crate::bytecode::Comparison;
 use crate::heap::{Heap, Object};
 use crate::library::container::{Order, order};
+use crate::library::modules::record_order::compare_records;
 use crate::library::shortcut::{Shortcuts, require};
 use crate::value::Value;
 
@@ -35,6 +37,9 @@ pub const BISECT_SHORTCUTS: Shortcuts = (
 #[inline(always)]
 fn is_less(heap: &Heap, left: Value, right: Value) -> Option<bool> {
     heap.pay(1)?;
+    if let Some(is_less) = compare_records(heap, Comparison::Less, left, right) {
+        return Some(is_less);
+    }
     let Order::Known(order) = order(heap, left, right).ok()? else { return None };
     Some(order.is_some_and(|it| it.is_lt()))
 }

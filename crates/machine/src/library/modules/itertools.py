@@ -11,9 +11,11 @@ _with_slots = _native("records.instance")
 _new = object.__new__
 _ABSENT = object()
 # The kinds of native iterator in itertools.rs. A class that may have one keeps it, or `None`, as `_inner__`.
-_COUNT, _REPEAT, _CHAIN, _SLICE, _PAIRWISE, _PRODUCT, _COMBINATIONS, _MULTISETS, _PERMUTATIONS = range(9)
+_COUNT, _REPEAT, _CHAIN, _SLICE, _PAIRWISE, _PRODUCT, _COMBINATIONS, _MULTISETS, _PERMUTATIONS, _CYCLE = range(10)
 # Each step checks all the sources, so a chain of more is not native.
 _SOURCES_MAX = 8
+_SEQUENCES = list, tuple, str, range
+_SEQUENCE_ITERATORS = type(iter([])), type(iter(()))
 _INDEX_MAX = 2**63 - 1
 
 
@@ -88,16 +90,20 @@ class repeat(_Native):
 
 
 class cycle(_Iterator):
-    __c_slots__ = ("_source__", "_seen__", "_replayed__")
+    __c_slots__ = ("_source__", "_seen__", "_replayed__", "_inner__")
+    __has_inner__ = True
 
     def __new__(cls, iterable, /):
         self = _new(cls)
-        self._source__ = iter(iterable)
-        self._seen__ = []
-        self._replayed__ = None
+        source = iter(iterable)
+        self._inner__ = _native_iterator(_CYCLE, [None], (source,)) if type(iterable) in _SEQUENCES else None
+        if self._inner__ is None:
+            self._source__, self._seen__, self._replayed__ = source, [], None
         return self
 
     def __next__(self):
+        if self._inner__ is not None:
+            return next(self._inner__)
         seen = self._seen__
         if self._replayed__ is None:
             if (item := next(self._source__, _ABSENT)) is not _ABSENT:
@@ -118,7 +124,7 @@ class chain(_Iterator):
         self = _new(cls)
         self._sources__, self._source__, self._inner__ = iter(iterables), iter(()), None
         # An iterator over one of these can be made early, because nothing can tell.
-        if 0 < len(iterables) <= _SOURCES_MAX and all([type(each) in (list, tuple, str, range) for each in iterables]):
+        if 0 < len(iterables) <= _SOURCES_MAX and all([type(each) in _SEQUENCES for each in iterables]):
             self._inner__ = self._source__ = _native_iterator(_CHAIN, [0], [iter(each) for each in iterables])
             self._sources__ = iter(())
         return self
@@ -136,6 +142,12 @@ class chain(_Iterator):
             self._source__ = iter(next(sources))
             self._sources__ = sources
         return item
+
+    def _rest__(self, items):
+        while True:
+            items.append(next(self))
+            if type(self._source__) in _SEQUENCE_ITERATORS:
+                items.extend(self._source__)
 
 
 def _bounds(*given):
@@ -390,7 +402,11 @@ class _grouper(_Iterator):
         if parent._group__ != self._number__:
             raise StopIteration
         if parent._item__ is _ABSENT:
-            parent._advance__()
+            item, function = next(parent._source__), parent._function__
+            key = item if function is None else function(item)
+            if key is parent._group_key__ and parent._item__ is _ABSENT:
+                return item
+            parent._key__, parent._item__ = key, item
         if not (parent._group_key__ is parent._key__ or parent._group_key__ == parent._key__):
             raise StopIteration
         item = parent._item__

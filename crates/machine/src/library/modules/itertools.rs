@@ -37,20 +37,22 @@ enum Kind {
     Combinations,
     Multisets,
     Permutations,
+    /// The position of the next item to give again, or `None` until the source has ended. Then the items so far.
+    Cycle,
 }
 
 /// So many of the first kinds may just pass items on.
 pub const PLAIN_KINDS: i64 = Kind::Pairwise as i64;
 
-const KINDS: [Kind; 9] = {
+const KINDS: [Kind; 10] = {
     use Kind::*;
-    [Count, Repeat, Chain, Slice, Pairwise, Product, Combinations, Multisets, Permutations]
+    [Count, Repeat, Chain, Slice, Pairwise, Product, Combinations, Multisets, Permutations, Cycle]
 };
 
 /// The native iterator inside an object of `itertools`, if it has one. An instance of a subclass has none.
 #[inline]
 pub fn inner_iterator(heap: &Heap, value: Value) -> Option<Value> {
-    let Object::Instance(instance) = heap.peek(value)? else { return None };
+    let Object::Instance(instance) = heap.glance(value)? else { return None };
     let Object::Class(class) = heap.peek(instance.class)? else { return None };
     heap.lookup_bits(&class.attributes, const { Value::name("__has_inner__") })?;
     let inner =
@@ -246,6 +248,18 @@ pub fn next_of_itertool(
             heap.list_mut(state)?.clear();
             heap.append(state, second)?;
             heap.new_tuple([first, second]).map(Some)
+        }
+        (Kind::Cycle, &[replayed, ..]) => {
+            if replayed.is_none()
+                && let Some(item) = next_native(heap, source(heap, 0)?.ok_or_else(malformed)?)?
+            {
+                return heap.append(state, item).map(|()| Some(item));
+            }
+            let [next, seen @ ..] = &mut heap.list_mut(state)?[..] else { return Err(malformed()) };
+            let at =
+                replayed.as_int().map(|it| it as usize).filter(|it| *it < seen.len()).unwrap_or(0);
+            *next = Value::count(at + 1);
+            Ok(seen.get(at).copied())
         }
         (Kind::Product | Kind::Combinations | Kind::Multisets | Kind::Permutations, _) => {
             next_selection(heap, kind, state)

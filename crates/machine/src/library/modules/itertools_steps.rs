@@ -37,6 +37,9 @@ const FUEL: usize = 6;
 const SKIPPED_MAX: usize = 16;
 
 fn cycle(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    if let Some(inner) = heap.slot(*args.first()?, "_inner__").filter(|it| !it.is_none()) {
+        return next_native(heap, inner).ok()?;
+    }
     let at = heap.slot(*args.first()?, "_replayed__")?.as_int()? as usize;
     let seen = heap.items(heap.slot(args[0], "_seen__")?).ok()?;
     let (item, next) = (*seen.get(at)?, if at + 1 == seen.len() { 0 } else { at + 1 });

@@ -14,6 +14,7 @@ mod itertools_steps;
 pub mod json;
 mod operator;
 mod random;
+pub mod record_order;
 pub mod records;
 mod shortcuts;
 mod sre;

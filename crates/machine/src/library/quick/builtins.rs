@@ -149,8 +149,11 @@ fn attribute(heap: &Heap, args: &[Value]) -> Option<Value> {
 }
 
 fn better(heap: &Heap, args: &[Value], beats: Comparison) -> Option<Value> {
-    let &[first, second] = args else { return None };
-    Some(if plain_comparison(heap, beats, second, first)? { second } else { first })
+    let [first, rest @ ..] = args else { return None };
+    heap.pay(rest.len().checked_sub(1)?)?;
+    let better =
+        |best, it: &Value| Some(if plain_comparison(heap, beats, *it, best)? { *it } else { best });
+    rest.iter().try_fold(*first, better)
 }
 
 fn int(heap: &mut Heap, args: &[Value]) -> Option<Value> {

@@ -2,10 +2,13 @@
 
 use super::builtins::only;
 use crate::heap::{DictPart, Heap, Object, VALUE_BYTES, is_simple};
-use crate::library::container::{builtin_iter, new_iterator};
+use crate::library::container::{builtin_iter, new_iterator, position};
 use crate::library::shortcut::{Shortcuts, require};
 use crate::types::Type;
 use crate::value::Value;
+
+/// Moving so many is no slower than the call itself.
+const MOVED_ITEMS_MAX: usize = 64;
 
 pub const TABLE: super::Table = &[
     ("enumerate()", |heap, args| {
@@ -51,8 +54,10 @@ pub const TABLE: super::Table = &[
             .and(Some(Value::NONE))
     }),
     ("list.pop", |heap, args| {
-        let Object::List(items) = heap.peek_mut(only(args)?)? else { return None };
-        items.pop()
+        let (&[list] | &[list, _]) = args else { return None };
+        let Object::List(items) = heap.peek_mut(list)? else { return None };
+        let at = position(args.get(1).map_or(Some(-1), |it| it.as_int())?, items.len())?;
+        (items.len() - at <= MOVED_ITEMS_MAX).then(|| items.remove(at))
     }),
     ("set.add", |heap, args| {
         let &[set, member] = args else { return None };

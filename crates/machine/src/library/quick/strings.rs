@@ -24,6 +24,9 @@ pub const TABLE: super::Table = &[
     ("str.strip", |heap, args| strip(heap, args, [true, true])),
     ("str.lstrip", |heap, args| strip(heap, args, [true, false])),
     ("str.rstrip", |heap, args| strip(heap, args, [false, true])),
+    ("str.removeprefix", |heap, args| without_end(heap, args, <[u8]>::strip_prefix)),
+    ("str.removesuffix", |heap, args| without_end(heap, args, <[u8]>::strip_suffix)),
+    ("str.replace", replace),
     ("str.split", split),
     ("str.join", join),
     ("str.partition", |heap, args| partition(heap, args, false)),
@@ -93,6 +96,36 @@ fn strip(heap: &mut Heap, args: &[Value], [at_start, at_end]: [bool; 2]) -> Opti
         None => heap.str_of(&Line::from_slice(text)),
         short => short,
     }
+}
+
+#[inline(always)]
+fn without_end(
+    heap: &mut Heap,
+    args: &[Value],
+    strip: for<'a> fn(&'a [u8], &[u8]) -> Option<&'a [u8]>,
+) -> Option<Value> {
+    let [text, end] = args else { return None };
+    match strip(line(heap, text)?, end.as_short_bytes().filter(|it| !it.is_empty())?) {
+        Some(rest) => heap.str_of(&Line::from_slice(rest)),
+        None => Some(*text),
+    }
+}
+
+/// Each occurrence of one character.
+fn replace(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    let [whole, old, new] = args else { return None };
+    let (text, [old], new) = (line(heap, whole)?, old.as_short_bytes()?, new.as_short_bytes()?)
+    else {
+        return None;
+    };
+    if !text.contains(old) || new == [*old] {
+        return Some(*whole);
+    }
+    let mut replaced = Line::new();
+    for byte in text {
+        if byte == old { replaced.extend_from_slice(new) } else { replaced.push(*byte) }
+    }
+    heap.str_of(&replaced)
 }
 
 /// At each occurrence of one character, or at spaces.

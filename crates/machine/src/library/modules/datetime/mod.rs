@@ -150,7 +150,8 @@ impl Moment {
     /// Declines if it is out of its class's range.
     #[inline(always)]
     fn store(self, heap: &mut Heap) -> Option<Value> {
-        let packed = self.packed().filter(|it| is_valid(*it))?;
+        let packed = self.packed()?;
+        require(is_valid(packed))?;
         heap.pay(FUEL)?;
         heap.new_packed(class_of(heap, self.kind)?, packed, self.zone)
     }

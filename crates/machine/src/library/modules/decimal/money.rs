@@ -1,7 +1,7 @@
 //! Sums and products whose coefficients fit a machine word and need no rounding, as nearly all amounts of money do.
 
 use crate::bytecode::BinaryOp;
-use crate::heap::{Heap, Kind, Packed};
+use crate::heap::{Heap, Kind, Object, Packed};
 use crate::library::shortcut::require;
 use crate::value::Value;
 
@@ -11,14 +11,9 @@ fn read(heap: &Heap, value: Value, class: &Value) -> Option<(i64, i8)> {
     if let Some(int) = value.as_int() {
         return Some((int, 0));
     }
-    let (Packed { kind, small, high, low }, instance) = heap.packed(value)?;
-    let magnitude = low as i64;
-    require(high == 0 && instance.class == *class)?;
-    match kind {
-        Kind::Decimal if magnitude >= 0 => Some((magnitude, small)),
-        Kind::NegativeDecimal if magnitude > 0 => Some((-magnitude, small)),
-        _ => None,
-    }
+    let Object::Instance(instance) = heap.glance(value)? else { return None };
+    require(instance.class == *class)?;
+    instance.small_decimal()
 }
 
 /// The class of the result, and its numbers.
