@@ -7,7 +7,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::log::files::{BLOCK_BYTES, CachedFile, Files};
+use crate::log::files::{BLOCK_BYTES, Files};
 
 const SECTOR_BYTES: usize = 512;
 
@@ -57,7 +57,10 @@ impl Contents {
 
     /// Each unsynced sector is kept, lost or garbled, and each change of name kept or lost, by itself.
     pub fn lose_power(&mut self, random: &mut Rng) {
-        let percent_kept = [0, 50, 95, 100][random.usize(..4)];
+        self.lose_power_keeping([0, 50, 95, 100][random.usize(..4)], random);
+    }
+
+    pub fn lose_power_keeping(&mut self, percent_kept: u8, random: &mut Rng) {
         for (file, offset, bytes) in std::mem::take(&mut self.unsynced) {
             for (number, sector) in bytes.chunks(SECTOR_BYTES).enumerate() {
                 let mut sector = sector.to_vec();
@@ -91,22 +94,6 @@ fn put(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
     file[offset..][..bytes.len()].copy_from_slice(bytes);
 }
 
-struct OpenFile {
-    disk: Disk,
-    file: usize,
-}
-
-impl CachedFile for OpenFile {
-    /// Some blocks are never in the cache.
-    fn read_if_cached(&self, offset: usize, into: &mut [u8]) -> usize {
-        let cached_bytes = into.len().min(offset.next_multiple_of(7 * BLOCK_BYTES) - offset);
-        let disk = self.disk.contents();
-        let bytes = disk.files[self.file].get(offset..offset + cached_bytes).unwrap_or_default();
-        into[..bytes.len()].copy_from_slice(bytes);
-        bytes.len()
-    }
-}
-
 impl Files for Disk {
     fn list(&mut self) -> io::Result<Vec<String>> {
         Ok(self.contents().names.keys().cloned().collect())
@@ -122,10 +109,6 @@ impl Files for Disk {
         let bytes = disk.files[disk.names[name]].get(offset..offset + into.len());
         into.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())
-    }
-
-    fn open_cached(&mut self, name: &str) -> io::Result<Arc<dyn CachedFile>> {
-        Ok(Arc::new(OpenFile { disk: self.clone(), file: self.contents().names[name] }))
     }
 
     fn create(&mut self, name: &str, size_bytes: usize) -> io::Result<()> {
