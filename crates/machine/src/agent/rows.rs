@@ -80,7 +80,7 @@ impl Rows {
 
     /// Whether most of its room is unused.
     pub(crate) fn is_sparse(&self) -> bool {
-        self.text.capacity() / 8 > self.text.len()
+        self.text.capacity() + self.ends.capacity() * size_of::<[u32; 2]>() > 2 * self.size_bytes()
     }
 }
 

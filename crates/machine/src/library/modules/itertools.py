@@ -15,7 +15,6 @@ _COUNT, _REPEAT, _CHAIN, _SLICE, _PAIRWISE, _PRODUCT, _COMBINATIONS, _MULTISETS,
 # Each step checks all the sources, so a chain of more is not native.
 _SOURCES_MAX = 8
 _SEQUENCES = list, tuple, str, range
-_SEQUENCE_ITERATORS = type(iter([])), type(iter(()))
 _INDEX_MAX = 2**63 - 1
 
 
@@ -142,12 +141,6 @@ class chain(_Iterator):
             self._source__ = iter(next(sources))
             self._sources__ = sources
         return item
-
-    def _rest__(self, items):
-        while True:
-            items.append(next(self))
-            if type(self._source__) in _SEQUENCE_ITERATORS:
-                items.extend(self._source__)
 
 
 def _bounds(*given):
