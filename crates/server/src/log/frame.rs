@@ -105,10 +105,10 @@ pub struct Draft {
 }
 
 impl Draft {
-    pub fn with_capacity(writes: usize) -> Draft {
+    pub fn with_capacity(writes: usize, copied_bytes: usize) -> Draft {
         Draft {
             changes: Vec::with_capacity(3 * writes),
-            copied: Vec::with_capacity(writes * SHARED_BYTES_MIN),
+            copied: Vec::with_capacity(copied_bytes),
             shared: Vec::with_capacity(writes),
             shared_bytes: 0,
         }

@@ -13,6 +13,9 @@ use waypoint_node::{BlobKey, Checkpoint, Entry, GroupId, Stored, Write};
 
 use super::frame::{Draft, encode_onto};
 
+/// Most of a larger write is shared or deduplicated.
+const USUALLY_COPIED_BYTES_MAX: usize = 6 << 10;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Key {
     Group(GroupId, Part),
@@ -46,7 +49,8 @@ pub fn draft_of(
     writes: &[Write],
     mut put_entry: impl FnMut(&mut Draft, Key, &[u8], &Bytes),
 ) -> Draft {
-    let (mut draft, mut buffer) = (Draft::with_capacity(writes.len()), Vec::new());
+    let copied_bytes = writes.iter().map(|it| it.size_bytes().min(USUALLY_COPIED_BYTES_MAX)).sum();
+    let (mut draft, mut buffer) = (Draft::with_capacity(writes.len(), copied_bytes), Vec::new());
     writes.iter().for_each(|write| add(&mut draft, write, &mut buffer, &mut put_entry));
     draft
 }

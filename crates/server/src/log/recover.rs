@@ -37,19 +37,13 @@ pub fn recover(files: &mut impl Files) -> Result<(Replay, Stored), LogError> {
     let mut segments: Vec<_> = files.list()?.iter().filter_map(|it| Segment::named(it)).collect();
     segments.sort_by_key(|segment| segment.number);
     let (mut replay, mut bytes) = (Replay::default(), Vec::new());
-    // The node must act only on what its disk holds. A killed process may have left its last
-    // frame unsynced. And where writes are not direct, Linux keeps a frame whose sync failed in the page cache
-    // and marks it clean, so that a second sync succeeds without writing it. Every earlier frame has been synced.
-    for segment in segments.iter().rev() {
-        files.sync(&segment.name).map_err(LogError::Sync)?;
-        bytes.resize(files.size_bytes(&segment.name)?.min(BLOCK_BYTES), 0);
-        files.read(&segment.name, 0, &mut bytes).map_err(LogError::of_reading)?;
-        if !matches!(frame::find(&bytes, segment.salt), Found::Nothing) {
-            files.drop_cache(&segment.name)?;
-            break;
-        }
-    }
     for mut segment in segments {
+        // The node must act only on what its disk holds. A killed process may have left its last frame
+        // unsynced, and not always in the last segment that has a header, which may be that of a torn frame.
+        // And where writes are not direct, Linux keeps a frame whose sync failed in the page cache and
+        // marks it clean, so that a second sync succeeds without writing it.
+        files.sync(&segment.name).map_err(LogError::Sync)?;
+        files.drop_cache(&segment.name)?;
         segment.size_bytes = files.size_bytes(&segment.name)?;
         bytes.resize(segment.size_bytes, 0);
         files.read(&segment.name, 0, &mut bytes).map_err(LogError::of_reading)?;

@@ -13,10 +13,11 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use memmap2::MmapMut;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 /// Tests have small slabs, so that many of their frames cross from one to the next.
 pub const SLAB_BYTES: usize = if cfg!(test) { 64 << 10 } else { 2 << 20 };
@@ -29,6 +30,8 @@ const SLAB_AGE_MAX: Duration = Duration::from_secs(10);
 pub struct Ring {
     slots: Box<[RwLock<Option<Slab>>]>,
     newest_slot: AtomicUsize,
+    /// The memory for the next slab, while the ring grows.
+    coming: Mutex<Option<JoinHandle<io::Result<MmapMut>>>>,
 }
 
 struct Slab {
@@ -54,7 +57,7 @@ pub struct Excerpt<'a> {
 impl Ring {
     pub fn new(size_bytes: usize) -> Ring {
         let slots = (0..(size_bytes / SLAB_BYTES).max(SLABS_MIN)).map(|_| RwLock::new(None));
-        Ring { slots: slots.collect(), newest_slot: AtomicUsize::new(0) }
+        Ring { slots: slots.collect(), newest_slot: AtomicUsize::new(0), coming: Mutex::default() }
     }
 
     fn slot_at(&self, position: usize) -> &RwLock<Option<Slab>> {
@@ -105,11 +108,21 @@ impl Ring {
                 expired => old = expired,
             }
         }
-        let mapping = old.map_or_else(map_huge_page, |old| Ok(old.mapping))?;
+        let mapping = old.map_or_else(|| self.grow(end.is_some()), |old| Ok(old.mapping))?;
         let (synced, begun_at) = (within..within, Instant::now());
         *self.slots[next].write() = Some(Slab { mapping, segment, start, synced, begun_at });
         self.newest_slot.store(next, Relaxed);
         Ok(next)
+    }
+
+    /// A virtual machine can take milliseconds to find and clear a huge page. So a ring that has filled a slab
+    /// has another thread get each next one.
+    fn grow(&self, has_filled_one: bool) -> io::Result<MmapMut> {
+        let spawn =
+            || thread::Builder::new().name("log memory".to_owned()).spawn(map_huge_page).ok();
+        let coming =
+            std::mem::replace(&mut *self.coming.lock(), has_filled_one.then(spawn).flatten());
+        coming.and_then(|thread| thread.join().ok()).unwrap_or_else(map_huge_page)
     }
 
     /// Lends the piece that has just been assembled.
@@ -147,6 +160,7 @@ impl Ring {
     /// Returns its memory to the system.
     pub fn clear(&self) {
         self.slots.iter().for_each(|slot| *slot.write() = None);
+        self.coming.lock().take();
     }
 }
 
@@ -167,10 +181,13 @@ impl Slab {
 }
 
 fn map_huge_page() -> io::Result<MmapMut> {
-    let mapping = MmapMut::map_anon(2 * SLAB_BYTES)?;
+    let mut mapping = MmapMut::map_anon(2 * SLAB_BYTES)?;
     // A host may have no huge pages.
     #[cfg(target_os = "linux")]
     let _ = mapping.advise(memmap2::Advice::HugePage);
+    let start = mapping.as_ptr().align_offset(SLAB_BYTES);
+    // The kernel supplies the page when it is first written.
+    mapping[start] = 1;
     Ok(mapping)
 }
 

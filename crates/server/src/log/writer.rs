@@ -40,7 +40,7 @@ const IDLE_AFTER: Duration = Duration::from_secs(8);
 const QUIET_AFTER: Duration = Duration::from_millis(200);
 
 /// A smaller batch takes less time to prepare than to hand to another thread.
-const HANDED_OVER_BYTES_MIN: usize = 64 << 10;
+static HANDED_OVER_BYTES_MIN_X: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("X_HAND").map_or(64 << 10, |it| it.parse().unwrap()));
 /// A node has one thread to prepare batches for each so many of its cores.
 const CORES_PER_PREPARER: usize = 3;
 
@@ -76,7 +76,7 @@ impl LogWriter {
     pub fn store(&self, number: WriteNumber, writes: Vec<Write>) {
         let mut batch = Batch::new(number, writes);
         let preparers =
-            self.preparers.as_ref().filter(|_| batch.size_bytes >= HANDED_OVER_BYTES_MIN);
+            self.preparers.as_ref().filter(|_| batch.size_bytes >= *HANDED_OVER_BYTES_MIN_X);
         batch.is_handed_over = preparers.is_some();
         let batch = Arc::new(batch);
         // The thread outlives this sender, or the process has aborted.

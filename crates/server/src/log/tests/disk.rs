@@ -57,7 +57,10 @@ impl Contents {
 
     /// Each unsynced sector is kept, lost or garbled, and each change of name kept or lost, by itself.
     pub fn lose_power(&mut self, random: &mut Rng) {
-        let percent_kept = [0, 50, 95, 100][random.usize(..4)];
+        self.lose_power_keeping([0, 50, 95, 100][random.usize(..4)], random);
+    }
+
+    pub fn lose_power_keeping(&mut self, percent_kept: u8, random: &mut Rng) {
         for (file, offset, bytes) in std::mem::take(&mut self.unsynced) {
             for (number, sector) in bytes.chunks(SECTOR_BYTES).enumerate() {
                 let mut sector = sector.to_vec();

@@ -171,6 +171,27 @@ fn nothing_synced_is_lost_to_crashes_torn_writes_or_a_full_disk() {
 }
 
 #[test]
+fn a_torn_frame_in_a_later_segment_does_not_keep_a_start_from_syncing_the_last_whole_one() {
+    let (disk, model) = (Disk::default(), &mut Model::new(0));
+    let blob =
+        |bytes| [Write::PutBlob { key: waypoint_node::BlobKey::Map, data: vec![1; bytes].into() }];
+    let (mut log, _) = open(disk.clone(), model).unwrap();
+    log.write_and_sync(&blob(1)).unwrap();
+    let used_bytes = disk.contents().used_bytes();
+    disk.contents().capacity_bytes = Some(used_bytes + BLOCK_BYTES);
+    log.write_and_sync(&blob(BUDGET_BYTES)).unwrap_err();
+
+    let (mut log, _) = open(disk.clone(), model).unwrap();
+    // It syncs the names and writes, but dies before its sync.
+    disk.contents().changes_left = Some(2);
+    assert!(matches!(log.write_and_sync(&blob(2)), Err(LogError::Sync(_))));
+    disk.contents().changes_left = None;
+    let (_, trusted) = open(disk.clone(), model).unwrap();
+    disk.contents().lose_power_keeping(0, &mut model.random);
+    assert!(open(disk, model).unwrap().1 == trusted);
+}
+
+#[test]
 fn damage_is_reported_or_harmless() {
     assert!(notice_damage(0..300) > 30);
 }

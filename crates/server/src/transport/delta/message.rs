@@ -10,6 +10,7 @@ use crate::transport::Payload;
 use crate::transport::frame::as_bytes;
 
 const COUNT_BYTES: usize = size_of::<u32>();
+const RESERVED_FRAMES_MAX: usize = 256;
 
 /// At most one packet. Its first frame is the number of frames that follow, and then instructions.
 pub struct Message(Vec<Bytes>);
@@ -99,6 +100,7 @@ impl Payload for Message {
         let count = frames[0].first_chunk().map(|count| u32::from_le_bytes(*count) as usize);
         // Each frame has an instruction.
         let count = count.filter(|count| *count < frames[0].len()).ok_or_else(malformed)?;
+        frames.reserve((count + 1).min(RESERVED_FRAMES_MAX).saturating_sub(frames.len()));
         Ok((frames.len() > count).then(|| Message(std::mem::take(frames))))
     }
 }

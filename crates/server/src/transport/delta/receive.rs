@@ -82,11 +82,13 @@ impl Receiver {
         message: &Message,
         sources: &[Source],
     ) -> io::Result<Option<P>> {
+        let delta_count = sources.len();
         let mut sources = sources.iter().filter_map(Source::get);
         let mut next_source = |holders: Holders| {
             sources.next().inspect(|it| _ = it.add_holders(holders)).ok_or_else(malformed)
         };
         let (mut original, mut parts, mut frames) = (&[][..], Vec::new(), Vec::new());
+        frames.reserve(message.frames().count() + delta_count);
         let mut room_bytes = self.packet_bytes_max;
         let mut take_room = |bytes: usize| {
             let left = room_bytes.checked_sub(frame::HEADER_BYTES + bytes);

@@ -14,7 +14,7 @@ use crate::anchors::Anchors;
 use crate::transport::Payload;
 
 /// A smaller frame is always sent whole.
-const FRAME_BYTES_MIN: usize = 2 << 10;
+static FRAME_BYTES_MIN_X: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("X_MIN").map_or(2 << 10, |it| it.parse().unwrap()));
 /// A receipt is asked for after the use of originals of this weight, and sending stops while this much awaits receipts.
 const RECEIPT_WEIGHT: usize = 4 << 20;
 const PINNED_WEIGHT_MAX: usize = 48 << 20;
@@ -69,7 +69,7 @@ impl Sender {
     }
 
     pub fn encode(&mut self, packet: &impl Payload) -> Message {
-        let guess = packet.frames().map(|frame| frame.len().min(FRAME_BYTES_MIN)).sum();
+        let guess = packet.frames().map(|frame| frame.len().min(2048)).sum();
         let (mut message, anchors) = (Builder::with_capacity(guess), self.originals.anchors());
         for (index, frame) in packet.frames().enumerate() {
             match self.choose_runs(&anchors, frame, || packet.is_image(index)) {
@@ -89,7 +89,7 @@ impl Sender {
         frame: &Bytes,
         is_image: impl Fn() -> bool,
     ) -> Vec<Run> {
-        if frame.len() < FRAME_BYTES_MIN {
+        if frame.len() < *FRAME_BYTES_MIN_X {
             return Vec::new();
         }
         let mut runs = find_runs(&self.originals, anchors, frame);
