@@ -11,12 +11,6 @@ fn far() -> Limits {
     Limits { far_round_trip: Duration::ZERO, ..Limits::default() }
 }
 
-fn noise(seed: usize, length: usize) -> Bytes {
-    let mut bytes = vec![0; length];
-    fastrand::Rng::with_seed(seed as u64).fill(&mut bytes);
-    bytes.into()
-}
-
 #[tokio::test]
 async fn packets_of_any_size_keep_their_order_across_idle_connections() {
     let rig = Rig::new();

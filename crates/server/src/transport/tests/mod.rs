@@ -1,6 +1,7 @@
 //! The transport on real sockets. This file is the rig, and the tests are beside it.
 
 mod delivery;
+mod delta;
 mod failures;
 mod far;
 mod strangers;
@@ -129,6 +130,12 @@ impl Endpoint {
 fn numbered(number: usize, length: usize) -> Bytes {
     let mut bytes = vec![number as u8; length.max(8)];
     bytes[..8].copy_from_slice(&(number as u64).to_le_bytes());
+    bytes.into()
+}
+
+fn noise(seed: usize, length: usize) -> Bytes {
+    let mut bytes = vec![0; length];
+    fastrand::Rng::with_seed(seed as u64).fill(&mut bytes);
     bytes.into()
 }
 
