@@ -9,6 +9,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 use waypoint_node::NodeId;
 
 use crate::anchors::{Anchor, Anchors, STRIDE_BYTES};
@@ -21,7 +22,9 @@ const LARGEST_FRACTION: usize = 8;
 /// An original is dropped after one to two of these without use.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Never used for other bytes: a random number that a process draws when it starts, and a count.
+/// Never used for other bytes. It is a checksum, seeded with a number that the process drew at its start, and a count.
+/// The count tells one process's originals apart. The checksum does so for different processes, even for two
+/// copies of one whose machine was restored with its memory.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct OriginalId(#[serde(with = "postcard::fixint::le")] u64, u64);
 
@@ -84,9 +87,12 @@ impl Originals {
     /// Makes an original of the image, unless that is too large.
     pub(super) fn create(self: &Arc<Self>, image: &[u8]) -> Option<Arc<Original>> {
         let fits = image.len() <= (self.bytes_max / LARGEST_FRACTION).min(1 << OFFSET_BITS);
-        let id = OriginalId(self.run, self.created.fetch_add(1, Relaxed));
-        // The image may be a part of a much larger buffer.
-        fits.then(|| self.keep(id, Bytes::copy_from_slice(image)))
+        fits.then(|| {
+            let checksum = XxHash3_64::oneshot_with_seed(self.run, image);
+            let id = OriginalId(checksum, self.created.fetch_add(1, Relaxed));
+            // The image may be a part of a much larger buffer.
+            self.keep(id, Bytes::copy_from_slice(image))
+        })
     }
 
     pub(super) fn keep(self: &Arc<Self>, id: OriginalId, bytes: Bytes) -> Arc<Original> {

@@ -132,6 +132,13 @@ async fn an_original_that_is_not_used_is_dropped() {
 }
 
 #[tokio::test]
+async fn a_process_that_is_put_back_in_time_gives_other_bytes_another_id() {
+    let first_id =
+        |byte| Arc::new(Originals::new(NodeId(0), 7, MIB)).create(&[byte; 5000]).unwrap().id;
+    assert!(first_id(1) != first_id(2));
+}
+
+#[tokio::test]
 async fn garbled_bytes_cause_errors_and_no_panic() {
     let is_refused = |seed: &u64| {
         let (random, link) = (&mut Rng::with_seed(*seed), &mut mesh(|| MIB)[1]);
