@@ -18,7 +18,9 @@ pub struct Rows {
 
 impl Rows {
     /// `text` has each key and its JSON, end to end, and `ends` says where each ends. That must be between characters.
-    pub fn from_parts(text: String, ends: Vec<[u32; 2]>) -> Option<Rows> {
+    pub fn from_parts(text: String, mut ends: Vec<[u32; 2]>) -> Option<Rows> {
+        // An agent may keep the rows of many small scans, and its budget does not count spare room.
+        ends.shrink_to(4 * ends.len());
         let is_sound = ends.as_flattened().iter().all(|end| text.is_char_boundary(*end as usize));
         is_sound.then_some(Rows { text, ends })
     }
