@@ -106,6 +106,8 @@ def deleted_while_running() -> str:
     """The store of a running node is deleted. The node finds that at its next flush, and catches up by itself."""
     with Site(3, 3) as site:
         rows: Rows = {}
+        # Until a flush has ended the log has every row, and n0 would rightly set nothing aside.
+        add_rows(site, rows)
         add_rows(site, rows)
         shutil.rmtree(site._data("n0") / "store", ignore_errors=True)
         later = {(place, f"later{it}"): value_of(f"later{it}") for place in site.places for it in range(150)}

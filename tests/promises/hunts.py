@@ -10,6 +10,8 @@ RUNS_MAX = 3
 HUNTS = {
     "keep-a-deleted-row": ("rapid", "store"),
     "outgrow-memory-alone": ("flushes", "tides"),
+    "keep-an-old-range": ("flushes", "tides"),
+    "rebuild-a-delta-from-old-bytes": ("heavy", "meaning"),
     "drop-a-repeated-page": ("snapshots", "rebuilt"),
     "trim-before-the-flush": ("power", "no crash"),
     "leave-the-manifest-unsynced": ("power", "no crash"),

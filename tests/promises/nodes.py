@@ -127,6 +127,8 @@ class Nodes(Fleet):
         self.environment[node] = {key: str(self.folder / name) for key, name in files.items()}
         self.environment[node]["WAYPOINT_CACHE"] = rng.choice(["64KiB", "1MiB", "64MiB"])
         self.environment[node]["CONNECT_US"] = str(self.settings["connect_ms"] * 1000)
+        if rng.random() < self.settings["cached_share"]:
+            self.environment[node]["WRITES_ARE_CACHED"] = "1"
 
     def release_disks(self):
         """Called before the folder is deleted."""

@@ -37,6 +37,7 @@ BASE = {
     "cuts_regions": False,  # Each lasting fault cuts a region off.
     "wrong_clocks": False,
     "power_cuts": False,
+    "cached_share": 0,  # Of nodes, those that cannot write directly. See cached.c.
     "known_limits": [],  # Episodes of `limits.py`, in place of random ones.
     # The load.
     "lasting_places": 2 / 3,
@@ -146,14 +147,16 @@ PROFILES = {
     },
     # Power cuts of one node, several or all, among everything else.
     "power": {"power_cuts": True, "nodes": 4, "places": 9, "tolerated_share": 0}
-    | {"outages_s": [0, 0, 0.2, 0.8, 1.5], "fault_gap_s": 1.2, "waves_max": 6},
+    | {"outages_s": [0, 0, 0.2, 0.8, 1.5], "fault_gap_s": 1.2, "waves_max": 6}
+    | {"cached_share": 0.7},
     # Every episode loses whatever was confirmed before two disks had synced it.
     "syncs": {"power_cuts": True, "nodes": 3, "places": 9, "tolerated_share": 0, "waves_max": 3}
-    | {"acts": [], "always": ["cut_power_and_wipe"], "fault_gap_s": 8, "storms_s": [5]},
+    | {"acts": [], "always": ["cut_power_and_wipe"], "fault_gap_s": 8, "storms_s": [5]}
+    | {"cached_share": 1},
     # Every place flushes as often as it can, and leaders last for several flushes.
     "flushes": {"nodes": 3, "places": 12, "lasting_places": 1, "tide_places": 12, "acts": ["wipe"]}
     | {"power_cuts": True, "tolerated_share": 0, "waves_max": 1, "tellers": 1, "disk_share": 0.3}
-    | {"fault_gap_s": 6, "storms_s": [8], "outages_s": [0, 0.2, 0.8]},
+    | {"fault_gap_s": 6, "storms_s": [8], "outages_s": [0, 0.2, 0.8], "cached_share": 0.7},
     # An empty disk in every episode, which is filled over connections that keep breaking.
     "snapshots": {"nodes": 3, "places": 6, "acts": [], "always": ["wipe_behind_brittle_links"]}
     | {"tolerated_share": 0, "waves_max": 3, "fault_gap_s": 3, "replace_after_s": 600},
