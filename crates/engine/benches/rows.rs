@@ -14,7 +14,8 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Groups and files have their full size, and fewer rows make fewer groups.
 const GROUP_ROWS: u64 = 133_400;
-const FLUSH_ROWS: u64 = 500_000;
+/// Of each group, during the load.
+const FLUSH_ROWS: u64 = 1000;
 const ROWS_PER_SLEEPER: u64 = 50;
 const SLEEPER_BYTES: usize = 4400;
 const GETS: u64 = 100_000;
@@ -55,6 +56,12 @@ fn value(group: u64, row: u64) -> Vec<u8> {
 /// About Zipf 1.0.
 fn skewed(random: &mut Rng, count: u64) -> u64 {
     (count as f64).powf(random.f64()) as u64 - 1
+}
+
+/// About Zipf 0.8.
+fn less_skewed(random: &mut Rng, count: u64) -> u64 {
+    let root = 1.0 + random.f64() * (((count + 1) as f64).powf(0.2) - 1.0);
+    (root.powi(5) as u64).min(count) - 1
 }
 
 /// The number after this label in one of the kernel's files on this process.
@@ -123,7 +130,7 @@ fn night(
     let mut stored_bytes = 0;
     for _ in 0..NIGHT_FLUSHES / REPORTS {
         let visits = Vec::from_iter((0..visits_per_flush).map(|_| pick()));
-        let led = visits.iter().filter(|(at, _)| at % REPLICAS == 0);
+        let led = visits.iter().filter(|(at, _)| at % REPLICAS == 1);
         let led = Vec::from_iter(led.map(|&(at, row)| (space(at), row, value(at, row))));
         charge(&mut scanning, || {
             let snapshot = engine.snapshot();
@@ -179,7 +186,7 @@ fn main() {
     let engine = Engine::open(folder.path(), options).unwrap();
     let is_thrifty = std::env::args().any(|it| it == "thrifty");
     engine.set_thrifty(is_thrifty);
-    let step = FLUSH_ROWS / groups;
+    let step = FLUSH_ROWS;
     let load = |first: u64| {
         let of = move |group| (first..rows.min(first + step)).map(move |row| (group, row));
         (0..groups).flat_map(of).collect()
@@ -198,7 +205,8 @@ fn main() {
 
     // The busy ranges are spread over the table.
     let ranges = rows / SCAN_ROWS;
-    let visit = |it: &mut Rng| (it.u64(..groups), skewed(it, ranges) * 7919 % ranges * SCAN_ROWS);
+    let visit =
+        |it: &mut Rng| (less_skewed(it, groups), skewed(it, ranges) * 7919 % ranges * SCAN_ROWS);
     for _ in 0..REPORTS {
         night(&engine, is_thrifty, rows * groups / ROWS_PER_VISIT, || visit(&mut random));
     }

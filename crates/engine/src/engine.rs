@@ -139,7 +139,9 @@ impl Engine {
             for prefix in holes {
                 shards.clear(&prefix, end_of_prefix(prefix.clone()).as_deref())?;
             }
-            runs.into_iter().for_each(|run| shards.push(&Run { version: shards.version, ..run }));
+            for run in runs {
+                shards.push(&Run { version: shards.version, ..run })?;
+            }
             shards.spaces.extend(spaces);
             Ok(())
         })

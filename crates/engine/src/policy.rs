@@ -100,7 +100,8 @@ pub fn choose(
     worthwhile.map(|(merges, ..)| merges).max_by_key(depth).unwrap_or_default()
 }
 
-/// The shard that frees most for each byte that is rewritten, if the store may have too much garbage.
+/// The shard to rewrite, if the store may have too much garbage. It goes by the share of garbage times the age of the
+/// base, because room that is freed in a busy shard is soon taken again.
 pub fn dirtiest(
     shards: &Shards,
     is_free: impl Fn(&Shard) -> bool,
@@ -109,14 +110,15 @@ pub fn dirtiest(
     let free = shards.list.iter().filter(|shard| is_free(shard));
     let weighed = Vec::from_iter(free.filter_map(|shard| {
         let (base, above) = shard.runs.split_first()?;
-        let stored_bytes: u64 = above.iter().map(Run::stored_bytes).sum();
+        let stored_bytes: u64 = above.iter().map(|it| it.on_disk(it.replacing_bytes())).sum();
         Some((shard, base.extent.bytes, stored_bytes + deleted_bytes(base, above)))
     }));
     let (base_bytes, garbage_bytes) =
         weighed.iter().fold((0, 0), |sums, it| (sums.0 + it.1, sums.1 + it.2));
-    let share =
-        |base: u64, hidden: u64| (1000 * hidden).div_ceil(base + file_bytes / COMMIT_DIVISOR + 1);
-    let (shard, ..) = weighed.into_iter().max_by_key(|&(_, base, hidden)| share(base, hidden))?;
+    let (shard, ..) = weighed.into_iter().max_by_key(|&(shard, base, hidden)| {
+        let age = shards.version - shard.runs[0].version;
+        (1000 * hidden).div_ceil(base + file_bytes / COMMIT_DIVISOR + 1) * (age + 1)
+    })?;
     (garbage_bytes > base_bytes / GARBAGE_DIVISOR).then(|| Merge { shard: shard.clone(), first: 0 })
 }
 
@@ -166,8 +168,9 @@ fn first_to_merge(
     let forced =
         if is_top_heavy { Some(0) } else { (runs.len() > RUNS_MAX).then_some(best_growth.1) };
     let first = first.into_iter().chain(forced).min()?;
+    let replacing_bytes: u64 = above.iter().map(Run::replacing_bytes).sum();
     let hides_much =
-        bytes_of(above) + deleted_bytes(base, above) >= base.extent.bytes / HIDDEN_DIVISOR;
+        replacing_bytes + deleted_bytes(base, above) >= base.extent.bytes / HIDDEN_DIVISOR;
     Some((if hides_much { 0 } else { first }, if forced.is_some() { u64::MAX } else { gain }))
 }
 

@@ -35,8 +35,10 @@ pub struct Extent {
     pub from: Key,
     /// Excluded.
     pub to: Key,
-    /// Of keys and values. If a shard splits, this and the next two are shared out evenly.
+    /// Of keys and values. If a shard splits, this and the counts are shared out evenly.
     pub bytes: u64,
+    /// The part of that which lies beyond all older runs, and so hides nothing.
+    pub appended_bytes: u64,
     pub entries: u64,
     pub deletions: u64,
     /// The `bytes` of all the runs that the file began with.
@@ -77,10 +79,24 @@ impl Run {
         Run { file, extent, version: 0, read_cost: ReadCost::default() }
     }
 
-    /// About how much of the disk it takes.
-    pub fn stored_bytes(&self) -> u64 {
-        let share = self.extent.bytes as f64 / self.extent.file_bytes as f64;
-        (share * self.file.disk_bytes() as f64) as u64
+    /// The part of it that may replace older entries.
+    pub fn replacing_bytes(&self) -> u64 {
+        self.extent.bytes.saturating_sub(self.extent.appended_bytes)
+    }
+
+    /// About how much of the disk so many of its bytes take.
+    pub fn on_disk(&self, bytes: u64) -> u64 {
+        (bytes as f64 / self.extent.file_bytes as f64 * self.file.disk_bytes() as f64) as u64
+    }
+
+    /// To within a block.
+    fn bytes_from(&self, key: &Key) -> Result<u64, Error> {
+        let Run { file, extent: Extent { from, to, bytes, .. }, .. } = self;
+        Ok(match key {
+            _ if key >= to => 0,
+            _ if key <= from => *bytes,
+            _ => (file.bytes_before(to)? - file.bytes_before(key)?).min(*bytes),
+        })
     }
 
     /// With no `to`, the range has no end.
@@ -161,8 +177,8 @@ impl Shards {
     }
 
     /// Puts it on top of each shard that it reaches. That is one, unless it has split meanwhile.
-    pub fn push(&mut self, run: &Run) {
-        let Extent { from, to, bytes, entries, deletions, file_bytes, holes } = &run.extent;
+    pub fn push(&mut self, run: &Run) -> Result<(), Error> {
+        let Extent { from, to, bytes, entries, deletions, file_bytes, holes, .. } = &run.extent;
         let before = self.position_of(from);
         if !self.list[before].has_kind_of(from) {
             self.list.insert(before + 1, self.new_shard(from[..1].into()));
@@ -178,11 +194,17 @@ impl Shards {
                 deletions: deletions.div_ceil(count),
                 file_bytes: *file_bytes,
                 holes: holes.clone(),
+                appended_bytes: 0,
             };
-            let part = Run { version: run.version, ..Run::new(run.file.clone(), extent) };
+            let mut part = Run { version: run.version, ..Run::new(run.file.clone(), extent) };
             part.read_cost.add(run.read_cost.get() / count);
-            Arc::make_mut(&mut self.list[position]).runs.push(part);
+            let runs = &mut Arc::make_mut(&mut self.list[position]).runs;
+            if let Some(end) = runs.iter().map(|older| &older.extent.to).max() {
+                part.extent.appended_bytes = part.bytes_from(end)?;
+            }
+            runs.push(part);
         }
+        Ok(())
     }
 
     fn new_shard(&self, from: Key) -> Arc<Shard> {
@@ -224,7 +246,7 @@ impl Shards {
             let new = Vec::from_iter(starts.map(|from| self.new_shard(from.clone())));
             self.list.splice(position..=position, new);
         }
-        merged.iter().chain(&newer).for_each(|run| self.push(run));
+        merged.iter().chain(&newer).try_for_each(|run| self.push(run))?;
         if self.list[position].runs.is_empty() {
             self.list.remove(position);
             if self.list[position - 1].has_kind_of(&old.from) {
