@@ -100,8 +100,7 @@ pub fn choose(
     worthwhile.map(|(merges, ..)| merges).max_by_key(depth).unwrap_or_default()
 }
 
-/// The shard to rewrite, if the store may have too much garbage. It goes by the share of garbage times the age of the
-/// base, because room that is freed in a busy shard is soon taken again.
+/// The shard that frees most for each byte that is rewritten, if the store may have too much garbage.
 pub fn dirtiest(
     shards: &Shards,
     is_free: impl Fn(&Shard) -> bool,
@@ -115,10 +114,9 @@ pub fn dirtiest(
     }));
     let (base_bytes, garbage_bytes) =
         weighed.iter().fold((0, 0), |sums, it| (sums.0 + it.1, sums.1 + it.2));
-    let (shard, ..) = weighed.into_iter().max_by_key(|&(shard, base, hidden)| {
-        let age = shards.version - shard.runs[0].version;
-        (1000 * hidden).div_ceil(base + file_bytes / COMMIT_DIVISOR + 1) * (age + 1)
-    })?;
+    let share =
+        |base: u64, hidden: u64| (1000 * hidden).div_ceil(base + file_bytes / COMMIT_DIVISOR + 1);
+    let (shard, ..) = weighed.into_iter().max_by_key(|&(_, base, hidden)| share(base, hidden))?;
     (garbage_bytes > base_bytes / GARBAGE_DIVISOR).then(|| Merge { shard: shard.clone(), first: 0 })
 }
 

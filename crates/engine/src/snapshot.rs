@@ -146,15 +146,15 @@ impl Snapshot {
     }
 
     /// Checks the next file of a `round`, which is the ids that are left. If none is, it begins another round. That
-    /// leaves out the files that come later, or a busy store would never return to its old ones.
-    pub fn scrub_next(&self, round: &mut Range<u64>) -> Result<(), Error> {
+    /// leaves out the files that come later, or a busy store would never return to its old ones. Gives its size.
+    pub fn scrub_next(&self, round: &mut Range<u64>) -> Result<u64, Error> {
         let files = self.shards.files();
         if !files.iter().any(|file| round.contains(&file.id())) {
             *round = 0..files.last().map_or(0, |file| file.id() + 1);
         }
-        let Some(file) = files.iter().find(|it| round.contains(&it.id())) else { return Ok(()) };
+        let Some(file) = files.iter().find(|it| round.contains(&it.id())) else { return Ok(0) };
         round.start = file.id() + 1;
-        file.check()
+        file.check().map(|()| file.disk_bytes())
     }
 
     pub fn disk_bytes(&self) -> u64 {

@@ -85,7 +85,7 @@ fn scrubbing_returns_to_an_old_file_although_new_ones_keep_coming() {
     let engine = Engine::open(folder.path(), SMALL).unwrap();
     let mut flush_and_scrub = |number| {
         ledger::flush(&engine, number).unwrap();
-        engine.snapshot().scrub_next(&mut round)
+        engine.snapshot().scrub_next(&mut round).map(drop)
     };
     flush_and_scrub(1).unwrap();
     fs::write(folder.path().join("tables/0"), "").unwrap();

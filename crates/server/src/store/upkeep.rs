@@ -17,7 +17,7 @@ use super::DiskStore;
 
 /// How often to look again whether readers have let go of old files.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// One file is scrubbed in this time. A store that has had no flush for as long is idle.
+/// Half a full file's size is scrubbed in this time. A store that has had no flush for as long is idle.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 /// Unless the disk is tight, a purge is followed by a pause of this many times its length.
 const PAUSE_PER_PURGE: u32 = 4;
@@ -180,8 +180,15 @@ impl Upkeep {
     }
 
     fn scrub(&mut self) {
-        if let Err(error) = self.store.engine.snapshot().scrub_next(&mut self.scrub_round) {
-            self.store.failure.handle_failed_scrub(error);
+        let (snapshot, mut bytes) = (self.store.engine.snapshot(), 0);
+        while bytes < self.store.file_bytes.min(snapshot.disk_bytes()).div_ceil(2) {
+            match snapshot.scrub_next(&mut self.scrub_round) {
+                Ok(file_bytes) => bytes += file_bytes,
+                Err(error) => {
+                    self.store.failure.handle_failed_scrub(error);
+                    break;
+                }
+            }
         }
         self.next_scrub = Instant::now() + SCRUB_INTERVAL;
     }
