@@ -61,6 +61,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [C22](C22-a-refusal-that-nobody-was-told-of.md) | `launch` said nothing of a refused id until its input ended, so a producer that waited for an answer hung. |
 | [C23](C23-the-console-changed-results.md) | The console showed a result of `1.0` as `1`, and reordered keys. |
 | [D1](D1-a-failed-sync-and-the-page-cache.md) | After a failed sync the node trusted the page cache, and the next reboot lost its log. |
+| [D1b](D1b-a-torn-frame-hid-an-unsynced-one.md) | A start could trust a frame that it had not synced, and a power cut then lost it. |
 | [D2](D2-memory-at-a-start.md) | A node needed several times more memory to start than to run. |
 | [D3](D3-full-of-its-own-data.md) | A cluster that filled its own disks was stuck for good. |
 | [D3b](D3b-garbage-behind-a-checkpoint.md) | On a disk that another program had filled, one large checkpoint kept the log from freeing anything. |
