@@ -74,11 +74,6 @@ impl LoadLimit {
         self.has_bystanders = true;
     }
 
-    /// Whether there have lately been any, beside many agents.
-    pub fn has_bystanders(&self) -> bool {
-        self.bystanders_until.is_some()
-    }
-
     pub fn note_backlog(&mut self, owner: Tenant, at: PlaceId, until: Moment) {
         self.backlogs.insert(owner, (at, until));
     }

@@ -22,7 +22,6 @@ use crate::backstop::Supervisor;
 use crate::bookmark::BookmarkFile;
 use crate::clock::Clock;
 use crate::cpu::CpuMeter;
-use crate::crowding::{Crowding, time_without_a_core};
 use crate::data_directory;
 use crate::handed_in::HandedIn;
 use crate::inbox::{Inbox, Input};
@@ -58,7 +57,6 @@ const READ_THREADS_MAX: usize = 16;
 pub struct Workers {
     supervisor: &'static Supervisor,
     main: Pool,
-    crowding: Crowding,
     steps: Pool,
     isolated_steps: Pool,
     checkpoints: Pool,
@@ -100,7 +98,6 @@ impl Workers {
                 Threads { common: short, spare: 0, reserved, substitutes },
                 WORKER_NICENESS,
             ),
-            crowding: Crowding::new(Instant::now(), short),
             steps: Pool::with_threads(
                 "step",
                 Threads { common: long, spare, ..Threads::default() },
@@ -111,13 +108,6 @@ impl Workers {
             reads: Pool::new("read", READ_THREADS_MAX, 0),
             handed_in: Arc::default(),
             lost_replicas: Pool::new("lost replicas", 1, WORKER_NICENESS),
-        }
-    }
-
-    fn review_crowding(&mut self, has_bystanders: bool) {
-        if let Some(count) = self.crowding.poll(Instant::now(), has_bystanders, time_without_a_core)
-        {
-            self.main.hold_back(count);
         }
     }
 
@@ -238,7 +228,6 @@ impl Driver {
                 return self.finish();
             }
 
-            self.workers.review_crowding(self.node.has_bystanders());
             self.uptimes.update(self.node.uptimes());
             self.event_log.note_round(began.moment, &mut self.node);
             let deadlines =

@@ -43,7 +43,6 @@
 //! - `keepalive.rs`: Pings the neighbours from another thread while the node's thread applies a very large record.
 //! - `cpu.rs`: Measures the CPU that the node uses and has to spare, for balancing leadership.
 //! - `pace.rs`, `pings.rs`: A busy node batches its inputs, to save CPU. An idle one wakes seldom.
-//! - `crowding.rs`: Fewer steps run at once while they keep clients waiting for a core.
 //! - `crates/server/console/`: The web console (`docs/console.md`): plain ES modules and CSS, which `http/console.rs`
 //!   builds into the binary. `main.js` chooses a page, `feed.js` polls the API, and `dom.js` draws.
 
@@ -53,7 +52,6 @@ mod bookmark;
 mod clock;
 mod configuration;
 mod cpu;
-mod crowding;
 mod data_directory;
 mod driver;
 mod error;

@@ -76,7 +76,6 @@ struct State {
     /// How to wake each idle thread, in the order in which they became idle.
     idle: Vec<Arc<Condvar>>,
     limits: OwnerCounts,
-    held_back: usize,
 }
 
 impl State {
@@ -157,17 +156,6 @@ impl Pool {
     /// Sets how many tasks each of these owners may run at once. Those that have started go on.
     pub fn limit(&self, limits: OwnerCounts) {
         self.shared.state.lock().limits = limits;
-        self.wake_threads();
-    }
-
-    /// Leaves so many of the common threads unused, until the next call. Tasks that have started go on.
-    pub fn hold_back(&self, threads: usize) {
-        assert!(threads < self.shared.threads.common, "a pool needs a thread");
-        self.shared.state.lock().held_back = threads;
-        self.wake_threads();
-    }
-
-    fn wake_threads(&self) {
         (0..self.shared.threads.common).for_each(|_| self.wake_thread(self.shared.state.lock()));
     }
 
@@ -224,7 +212,7 @@ impl Shared {
     }
 
     fn common_threads(&self, state: &State) -> usize {
-        self.threads.common - state.held_back + state.blocked.min(self.threads.substitutes)
+        self.threads.common + state.blocked.min(self.threads.substitutes)
     }
 
     fn is_full(&self, state: &State) -> bool {

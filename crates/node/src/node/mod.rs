@@ -291,11 +291,6 @@ impl Node {
         self.health.assessment().commit_time
     }
 
-    /// Whether clients that use tables, or an owner that uses little, share this node with many agents.
-    pub fn has_bystanders(&self) -> bool {
-        self.load.has_bystanders()
-    }
-
     fn note_input(&mut self, now: Now) {
         self.now = now;
         self.has_input = true;
