@@ -38,7 +38,7 @@ impl Crowding {
         self.reviewed_at = now;
         let held_back = match before.zip(self.waited).map(|(a, b)| b.saturating_sub(a)) {
             None => 0,
-            Some(wait) if wait > length.mul_f64(WAITING_SHARE_MAX) => {
+            Some(wait) if { waypoint_place::probe!("wait", wait); waypoint_place::probe!("held", Duration::from_millis(self.held_back as u64)); wait > length.mul_f64(waypoint_place::knob!("WAIT", (100.0 * WAITING_SHARE_MAX) as usize) as f64 / 100.0) } => {
                 self.held_back_max.min(self.held_back + 1)
             }
             Some(_) => self.held_back.saturating_sub(1),

@@ -434,7 +434,7 @@ impl Scheduler {
         let &Settings { replica_threads, batch_cost_min, batch_cost_max, .. } = &*self.settings;
         let cost: usize = self.ready.iter().map(|id| self.cost(*id)).sum();
         // Even one input may take a replica long, for example to read the disk. A busy node cannot risk waiting for that.
-        let is_small = cost < self.settings.handed_over_cost_min && !view.pressure.is_thread_busy;
+        let is_small = cost < self.settings.handed_over_cost_min && !(waypoint_place::knob!("HAND", 1) == 1 && view.pressure.is_thread_busy);
         if replica_threads <= 1 || is_small {
             return Some(self.make_batch(&view, batch_cost_max));
         }
