@@ -42,6 +42,7 @@ const INPUTS_PER_ADVANCE_MAX: usize = 1024;
 
 /// Long steps yield to the workers, so on a busy machine it is they that queue, and not commits.
 const STEP_NICENESS: i32 = WORKER_NICENESS + 5;
+const BLOCKED_STEPS_PER_THREAD: usize = 6;
 const CHECKPOINT_THREADS_MAX: usize = 2;
 /// So many clients' reads may wait for the disk at once.
 const READ_THREADS_MAX: usize = 16;
@@ -89,8 +90,8 @@ impl Workers {
         let StepThreads { short, long, spare } = step_threads;
         // A step may wait for its replica (`handed_in.rs`), so steps must never have every thread.
         let reserved = 1;
-        // The budgets of twice as many short steps still fit in memory, unless there is room for only one.
-        let substitutes = short - 1;
+        // A step may wait several times as long as it runs. With memory for only one, none takes its place.
+        let substitutes = BLOCKED_STEPS_PER_THREAD * (short - 1);
         Workers {
             supervisor,
             main: Pool::with_threads(

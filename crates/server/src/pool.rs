@@ -16,7 +16,7 @@
 //! The thread that became idle last is woken first. Its core's caches are the most likely to be still
 //! warm, and the threads that are not needed can end.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -31,12 +31,15 @@ use crate::process;
 const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
 /// A queue is searched for awaited tasks so often that this many are looked at for each one that is taken.
 const LOOKS_PER_TASK: usize = 16;
+/// A task that is back from the disk waits at most this long for room, because running ones may need what it holds.
+const RESUMING_PATIENCE: Duration = Duration::from_millis(200);
 
 type Task = Box<dyn FnOnce() + Send>;
 
 thread_local! {
     /// The pool that this thread works for.
     static EMPLOYER: OnceCell<Pool> = const { OnceCell::new() };
+    static IS_URGENT: Cell<bool> = const { Cell::new(false) };
 }
 
 pub struct Pool {
@@ -60,6 +63,8 @@ struct Shared {
     threads: Threads,
     niceness: i32,
     state: Mutex<State>,
+    /// Notified when a task ends or blocks.
+    has_room: Condvar,
 }
 
 #[derive(Default)]
@@ -134,7 +139,15 @@ impl Pool {
     }
 
     pub fn with_threads(name: &'static str, threads: Threads, niceness: i32) -> Pool {
-        Pool { shared: Arc::new(Shared { name, threads, niceness, state: Mutex::default() }) }
+        Pool {
+            shared: Arc::new(Shared {
+                name,
+                threads,
+                niceness,
+                state: Mutex::default(),
+                has_room: Condvar::new(),
+            }),
+        }
     }
 
     /// Runs an urgent task.
@@ -187,14 +200,22 @@ impl Pool {
 }
 
 /// Runs a wait for the disk. If this thread works for a pool, another task may start meanwhile.
+///
+/// A running task may take far more memory than a blocked one holds. So if many come back together, only some go on at once.
 pub fn blocking(wait: &mut dyn FnMut()) {
     EMPLOYER.with(|pool| {
         let Some(pool) = pool.get() else { return wait() };
         let mut state = pool.shared.state.lock();
         state.blocked += 1;
         pool.wake_thread(state);
+        pool.shared.has_room.notify_one();
         wait();
-        pool.shared.state.lock().blocked -= 1;
+        let (mut state, common) = (pool.shared.state.lock(), pool.shared.threads.common);
+        let is_overfull = |it: &mut State| {
+            !IS_URGENT.get() && it.running.saturating_sub(it.blocked) >= 2 * common - 1
+        };
+        pool.shared.has_room.wait_while_for(&mut state, is_overfull, RESUMING_PATIENCE);
+        state.blocked -= 1;
     });
 }
 
@@ -206,6 +227,7 @@ impl Shared {
         let mut finished = None;
         while let Some((tenant, task)) = self.next_task(&woken, finished) {
             let began = Instant::now();
+            IS_URGENT.set(tenant.is_none());
             task();
             finished = Some((tenant, began.elapsed()));
         }
@@ -246,6 +268,7 @@ impl Shared {
             state.running_urgent -= 1;
         } else if let Some((Some(name), taken)) = finished {
             state.running -= 1;
+            self.has_room.notify_one();
             let tenant = state.tenants.get_mut(&name).expect("it had a task running");
             (tenant.running, tenant.served) = (tenant.running - 1, tenant.served + taken);
             if tenant.running == 0 && !tenant.is_waiting() {
@@ -351,6 +374,21 @@ mod tests {
         (0..3).for_each(|_| finished.recv_timeout(Duration::from_secs(60)).unwrap());
         pool.run(move || done.send(()).unwrap());
         finished.recv_timeout(Duration::from_secs(60)).unwrap();
+    }
+
+    #[test]
+    fn many_more_tasks_than_threads_can_wait_for_the_disk_together() {
+        let threads = Threads { common: 2, substitutes: 10, ..Threads::default() };
+        let (pool, (done, finished)) = (Pool::with_threads("test", threads, 0), mpsc::channel());
+        let all_blocked = Arc::new(Barrier::new(12));
+        for _ in 0..24 {
+            let (all_blocked, done) = (all_blocked.clone(), done.clone());
+            pool.run_for("ann".into(), Urgency::default(), move || {
+                blocking(&mut || _ = all_blocked.wait());
+                done.send(()).unwrap();
+            });
+        }
+        (0..24).for_each(|_| finished.recv_timeout(Duration::from_secs(60)).unwrap());
     }
 
     #[test]
