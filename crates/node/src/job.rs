@@ -72,6 +72,13 @@ impl Job {
         step.owners_work()
     }
 
+    /// See [`Step::prepare_for_isolation`].
+    pub fn prepare_for_isolation(&mut self) {
+        if let Work::Step(_, step) = &mut self.0 {
+            step.prepare_for_isolation();
+        }
+    }
+
     /// See [`Step::blame`].
     pub fn blame(&mut self, fault: Fault) {
         if let Work::Step(_, step) = &mut self.0 {

@@ -158,6 +158,10 @@ pub struct Settings {
     pub batch_fuel_max: u64,
     /// The most memory that steps may hold while they wait to go on at a worker. Further ones begin again there.
     pub paused_bytes_max: usize,
+    /// A place at which so many inputs wait has a worker run even its small steps.
+    // That lets one place take more visits, for a little more CPU. It needs cores to spare, so `for_cores` turns it on
+    // from three up (journal/decisions/461-convoys.md).
+    pub convoy_backlog_min: usize,
     /// The most inputs that may wait in the replicas' queues at the end of a round.
     pub waiting_inputs_max: usize,
     /// How many turns a place with a backlog gets each time that its replica runs. A turn is a few dozen
@@ -211,6 +215,7 @@ impl Settings {
             agents_under_way_max: one.agents_under_way_max * threads.div_ceil(2),
             unsynced_bytes_max: one.unsynced_bytes_max * threads.div_ceil(4),
             retained_bytes_max: one.retained_bytes_max * threads.div_ceil(4),
+            convoy_backlog_min: if threads > 1 { 64 } else { one.convoy_backlog_min },
             paused_bytes_max: one.paused_bytes_max * threads.div_ceil(4),
             ..one
         }
@@ -291,6 +296,7 @@ impl Default for Settings {
             batch_cost_max: 512,
             batch_fuel_max: 20_000,
             paused_bytes_max: 32 << 20,
+            convoy_backlog_min: usize::MAX,
             waiting_inputs_max: 1 << 15,
             turns_per_run_max: 1,
         }

@@ -204,6 +204,7 @@ impl Scenario {
         if random.percent(30) {
             settings.paused_bytes_max = random.pick(&[0, 1 << 14]);
         }
+        settings.convoy_backlog_min = random.pick(&[0, usize::MAX]);
     }
 
     /// Two or three regions, of three hosts each. Some hosts have a second node.

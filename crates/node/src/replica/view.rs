@@ -196,6 +196,7 @@ impl View {
             load_percent: self.pressure.load_percent,
             owners_load_percent: self.owners_load_percent.as_slice(),
             is_thread_busy: self.pressure.is_thread_busy,
+            convoy_backlog_min: self.settings.convoy_backlog_min,
             has_room_for_paused_steps: !self.pressure.is_full_of_paused_steps,
             is_short_of_room: self.pressure.is_short_of_room,
             holds_starts: self.pressure.holds_starts,

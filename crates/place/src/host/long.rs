@@ -15,7 +15,7 @@ use crate::common::backstop::Fault;
 use crate::handoff::message::Message;
 use crate::ids::{LaunchKey, Moment, Name};
 use crate::inspect::PendingDump;
-use crate::step::{Effects, Series, SeriesDone, Tier};
+use crate::step::{Effects, Series, SeriesDone, Stint, StintDone, Tier};
 use crate::store::tables::{Tables, Transaction, too_large};
 
 /// The answer to a scan from another place is stored in a record, and travels as one letter.
@@ -52,6 +52,7 @@ pub struct Urgency {
 
 pub enum Work {
     Agents(Series),
+    Convoy(Stint),
     /// An outside client's transaction, which writes nothing.
     Read {
         ticket: Ticket,
@@ -72,6 +73,7 @@ pub enum Work {
 
 pub enum Done {
     Agents(SeriesDone),
+    Convoy(StintDone),
     Read { ticket: Ticket, answers: Option<Vec<Answer>>, bytes_max: usize },
     RemoteScan { call: Box<RemoteScan>, answer: Answer },
     Dump { ticket: Ticket, view: Box<View> },
@@ -87,6 +89,13 @@ pub struct RemoteScan {
 }
 
 impl Stepped {
+    fn effects(&self) -> impl Iterator<Item = &Effects> {
+        let series = if let Done::Agents(done) = &self.done { Some(done) } else { None };
+        let stint = if let Done::Convoy(done) = &self.done { Some(done) } else { None };
+        let of_series = series.into_iter().flat_map(SeriesDone::effects);
+        of_series.chain(stint.into_iter().flat_map(StintDone::effects))
+    }
+
     /// The image of an agent that a step has made larger by at least this much.
     pub fn image_grown_by(&self, bytes: usize) -> Option<&bytes::Bytes> {
         let Done::Agents(done) = &self.done else { return None };
@@ -96,31 +105,25 @@ impl Stepped {
 
     /// Whether recording it may take a good part of a second, or more.
     pub fn is_large(&self) -> bool {
-        matches!(&self.done, Done::Agents(done) if done.effects().any(is_large))
+        self.effects().any(is_large)
     }
 
     /// The size of what its agents' steps would store.
     pub fn size_bytes(&self) -> usize {
-        if let Done::Agents(done) = &self.done { done.effects().map(size_bytes).sum() } else { 0 }
+        self.effects().map(Effects::size_bytes).sum()
     }
 }
 
 fn is_large(effects: &Effects) -> bool {
     effects.writes.len() + effects.posts.len() >= LARGE_STEP_ITEMS_MIN
-        || size_bytes(effects) >= LARGE_STEP_BYTES_MIN
-}
-
-fn size_bytes(effects: &Effects) -> usize {
-    let values = effects.writes.iter().filter_map(|write| write.value.as_deref());
-    let posts = effects.posts.iter().map(|post| post.size_bytes());
-    let residents = effects.spawned.iter().chain([&effects.resident]).map(|it| it.size_bytes());
-    values.map(str::len).chain(posts).chain(residents).sum()
+        || effects.size_bytes() >= LARGE_STEP_BYTES_MIN
 }
 
 impl Step {
     /// Whether it ends within some milliseconds, and takes little memory.
     pub fn is_short(&self) -> bool {
         matches!(&self.work, Work::Agents(series) if series.tier == Tier::Short)
+            || matches!(self.work, Work::Convoy(_))
     }
 
     pub fn urgency(&self) -> Urgency {
@@ -138,8 +141,16 @@ impl Step {
                 let unmetered = steps.iter().map(|step| step.unmetered_time()).max()?;
                 Some((&steps[0].resident.terms.launch, unmetered))
             }
+            Work::Convoy(stint) => (!stint.is_suspect).then_some((&stint.launch, stint.unmetered)),
             Work::Dump { pending_dump, .. } => pending_dump.owners_work(),
             Work::Read { .. } | Work::RemoteScan { .. } => None,
+        }
+    }
+
+    /// Call this before trying the work in a child process. A convoy shares locks with other threads, so it gives its steps back.
+    pub fn prepare_for_isolation(&mut self) {
+        if let Work::Convoy(stint) = &mut self.work {
+            stint.is_suspect = true;
         }
     }
 
@@ -152,7 +163,7 @@ impl Step {
             Work::Agents(series) if series.steps.len() > 1 => series.steps.truncate(1),
             Work::Agents(series) => series.steps[0].blame(fault),
             Work::Dump { pending_dump, .. } => pending_dump.drop_images(),
-            Work::Read { .. } | Work::RemoteScan { .. } => {}
+            Work::Convoy(_) | Work::Read { .. } | Work::RemoteScan { .. } => {}
         }
     }
 
@@ -164,6 +175,7 @@ impl Step {
                 image_bytes_before = sizes.max().unwrap_or(0);
                 Done::Agents(series.run())
             }
+            Work::Convoy(stint) => Done::Convoy(stint.run()),
             Work::Read { ticket, tables, name, operations, bytes_max } => {
                 let answers = Transaction::new(&tables).read_all(&name, &operations, bytes_max);
                 Done::Read { ticket, answers, bytes_max }

@@ -69,6 +69,8 @@ pub struct Context<'a> {
     /// Whether the node has memory for more of [`Place::paused_bytes`](crate::Place::paused_bytes). If not, a step that
     /// moves to a worker begins again there.
     pub has_room_for_paused_steps: bool,
+    /// Once so many inputs wait, even small steps go to a worker (`leader/schedule/convoy.rs`).
+    pub convoy_backlog_min: usize,
     pub backstop: &'a dyn Backstop,
 }
 

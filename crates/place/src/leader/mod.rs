@@ -485,7 +485,10 @@ impl Leader {
     }
 
     fn pop_input(&mut self) -> Option<Input> {
-        let input = self.inputs.pop(|_, _| true)?;
+        let takes_no_steps = self.is_halted() || self.is_audited || self.is_loading();
+        let input = self
+            .inputs
+            .pop(|owner, _| takes_no_steps || self.scheduler.has_room_for_inputs(owner))?;
         self.input_bytes -= input.size_bytes();
         assert!(self.inputs.len() > 0 || self.input_bytes == 0, "an input has changed its size");
         Some(input)
@@ -570,7 +573,7 @@ impl Leader {
         if self.is_loading() || (self.is_audited && !self.is_halted()) {
             return self.deadline_of_inputs(now);
         }
-        let has_work = self.inputs.len() > 0
+        let has_work = self.inputs.has_any(|owner, _| self.scheduler.has_room_for_inputs(owner))
             || self.locks.has_released()
             || (self.may_run_agents() && self.has_step_to_run());
         let start = (self.draft.state().queue.len() > 0).then(|| self.admission.next_try(now));

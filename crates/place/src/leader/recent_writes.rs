@@ -29,6 +29,8 @@ pub struct RecentWrites {
     bytes_after_trim: usize,
     /// The series whose step is being recorded.
     pub writer: Option<SeriesId>,
+    /// The series that has made the latest changes, and the version before those.
+    streak: (Option<SeriesId>, u64),
 }
 
 impl RecentWrites {
@@ -42,6 +44,9 @@ impl RecentWrites {
     pub fn note(&mut self, change: &Change, before: u64, after: u64) {
         if self.since.is_none() || after == before {
             return;
+        }
+        if self.streak.0 != self.writer {
+            self.streak = (self.writer, before);
         }
         let Change::Writes(writes) = change else {
             self.last_creation = after;
@@ -57,6 +62,11 @@ impl RecentWrites {
             let earlier = keys.insert(key, (version, self.writer));
             self.bytes += if earlier.is_none() { bytes } else { 0 };
         }
+    }
+
+    /// The version after the last change that was not this series'.
+    pub fn last_change_besides(&self, series: SeriesId, tables: &Tables) -> u64 {
+        if self.streak.0 == Some(series) { self.streak.1 } else { tables.version() }
     }
 
     pub fn wants_trim(&self) -> bool {

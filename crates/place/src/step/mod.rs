@@ -7,6 +7,7 @@ mod backstop;
 mod block;
 mod cancel;
 mod clock;
+mod convoy;
 mod failure;
 mod hold;
 mod join;
@@ -27,6 +28,7 @@ use waypoint_machine::{Program, TableOperation};
 
 pub use self::block::Cue;
 use self::cancel::ends_unrun;
+pub use self::convoy::{Queued, Stint, StintDone, Track};
 use self::pause::Paused;
 pub use self::rehearsal::{Rehearsal, Script};
 pub use self::series::{Attempt, Series, SeriesDone, SeriesId};
@@ -96,6 +98,16 @@ pub struct Effects {
     pub clock: Timestamp,
     /// It must not be recorded before this, or the agent would see its clock go back.
     pub earliest_end: Timestamp,
+}
+
+impl Effects {
+    /// The size of what the step would store.
+    pub fn size_bytes(&self) -> usize {
+        let values = self.writes.iter().filter_map(|write| write.value.as_deref());
+        let posts = self.posts.iter().map(|post| post.size_bytes());
+        let residents = self.spawned.iter().chain([&self.resident]).map(|it| it.size_bytes());
+        values.map(str::len).chain(posts).chain(residents).sum()
+    }
 }
 
 /// What a step was told that would be wrong if the directory lacked a place. Each variant needs

@@ -11,6 +11,7 @@ mod capacity;
 mod clients;
 mod clocks;
 mod conflicts;
+mod convoys;
 mod credits;
 mod databases;
 mod elision;

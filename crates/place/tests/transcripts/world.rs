@@ -81,6 +81,7 @@ struct Surroundings {
     does_without_witnesses: bool,
     slowdown: u32,
     short_of_room: Option<PlaceId>,
+    convoys_at: Option<PlaceId>,
     rooms: [Room; 3],
     /// How far ahead the wall clock of each place is.
     skews: [Duration; 3],
@@ -126,6 +127,7 @@ impl Surroundings {
             owners_load_percent: &self.owners_load_percent,
             is_thread_busy: false,
             has_room_for_paused_steps: true,
+            convoy_backlog_min: if self.convoys_at == Some(at) { 0 } else { usize::MAX },
             transit: Duration::ZERO,
             slowdown: self.slowdown,
             backstop: self.backstop,
@@ -184,6 +186,7 @@ impl World {
                 does_without_witnesses: false,
                 slowdown: 1,
                 short_of_room: None,
+                convoys_at: None,
                 rooms: Default::default(),
                 skews: Default::default(),
                 hears_skews: false,
@@ -427,6 +430,10 @@ impl World {
     }
 
     /// Runs the long steps that wait, which must all be this place's.
+    pub fn form_convoys_at(&mut self, at: PlaceId) {
+        self.around.convoys_at = Some(at);
+    }
+
     pub fn unpark(&mut self, at: PlaceId) {
         self.parks_steps = false;
         self.unpark_and_keep_parking(at);

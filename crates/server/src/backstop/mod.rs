@@ -110,6 +110,7 @@ impl Supervisor {
     /// Runs a job whose launch is suspected ([`Backstop::is_isolated`]), trying it in a child
     /// process first.
     pub fn run_isolated(&self, mut job: Job) -> JobDone {
+        job.prepare_for_isolation();
         while let Some((launch, unmetered)) = job.owners_work() {
             let (launch, mut slot) = (launch.clone(), Some(job));
             let outcome = isolate(unmetered, || slot.take().map(Job::run));

@@ -13,8 +13,6 @@ use crate::step::{AgentStep, Effects, Reads, Tier};
 
 /// Once a turn's steps have spent this much, the others leave their scans to the workers.
 const QUIET_TURN_FUEL: u64 = 20_000;
-/// A step that spends less takes no longer than its trip to a worker would.
-const CHEAP_STEP_FUEL: u64 = 4_000;
 /// Merely restoring and saving a larger image takes too long to do inline.
 const INLINE_BYTES_MAX: usize = 6 << 20;
 
@@ -48,6 +46,10 @@ impl Leader {
     ) {
         let tier = self.inline_tier(context, id, &resident);
         let mut step = self.prepare(context, id, resident);
+        if tier.is_some() && self.may_join_convoy(context, &step) {
+            return self.join_convoy(step, is_kept);
+        }
+        self.scheduler.visits_before_convoy = self.scheduler.visits_before_convoy.saturating_sub(1);
         let (seed, cancellation) = (step.seed, step.cancellation);
         let Some(effects) = tier.and_then(|tier| self.attempt(context, &mut step, tier)) else {
             self.draft.recent_writes.watch(&step.tables);
@@ -85,7 +87,7 @@ impl Leader {
         context: Context<'_>,
         launch: &LaunchKey,
     ) -> bool {
-        self.scheduler.usual_fuel > CHEAP_STEP_FUEL
+        (!self.scheduler.has_cheap_steps() || self.expects_convoy(context, launch))
             && context.has_room_for_paused_steps
             && !self.is_throttled(launch)
     }
@@ -102,7 +104,7 @@ impl Leader {
             || self.scheduler.workers.runs_short_steps_of(|| Tenant::of(&resident.terms.launch));
         // A step that has waited for a lock has its chance only now, and a full outbox would keep it from a worker.
         let prefers_worker = is_busy
-            && self.scheduler.usual_fuel > CHEAP_STEP_FUEL
+            && !self.scheduler.has_cheap_steps()
             && !self.scheduler.retries.contains_key(&id)
             && self.check_outbox(context, resident, true).is_ok();
         let tier = if prefers_worker { Tier::Preview } else { Tier::Inline };
@@ -151,6 +153,7 @@ impl Leader {
         match stepped.done {
             _ if stepped.tenure != self.scheduler.tenure => {}
             Done::Agents(done) => self.finish_series(context, done),
+            Done::Convoy(done) => self.finish_stint(context, done),
             Done::Read { ticket, answers, bytes_max } => {
                 self.finish_read(ticket, answers, bytes_max)
             }

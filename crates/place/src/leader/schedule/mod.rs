@@ -13,12 +13,14 @@
 //!
 //! `attempt.rs` runs a step inline, and `workers.rs` elsewhere. `gate.rs` decides whether it may commit, and
 //! `record.rs` then makes its changes. One that may not commit yet waits in `blocked.rs`, or for a lock (`locks.rs`).
-//! `arrivals.rs` lets a visit's step come before the verdict on its hop.
+//! `arrivals.rs` lets a visit's step come before the verdict on its hop. At a place that cannot keep up, even small steps
+//! go to a worker (`convoy.rs`).
 
 mod arrivals;
 mod attempt;
 mod blocked;
 mod confirm;
+mod convoy;
 mod cost;
 mod gate;
 mod lanes;
@@ -29,6 +31,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use self::arrivals::Arrivals;
 pub use self::blocked::{Blocked, BlockedSteps};
+use self::convoy::Convoy;
 use self::lanes::{Habits, Lanes};
 use self::workers::{Pool, Workers};
 use super::Leader;
@@ -42,6 +45,9 @@ use crate::ids::{Moment, ResidentId};
 use crate::state::State;
 use crate::step::MapUse;
 use crate::store::footprint::Footprint;
+
+/// A step that spends less takes no longer than its trip to a worker would.
+const CHEAP_STEP_FUEL: u64 = 4_000;
 
 #[derive(Default)]
 pub struct Scheduler {
@@ -68,6 +74,8 @@ pub struct Scheduler {
     habits: Habits,
     pub(super) arrivals: Arrivals,
     workers: Workers,
+    convoy: Option<Box<Convoy>>,
+    visits_before_convoy: usize,
 }
 
 /// What the attempts at one step have in common.
@@ -113,13 +121,24 @@ impl Scheduler {
 
     pub fn len(&self) -> usize {
         let for_workers = self.short.len() + self.long.len() + self.lanes.steps();
-        self.woken.len() + self.runnable.len() + for_workers + self.workers.steps()
+        let in_convoy = self.convoy.as_ref().map_or(0, |it| it.length().1);
+        self.woken.len() + self.runnable.len() + for_workers + self.workers.steps() + in_convoy
     }
 
     /// Most of [`Scheduler::len`], by tenant.
     pub fn lengths(&self) -> impl Iterator<Item = (Tenant, usize)> {
         let queued = self.runnable.lengths().chain(self.short.lengths()).chain(self.long.lengths());
-        queued.chain(self.lanes.lengths()).chain(self.workers.series())
+        let in_convoy = self.convoy.as_deref().map(Convoy::length);
+        queued.chain(self.lanes.lengths()).chain(self.workers.series()).chain(in_convoy)
+    }
+
+    /// Whether this owner's inputs may be taken now.
+    pub fn has_room_for_inputs(&self, owner: Tenant) -> bool {
+        self.convoy.as_deref().and_then(Convoy::waiting_owner) != Some(owner)
+    }
+
+    fn has_cheap_steps(&self) -> bool {
+        self.usual_fuel <= CHEAP_STEP_FUEL
     }
 
     pub fn inline_fuel(&self) -> u64 {
@@ -148,6 +167,7 @@ impl Scheduler {
             || has_any(&self.long, Pool::Long)
             || self.next_lane(draft).is_some()
             || self.can_start_isolated()
+            || self.convoy.as_ref().is_some_and(|it| it.can_start_stint(draft))
     }
 
     fn can_start_isolated(&self) -> bool {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use super::arrivals::Accepted;
-use super::gate::Finished;
+use super::gate::{Discarded, Finished};
 use super::lanes::Stall;
 use crate::agent::cancellation::Cancellation;
 use crate::host::Context;
@@ -15,7 +15,7 @@ use crate::leader::Leader;
 use crate::leader::draft::Draft;
 use crate::leader::fair::Tenant;
 use crate::leader::locks::{Claimant, LAPSE_TIME, Lock};
-use crate::step::{AgentStep, Attempt, Reads, Series, SeriesDone, SeriesId, Tier};
+use crate::step::{AgentStep, Attempt, Effects, Reads, Series, SeriesDone, SeriesId, Tier};
 use crate::store::footprint::Footprint;
 
 /// How many series each tenant may have under way. The host decides how many of them really run at once.
@@ -162,6 +162,7 @@ impl Leader {
 
     /// Sends off all the steps that there is room for, oldest first. This ends a turn, so that a lane's steps leave together.
     pub(in crate::leader) fn start_workers(&mut self, context: Context<'_>) {
+        self.advance_convoy();
         loop {
             let lane = self.scheduler.next_lane(&self.draft).filter(|_| !self.locks.has_released());
             let rank_max = lane.map_or(u64::MAX, |(rank, _)| rank);
@@ -333,33 +334,47 @@ impl Leader {
         id: ResidentId,
         attempt: Attempt,
     ) -> bool {
-        let has_missed_cancellation = self.has_missed_cancellation(context, id);
-        let brought_bytes = self.scheduler.arrivals.bytes_of(id);
-        let Some(accepted) = self.accept(context, id) else { return false };
         match attempt {
-            _ if has_missed_cancellation => {
+            _ if self.has_missed_cancellation(context, id) => {
+                let Some(accepted) = self.accept(context, id) else { return false };
                 let id = self.store(accepted);
                 self.scheduler.wake(id);
             }
             Attempt::Unfinished(mut step) => {
+                let Some(accepted) = self.accept(context, id) else { return false };
                 step.id = self.store(accepted);
                 self.move_on(context, step, Tier::Short);
             }
-            Attempt::Finished(finished) => {
-                let (Accepted { id, unstored }, (effects, reads)) = (accepted, *finished);
-                let (is_stored, earlier_bytes) =
-                    (unstored.is_none(), self.draft.open_bytes() + brought_bytes);
-                let before = unstored.unwrap_or_else(|| self.runnable(id).clone());
-                let step = Finished { id, before: &before, effects, reads, series: Some(series) };
-                let Err(why) = self.try_commit(context, step) else {
-                    self.draft.count_step(Tenant::of(&before.terms.launch), earlier_bytes);
-                    return true;
-                };
-                self.store(Accepted { id, unstored: (!is_stored).then_some(before) });
-                self.put_off(context, id, why);
-            }
+            Attempt::Finished(it) => match self.commit_from_worker(context, series, id, *it) {
+                Ok(()) => return true,
+                Err(Some((id, why))) => self.put_off(context, id, why),
+                Err(None) => {}
+            },
         }
         false
+    }
+
+    /// Decides the agent's offer if need be, and takes its step to the gate. An error has the agent's id from now on,
+    /// unless it has been turned away.
+    pub(super) fn commit_from_worker(
+        &mut self,
+        context: Context<'_>,
+        series: SeriesId,
+        id: ResidentId,
+        (effects, reads): (Effects, Reads),
+    ) -> Result<(), Option<(ResidentId, Discarded)>> {
+        let brought_bytes = self.scheduler.arrivals.bytes_of(id);
+        let Accepted { id, unstored } = self.accept(context, id).ok_or(None)?;
+        let (is_stored, earlier_bytes) =
+            (unstored.is_none(), self.draft.open_bytes() + brought_bytes);
+        let before = unstored.unwrap_or_else(|| self.runnable(id).clone());
+        let step = Finished { id, before: &before, effects, reads, series: Some(series) };
+        if let Err(why) = self.try_commit(context, step) {
+            self.store(Accepted { id, unstored: (!is_stored).then_some(before) });
+            return Err(Some((id, why)));
+        }
+        self.draft.count_step(Tenant::of(&before.terms.launch), earlier_bytes);
+        Ok(())
     }
 
     /// Stops the long steps that must begin again, and finishes those that have waited for the time.
@@ -379,10 +394,12 @@ impl Leader {
         for (_, done) in std::mem::take(&mut self.scheduler.workers.early) {
             self.finish_series(context, done);
         }
-        if self.scheduler.workers.is_idle() {
+        let of_convoy = self.scheduler.convoy.as_ref().and_then(|it| it.oldest_version());
+        if self.scheduler.workers.is_idle() && of_convoy.is_none() {
             self.draft.recent_writes = Default::default();
         } else if self.draft.recent_writes.wants_trim()
-            && let Some(oldest) = self.scheduler.workers.oldest_version()
+            && let Some(oldest) =
+                self.scheduler.workers.oldest_version().into_iter().chain(of_convoy).min()
         {
             self.draft.recent_writes.trim(oldest);
         }
