@@ -109,7 +109,7 @@ pub fn dirtiest(
     let free = shards.list.iter().filter(|shard| is_free(shard));
     let weighed = Vec::from_iter(free.filter_map(|shard| {
         let (base, above) = shard.runs.split_first()?;
-        let stored_bytes: u64 = above.iter().map(Run::stored_bytes).sum();
+        let stored_bytes: u64 = above.iter().map(|it| it.on_disk(it.replacing_bytes())).sum();
         Some((shard, base.extent.bytes, stored_bytes + deleted_bytes(base, above)))
     }));
     let (base_bytes, garbage_bytes) =
@@ -166,8 +166,9 @@ fn first_to_merge(
     let forced =
         if is_top_heavy { Some(0) } else { (runs.len() > RUNS_MAX).then_some(best_growth.1) };
     let first = first.into_iter().chain(forced).min()?;
+    let replacing_bytes: u64 = above.iter().map(Run::replacing_bytes).sum();
     let hides_much =
-        bytes_of(above) + deleted_bytes(base, above) >= base.extent.bytes / HIDDEN_DIVISOR;
+        replacing_bytes + deleted_bytes(base, above) >= base.extent.bytes / HIDDEN_DIVISOR;
     Some((if hides_much { 0 } else { first }, if forced.is_some() { u64::MAX } else { gain }))
 }
 
