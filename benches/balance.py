@@ -71,7 +71,9 @@ def watch(cluster: Cluster, night: subprocess.Popen[bytes]) -> None:
         earlier_cpu, cpu = cpu, cluster.cpu_seconds()
         length, sampled_at = time.monotonic() - sampled_at, time.monotonic()
         led = "".join(f"{leaders.count(f'n{node}'):4}" for node in range(len(cpu)))
-        used = "".join(f"{max(b - a, 0) / length:5.1f}" for a, b in zip(earlier_cpu, cpu, strict=True))
+        used = "".join(
+            f"{max(b - a, 0) / length:5.1f}" for a, b in zip(earlier_cpu, cpu, strict=True)
+        )
         moved = sum(a != b for a, b in zip(earlier_leaders, leaders, strict=True))
         now = sampled_at - began
         print(f"{now:3.0f} s  led{led}  cores{used}  moved {moved:3}  {leaders[0]}", flush=True)
@@ -91,7 +93,9 @@ def main() -> None:
         flags = ["--cluster", cluster.directory, "--json", *options.night]
         watch(cluster, cluster.spawn(cluster.other_cores, options.binary, "night", *flags))
         summary = json.loads((cluster.directory / "night.out").read_text())
-    print("thousands of hops, by second:", *(f"{it / 1000:.1f}" for it in summary["hops_by_second"]))
+    print(
+        "thousands of hops, by second:", *(f"{it / 1000:.1f}" for it in summary["hops_by_second"])
+    )
     print(f"{summary['hops_per_second']:.0f} hops/s, {summary['violations']} violations")
 
 

@@ -306,17 +306,18 @@ fn an_owner_is_charged_for_fuel_on_any_thread_and_for_bytes_and_for_rows() {
     let millis = |body: &str| {
         let mut world = World::new();
         launch_for_ann(&mut world, body);
-        world.place(A).take_costs().of(Tenant::of_owner("ann").unwrap()) / 1000
+        world.place(A).take_costs().micros.of(Tenant::of_owner("ann").unwrap()) / 1000
     };
     assert_eq!(millis("pass"), 0);
     for body in [
         "for _ in range(2_000_000): pass",
         "for _ in range(200): sleep(0)",
-        "cargo = bytes(1_000_000); sleep(0); return len(cargo)",
+        "cargo = bytes(200_000); sleep(0); return len(cargo)",
         "for row in range(1000): stock.put(str(row), 0)",
     ] {
         assert!((4..40).contains(&millis(body)), "{body}: {}", millis(body));
     }
+    assert!((80..120).contains(&millis("cargo = bytes(1_000_000); sleep(0); return len(cargo)")));
 }
 
 fn launch_at_a(world: &mut World, batch: &str, source: &str) {
