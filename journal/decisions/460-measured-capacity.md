@@ -4,7 +4,7 @@
 
 On four machines the real night used about 15 of 32 cores, nodes led from 2 to 378 places, and the busiest depot moved several times a minute ([420](420-the-real-night-at-full-size.md)).
 
-We gave four nodes two cores each, with `benches/balance.py`. **Like nodes did not swing,** though after a kill the busiest depot moved four times in 12 s.
+We gave four nodes two cores each, with `benches/balance.py`. **Like nodes did not swing,** though when a killed node returned, the busiest depot moved three times in 6 s.
 With two busy loops on the first node's cores they did. That node went from 150 places to 1, and the busiest depot moved three times in 20 s.
 
 The slow score was an integrator. It grew sixteenfold in 3 s, whether or not a shedding had yet had any effect. And since every step counted alike, a node with dear steps looked idle, and so slow.

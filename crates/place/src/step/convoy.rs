@@ -42,12 +42,15 @@ pub struct Stint {
     pub(crate) is_suspect: bool,
 }
 
+/// A step has none if it needs more than it could have in its place's turn.
+pub type StepResult = Option<Box<(Effects, Reads)>>;
+
 pub struct StintDone {
     pub(crate) id: SeriesId,
     pub(crate) fuel_spent: u64,
     pub(crate) median_fuel: Option<u64>,
-    /// By number. A step has no result if it needs more than it could have in its place's turn.
-    pub(crate) results: Vec<(u64, Option<Box<(Effects, Reads)>>)>,
+    /// By number.
+    pub(crate) results: Vec<(u64, StepResult)>,
     pub(crate) has_left_steps: bool,
 }
 

@@ -28,7 +28,7 @@ use waypoint_machine::{Program, TableOperation};
 
 pub use self::block::Cue;
 use self::cancel::ends_unrun;
-pub use self::convoy::{Queued, Stint, StintDone, Track};
+pub use self::convoy::{Queued, StepResult, Stint, StintDone, Track};
 use self::pause::Paused;
 pub use self::rehearsal::{Rehearsal, Script};
 pub use self::series::{Attempt, Series, SeriesDone, SeriesId};

@@ -19,7 +19,7 @@ use crate::ids::{LaunchKey, ResidentId};
 use crate::leader::Leader;
 use crate::leader::draft::Draft;
 use crate::leader::fair::Tenant;
-use crate::step::{AgentStep, Effects, Queued, Reads, SeriesId, Stint, StintDone, Track};
+use crate::step::{AgentStep, Queued, SeriesId, StepResult, Stint, StintDone, Track};
 use crate::store::footprint::Footprint;
 
 /// Enough for the worker to have steps left while its results travel, and wait for their place.
@@ -58,7 +58,7 @@ struct Member {
     bytes: usize,
     version: u64,
     has_run: bool,
-    result: Option<Box<(Effects, Reads)>>,
+    result: StepResult,
 }
 
 impl Convoy {
