@@ -218,7 +218,7 @@ impl Engine {
         for shard in ahead.iter().chain(done) {
             if !compactions.busy.contains(&shard.from) && has_waste(shard, &forgotten)? {
                 compactions.last_purged = shard.from.clone();
-                merges.push(Merge { shard: shard.clone(), first: 0 });
+                merges.push(Merge::whole(shard));
                 break;
             }
         }
@@ -248,6 +248,7 @@ impl Engine {
             if is_base { bytes.div_ceil(bytes.div_ceil(self.file_bytes)) } else { u64::MAX };
         let is_thrifty = self.is_thrifty.load(Ordering::Relaxed);
         let is_cold = target != Target::Brief && !merges[0].shard.is_read();
+        // Other runs are a small part of the bytes, but most of those that are written and read.
         let codec = match is_thrifty && (is_base || is_cold) {
             true => Some(Codec::Zstd),
             false => (target == Target::OwnFiles).then_some(Codec::Lz4),
@@ -302,8 +303,9 @@ impl Engine {
         shards.version += 1;
         change(&mut shards)?;
         manifest::write(&self.path, self.owner, &shards)?;
-        let listed = BTreeSet::from_iter(shards.runs().map(|run| run.file.id()));
-        old.shards.runs().for_each(|run| run.file.set_listed(listed.contains(&run.file.id())));
+        let listed = foldhash::HashSet::from_iter(shards.runs().map(|run| Arc::as_ptr(&run.file)));
+        let dropped = old.shards.runs().filter(|run| !listed.contains(&Arc::as_ptr(&run.file)));
+        dropped.for_each(|run| run.file.set_listed(false));
         let new = Snapshot::new(shards);
         *self.newest.lock() = new;
         // Dropping `old` may delete files, which nobody else need wait for.

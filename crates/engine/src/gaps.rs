@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Included, Unbounded};
 use std::ops::ControlFlow::{Break, Continue};
-use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 
 use crate::cursor::Flow;
+use crate::memo::Memo;
 use crate::merge::merge;
 use crate::reading::Purpose;
 use crate::shards::{Key, Shard};
@@ -19,15 +19,8 @@ use crate::shards::{Key, Shard};
 const PASSED_MAX: usize = 32;
 
 /// The end of each, by its start. None overlap.
-#[derive(Default)]
-pub struct Gaps(OnceLock<Mutex<BTreeMap<Key, Key>>>);
-
-impl Clone for Gaps {
-    /// A shard is copied to be changed, so the copy knows none.
-    fn clone(&self) -> Gaps {
-        Gaps::default()
-    }
-}
+#[derive(Clone, Default)]
+pub struct Gaps(Memo<Mutex<BTreeMap<Key, Key>>>);
 
 impl Gaps {
     fn end_of(&self, key: &[u8]) -> Option<Key> {

@@ -5,7 +5,7 @@
 //! [`Engine::compact`]. Readers use a [`Snapshot`], which takes no lock, and holds back only the
 //! deletion of the files that it reads.
 //!
-//! - `shards`, `manifest`: which files hold which keys, and how that is stored.
+//! - `shards`, `manifest`, `memo`: which files hold which keys, and how that is stored.
 //! - `policy`: what to compact. `engine`: carrying out flushes and compactions.
 //! - `file`, `block`, `filter`, `codec`, `file_writer`: one sorted file (journal/decisions/280-sorted-files.md).
 //! - `writer`, `cursor`, `merge`, `gaps`, `snapshot`: writing and reading. `keys`: kinds, spaces and long keys.
@@ -33,6 +33,7 @@ mod filter;
 mod gaps;
 mod keys;
 mod manifest;
+mod memo;
 mod merge;
 mod policy;
 mod ranges;

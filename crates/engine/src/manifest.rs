@@ -1,6 +1,6 @@
 //! The *manifest*: the file that lists the shards, and is replaced whole by each change.
 //!
-//! It is a [`Listing`] in `postcard`, and then the XXH3-128 of that.
+//! It is a [`Listing`] and a [`ListedShard`] for each shard, in `postcard`, and then the XXH3-128 of all that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
 use crate::Error;
+use crate::block::{put, take};
 use crate::file::{File, Folder, Handle};
 use crate::keys::Space;
 use crate::shards::{Extent, Key, Run, Shard, Shards};
@@ -24,9 +25,11 @@ struct Listing {
     owner: u64,
     /// By id.
     roots: Vec<(u64, Handle)>,
-    shards: Vec<(Key, Vec<(u64, Extent)>)>,
     spaces: BTreeSet<Space>,
 }
+
+/// Where it begins, and each run with the id of its file.
+type ListedShard<E = Extent> = (Key, Vec<(u64, E)>);
 
 pub fn exists(directory: &Path) -> Result<bool, Error> {
     Ok(fs::exists(directory.join(CURRENT))?)
@@ -38,33 +41,38 @@ pub fn read(directory: &Path, owner: u64, folder: &Arc<Folder>) -> Result<Shards
     let is_sound =
         |(body, sum): &(&[u8], &[u8; 16])| XxHash3_128::oneshot(body).to_le_bytes() == **sum;
     let (body, _) = bytes.split_last_chunk().filter(is_sound).ok_or_else(damaged)?;
-    let Listing { owner: found, roots, shards, spaces } =
-        postcard::from_bytes(body).map_err(|_| damaged())?;
+    let (Listing { owner: found, roots, spaces }, mut rest) =
+        postcard::take_from_bytes(body).map_err(|_| damaged())?;
     if found != owner {
         return Err(Error::Damaged("it belongs to another node".to_owned()));
     }
     let open = |(id, root)| Ok((id, File::open(folder, id, root)?));
     let files = roots.into_iter().map(open).collect::<Result<BTreeMap<_, _>, Error>>()?;
     let run = |(id, extent)| Run::new(files[&id].clone(), extent);
-    let shard = |(from, runs): (Key, Vec<_>)| Shard {
-        from,
-        runs: runs.into_iter().map(run).collect(),
-        ..Shard::default()
-    };
-    Ok(Shards { list: shards.into_iter().map(shard).map(Arc::new).collect(), spaces, version: 0 })
+    let mut list = Vec::new();
+    while !rest.is_empty() {
+        let (from, runs): ListedShard = take(&mut rest).ok_or_else(damaged)?;
+        list.push(Arc::new(Shard {
+            from,
+            runs: runs.into_iter().map(run).collect(),
+            ..Shard::default()
+        }));
+    }
+    Ok(Shards { list, spaces, version: 0 })
 }
 
 /// If the disk is full, the old manifest stands.
 pub fn write(directory: &Path, owner: u64, shards: &Shards) -> Result<(), Error> {
     let files = shards.files();
-    let runs = |it: &Shard| it.runs.iter().map(|run| (run.file.id(), run.extent.clone())).collect();
     let listing = Listing {
         owner,
         roots: files.iter().map(|file| (file.id(), file.root_handle())).collect(),
-        shards: shards.list.iter().map(|shard| (shard.from.clone(), runs(shard))).collect(),
         spaces: shards.spaces.clone(),
     };
     let mut bytes = postcard::to_stdvec(&listing).expect("writing to a vector cannot fail");
+    for shard in &shards.list {
+        bytes.extend_from_slice(shard.listing.get_or_init(|| list(shard)));
+    }
     bytes.extend(XxHash3_128::oneshot(&bytes).to_le_bytes());
     let mut next = fs::File::create(directory.join(NEXT))?;
     next.write_all(&bytes)?;
@@ -73,4 +81,11 @@ pub fn write(directory: &Path, owner: u64, shards: &Shards) -> Result<(), Error>
     // Either manifest may now be the one that lasts, so a failure deletes the files of neither.
     files.iter().for_each(|file| file.set_listed(true));
     fs::File::open(directory).and_then(|it| it.sync_all()).map_err(Error::Io)
+}
+
+fn list(shard: &Shard) -> Vec<u8> {
+    let runs = shard.runs.iter().map(|run| (run.file.id(), &run.extent)).collect();
+    let (listed, mut bytes): (ListedShard<_>, _) = ((shard.from.clone(), runs), Vec::new());
+    put(&mut bytes, listed);
+    bytes
 }

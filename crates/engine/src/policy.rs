@@ -41,6 +41,8 @@ const COMPRESSED_DIVISOR: u64 = 8;
 pub struct Merge {
     pub shard: Arc<Shard>,
     pub first: usize,
+    /// Whether it moves a run that has outlived most of its file. Such a shard is seldom merged.
+    is_rescue: bool,
 }
 
 /// Where a merge writes. Merges share a file, and so its syncs, with others whose runs will last about as long.
@@ -55,6 +57,10 @@ pub enum Target {
 }
 
 impl Merge {
+    pub fn whole(shard: &Arc<Shard>) -> Merge {
+        Merge { shard: shard.clone(), first: 0, is_rescue: false }
+    }
+
     pub fn runs(&self) -> &[Run] {
         &self.shard.runs[self.first..]
     }
@@ -65,7 +71,7 @@ impl Merge {
 
     pub fn target(&self, file_bytes: u64) -> Target {
         match self.bytes() {
-            bytes if bytes < file_bytes / LASTING_DIVISOR => Target::Brief,
+            bytes if bytes < file_bytes / LASTING_DIVISOR && !self.is_rescue => Target::Brief,
             bytes if self.first == 0 || bytes >= file_bytes / COMPRESSED_DIVISOR => {
                 Target::OwnFiles
             }
@@ -86,7 +92,8 @@ pub fn choose(
     let mut compactions = BTreeMap::<_, (Vec<Merge>, u64, u64)>::new();
     for shard in shards.list.iter().filter(|shard| is_free(shard)) {
         let Some((first, gain)) = first_to_merge(shard, must_go, file_bytes) else { continue };
-        let merge = Merge { first, shard: shard.clone() };
+        let is_rescue = first > 0 && shard.runs.iter().any(must_go);
+        let merge = Merge { first, shard: shard.clone(), is_rescue };
         let target = merge.target(file_bytes);
         let owner = (target == Target::OwnFiles).then_some(&shard.from);
         let (merges, bytes, gains) = compactions.entry((target, owner)).or_default();
@@ -117,7 +124,7 @@ pub fn dirtiest(
     let share =
         |base: u64, hidden: u64| (1000 * hidden).div_ceil(base + file_bytes / COMMIT_DIVISOR + 1);
     let (shard, ..) = weighed.into_iter().max_by_key(|&(_, base, hidden)| share(base, hidden))?;
-    (garbage_bytes > base_bytes / GARBAGE_DIVISOR).then(|| Merge { shard: shard.clone(), first: 0 })
+    (garbage_bytes > base_bytes / GARBAGE_DIVISOR).then(|| Merge::whole(shard))
 }
 
 /// Their ids. The emptiest go first.

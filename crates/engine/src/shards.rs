@@ -17,6 +17,7 @@ use crate::Error;
 use crate::file::File;
 use crate::gaps::Gaps;
 use crate::keys::Space;
+use crate::memo::Memo;
 use crate::reading::ReadCost;
 
 pub type Key = Arc<[u8]>;
@@ -118,6 +119,8 @@ pub struct Shard {
     /// Oldest first.
     pub runs: Vec<Run>,
     pub gaps: Gaps,
+    /// Its part of the manifest.
+    pub listing: Memo<Vec<u8>>,
     /// Every change after this version of the store is an entry of a run. Older deletions may have left none.
     pub since: u64,
 }
@@ -170,9 +173,11 @@ impl Shards {
 
     /// Each once, in the order of their ids.
     pub fn files(&self) -> Vec<&Arc<File>> {
-        let mut files = Vec::from_iter(self.runs().map(|run| &run.file));
-        files.sort_unstable_by_key(|file| file.id());
-        files.dedup_by_key(|file| file.id());
+        let mut seen = foldhash::HashSet::default();
+        let mut files = Vec::from_iter(
+            self.runs().map(|run| &run.file).filter(|it| seen.insert(Arc::as_ptr(it))),
+        );
+        files.sort_by_cached_key(|file| file.id());
         files
     }
 
