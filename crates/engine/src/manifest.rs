@@ -1,10 +1,10 @@
 //! The *manifest*: the file that lists the shards, and is replaced whole by each change.
 //!
-//! It is a [`Listing`] and a [`ListedShard`] for each shard, in `postcard`, and then the XXH3-128 of all that.
+//! It is the [`MARK`], a [`Listing`] and a [`ListedShard`] for each shard, in `postcard`, and then the XXH3-128 of all that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::io::Write;
+use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -19,6 +19,8 @@ use crate::shards::{Extent, Key, Run, Shard, Shards};
 
 const CURRENT: &str = "current";
 const NEXT: &str = "next";
+/// Tells a store of another layout, which must be left as it is, from a damaged one.
+const MARK: &[u8] = b"waypoint store\n";
 
 #[derive(Serialize, Deserialize)]
 struct Listing {
@@ -41,6 +43,8 @@ pub fn read(directory: &Path, owner: u64, folder: &Arc<Folder>) -> Result<Shards
     let is_sound =
         |(body, sum): &(&[u8], &[u8; 16])| XxHash3_128::oneshot(body).to_le_bytes() == **sum;
     let (body, _) = bytes.split_last_chunk().filter(is_sound).ok_or_else(damaged)?;
+    let foreign = "a build of Waypoint with another layout wrote it. Start that build";
+    let body = body.strip_prefix(MARK).ok_or_else(|| Error::Io(io::Error::other(foreign)))?;
     let (Listing { owner: found, roots, spaces }, mut rest) =
         postcard::take_from_bytes(body).map_err(|_| damaged())?;
     if found != owner {
@@ -69,7 +73,8 @@ pub fn write(directory: &Path, owner: u64, shards: &Shards) -> Result<(), Error>
         roots: files.iter().map(|file| (file.id(), file.root_handle())).collect(),
         spaces: shards.spaces.clone(),
     };
-    let mut bytes = postcard::to_stdvec(&listing).expect("writing to a vector cannot fail");
+    let mut bytes = MARK.to_vec();
+    put(&mut bytes, listing);
     for shard in &shards.list {
         bytes.extend_from_slice(shard.listing.get_or_init(|| list(shard)));
     }

@@ -80,6 +80,15 @@ fn a_store_of_another_owner_is_refused_and_left_as_it_was() {
 }
 
 #[test]
+fn a_store_of_another_layout_is_refused_but_not_called_damaged() {
+    let (folder, body) = (filled(), b"another layout");
+    let (before, sum) = (files(folder.path()), twox_hash::XxHash3_128::oneshot(body));
+    fs::write(folder.path().join("current"), [&body[..], &sum.to_le_bytes()].concat()).unwrap();
+    assert!(matches!(Engine::open(folder.path(), SMALL), Err(Error::Io(_))));
+    assert_eq!(files(folder.path()), before);
+}
+
+#[test]
 fn scrubbing_returns_to_an_old_file_although_new_ones_keep_coming() {
     let (folder, mut round) = (tempfile::tempdir().unwrap(), 0..0);
     let engine = Engine::open(folder.path(), SMALL).unwrap();
