@@ -100,12 +100,14 @@ impl Clerks {
         let reads = f64::from(per_second) * READS_PER_WRITE as f64 / (READS_PER_WRITE + 1) as f64;
         let mut ticks = pin!(schedule::ticks(reads, running));
         let mut tasks = JoinSet::new();
+waypoint_place::probe::switch(true);
         while let Some((turn, due)) = ticks.next().await {
             tasks.spawn(self.clone().serve(turn, due));
             if tasks.len() >= UNDER_WAY_MAX {
                 tasks.join_next().await.transpose()?.transpose()?;
             }
         }
+waypoint_place::probe::switch(false);
         join_all(&mut tasks).await?;
         for depot in 0..self.tallies.len() {
             self.read(depot, TALLY).await?;
@@ -125,6 +127,7 @@ impl Clerks {
     }
 
     async fn serve(self: Arc<Self>, turn: u64, due: Instant) -> Result<(), Error> {
+waypoint_place::probe!("lag", due.elapsed());
         let mut random = self.workload.random(Purpose::Clerk, turn);
         let is_busiest = random.usize(..BUSIEST_ODDS) == 0;
         let depot = if is_busiest { 0 } else { random.usize(1..self.tallies.len()) };

@@ -69,7 +69,7 @@ impl Errands {
         let launch = async {
             let acknowledged =
                 self.client.launch(&self.program, &self.batch, Limits::default(), launches);
-            acknowledged.map_ok(drop).try_collect::<()>().await.map(|()| drop(launching))
+            acknowledged.map_ok(|it| if let Some((due, _)) = self.under_way.lock().get(&it.id) { waypoint_place::probe!("ack", due.elapsed()) }).try_collect::<()>().await.map(|()| drop(launching))
         };
         let collect = async {
             let mut outcomes =

@@ -64,6 +64,7 @@ impl LoadLimit {
 
     pub fn note_synced(&mut self, now: Moment, number: WriteNumber) {
         if let Some((_, since)) = self.timed_write.take_if(|(timed, _)| *timed <= number) {
+waypoint_place::probe!("sync", now.since(since));
             self.usual_sync = (7 * self.usual_sync + now.since(since)) / 8;
         }
     }
@@ -72,7 +73,7 @@ impl LoadLimit {
         self.quickest[1] = Some(self.quickest[1].map_or(taken, |it| it.min(taken)));
         let quickest = self.quickest.into_iter().flatten().fold(taken, Duration::min);
         let delay = self.bystanders_until.map_or(DELAY_ALONE, |_| DELAY_WITH_BYSTANDERS);
-        self.commits += 1;
+        self.commits += 1;waypoint_place::probe!("commit", taken);
         let queued = taken.saturating_sub(quickest * QUICKEST_COMMITS + self.usual_sync);
         self.late_commits += usize::from(queued > delay);
         self.queued_commits += usize::from(queued > DELAY_WITH_BYSTANDERS);
@@ -89,6 +90,7 @@ impl LoadLimit {
         }
         let (agents, most) = (under_way.total(), settings.agents_under_way_max);
         let fewest = settings.agents_under_way_min.min(most);
+let fewest = fewest * waypoint_place::knob!("FLOOR", 100) / 100; waypoint_place::probe!("agents", Duration::from_millis(agents as u64)); waypoint_place::probe!("limit", Duration::from_millis(self.agents.unwrap_or(most) as u64));
         // So few agents are not the reason for any delay.
         let is_quiet = agents < fewest / 4;
         (self.had_bystanders, self.has_bystanders) = (has_bystanders, false);

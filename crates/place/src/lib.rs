@@ -92,6 +92,7 @@ mod leader;
 mod legacy;
 pub mod outside;
 mod place;
+pub mod probe;
 mod record;
 mod state;
 mod step;

@@ -56,6 +56,7 @@ const READ_THREADS_MAX: usize = 16;
 pub struct Workers {
     supervisor: &'static Supervisor,
     main: Pool,
+    split: Pool,
     steps: Pool,
     isolated_steps: Pool,
     checkpoints: Pool,
@@ -78,6 +79,7 @@ impl StepThreads {
         // A short step holds little, but may take its whole budget for a moment before it is stopped.
         // With a thread for every core, they only make commits slower.
         let short = (3 * long - 2).min((3 * cores).div_ceil(4)).min(2 * own_cores);
+let short = waypoint_place::knob!("SHORT", short);
         StepThreads { short, long: long.min(cores), spare }
     }
 }
@@ -92,6 +94,7 @@ impl Workers {
         let substitutes = short - 1;
         Workers {
             supervisor,
+split: Pool::new("short", waypoint_place::knob!("SPLIT", 1), waypoint_place::knob!("NICE", 19) as i32),
             main: Pool::with_threads(
                 "worker",
                 Threads { common: short, spare: 0, reserved, substitutes },
@@ -111,8 +114,7 @@ impl Workers {
     }
 
     fn run_batch(&self, batch: ReplicaBatch, inbox: Arc<Inbox>) {
-        self.main.run(move || {
-            batch.run();
+let t = Instant::now(); self.main.run(move || { waypoint_place::probe!("batchQ", t.elapsed()); let t = Instant::now(); batch.run(); waypoint_place::probe!("batch", t.elapsed());
             inbox.push(Input::BatchDone(batch));
         });
     }
@@ -129,7 +131,9 @@ impl Workers {
         let pool = if job.is_step() { &self.steps } else { &self.checkpoints };
         let pool = if job.is_short_step() { &self.main } else { pool };
         let tenant = job.owners_work().map_or("", |(launch, _)| launch.tenant()).into();
+let pool = if job.is_short_step() && waypoint_place::knob!("SPLIT", 0) > 0 { &self.split } else { pool }; let t = Instant::now();
         pool.run_for(tenant, job.urgency(), move || {
+waypoint_place::probe!("stepQ", t.elapsed());
             handed_in.add(supervisor.run_watched(job), inbox)
         });
     }
@@ -214,6 +218,7 @@ impl Driver {
     /// Returns after [`Input::Stop`] or [`Input::StopWanted`], when the log is closed.
     pub fn run(mut self) {
         let mut batch = Vec::new();
+let mut t = Instant::now();
         loop {
             let began = self.clock.now();
             if self.log.progress.take() {
@@ -232,8 +237,9 @@ impl Driver {
             let deadline = deadlines.min().and_then(|moment| self.clock.instant(moment));
             self.keepalive.end_round();
             let due = deadline.map(|deadline| deadline.max(Instant::now()));
-            std::thread::sleep(self.pace.pause(Instant::now(), deadline));
+waypoint_place::probe!("round", t.elapsed()); if waypoint_place::knob!("PACE", 1) == 1 {             std::thread::sleep(self.pace.pause(Instant::now(), deadline)); }
             self.inbox.take(&mut batch, INPUTS_PER_ADVANCE_MAX, deadline);
+t = Instant::now();
             if batch.iter().any(|input| matches!(input, Input::Stop)) {
                 return self.finish();
             }

@@ -48,6 +48,7 @@ pub struct Inbox {
     queue: Mutex<VecDeque<Input>>,
     pushed: Condvar,
     pings: Pings,
+    first: Mutex<Option<Instant>>,
 }
 
 impl Inbox {
@@ -57,6 +58,7 @@ impl Inbox {
                 self.queue.lock().push_back(Input::RepeatedPing(event, Instant::now()));
             }
             input => {
+self.first.lock().get_or_insert_with(Instant::now);
                 self.queue.lock().push_back(input);
                 self.pushed.notify_one();
             }
@@ -74,6 +76,7 @@ impl Inbox {
         }
 
         let mut count = 0;
+if let Some(at) = self.first.lock().take() { waypoint_place::probe!("inbox", at.elapsed()); }
         while count < count_max
             && let Some(input) = queue.pop_front()
         {

@@ -105,6 +105,7 @@ pub fn lower_thread_priority(niceness: i32) {
     if cfg!(target_os = "linux") && niceness > 0 {
         let _ = rustix::process::nice(niceness);
         set_time_slice(None);
+if niceness == 20 { idle(); }
     }
 }
 
@@ -136,6 +137,8 @@ fn set_time_slice(slice: Option<Duration>) {
 #[cfg(not(target_os = "linux"))]
 fn set_time_slice(_: Option<Duration>) {}
 
+#[allow(unsafe_code)]
+fn idle() { unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &libc::sched_param { sched_priority: 0 }); } }
 static IS_TOLD_TO_STOP: AtomicBool = AtomicBool::new(false);
 
 /// Whether [`StopSignals::wait`] has returned.

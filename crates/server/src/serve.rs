@@ -71,6 +71,7 @@ pub fn serve(
 
     let cores =
         configuration.cores.map_or_else(|| share_of_cores(cluster.map(), id), |it| it.get().into());
+let cores = waypoint_place::knob!("CORES", cores);
     let step_cores = configuration
         .cores
         .map_or_else(|| cores.max(machine_cores().min(BORROWED_CORES_MAX)), |_| cores);
@@ -111,7 +112,8 @@ async fn run(
 
     let outgrown = follow_version(handle.clone(), Arc::clone(data));
     let exchanges = Arc::clone(handle.exchanges());
-    let api = tokio::spawn(async move {
+let rt = match waypoint_place::knob!("HTTP", 0) { 0 => runtime::Handle::current(), n => Box::leak(Box::new(runtime::Builder::new_multi_thread().worker_threads(n).thread_name("http").enable_all().build()?)).handle().clone() };
+let api = rt.spawn(async move {
         if may_have_grown && handle.map().nodes.len() == 1 {
             tokio::time::sleep(WAIT_FOR_UNKNOWN_PEERS).await;
         }
@@ -251,7 +253,7 @@ fn nodes_on_host(map: &ClusterMap, id: NodeId) -> usize {
 
 /// With a core or two to itself, a node does its networking on the thread that called `serve`.
 fn network_runtime(cores: usize) -> io::Result<Runtime> {
-    match cores.div_ceil(2).min((cores / CORES_PER_NETWORK_THREAD).clamp(2, NETWORK_THREADS_MAX)) {
+match waypoint_place::knob!("NET", cores.div_ceil(2).min((cores / CORES_PER_NETWORK_THREAD).clamp(2, NETWORK_THREADS_MAX))) {
         1 => runtime::Builder::new_current_thread().enable_all().build(),
         threads => runtime::Builder::new_multi_thread()
             .worker_threads(threads)

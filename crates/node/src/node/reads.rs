@@ -79,7 +79,7 @@ impl Node {
         at: PlaceId,
         command: Command,
     ) -> Option<Command> {
-        if !command.reads_table() || self.topology.directory.resolve(at) != at {
+        if waypoint_place::knob!("FAST", 1) == 0 || !command.reads_table() || self.topology.directory.resolve(at) != at {
             return Some(command);
         }
         let reads = &mut self.reads;

@@ -40,6 +40,7 @@ impl Node {
             self.peers.handle_envelope(now.moment, from, envelope)
         });
         if let Some(wall_clock) = packet.wall_clock {
+let t = now.wall_clock.since(wall_clock); match packet.envelope.unwrap().lane { Lane::Control => waypoint_place::probe!("pktC", t), Lane::Normal => waypoint_place::probe!("pktN", t), _ => {} }
             self.peers.handle_wall_clock(now.moment, from, wall_clock);
         }
         if news.has_restarted {

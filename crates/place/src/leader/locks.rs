@@ -66,6 +66,7 @@ struct Waiter {
     tenant: Option<Tenant>,
     rows: Footprint,
     writer: Writer,
+    since: std::time::Instant,
 }
 
 enum Writer {
@@ -149,6 +150,7 @@ impl Locks {
             match waiter.writer {
                 Writer::Step(id) => self.released_steps.push_back(id),
                 Writer::Input(input) => {
+crate::probe!("lock", waiter.since.elapsed());
                     self.waiting_input_bytes -= input.size_bytes();
                     self.released_inputs.push_back(input);
                 }
@@ -174,7 +176,7 @@ impl Locks {
 
     /// Makes an inline step wait until it may write these rows.
     pub fn hold_back(&mut self, id: ResidentId, tenant: Tenant, rows: Footprint) {
-        self.add_waiter(Waiter { tenant: Some(tenant), rows, writer: Writer::Step(id) });
+        self.add_waiter(Waiter { tenant: Some(tenant), rows, writer: Writer::Step(id), since: std::time::Instant::now() });
     }
 
     fn add_waiter(&mut self, waiter: Waiter) {
@@ -197,7 +199,7 @@ impl Locks {
             return Some(input);
         }
         self.waiting_input_bytes += input.size_bytes();
-        self.add_waiter(Waiter { tenant, rows, writer: Writer::Input(input) });
+        self.add_waiter(Waiter { tenant, rows, writer: Writer::Input(input), since: std::time::Instant::now() });
         None
     }
 

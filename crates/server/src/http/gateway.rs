@@ -287,7 +287,9 @@ impl Call {
         let directory = self.directory();
         let name = directory.name(place);
         self.caller.check_not_revoked(&self.gateway.node.map())?;
+let (t, r, w) = (Instant::now(), command.reads_table(), matches!(command, Command::Table { .. }));
         let response = self.gateway.node.request(Request::Command { place, command }).await;
+if r { waypoint_place::probe!("nodeR", t.elapsed()) } else if w { waypoint_place::probe!("nodeW", t.elapsed()) }
         self.caller.check_not_revoked(&self.gateway.node.map())?;
         match response {
             Response::Reply(reply) => Ok(reply),
