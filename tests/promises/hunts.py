@@ -25,6 +25,7 @@ HUNTS = {
     "keep-a-registry-in-one-region": ("registries", "registries"),
     "spread-without-leaving": ("spreading", "heals"),
     "commit-a-long-step-unchecked": ("threads", "isolation"),
+    "hide-a-convoys-writes": ("convoys", "effects once"),
     "interrupt-a-handler": ("rapid", "unwinding"),
     "hold-no-agent": ("rapid", "hold"),
     "retry-with-another-answer": ("rapid", "retry"),

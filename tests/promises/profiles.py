@@ -122,6 +122,10 @@ PROFILES = {
     # Many clients at few places, so that most reads begin just after a write has been confirmed.
     "reads": {"nodes": 4, "places": 3, "lasting_places": 1, "cores": [4, 8], "waves_max": 2}
     | {"tellers": 16, "teller_gap_s": 0.002, "acts": DISKS + NODES, "tolerated_share": 0},
+    # Small steps queue at two places, whose workers have nothing else to do.
+    "convoys": {"nodes": 3, "places": 2, "lasting_places": 1, "cores": [4, 8], "acts": DISKS}
+    | {"only_load": "crowds", "floods_max": 3, "flood_size": 1500, "waves_max": 1, "long_share": 0}
+    | {"tolerated_share": 0, "fault_gap_s": 3, "outages_s": [0, 0.2, 0.8, 1.5]},
     # Hardly any load, so that no later traffic can make up for a message that was lost.
     "quiet": {
         "nodes": 6,
