@@ -213,6 +213,9 @@ impl Tenure {
                 FromPlace::Exchange(exchange) => Output::Exchange(exchange),
                 FromPlace::ConfirmMap => Output::ConfirmMap,
                 FromPlace::Broadcast(hint) => Output::Broadcast(hint),
+                FromPlace::SlowLaunches(owner, at, until) => {
+                    Output::Event(Event::SlowLaunches(owner, at, until))
+                }
                 FromPlace::Hopped(time) => Output::Event(Event::Hopped(time)),
             };
             outputs.push(output);

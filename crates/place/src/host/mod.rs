@@ -69,6 +69,8 @@ pub struct Context<'a> {
     /// Whether the node has memory for more of [`Place::paused_bytes`](crate::Place::paused_bytes). If not, a step that
     /// moves to a worker begins again there.
     pub has_room_for_paused_steps: bool,
+    /// Once so many inputs wait, even small steps go to a worker (`leader/schedule/convoy.rs`).
+    pub convoy_backlog_min: usize,
     pub backstop: &'a dyn Backstop,
 }
 
@@ -179,6 +181,8 @@ pub enum Output {
     /// An agent from this place was accepted. The duration runs from the first offer to the verdict,
     /// minus the time for which the verdict was held. It is for display only.
     Hopped(Duration),
+    /// This owner's agents queue at that place. Until then, the host should report it as fully loaded to all its homes.
+    SlowLaunches(Tenant, crate::ids::PlaceId, Moment),
     Exchange(Box<exchange::Exchange>),
 }
 

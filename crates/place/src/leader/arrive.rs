@@ -128,12 +128,15 @@ impl Leader {
         kind: CargoKind,
         verdict: Verdict,
     ) {
+        let backlog_tenths = self.scheduler.backlog_tenths(offer);
         let Message { from, to: at, sequence, .. } = *offer;
         self.draft.change(Change::Decide { at, from, sequence, floor, verdict });
         let advice = Advice {
             is_crowded: is_crowded(self.draft.state()),
+            backlog_tenths,
             free_mib: self.copier.free_mib,
-            unawaited_weight: unawaited_weight(offer).filter(|_| verdict == Verdict::Accepted),
+            unawaited_weight: unawaited_weight(offer)
+                .filter(|_| verdict == Verdict::Accepted && backlog_tenths.is_none()),
             ..Advice::default()
         };
         self.draft.hold(Held::Verdict(answer(offer, Body::Verdict { verdict, advice })));
