@@ -47,6 +47,7 @@ In two profiles of the real night at full size, on different machines and with o
 | | hops/s | 8,540 · 7,947 · 3,065 | 10,127 · 9,107 · 3,661 |
 | | thousands of rows loaded a second | 467 · 502 · 254 | 600 · 611 · 249 |
 | plain, 4 KiB, 4,000 agents | µs a hop | 207 · 235 · 274 | 223 · 223 · 272 |
+| `--talk`, 1,000 agents, while the other load swung widely | µs a hop | 725 · 1,004 · 801 · 700 | 933 · 816 · 734 · 669 |
 
 So a money hop costs 7 to 14% less. **A plain hop gained nothing that we could measure, and its goal of 95 µs is missed.** What its followers save is within the noise. The leader's copy for each record
 makes the next write copy a path of the tree, and then free the old one, which takes 3 to 4 µs: about as much as the second write did.
