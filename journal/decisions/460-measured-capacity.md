@@ -26,7 +26,8 @@ A node now reports a *load* and a *capacity*, and nodes even out the ratio of th
 
 - **A first cut of 30% moved the bottleneck round the cluster.** With one slow link, the model made 550 transfers in five minutes, and 92% of the best rate. The gentler steps made 243, and 95%.
 - **The busiest place cannot always stay.** Beside the busy loops, that rule made 4,600 hops/s, where the old balancer made 7,000. Now the place leaves for a node with 1.6 times the CPU.
-  That made 6,300, with one move of the busiest depot, and about 110 places left at the slow node. These are single runs on a noisy host, so **we have not shown that it is as fast as the old one there.**
+  That made 6,300, with one move of the busiest depot, and about 110 places left at the slow node. In two alternating pairs it made 5,300 and 4,700, against the old one's 5,500 and 3,200.
+  The host was noisy, so **it is steadier there, but we have not shown that it is faster.**
 - **A node that has just started looks strong,** because nothing has been measured. In the model it took the busiest place at once. So its capacity counts for that only once it carries as much.
 
 ## The result

@@ -14,6 +14,8 @@ Two fifths of a step restore and save the image. Small steps conflict, and each 
 
 The gate needs nothing new for it. A convoy's steps all count as one series, and the place discards any that has read a discarded step's writes.
 
+Half of the simulator's seeds that vary their settings form a convoy at any backlog. With that last rule taken out, 22 of 809 seeds failed.
+
 ## What it gains
 
 This is one node on eight cores of a busy host, with 60 places, `--hub 0.5`, a memory file system, and 3 s of launching. The runs alternated, and every answer was right.
