@@ -1,6 +1,8 @@
 //! What references and boundaries cost, read from the counters of a cluster in which nothing fails.
 
+use std::process::Command;
 use std::time::Instant;
+use std::{env, thread};
 
 use serde_json::{Value, json};
 use waypoint_client::Client;
@@ -11,6 +13,8 @@ use crate::storm::{launches_of, wait_until_nothing_is_left};
 const COSTS: &str = include_str!("programs/costs.py");
 const PLACES: u32 = 4;
 const MIB: u64 = 1 << 20;
+/// Nodes with so small a cache keep no image for deltas, and so send every copy whole.
+const TINY_CACHE: &str = "1KiB";
 
 #[derive(Debug)]
 struct Cost {
@@ -120,6 +124,14 @@ fn an_agent_without_references_sends_only_its_result() {
 /// The caller must be durable where it stays, so its own place's two followers get one copy each.
 #[test]
 fn what_a_caller_holds_goes_to_no_other_place() {
+    // A delta would hide a stray copy. Nodes inherit the environment, so the test runs again in a process of its own.
+    if env::var("WAYPOINT_CACHE").as_deref() != Ok(TINY_CACHE) {
+        let mut child = Command::new(env::current_exe().unwrap());
+        child.args(["--exact", thread::current().name().unwrap()]);
+        let output = child.env("WAYPOINT_CACHE", TINY_CACHE).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stdout);
+        return assert!(said.contains("ok. 1 passed"), "{said}");
+    }
     let mut meter = Meter::start();
     // The first launch also ships the code.
     meter.wire_bytes(json!(["holder", MIB, false]));
