@@ -105,10 +105,12 @@ impl Api {
                 });
                 clients.0.insert(number, Client { connection, accepted_at: Instant::now(), task });
             }
+            // A displaced connection keeps its file until its task has ended.
+            let may_accept = waiting.is_none() && tasks.len() <= clients.0.len();
             tokio::select! {
                 Some(ended) = tasks.join_next() => clients.remove(ended),
                 () = sleep(ACCEPT_PAUSE), if waiting.is_some() => {}
-                accepted = self.listener.accept(), if waiting.is_none() => match accepted {
+                accepted = self.listener.accept(), if may_accept => match accepted {
                     Ok((socket, _)) => waiting = Some(socket),
                     Err(error) => {
                         tracing::warn!("cannot accept a client: {error}");
