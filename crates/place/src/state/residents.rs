@@ -11,7 +11,7 @@ use super::{Event, Item, State};
 use crate::agent::resident::{Resident, Wait, Wakeup};
 use crate::common::ledger::{Ledger, SMALL_ANSWER_BYTES_MAX};
 use crate::home::Verdict;
-use crate::ids::{LaunchKey, ResidentId};
+use crate::ids::{AgentId, LaunchKey, ResidentId};
 use crate::store::mirror::Mirror;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -182,6 +182,14 @@ impl State {
     /// committed state or a later one.
     pub fn lacks_payload_for(&self, later: &State) -> bool {
         self.hollow_residents().any(|id| later.residents.get(id).is_some())
+    }
+
+    /// The outermost agent of each resident that is not parked, and how many hops it has made.
+    pub fn visits(&self) -> impl Iterator<Item = (&LaunchKey, AgentId, u64)> {
+        self.residents.active().filter_map(|(_, resident)| {
+            let boundary = resident.boundaries.first()?;
+            Some((&resident.terms.launch, boundary.agent, boundary.hops))
+        })
     }
 
     fn hollow_residents(&self) -> impl Iterator<Item = ResidentId> {

@@ -56,6 +56,7 @@ impl Replicas {
                 let may_be_dropped =
                     self.retired.contains(&place) || node.map().slot_assignment(place).epoch > 0;
                 check_is_durable(node.map(), hosts, place, index, may_be_dropped)?;
+                node.with_replica(place, |_, state| check_visits(place, state)).transpose()?;
             }
             node.with_replica(place, |_, state| self.check_state(id, place, index, state))
                 .transpose()?;
@@ -80,6 +81,20 @@ impl Replicas {
         check_agreement(self.states.entry((place, index)).or_default(), id, state)
             .map_err(|other| format!("{id} and {other} differ at {index} of {place:?}"))
     }
+}
+
+/// Checks that no hop has brought its agent twice. Copies of agents can multiply so fast that the run
+/// never reaches its audit. An agent may well return while its departure is in doubt, but with more hops.
+fn check_visits(place: PlaceId, state: &State) -> Checked {
+    let mut seen = BTreeSet::new();
+    for visit @ (launch, agent, hops) in state.visits() {
+        require!(
+            seen.insert(visit),
+            "{agent:?} of {} is at {place:?} twice, after {hops} hops",
+            launch.id
+        );
+    }
+    Ok(())
 }
 
 /// The error names a node that had a different state.
