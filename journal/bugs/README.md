@@ -155,6 +155,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [K4d](K4d-leaders-return-after-a-minute.md) | A leader that has handed over gets its place back only after a minute. This is open. |
 | [K5](K5-recovery-through-the-third-replica.md) | One cut link and two restarts stalled a place whose three nodes were all up. |
 | [K5b](K5b-recovery-by-a-detour.md) | A replica never recovered if its only way to a peer was a detour whose control lane was cut. |
+| [K5c, K5d](K5c-a-refusal-by-a-detour.md) | An exclusion never ended if the replica that had to agree heard no other member. K5d is open. |
 | [K6](K6-moves-that-make-no-progress.md) | A move over a cut link never ended, and 64 such moves stopped all repair. |
 | [K6b](K6b-moves-beside-cut-links.md) | Cut links could still stall a move, or a group in its joint stage, for good. |
 | [K6c](K6c-two-more-stalled-moves.md) | A move could still stall beside cut links, and `node remove` did not always say what it waited for. |

@@ -596,6 +596,11 @@ impl Item {
         matches!(self, Item::Raft { .. })
     }
 
+    /// Whether this is the answer that lets an exclusion end.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Item::Exclusion { message: ExclusionMessage::Refuse(_), .. })
+    }
+
     /// The group, if this is a recovery question or its answer, or concerns an exclusion.
     pub fn recovering_group(&self) -> Option<GroupId> {
         match self {

@@ -429,6 +429,35 @@ fn an_exclusion_ends_although_the_link_between_the_allies_has_been_cut() {
     );
 }
 
+/// Once n0 and n1 have excluded n2, n1 loses its link to n0, and one direction of its control lane to n2.
+/// Then n0 can serve only with n2, and needs n1 to release it.
+fn end_an_exclusion_without_the_control_lane(from: NodeId, to: NodeId) {
+    run(
+        || with_default_settings(4, 4),
+        async |sim| {
+            isolate(sim, &[N2]);
+            sim.sleep(5 * SECOND).await;
+            heal(sim);
+            cut(sim, N0, N1);
+            sim.world().network.lasting_cuts.extend([(from, to, Lane::Control)]);
+            sim.sleep(2 * SECOND).await;
+            write_within(sim, N0, 1, 30 * SECOND).await
+        },
+    );
+}
+
+#[test]
+fn an_ally_that_hears_no_member_ends_an_exclusion_by_a_detour() {
+    end_an_exclusion_without_the_control_lane(N1, N2);
+}
+
+/// This is K5d, which is among the known issues.
+#[test]
+#[should_panic(expected = "the write was not confirmed")]
+fn an_ally_that_no_member_reaches_is_asked_by_a_detour_to_end_an_exclusion() {
+    end_an_exclusion_without_the_control_lane(N2, N1);
+}
+
 /// The replica that it replaces is dead, so it gets the slot before it has a copy.
 #[test]
 fn a_newcomer_that_is_cut_off_once_it_has_its_slot_is_replaced() {

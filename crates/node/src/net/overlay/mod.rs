@@ -15,7 +15,8 @@
 //!
 //! An answer returns along the path that its question took, because that path is known to work. The
 //! traffic between a group's replicas never uses the overlay, except that the messages of recovery and
-//! exclusion go through the group's other members, and by any detour, if the two ends do not hear each other.
+//! exclusion go through the group's other members if the two ends do not hear each other. Those of recovery,
+//! and the refusal that ends an exclusion, then take any relay or detour as well.
 
 mod grid;
 mod relays;
@@ -106,6 +107,7 @@ fn role(item: &Item) -> Option<Role> {
         Item::Metrics(..) | Item::Report(_) | Item::Manifest(_) | Item::Module(_) => Role::Answer,
         // A hint counts as an answer, because no reply to it is expected.
         Item::Hint(_) => Role::Answer,
+        _ if item.is_refusal() => Role::Answer,
         _ => return None,
     })
 }
@@ -298,9 +300,11 @@ impl Overlay {
         None
     }
 
-    /// Notes an item that came without a path.
+    /// Notes an item that came without a path. A refusal says nothing about paths, since it is not awaited here.
     pub fn hear_directly(&mut self, now: Moment, from: NodeId, item: &Item) {
-        if let Some(role) = role(item).filter(|_| self.destinations.get(from).is_some()) {
+        if let Some(role) = role(item).filter(|_| self.destinations.get(from).is_some())
+            && !item.is_refusal()
+        {
             self.hear(now, from, role, None);
         }
     }
