@@ -386,9 +386,10 @@ class Episodes:
             time.sleep(5)
 
     def wipe_strangers(self):
-        """Several disks at once, of nodes that share no place. The metadata group counts as one."""
+        """Several disks at once, of nodes that share no place. Registries and the metadata group count too."""
         node = self.storm.victim()
-        groups = [place["replicas"] for place in self.whole["places"]] + self.metadata_group(node)
+        places = self.whole["places"] + self.whole.get("registries", [])
+        groups = [place["replicas"] for place in places] + self.metadata_group(node)
         chosen = [node]
         for other in self.rng.sample(list(self.nodes.nodes), len(self.nodes.nodes)):
             if other != node and all(len({*chosen, other} & set(group)) < 2 for group in groups):
