@@ -32,9 +32,8 @@ class Lasting:
 
     def groups(self):
         whole = self.episodes.whole
-        return {
-            place["name"]: set(place["replicas"]) for place in whole["places"] if place["replicas"]
-        }
+        places = whole["places"] + whole.get("registries", [])
+        return {place["name"]: set(place["replicas"]) for place in places if place["replicas"]}
 
     def tolerate(self, name, fault, restarted=(), work=None, what="tolerated"):
         self.history.write("episode", acts=[f"lasting {name}"])
