@@ -199,6 +199,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [K15](K15-nothing-is-sent-again-while-it-moves.md) | Code and forwarded commands were sent many times over a slow link. |
 | [K16](K16-forgotten-name-reopens.md) | A forgotten batch ran again. |
 | [K16b](K16b-two-losses-at-once.md) | Two `declare-lost` commands at once could give up the last places that knew the closed batches' names. |
+| [K17](K17-swamped-nodes-drop-appends.md) | Nodes that are swamped again and again slow every commit. This is open. |
 | [L1](L1-waiting-launches-never-start.md) | Waiting launches could fill a node's memory allowance, and then none of them ever started. |
 | [L2](L2-copies-of-one-answer.md) | Children that read one large value killed all three replicas. |
 | [L2b](L2b-an-answer-that-waited-for-itself.md) | A scan of over 2 MiB through `resource`, at the table's own place, never ended. |

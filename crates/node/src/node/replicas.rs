@@ -62,7 +62,7 @@ impl Node {
                     .share_bytes(self.settings.load_bytes_max, self.scheduler.replica_count()),
                 replicas: self.scheduler.replica_count(),
                 is_impaired: self.health.assessment().status == Status::Slow,
-                is_swamped: self.holdings().is_swamped(0, &self.settings, self.disk_space()),
+                is_swamped: self.is_swamped(),
                 retains_much: retained_bytes > self.settings.retained_bytes_max / 2,
             },
         }
@@ -85,6 +85,11 @@ impl Node {
 
     pub(super) fn account(&self) -> Account {
         Account::new(self.holdings(), &self.settings, self.disk_space())
+    }
+
+    /// See `account.rs`.
+    pub fn is_swamped(&self) -> bool {
+        self.holdings().is_swamped(0, &self.settings, self.disk_space())
     }
 
     /// If not, the node drops appends, and Raft sends them again. Each group's own window is no bound for hundreds.
