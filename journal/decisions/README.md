@@ -267,3 +267,26 @@
 | [411](411-the-manual.md) | The documents as a manual |
 | [420](420-the-real-night-at-full-size.md) | The real night at full size |
 | [421](421-scale.md) | A thousand nodes, and 160 cores |
+
+## Making the real night end
+
+| entry | subject |
+|---|---|
+| [430](430-a-store-that-works-for-its-readers.md) | A store that works for its readers |
+| [440](440-direct-writes-from-a-ring.md) | The log writes directly, from a ring of huge pages |
+| [441](441-deltas-between-nodes.md) | Nearby nodes are sent only what has changed |
+| [450](450-only-leaders-keep-rows-in-order.md) | Only leaders keep rows in order |
+| [460](460-measured-capacity.md) | Balancing by measured capacity |
+| [461](461-convoys.md) | Convoys |
+| [470](470-reads-at-the-node.md) | Reads at the node |
+| [471](471-what-a-commit-waits-for.md) | What a commit waits for |
+| [472](472-backlogs.md) | Overload that other nodes cannot see |
+| [480](480-waking-in-turn.md) | Places take turns to wake their sleepers |
+| [481](481-whose-memory.md) | Nodes divide only the memory that they share |
+| [482](482-what-grew.md) | What grew in a long night |
+| [483](483-bulky-steps.md) | Bulky steps |
+| [490](490-rows-that-stay-text.md) | Rows that stay text until they are used |
+| [491](491-remainders-steps-and-records.md) | Remainders, plain steps and dataclasses |
+| [500](500-the-fault-tests-since-the-release.md) | The fault tests since the release |
+| [501](501-the-promise-check-after-the-deep-changes.md) | The promise check after the changes to the store, the log and reads |
+| [510](510-the-real-night-to-its-end.md) | The real night to its end |
