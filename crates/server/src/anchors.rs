@@ -1,11 +1,11 @@
-//! An index that suggests where in the log some bytes may have been written before.
+//! An index that suggests where some bytes may have been seen before. The log and the transport each have one.
 //!
 //! Data is divided into blocks of 1 KiB. A block's *anchor* is the position in it whose four bytes
 //! have the highest hash. That position depends on the contents and not on where the block begins,
 //! so data that has shifted by an insertion keeps about two thirds of its anchors.
 //!
-//! A hash table of fixed size records where each anchor was last written. The caller checks every
-//! hint against the bytes in the log, so the table may safely lose entries or be wrong.
+//! A hash table of fixed size records where each anchor was last seen. The caller checks every
+//! hint against the bytes there, so the table may safely lose entries or be wrong.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -20,6 +20,7 @@ const WINDOW_BYTES: usize = 48;
 
 /// The table covers 256 MiB of data, and takes 2 MiB of memory.
 const SLOTS: usize = 1 << 18;
+const POSITION_BITS: u32 = 40;
 
 #[derive(Clone, Copy)]
 pub struct Anchor {
@@ -53,8 +54,8 @@ impl Anchor {
         self.hash as usize % SLOTS
     }
 
-    fn tag(self) -> u16 {
-        (self.hash >> 48) as u16
+    fn tag(self) -> u64 {
+        self.hash >> POSITION_BITS
     }
 }
 
@@ -76,33 +77,23 @@ fn position_of(scores: &[i16], wanted: i16) -> Option<usize> {
     Some(start + scores[start..].iter().position(|score| *score == wanted)?)
 }
 
-/// Where an anchor was written. The numbers are truncated, since a wrong hint is harmless.
-pub struct Hint {
-    pub segment: u16,
-    pub offset: u32,
-}
-
-/// The table of hints, which several threads read while one writes. A slot holds an anchor's tag,
-/// segment and offset, from the highest bits down. The table is not allocated until the first anchor
-/// is recorded.
+/// The table of hints, which several threads read while one writes. A slot holds an anchor's tag, and
+/// below that a position, whose meaning is the caller's. The table is not allocated until the first anchor is recorded.
 #[derive(Default)]
 pub struct Anchors(OnceLock<Vec<AtomicU64>>);
 
 impl Anchors {
-    pub fn find(&self, anchor: Anchor) -> Option<Hint> {
+    pub fn find(&self, anchor: Anchor) -> Option<usize> {
         let slot = self.0.get()?[anchor.slot()].load(Relaxed);
-        let hint = Hint { segment: (slot >> 32) as u16, offset: slot as u32 };
-        ((slot >> 48) as u16 == anchor.tag()).then_some(hint)
+        (slot >> POSITION_BITS == anchor.tag()).then_some((slot % (1 << POSITION_BITS)) as usize)
     }
 
-    /// Records where these anchors were written. Their offsets are relative to `start` in the
-    /// segment.
-    pub fn note(&self, anchors: &[Anchor], segment: u64, start: usize) {
+    /// Records where these anchors are. Their offsets are relative to the position `start`.
+    pub fn note(&self, anchors: impl Iterator<Item = Anchor>, start: usize) {
         for anchor in anchors {
             let slots = self.0.get_or_init(|| (0..SLOTS).map(|_| AtomicU64::new(0)).collect());
-            let (tag, segment) = (u64::from(anchor.tag()), u64::from(segment as u16));
-            let offset = u64::from((start + anchor.offset) as u32);
-            slots[anchor.slot()].store(tag << 48 | segment << 32 | offset, Relaxed);
+            let position = (start + anchor.offset) as u64 % (1 << POSITION_BITS);
+            slots[anchor.slot()].store(anchor.tag() << POSITION_BITS | position, Relaxed);
         }
     }
 }
