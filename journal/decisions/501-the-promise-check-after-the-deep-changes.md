@@ -48,3 +48,5 @@ Two runs stalled, both of `regions` with the seed 957330. The check had left reg
 | The same seed, with that corrected | It cut all three links among the nodes of three registries. | A batch waited until the links were mended. |
 
 Both choices now count registries, and no limit has changed. That seed then passed, and so did three new ones with 11 lasting faults.
+
+After the last fixes, the whole check ran again on 8d7c4570, with new seeds and 30 s of faults in each run. All 66 promises held, through 1,114 faults and changes and 1,637,136 hops.

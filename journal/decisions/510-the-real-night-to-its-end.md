@@ -42,6 +42,22 @@ The rate was flat, but the nodes' memory grew from 4.8 GB in the first fifth to 
 
 So no one part stands between this and 30 minutes.
 
+## With all the changes
+
+The release build of 6f3e9145 took **45 min 5 s**, and its memory was flat. [The manual](../../docs/performance.md#the-real-night) has its figures, and those of 160 cores.
+
+The manual's short runs were on a host that was short of CPU, and hinted at three regressions. So 1b833eff and 8d7c4570 ran in turn on 32 cores, with the profile `quick`. The host was short of CPU in the very last run.
+
+| | 1b833eff | 8d7c4570 |
+|---|---|---|
+| one agent alone, hops/s | 646 · 796 · 843 | 747 · 843 · 716 |
+| p99 at 40,000 hops/s, ms | 13.6 · 12.4 · 12.8 | 7.3 · 7.3 · 8.7 |
+| CPU a hop at that rate, µs | 321 · 309 · 304 | 331 · 324 · 345 |
+| plain visits over 20 million rows for 4 s, thousands of hops/s | 88 · 91 · 87 | 84 · 76 · 64 |
+| loading those, millions of rows a second | 0.90 · 1.04 · 1.11 | 1.41 · 1.51 · 1.29 |
+
+**One is real: plain visits to freshly loaded large tables are slower,** by 4 to 26%. We suspect the runs that [now wait for readers](430-a-store-that-works-for-its-readers.md) before they are merged, but did not trace it.
+
 ## A figure that was wrong
 
 We had reported that the PostgreSQL night held 16,300 hops/s and then ended slowly. It never held that. The timeline added up each agent's hop times, and left out its transactions.
