@@ -21,6 +21,9 @@ use serde::Deserialize;
 // like damage (journal/decisions/51-upgrades.md). Set it for one run, after a deliberate change.
 const REPIN_VARIABLE: &str = "WAYPOINT_REPIN";
 
+/// The folder of `released/` for the binary that this one can share a cluster with.
+const LAST_RELEASE: &str = "ca691e6b";
+
 /// A line for each fact that another binary relies on.
 #[derive(Default)]
 pub struct Format {
@@ -39,8 +42,9 @@ impl Format {
         self
     }
 
-    /// Panics unless it is what `pinned/NAME.txt` says.
+    /// Panics unless it is what `pinned/NAME.txt` says, and only adds to what the last release had.
     pub fn assert_pinned(self, name: &str) {
+        self.assert_reads_released(&format!("{LAST_RELEASE}/{name}"));
         let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("pinned/{name}.txt"));
         if is_repinning() {
             let text: String = self.lines.iter().map(|line| format!("{line}\n")).collect();
@@ -55,17 +59,25 @@ impl Format {
     }
 
     /// Panics unless it has every line of `released/NAME.txt`, and so reads all that the release stored. Enums may have
-    /// gained variants at their ends. Nothing rewrites that file.
+    /// gained variants at their ends, and `Options` may have become a list. Nothing rewrites that file.
     pub fn assert_reads_released(&self, name: &str) {
         let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("released/{name}.txt"));
         let text = std::fs::read_to_string(path).expect("the pin can be read");
-        let gone = text.lines().filter(|line| !self.lines.contains(*line));
+        let gone = text.lines().filter(|line| !self.has_or_extends(line));
         let gone: String = gone.map(|line| format!("- {line}\n")).collect();
         assert!(
             gone.is_empty(),
-            "the released format `{name}` can no longer be read:\n{gone}Keep a frozen copy of each \
-             of these types, and convert from it. See crates/place/src/legacy."
+            "the released format `{name}` can no longer be read:\n{gone}{}",
+            advice()
         );
+    }
+
+    fn has_or_extends(&self, released: &str) -> bool {
+        let is_one_list = |shape: &str| shape.starts_with('[') && !shape.contains(", ");
+        self.lines.contains(released)
+            || released.strip_suffix("Options").is_some_and(|before| {
+                self.lines.iter().any(|line| line.strip_prefix(before).is_some_and(is_one_list))
+            })
     }
 }
 
@@ -76,9 +88,9 @@ pub fn is_repinning() -> bool {
 
 pub fn advice() -> String {
     format!(
-        "Unless only names have changed, older binaries cannot share a cluster with this one: raise \
-         PROTOCOL_VERSION if it is sent, and the data directory's FORMAT if it is stored. Records, \
-         states, maps, modules and images are both. Then run `{REPIN_VARIABLE}=1 cargo test pinned`."
+        "A format may only grow, in the ways that crates/place/src/common/version.rs lists, and what \
+         is new may be used only once the cluster has the new version. If that holds, run \
+         `{REPIN_VARIABLE}=1 cargo test pinned`."
     )
 }
 
@@ -115,5 +127,16 @@ mod tests {
             "Outer 1 Pair = u8, Inner?",
         ];
         assert_eq!(Vec::from_iter(Format::default().with::<Outer>().lines), expected);
+    }
+
+    #[test]
+    fn only_a_list_may_take_the_place_of_options() {
+        let extends = |line: &str| {
+            Format { lines: [line.to_owned()].into() }.has_or_extends("A = a: u8, options: Options")
+        };
+        assert!(extends("A = a: u8, options: [AOption]"));
+        assert!(!extends("A = a: u8, options: u8"));
+        assert!(!extends("A = a: u8, options: [AOption], b: u8"));
+        assert!(!extends("A = a: u16, options: [AOption]"));
     }
 }

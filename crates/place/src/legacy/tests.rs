@@ -2,7 +2,7 @@ use std::collections::HashSet;
 use std::mem::discriminant;
 
 use super::*;
-use crate::common::version::VERSION;
+use crate::common::version::BASE_VERSION;
 
 /// A first state, the records after it, and one hash of the states that the release had after each of them.
 type Log = (Bytes, Vec<Bytes>, [u8; 32]);
@@ -63,7 +63,7 @@ fn an_initial_state_converts_to_a_new_one() {
     for place in [PlaceId(0), PlaceId(7)] {
         let converted = VersionedState::initial(place, 10, &tables, Some(3)).into_current();
         assert_eq!(
-            State { version: VERSION, ..converted },
+            State { version: BASE_VERSION, ..converted },
             State::new(place, 10, &tables).in_cluster_of(3)
         );
     }

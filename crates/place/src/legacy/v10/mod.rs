@@ -29,6 +29,6 @@ mod tests {
     #[test]
     fn records_and_states_are_as_released() {
         let format = Format::default().with_fact("version", super::VERSION);
-        format.with::<Change>().with::<State>().assert_reads_released("places");
+        format.with::<Change>().with::<State>().assert_reads_released("f37bc3b1/places");
     }
 }

@@ -35,6 +35,6 @@ fn the_log_is_as_pinned() {
         .with_fact("data format", FORMAT)
         .with_fact("a frame", blake3::hash(&frame_with_every_kind_of_value()))
         .with_fact("a segment", Segment::new(1, 2, 0).name);
-    format.assert_reads_released("log");
+    format.assert_reads_released("f37bc3b1/log");
     format.assert_pinned("log");
 }
