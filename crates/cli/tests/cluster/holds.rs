@@ -11,10 +11,8 @@ def main(n):
     travel("depot-1")
     stock.add("booked", 1)
     if n == 0:
-        try:
-            raise OSError("=1+1")
-        finally:
-            travel("depot-0")
+        travel("depot-0")
+        raise OSError("=1+1")
     if n % 2 and not stock.get("mended"):
         raise ValueError(n)
     if n == 2:
@@ -42,7 +40,7 @@ fn held_launches_are_listed_grouped_and_retried_by_their_error() {
     let failures = cluster.run(&["batches", "--failures", "b", "--json"], "").succeeds().lines();
     let groups = failures[0]["groups"].as_array().unwrap().iter();
     let groups = Vec::from_iter(groups.map(|it| json!([it["type"], it["line"], it["count"]])));
-    let expected = json!([["ValueError", 13, 300], ["BudgetExceeded", 15, 1], ["OSError", 9, 1]]);
+    let expected = json!([["ValueError", 11, 300], ["BudgetExceeded", 13, 1], ["OSError", 9, 1]]);
     assert_eq!(json!(groups), expected);
     let seen = cluster.run(&["inspect", "b", "a1", "--full", "--json"], "").succeeds().lines();
     assert_eq!(seen[0]["status"], "held");
@@ -51,9 +49,8 @@ fn held_launches_are_listed_grouped_and_retried_by_their_error() {
     assert!(csv.contains("\na0,held,,OSError,'=1+1,depot-0,\n") && csv.contains("\na4,done,-4,"));
 
     cluster.open_gate("depot-1", "mended");
-    let dry =
-        cluster.run(&["retry", "b", "--dry-run"], "").fails(1, "a0: its exception has crossed");
-    assert_eq!(dry.stdout, "301 launches can be retried\n");
+    let dry = cluster.run(&["retry", "b", "--dry-run"], "").succeeds();
+    assert_eq!(dry.stdout, "302 launches can be retried\n");
     let retried = cluster.run(&["retry", "b", "--error", "ValueError"], "").succeeds();
     assert_eq!(retried.stdout, "300 launches retried\n");
     assert_eq!(with_status(&cluster, "held").len(), 2);

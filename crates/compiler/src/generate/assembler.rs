@@ -25,6 +25,8 @@ pub struct Guard {
     pub handler: Option<Label>,
     /// The operand that holds the exception being handled.
     pub handling: Option<u32>,
+    /// See [`Code::is_cleanup`].
+    pub is_cleanup: bool,
 }
 
 #[derive(Default)]
@@ -135,7 +137,8 @@ impl Assembler {
             Handler { start, end, target: target.position, depth: target.depth.unwrap_or(1) - 1 }
         });
         let handling = self.runs(|guard| guard.handling);
-        Code {
+        let cleanup = Vec::from_iter(self.runs(|guard| guard.is_cleanup.then_some(())));
+        let mut code = Code {
             handlers: handlers.collect(),
             handling: handling
                 .map(|(start, end, operand)| Handling { start, end, operand })
@@ -146,7 +149,9 @@ impl Assembler {
             ops: self.ops,
             lines: self.lines,
             ..Code::default()
-        }
+        };
+        cleanup.into_iter().for_each(|(start, end, ())| code.mark_cleanup(start..end));
+        code
     }
 
     /// The start, end and tag of each run of ops that have the same tag.

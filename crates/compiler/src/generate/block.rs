@@ -78,6 +78,13 @@ impl<'a> Generator<'a, '_> {
         self.frame.code.guard = outer_guard;
     }
 
+    /// Marks some ops as cleanup, which a cancellation does not interrupt.
+    fn cleanup(&mut self, generate: impl FnOnce(&mut Self)) {
+        let outer = std::mem::replace(&mut self.frame.code.guard.is_cleanup, true);
+        generate(self);
+        self.frame.code.guard.is_cleanup = outer;
+    }
+
     /// Whether a `GeneratorExit` that was raised here would run any of this frame's code.
     pub fn has_cleanup(&self) -> bool {
         use BlockKind::{Finally, Try, With};
@@ -92,10 +99,12 @@ impl<'a> Generator<'a, '_> {
         let (raised, done) = (self.frame.code.handler(self.depth()), self.label());
         let kind = BlockKind::Finally(&attempt.finalbody);
         self.block(kind, Some(raised), |this| this.try_except(attempt));
-        self.body(&attempt.finalbody);
+        self.cleanup(|this| this.body(&attempt.finalbody));
         self.jump(Op::Jump, done);
         self.bind(raised);
-        self.block(BlockKind::Handling, None, |this| this.body(&attempt.finalbody));
+        self.cleanup(|this| {
+            this.block(BlockKind::Handling, None, |this| this.body(&attempt.finalbody))
+        });
         self.emit(Op::Reraise);
         self.bind(done);
     }
@@ -137,6 +146,8 @@ impl<'a> Generator<'a, '_> {
         let (unmatched, depth) = (self.label(), self.depth());
         let raised = self.frame.code.handler(depth - 1);
         self.block(BlockKind::Handling, None, |this| {
+            // A clause that lets the exception go on is there to undo something.
+            this.frame.code.guard.is_cleanup |= clause.body.last().is_some_and(Stmt::is_raise_stmt);
             if let Some(classes) = &clause.type_ {
                 this.expression(classes);
                 this.emit(Op::MatchException);
@@ -229,10 +240,10 @@ impl<'a> Generator<'a, '_> {
             }
             this.with(inner_items, body);
         });
-        self.exit_normally();
+        self.cleanup(Self::exit_normally);
         self.jump(Op::Jump, done);
         self.bind(raised);
-        self.exit_with_exception();
+        self.cleanup(Self::exit_with_exception);
         self.bind(done);
     }
 
@@ -318,8 +329,10 @@ impl<'a> Generator<'a, '_> {
             }
             BlockKind::With { line } => {
                 let outer = std::mem::replace(&mut self.frame.code.line, line);
-                raise_own_operand(self);
-                self.exit_normally();
+                self.cleanup(|this| {
+                    raise_own_operand(this);
+                    this.exit_normally();
+                });
                 self.frame.code.line = outer;
             }
             BlockKind::Named(name) => self.unbind(name),
@@ -332,9 +345,9 @@ impl<'a> Generator<'a, '_> {
                 );
             }
             BlockKind::Finally(body) if has_value => {
-                self.block(BlockKind::Returning, None, |this| this.body(body));
+                self.cleanup(|this| this.block(BlockKind::Returning, None, |this| this.body(body)));
             }
-            BlockKind::Finally(body) => self.body(body),
+            BlockKind::Finally(body) => self.cleanup(|this| this.body(body)),
         }
     }
 }

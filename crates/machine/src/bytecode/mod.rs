@@ -71,7 +71,26 @@ pub struct Code {
     /// The `Yield`s, in order, at which closing the generator would run some of its code, such as a `finally` block.
     pub cleanups: Vec<u32>,
     /// The calls, in order, whose values are held by nothing but the loop or call that reads them.
+    /// After them come the start and the end of each stretch of cleanup, with `CLEANUP_EDGE` added. A field for those
+    /// would keep a node of format 13 from reading the module.
     pub temporaries: Vec<u32>,
+}
+
+/// It is beyond any op's position.
+const CLEANUP_EDGE: u32 = 1 << 31;
+
+impl Code {
+    /// Whether the op is in a `finally` block, in an `except` clause that ends with `raise`, or calls an `__exit__`.
+    pub fn is_cleanup(&self, pc: u32) -> bool {
+        let later_edges = self.temporaries.len()
+            - self.temporaries.partition_point(|edge| *edge <= CLEANUP_EDGE | pc);
+        later_edges % 2 == 1
+    }
+
+    /// The stretches must be marked in order.
+    pub fn mark_cleanup(&mut self, ops: std::ops::Range<u32>) {
+        self.temporaries.extend([ops.start, ops.end].map(|edge| CLEANUP_EDGE | edge));
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -14,7 +14,7 @@ use waypoint_machine::{Answer, ProgramHash, program_named_in};
 use super::cancellation::Cancellation;
 use super::launch::Limits;
 use super::report::Report;
-use super::resident::{Resident, Wait, Wakeup};
+use super::resident::{Resident, ResidentOption, Wait, Wakeup};
 
 /// What becomes of an agent that fails.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -31,7 +31,7 @@ pub enum OnFailure {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Hold {
     pub report: Report,
-    /// The exception was raised before the agent's last wait, so going back to that wait cannot avoid it.
+    /// The exception was raised before the agent's last wait. Only ca691e6b holds such an agent.
     pub has_crossed_a_wait: bool,
 }
 
@@ -107,6 +107,9 @@ impl Resident {
     /// The step would only fail again, and never get to a wait at which `Cancelled` could be raised. So that is
     /// raised at the last wait instead. Where it cannot be, as in a server, the step runs, and its failure is final.
     fn cancel_hold(&mut self, cancellation: Cancellation) {
+        if self.is_in_cleanup() && !cancellation.kills() {
+            return self.options.push(ResidentOption::CancelledInCleanup(cancellation));
+        }
         let is_interrupted = self.is_interrupted_by(cancellation);
         let (Some(agent), Wait::Over(wakeup)) = (self.boundaries.last_mut(), &mut self.wait) else {
             return;

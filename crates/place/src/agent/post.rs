@@ -90,6 +90,8 @@ pub enum Post {
     CannotUnwind,
     /// The step has joined these without waiting. See `joins.rs`.
     Joined(Vec<AgentId>),
+    /// Comes before the `Await` of an agent that is in the middle of a cleanup. It needs format 14.
+    InCleanup(AgentId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

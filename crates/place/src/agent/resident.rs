@@ -14,7 +14,6 @@ use crate::agent::joins::Ends;
 use crate::agent::launch::{NewLaunch, Terms};
 use crate::agent::trail::Trail;
 use crate::common::sizes;
-use crate::common::version::Options;
 use crate::ids::{AgentId, PlaceId, Timestamp};
 
 /// Two hosts' clocks are taken to agree if they are no further apart than this.
@@ -43,7 +42,16 @@ pub struct Resident {
     /// record need not carry it. This field and `refusals` are for display only.
     pub since: Option<Timestamp>,
     pub refusals: Option<Box<Refusals>>,
-    pub options: Options,
+    pub options: Vec<ResidentOption>,
+}
+
+/// What format 14 adds to a resident. The next step clears these.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ResidentOption {
+    /// It sleeps, or is held, in the middle of a cleanup. See `step/cancel.rs`.
+    InCleanup,
+    /// This has ended such a hold. `Cancelled` is raised as soon as the cleanup is over.
+    CancelledInCleanup(Cancellation),
 }
 
 /// A series of consecutive hops that were refused as full, with at most one sleep after each.
@@ -245,7 +253,7 @@ impl Resident {
             held: None,
             since: None,
             refusals: None,
-            options: Options,
+            options: Vec::new(),
         }
     }
 
@@ -267,16 +275,29 @@ impl Resident {
 
     /// The cancellation that the machine itself has been told of.
     pub fn cancellation(&self) -> Option<Cancellation> {
+        let raised = || self.boundaries.iter().find_map(|boundary| boundary.cancellation);
         match self.wait {
             Wait::Over(Wakeup::Cancelled(cancellation)) => Some(cancellation),
-            _ => self.boundaries.iter().find_map(|boundary| boundary.cancellation),
+            _ => self.cancellation_after_cleanup().or_else(raised),
         }
+    }
+
+    pub fn cancellation_after_cleanup(&self) -> Option<Cancellation> {
+        self.options.iter().find_map(|option| match *option {
+            ResidentOption::CancelledInCleanup(cancellation) => Some(cancellation),
+            ResidentOption::InCleanup => None,
+        })
+    }
+
+    pub fn is_in_cleanup(&self) -> bool {
+        self.options.contains(&ResidentOption::InCleanup)
     }
 
     /// Whether this cancellation keeps the innermost agent from waiting.
     pub fn is_interrupted_by(&self, cancellation: Cancellation) -> bool {
         let is_due = |it: &Boundary| !it.is_server && it.cancellation.is_none();
-        cancellation.kills() || self.boundaries.last().is_some_and(is_due)
+        cancellation.kills()
+            || (self.boundaries.last().is_some_and(is_due) && !self.is_in_cleanup())
     }
 
     /// The agent that is running or waiting.
@@ -441,7 +462,7 @@ impl Traveller {
             held: None,
             since: None,
             refusals: None,
-            options: Options,
+            options: Vec::new(),
         }
     }
 }

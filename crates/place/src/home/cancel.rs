@@ -96,10 +96,12 @@ impl LaunchMut<'_> {
         unwinding: Option<AgentId>,
         effects: &mut Effects,
     ) {
-        if let Some(agent) = unwinding {
-            self.members_mut().update(agent, |member| member.is_unwinding = true);
-        }
+        unwinding.into_iter().for_each(|agent| self.spare_next_wait(agent));
         self.cancel(reason, effects);
+    }
+
+    pub(super) fn spare_next_wait(&mut self, agent: AgentId) {
+        self.members_mut().update(agent, |member| member.is_unwinding = true);
     }
 
     /// Reads a [`Post::CannotUnwind`](crate::agent::post::Post::CannotUnwind).

@@ -170,6 +170,8 @@ impl Value for Launch {
 /// What a launch asks of its place.
 pub struct Effects {
     pub clock: Timestamp,
+    /// The place's version.
+    pub version: u8,
     pub wakeups: Vec<(Address, Wakeup)>,
     /// The timeouts to set (`true`) or to clear (`false`).
     pub alarms: Vec<(AgentId, Timestamp, bool)>,
@@ -185,9 +187,10 @@ pub struct Effects {
 }
 
 impl Effects {
-    pub fn new(clock: Timestamp) -> Effects {
+    pub fn new(clock: Timestamp, version: u8) -> Effects {
         Effects {
             clock,
+            version,
             wakeups: Vec::new(),
             alarms: Vec::new(),
             cancellations: Vec::new(),
@@ -590,6 +593,7 @@ impl LaunchMut<'_> {
             Post::Cancelled { reason, unwinding } => {
                 self.hear_of_cancellation(reason, unwinding, effects)
             }
+            Post::InCleanup(agent) => self.spare_next_wait(agent),
             Post::CannotUnwind => self.hear_that_it_cannot_unwind(effects),
             Post::Joined(agents) => agents.into_iter().for_each(|it| self.note_joined(it)),
             Post::OutOfRoom => self.cancel(Cancellation::OutOfRoom, effects),
@@ -752,7 +756,7 @@ mod tests {
         let (mut record, mut parts) =
             (Launch { failures_bytes, ..Launch::blank() }, Parts::default());
         let mut launch = Whole { record: &mut record, parts: &mut parts };
-        let effects = &mut Effects::new(Timestamp(0));
+        let effects = &mut Effects::new(Timestamp(0), crate::VERSION);
         launch.meet_first_agent();
         for child in (1..=100).map(|number| AgentId::FIRST.child(number)) {
             launch.admit(child, false, effects);

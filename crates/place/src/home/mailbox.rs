@@ -24,6 +24,7 @@ use crate::command::failure_groups::CauseId;
 use crate::command::view::{Cause, Seen, Waited};
 use crate::common::ledger::SMALL_ANSWER_BYTES_MAX;
 use crate::common::sizes;
+use crate::common::version::VERSION_14;
 use crate::ids::{AgentId, PlaceId, Timestamp};
 use crate::store::map::Value;
 
@@ -45,7 +46,7 @@ pub struct Member {
     pub(crate) message_bytes: u64,
     /// An earlier release has dropped messages for it, so it is being stopped.
     pub(crate) has_overflowed: bool,
-    /// Whether `Cancelled` has been raised in it.
+    /// Whether `Cancelled` has been raised in it, or it is cleaning up. It says so before each wait.
     pub(crate) is_unwinding: bool,
     /// Whether it has ever called a server.
     pub(crate) has_called: bool,
@@ -236,9 +237,12 @@ impl<R: Deref<Target = Launch>, P: Deref<Target = Parts>> Whole<R, P> {
 impl LaunchMut<'_> {
     /// Ends an agent's wait, if it is waiting.
     pub(super) fn wake(&mut self, agent: AgentId, wakeup: Wakeup, effects: &mut Effects) {
-        let Some(Some(waiter)) = self.members_mut().update(agent, |it| it.waiter.take()) else {
-            return;
+        let end_wait = |member: &mut Member| {
+            let waiter = member.waiter.take()?;
+            member.is_unwinding &= effects.version < VERSION_14;
+            Some(waiter)
         };
+        let Some(Some(waiter)) = self.members_mut().update(agent, end_wait) else { return };
         self.untimed_waiters -= u64::from(waiter.is_untimed());
         self.end_hold(agent, waiter.wants, effects);
         if let Wants::Message { due: Some(due) } = waiter.wants {

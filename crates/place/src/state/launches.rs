@@ -274,7 +274,7 @@ impl State {
         act: impl FnOnce(&mut LaunchMut<'_>, &mut Effects),
     ) {
         let Some(held) = self.homes.get_mut(&home) else { return };
-        let mut effects = Effects::new(held.clock(self.clock));
+        let mut effects = Effects::new(held.clock(self.clock), self.version);
         let untold = held.untold.get(&key.batch).filter(|it| it.1 <= key.id).map(|it| it.0);
         let update = |launch: &mut LaunchMut<'_>| {
             untold.inspect(|reason| launch.cancel(*reason, &mut effects));

@@ -3,8 +3,11 @@
 //! `Cancelled` is raised in one of three ways. The place wakes a sleeper with [`Wakeup::Cancelled`], and so does
 //! the home an agent in `receive` or `join`. The caller of `agent(f)` gets it when `f` has ended by it. Any other
 //! agent goes on as usual, and gets it as the answer to its next request to wait.
+//!
+//! It is never raised inside a *cleanup*, such as a `finally` block, because that would skip the rest of an undo. Only
+//! the machine knows that one is running, so the step tells whoever could interrupt its wait.
 
-use waypoint_machine::{Answer, Failure, Problem, Program, Request, Stop};
+use waypoint_machine::{Answer, Failure, Machine, Problem, Program, Request, Stop};
 
 use super::failure::dropped;
 use super::run::{Next, Run};
@@ -12,7 +15,8 @@ use super::{AgentStep, Dropped, Effects};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::post::{End, Post};
 use crate::agent::report::Report;
-use crate::agent::resident::{Boundary, Form, Resident, Wait, Wakeup};
+use crate::agent::resident::{Boundary, Form, Resident, ResidentOption, Wait, Wakeup};
+use crate::common::version::VERSION_14;
 
 /// The library enters a boundary within this many instructions of getting its handle.
 const ENTRY_INSTRUCTIONS_MAX: usize = 1000;
@@ -40,6 +44,16 @@ fn mark(resident: &mut Resident, cancellation: Cancellation) -> String {
 }
 
 impl AgentStep {
+    /// Whether the machine is in a cleanup, and the cluster's format has a way to say so.
+    pub(super) fn declares_cleanup(&self, machine: &Machine) -> bool {
+        self.directory.cluster_version >= VERSION_14 && machine.is_cleaning_up()
+    }
+
+    /// For a resident that sleeps, or is held, with this machine's image.
+    pub(super) fn options_for(&self, machine: &Machine) -> Vec<ResidentOption> {
+        Vec::from_iter(self.declares_cleanup(machine).then_some(ResidentOption::InCleanup))
+    }
+
     /// Begins the step's letter, if it has one, with what the home may not know of the cancellation. That is
     /// not worth a letter of its own, whose loss with a place would kill the launch.
     pub(super) fn tell_home_of_cancellation(&self, effects: &mut Effects) {
@@ -60,11 +74,28 @@ impl Run<'_> {
         self.step.cancellation.filter(|it| self.effects.resident.is_interrupted_by(*it))
     }
 
+    /// A held step would only fail again, so after a cancellation no more of it runs than its cleanup.
+    pub(super) fn run_machine(&mut self) -> Stop {
+        if self.step.resident.cancellation_after_cleanup().is_some()
+            && let Some(cancellation) = self.due_cancellation()
+        {
+            if let Some(stop) = self.machine.finish_cleanup() {
+                return stop;
+            }
+            self.refuel();
+            self.machine.resume(raise_in(&mut self.effects.resident, cancellation));
+        }
+        self.machine.run()
+    }
+
     /// Raises `Cancelled` in place of this request if it is due there, and returns whether it did.
     pub(super) fn interrupt(&mut self, request: &Request) -> bool {
         // The caller of `agent(f)` waits for `f`, and must not go on as if that had run.
         let is_wait = |_: &_| request.is_wait() || *request == Request::NewHandle;
         let Some(cancellation) = self.due_cancellation().filter(is_wait) else { return false };
+        if self.machine.is_cleaning_up() {
+            return false;
+        }
         // After the wait, the handlers would have had a step's fuel to themselves.
         self.refuel();
         self.machine.resume(raise_in(&mut self.effects.resident, cancellation));

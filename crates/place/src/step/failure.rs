@@ -67,7 +67,7 @@ impl AgentStep {
     /// frames show the state before the step.
     pub(super) fn dropped(&self, failure: Failure) -> Effects {
         if self.holds_failures() {
-            return self.held(failure, false);
+            return self.held(failure);
         }
         self.fail(true, |machine, _| {
             Some(match machine {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use waypoint_machine::{Answer, Failure};
 
 use super::run::Run;
-use super::{AgentStep, Dropped, Effects};
+use super::{AgentStep, Effects};
 use crate::agent::hold::{Hold, OnFailure};
 use crate::agent::post::{Awaited, Post};
 use crate::agent::report::Report;
@@ -18,13 +18,13 @@ impl AgentStep {
     }
 
     /// The effects of a step that is dropped, and whose machine then waits to be retried.
-    pub(super) fn held(&self, failure: Failure, has_crossed_a_wait: bool) -> Effects {
+    pub(super) fn held(&self, failure: Failure) -> Effects {
         let (mut effects, mut resident) = (self.no_effects(), self.resident.clone());
         let (Some(agent), Wait::Over(wakeup)) = (resident.boundaries.last(), &resident.wait) else {
             return effects;
         };
         let report = Report::new(Failure { parting: None, ..failure }, self.place, agent);
-        let awaited = Awaited::Retry(Arc::new(Hold { report, has_crossed_a_wait }));
+        let awaited = Awaited::Retry(Arc::new(Hold { report, has_crossed_a_wait: false }));
         effects.posts.push(Post::Await { agent: agent.agent, awaited });
         let mut wakeup = match wakeup {
             // The transaction has left nothing in its database, so a retry asks again.
@@ -40,6 +40,9 @@ impl AgentStep {
         {
             (resident.form, wakeup) = (Form::Image(image), Wakeup::Start);
         }
+        let options = || self.machine_before().map(|it| self.options_for(&it));
+        resident.options =
+            catch_unwind(AssertUnwindSafe(options)).ok().flatten().unwrap_or_default();
         resident.held = Some(Box::new(wakeup));
         resident.wait = Wait::Home { home: resident.terms.home };
         Effects { resident, ..effects }
@@ -47,9 +50,9 @@ impl AgentStep {
 }
 
 impl Run<'_> {
-    /// Drops the step in which an exception has ended an agent.
-    pub(super) fn hold(&self, failure: Failure) -> Dropped {
-        let has_crossed_a_wait = self.machine.was_unwinding_in(|| self.step.machine_before());
-        Dropped::Held { failure: Box::new(failure), has_crossed_a_wait }
+    /// Whether the exception that has ended an agent drops the step and holds it. One that was raised before the last
+    /// wait is final. No retry could avoid it, and the step has the rest of the cleanup that waited.
+    pub(super) fn holds_exception(&self) -> bool {
+        self.step.holds_failures() && !self.machine.was_unwinding_in(|| self.step.machine_before())
     }
 }

@@ -150,10 +150,7 @@ enum Dropped {
     NothingToUndo(Cancellation),
     Failed(Box<waypoint_machine::Failure>),
     /// An exception has ended an agent that is to be held.
-    Held {
-        failure: Box<waypoint_machine::Failure>,
-        has_crossed_a_wait: bool,
-    },
+    Held(Box<waypoint_machine::Failure>),
 }
 
 impl AgentStep {
@@ -199,9 +196,7 @@ impl AgentStep {
                 None
             }
             Err(Dropped::NothingToUndo(reason)) => Some(self.cancelled(reason)),
-            Err(Dropped::Held { failure, has_crossed_a_wait }) => {
-                Some(self.held(*failure, has_crossed_a_wait))
-            }
+            Err(Dropped::Held(failure)) => Some(self.held(*failure)),
             Err(Dropped::TooLargeForHost) => Some(self.too_large_for_host()),
             Err(Dropped::Failed(failure)) => {
                 let needs_larger_host = failure.is_out_of_memory() && self.is_host_small();
@@ -213,6 +208,7 @@ impl AgentStep {
     /// The effects of a step that does nothing.
     fn no_effects(&self) -> Effects {
         let mut resident = self.resident.clone();
+        resident.options.clear();
         let mut posts = Vec::from_iter(self.opening_note());
         if let Wait::Over(Wakeup::Messages(messages)) = &resident.wait
             && let Some(boundary) = resident.boundaries.last_mut()

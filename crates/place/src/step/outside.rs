@@ -49,6 +49,7 @@ impl Run<'_> {
         boundary.outside_calls += 1;
         let (agent, count) = (boundary.agent, boundary.outside_calls);
         let is_interruptible = !boundary.is_server && boundary.cancellation.is_none();
+        let is_interruptible = is_interruptible && !self.machine.is_cleaning_up();
         // A restored agent may take another course. Its other calls must then not pass for repeats.
         let purpose = match &request {
             OutsideRequest::Http(it) => [it.method.as_bytes(), it.target.as_bytes()],

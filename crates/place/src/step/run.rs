@@ -17,7 +17,6 @@ use crate::agent::post::{Awaited, End, Post};
 use crate::agent::report::Report;
 use crate::agent::resident::{Boundary, Form, Resident, Wait, Wakeup};
 use crate::common::directory::Standing;
-use crate::common::version::Options;
 use crate::ids::{AgentId, Timestamp};
 use crate::store::footprint::ABSENT_TABLES;
 use crate::store::tables::{
@@ -205,7 +204,7 @@ impl Run<'_> {
             },
         };
         loop {
-            let stop = unhandled.take().unwrap_or_else(|| self.machine.run());
+            let stop = unhandled.take().unwrap_or_else(|| self.run_machine());
             if self.step.is_stopped() {
                 return Err(Dropped::Unfinished);
             }
@@ -270,6 +269,9 @@ impl Run<'_> {
             }
             self.effects.resident.form = Form::Image(image);
         }
+        if let Wait::Sleep { .. } = wait {
+            self.effects.resident.options = self.step.options_for(&self.machine);
+        }
         self.effects.resident.wait = wait;
         Ok(())
     }
@@ -304,8 +306,8 @@ impl Run<'_> {
         if !self.meters.joins.passed.is_empty() || !failure.is_exception {
             return Err(Dropped::Failed(Box::new(failure)));
         }
-        if self.step.holds_failures() {
-            return Err(self.hold(failure));
+        if self.holds_exception() {
+            return Err(Dropped::Held(Box::new(failure)));
         }
         let mut failure = self.as_cancelled(failure)?;
         if self.tier.is_inline() && self.meters.saved_bytes > INLINE_SAVED_BYTES_MAX {
@@ -567,7 +569,7 @@ impl Run<'_> {
             held: None,
             since: None,
             refusals: None,
-            options: Options,
+            options: Vec::new(),
         });
         Ok(agent)
     }
@@ -581,6 +583,9 @@ impl Run<'_> {
 
     pub(super) fn ask_home(&mut self, awaited: Awaited) -> Result<Next, Dropped> {
         let agent = self.innermost()?.agent;
+        if self.step.declares_cleanup(&self.machine) {
+            self.post(Post::InCleanup(agent));
+        }
         self.post(Post::Await { agent, awaited });
         Ok(Next::Wait(Wait::Home { home: self.step.resident.terms.home }))
     }

@@ -19,12 +19,17 @@ def stumble(key='mended'):
     if not stock.get(key): raise KeyError(key)
 ";
 
-fn held(source: &str) -> World {
+pub fn holding(source: &str) -> World {
     let mut world = World::new();
     let limits = Limits { fuel: 1_000_000, ..Limits::default() };
     let mut launch = world.new_launch(limits, &format!("{PREAMBLE}{source}"), "[]");
     Arc::make_mut(&mut launch.terms).on_failure = OnFailure::Hold;
     assert_eq!(world.submit(launch), Reply::Done);
+    world
+}
+
+fn held(source: &str) -> World {
+    let mut world = holding(source);
     world.pass(10.0);
     assert!(listed(&mut world, None).is_some(), "{source}");
     world
@@ -168,7 +173,7 @@ fn cancelling_a_held_server_lets_its_caller_unwind() {
 }
 
 #[test]
-fn only_an_exception_that_was_raised_before_the_last_wait_has_crossed_it() {
+fn only_an_exception_that_was_raised_before_the_last_wait_is_final() {
     for (body, has_crossed) in [
         ("try: stumble()\n    finally: travel('a')", true),
         ("try: stumble()\n    except KeyError: sleep(1); raise", true),
@@ -178,8 +183,12 @@ fn only_an_exception_that_was_raised_before_the_last_wait_has_crossed_it() {
     ] {
         let trip =
             "class Trip:\n    def __enter__(self): pass\n    def __exit__(self, *_): travel('a')";
-        let mut world = held(&format!("{trip}\ndef main():\n    {body}"));
-        assert_eq!(listed(&mut world, None).unwrap().has_crossed_a_wait, has_crossed, "{body}");
+        let mut world = holding(&format!("{trip}\ndef main():\n    {body}"));
+        world.pass(10.0);
+        assert_eq!(listed(&mut world, None).is_none(), has_crossed, "{body}");
+        if has_crossed {
+            assert_eq!(failures(&world.finish()), ["KeyError"]);
+        }
     }
 }
 

@@ -5,9 +5,11 @@
 mod arrivals;
 mod audits;
 mod backstop;
+mod backups;
 mod boundaries;
 mod bounds;
 mod capacity;
+mod cleanup;
 mod clients;
 mod clocks;
 mod conflicts;

@@ -496,6 +496,25 @@ impl World {
         self.around.now = end;
     }
 
+    /// Lets so many deliveries or deadlines happen.
+    pub fn pass_events(&mut self, count: usize) {
+        let end = self.after(1e6);
+        (0..count).for_each(|_| assert!(self.proceed(end)));
+    }
+
+    /// A new world in which the launches that were made for this one can run.
+    pub fn with_same_programs(&self) -> World {
+        let mut world = World::new();
+        world.around.programs = self.around.programs.clone();
+        world
+    }
+
+    pub fn edit_directory(&mut self, edit: impl FnOnce(&mut Directory)) {
+        let mut directory = Directory::new([HOME, A, B].map(|at| self.listing(at)).into(), 1);
+        edit(&mut directory);
+        self.around.directory = Arc::new(directory);
+    }
+
     pub fn set_backstop(&mut self, backstop: &'static dyn Backstop) {
         self.around.backstop = backstop;
     }
@@ -603,9 +622,7 @@ impl World {
     }
 
     pub fn set_audited(&mut self, places: &[PlaceId]) {
-        let mut directory = Directory::new([HOME, A, B].map(|at| self.listing(at)).into(), 1);
-        directory.audited.extend(places);
-        self.around.directory = Arc::new(directory);
+        self.edit_directory(|directory| directory.audited.extend(places));
     }
 
     /// Whether the home's node has a map from before `b` was added.

@@ -2,7 +2,6 @@
 
 use super::Convert;
 use crate::agent::resident::{Backoff, Boundary, Form, Refusals, Resident, Wait, Wakeup};
-use crate::common::version::Options;
 use crate::legacy::v10;
 use crate::state::residents::Residents;
 
@@ -35,7 +34,7 @@ impl Convert for v10::agent::resident::Resident {
             since: self.since,
             refusals: self.refusals.convert(),
             held: None,
-            options: Options,
+            options: Vec::new(),
         }
     }
 }

@@ -19,8 +19,6 @@ use super::{budgets, programs};
 
 const HOMES_AT_ONCE: usize = 32;
 const REFUSALS_LISTED_MAX: usize = 10_000;
-const HAS_CROSSED_A_WAIT: &str = "its exception has crossed a wait, as in a `finally` that hops, so it cannot go \
-    back to where that was raised: cancel it";
 
 struct Retrier {
     call: Call,
@@ -103,8 +101,7 @@ impl Retrier {
             let mut page = self.call.held_page(place, self.selection.clone(), from, detail).await?;
             self.count(&mut home, page.retried);
             page.launches.retain(|launch| {
-                let crossed = launch.has_crossed_a_wait.then(|| HAS_CROSSED_A_WAIT.to_owned());
-                let obstacle = crossed.or_else(|| launch.values.as_ref().err().cloned());
+                let obstacle = launch.values.as_ref().err().cloned();
                 obstacle.map(|reason| self.refuse(launch, reason)).is_none()
             });
             match &self.translator {
