@@ -1,4 +1,4 @@
-//! Telling an owner who waits for results that children have failed, or that agents lack room.
+//! Telling an owner who waits for results that children have failed, or that agents cannot go on.
 //!
 //! A child's report is part of its launch's outcome. But the launch may never end, because its other
 //! agents may be waiting for that very child, so the owner is told on standard error in the meantime.
@@ -26,6 +26,19 @@ pub async fn announce_during<T>(client: &Client, batch: &str, work: impl Future<
         done = work => done,
         never = announce(client, batch) => match never {},
         never = announce_lack_of_room(client, batch) => match never {},
+        never = announce_pause(client) => match never {},
+    }
+}
+
+async fn announce_pause(client: &Client) -> std::convert::Infallible {
+    tokio::time::sleep(PAUSE_MAX).await;
+    note_if_paused(client).await;
+    std::future::pending().await
+}
+
+pub async fn note_if_paused(client: &Client) {
+    if client.map().await.restoration.is_some() {
+        output::note("the cluster was restored: no agent goes on until `waypoint cluster resume`");
     }
 }
 

@@ -133,7 +133,7 @@ impl Client {
             .map(Ok)
             .try_for_each_concurrent(PLACES_AT_ONCE, copy)
             .await?;
-        let bytes = writer.finish(self.nodes.cluster(), began_at)?;
+        let bytes = writer.finish(self.nodes.cluster(), map.cluster_version, began_at)?;
         Ok(Copied { bytes, ..attempt.tally.add(0, 0) })
     }
 }

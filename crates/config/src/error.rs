@@ -38,8 +38,11 @@ pub enum Error {
     NoBackup(PathBuf),
     #[error("the backup's file {path} is damaged: {reason}; use another copy, or another backup")]
     DamagedBackup { path: PathBuf, reason: String },
-    #[error("{0} was written by a later release; use that one")]
-    LaterBackup(PathBuf),
+    #[error(
+        "the backup {path} has format {format}, and this binary only knows those up to {}; use the later release",
+        waypoint_place::VERSION
+    )]
+    LaterBackup { path: PathBuf, format: u8 },
     /// The operating system refused.
     #[error("cannot {action} {path}: {cause}")]
     Io { action: &'static str, path: PathBuf, cause: io::Error },

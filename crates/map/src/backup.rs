@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use waypoint_place::{BackupOrder, Restoration};
 
-use crate::{ClusterMap, EditError, NodeEntry, deal_in_ring};
+use crate::{ClusterMap, EditError, LossRecovery, NodeEntry, deal_in_ring};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Backup {
@@ -39,20 +39,10 @@ impl ClusterMap {
             {
                 return Err(EditError::UnderWay("the restore"));
             }
-            // What nodes have salvaged from a lost place is in no place's state yet.
-            (BackupEdit::Begin(_), _) if self.loss_recovery.is_some() => {
-                return Err(EditError::LossRecoveryUnderWay);
-            }
-            (BackupEdit::Begin(_), _) if self.audit.is_some() => {
-                return Err(EditError::UnderWay("the audit that follows `place accept-loss`"));
-            }
-            // The place would probably be gone before its copy had been read.
-            (BackupEdit::Begin(_), _) if self.handover.is_some() => {
-                return Err(EditError::UnderWay("the handover of a retiring place"));
-            }
-            (BackupEdit::Begin(id), backup) => {
+            (BackupEdit::Begin(id), None) => {
+                self.check_backup_may_cut()?;
                 let order = BackupOrder { number: self.version + 1, is_cut: false };
-                *backup = Some(Backup { id, order, cut_version: 0 });
+                self.backup = Some(Backup { id, order, cut_version: 0 });
             }
             (BackupEdit::Cut(id), Some(backup)) if backup.id == id && !backup.order.is_cut => {
                 (backup.order.is_cut, backup.cut_version) = (true, self.version + 1)
@@ -65,6 +55,21 @@ impl ClusterMap {
             (BackupEdit::Resume, _) => self.restoration = None,
         }
         Ok(())
+    }
+
+    /// The one rule for what may overlap a backup. It is checked after every edit until the backup is cut.
+    pub(super) fn check_backup_may_cut(&self) -> Result<(), EditError> {
+        if self.loss_recovery.is_some() {
+            // What nodes have salvaged from a lost place is in no place's state yet.
+            Err(EditError::LossRecoveryUnderWay)
+        } else if self.audit.is_some() {
+            Err(EditError::UnderWay("the audit that follows `place accept-loss`"))
+        } else if self.handover.is_some() {
+            // The place would probably be gone before its copy had been read.
+            Err(EditError::UnderWay("the handover of a retiring place"))
+        } else {
+            Ok(())
+        }
     }
 
     pub fn is_loading(&self) -> bool {
@@ -99,10 +104,27 @@ impl ClusterMap {
             version: self.version + 1,
             first_places: self.first_places,
             first_registrar: self.first_registrar,
+            initial_capacity: self.initial_capacity,
             initial_tables: self.initial_tables.clone(),
             added_tables: self.added_tables.clone(),
+            cluster_version: self.cluster_version,
+            // ca691e6b could cut during these. The places call off a handover that the map lacks.
+            loss_recovery: (self.loss_recovery.clone())
+                .map(|it| LossRecovery { holders: Default::default(), ..it }),
+            audit: self.audit.clone(),
+            handover: None,
+            backup: None,
             restoration: Some(Restoration::Loading),
-            ..map
+            // The rest describes the new nodes, or comes with the places' states.
+            directory_version: map.directory_version,
+            nodes: map.nodes,
+            places: map.places,
+            initial_capacities: map.initial_capacities,
+            access: map.access,
+            metadata_replicas: map.metadata_replicas,
+            slot_assignments: map.slot_assignments,
+            down: map.down,
+            founding: map.founding,
         })
     }
 }
@@ -134,6 +156,23 @@ mod tests {
         }
         let cut = edit(&map, BackupEdit::Cut(2)).unwrap().unwrap();
         assert_eq!(cut.directory_version, cut.version);
+    }
+
+    #[test]
+    fn whatever_keeps_a_backup_from_beginning_ends_one_that_is_not_cut() {
+        let edit = |map: &ClusterMap, edit: &Edit| map.edited(edit).unwrap().unwrap();
+        let (place, begin) = (PlaceId(1), Edit::Backup(BackupEdit::Begin(2)));
+        let map = ClusterMap::new(nodes(&[""; 3]), 3, 1);
+        let map = edit(&map, &Edit::Retire { place, drops_tables: false });
+        for other in
+            [Edit::DeclareLost(place), Edit::BeginAudit([place].into()), Edit::BeginHandover(place)]
+        {
+            assert!(edit(&map, &other).edited(&begin).is_err(), "{other:?}");
+            let begun = edit(&map, &begin);
+            assert_eq!(edit(&begun, &other).backup, None, "{other:?}");
+            let cut = edit(&begun, &Edit::Backup(BackupEdit::Cut(2)));
+            assert_eq!(edit(&cut, &other).backup, cut.backup, "{other:?}");
+        }
     }
 
     #[test]

@@ -204,8 +204,12 @@ impl ClusterMap {
             audit.places.retain(|place| !next.replicas(*place).is_empty());
             next.audit = Some(audit).filter(|audit| !audit.places.is_empty());
         }
+        if next.check_backup_may_cut().is_err() {
+            next.backup.take_if(|backup| !backup.order.is_cut);
+        }
         if !next.listings().eq(self.listings())
             || next.audit != self.audit
+            || next.cluster_version != self.cluster_version
             || next.access != self.access
             || (next.backup, next.restoration) != (self.backup, self.restoration)
         {

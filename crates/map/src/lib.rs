@@ -57,7 +57,7 @@ pub const METADATA_GROUP: PlaceId = PlaceId(u32::MAX);
 pub struct ClusterMap {
     pub version: u64,
     /// The last version that changed what agents and clients can observe: which places exist, their
-    /// standing, the tokens, or a backup or restore. It is 0 if none has.
+    /// standing, the tokens, the format, or a backup or restore. It is 0 if none has.
     /// No node acts on a packet before it has that version.
     #[serde(default)]
     pub directory_version: u64,

@@ -30,10 +30,8 @@ impl Stuck {
                 true => output::write(&output::json_line(&stuck)?)?,
                 false => output::write_defused(&describe(&stuck))?,
             }
-            if stuck.error.is_none() && client.map().await.restoration.is_some() {
-                output::note(
-                    "the cluster was restored: no agent goes on until `waypoint cluster resume`",
-                );
+            if stuck.error.is_none() {
+                crate::child_failures::note_if_paused(&client).await;
             }
             Error::unless_whole(stuck.error)
         })

@@ -190,9 +190,12 @@ fn a_restored_cluster_has_the_places_as_they_were_and_none_of_the_credentials() 
         new.run(&["--token", token.trim(), "results", "late"], "").fails(2, "token is wrong");
     }
     new.open_gate("annex", "the gate");
+    let token = create(&new);
+    let late =
+        Running::start(&mut new.command(&["--token", token.trim(), "results", "late", "--wait"]));
+    wait_until("the owner is told of the pause", || late.stderr().contains("cluster resume"));
     new.run(&["cluster", "resume"], "").succeeds();
-    let late = new.run(&["--token", create(&new).trim(), "results", "late", "--wait"], "");
-    assert_eq!(late.succeeds().lines().len(), 2);
+    assert_eq!(late.finish().succeeds().lines().len(), 2);
     assert_eq!(new.stock("annex", "at the gate"), 2);
     new.run(&["place", "retire", "depot-2"], "").succeeds();
     assert_eq!(new.results("early"), [0, 1, 2, 3]);

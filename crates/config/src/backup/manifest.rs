@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Manifest {
-    /// The protocol of the release that took the backup. Every later release reads it.
-    pub protocol: u8,
+    /// The cluster's format. ca691e6b wrote its own here, so the map has the last word.
+    #[serde(rename = "protocol")]
+    pub format: u8,
     /// The id of the cluster that it was taken from.
     pub cluster: String,
     /// When the backup began, in RFC 3339. It holds all that was acknowledged by then.

@@ -43,12 +43,15 @@ impl Backup {
             _ => Error::io("read", &path, cause),
         })?;
         let manifest = Manifest::decode(&bytes).map_err(|reason| damaged(&path, reason))?;
-        if manifest.protocol > waypoint_place::VERSION {
-            return Err(Error::LaterBackup(path));
-        }
+        let check_format = |format| match format > waypoint_place::VERSION {
+            true => Err(Error::LaterBackup { path: root.to_owned(), format }),
+            false => Ok(()),
+        };
+        check_format(manifest.format)?;
         let file = BackupFile::open(root, &manifest, &Part::Map.name())?;
         let map = ClusterMap::decode(&file.read_all()?);
         let map = map.ok_or_else(|| damaged(&file.path, "it holds no map"))?;
+        check_format(map.cluster_version)?;
         Ok(Backup { root: root.to_owned(), manifest, map })
     }
 

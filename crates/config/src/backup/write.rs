@@ -70,10 +70,10 @@ impl BackupWriter {
         FOLDERS.iter().for_each(|folder| drop(fs::remove_dir(self.root.join(folder))));
     }
 
-    /// Makes the backup whole and durable, and returns its size.
-    pub fn finish(&self, cluster: &str, began_at: SystemTime) -> Result<u64, Error> {
+    /// Makes the backup whole and durable, and returns its size. `format` is that of the cluster, not of this binary.
+    pub fn finish(&self, cluster: &str, format: u8, began_at: SystemTime) -> Result<u64, Error> {
         let manifest = Manifest {
-            protocol: waypoint_place::VERSION,
+            format,
             cluster: cluster.to_owned(),
             began_at: humantime::format_rfc3339_seconds(began_at).to_string(),
             files: std::mem::take(&mut self.files()),

@@ -15,6 +15,7 @@ use crate::state::State;
 impl Leader {
     pub(super) fn refuses_during_audit(&self, command: &Command) -> bool {
         self.is_audited
+            && !self.is_loading()
             && !matches!(
                 command,
                 Command::OpenSession | Command::Table { .. } | Command::Read { .. }

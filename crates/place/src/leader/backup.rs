@@ -68,6 +68,12 @@ impl Leader {
             Some(order)
                 if order.number == number && order.is_cut && stage == CutStage::Prepared =>
             {
+                // No host of a restored cluster knows the clock, and an idle place's last record may be old.
+                self.clock.observe(context);
+                self.draft.change(Change::Clock(self.clock.now()));
+                if let Some(anchor) = self.clock.poll_anchor(self.draft.state(), context) {
+                    self.draft.change(anchor);
+                }
                 self.reach(number, CutStage::Cut)
             }
             Some(order) if order.number == number => {}

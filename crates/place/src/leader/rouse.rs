@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use super::Leader;
 use crate::host::{Context, Headroom, Room};
-use crate::ids::Moment;
+use crate::ids::{Moment, Timestamp};
 use crate::record::Change;
 
 const ROUSED_PER_TURN_MAX: usize = 512;
@@ -89,12 +89,17 @@ impl Leader {
         (self.rousing.has_backlog && is_at_work()).then_some(self.rousing.paused_until)
     }
 
+    /// No wait ends in a paused cluster, so that a cancellation there finds each agent where the backup has it.
+    fn next_alarm(&self) -> Option<Timestamp> {
+        self.draft.state().next_alarm().filter(|_| self.may_run_agents())
+    }
+
     fn is_any_overdue(&self) -> bool {
-        self.draft.state().next_alarm().is_some_and(|due| due <= self.clock.now())
+        self.next_alarm().is_some_and(|due| due <= self.clock.now())
     }
 
     pub(super) fn deadline_of_rousing(&self) -> Option<Moment> {
-        let alarm = self.draft.state().next_alarm().filter(|_| !self.rousing.lacks_leave)?;
+        let alarm = self.next_alarm().filter(|_| !self.rousing.lacks_leave)?;
         Some(self.clock.next_deadline(alarm).max(self.rousing.paused_until))
     }
 }

@@ -12,6 +12,7 @@ use waypoint_machine::ProgramHash;
 
 use super::State;
 use crate::command::Load;
+use crate::common::version::VERSION;
 use crate::store::base::{Base, Setter};
 use crate::store::pages::{Layered, PageSplitter, Pair};
 use crate::store::{header, keys};
@@ -109,7 +110,7 @@ impl State {
         state.backup = Default::default();
         (state.backup.is_loaded, state.backup.loading.unflushed) = (true, unflushed.clone());
         let is_whole = splitter.is_whole() && state.programs().is_subset(programs);
-        (is_whole && state.id == self.id).then_some(state)
+        (is_whole && state.id == self.id && state.version <= VERSION).then_some(state)
     }
 }
 
