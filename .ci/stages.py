@@ -43,6 +43,19 @@ WHEEL = """
 export CARGO_TARGET_DIR="$WORK/trial" MATURIN_PEP517_ARGS="--profile dev"
 python3 -m pip --python "$WORK/venv/bin/python" install --quiet .
 """
+LAST_RELEASE = "ca691e6b"
+NEEDS_HISTORY = f"""
+git cat-file -e {LAST_RELEASE} ||
+    {{ echo 'WARNING: this checkout lacks the commit {LAST_RELEASE}, so this is SKIPPED.'; exit; }}
+"""
+BUILD_RELEASE = f"""
+[ ! -e "$WORK/{LAST_RELEASE}" ] || exit 0
+mkdir -p "$WORK/release"
+git archive {LAST_RELEASE} | tar -x -C "$WORK/release"
+(cd "$WORK/release" && cargo build --locked -p waypoint --target-dir target)
+mv "$WORK/release/target/debug/waypoint" "$WORK/{LAST_RELEASE}"
+rm -r "$WORK/release"
+"""
 
 
 def all_stages() -> Iterator[Stage]:
@@ -67,9 +80,11 @@ def all_stages() -> Iterator[Stage]:
     yield Stage("wheel", WHEEL, needs=("venv",), priority=Priority.LOW)
     yield Stage("build-trial", trial, after=("wheel",), priority=Priority.LOW)
     upgrade = f"{cargo_test('nodes')} -- --ignored rolling::"
-    yield on_debug_build(
-        "upgrade", f'WAYPOINT_TRIAL="$WORK/trial/debug/waypoint" {upgrade}', "build-trial"
-    )
+    to_trial = f'WAYPOINT_TRIAL="$WORK/trial/debug/waypoint" {upgrade}to_'
+    yield on_debug_build("upgrade", to_trial, "build-trial")
+    yield Stage("build-release", NEEDS_HISTORY + BUILD_RELEASE, priority=Priority.LOW)
+    from_release = f'{NEEDS_HISTORY}WAYPOINT_RELEASED="$WORK/{LAST_RELEASE}" {upgrade}from_'
+    yield on_debug_build("upgrade-from-release", from_release, "build-release")
     yield on_debug_build("python", '"$WORK/venv/bin/pytest"', "wheel")
     yield on_debug_build("console", "python3 -m unittest discover -s tests/console", "tools")
     # Real processes under every fault, while an operator changes the cluster.

@@ -133,7 +133,47 @@ def stay(number):
     return spawn(gate).join()
 
 
+def stumble(number):
+    travel("depot-0")
+    return stock.get("open") and number or 1 / 0
+
+
+def undo(number):
+    stock.add("reserved", 1)
+    try:
+        travel("depot-0")
+        raise ValueError
+    finally:
+        travel(f"depot-{number}")
+        stock.add("reserved", -1)
+
+
+def approve(number):
+    first = receive()
+    gate()
+    return [first, receive()]
+
+
+def appointment(number):
+    from waypoint import sleep_until
+
+    sleep_until(4e9)
+
+
+def order(number):
+    travel("depot-2")
+    shop = resource("shop")
+    travel(f"depot-{number}")
+    return shop.post(f"/{number}").text
+
+
+def pay(number):
+    with rebind("ledger").transaction() as ledger:
+        ledger.execute("select 1")
+
+
 KINDS = [quick, fail, walk, call, nap, time_out, mail, listen, join, serve, nest, carry, knock, idle, stay]
+KINDS += [stumble, undo, approve, appointment, order, pay]
 
 
 def main(kind, number):

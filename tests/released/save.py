@@ -16,6 +16,7 @@ HERE = Path(__file__).parent
 # The stored map names the ports. Each scene has one of the blocks that `crates/local/src/ports.rs` hands out.
 FIRST_PORT = 13760
 PORTS_PER_BLOCK = 32
+RELEASES = ["f37bc3b1", "ca691e6b"]
 GATED = ["mail", "listen", "join", "serve", "nest", "carry"]
 
 
@@ -45,6 +46,12 @@ def outcome_of(kind, number):
         "knock": done("depot-5"),
         "idle": failed("Cancelled"),
         "stay": done("through"),
+        "stumble": done(number),
+        "undo": failed("ValueError"),
+        "approve": done(["first", "second"]),
+        "order": done(f"/{number}"),
+        "appointment": failed("Cancelled"),
+        "pay": failed("Cancelled"),
     }[kind]
 
 
@@ -63,6 +70,7 @@ class Cluster:
         shape = ["--nodes", str(len(self.living)), "--places", "9", "--base-port", str(port)]
         self.run("cluster", "up", self.root, *shape)
         self.run("status", "--wait-healthy")
+        self.service_port = port + PORTS_PER_BLOCK - 1
         shutil.copy(HERE / "agents.py", self.root)
 
     def spawn(self, *arguments):
@@ -240,14 +248,36 @@ def losing(cluster):
     cluster.run("place", "declare-lost", "depot-7", "--force")
 
 
-SCENES = [logs, checkpoints, alone, retiring, losing, handing_over]
+def running(cluster):
+    """What format 13 added, and a backup of it all. The binary must be ca691e6b."""
+    settle(cluster)
+    port = cluster.facts["service_port"] = cluster.service_port
+    shop = {"http": f"http://127.0.0.1:{port}", "headers": {"X-Key": "sesame"}}
+    ledger = {"postgres": f"postgres://nobody@127.0.0.1:{port - 1}/none"}
+    for name, binding in [("shop", shop), ("ledger", ledger)]:
+        cluster.run("resource", "bind", name, "--no-check", text=lines([{"place": "depot-2", **binding}]))
+    cluster.launch("calling", [("order", 2, 1), ("order", 3, 1)])
+    cluster.launch("cancelling", [("appointment", 0, 1), ("pay", 0, 2)])
+    cluster.launch("held", [("stumble", 1, 1), ("stumble", 2, 0), ("undo", 3, 3)], "--on-failure", "hold")
+    cluster.run("results", "held", "--wait")
+    cluster.launch("approving", [("approve", 0, 4)])
+    for message in ['"first"', '"second"']:
+        cluster.run("send", "approving", "approve-0-4", message)
+    cluster.facts["readers_token"] = cluster.run("token", "create", "ann", "--role", "reader").strip()
+    checkpoint(cluster)
+    stir(cluster)
+    cluster.run("backup", cluster.root / "backup")
+
+
+SCENES = [logs, checkpoints, alone, retiring, losing, handing_over, running]
 
 
 def save(binary, folder, scene):
     with tempfile.TemporaryDirectory() as temporary:
         root = Path(temporary) / "cluster"
         cluster = Cluster(binary, root, 1 if scene is alone else 5)
-        cluster.start(FIRST_PORT + PORTS_PER_BLOCK * SCENES.index(scene))
+        block = len(SCENES) * RELEASES.index(folder.name) + SCENES.index(scene)
+        cluster.start(FIRST_PORT + PORTS_PER_BLOCK * block)
         try:
             scene(cluster)
         finally:

@@ -2,21 +2,26 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use waypoint_local::Ports;
+use waypoint_local::{Ports, Postgres};
 
 use crate::harness::{Cluster, poll, run, text, wait_until};
+use crate::services::{Requests, answer};
 
 /// Another test may hold the ports for all of its run.
 const PORT_TIMEOUTS_MAX: usize = 10;
+const FIRST: &str = "f37bc3b1";
+const SECOND: &str = "ca691e6b";
 
 struct Saved {
+    release: &'static str,
     cluster: Cluster,
+    source: String,
     /// What was sent to the release, and what must come of it.
     facts: Value,
     _ports: Ports,
@@ -36,13 +41,13 @@ fn matches(found: &Value, expected: &Value) -> bool {
 
 impl Saved {
     /// Unpacks a cluster, and waits for the ports that its stored map names. No node is started.
-    fn unpack(scene: &str, nodes: usize) -> Saved {
+    fn unpack(release: &'static str, scene: &str, nodes: usize) -> Saved {
         let mut cluster = Cluster::stopped(nodes, 1);
         // They may be the very ones that this scene, or another, waits for.
         cluster.nodes.release_ports();
         let directory = cluster.directory();
         fs::remove_dir_all(&directory).and_then(|()| fs::create_dir(&directory)).unwrap();
-        let archive = format!("../../tests/released/f37bc3b1/{scene}.tar.xz");
+        let archive = format!("../../tests/released/{release}/{scene}.tar.xz");
         let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(archive);
         run(Command::new("tar").arg("-xmf").arg(archive).arg("-C").arg(&directory), "").succeeds();
         let description = waypoint_config::Cluster::open(&directory).unwrap();
@@ -50,8 +55,9 @@ impl Saved {
         let _ports =
             (0..PORT_TIMEOUTS_MAX).find_map(|_| poll(|| Ports::claim_block_of(address.port())));
         let _ports = _ports.unwrap_or_else(|| panic!("something holds a port near {address}"));
-        cluster.write("agents.py", &fs::read_to_string(directory.join("agents.py")).unwrap());
-        Saved { cluster, facts: read_json(&directory.join("facts.json")), _ports }
+        let source = fs::read_to_string(directory.join("agents.py")).unwrap();
+        cluster.write("agents.py", &source);
+        Saved { release, cluster, source, facts: read_json(&directory.join("facts.json")), _ports }
     }
 
     fn fact(&self, name: &str) -> &str {
@@ -66,6 +72,27 @@ impl Saved {
     fn finish(mut self) {
         self.cluster.start_nodes(0..self.cluster.nodes.node_count());
         self.cluster.wait_until_serving();
+        self.let_the_work_end();
+        self.check();
+        let warns = || self.cluster.run(&["status"], "").succeeds().stdout.contains("token rotate");
+        if self.release == FIRST {
+            wait_until("the operator's token is adopted", warns);
+        }
+        self.cluster.run(&["token", "rotate"], "").succeeds();
+        assert!(!warns());
+        self.cluster.cut_power();
+        self.cluster.wait_until_serving();
+        self.check();
+        for batch in self.facts["batches"].as_object().unwrap().keys() {
+            self.cluster.run(&["forget", batch], "").succeeds();
+        }
+        self.cluster.run(&["status", "--wait-healthy"], "").succeeds();
+        for node in 0..self.cluster.nodes.node_count() {
+            assert!(!self.cluster.directory().join(format!("n{node}/damaged-1")).exists());
+        }
+    }
+
+    fn let_the_work_end(&self) {
         self.cluster.run(&["results", "unfinished", "--wait"], "").fails(1, "launch");
         self.cluster.run(&["cancel", "idle"], "").succeeds();
         // That command was interrupted, so it must be repeated.
@@ -81,26 +108,34 @@ impl Saved {
         for place in self.facts["retired"].as_array().into_iter().flatten() {
             self.cluster.run(&["place", "retire", place.as_str().unwrap()], "").succeeds();
         }
-        self.check();
-        let warns = || self.cluster.run(&["status"], "").succeeds().stdout.contains("token rotate");
-        crate::harness::wait_until("the operator's token is adopted", warns);
-        self.cluster.run(&["token", "rotate"], "").succeeds();
-        assert!(!warns());
-        self.cluster.cut_power();
-        self.cluster.wait_until_serving();
-        self.check();
-        for batch in self.facts["batches"].as_object().unwrap().keys() {
-            self.cluster.run(&["forget", batch], "").succeeds();
+        if let Some(port) = self.facts["service_port"].as_u64() {
+            self.cluster.run(&["retry", "held"], "").succeeds();
+            self.answer_the_calls(port as u16);
+            // Only a database can show that the cancelled transaction has not committed.
+            let postgres = Postgres::start().unwrap();
+            let binding = json!({"place": "depot-2", "postgres": postgres.url()});
+            self.cluster.run(&["resource", "bind", "ledger"], &binding.to_string()).succeeds();
+            self.cluster.outcomes("cancelling");
         }
-        self.cluster.run(&["status", "--wait-healthy"], "").succeeds();
-        for node in 0..self.cluster.nodes.node_count() {
-            assert!(!self.cluster.directory().join(format!("n{node}/damaged-1")).exists());
-        }
+    }
+
+    fn answer_the_calls(&self, port: u16) {
+        let (listener, requests) =
+            (TcpListener::bind(("127.0.0.1", port)).unwrap(), Requests::default());
+        listener.set_nonblocking(true).unwrap();
+        wait_until("both calls arrive", || {
+            while let Ok((stream, _)) = listener.accept() {
+                let requests = requests.clone();
+                std::thread::spawn(move || answer(&stream, &requests));
+            }
+            requests.lock().unwrap().len() == 2
+        });
     }
 
     fn check(&self) {
         self.check_outcomes();
         self.check_rows();
+        self.check_session();
         let run = |arguments: &[&str], input| self.cluster.run(arguments, input);
         let whole = run(&["inspect", "ended", "fail-3-3", "--full", "--json"], "").succeeds();
         assert!(whole.stdout.contains(&("f".repeat(1000) + "end")), "{whole:?}");
@@ -130,6 +165,10 @@ impl Saved {
         let visits = dump("inventory").into_iter().filter(|row| row["key"] == "visits");
         let visits: u64 = visits.map(|row| row["value"].as_u64().unwrap()).sum();
         assert_eq!(visits, self.facts["visits"]);
+        assert!(dump("inventory").iter().all(|row| row["key"] != "reserved" || row["value"] == 0));
+    }
+
+    fn check_session(&self) {
         // The release has applied this write, and its session remembers that.
         let reply = self.post("places/depot-1/tables/inventory", &self.facts["write"].to_string());
         assert!(reply.contains(r#""answers":[{"value":5}]"#), "{reply}");
@@ -149,39 +188,75 @@ impl Saved {
     }
 }
 
+fn finish_in_each_release(scene: &str, nodes: usize) {
+    [FIRST, SECOND].into_iter().for_each(|release| Saved::unpack(release, scene, nodes).finish());
+}
+
+#[test]
+fn holds_calls_and_tokens_go_on_whether_or_not_the_upgrade_is_finalized() {
+    for finalizes in [false, true] {
+        let mut saved = Saved::unpack(SECOND, "running", 5);
+        saved.cluster.start_nodes(0..5);
+        saved.cluster.run(&["status", "--wait-healthy"], "").succeeds();
+        let as_reader =
+            |verb| saved.cluster.run(&[verb, "own", "--token", saved.fact("readers_token")], "");
+        as_reader("results").succeeds();
+        assert_ne!(as_reader("cancel").status, Some(0));
+        if finalizes {
+            saved.cluster.run(&["upgrade", "finalize"], "").succeeds();
+        }
+        assert_eq!(saved.cluster.status()["format"] == 13, !finalizes);
+        saved.cluster.kill_nodes(0..5);
+        saved.finish();
+    }
+}
+
+#[test]
+fn a_backup_is_restored_in_its_own_format() {
+    let mut saved = Saved::unpack(SECOND, "running", 5);
+    saved.cluster = Cluster::restored(3, &saved.cluster.directory().join("backup"));
+    saved.cluster.write("agents.py", &saved.source);
+    saved.cluster.start_nodes(0..3);
+    saved.cluster.run(&["cluster", "resume"], "").succeeds();
+    assert_eq!(saved.cluster.status()["format"], 13);
+    saved.let_the_work_end();
+    saved.check_outcomes();
+    saved.check_rows();
+}
+
 #[test]
 fn hops_in_doubt_go_on_from_logs_without_checkpoints() {
-    Saved::unpack("logs", 5).finish();
+    finish_in_each_release("logs", 5);
 }
 
 #[test]
 fn work_goes_on_from_checkpoints_that_one_node_lacks() {
-    Saved::unpack("checkpoints", 5).finish();
+    finish_in_each_release("checkpoints", 5);
 }
 
 #[test]
 fn a_single_node_goes_on() {
-    Saved::unpack("alone", 1).finish();
+    finish_in_each_release("alone", 1);
 }
 
 #[test]
 fn retirements_go_on() {
-    Saved::unpack("retiring", 5).finish();
+    finish_in_each_release("retiring", 5);
 }
 
 #[test]
 fn a_handover_goes_on() {
-    Saved::unpack("handing_over", 5).finish();
+    finish_in_each_release("handing_over", 5);
 }
 
 #[test]
 fn a_loss_recovery_goes_on() {
-    Saved::unpack("losing", 5).finish();
+    finish_in_each_release("losing", 5);
 }
 
 #[test]
 fn nodes_may_be_killed_at_any_point_of_an_upgrade() {
-    let mut saved = Saved::unpack("checkpoints", 5);
+    let mut saved = Saved::unpack(FIRST, "checkpoints", 5);
     for milliseconds in [0, 10, 20, 40, 70, 100, 150, 200, 300, 450, 700, 1000] {
         saved.cluster.cut_power();
         std::thread::sleep(Duration::from_millis(milliseconds));
@@ -191,14 +266,14 @@ fn nodes_may_be_killed_at_any_point_of_an_upgrade() {
 
 #[test]
 fn a_node_may_lose_its_disk_in_an_upgrade() {
-    let saved = Saved::unpack("retiring", 5);
+    let saved = Saved::unpack(FIRST, "retiring", 5);
     saved.cluster.empty_disks([1]);
     saved.finish();
 }
 
 #[test]
 fn a_full_disk_leaves_the_old_format_until_it_has_room() {
-    let mut saved = Saved::unpack("alone", 1);
+    let mut saved = Saved::unpack(FIRST, "alone", 1);
     let directory = saved.cluster.directory();
     let draft = directory.join("n0/identity.json.new");
     std::os::unix::fs::symlink("/dev/full", &draft).unwrap();

@@ -1,12 +1,16 @@
-//! A rolling upgrade to a real binary with another format, which `WAYPOINT_TRIAL` names.
+//! Rolling upgrades between real binaries with different formats: from the last release, which `WAYPOINT_RELEASED`
+//! names, and to the one that `WAYPOINT_TRIAL` names.
 
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use serde_json::Value;
+use tempfile::TempDir;
+use waypoint_local::{Shape, Throwaway};
 
-use crate::harness::{Cluster, run, text, wait_until, waypoint};
+use crate::harness::{Cluster, run, text, wait_until};
 
-const OLD: &str = env!("CARGO_BIN_EXE_waypoint");
+const THIS: &str = env!("CARGO_BIN_EXE_waypoint");
 
 fn roll(cluster: &mut Cluster, binary: &Path, nodes: std::ops::Range<usize>) {
     cluster.nodes.use_binary(binary);
@@ -17,14 +21,21 @@ fn roll(cluster: &mut Cluster, binary: &Path, nodes: std::ops::Range<usize>) {
     }
 }
 
-fn upgrade(cluster: &mut Cluster, new: &Path) {
+fn upgrade(cluster: &mut Cluster, old: &Path, new: &Path) {
     let formats = |status: Value| (status["format"].as_u64(), status["next_format"].as_u64());
     let old_format = formats(cluster.status()).0;
     let new_format = old_format.map(|it| it + 1);
     wait_until("the night begins", || cluster.status()["totals"]["hops"].as_u64() > Some(0));
     roll(cluster, new, 0..3);
     assert_eq!(formats(cluster.status()), (old_format, new_format));
-    roll(cluster, OLD.as_ref(), 0..3);
+    let backup = back_up(cluster, new);
+    for binary in [old, new] {
+        let mut restored = Cluster::of(Throwaway::restore(binary, 1, backup.path()).unwrap());
+        restored.start_nodes([0]);
+        restored.wait_until_serving();
+        assert_eq!(formats(restored.status()).0, old_format);
+    }
+    roll(cluster, old, 0..3);
     roll(cluster, new, 0..2);
     let early = cluster.run(&["upgrade", "finalize"], "");
     assert!(early.status != Some(0) && early.stderr.contains(": n2"), "{early:?}");
@@ -33,24 +44,52 @@ fn upgrade(cluster: &mut Cluster, new: &Path) {
     cluster.run(&["upgrade", "finalize"], "").succeeds();
     roll(cluster, new, 0..3);
     assert_eq!(formats(cluster.status()), (new_format, None));
+    // ca691e6b takes any backup that it has written itself for one of its own format.
+    for writer in [new, THIS.as_ref()] {
+        let backup = back_up(cluster, writer);
+        run(Command::new(old).args(["backup", "--verify"]).arg(backup.path()), "")
+            .fails(2, "later release");
+    }
+}
+
+fn back_up(cluster: &Cluster, binary: &Path) -> TempDir {
+    let backup = TempDir::new().unwrap();
+    let mut command = Command::new(binary);
+    run(command.arg("backup").arg(backup.path()).arg("--cluster").arg(cluster.directory()), "")
+        .succeeds();
+    backup
+}
+
+#[test]
+#[ignore = "it needs a build of the last release: run `.ci/run upgrade-from-release`"]
+fn from_the_last_release() {
+    let old = PathBuf::from(std::env::var_os("WAYPOINT_RELEASED").unwrap());
+    run_nights_through_an_upgrade_its_undoing_and_its_finalization(&old, THIS.as_ref());
 }
 
 #[test]
 #[ignore = "it needs a build with the feature `trial-version`: run `.ci/run upgrade`"]
-fn a_night_is_right_through_an_upgrade_its_undoing_and_its_finalization() {
+fn to_a_later_format() {
     let new = PathBuf::from(std::env::var_os("WAYPOINT_TRIAL").unwrap());
-    let mut cluster = Cluster::start(3, 6);
+    run_nights_through_an_upgrade_its_undoing_and_its_finalization(THIS.as_ref(), &new);
+}
+
+fn run_nights_through_an_upgrade_its_undoing_and_its_finalization(old: &Path, new: &Path) {
+    let shape = Shape { nodes: 3, places: 6, capacity: None };
+    let mut cluster = Cluster::of(Throwaway::init(old, shape).unwrap());
+    cluster.start_nodes(0..3);
+    cluster.wait_until_serving();
     let directory = cluster.directory();
     std::thread::scope(|scope| {
-        let upgrading = scope.spawn(|| upgrade(&mut cluster, &new));
-        while !upgrading.is_finished() {
+        let upgrading = scope.spawn(|| upgrade(&mut cluster, old, new));
+        for client in [new, old].into_iter().cycle().take_while(|_| !upgrading.is_finished()) {
             let night = ["night", "--cluster", text(&directory), "--seconds=30", "--rate=500"];
-            println!("{}", run(&mut waypoint(&night), "").succeeds().stdout);
+            println!("{}", run(Command::new(client).args(night), "").succeeds().stdout);
         }
     });
     assert!((0..3).all(|node| !directory.join(format!("n{node}/damaged-1")).exists()));
 
-    let serve_old = || run(&mut waypoint(&["serve", text(&directory), "n0"]), "");
+    let serve_old = || run(Command::new(old).args(["serve", text(&directory), "n0"]), "");
     cluster.kill_nodes([0]);
     serve_old().fails(2, "left as it is");
     cluster.empty_disks([0]);

@@ -27,10 +27,10 @@ def main(agent):
 ";
 
 /// The idempotency key of each request, by its path.
-type Requests = Arc<Mutex<BTreeMap<String, Vec<String>>>>;
+pub type Requests = Arc<Mutex<BTreeMap<String, Vec<String>>>>;
 
 /// Answers each request with its path, slowly enough that most agents are always in a call.
-fn answer(mut stream: &TcpStream, requests: &Requests) -> Option<()> {
+pub fn answer(mut stream: &TcpStream, requests: &Requests) -> Option<()> {
     let mut lines = BufReader::new(stream).lines().map_while(Result::ok);
     loop {
         let head = Vec::from_iter(lines.by_ref().take_while(|line| !line.is_empty()));

@@ -1,0 +1,18 @@
+# Format 14
+
+## The problem
+
+ca691e6b promised rolling upgrades that can be undone, and several fixes need a new record. The pins of formats could be rewritten with one variable, so nothing would have shown a change that the release cannot read.
+
+## What guards it
+
+- Each pinned format must extend the release's, which nothing rewrites. Enums may gain variants, and `Options` may become a list.
+- `tests/released/ca691e6b` and `crates/conformance/released/ca691e6b` have what the release's binary stored.
+- CI builds the release from Git's history, and rolls it to this build, back, and forward again, while clients of both run nights.
+
+`upgrade finalize` now also raises the map's `directory_version`. A place that has switched may send a letter of format 14, and its receiver must switch before it reads that.
+
+## What surprised me
+
+A new place begins in version 13 even in a new cluster, and its first record raises that. I expected to start it at the map's version. But a replica that is founded after `finalize` would then apply the place's
+older records by the newer rules. The extra record broke 26 transcripts of Raft that count entries, so those run in version 13.
