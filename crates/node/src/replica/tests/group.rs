@@ -71,6 +71,8 @@ impl Group {
     pub fn new() -> Group {
         let node = |number| NodeEntry { name: format!("n{number}"), ..Default::default() };
         let mut map = ClusterMap::new((0..4).map(node).collect(), 1, 100);
+        // Otherwise every transcript would begin with the record that raises its place's version.
+        map.cluster_version = waypoint_place::BASE_VERSION;
         map.places[0].replicas = (0..3).map(NodeId).collect();
         Group {
             now: Moment::default(),
