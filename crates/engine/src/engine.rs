@@ -71,10 +71,13 @@ struct Compactions {
 impl Engine {
     /// Creates the directory if its parent has none.
     pub fn open(path: &Path, options: Options) -> Result<Engine, Error> {
-        fs::create_dir_all(path.join(FILES))?;
+        if !fs::exists(path.join(FILES)).map_err(Error::of_reading)? {
+            fs::create_dir_all(path.join(FILES))?;
+        }
         let mut unlisted = BTreeSet::<u64>::new();
-        for entry in fs::read_dir(path.join(FILES))? {
-            unlisted.extend(entry?.file_name().to_str().and_then(|it| it.parse::<u64>().ok()));
+        for entry in fs::read_dir(path.join(FILES)).map_err(Error::of_reading)? {
+            let name = entry.map_err(Error::of_reading)?.file_name();
+            unlisted.extend(name.to_str().and_then(|it| it.parse::<u64>().ok()));
         }
         if unlisted.is_empty() && !manifest::exists(path)? {
             manifest::write(path, options.owner, &Shards::default())?;
@@ -100,6 +103,12 @@ impl Engine {
             compactions: Mutex::default(),
             forgotten: Mutex::default(),
         })
+    }
+
+    /// Reads the manifest from the disk, and checks it.
+    pub fn check_manifest(&self) -> Result<(), Error> {
+        let _committing = self.committing.lock();
+        manifest::checked_body(&self.path).map(drop)
     }
 
     /// It has every flush that has returned, and never waits for the disk.

@@ -2,6 +2,8 @@
 
 use std::io::{self, ErrorKind};
 
+use crate::disk::Trouble;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// Nothing has changed. Try again once there is room.
@@ -15,15 +17,24 @@ pub enum Error {
     Io(io::Error),
 }
 
+impl Error {
+    pub(crate) fn of_reading(error: io::Error) -> Error {
+        match Trouble::of(&error) {
+            Trouble::Damage => Error::Damaged(error.to_string()),
+            Trouble::NoRoom | Trouble::OutOfFiles | Trouble::Other => error.into(),
+        }
+    }
+}
+
+/// A write that the disk fails says nothing against what is stored already.
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Error {
         match error.kind() {
-            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Error::DiskFull,
+            _ if Trouble::of(&error) == Trouble::NoRoom => Error::DiskFull,
             // A wrong offset makes a seek's input invalid.
-            ErrorKind::NotFound
-            | ErrorKind::UnexpectedEof
-            | ErrorKind::InvalidData
-            | ErrorKind::InvalidInput => Error::Damaged(error.to_string()),
+            ErrorKind::NotFound | ErrorKind::InvalidData | ErrorKind::InvalidInput => {
+                Error::Damaged(error.to_string())
+            }
             _ => Error::Io(error),
         }
     }

@@ -6,7 +6,7 @@
 
 use std::cell::RefCell;
 use std::fs;
-use std::io::IoSliceMut;
+use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -21,6 +21,7 @@ use twox_hash::XxHash3_64;
 use crate::block::{Block, room_in, take};
 use crate::cache::Cache;
 use crate::codec::Codec;
+use crate::disk::{patiently, read_uncached};
 use crate::reading::{DISK_COST, REQUEST_COST};
 use crate::{Error, filter};
 
@@ -90,6 +91,8 @@ pub struct Window {
     pub wanted_end: u64,
     /// Of the reads so far.
     pub cost: u64,
+    /// Whether it passes the page cache by.
+    is_uncached: bool,
 }
 
 impl Window {
@@ -125,11 +128,11 @@ impl Folder {
         self.path.join(id.to_string())
     }
 
-    fn descriptor(&self, id: u64) -> Result<Arc<fs::File>, Error> {
+    fn descriptor(&self, id: u64) -> io::Result<Arc<fs::File>> {
         if let Some(opened) = self.descriptors.get(&id) {
             return Ok(opened);
         }
-        let opened = Arc::new(fs::File::open(self.path_of(id))?);
+        let opened = Arc::new(patiently(|| fs::File::open(self.path_of(id)))?);
         // Readers know better than the kernel how far to read ahead.
         let _ = rustix::fs::fadvise(&*opened, 0, None, rustix::fs::Advice::Random);
         self.descriptors.insert(id, opened.clone());
@@ -141,7 +144,7 @@ impl Folder {
     }
 
     /// Gives its cost.
-    fn read_at(&self, id: u64, offset: u64, bytes: &mut [u8]) -> Result<u64, Error> {
+    fn read_at(&self, id: u64, offset: u64, bytes: &mut [u8]) -> io::Result<u64> {
         let (file, mut result) = (self.descriptor(id)?, Ok(REQUEST_COST));
         match read_if_cached(&file, offset, bytes) {
             None => file.read_exact_at(bytes, offset)?,
@@ -151,7 +154,7 @@ impl Folder {
                 result = read.map(|()| REQUEST_COST + DISK_COST);
             }),
         }
-        Ok(result?)
+        result
     }
 
     /// Checks a block, and gives where it is in the window.
@@ -159,7 +162,12 @@ impl Folder {
         if !window.has(at) {
             window.range = at.offset..window.wanted_end.max(at.end());
             let bytes = window.len() as usize;
-            window.cost += self.read_at(id, at.offset, room_in(&mut window.bytes, bytes))?;
+            let room = room_in(&mut window.bytes, bytes);
+            let cost = match window.is_uncached {
+                true => read_uncached(&self.path_of(id), at.offset, room).map(|()| DISK_COST),
+                false => self.read_at(id, at.offset, room),
+            };
+            window.cost += cost.map_err(Error::of_reading)?;
         }
         let start = (at.offset - window.range.start) as usize;
         let range = start..start + at.stored_bytes;
@@ -314,21 +322,17 @@ impl File {
 
     /// Reads it all from the disk.
     pub fn check(&self) -> Result<(), Error> {
-        // An open descriptor would hide that the file has been deleted or replaced.
-        self.folder.descriptors.remove(&self.id);
-        let (mut window, mut number) = (Window::default(), 0);
+        let uncached = || Window { is_uncached: true, ..Window::default() };
+        let mut window = uncached();
         self.folder.fetch(self.id, &self.root_handle, &mut window)?;
-        while let Some(index) = self.index_block(number, false, &mut window)? {
+        for number in 0..self.root.len() {
+            let (listed, _) = Handle::listed_in(&self.root, number)?;
+            let index = self.folder.read_block(self.id, &listed, &mut uncached())?;
             for at in 0..index.len() {
                 let (handle, _) = Handle::listed_in(&index, at)?;
                 window.wanted_end = self.disk_bytes().min(handle.offset + SCRUB_READ_BYTES);
                 self.folder.fetch(self.id, &handle, &mut window)?;
             }
-            number += 1;
-        }
-        // Any reader would have cached a block of its index.
-        if self.cached_bytes.load(Ordering::Relaxed) == 0 {
-            self.evict();
         }
         Ok(())
     }

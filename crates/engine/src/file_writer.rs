@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering;
 use crate::Error;
 use crate::block::{BlockBuilder, put};
 use crate::codec::Codec;
+use crate::disk::patiently;
 use crate::file::{File, Folder, Handle, checksum};
 use crate::filter::FilterBuilder;
 
@@ -47,7 +48,7 @@ struct Unfinished(Option<PathBuf>);
 impl FileWriter {
     pub fn create(folder: &Arc<Folder>, codec: Option<Codec>) -> Result<FileWriter, Error> {
         let id = folder.new_id();
-        let file = fs::File::create_new(folder.path_of(id))?;
+        let file = patiently(|| fs::File::create_new(folder.path_of(id)))?;
         let output = BufWriter::with_capacity(BUFFER_BYTES, file);
         let (data, index, root) = Default::default();
         // A compressed run is large, and so has keys of nearly every range.

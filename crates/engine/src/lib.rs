@@ -25,6 +25,7 @@ mod block;
 mod cache;
 mod codec;
 mod cursor;
+pub mod disk;
 mod engine;
 mod error;
 mod file;

@@ -13,6 +13,7 @@ use twox_hash::XxHash3_128;
 
 use crate::Error;
 use crate::block::{put, take};
+use crate::disk::{patiently, read_all_uncached};
 use crate::file::{File, Folder, Handle};
 use crate::keys::Space;
 use crate::shards::{Extent, Key, Run, Shard, Shards};
@@ -34,15 +35,23 @@ struct Listing {
 type ListedShard<E = Extent> = (Key, Vec<(u64, E)>);
 
 pub fn exists(directory: &Path) -> Result<bool, Error> {
-    Ok(fs::exists(directory.join(CURRENT))?)
+    fs::exists(directory.join(CURRENT)).map_err(Error::of_reading)
+}
+
+fn damaged() -> Error {
+    Error::Damaged("its manifest has the wrong checksum".to_owned())
+}
+
+/// Reads it from the disk, and gives all but its checksum.
+pub fn checked_body(directory: &Path) -> Result<Vec<u8>, Error> {
+    let bytes = read_all_uncached(&directory.join(CURRENT)).map_err(Error::of_reading)?;
+    let is_sound =
+        |(body, sum): &(&[u8], &[u8; 16])| XxHash3_128::oneshot(body).to_le_bytes() == **sum;
+    Ok(bytes.split_last_chunk().filter(is_sound).ok_or_else(damaged)?.0.to_vec())
 }
 
 pub fn read(directory: &Path, owner: u64, folder: &Arc<Folder>) -> Result<Shards, Error> {
-    let damaged = || Error::Damaged("its manifest has the wrong checksum".to_owned());
-    let bytes = fs::read(directory.join(CURRENT))?;
-    let is_sound =
-        |(body, sum): &(&[u8], &[u8; 16])| XxHash3_128::oneshot(body).to_le_bytes() == **sum;
-    let (body, _) = bytes.split_last_chunk().filter(is_sound).ok_or_else(damaged)?;
+    let body = checked_body(directory)?;
     let foreign = "a build of Waypoint with another layout wrote it. Start that build";
     let body = body.strip_prefix(MARK).ok_or_else(|| Error::Io(io::Error::other(foreign)))?;
     let (Listing { owner: found, roots, spaces }, mut rest) =
@@ -79,13 +88,13 @@ pub fn write(directory: &Path, owner: u64, shards: &Shards) -> Result<(), Error>
         bytes.extend_from_slice(shard.listing.get_or_init(|| list(shard)));
     }
     bytes.extend(XxHash3_128::oneshot(&bytes).to_le_bytes());
-    let mut next = fs::File::create(directory.join(NEXT))?;
+    let mut next = patiently(|| fs::File::create(directory.join(NEXT)))?;
     next.write_all(&bytes)?;
     next.sync_data()?;
     fs::rename(directory.join(NEXT), directory.join(CURRENT))?;
     // Either manifest may now be the one that lasts, so a failure deletes the files of neither.
     files.iter().for_each(|file| file.set_listed(true));
-    fs::File::open(directory).and_then(|it| it.sync_all()).map_err(Error::Io)
+    patiently(|| fs::File::open(directory)).and_then(|it| it.sync_all()).map_err(Error::Io)
 }
 
 fn list(shard: &Shard) -> Vec<u8> {

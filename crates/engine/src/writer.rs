@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use crate::Error;
 use crate::codec::Codec;
+use crate::disk::patiently;
 use crate::file::Folder;
 use crate::file_writer::FileWriter;
 use crate::keys::successor;
@@ -59,7 +60,7 @@ impl Writer {
     pub fn finish(mut self) -> Result<Vec<Run>, Error> {
         self.end_file()?;
         if !self.runs.is_empty() {
-            fs::File::open(&self.folder.path)?.sync_all()?;
+            patiently(|| fs::File::open(&self.folder.path))?.sync_all()?;
         }
         Ok(self.runs)
     }

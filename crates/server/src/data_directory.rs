@@ -20,9 +20,12 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
+use waypoint_engine::disk::{Trouble, read_all_uncached};
 
+use crate::damage::CurrentCopies;
 use crate::error::ServeError;
 
 const IDENTITY_FILE: &str = "identity.json";
@@ -89,7 +92,9 @@ pub struct DataDirectory {
     path: PathBuf,
     locked: File,
     owner: u64,
-    copies: Copies,
+    copies: CurrentCopies,
+    /// What `identity.json` says. It is locked while that file is replaced.
+    identity: Mutex<Identity>,
     /// The identity to write in place of an older release's, once all that release's data has been read.
     upgraded_identity: Option<Identity>,
 }
@@ -118,15 +123,22 @@ impl DataDirectory {
 
         let owner =
             XxHash3_64::oneshot(format!("{} {}", identity.cluster, identity.node).as_bytes());
-        let mut directory =
-            DataDirectory { path: path.to_owned(), locked, owner, copies, upgraded_identity: None };
+        let mut directory = DataDirectory {
+            path: path.to_owned(),
+            locked,
+            owner,
+            copies: copies.into(),
+            identity: identity.clone().into(),
+            upgraded_identity: None,
+        };
         let found = match fs::read(path.join(IDENTITY_FILE)) {
             Ok(bytes) => Identity::decode(&bytes),
-            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            Err(error) if Trouble::of(&error) == Trouble::Damage => None,
             Err(error) => return Err(unusable(error)),
         };
         if let Some(found) = found {
             directory.upgraded_identity = (found.format < BASE_FORMAT).then(|| identity.clone());
+            *directory.identity.get_mut() = found.clone();
             directory.check_identity(found, identity)?;
         } else {
             // The log may belong to another node, so it must be moved before this node's identity
@@ -157,8 +169,8 @@ impl DataDirectory {
         self.owner
     }
 
-    pub fn copies(&self) -> Copies {
-        self.copies
+    pub fn copies(&self) -> CurrentCopies {
+        self.copies.clone()
     }
 
     /// Raises the directory's format, after which an older release refuses it. Call this when all the data has been
@@ -171,10 +183,28 @@ impl DataDirectory {
 
     /// The same for a running node, whose cluster has switched to this format.
     pub fn raise_format(&self, format: u32) -> io::Result<()> {
-        let found = Identity::decode(&fs::read(self.path.join(IDENTITY_FILE))?);
-        found
-            .filter(|it| it.format < format)
-            .map_or(Ok(()), |it| self.upgrade(&it.in_format(format)))
+        let found = self.identity.lock().clone();
+        if found.format < format { self.upgrade(&found.in_format(format)) } else { Ok(()) }
+    }
+
+    /// Writes `identity.json` again if the disk has damaged it, because a start would then set all the data aside.
+    pub fn repair_identity(&self) -> io::Result<()> {
+        let identity = self.identity.lock();
+        let is_damaged = match read_all_uncached(&self.path.join(IDENTITY_FILE)) {
+            Ok(bytes) => Identity::decode(&bytes).is_none(),
+            // `disown` removes it on purpose.
+            Err(error) => {
+                error.kind() != ErrorKind::NotFound && Trouble::of(&error) == Trouble::Damage
+            }
+        };
+        if !is_damaged {
+            return Ok(());
+        }
+        tracing::error!(
+            event = "identity_damaged",
+            "{IDENTITY_FILE} is damaged, and is written again. Check the disk"
+        );
+        self.replace_identity_file(&identity)
     }
 
     fn upgrade(&self, identity: &Identity) -> io::Result<()> {
@@ -228,7 +258,7 @@ impl DataDirectory {
     /// Moves the log and the store to a `damaged-N` directory and creates an empty log. Nothing is deleted,
     /// because this may be the best remaining copy if the other replicas are damaged too.
     pub fn set_log_aside(&self, reason: &str) -> Result<(), ServeError> {
-        if self.copies == Copies::OnlyHere {
+        if !self.copies.are_elsewhere() {
             let (path, reason) = (self.path.clone(), reason.to_owned());
             return Err(ServeError::OnlyCopyDamaged { path, reason });
         }
@@ -268,9 +298,14 @@ impl DataDirectory {
         Ok(())
     }
 
+    fn write_identity(&self, identity: &Identity) -> io::Result<()> {
+        let mut current = self.identity.lock();
+        self.replace_identity_file(identity).map(|()| *current = identity.clone())
+    }
+
     /// Writes a temporary file and renames it, so that a power cut leaves the whole identity or
     /// none.
-    fn write_identity(&self, identity: &Identity) -> io::Result<()> {
+    fn replace_identity_file(&self, identity: &Identity) -> io::Result<()> {
         let draft_path = self.path.join(IDENTITY_DRAFT_FILE);
         let mut draft = File::create(&draft_path)?;
         writeln!(draft, "{}", serde_json::to_string(identity)?)?;

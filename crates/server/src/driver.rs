@@ -22,7 +22,9 @@ use crate::backstop::Supervisor;
 use crate::bookmark::BookmarkFile;
 use crate::clock::Clock;
 use crate::cpu::CpuMeter;
+use crate::damage::CurrentCopies;
 use crate::data_directory;
+use crate::data_directory::Copies;
 use crate::handed_in::HandedIn;
 use crate::inbox::{Inbox, Input};
 use crate::keepalive::{self, Keepalive};
@@ -150,6 +152,7 @@ pub struct Driver {
     pub handle: crate::handle::NodeHandle,
     pub cluster: Cluster,
     pub data_path: PathBuf,
+    pub copies: CurrentCopies,
     pub clock: Clock,
     pub uptimes: UptimeWriter,
     pub bookmark: BookmarkFile,
@@ -175,6 +178,7 @@ impl Driver {
         let listed = if map.version == 1 { self.cluster.map() } else { &map };
         let addresses = listed.nodes.iter().map(|node| node.peer_address.clone());
         self.transport.set_peers(map.node_ids().zip(addresses));
+        self.copies.set(Copies::of(self.handle.id(), &map));
         self.maps.send_replace(map);
     }
 

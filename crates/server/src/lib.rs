@@ -52,6 +52,7 @@ mod bookmark;
 mod clock;
 mod configuration;
 mod cpu;
+mod damage;
 mod data_directory;
 mod driver;
 mod error;

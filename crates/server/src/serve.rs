@@ -44,6 +44,7 @@ const BORROWED_CORES_MAX: usize = 8;
 /// files may date from before the cluster grew, and the other nodes call within that time if they can reach it.
 const WAIT_FOR_UNKNOWN_PEERS: Duration = Duration::from_secs(3);
 const USUAL_WAIT_FOR_A_MAP: Duration = Duration::from_secs(1);
+const IDENTITY_SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What two binaries must have in common to share a cluster and a data directory.
 pub fn compatibility() -> String {
@@ -65,8 +66,7 @@ pub fn serve(
     let id = cluster.find_node(name)?;
     let configuration = Configuration::read(cluster_directory)?;
     let identity = Identity::new(cluster.id().to_string(), name.to_owned());
-    let is_alone = cluster.map().place_ids().any(|place| cluster.map().is_alone_in(place, id));
-    let copies = if is_alone { Copies::OnlyHere } else { Copies::Elsewhere };
+    let copies = Copies::of(id, cluster.map());
     let data = Arc::new(DataDirectory::claim(data_path, &identity, copies)?);
 
     let cores =
@@ -102,6 +102,7 @@ async fn run(
     let (inbox, removed) = (Arc::clone(&driver.inbox), Arc::clone(&driver.removed));
     let address = cluster.http_listen_address(id)?;
     tracing::info!(event = "serving", node = name, %address, "the ports are open");
+    tokio::spawn(scrub_identity(Arc::clone(data)));
     tokio::spawn(tell_if_without_a_map(handle.clone()));
     let (stopped, has_stopped) = oneshot::channel();
     process::spawn_critical("node", move || {
@@ -143,6 +144,15 @@ async fn follow_version(node: NodeHandle, data: Arc<DataDirectory>) -> ServeErro
         // The next start repeats this if it fails. Meanwhile an older release refuses the log itself.
         let data = Arc::clone(&data);
         tokio::task::spawn_blocking(move || data.raise_format(version.into()));
+    }
+}
+
+async fn scrub_identity(data: Arc<DataDirectory>) {
+    loop {
+        tokio::time::sleep(IDENTITY_SCRUB_INTERVAL).await;
+        let data = Arc::clone(&data);
+        // What fails now is tried again.
+        let _ = tokio::task::spawn_blocking(move || data.repair_identity()).await;
     }
 }
 
@@ -220,11 +230,12 @@ fn assemble(
         node,
         cluster: cluster.clone(),
         data_path: data.path().to_owned(),
+        copies: data.copies(),
         event_log: EventLog::new(clock.now().moment),
         uptimes: UptimeWriter::start(data.path(), clock),
         clock,
         store: StoreThreads::start(store, cores)?,
-        log: LogWriter::start(log, watermark, cores, Arc::clone(&inbox), meters)?,
+        log: LogWriter::start(log, watermark, data.copies(), cores, Arc::clone(&inbox), meters)?,
         inbox,
         transport,
         workers: Workers::new(step_threads, supervisor),

@@ -9,16 +9,14 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, fstatvfs};
 use rustix::io::{Errno, pwritev, retry_on_intr};
+use waypoint_engine::disk::patiently;
 
 /// Every write begins and ends at a multiple of this. A disk that loses power may spoil the whole
 /// of a block that it was writing, so no block is shared between a synced frame and a later one.
 pub const BLOCK_BYTES: usize = 4096;
-
-const OUT_OF_FILES_PAUSE: Duration = Duration::from_millis(20);
 
 /// One directory of files. Nothing is durable until it has been synced.
 pub trait Files {
@@ -50,7 +48,7 @@ pub trait Files {
 /// A real directory. Writes are *direct*: they bypass the page cache, which the store needs more, and so
 /// never wait for memory to be reclaimed.
 pub struct Directory {
-    path: PathBuf,
+    pub(super) path: PathBuf,
     directory: File,
     /// False once the file system has refused a direct write.
     pub(super) is_direct: bool,
@@ -208,26 +206,4 @@ fn keep_open<'a>(
         None => (name.to_owned(), patiently(open)?),
     };
     Ok(&slot.insert(kept).1)
-}
-
-/// Waits while the process, or its host, may open no more files. That says nothing about the disk, and ends
-/// when a connection closes. If it lasts, the node treats its disk as hung.
-fn patiently(open: impl Fn() -> io::Result<File>) -> io::Result<File> {
-    let mut has_warned = false;
-    loop {
-        match open() {
-            Err(error)
-                if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) =>
-            {
-                if !std::mem::replace(&mut has_warned, true) {
-                    tracing::warn!(
-                        event = "out_of_files",
-                        "the log waits to open a file: {error}. Raise the limit on open files"
-                    );
-                }
-                std::thread::sleep(OUT_OF_FILES_PAUSE);
-            }
-            outcome => return outcome,
-        }
-    }
 }

@@ -19,6 +19,7 @@
 //! | `deduplicate` | referring to earlier frames instead of repeating their bytes |
 //! | `reclaim` | freeing segments, and watching the free space on the disk |
 //! | `recover` | reading it all back, and telling a torn tail from damage |
+//! | `scrub` | finding damage while the node runs |
 //! | `writer` | the thread, and what it does about a disk that is full or fails |
 //! | `files` | the file system, behind a trait so that tests can inject faults |
 
@@ -31,6 +32,7 @@ mod item;
 mod reclaim;
 mod recover;
 mod ring;
+mod scrub;
 mod segment;
 mod store;
 #[cfg(test)]

@@ -34,17 +34,18 @@ pub struct Replay {
 }
 
 pub fn recover(files: &mut impl Files) -> Result<(Replay, Stored), LogError> {
-    let mut segments: Vec<_> = files.list()?.iter().filter_map(|it| Segment::named(it)).collect();
+    let names = files.list().map_err(LogError::of_reading)?;
+    let mut segments: Vec<_> = names.iter().filter_map(|it| Segment::named(it)).collect();
     segments.sort_by_key(|segment| segment.number);
     let (mut replay, mut bytes) = (Replay::default(), Vec::new());
     for mut segment in segments {
+        segment.size_bytes = files.size_bytes(&segment.name).map_err(LogError::of_reading)?;
         // The node must act only on what its disk holds. A killed process may have left its last frame
         // unsynced, and not always in the last segment that has a header, which may be that of a torn frame.
         // And where writes are not direct, Linux keeps a frame whose sync failed in the page cache and
         // marks it clean, so that a second sync succeeds without writing it.
         files.sync(&segment.name).map_err(LogError::Sync)?;
         files.drop_cache(&segment.name)?;
-        segment.size_bytes = files.size_bytes(&segment.name)?;
         bytes.resize(segment.size_bytes, 0);
         files.read(&segment.name, 0, &mut bytes).map_err(LogError::of_reading)?;
         replay.read_segment(segment, &bytes);
@@ -102,6 +103,6 @@ impl Replay {
         } else {
             return Ok(());
         };
-        Err(LogError::Damaged(format!("frame {missing} was synced, but is missing or altered")))
+        Err(LogError::lacks(Sequence(missing)))
     }
 }

@@ -1,9 +1,10 @@
 //! The log's segments, and adding a frame to them.
 
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::sync::Arc;
 
+use waypoint_engine::disk::Trouble;
 use waypoint_node::Stored;
 
 use super::batch::{Batch, Prepared};
@@ -43,18 +44,21 @@ pub enum LogError {
 
 impl From<io::Error> for LogError {
     fn from(error: io::Error) -> LogError {
-        match error.kind() {
-            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => LogError::Full,
+        match Trouble::of(&error) {
+            Trouble::NoRoom => LogError::Full,
             _ => LogError::Io(error),
         }
     }
 }
 
 impl LogError {
+    pub(super) fn lacks(Sequence(frame): Sequence) -> LogError {
+        LogError::Damaged(format!("frame {frame} was synced, but is missing or altered"))
+    }
+
     /// A disk that knows that it has lost a block says so instead of returning it.
     pub(super) fn of_reading(error: io::Error) -> LogError {
-        let is_lost = error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error());
-        match is_lost || error.kind() == ErrorKind::UnexpectedEof {
+        match Trouble::of(&error) == Trouble::Damage {
             true => LogError::Damaged(error.to_string()),
             false => LogError::Io(error),
         }

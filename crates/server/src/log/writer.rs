@@ -15,7 +15,9 @@ use waypoint_node::{DiskSpace, Room, Write, WriteNumber};
 use super::batch::Batch;
 use super::deduplicate::Deduplicator;
 use super::files::{Files, Progress};
+use super::scrub::Scrubber;
 use super::{Directory, Log, LogError};
+use crate::damage::CurrentCopies;
 use crate::inbox::{Inbox, Input};
 use crate::pool::Pool;
 use crate::process;
@@ -58,6 +60,7 @@ impl LogWriter {
     pub fn start(
         log: Log<Directory>,
         watermark: WatermarkFile,
+        copies: CurrentCopies,
         cores: usize,
         inbox: Arc<Inbox>,
         meters: Arc<Meters>,
@@ -66,8 +69,9 @@ impl LogWriter {
         let (progress, deduplicator) = (log.files.progress.clone(), log.deduplicator.clone());
         let threads = cores / CORES_PER_PREPARER;
         let preparers = (threads > 0).then(|| Pool::new("prepare", threads, 0));
+        let scrubbing = Some((Scrubber::new(log.files.path.clone()), copies));
         let thread = process::spawn_critical("log", || {
-            write_or_halt(log, Some(watermark), queue, inbox, meters)
+            write_or_halt(log, Some(watermark), scrubbing, queue, inbox, meters)
         })?;
         Ok(LogWriter { batches, preparers, deduplicator, thread, progress })
     }
@@ -98,15 +102,18 @@ impl LogWriter {
 pub(super) fn write_or_halt(
     log: Log<impl Files>,
     watermark: Option<WatermarkFile>,
+    scrubbing: Option<(Scrubber, CurrentCopies)>,
     queue: Receiver<Arc<Batch>>,
     inbox: Arc<Inbox>,
     meters: Arc<Meters>,
 ) {
     let now = Instant::now();
     let (room, measured_at, busy_at) = (Room::Plenty, now, now);
+    let copies = scrubbing.as_ref().map(|(_, copies)| copies.clone());
     let writer = Writer {
         log,
         watermark,
+        scrubbing,
         queue,
         deferred: None,
         inbox,
@@ -117,12 +124,17 @@ pub(super) fn write_or_halt(
         measured_at,
         busy_at,
     };
-    writer.run().unwrap_or_else(|error| fail(&error));
+    let Err(error) = writer.run() else { return };
+    if let (LogError::Damaged(_), Some(copies)) = (&error, copies) {
+        restart_if_copied(&copies, &error);
+    }
+    fail(&error)
 }
 
 struct Writer<F> {
     log: Log<F>,
     watermark: Option<WatermarkFile>,
+    scrubbing: Option<(Scrubber, CurrentCopies)>,
     queue: Receiver<Arc<Batch>>,
     /// A batch that was taken from the queue, and left for the next frame.
     deferred: Option<Arc<Batch>>,
@@ -303,7 +315,21 @@ impl<F: Files> Writer<F> {
         Ok(next)
     }
 
+    fn scrub(&mut self) {
+        if let Some((scrubber, copies)) = &mut self.scrubbing
+            && let Some(error) = scrubber.advance(&self.log)
+        {
+            restart_if_copied(copies, &error);
+            tracing::error!(
+                event = "log_damaged",
+                "this node's log cannot be trusted: {error}. There is no other copy, and the node may not \
+                 start again. Take a backup now, and restore it on a sound disk"
+            );
+        }
+    }
+
     fn measure_room(&mut self) -> Result<(), LogError> {
+        self.scrub();
         self.store_bytes = self.meters.store_bytes();
         self.measured_at = Instant::now();
         let room = self.log.measure_room()?;
@@ -352,6 +378,17 @@ fn unless_full<T: Default>(outcome: Result<T, LogError>) -> Result<T, LogError> 
     match outcome {
         Err(LogError::Full) => Ok(T::default()),
         outcome => outcome,
+    }
+}
+
+/// The start finds the damage again, sets the data aside, and catches up from the other replicas.
+fn restart_if_copied(copies: &CurrentCopies, error: &LogError) {
+    if copies.are_elsewhere() {
+        tracing::error!(
+            event = "log_damaged",
+            "this node's log cannot be trusted: {error}. It restarts itself"
+        );
+        process::restart([]);
     }
 }
 

@@ -8,11 +8,11 @@ use std::fs::File;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use rustix::io::Errno;
 use rustix::process::{Pid, Signal, getpid, kill_process};
 use waypoint_engine::Error;
+use waypoint_engine::disk::patiently;
 
-use crate::data_directory::Copies;
+use crate::damage::CurrentCopies;
 use crate::process;
 
 /// It lies in the store's directory, so that it goes wherever the damage goes. It need not be synced, because
@@ -21,13 +21,13 @@ const MARK_FILE: &str = "damaged";
 
 pub struct Failure {
     mark: PathBuf,
-    copies: Copies,
+    copies: CurrentCopies,
     node: Pid,
 }
 
 impl Failure {
     /// Fails if the store in this directory has been marked.
-    pub fn check(path: &Path, copies: Copies) -> Result<Failure, Error> {
+    pub fn check(path: &Path, copies: CurrentCopies) -> Result<Failure, Error> {
         let mark = path.join(MARK_FILE);
         match mark.exists() {
             true => Err(Error::Damaged("a read failed while the node was running".to_owned())),
@@ -40,13 +40,8 @@ impl Failure {
         if getpid() != self.node {
             let _ = kill_process(getpid(), Signal::KILL);
         }
-        let is_damage = match &error {
-            Error::Damaged(_) => true,
-            // A disk that knows that it has lost a block says so.
-            Error::Io(error) => Errno::from_io_error(error) == Some(Errno::IO),
-            Error::DiskFull => false,
-        };
-        if is_damage && self.copies == Copies::Elsewhere && self.warn_next_start() {
+        let is_damage = matches!(error, Error::Damaged(_));
+        if is_damage && self.copies.are_elsewhere() && self.warn_next_start() {
             tracing::error!(event = "store_damaged", "{error}. This node restarts itself");
             process::restart([]);
         }
@@ -55,7 +50,9 @@ impl Failure {
 
     /// Returns whether the next start will distrust the store. One that has been deleted needs no mark.
     fn warn_next_start(&self) -> bool {
-        File::create(&self.mark).err().is_none_or(|error| error.kind() == ErrorKind::NotFound)
+        patiently(|| File::create(&self.mark))
+            .err()
+            .is_none_or(|error| error.kind() == ErrorKind::NotFound)
     }
 
     /// A write that fails says nothing against what is stored already.
@@ -65,7 +62,7 @@ impl Failure {
 
     /// The only copy goes on serving, so that the operator can save whatever is sound.
     pub fn handle_failed_scrub(&self, error: Error) {
-        if self.copies == Copies::Elsewhere {
+        if self.copies.are_elsewhere() {
             self.stop(error);
         }
         tracing::error!(

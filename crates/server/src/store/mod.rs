@@ -25,7 +25,7 @@ use waypoint_place::Base;
 use self::bases::Bases;
 use self::failure::Failure;
 pub use self::threads::StoreThreads;
-use crate::data_directory::Copies;
+use crate::damage::CurrentCopies;
 use crate::pool::blocking;
 use crate::usage::Meters;
 
@@ -56,7 +56,7 @@ impl DiskStore {
         path: &Path,
         owner: u64,
         settings: &Settings,
-        copies: Copies,
+        copies: CurrentCopies,
     ) -> Result<DiskStore, Error> {
         let failure = Arc::new(Failure::check(path, copies)?);
         let disk = path.parent().and_then(measure);

@@ -6,6 +6,7 @@ use std::ops::ControlFlow;
 use waypoint_node::MemoryStore;
 
 use super::*;
+use crate::data_directory::Copies;
 
 type Keys = BTreeMap<Vec<u8>, Vec<u8>>;
 
@@ -14,7 +15,8 @@ fn space(group: u32, generation: u32) -> Space {
 }
 
 fn open(root: &tempfile::TempDir) -> DiskStore {
-    DiskStore::open(&root.path().join("store"), 0, &Settings::default(), Copies::OnlyHere).unwrap()
+    DiskStore::open(&root.path().join("store"), 0, &Settings::default(), Copies::OnlyHere.into())
+        .unwrap()
 }
 
 fn assert_has(base: &dyn Base, expected: &Keys) {

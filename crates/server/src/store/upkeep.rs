@@ -42,7 +42,7 @@ pub struct News {
 pub struct Upkeep {
     store: DiskStore,
     live_bytes: u64,
-    /// The most that was live since the last purge.
+    /// The most that was live since the last purge. Of the time before a start, only the store's size tells.
     peak_live_bytes: u64,
     /// The size of the store after the last purge.
     purged_bytes: u64,
@@ -56,11 +56,11 @@ pub struct Upkeep {
 
 impl Upkeep {
     pub fn new(store: DiskStore) -> Upkeep {
-        let now = Instant::now();
+        let (now, stored_bytes) = (Instant::now(), store.disk_bytes());
         Upkeep {
             store,
-            live_bytes: 0,
-            peak_live_bytes: 0,
+            live_bytes: stored_bytes,
+            peak_live_bytes: stored_bytes,
             purged_bytes: 0,
             has_garbage: false,
             flushed_at: now,
@@ -180,6 +180,9 @@ impl Upkeep {
     }
 
     fn scrub(&mut self) {
+        if let Err(error) = self.store.engine.check_manifest() {
+            self.store.failure.handle_failed_scrub(error);
+        }
         let (snapshot, mut bytes) = (self.store.engine.snapshot(), 0);
         while bytes < self.store.file_bytes.min(snapshot.disk_bytes()).div_ceil(2) {
             match snapshot.scrub_next(&mut self.scrub_round) {

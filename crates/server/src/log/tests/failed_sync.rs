@@ -62,5 +62,5 @@ fn write_one_batch(failure: Option<ErrorKind>) {
     let (batches, queue) = mpsc::channel();
     batches.send(Arc::new(Batch::new(WriteNumber(1), model.next_batch()))).unwrap();
     drop(batches);
-    write_or_halt(log, None, queue, Arc::default(), Arc::default());
+    write_or_halt(log, None, None, queue, Arc::default(), Arc::default());
 }
