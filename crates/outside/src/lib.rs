@@ -118,7 +118,9 @@ pub async fn check(binding: &Binding) -> Result<(), String> {
 /// A plain connection to a database, for tools that fill or check it.
 pub async fn connect_to_database(url: &str) -> Result<tokio_postgres::Client, String> {
     let server = postgres::Server::new(&Binding::new(Kind::Postgres, url.to_owned()))?;
-    server.connect().await.map_err(|failure| failure.to_string())
+    let (client, socket) = server.connect().await.map_err(|failure| failure.to_string())?;
+    tokio::spawn(socket);
+    Ok(client)
 }
 
 /// An error, with its causes.

@@ -1,6 +1,5 @@
 //! The connections to one resource: a limit on those in use, and the idle ones.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -13,27 +12,16 @@ pub struct Pool<C> {
     /// Oldest first, each with when it was last used.
     idle: Mutex<Vec<(C, Instant)>>,
     permits: Semaphore,
-    /// Each task that waits for a permit holds a clone.
-    waiters: Arc<()>,
 }
 
 impl<C> Pool<C> {
     pub fn new(connections_max: usize) -> Pool<C> {
-        Pool {
-            idle: Mutex::default(),
-            permits: Semaphore::new(connections_max),
-            waiters: Arc::default(),
-        }
+        Pool { idle: Mutex::default(), permits: Semaphore::new(connections_max) }
     }
 
     /// Waits for the right to use one connection.
     pub async fn permit(&self) -> SemaphorePermit<'_> {
-        let _waiting = self.waiters.clone();
         self.permits.acquire().await.expect("the semaphore is never closed")
-    }
-
-    pub fn has_waiters(&self) -> bool {
-        self.permits.available_permits() == 0 && Arc::strong_count(&self.waiters) > 1
     }
 
     /// The connection that was used last, so that those beyond what the load needs grow old, and how long ago that was.

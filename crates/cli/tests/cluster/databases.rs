@@ -36,7 +36,7 @@ def main(agent):
 ";
 
 #[track_caller]
-fn sql(postgres: &Postgres, sql: &str) -> Value {
+pub fn sql(postgres: &Postgres, sql: &str) -> Value {
     serde_json::from_str(&postgres.run("psql", &["-XAtq", "-c", sql]).unwrap()).unwrap_or_default()
 }
 

@@ -44,6 +44,7 @@ mod saved_tables;
 mod scripts;
 mod sends;
 mod services;
+mod sessions;
 mod spreadsheets;
 mod stale_maps;
 mod storm;

@@ -18,7 +18,7 @@ pub enum OutsideRequest {
     /// `Bytes`: a line of JSON, which is `[status, [[name, value], …]]`, and then the body.
     Http(HttpRequest),
     /// `Json`: the number of rows affected, or `{"rows": […], "kinds": {…}}`, or for an error `[sqlstate, message]`.
-    /// `kinds` says how `sql.py` is to convert each column that JSON has no type for.
+    /// `kinds` says how `sql.py` is to convert each column that JSON has no type for. `originals`, if present, has what Python's types cannot hold.
     Sql(Statement),
     /// `Done`. The statements from here to [`Request::EndTransaction`] are one transaction, and none of them is a wait.
     Transaction(Isolation),

@@ -18,10 +18,34 @@ _BOOL, _INT4, _INT8, _NUMERIC, _FLOAT8 = (16, 1000), (23, 1007), (20, 1016), (17
 _BYTEA, _JSONB, _UUID = (17, 1001), (3802, 3807), (2950, 2951)
 _DATE, _TIME, _TIMETZ, _INTERVAL = (1082, 1182), (1083, 1183), (1266, 1270), (1186, 1187)
 _TIMESTAMP, _TIMESTAMPTZ = (1114, 1115), (1184, 1185)
-_WIDENING = [_INT4, _INT8, _NUMERIC, _FLOAT8]
+_WIDENING = [_INT4, _INT8, _FLOAT8, _NUMERIC]
+# No type has these. The driver writes such a value as JSON if the statement wants that.
+_LIST, _JSON_STRING = (1,), (2,)
 
 _EPOCH = datetime(2000, 1, 1)
 _EPOCH_IN_UTC = datetime(2000, 1, 1, tzinfo=timezone.utc)
+
+
+class _JsonString(str):
+    """A whole JSON value. As a plain `str`, "7" would go back as a number."""
+
+
+class _Interval(timedelta):
+    """An interval with months, or with hours that a `timedelta` turns into days. `_text` has them."""
+
+    _text = None
+
+    def __repr__(self):
+        return repr(timedelta(self.days, self.seconds, self.microseconds))
+
+    def __reduce__(self):
+        return _Interval, (self.days, self.seconds, self.microseconds), {"_text": self._text}
+
+
+class _Array(list):
+    """An array that a list cannot stand for. It goes back as `_original` for as long as it has the items `_shown`."""
+
+    _shown = None
 
 
 def _dump(value):
@@ -33,7 +57,7 @@ def _dump(value):
         bits = value.bit_length()
         return _INT4 if bits < 32 else _INT8 if bits < 64 else _NUMERIC, int.__repr__(value)
     if isinstance(value, str):
-        return _UNKNOWN, "".join([value])
+        return _JSON_STRING if type(value) is _JsonString else _UNKNOWN, "".join([value])
     if isinstance(value, float):
         return _FLOAT8, float.__repr__(value)
     if isinstance(value, Decimal):
@@ -44,6 +68,8 @@ def _dump(value):
         return _DATE, value.isoformat()
     if isinstance(value, time):
         return _TIME if value.utcoffset() is None else _TIMETZ, value.isoformat()
+    if type(value) is _Interval and value._text:
+        return _INTERVAL, value._text
     if isinstance(value, timedelta):
         return _INTERVAL, f"{value.days:+} days {value.seconds:+}.{value.microseconds:06} seconds"
     if isinstance(value, (bytes, bytearray, memoryview)):
@@ -56,13 +82,16 @@ def _dump(value):
         return _UNKNOWN, value.name
     if not isinstance(value, list):
         raise TypeError(f"a '{type(value).__name__}' cannot be a parameter of a statement")
+    if type(value) is _Array and value._shown == repr(value):
+        return value._original
     types = set()
     text = _dump_array(value, types)
     if len(types) > 1:
         if not types.issubset(_WIDENING):
             raise TypeError("the items of an array must all have one type")
-        types = {max(types, key=_WIDENING.index)}
-    return (types.pop() if types else _UNKNOWN)[1:], text
+        widest = max(types, key=_WIDENING.index)
+        types = {_NUMERIC if widest == _FLOAT8 and not _fits_floats(value) else widest}
+    return _LIST if types <= {_UNKNOWN} else types.pop()[1:], text
 
 
 def _dump_array(item, types):
@@ -71,12 +100,18 @@ def _dump_array(item, types):
     if item is None:
         return "NULL"
     oids, text = _dump(item)
-    types.add(oids)
+    types.add(_UNKNOWN if oids is _JSON_STRING else oids)
     return '"' + text.replace("\\", "\\\\").replace('"', '\\"') + '"'
 
 
+def _fits_floats(item):
+    return all(map(_fits_floats, item)) if isinstance(item, list) else not isinstance(item, int) or float(item) == item
+
+
 def _time(micros, zone=None):
-    return (_EPOCH + timedelta(0, 0, micros)).time().replace(tzinfo=zone)
+    if (since_midnight := timedelta(0, 0, micros)).days:
+        raise OverflowError("Python has no time 24:00: cast it, as with ::text")
+    return (_EPOCH + since_midnight).time().replace(tzinfo=zone)
 
 
 _LOADERS = {
@@ -99,6 +134,30 @@ def _load(value, loader):
     return None if value is None else loader(value)
 
 
+def _load_json(value, decimals):
+    return _JsonString(value) if type(value) is str else _with_decimals(value) if decimals else value
+
+
+def _with_months(value, text):
+    if type(value) is list:
+        return list(map(_with_months, value, text))
+    if value is not None:
+        value = _Interval(value.days, value.seconds, value.microseconds)
+        value._text = text
+    return value
+
+
+def _with_original(value, kind, bounds, texts):
+    """The value, in a form that goes back to the database as it came."""
+    if kind == "interval":
+        value = _with_months(value, texts)
+    if kind == "json" or bounds:
+        oids, text = (_JSONB[1:], _dump_array(texts, set())) if kind == "json" else _dump(value)
+        value = _Array(value)
+        value._shown, value._original = repr(value), (_UNKNOWN if oids is _LIST else oids, f"{bounds}={text}" if bounds else text)
+    return value
+
+
 def _ask(native, *arguments):
     while (answer := native(*arguments)) is _EXHAUSTED:
         pass
@@ -118,9 +177,11 @@ def perform(handle, sql, values, wants_rows):
     if not wants_rows:
         return answer
     for name, kind in answer["kinds"].items():
-        if kind != "json" or handle._decimals:
-            for row in answer["rows"]:
-                row[name] = _with_decimals(row[name]) if kind == "json" else _load(row[name], _LOADERS[kind])
+        for row in answer["rows"]:
+            row[name] = _load_json(row[name], handle._decimals) if kind == "json" else _load(row[name], _LOADERS[kind])
+    for index, name, bounds, texts in answer.get("originals", ()):
+        row = answer["rows"][index]
+        row[name] = _with_original(row[name], answer["kinds"].get(name), bounds, texts)
     return answer["rows"]
 
 

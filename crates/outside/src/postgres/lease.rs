@@ -7,11 +7,10 @@ use tokio::sync::SemaphorePermit;
 use super::session::Session;
 use crate::pool::Pool;
 
-/// Unless it is released, its connection closes with it.
 pub struct Lease<'a> {
     pub session: Arc<Session>,
     pool: &'a Pool<Arc<Session>>,
-    permit: Option<SemaphorePermit<'a>>,
+    _permit: SemaphorePermit<'a>,
 }
 
 impl<'a> Lease<'a> {
@@ -20,21 +19,15 @@ impl<'a> Lease<'a> {
         pool: &'a Pool<Arc<Session>>,
         permit: SemaphorePermit<'a>,
     ) -> Self {
-        Lease { session, pool, permit: Some(permit) }
+        Lease { session, pool, _permit: permit }
     }
+}
 
-    /// Lets another transaction have the connection. This one may still await answers, but must send nothing more.
-    pub fn release(&mut self) {
-        if let Some(_permit) = self.permit.take() {
+impl Drop for Lease<'_> {
+    /// The next transaction may be another owner's, so a session that is not known to be clean closes.
+    fn drop(&mut self) {
+        if self.session.is_clean() {
             self.pool.give_back(self.session.clone());
         }
-    }
-
-    pub fn is_released(&self) -> bool {
-        self.permit.is_none()
-    }
-
-    pub fn is_wanted_by_another(&self) -> bool {
-        self.pool.has_waiters()
     }
 }

@@ -1,11 +1,18 @@
 //! The driver for a PostgreSQL database, of version 13 or later.
 //!
 //! `transaction.rs` runs one transaction on a connection (`session.rs`) to the server (`server.rs`). This file chooses the
-//! connection (`lease.rs`), and runs a transaction again after a conflict. `values.rs` converts the values.
+//! connection (`lease.rs`), and runs a transaction again after a conflict. `statement.rs` runs one statement, whose values
+//! `parameters.rs` and `values.rs` convert. `inspection.rs` asks the server what a transaction has done, and `activity.rs`
+//! ends those that have lost their node.
 
+mod activity;
+mod connection;
+mod inspection;
 mod lease;
+mod parameters;
 mod server;
 mod session;
+mod statement;
 mod transaction;
 mod values;
 
@@ -14,6 +21,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tokio_postgres::error::SqlState;
 use waypoint_place::Script;
 use waypoint_place::outside::{AttemptResult, Binding, Slot, SlotRow};
 
@@ -21,12 +29,16 @@ use self::lease::Lease;
 use self::server::Failure;
 pub use self::server::Server;
 use self::session::Session;
-use self::transaction::{Ending, Transaction, next_cue};
+use self::transaction::{Ending, Suspicions, Transaction, next_cue};
 use crate::pool::Pool;
 use crate::{Advance, CONNECT_TIMEOUT};
 
 /// After so many conflicts the place decides when to try again.
 const RUNS_MAX: usize = 32;
+/// A transaction whose session the server ends so often in a row, while it takes new ones, gets the server's error.
+const FATAL_RUNS_MAX: u32 = 24;
+/// The pause after such a run grows by this much each time.
+const FATAL_PAUSE: Duration = Duration::from_millis(50);
 /// For how long a place's slots count as checked, unless a connection is opened.
 const CHECK_LIFETIME: Duration = Duration::from_millis(100);
 const FULL_SERVER_PAUSE: Duration = Duration::from_millis(100);
@@ -85,31 +97,36 @@ impl Database {
         advance: &Advance,
     ) -> Result<AttemptResult, String> {
         let (mut is_quick, mut conflict, mut kept) = (true, String::new(), None);
+        let (mut suspicions, mut fatal_runs) = (Suspicions::default(), 0);
         for _ in 0..RUNS_MAX {
             // No connection need wait while the agent is restored.
             let start = next_cue(script.rehearse(is_quick), advance).await;
             let start = start.map_err(|it| it.to_string())?;
-            let mut lease = match kept.take() {
+            let lease = match kept.take() {
                 Some(lease) => lease,
                 None => self.lease(identity, commits).await?,
             };
-            let mut transaction =
-                Transaction::new(&self.server, &mut lease, identity, slot, script);
-            match transaction.run(start, advance).await {
-                Ok(Ending::Ended(receipt)) => {
-                    if transaction.leaves_session_clean() {
-                        lease.release();
-                    }
-                    return Ok(AttemptResult::Ended(receipt.into()));
-                }
+            suspicions.ends_its_session = fatal_runs + 1 == FATAL_RUNS_MAX;
+            let transaction =
+                Transaction::new(&self.server, &lease.session, identity, slot, script, suspicions);
+            let ending = transaction.run(start, advance).await;
+            kept = Some(lease).filter(|it| it.session.is_clean());
+            fatal_runs = if matches!(ending, Err(Failure::Fatal(_))) { fatal_runs + 1 } else { 0 };
+            match ending {
+                Ok(Ending::Ended(receipt)) => return Ok(AttemptResult::Ended(receipt.into())),
                 Ok(Ending::TooLong) => is_quick = false,
+                Ok(Ending::Unchecked) => conflict = "the schema `waypoint` has changed".to_owned(),
                 Ok(Ending::InDoubt(why)) => return Ok(AttemptResult::Unanswered(why)),
-                Err(Failure::Conflict(error)) if transaction.roll_back().await.is_ok() => {
-                    conflict = error.message().to_owned()
+                Err(Failure::Conflict(error)) => {
+                    suspicions.sets_lock_timeout |= *error.code() == SqlState::LOCK_NOT_AVAILABLE;
+                    conflict = error.message().to_owned();
+                }
+                Err(Failure::Fatal(error)) => {
+                    tokio::time::sleep(FATAL_PAUSE * fatal_runs).await;
+                    conflict = error.message().to_owned();
                 }
                 Err(failure) => return Ok(AttemptResult::Aborted(failure.to_string())),
             }
-            kept = Some(lease).filter(|it| !it.is_released());
         }
         Ok(AttemptResult::Aborted(conflict))
     }
@@ -164,8 +181,6 @@ impl Database {
     }
 
     async fn open(&self) -> Result<Arc<Session>, Failure> {
-        let (client, settings) = (self.server.connect().await?, self.server.session_settings());
-        self.server.in_time(async { Ok(client.batch_execute(&settings).await?) }).await?;
-        Ok(Session::new(client).into())
+        Ok(Session::open(&self.server).await?.into())
     }
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use tokio::time::timeout;
 use tokio_postgres::config::{Host, SslMode};
 use tokio_postgres::error::{DbError, Severity, SqlState};
-use tokio_postgres::{Client, Config};
+use tokio_postgres::tls::TlsStream;
+use tokio_postgres::{Client, Config, Connection, Socket};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use waypoint_place::outside::Binding;
 
@@ -15,6 +16,8 @@ use crate::{CONNECT_TIMEOUT, describe, tls};
 /// A server that has not stopped a statement this long after its timeout is frozen, or out of reach.
 const TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+/// Several heartbeats.
+const SILENCE_MIN: Duration = Duration::from_secs(5);
 const USUAL_PORT: u16 = 5432;
 
 pub struct Server {
@@ -28,6 +31,8 @@ pub enum Failure {
     Refused(Box<DbError>),
     /// The server has rolled the transaction back because of others.
     Conflict(Box<DbError>),
+    /// The server has ended the session.
+    Fatal(Box<DbError>),
     /// The connection is of no more use.
     Lost(String),
 }
@@ -36,9 +41,6 @@ impl From<tokio_postgres::Error> for Failure {
     fn from(error: tokio_postgres::Error) -> Failure {
         let Some(refusal) = error.as_db_error() else { return Failure::Lost(describe(&error)) };
         match (refusal.code().code(), refusal.routine()) {
-            (_, Some("RevalidateCachedQuery")) => {
-                Failure::Lost("a table has changed its columns".to_owned())
-            }
             // The last is the lock timeout, and not `nowait`.
             ("40001" | "40P01", _) | ("55P03", Some("ProcessInterrupts")) => {
                 Failure::Conflict(refusal.clone().into())
@@ -49,7 +51,7 @@ impl From<tokio_postgres::Error> for Failure {
             _ if refusal.parsed_severity() == Some(Severity::Error) => {
                 Failure::Refused(refusal.clone().into())
             }
-            _ => Failure::Lost(refusal.message().to_owned()),
+            _ => Failure::Fatal(refusal.clone().into()),
         }
     }
 }
@@ -57,7 +59,9 @@ impl From<tokio_postgres::Error> for Failure {
 impl fmt::Display for Failure {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
-            Failure::Refused(error) | Failure::Conflict(error) => error.message(),
+            Failure::Refused(error) | Failure::Conflict(error) | Failure::Fatal(error) => {
+                error.message()
+            }
             Failure::Lost(why) => why,
         })
     }
@@ -91,22 +95,35 @@ impl Server {
         format!("postgresql://{host}:{port}/{}", self.config.get_dbname().unwrap_or_default())
     }
 
-    pub async fn connect(&self) -> Result<Client, Failure> {
-        let connecting = async { Ok(self.config.connect(self.tls.clone()).await?) };
-        let (client, connection) = within(CONNECT_TIMEOUT, connecting).await?;
-        tokio::spawn(connection);
-        Ok(client)
+    pub async fn connect(
+        &self,
+    ) -> Result<(Client, Connection<Socket, impl TlsStream + Unpin + Send + use<>>), Failure> {
+        within(CONNECT_TIMEOUT, async { Ok(self.config.connect(self.tls.clone()).await?) }).await
     }
 
-    /// Statements are sent right behind their `begin`. If that were to fail, they must not write by themselves.
-    /// A wait for a lock ends before the statement's time does, because its holder may be a frozen node.
+    /// - Statements are sent right behind their `begin`. If that were to fail, they must not write by themselves.
+    /// - `inspection.rs` needs to hear of notifications.
+    /// - The server itself ends the transaction of a node that has stopped sending or reading, and so frees its locks.
     pub fn session_settings(&self) -> String {
-        let millis = self.statement_timeout.as_millis();
+        let silence = self.statement_timeout.max(SILENCE_MIN).as_millis();
         format!(
             "set default_transaction_read_only = on; set standard_conforming_strings = on; \
-             set client_min_messages = error; set statement_timeout = {millis}; set lock_timeout = {}",
-            millis.div_ceil(6)
+             set trace_notify = on; set client_min_messages = debug1; \
+             set idle_in_transaction_session_timeout = {silence}; set tcp_user_timeout = {silence}; {}",
+            self.timeouts()
         )
+    }
+
+    pub fn timeouts(&self) -> String {
+        let (statement, lock) =
+            (self.statement_timeout.as_millis(), self.lock_timeout().as_millis());
+        format!("set statement_timeout = {statement}; set lock_timeout = {lock}")
+    }
+
+    /// A wait for a lock ends before the statement's time does, because its holder may be a frozen node.
+    /// The number is odd, to tell it from one that a program has set.
+    pub fn lock_timeout(&self) -> Duration {
+        Duration::from_millis((self.statement_timeout / 6).as_millis() as u64 | 1)
     }
 
     /// For the answer to one statement.

@@ -1,42 +1,41 @@
-//! One connection to a database, with the statements that it has prepared.
+//! One connection to a database, which agents' transactions use in turn.
 
 use std::collections::HashMap;
-use std::pin::pin;
 use std::time::Instant;
 
-use futures_util::TryStreamExt;
+use futures_util::future::try_join;
 use parking_lot::Mutex;
-use tokio_postgres::types::{ToSql, Type};
-use tokio_postgres::{Client, Row};
-use waypoint_machine::{Answer, Problem, Statement};
-use waypoint_place::outside::{Slot, SlotRow, Traits};
+use tokio_postgres::types::ToSql;
+use tokio_postgres::{Client, Row, SimpleQueryMessage, Statement};
+use waypoint_place::outside::{Slot, SlotRow};
 
-use super::server::Failure;
-use super::values::{Parameter, Rows};
-
-const PREPARED_MAX: usize = 256;
-const PREPARED_SQL_BYTES_MAX: usize = 16 << 10;
-const PARAMETERS_MAX: usize = i16::MAX as usize;
+use super::connection::Connection;
+use super::inspection::OWN_PATH;
+use super::server::{Failure, Server};
 
 const BEGIN_OWN: &str =
     "begin isolation level read committed read write; set local synchronous_commit = on";
-const END_TRANSACTIONS: &str = "select pg_terminate_backend(pid) from pg_stat_activity \
-    where application_name = any($1) and usename = current_user";
 /// The trigger of `schema.sql` knows the driver's statements by how they begin.
 const FENCE: &str = "select waypoint.* from waypoint.fence($1, $2, $3, $4) as waypoint";
 
 pub struct Session {
     pub client: Client,
     pub opened: Instant,
-    /// By their text.
-    prepared: Mutex<HashMap<String, Vec<Prepared>>>,
+    /// The id of the server's process. A pooler gives a client another one when it connects.
+    pub process: i32,
+    pub(super) connection: Connection,
+    pub(super) schema_version: Mutex<Option<String>>,
+    state: Mutex<State>,
+    /// The driver's own statements, by their text.
+    prepared: Mutex<HashMap<String, Statement>>,
 }
 
-#[derive(Clone)]
-struct Prepared {
-    oids: Vec<u32>,
-    statement: tokio_postgres::Statement,
-    traits: Traits,
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    /// No agent's statement has been sent since the server confirmed a reset.
+    Clean,
+    Used,
+    Closed,
 }
 
 /// The `application_name` of a transaction that uses this slot.
@@ -45,32 +44,90 @@ pub fn tag(identity: u128, slot: &Slot) -> String {
 }
 
 impl Session {
-    pub fn new(client: Client) -> Session {
-        Session { client, opened: Instant::now(), prepared: Mutex::default() }
+    pub async fn open(server: &Server) -> Result<Session, Failure> {
+        let (client, socket) = server.connect().await?;
+        let mut session = Session {
+            client,
+            opened: Instant::now(),
+            process: 0,
+            connection: Connection::serve(socket),
+            schema_version: Mutex::default(),
+            state: Mutex::new(State::Used),
+            prepared: Mutex::default(),
+        };
+        let process = session.ask("select pg_catalog.pg_backend_pid()", &[]);
+        let ((), process) = server.in_time(try_join(session.reset(server), process)).await?;
+        session.process = process.try_get(0)?;
+        Ok(session)
     }
 
-    async fn prepare(&self, sql: &str, oids: Vec<u32>) -> Result<Prepared, Failure> {
-        let find = |all: &Vec<Prepared>| all.iter().find(|it| it.oids == oids).cloned();
-        if let Some(prepared) = self.prepared.lock().get(sql).and_then(find) {
-            return Ok(prepared);
+    pub fn is_clean(&self) -> bool {
+        *self.state.lock() == State::Clean
+    }
+
+    pub fn close(&self) {
+        *self.state.lock() = State::Closed;
+        self.connection.close();
+    }
+
+    fn pass(&self, from: State, to: State) {
+        let mut state = self.state.lock();
+        if *state == from {
+            *state = to;
         }
-        let types =
-            Vec::from_iter(oids.iter().map(|oid| Type::from_oid(*oid).unwrap_or(Type::UNKNOWN)));
-        let statement = self.client.prepare_typed(sql, &types).await?;
-        let (prepared, mut all) =
-            (Prepared { oids, statement, traits: Traits::of(sql) }, self.prepared.lock());
-        if all.values().map(Vec::len).sum::<usize>() >= PREPARED_MAX {
-            all.clear();
+    }
+
+    /// Begins an agent's transaction.
+    pub async fn begin(&self, sql: &str) -> Result<(), Failure> {
+        self.pass(State::Clean, State::Used);
+        self.connection.forget_notifications();
+        Ok(self.client.batch_execute(sql).await?)
+    }
+
+    /// Ends an agent's transaction, if need be by closing the session.
+    pub async fn roll_back(&self, server: &Server) {
+        let rolling_back = async { Ok(self.client.batch_execute("rollback").await?) };
+        let is_open = *self.state.lock() != State::Closed;
+        if is_open && server.in_time(try_join(rolling_back, self.reset(server))).await.is_err() {
+            self.close();
         }
-        if sql.len() <= PREPARED_SQL_BYTES_MAX {
-            all.entry(sql.to_owned()).or_default().push(prepared.clone());
+    }
+
+    /// Takes back what a transaction has left in the session. It is sent right behind a `commit` or a `rollback`.
+    ///
+    /// This is `discard all`, but for plans and prepared statements, since tokio-postgres cannot do without its own.
+    /// So a session in which SQL has made or removed a prepared statement does not become clean.
+    pub async fn reset(&self, server: &Server) -> Result<(), Failure> {
+        let (settings, own) = (server.session_settings(), self.prepared.lock().len());
+        let sql = format!(
+            "close all; reset session authorization; reset role; reset all; {settings}; \
+             unlisten *; discard temp; discard sequences; {OWN_PATH}; \
+             select count(*) >= {own} and bool_or(from_sql) is not true, pg_advisory_unlock_all() \
+             from pg_prepared_statements"
+        );
+        if self.last_value(&sql).await?.is_some_and(|it| it == "t") {
+            self.pass(State::Used, State::Clean);
         }
-        Ok(prepared)
+        Ok(())
+    }
+
+    /// Runs several statements, and returns the first column of the last row.
+    pub async fn last_value(&self, sql: &str) -> Result<Option<String>, Failure> {
+        let messages = self.client.simple_query(sql).await?;
+        Ok(messages.iter().rev().find_map(|message| match message {
+            SimpleQueryMessage::Row(row) => row.try_get(0).ok().flatten().map(str::to_owned),
+            _ => None,
+        }))
     }
 
     /// One of the driver's own statements.
-    pub async fn own(&self, sql: &str) -> Result<tokio_postgres::Statement, Failure> {
-        Ok(self.prepare(sql, Vec::new()).await?.statement)
+    pub async fn own(&self, sql: &str) -> Result<Statement, Failure> {
+        if let Some(statement) = self.prepared.lock().get(sql) {
+            return Ok(statement.clone());
+        }
+        let statement = self.client.prepare(sql).await?;
+        self.prepared.lock().insert(sql.to_owned(), statement.clone());
+        Ok(statement)
     }
 
     pub async fn ask(&self, sql: &str, parameters: &[&(dyn ToSql + Sync)]) -> Result<Row, Failure> {
@@ -87,7 +144,7 @@ impl Session {
     /// A frozen leader's transactions would keep their locks for ever, so they are ended first.
     pub async fn fence(&self, identity: u128, slots: &[Slot]) -> Result<Vec<SlotRow>, Failure> {
         let tags = Vec::from_iter(slots.iter().map(|slot| tag(identity, slot)));
-        self.client.execute(END_TRANSACTIONS, &[&tags]).await?;
+        self.end_transactions(&tags, None).await?;
         self.install().await?;
         let numbers = Vec::from_iter(slots.iter().map(|slot| i32::from(slot.number)));
         let counts = Vec::from_iter(slots.iter().map(|slot| slot.count as i64));
@@ -107,48 +164,5 @@ impl Session {
             Ok(SlotRow { slot, receipt: row.try_get::<_, Vec<u8>>(3)?.into() })
         };
         rows.into_iter().map(read).collect()
-    }
-
-    /// Runs an agent's statement. Returns no answer, and leaves rows unread, if they come to over `bytes_max`.
-    pub async fn perform(
-        &self,
-        statement: &Statement,
-        bytes_max: usize,
-    ) -> Result<(Option<Answer>, Traits), Failure> {
-        let type_error =
-            |message| Ok((Some(Answer::Error(Problem::TypeError, message)), Traits::default()));
-        let given = statement.parameters.len();
-        if given > PARAMETERS_MAX {
-            return type_error(format!("a statement may have {PARAMETERS_MAX} parameters at most"));
-        }
-        let oids = statement.parameters.iter().map(|(oid, _)| *oid).collect();
-        let Prepared { statement: prepared, traits, .. } =
-            self.prepare(&statement.sql, oids).await?;
-        if prepared.params().len() != given {
-            return type_error(format!(
-                "the statement has {} parameters, but was given {given}",
-                prepared.params().len()
-            ));
-        }
-        let parameters = statement.parameters.iter().map(|(_, text)| Parameter(text.as_deref()));
-        let parameters = Vec::from_iter(parameters);
-        if !statement.wants_rows {
-            let count = self.client.execute_raw(&prepared, parameters).await?;
-            return Ok((Some(Answer::Json(count.to_string())), traits));
-        }
-        let mut rows = match Rows::new(prepared.columns()) {
-            Ok(rows) => rows,
-            Err(message) => return type_error(message),
-        };
-        let mut stream = pin!(self.client.query_raw(&prepared, parameters).await?);
-        while let Some(row) = stream.try_next().await? {
-            if rows.size_bytes() + row.raw_size_bytes() > bytes_max {
-                return Ok((None, traits));
-            }
-            rows.push(&row).map_err(|error| {
-                Failure::Lost(format!("it has sent a malformed value: {error}"))
-            })?;
-        }
-        Ok((Some(Answer::Json(rows.finish())), traits))
     }
 }

@@ -1,47 +1,57 @@
 //! One run of a transaction, from its `begin` to its `commit` or `rollback`.
+//!
+//! However a run ends, its session has then been reset or closed.
+
+use std::pin::pin;
+use std::time::{Duration, Instant};
 
 use futures_util::future::{join, join3};
 use tokio_postgres::error::{DbError, SqlState};
 use tokio_postgres::types::ToSql;
 use waypoint_machine::{Answer, Problem, Statement};
-use waypoint_place::outside::{
-    BYTES_MAX, Receipt, Slot, Traits, aborts, schema_refusal, sql_error,
-};
+use waypoint_place::outside::{BYTES_MAX, Receipt, Slot, aborts, schema_refusal, sql_error};
 use waypoint_place::{Cue, Rehearsal, Script};
 
-use super::lease::Lease;
+use super::inspection::Finding;
 use super::server::{Failure, Server};
-use super::session::tag;
+use super::session::{Session, tag};
+use super::statement::too_much;
 use crate::Advance;
 
 /// What a transaction that writes has read is stored with it.
 const WRITER_READ_BYTES_MAX: usize = 256 << 10;
 const MESSAGE_CHARACTERS_MAX: usize = 2000;
+/// How often the server hears from a transaction whose program is computing.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 const HAS_WRITTEN: &str = "select pg_catalog.pg_current_xact_id_if_assigned() is not null";
-const HAS_TOUCHED_SLOTS: &str = "select exists (select from pg_catalog.pg_locks where pid = pg_catalog.pg_backend_pid() \
-    and relation = 'waypoint.slots'::text::regclass)";
-/// The error that `schema.sql` raises.
-const FENCED: &str = "WP001";
-const USE_SLOT: &str = "select waypoint.use_slot($1, $2, $3, $4, $5, $6)";
+const USE_SLOT: &str = "select waypoint.use_slot($1, $2, $3, $4, $5, true)";
+/// A trigger can put itself off until after the inspection, so it must not be able to write then.
+const COMMIT: &str = "set transaction read only; commit";
 
-pub struct Transaction<'a, 'p> {
+pub struct Transaction<'a> {
     server: &'a Server,
-    lease: &'a mut Lease<'p>,
+    session: &'a Session,
     identity: u128,
     slot: Slot,
+    suspicions: Suspicions,
     /// It leaves together with the first statement.
     unsent_begin: Option<String>,
     read_bytes: usize,
-    /// Those of all its statements together.
-    traits: Traits,
-    /// The server is still sending rows that nobody wants, so only closing the connection can end it soon.
-    has_unread_rows: bool,
+}
+
+/// The failures of earlier runs that the transaction may have brought on itself, and that would then never pass.
+#[derive(Clone, Copy, Default)]
+pub struct Suspicions {
+    pub sets_lock_timeout: bool,
+    pub ends_its_session: bool,
 }
 
 pub enum Ending {
     Ended(Receipt),
     TooLong,
+    /// An administrator has changed the schema `waypoint`, which hides whether this run has too. It was rolled back.
+    Unchecked,
     /// It may have committed, or the slot was not as expected.
     InDoubt(String),
 }
@@ -59,14 +69,6 @@ fn answer_to(error: &DbError) -> Answer {
     }
 }
 
-fn too_much(who: &str, bytes_max: usize) -> Answer {
-    let kib = bytes_max >> 10;
-    Answer::Error(
-        Problem::ValueError,
-        format!("{who} may read {kib} KiB at most, so this one is rolled back"),
-    )
-}
-
 /// Advances the rehearsal on this thread if it is quick, and otherwise on one that may block.
 pub async fn next_cue(
     mut rehearsal: Rehearsal,
@@ -80,146 +82,215 @@ pub async fn next_cue(
     advancing.await.map_err(|error| Failure::Lost(error.to_string()))
 }
 
-impl<'a, 'p> Transaction<'a, 'p> {
+impl<'a> Transaction<'a> {
     pub fn new(
         server: &'a Server,
-        lease: &'a mut Lease<'p>,
+        session: &'a Session,
         identity: u128,
         slot: Slot,
         script: &Script,
+        suspicions: Suspicions,
     ) -> Self {
         let (level, tag) = (script.isolation.name(), tag(identity, &slot));
-        let begin = format!(
+        let unsent_begin = Some(format!(
             "begin isolation level {level} read write; set local application_name = '{tag}'"
-        );
-        Transaction {
-            server,
-            lease,
-            identity,
-            slot,
-            unsent_begin: Some(begin),
-            read_bytes: 0,
-            traits: Traits::default(),
-            has_unread_rows: false,
-        }
-    }
-
-    /// Whether another transaction, perhaps another owner's, can use the connection after this one.
-    pub fn leaves_session_clean(&self) -> bool {
-        !self.traits.is_unusual && !self.has_unread_rows
+        ));
+        Transaction { server, session, identity, slot, suspicions, unsent_begin, read_bytes: 0 }
     }
 
     /// If it fails, it has not committed.
     pub async fn run(
+        mut self,
+        start: (Cue, Rehearsal),
+        advance: &Advance,
+    ) -> Result<Ending, Failure> {
+        let ending = self.follow_cues(start, advance).await;
+        match ending {
+            Ok(Ending::InDoubt(_)) | Err(Failure::Lost(_) | Failure::Fatal(_)) => {
+                self.session.close()
+            }
+            _ if self.session.is_clean() => {}
+            _ => self.session.roll_back(self.server).await,
+        }
+        ending
+    }
+
+    async fn follow_cues(
         &mut self,
         (mut cue, mut rehearsal): (Cue, Rehearsal),
         advance: &Advance,
     ) -> Result<Ending, Failure> {
+        if !self.session.knows_schema() {
+            self.server.in_time(self.session.look_at_schema()).await?;
+        }
         loop {
             match cue {
                 Cue::Statement(statement) => rehearsal.answer(self.perform(&statement).await?),
-                Cue::Commit => return self.commit(rehearsal).await,
-                Cue::RollBack => {
-                    return self
-                        .roll_back()
-                        .await
-                        .map(|()| Ending::Ended(rehearsal.into_receipt(None)));
-                }
-                Cue::TooLong => return self.roll_back().await.map(|()| Ending::TooLong),
+                Cue::Commit => return self.finish(rehearsal).await,
+                Cue::RollBack => return Ok(Ending::Ended(rehearsal.into_receipt(None))),
+                Cue::TooLong => return Ok(Ending::TooLong),
             }
-            (cue, rehearsal) = next_cue(rehearsal, advance).await?;
+            (cue, rehearsal) = self.with_heartbeats(next_cue(rehearsal, advance)).await?;
         }
     }
 
-    pub async fn roll_back(&self) -> Result<(), Failure> {
-        if self.unsent_begin.is_some() || self.has_unread_rows || self.lease.is_released() {
-            return Ok(());
+    /// The server ends a transaction that is silent for long, because its node may be frozen.
+    async fn with_heartbeats<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        loop {
+            let beat = async {
+                tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+                self.session.client.batch_execute("").await
+            };
+            tokio::select! { biased; done = &mut work => return done, _ = beat => {} }
         }
-        self.server
-            .in_time(async { Ok(self.lease.session.client.batch_execute("rollback").await?) })
-            .await
-    }
-
-    async fn is(&self, question: &str) -> Result<bool, Failure> {
-        Ok(self.server.in_time(self.lease.session.ask(question, &[])).await?.try_get(0)?)
     }
 
     async fn perform(&mut self, statement: &Statement) -> Result<Answer, Failure> {
-        let (session, begin) = (&*self.lease.session, self.unsent_begin.take());
+        let (session, begin) = (self.session, self.unsent_begin.take());
         let performing = session.perform(statement, BYTES_MAX.saturating_sub(self.read_bytes));
-        let performed = self.server.in_time(async {
+        let performed = self.for_program(async {
             let Some(begin) = begin else { return performing.await };
-            let (begun, performed) = join(session.client.batch_execute(&begin), performing).await;
-            begun.map_err(|error| Failure::Lost(Failure::from(error).to_string())).and(performed)
+            let (begun, performed) = join(session.begin(&begin), performing).await;
+            begun.map_err(|failure| Failure::Lost(failure.to_string())).and(performed)
         });
-        let (answer, traits) = match performed.await {
-            Err(Failure::Refused(error)) => return Ok(answer_to(&error)),
-            performed => performed?,
-        };
-        self.traits.is_unusual |= traits.is_unusual;
-        self.traits.notifies |= traits.notifies;
-        let Some(answer) = answer else {
-            self.has_unread_rows = true;
-            return Ok(too_much("a transaction", BYTES_MAX));
-        };
+        let (Ok(answer) | Err(answer)) = performed.await?;
         if let (Answer::Json(rows), true) = (&answer, statement.wants_rows) {
             self.read_bytes += rows.len();
         }
         if !aborts(&answer)
             && self.read_bytes > WRITER_READ_BYTES_MAX
-            && self.is(HAS_WRITTEN).await?
+            && self.server.in_time(session.ask(HAS_WRITTEN, &[])).await?.try_get(0)?
         {
             return Ok(too_much("a transaction that writes", WRITER_READ_BYTES_MAX));
         }
-        if !self.traits.is_unusual {
-            return Ok(answer);
-        }
-        match self.is(HAS_TOUCHED_SLOTS).await {
-            Ok(true) | Err(Failure::Refused(_)) => Ok(schema_refusal()),
-            untouched => untouched.map(|_| answer),
+        Ok(answer)
+    }
+
+    /// Awaits work that the program has given the server. The inner error is one that the work has brought on itself,
+    /// as the program is to get it. The outer one is a fault that may pass.
+    async fn for_program<T>(
+        &self,
+        work: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<Result<T, Answer>, Failure> {
+        let has_own_timeout = self.suspicions.sets_lock_timeout && self.has_lock_timeout().await?;
+        let began = Instant::now();
+        match self.server.in_time(work).await {
+            Ok(done) => Ok(Ok(done)),
+            Err(Failure::Refused(error)) => Ok(Err(answer_to(&error))),
+            // A function's own setting shows only in how soon the wait ends.
+            Err(Failure::Conflict(error))
+                if *error.code() == SqlState::LOCK_NOT_AVAILABLE
+                    && (has_own_timeout
+                        || began.elapsed() < self.server.lock_timeout() * 9 / 10) =>
+            {
+                Ok(Err(answer_to(&error)))
+            }
+            Err(Failure::Fatal(error)) if self.suspicions.ends_its_session => {
+                self.session.close();
+                Ok(Err(answer_to(&error)))
+            }
+            Err(lost @ Failure::Lost(_)) => match self.abandon().await {
+                Ok(true) => {
+                    let message = "the statement has run for longer than the binding's timeout";
+                    Ok(Err(sql_error(SqlState::QUERY_CANCELED.code(), message)))
+                }
+                Ok(false) | Err(_) => Err(lost),
+            },
+            Err(failure @ (Failure::Conflict(_) | Failure::Fatal(_))) => Err(failure),
         }
     }
 
-    /// Whether its own statements may have kept it from using its slot, as they then would at every attempt.
-    fn has_caused(&self, error: &DbError) -> bool {
-        *error.code() == SqlState::READ_ONLY_SQL_TRANSACTION
-            || (self.traits.is_unusual && error.code().code() != FENCED)
+    async fn has_lock_timeout(&self) -> Result<bool, Failure> {
+        let shown = self.server.in_time(self.session.last_value("show lock_timeout")).await?;
+        Ok(shown != Some(format!("{}ms", self.server.lock_timeout().as_millis())))
     }
 
-    async fn commit(&mut self, rehearsal: Rehearsal) -> Result<Ending, Failure> {
-        let (receipt, session) = (rehearsal.receipt_of_commit(), self.lease.session.clone());
+    /// The server may not know that the connection is lost, so this ends the transaction from another one.
+    /// Returns whether its statement had outrun the timeout.
+    async fn abandon(&self) -> Result<bool, Failure> {
+        let (tag, process) = (tag(self.identity, &self.slot), self.session.process);
+        let ending = async {
+            let other = Session::open(self.server).await?;
+            let is_overdue = self.server.in_time(other.is_overdue(&tag, process)).await?;
+            self.server.in_time(other.end_transactions(&[tag], Some(process))).await?;
+            Ok(is_overdue)
+        };
+        let ended = ending.await;
+        self.session.close();
+        ended
+    }
+
+    /// Whether the server says that it is still at work on the last statement.
+    async fn is_overdue(&self) -> Result<bool, Failure> {
+        let (tag, other) = (tag(self.identity, &self.slot), Session::open(self.server).await?);
+        self.server.in_time(other.is_overdue(&tag, self.session.process)).await
+    }
+
+    async fn finish(&self, rehearsal: Rehearsal) -> Result<Ending, Failure> {
+        let receipt = rehearsal.receipt_of_commit();
         if self.unsent_begin.is_some() {
             return Ok(Ending::Ended(receipt.without_writes()));
         }
-        let use_slot = self.server.in_time(session.own(USE_SLOT)).await?;
+        let refuse = |answer| Ok(Ending::Ended(rehearsal.into_receipt(Some(answer))));
+        let committed = match self.for_program(self.session.inspect(self.server)).await? {
+            Err(answer) => return refuse(answer),
+            Ok(Finding::TouchedSlots) => return refuse(schema_refusal()),
+            Ok(Finding::ChangedSchema) => {
+                self.session.roll_back(self.server).await;
+                let is_its_own_doing = self.session.is_clean()
+                    && !self.server.in_time(self.session.look_at_schema()).await?;
+                return match is_its_own_doing {
+                    true => refuse(schema_refusal()),
+                    false => Ok(Ending::Unchecked),
+                };
+            }
+            Ok(Finding::NoEffect) => self.commit_reads(receipt).await,
+            Ok(Finding::Effect) => self.commit(receipt).await,
+        };
+        match committed {
+            Err(Failure::Refused(error)) => refuse(answer_to(&error)),
+            ending => ending,
+        }
+    }
+
+    async fn commit_reads(&self, receipt: Receipt) -> Result<Ending, Failure> {
+        let both = join(self.session.client.batch_execute(COMMIT), self.session.reset(self.server));
+        self.server.in_time(async { Ok(both.await.0?) }).await?;
+        Ok(Ending::Ended(receipt.without_writes()))
+    }
+
+    async fn commit(&self, receipt: Receipt) -> Result<Ending, Failure> {
+        let client = &self.session.client;
+        let use_slot = self.server.in_time(self.session.own(USE_SLOT)).await;
+        let use_slot = use_slot.map_err(|failure| Failure::Lost(failure.to_string()))?;
         let (resource, encoded) = (&self.identity.to_be_bytes()[..], receipt.encode());
         let (number, epoch, count) =
             (i32::from(self.slot.number), self.slot.epoch as i64, self.slot.count as i64);
-        let parameters: [&(dyn ToSql + Sync); 6] =
-            [&resource, &number, &epoch, &count, &encoded, &self.traits.notifies];
-        // A transaction that waits can send its first statement now, so that the server goes straight on to it.
-        let hands_over = self.leaves_session_clean() && self.lease.is_wanted_by_another();
-        // Each is queued at its first poll. If the first fails, the `commit` behind it rolls back, and reports no error.
-        let all = join3(
-            session.client.query_one(&use_slot, &parameters),
-            session.client.batch_execute("commit"),
-            async { hands_over.then(|| self.lease.release()) },
-        );
-        let (used, committed) = match self.server.in_time(async { Ok(all.await) }).await {
-            Ok((used, committed, _)) => (used.and_then(|row| row.try_get(0)), committed),
-            Err(late) => return Ok(Ending::InDoubt(late.to_string())),
+        let parameters: [&(dyn ToSql + Sync); 5] = [&resource, &number, &epoch, &count, &encoded];
+        // Each is queued at its first poll. If one fails, so do those behind it.
+        let mut all = pin!(join3(
+            client.execute(&use_slot, &parameters),
+            client.batch_execute(COMMIT),
+            self.session.reset(self.server),
+        ));
+        // Ending a commit that waits for a foreign server or a replica could leave it half done.
+        let (used, committed, _) = loop {
+            match self.server.in_time(async { Ok(all.as_mut().await) }).await {
+                Ok(answers) => break answers,
+                Err(_) if self.is_overdue().await.unwrap_or(false) => {}
+                Err(late) => return Ok(Ending::InDoubt(late.to_string())),
+            }
         };
         match (used.map_err(Failure::from), committed.map_err(Failure::from)) {
-            (Ok(true), Ok(())) => Ok(Ending::Ended(receipt)),
-            (Ok(false), Ok(())) => Ok(Ending::Ended(receipt.without_writes())),
-            (Err(Failure::Refused(error)), _) if self.has_caused(&error) => {
-                Ok(Ending::Ended(rehearsal.into_receipt(Some(answer_to(&error)))))
+            (Ok(_), Ok(())) => Ok(Ending::Ended(receipt)),
+            (Err(Failure::Refused(error)), _)
+                if *error.code() == SqlState::READ_ONLY_SQL_TRANSACTION =>
+            {
+                Err(Failure::Refused(error))
             }
-            (Ok(_), Err(Failure::Refused(error))) => {
-                Ok(Ending::Ended(rehearsal.into_receipt(Some(answer_to(&error)))))
-            }
-            (Err(conflict @ Failure::Conflict(_)), _)
-            | (Ok(_), Err(conflict @ Failure::Conflict(_))) => Err(conflict),
+            (Err(failure @ Failure::Conflict(_)), _)
+            | (Ok(_), Err(failure @ (Failure::Conflict(_) | Failure::Refused(_)))) => Err(failure),
             (Err(failure), _) | (_, Err(failure)) => Ok(Ending::InDoubt(failure.to_string())),
         }
     }

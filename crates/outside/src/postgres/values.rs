@@ -1,40 +1,23 @@
-//! Sending parameters as text, and turning binary rows into the JSON that `machine/src/agent/sql.py` reads.
+//! Turning binary rows into the JSON that `machine/src/agent/sql.py` reads.
+//!
+//! Python's types cannot hold all of some values, such as the months of an interval. For each of those the answer also has
+//! an *original*, with which `sql.py` can send the value back as it was.
 
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::fmt::Write;
 
-use bytes::{Buf, BytesMut};
+use bytes::Buf;
 use postgres_protocol::types::array_from_sql;
 use serde_json::json;
 use tokio_postgres::fallible_iterator::FallibleIterator;
-use tokio_postgres::types::{Format, FromSql, IsNull, Kind, ToSql, Type, to_sql_checked};
+use tokio_postgres::types::{FromSql, Kind, Type};
 use tokio_postgres::{Column, Row};
 
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 type Writer = fn(&mut String, &[u8]) -> Result<()>;
 
 const MICROS_PER_DAY: i128 = 86_400_000_000;
-
-#[derive(Debug)]
-pub struct Parameter<'a>(pub Option<&'a str>);
-
-impl ToSql for Parameter<'_> {
-    fn to_sql(&self, _: &Type, out: &mut BytesMut) -> Result<IsNull> {
-        out.extend_from_slice(self.0.unwrap_or_default().as_bytes());
-        Ok(if self.0.is_some() { IsNull::No } else { IsNull::Yes })
-    }
-
-    fn accepts(_: &Type) -> bool {
-        true
-    }
-
-    fn encode_format(&self, _: &Type) -> Format {
-        Format::Text
-    }
-
-    to_sql_checked!();
-}
 
 struct Raw<'a>(&'a [u8]);
 
@@ -58,15 +41,19 @@ struct Decoder {
 
 /// The answer to a query, as far as it has been written.
 pub struct Rows {
-    /// Each with its name as JSON.
-    columns: Vec<(String, Decoder)>,
+    /// Each with its index, and its name as JSON.
+    columns: Vec<(usize, String, Decoder)>,
+    count: usize,
     json: String,
+    /// Each is `[row, column, bounds, items],`.
+    originals: String,
 }
 
 impl Rows {
     pub fn new(columns: &[Column]) -> std::result::Result<Rows, String> {
         let (mut decoders, mut kinds) = (Vec::new(), BTreeMap::new());
-        for (name, of) in columns.iter().map(|it| (it.name(), it.type_())) {
+        let mut positions = BTreeMap::new();
+        for (index, (name, of)) in columns.iter().map(|it| (it.name(), it.type_())).enumerate() {
             let unknown = || {
                 format!(
                     "the column '{name}' has the type {of}, which has no Python value: cast it, as with ::text"
@@ -75,38 +62,92 @@ impl Rows {
             let decoder = decoder(of).ok_or_else(unknown)?;
             // Of two columns with one name, the later stands.
             kinds.insert(name, decoder.kind);
-            decoders.push((json!(name).to_string(), decoder));
+            let position = *positions.entry(name).or_insert(decoders.len());
+            decoders.push((index, json!(name).to_string(), decoder));
+            if position + 1 < decoders.len() {
+                decoders.swap_remove(position);
+            }
         }
         kinds.retain(|_, kind| kind.is_some());
-        Ok(Rows { columns: decoders, json: format!(r#"{{"kinds":{},"rows":["#, json!(kinds)) })
+        let json = format!(r#"{{"kinds":{},"rows":["#, json!(kinds));
+        Ok(Rows { columns: decoders, count: 0, json, originals: String::new() })
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.json.len()
+        self.json.len() + self.originals.len()
     }
 
     pub fn push(&mut self, row: &Row) -> Result<()> {
         let json = &mut self.json;
         *json += if json.ends_with('[') { "{" } else { ",{" };
-        for (index, (name, decoder)) in self.columns.iter().enumerate() {
-            write!(json, "{}{name}:", if index == 0 { "" } else { "," })?;
-            match row.try_get(index)? {
-                Some(Raw(raw)) if decoder.is_array => write_array(json, raw, decoder.write)?,
-                Some(Raw(raw)) => (decoder.write)(json, raw)?,
-                None => *json += "null",
+        for (position, (index, name, decoder)) in self.columns.iter().enumerate() {
+            write!(json, "{}{name}:", if position == 0 { "" } else { "," })?;
+            let Some(Raw(raw)) = row.try_get(index)? else {
+                *json += "null";
+                continue;
+            };
+            match decoder.is_array {
+                true => write_array(json, raw, decoder.write)?,
+                false => (decoder.write)(json, raw)?,
+            }
+            if let Some(original) = decoder.original(raw)? {
+                write!(self.originals, "[{},{name},{original}],", self.count)?;
             }
         }
         json.push('}');
+        self.count += 1;
         Ok(())
     }
 
     pub fn finish(self) -> String {
-        self.json + "]}"
+        match self.originals.strip_suffix(',') {
+            Some(originals) => self.json + r#"],"originals":["# + originals + "]}",
+            None => self.json + "]}",
+        }
     }
 }
 
+impl Decoder {
+    /// What the Python value lacks, if anything, as two JSON values. The first is an array's bounds as SQL writes them.
+    /// The second has the text of the value or of each item, or is `null` if Python can make that.
+    fn original(&self, raw: &[u8]) -> Result<Option<String>> {
+        let write: Option<Writer> = match self.kind {
+            Some("interval") if self.is_array || !is_timedelta(raw)? => Some(write_interval_text),
+            Some("json") if self.is_array => {
+                Some(|json, raw| Ok(write!(json, "{}", json!(json_text(raw)?))?))
+            }
+            _ => None,
+        };
+        let bounds = if self.is_array { unusual_bounds(raw)? } else { String::new() };
+        let mut items = String::new();
+        match write {
+            Some(write) if self.is_array => write_array(&mut items, raw, write)?,
+            Some(write) => write(&mut items, raw)?,
+            None if bounds.is_empty() => return Ok(None),
+            None => items += "null",
+        }
+        Ok(Some(format!("\"{bounds}\",{items}")))
+    }
+}
+
+/// Empty if all the array's indexes begin at 1.
+fn unusual_bounds(raw: &[u8]) -> Result<String> {
+    let array = array_from_sql(raw)?;
+    if array.dimensions().all(|it| Ok(it.lower_bound == 1))? {
+        return Ok(String::new());
+    }
+    let bounds =
+        |first: i32, length: i32| format!("[{first}:{}]", i64::from(first) + i64::from(length) - 1);
+    array.dimensions().fold(String::new(), |all, it| Ok(all + &bounds(it.lower_bound, it.len)))
+}
+
+/// A `jsonb` begins with the number of its format.
+fn json_text(raw: &[u8]) -> Result<&str> {
+    Ok(str::from_utf8(raw)?.trim_start_matches('\u{1}'))
+}
+
 fn decoder(of: &Type) -> Option<Decoder> {
-    let text: Writer = |json, raw| Ok(write!(json, "{}", json!(String::from_utf8_lossy(raw)))?);
+    let text: Writer = |json, raw| Ok(write!(json, "{}", json!(str::from_utf8(raw)?))?);
     let integer: Writer =
         |json, mut raw| Ok(write!(json, "{}", raw.try_get_int(raw.len().clamp(1, 8))?)?);
     let hex: Writer = |json, raw| Ok(write!(json, "\"{}\"", hex::encode(raw))?);
@@ -119,24 +160,20 @@ fn decoder(of: &Type) -> Option<Decoder> {
         }
         (Kind::Enum(_), _) | (Kind::Simple, "citext") => (None, text),
         _ if of.schema() != "pg_catalog" => return None,
-        (_, "text" | "varchar" | "bpchar" | "name" | "char" | "xml" | "unknown") => (None, text),
+        (_, "text" | "varchar" | "bpchar" | "name" | "xml" | "unknown") => (None, text),
+        (_, "char") => (None, write_byte),
         (_, "int2" | "int4" | "int8") => (None, integer),
         (_, "oid") => (None, |json, mut raw| Ok(write!(json, "{}", raw.try_get_u32()?)?)),
         (_, "bool") => (None, |json, raw| Ok(write!(json, "{}", raw != [0])?)),
         (_, "void") => (None, |json, _| Ok(write!(json, "null")?)),
-        (_, "float4") => {
-            (Some("float"), |json, mut raw| Ok(write!(json, "\"{:?}\"", raw.try_get_f32()?)?))
-        }
+        (_, "float4") => (Some("float"), write_real),
         (_, "float8") => {
             (Some("float"), |json, mut raw| Ok(write!(json, "\"{:?}\"", raw.try_get_f64()?)?))
         }
         (_, "numeric") => (Some("numeric"), write_numeric),
         (_, "bytea") => (Some("bytea"), hex),
         (_, "uuid") => (Some("uuid"), hex),
-        (_, "json") => (Some("json"), |json, raw| Ok(json.write_str(str::from_utf8(raw)?)?)),
-        (_, "jsonb") => (Some("json"), |json, raw| {
-            Ok(json.write_str(str::from_utf8(raw)?.trim_start_matches('\u{1}'))?)
-        }),
+        (_, "json" | "jsonb") => (Some("json"), |json, raw| Ok(json.write_str(json_text(raw)?)?)),
         (_, "date") => (Some("date"), integer),
         (_, "time") => (Some("time"), integer),
         (_, "timestamp") => (Some("timestamp"), integer),
@@ -187,12 +224,47 @@ fn write_nested(
     Ok(())
 }
 
+/// A `"char"` is one byte, which is written as the server writes it.
+fn write_byte(json: &mut String, mut raw: &[u8]) -> Result<()> {
+    let text = match raw.try_get_u8()? {
+        0 => String::new(),
+        ascii @ 1..128 => char::from(ascii).to_string(),
+        other => format!("\\{other:o}"),
+    };
+    Ok(write!(json, "{}", json!(text))?)
+}
+
+/// With its shortest digits, unless rounding those to a Python `float` and then to a `real` gives its neighbour.
+fn write_real(json: &mut String, mut raw: &[u8]) -> Result<()> {
+    let real = raw.try_get_f32()?;
+    let short: f64 = format!("{real:?}").parse()?;
+    Ok(write!(json, "\"{:?}\"", if short as f32 == real { short } else { f64::from(real) })?)
+}
+
+/// Its microseconds, days and months.
+fn interval(mut raw: &[u8]) -> Result<[i128; 3]> {
+    Ok([raw.try_get_i64()?.into(), raw.try_get_i32()?.into(), raw.try_get_i32()?.into()])
+}
+
 /// As in psycopg, a year has 365 days and a month 30.
-fn write_interval(json: &mut String, mut raw: &[u8]) -> Result<()> {
-    let (micros, days, months) =
-        (raw.try_get_i64()?, raw.try_get_i32()?, i128::from(raw.try_get_i32()?));
-    let days = i128::from(days) + months / 12 * 365 + months % 12 * 30;
-    Ok(write!(json, "{}", days * MICROS_PER_DAY + i128::from(micros))?)
+fn write_interval(json: &mut String, raw: &[u8]) -> Result<()> {
+    let [micros, days, months] = interval(raw)?;
+    let days = days + months / 12 * 365 + months % 12 * 30;
+    Ok(write!(json, "{}", days * MICROS_PER_DAY + micros)?)
+}
+
+/// Whether a `timedelta` has the same parts. To the server, 24 hours are not a day, which may have 23 or 25.
+fn is_timedelta(raw: &[u8]) -> Result<bool> {
+    Ok(matches!(interval(raw)?, [0..MICROS_PER_DAY, _, 0]))
+}
+
+fn write_interval_text(json: &mut String, raw: &[u8]) -> Result<()> {
+    let [micros, days, months] = interval(raw)?;
+    let (sign, micros) = (if micros < 0 { '-' } else { '+' }, micros.abs());
+    let (seconds, micros) = (micros / 1_000_000, micros % 1_000_000);
+    let (hours, seconds) = (seconds / 3600, seconds % 3600);
+    let time = format!("{sign}{hours} hours {sign}{seconds}.{micros:06} seconds");
+    Ok(write!(json, "\"{months:+} months {days:+} days {time}\"")?)
 }
 
 /// A `numeric` has groups of four digits. `weight` says how many come before the point, less one.

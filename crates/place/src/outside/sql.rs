@@ -1,4 +1,6 @@
-//! What can be told of a statement from its words alone. The server refuses a text that has several statements.
+//! The statements that are refused before they are sent. The server refuses a text that has several statements.
+//!
+//! The first words give a statement's kind, by SQL's grammar. What it does, only the server can say, so the driver asks that.
 
 use waypoint_machine::{Answer, Problem};
 
@@ -9,35 +11,6 @@ const TRANSACTION_CONTROL: [&str; 8] =
     ["abort", "begin", "commit", "end", "release", "rollback", "savepoint", "start"];
 const PLAIN: [&str; 8] =
     ["select", "insert", "update", "delete", "with", "values", "merge", "table"];
-/// A plain statement can change its session through these.
-const SESSION_WORDS: [&str; 7] = [
-    "set_config",
-    "pg_advisory_lock",
-    "pg_advisory_lock_shared",
-    "pg_try_advisory_lock",
-    "pg_try_advisory_lock_shared",
-    "temp",
-    "temporary",
-];
-
-#[derive(Clone, Copy, Default)]
-pub struct Traits {
-    /// It may do more than read and write rows: leave something in its session, or run SQL that it puts together.
-    pub is_unusual: bool,
-    /// Its commit may have an effect although it has written no row.
-    pub notifies: bool,
-}
-
-impl Traits {
-    pub fn of(sql: &str) -> Traits {
-        let sql = sql.to_ascii_lowercase();
-        let tokens = tokens(&sql);
-        Traits {
-            is_unusual: !is_plain(&tokens) || tokens.iter().any(|it| SESSION_WORDS.contains(it)),
-            notifies: sql.contains("notify"),
-        }
-    }
-}
 
 /// The exception for a statement that agents may not make.
 pub(super) fn check(sql: &str) -> Result<(), Answer> {

@@ -1,0 +1,87 @@
+"""Asserts that a value which is read from a database and written back is unchanged."""
+
+import copy
+import json
+import pickle
+from datetime import timedelta
+from decimal import Decimal
+from typing import Any
+
+from waypoint import SqlError, rebind, travel
+
+db = rebind("db")
+
+KEPT = {
+    "jsonb": ["[]", "[[]]", "{}", '"7"', '"bolt"', '"null"', '""', r'["a\n\"\\", null, ["é"]]', '{"a": 1.10}'],
+    "json": ["[]", '"true"'],
+    "document": ["[]", '"7"'],
+    "jsonb[]": ['{"[]"}', r'{"\"7\"","null",NULL}', '{"[1, 2]","[3]"}', "{}", '[0:0]={"[]"}'],
+    "interval": ["1 mon", "-1 year 2 days", "24:00", "-01:00:00.000001", "1 day -1 hour", "2000000000 hours", "0"],
+    "interval[]": ['{"1 mon",NULL}', '[2:2][0:0]={{"-01:00"}}'],
+    "int[]": ["{}", "[0:1]={7,8}", "{NULL}", "[-1:-1][1:2]={{7,NULL}}"],
+    "text[]": ["{}", '[0:1]={a,"NULL"}', r'{"","\\","{}"}'],
+    "text": ["", "{}", "01234"],
+    "real": ["7.038531e-26", "3.4028235e38", "1e-45", "-0", "NaN"],
+    "float8": ["5e-324", "-0", "-Infinity"],
+    "numeric": ["0.0000000000", "1e-40", "1e40", "-12.3400", "NaN"],
+    "time": ["23:59:59.999999"],
+    "timetz": ["01:00+05:45:10"],
+    "timestamptz": ["0001-01-01 00:00+00", "9999-12-31 23:59:59.999999+00"],
+    '"char"': ["", "a", "é"],
+    "char(4)": ["a"],
+    "oid": ["4294967295"],
+    "bigint": ["-9223372036854775808"],
+}
+REFUSED = {
+    "time": ["24:00"],
+    "timetz": ["24:00+01"],
+    "time[]": ["{24:00}"],
+    "date": ["infinity", "0001-01-01 BC"],
+    "timestamp": ["-infinity"],
+}
+
+
+def value(expression: str, *params: object) -> Any:
+    return db.query(f"select {expression} as it", *params)[0]["it"]
+
+
+def write_back(kind: str, text: str) -> None:
+    with db.transaction():
+        db.execute(f"create temp table one (before {kind}, after {kind})")
+        [row] = db.query("insert into one values ($1) returning before", text)
+        db.execute("update one set after = $1", copy.deepcopy(row)["before"])
+        [row] = db.query("select before::text, after::text from one")
+    assert row["before"] == row["after"], (kind, row)
+
+
+def main() -> object:
+    db.execute("create domain document as jsonb")
+    for kind, texts in KEPT.items():
+        for text in texts:
+            write_back(kind, text)
+    for kind, texts in REFUSED.items():
+        for text in texts:
+            try:
+                write_back(kind, text)
+            except OverflowError:
+                continue
+            raise AssertionError(text)
+    assert value("$1", ["a", None]) == ["a", None] and value("$1", []) == []
+    assert value("$1", [2**53 + 1, 0.5]) == [2**53 + 1, Decimal("0.5")] and repr(value("$1", [1, 0.5])) == "[1.0, 0.5]"
+    assert value("$1::jsonb", "7") == 7
+    assert db.query("select interval '1 mon' as a, 1 as b, 2 as a") == [{"a": 2, "b": 1}]
+    try:
+        value("$1::int[]", ["a"])
+    except SqlError as error:
+        assert error.sqlstate == "22P02"
+
+    month, place = value("interval '1 mon'"), value("""jsonb '"depot-1"'""")
+    assert (month, repr(month), month + month) == (timedelta(30), repr(timedelta(30)), timedelta(60))
+    assert value("$1::text", place) == pickle.loads(pickle.dumps(place)) == "depot-1"
+    assert json.dumps({place: place}) == '{"depot-1": "depot-1"}'
+    shifted = value("'[0:0]={7}'::int[]")
+    shifted[0] = 8
+    assert value("$1", shifted) == [8]
+    travel(place)
+    rebind("inventory").put(place, [place, shifted])
+    return [place, rebind("inventory").get(place)]

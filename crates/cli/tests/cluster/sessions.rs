@@ -1,0 +1,374 @@
+//! What the PostgreSQL driver must not guess: the state of a session, a transaction's effects, and whether a failure can pass.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use serde_json::{Value, json};
+use waypoint_local::Postgres;
+
+use crate::databases::sql;
+use crate::harness::{Cluster, launches, wait_until};
+use crate::sends::first_leader;
+
+const PRELUDE: &str = "
+from waypoint import SqlError, rebind
+db = rebind('db')
+def value(expression, *params):
+    return db.query(f'select {expression} as it', *params)[0]['it']
+def block(*statements):
+    try:
+        with db.transaction():
+            for statement in statements:
+                statement() if callable(statement) else db.execute(statement)
+    except SqlError as error:
+        return error.sqlstate
+    except ValueError:
+        return 'ValueError'
+def hidden(statement):
+    return f'select run($${statement}$$)'
+def compute():
+    return sum(each * each for each in range(50_000))
+def main(_):";
+const RUN: &str = "create function run(sql text) returns int language plpgsql as 'begin execute sql; return 1; end'";
+
+const WAIT_AT_GATE: &str = "do 'begin for i in 1..2400 loop exit when exists (table gate); perform pg_sleep(0.05); end loop; end'";
+
+struct Site {
+    cluster: Cluster,
+    postgres: Postgres,
+}
+
+impl Site {
+    /// All transactions share one connection.
+    fn new(nodes: usize, setup: &str) -> Site {
+        let site = Site { cluster: Cluster::start(nodes, 2), postgres: Postgres::start().unwrap() };
+        sql(&site.postgres, &format!("{RUN}; {setup}"));
+        site.bind(&site.postgres.url(), 600);
+        site
+    }
+
+    #[track_caller]
+    fn bind(&self, url: &str, timeout: u32) {
+        let line =
+            json!({"place": "depot-0", "postgres": url, "connections": 1, "timeout": timeout});
+        self.cluster.run(&["resource", "bind", "db"], &line.to_string()).succeeds();
+    }
+
+    fn url_of(&self, login: &str) -> String {
+        format!("postgresql://{login}:a@127.0.0.1:{}/postgres", self.postgres.port())
+    }
+
+    fn launch(&self, batch: &str, body: &str) {
+        self.cluster.launch(&format!("{PRELUDE}{body}\n"), batch, &launches(1, "depot-0"));
+    }
+
+    #[track_caller]
+    fn result(&self, body: &str) -> Value {
+        let batch = format!("b{}", fastrand::u64(..));
+        self.launch(&batch, body);
+        self.cluster.results(&batch).remove(0)
+    }
+}
+
+/// Once armed, it cuts the client off in place of passing on the next data that has its mark. The server is not told.
+struct Proxy {
+    url: String,
+    is_armed: Arc<AtomicBool>,
+}
+
+impl Proxy {
+    fn new(postgres: &Postgres, mark: &'static [u8]) -> Proxy {
+        let (listener, port) = (TcpListener::bind("127.0.0.1:0").unwrap(), postgres.port());
+        let address = listener.local_addr().unwrap().to_string();
+        let url = postgres.url().replace(&format!("127.0.0.1:{port}"), &address);
+        let proxy = Proxy { url, is_armed: Arc::default() };
+        let is_armed = proxy.is_armed.clone();
+        std::thread::spawn(move || {
+            let mut all = Vec::new();
+            for client in listener.incoming().flatten() {
+                let server = TcpStream::connect(("127.0.0.1", port)).unwrap();
+                let link = Arc::new(([client, server], AtomicBool::new(false)));
+                for from in [0, 1] {
+                    let (link, is_armed) = (link.clone(), is_armed.clone());
+                    std::thread::spawn(move || relay(&link, from, mark, &is_armed));
+                }
+                all.push(link);
+            }
+        });
+        proxy
+    }
+
+    /// Runs the program with one cut, after the fence that a new binding needs.
+    fn result(&self, site: &Site, body: &str) -> Value {
+        site.bind(&self.url, 600);
+        site.result("value('1')");
+        self.is_armed.store(true, SeqCst);
+        let result = site.result(body);
+        assert!(!self.is_armed.load(SeqCst), "no connection was cut");
+        result
+    }
+}
+
+fn relay(
+    (ends, is_cut): &([TcpStream; 2], AtomicBool),
+    from: usize,
+    mark: &[u8],
+    is_armed: &AtomicBool,
+) -> std::io::Result<()> {
+    let (mut source, mut target, mut buffer) = (&ends[from], &ends[1 - from], [0; 1 << 16]);
+    target.set_nodelay(true)?;
+    while let Ok(length @ 1..) = source.read(&mut buffer) {
+        if buffer[..length].windows(mark.len()).any(|it| it == mark) && is_armed.swap(false, SeqCst)
+        {
+            is_cut.store(true, SeqCst);
+            return ends[0].shutdown(Shutdown::Both);
+        }
+        target.write_all(&buffer[..length])?;
+    }
+    if is_cut.load(SeqCst) { Ok(()) } else { target.shutdown(Shutdown::Both) }
+}
+
+#[test]
+fn a_parameter_has_the_type_that_its_column_has_now() {
+    let site = Site::new(1, "create table parcels (postcode int, seen date)");
+    let program = "
+    insert = 'insert into parcels values ($1, $2)'
+    db.execute(insert, '75001', '2027-01-08')
+    db.execute(hidden('alter table parcels alter postcode type text, alter seen type timestamp'))
+    db.execute(insert, '01234', '2027-01-08 17:45')
+    return value('(select min(parcels::text) from parcels)')";
+    assert_eq!(site.result(program), "(01234,\"2027-01-08 17:45:00\")");
+    assert_eq!(site.result("return len({value(\"timestamp 'now'\") for _ in range(3)})"), 3);
+}
+
+#[test]
+fn a_block_can_read_a_table_before_and_after_altering_it() {
+    let site = Site::new(1, "create table stock as select 10 as qty");
+    let program = "
+    with db.transaction():
+        db.query('table stock')
+        db.execute('alter table stock add bin int default 1')
+        return db.query('table stock')";
+    assert_eq!(site.result(program), json!([{"qty": 10, "bin": 1}]));
+}
+
+#[test]
+fn nothing_that_a_function_leaves_in_its_session_reaches_the_next_transaction() {
+    let site = Site::new(1, "create sequence numbers; create role clerk");
+    let program = r#"
+    state = '''concat_ws(' ', current_user, session_user, current_setting('TimeZone'), to_regclass('basket'),
+        current_setting('statement_timeout'), (select count(*) from pg_locks where locktype = 'advisory'),
+        (select count(*) from pg_listening_channels()), (select count(*) from pg_cursors where is_holdable),
+        (select count(*) from pg_prepared_statements where from_sql))'''
+    before, process = value(state), value('pg_backend_pid()')
+    for leak in ['create temp table basket ()', 'set timezone = 5', 'set role clerk', 'set session authorization clerk',
+            'reset all', 'select pg_advisory_lock(1)', 'listen news', 'declare c cursor with hold for select',
+            "select nextval('numbers')", 'prepare p as select']:
+        assert value('pg_backend_pid()') == process, 'the session is not reused'
+        for ending, sqlstate in ('select', None), ('select 1 / 0', '22012'):
+            assert block(hidden(leak), ending) == sqlstate, leak
+            assert (value(state), block('select lastval()')) == (before, '55000'), leak
+    block(hidden('deallocate all'), 'select 1 / 0')
+    return block('create table after ()')"#;
+    assert_eq!(site.result(program), Value::Null);
+}
+
+#[test]
+fn a_second_run_of_a_block_meets_nothing_of_the_first() {
+    let site = Site::new(1, "create table exports (day int primary key)");
+    let program = "
+    def export():
+        if db.execute('insert into exports values (1) on conflict do nothing'):
+            try:
+                db.query('select repeat($1, 1000) from generate_series(1, 20000)', 'x')
+            finally:
+                compute()
+    return block(export), block('prepare p as select', compute), db.execute('table exports')";
+    assert_eq!(site.result(program), json!(["ValueError", null, 0]));
+}
+
+#[test]
+fn a_value_that_is_read_and_written_back_is_unchanged() {
+    let site = Site::new(1, "");
+    site.cluster.write("job.py", include_str!("programs/round_trips.py"));
+    site.cluster.run(&["run", "job.py"], "").succeeds();
+}
+
+/// The foreign table `ledger` stands for the table `entries`.
+fn make_foreign_ledger(postgres: &Postgres) {
+    let (url, port) = (postgres.url(), postgres.port());
+    let password = url.split([':', '@']).nth(2).unwrap();
+    let setup = format!(
+        "create table entries (amount int); create extension postgres_fdw; \
+        create server other foreign data wrapper postgres_fdw options (host '127.0.0.1', port '{port}'); \
+        create user mapping for postgres server other options (user 'postgres', password '{password}'); \
+        create foreign table ledger (amount int) server other options (table_name 'entries'); \
+        create table parts (amount int) partition by list (amount); \
+        create foreign table part partition of parts default server other options (table_name 'entries')"
+    );
+    sql(postgres, &setup);
+}
+
+#[test]
+fn a_write_to_another_server_happens_once_if_the_answer_to_its_commit_is_lost() {
+    let site = Site::new(1, "");
+    make_foreign_ledger(&site.postgres);
+    let proxy = Proxy::new(&site.postgres, b"COMMIT\0");
+    proxy.result(&site, "db.execute('insert into ledger values (1)')");
+    proxy.result(&site, "db.query(hidden('insert into parts values (2)'))");
+    sql(&site.postgres, "create extension dblink");
+    let other = site.postgres.url();
+    proxy.result(
+        &site,
+        &format!("value('dblink_exec($1, $2)', {other:?}, 'insert into entries values (3)')"),
+    );
+    assert_eq!(sql(&site.postgres, "select json_agg(amount) from entries"), json!([1, 2, 3]));
+}
+
+#[test]
+fn a_functions_notification_is_sent_once_if_the_answer_to_its_commit_is_lost() {
+    let site = Site::new(1, "create table gate ()");
+    let proxy = Proxy::new(&site.postgres, b"COMMIT\0");
+    let create = |name: &str, settings: &str| {
+        let body = format!("returns void language sql {settings} as 'notify news, ''{name}'''");
+        sql(&site.postgres, &format!("create function {name}() {body}"));
+    };
+    let heard = std::thread::scope(|scope| {
+        let listener = scope.spawn(|| {
+            site.postgres.run("psql", &["-X", "-clisten news", "-c", WAIT_AT_GATE, "-cselect"])
+        });
+        wait_until("it listens", || sleepers(&site.postgres) == 1);
+        create("plain", "");
+        proxy.result(&site, "value('plain()')");
+        create("hushed", "");
+        proxy.result(&site, "block('set client_min_messages = error', 'select hushed()')");
+        create("quiet", "set client_min_messages = error");
+        proxy.result(&site, "value('quiet()')");
+        sql(&site.postgres, "insert into gate default values");
+        listener.join().unwrap().unwrap()
+    });
+    assert_eq!(["plain", "hushed", "quiet"].map(|it| heard.matches(it).count()), [1; 3], "{heard}");
+}
+
+fn sleepers(postgres: &Postgres) -> Value {
+    sql(postgres, "select count(*) from pg_stat_activity where wait_event = 'PgSleep'")
+}
+
+#[test]
+fn a_transaction_that_only_reads_writes_nothing() {
+    let site = Site::new(1, "create table stock as select 10 as notify");
+    let program =
+        "return block('select notify from stock'), block('set transaction_read_only = on')";
+    assert_eq!(site.result(program), json!([null, null]));
+    assert_eq!(sql(&site.postgres, "select count(*) from waypoint.slots where receipt <> ''"), 0);
+}
+
+#[test]
+fn a_role_that_owns_the_schema_cannot_commit_a_change_to_it() {
+    let site = Site::new(1, "create table ledger (n int)");
+    let setup = "create role waypoint login password 'a'; grant create on database postgres to waypoint; \
+        drop schema waypoint cascade";
+    sql(&site.postgres, setup);
+    site.bind(&site.url_of("waypoint"), 600);
+    let program = r#"
+    assert block('create table notes (sql text)', '''create function later() returns trigger language plpgsql as $f$ begin
+            execute new.sql; return null; end $f$''',
+        'create constraint trigger later after insert on notes initially deferred for each row execute function later()') is None
+    def defer(sql):
+        return lambda: db.execute('insert into notes values ($1)', sql)
+    for change in ['drop trigger refuse_agents on slots', 'alter table slots disable trigger all', 'drop table slots',
+            'revoke all on slots from current_user', 'drop function commits', 'alter function use_slot security invoker',
+            "create function commits(text) returns int language sql as 'select 0'", 'alter schema waypoint rename to other']:
+        assert block(hidden(change)) == block(defer(change)) == '42501', change
+        assert block(defer(f'set constraints all deferred; insert into notes values ($${change}$$)')) == '25006', change
+    return block(defer('select'))"#;
+    assert_eq!(site.result(program), Value::Null);
+}
+
+#[test]
+fn a_failure_that_a_transaction_brings_on_itself_is_raised() {
+    let setup = "create table stock (); create table gate (); \
+        create function brief() returns void language sql set lock_timeout = 10 as 'lock stock'";
+    let site = Site::new(1, setup);
+    std::thread::scope(|scope| {
+        scope.spawn(|| sql(&site.postgres, &format!("lock stock; {WAIT_AT_GATE}")));
+        wait_until("the table is locked", || sleepers(&site.postgres) == 1);
+        let brief =
+            "return block('set local lock_timeout = 10', 'table stock'), block('select brief()')";
+        assert_eq!(site.result(brief), json!(["55P03", "55P03"]));
+        site.bind(&site.postgres.url(), 6);
+        assert_eq!(
+            site.result("return block('set local lock_timeout = 1500', 'table stock')"),
+            "55P03"
+        );
+        sql(&site.postgres, "insert into gate default values");
+    });
+    let slow = "return block('set local statement_timeout = 0', 'select pg_sleep(600)')";
+    assert_eq!(site.result(slow), "57014");
+    wait_until("its statement has been stopped", || sleepers(&site.postgres) == 0);
+    assert_eq!(
+        site.result("return block('select pg_terminate_backend(pg_backend_pid())')"),
+        "57P01"
+    );
+}
+
+#[test]
+fn a_commit_that_outlasts_the_timeout_is_made_once() {
+    let site = Site::new(1, "create sequence runs");
+    make_foreign_ledger(&site.postgres);
+    let setup = "create function slow() returns trigger language plpgsql as \
+            $$ begin perform nextval('public.runs'), pg_sleep(8); return null; end $$; \
+        create constraint trigger slow after insert on entries initially deferred for each row execute function slow()";
+    sql(&site.postgres, setup);
+    site.bind(&site.postgres.url(), 4);
+    let program =
+        "return block('insert into entries values (1)'), block('insert into ledger values (2)')";
+    assert_eq!(site.result(program), json!(["57014", null]));
+    let state = "select json_build_array(last_value, array(table entries)) from runs";
+    assert_eq!(sql(&site.postgres, state), json!([2, [2]]));
+}
+
+#[test]
+fn a_block_does_not_wait_for_the_locks_of_its_own_lost_connection() {
+    let site = Site::new(1, "create table stock as select 10 as qty");
+    let proxy = Proxy::new(&site.postgres, b"select 'picked'");
+    proxy.result(&site, "block('update stock set qty = qty - 1', \"select 'picked'\")");
+    assert_eq!(sql(&site.postgres, "table stock"), 9);
+}
+
+/// Freezes the leader while its block holds a lock, and returns once the other nodes have committed the block.
+fn sell_past_a_frozen_leader(first_statement: &str, timeout: u32) {
+    let setup = "create role erp; create role login login password 'a' in role erp; alter role login set role erp; \
+        create table stock as select 10 as qty; create sequence runs; grant all on stock, runs to erp";
+    let mut site = Site::new(3, setup);
+    sql(&site.postgres, "grant usage on schema waypoint to erp");
+    site.bind(&site.url_of("login"), timeout);
+    let program = format!(
+        "
+    with db.transaction():
+        db.execute({first_statement:?})
+        db.execute('update stock set qty = qty - 1')
+        while not value('(select is_called from runs)'):
+            value('pg_sleep(0.1)')
+    return value('current_user')"
+    );
+    site.launch("sale", &program);
+    wait_until("the block has its lock", || sleepers(&site.postgres) == 1);
+    let leader = first_leader(&site.cluster);
+    site.cluster.nodes.pause(leader).unwrap();
+    sql(&site.postgres, "select nextval('runs')");
+    assert_eq!(site.cluster.results("sale"), ["erp"]);
+    assert_eq!(sql(&site.postgres, "table stock"), 9);
+}
+
+#[test]
+fn a_new_leader_ends_a_frozen_ones_transaction_if_the_login_switches_to_a_group_role() {
+    sell_past_a_frozen_leader("select", 600);
+}
+
+#[test]
+fn the_server_ends_a_frozen_leaders_transaction_that_no_fence_can_find() {
+    sell_past_a_frozen_leader("set local application_name = sales", 8);
+}

@@ -1,0 +1,48 @@
+//! Looking at the transactions of other sessions, and ending them. Each is known by its tag.
+
+use tokio_postgres::types::ToSql;
+
+use super::inspection::OWN_PATH;
+use super::server::Failure;
+use super::session::Session;
+
+/// The server raises an error for a session that this login may not end, such as that of the binding's earlier login.
+/// Its own timeout ends that one.
+const END_TRANSACTIONS: &str = "select pg_terminate_backend(pid) \
+    from pg_stat_activity join pg_roles on pg_roles.oid = usesysid \
+    where application_name = any($1) and pid = coalesce($2, pid) and pid <> pg_backend_pid() \
+    and (pg_has_role(usesysid, 'usage') or pg_has_role('pg_signal_backend', 'usage')) \
+    and (not rolsuper or current_setting('is_superuser')::boolean)";
+const IS_OVERDUE: &str = "select from pg_stat_activity where application_name = $1 and pid = $2 \
+    and state = 'active' and wait_event_type is distinct from 'Client' \
+    and query_start < now() - current_setting('statement_timeout')::interval";
+
+impl Session {
+    /// With a `process`, only if it is that server process's.
+    pub async fn end_transactions(
+        &self,
+        tags: &[String],
+        process: Option<i32>,
+    ) -> Result<(), Failure> {
+        self.count_as_login(END_TRANSACTIONS, &[&tags, &process]).await.map(drop)
+    }
+
+    /// Whether the server has been at work on one statement of that transaction for longer than the binding's timeout.
+    pub async fn is_overdue(&self, tag: &str, process: i32) -> Result<bool, Failure> {
+        Ok(self.count_as_login(IS_OVERDUE, &[&tag, &process]).await? > 0)
+    }
+
+    /// A session belongs to its login. A group role that the login switches to has no rights over it.
+    async fn count_as_login(
+        &self,
+        sql: &str,
+        parameters: &[&(dyn ToSql + Sync)],
+    ) -> Result<u64, Failure> {
+        let begin =
+            format!("begin isolation level read committed; set local role none; {OWN_PATH}");
+        self.client.batch_execute(&begin).await?;
+        let count = self.client.execute(sql, parameters).await?;
+        self.client.batch_execute("rollback").await?;
+        Ok(count)
+    }
+}

@@ -1,0 +1,71 @@
+//! The task that serves one connection's socket, and what it hears from the server between answers.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::Notify;
+use tokio_postgres::{AsyncMessage, Socket};
+
+/// An idle connection says goodbye within this time. A busy one would first read all its answers, and keep its locks meanwhile.
+const CLOSING_TIME_MAX: Duration = Duration::from_millis(50);
+
+/// The socket is closed when this is dropped.
+pub struct Connection(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    closing: Notify,
+    /// Whether the messages of `trace_notify` reach us. A pooler might drop them.
+    is_traced: AtomicBool,
+    has_notified: AtomicBool,
+}
+
+impl Connection {
+    pub fn serve<T>(mut socket: tokio_postgres::Connection<Socket, T>) -> Connection
+    where
+        T: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    {
+        let shared = Arc::<Shared>::default();
+        let connection = Connection(shared.clone());
+        tokio::spawn(async move {
+            let serving = async {
+                while let Some(Ok(message)) = poll_fn(|it| socket.poll_message(it)).await {
+                    let AsyncMessage::Notice(notice) = message else { continue };
+                    match notice.routine() {
+                        Some("Async_UnlistenAll") => shared.is_traced.store(true, SeqCst),
+                        Some("Async_Notify") => shared.has_notified.store(true, SeqCst),
+                        _ => {}
+                    }
+                }
+            };
+            let closing = async {
+                shared.closing.notified().await;
+                tokio::time::sleep(CLOSING_TIME_MAX).await;
+            };
+            tokio::select! { () = serving => {}, () = closing => {} }
+        });
+        connection
+    }
+
+    /// False only if no statement that has been answered since `forget_notifications` has queued one.
+    pub fn may_have_notified(&self) -> bool {
+        self.0.has_notified.load(SeqCst) || !self.0.is_traced.load(SeqCst)
+    }
+
+    pub fn forget_notifications(&self) {
+        self.0.has_notified.store(false, SeqCst);
+    }
+
+    pub fn close(&self) {
+        self.0.closing.notify_one();
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.close();
+    }
+}

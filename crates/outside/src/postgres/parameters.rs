@@ -1,0 +1,92 @@
+//! Sending parameters, as the text that `machine/src/agent/sql.py` has made.
+//!
+//! Two kinds of value are written in one way as JSON, and in another way as anything else. Only the server knows which
+//! the statement wants, so `sql.py` gives them OIDs that no type has.
+
+use std::error::Error;
+
+use bytes::BytesMut;
+use serde_json::json;
+use tokio_postgres::types::{Format, IsNull, Kind, ToSql, Type, to_sql_checked};
+
+/// A list whose items show no type, because each is a `str` or `None`, or there is none. Its text is an array's.
+const LIST: u32 = 1;
+/// A `str` that was read from a JSON column. Its text has no quotes.
+const JSON_STRING: u32 = 2;
+
+#[derive(Debug)]
+pub struct Parameter<'a> {
+    oid: u32,
+    text: Option<&'a str>,
+}
+
+impl<'a> Parameter<'a> {
+    pub fn new((oid, text): &'a (u32, Option<String>)) -> Self {
+        Parameter { oid: *oid, text: text.as_deref() }
+    }
+
+    pub fn declared_type(&self) -> Type {
+        Type::from_oid(self.oid).unwrap_or(Type::UNKNOWN)
+    }
+
+    /// Where nothing asks for another type, as in `select $1`, the server takes a list for one text.
+    pub fn note_inferred(&mut self, of: &Type) {
+        if self.oid == LIST && *of == Type::TEXT {
+            self.oid = Type::TEXT_ARRAY.oid();
+        }
+    }
+}
+
+impl ToSql for Parameter<'_> {
+    fn to_sql(
+        &self,
+        of: &Type,
+        out: &mut BytesMut,
+    ) -> Result<IsNull, Box<dyn Error + Send + Sync>> {
+        let Some(text) = self.text else { return Ok(IsNull::Yes) };
+        match self.oid {
+            LIST if is_json(of) => out.extend_from_slice(array_as_json(text).as_bytes()),
+            JSON_STRING if is_json(of) => out.extend_from_slice(json!(text).to_string().as_bytes()),
+            _ => out.extend_from_slice(text.as_bytes()),
+        }
+        Ok(IsNull::No)
+    }
+
+    fn accepts(_: &Type) -> bool {
+        true
+    }
+
+    fn encode_format(&self, _: &Type) -> Format {
+        Format::Text
+    }
+
+    to_sql_checked!();
+}
+
+fn is_json(of: &Type) -> bool {
+    match of.kind() {
+        Kind::Domain(base) => is_json(base),
+        _ => [Type::JSON, Type::JSONB].contains(of),
+    }
+}
+
+/// In `array`, every item but `NULL` is quoted.
+fn array_as_json(array: &str) -> String {
+    let (mut json, mut rest) = (String::new(), array.chars());
+    while let Some(next) = rest.next() {
+        match next {
+            '{' => json.push('['),
+            '}' => json.push(']'),
+            '"' => {
+                let item = std::iter::from_fn(|| match rest.next()? {
+                    '"' => None,
+                    '\\' => rest.next(),
+                    other => Some(other),
+                });
+                json += &json!(String::from_iter(item)).to_string();
+            }
+            other => json.push(other.to_ascii_lowercase()),
+        }
+    }
+    json
+}

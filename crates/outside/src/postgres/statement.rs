@@ -1,0 +1,85 @@
+//! Running one statement of an agent's.
+//!
+//! It is parsed anew each time. The server fixes the types of parameters, and the values of literals such as `'today'`,
+//! when it parses a statement, and keeps them however the tables or the settings change.
+
+use std::pin::pin;
+
+use futures_util::TryStreamExt;
+use waypoint_machine::{Answer, Problem, Statement};
+use waypoint_place::outside::BYTES_MAX;
+
+use super::parameters::Parameter;
+use super::server::Failure;
+use super::session::Session;
+use super::values::Rows;
+
+const PARAMETERS_MAX: usize = i16::MAX as usize;
+
+pub fn too_much(who: &str, bytes_max: usize) -> Answer {
+    let kib = bytes_max >> 10;
+    Answer::Error(
+        Problem::ValueError,
+        format!("{who} may read {kib} KiB at most, so this one is rolled back"),
+    )
+}
+
+impl Session {
+    /// If the rows come to over `bytes_max`, this closes the session, because nothing else stops the server soon.
+    pub async fn perform(
+        &self,
+        statement: &Statement,
+        bytes_max: usize,
+    ) -> Result<Answer, Failure> {
+        let type_error = |message| Ok(Answer::Error(Problem::TypeError, message));
+        let given = statement.parameters.len();
+        if given > PARAMETERS_MAX {
+            return type_error(format!("a statement may have {PARAMETERS_MAX} parameters at most"));
+        }
+        let mut parameters = Vec::from_iter(statement.parameters.iter().map(Parameter::new));
+        let prepared = self.prepare(&statement.sql, &mut parameters).await?;
+        if prepared.params().len() != given {
+            return type_error(format!(
+                "the statement has {} parameters, but was given {given}",
+                prepared.params().len()
+            ));
+        }
+        if !statement.wants_rows {
+            let count = self.client.execute_raw(&prepared, parameters).await?;
+            return Ok(Answer::Json(count.to_string()));
+        }
+        let mut rows = match Rows::new(prepared.columns()) {
+            Ok(rows) => rows,
+            Err(message) => return type_error(message),
+        };
+        let mut stream = pin!(self.client.query_raw(&prepared, parameters).await?);
+        while let Some(row) = stream.try_next().await? {
+            let refusal = if rows.size_bytes() + row.raw_size_bytes() > bytes_max {
+                too_much("a transaction", BYTES_MAX)
+            } else if let Err(error) = rows.push(&row) {
+                let message = format!("the database has sent a value that cannot be read: {error}");
+                Answer::Error(Problem::ValueError, message)
+            } else {
+                continue;
+            };
+            self.close();
+            return Ok(refusal);
+        }
+        Ok(Answer::Json(rows.finish()))
+    }
+
+    async fn prepare(
+        &self,
+        sql: &str,
+        parameters: &mut [Parameter<'_>],
+    ) -> Result<tokio_postgres::Statement, Failure> {
+        loop {
+            let types = Vec::from_iter(parameters.iter().map(Parameter::declared_type));
+            let prepared = self.client.prepare_typed(sql, &types).await?;
+            parameters.iter_mut().zip(prepared.params()).for_each(|(it, of)| it.note_inferred(of));
+            if parameters.iter().map(Parameter::declared_type).eq(types) {
+                return Ok(prepared);
+            }
+        }
+    }
+}
