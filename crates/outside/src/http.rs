@@ -3,30 +3,34 @@
 //! It uses hyper's single connections, and not its pooling client. Only those can tell, at a timeout too, whether
 //! a request has left.
 
+mod flaws;
+mod reading;
+mod socket;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
-use hyper::body::Incoming;
+use http_body_util::Full;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper::header::{
     AUTHORIZATION, CONTENT_LENGTH, HOST, HeaderMap, HeaderName, HeaderValue, USER_AGENT,
 };
-use hyper::{Method, Request, Response, Uri};
+use hyper::{Method, Request, Uri};
 use hyper_util::rt::TokioIo;
 use percent_encoding::percent_decode_str;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 use tokio_rustls::TlsConnector;
 use waypoint_machine::{Answer, HttpRequest, Problem};
-use waypoint_place::outside::{AttemptResult, BYTES_MAX, Binding, is_about_the_connection};
+use waypoint_place::outside::{AttemptResult, Binding, is_about_the_connection};
 
+use self::flaws::Flaws;
+use self::reading::{Room, Unread};
 use crate::pool::{IDLE_TIME_MAX, Pool};
 use crate::{connect_in_time, describe, tls};
 
@@ -34,9 +38,8 @@ use crate::{connect_in_time, describe, tls};
 const CONNECTIONS_MAX: usize = 1024;
 /// A server may be closing an older connection just as a request leaves, which would put the request in doubt.
 const IDLE_TIME_FOR_EFFECTS_MAX: Duration = Duration::from_millis(500);
-/// Only so many of a service's responses are read beyond this size at once.
-const SMALL_RESPONSE_BYTES_MAX: usize = 128 << 10;
-const LARGE_RESPONSES_MAX: usize = 8;
+/// Of a response. hyper also limits them to about 400 KiB.
+const HEADERS_MAX: usize = 4096;
 /// Of the bound URL and headers.
 const BOUND_BYTES_MAX: usize = 12 << 10;
 
@@ -50,7 +53,8 @@ pub struct Service {
     headers: HeaderMap,
     timeout: Duration,
     pub pool: Pool<Connection>,
-    large_responses: Semaphore,
+    pub flaws: Flaws,
+    room: Room,
 }
 
 impl Service {
@@ -76,7 +80,8 @@ impl Service {
             url,
             timeout: binding.timeout,
             pool: Pool::new(CONNECTIONS_MAX),
-            large_responses: Semaphore::new(LARGE_RESPONSES_MAX),
+            flaws: Flaws::default(),
+            room: Room::new(),
         })
     }
 
@@ -107,25 +112,36 @@ impl Service {
         let _permit = self.pool.permit().await;
         let idle_time_max = if has_effect { IDLE_TIME_FOR_EFFECTS_MAX } else { IDLE_TIME_MAX };
         let mut connection = connect_in_time(self.reuse_or_connect(idle_time_max)).await?;
-        let exchanging = async {
-            let answer = match connection.try_send_request(request).await {
-                Ok(response) => self.read(response).await,
-                Err(error) if error.message().is_some() => {
-                    return Err(describe(&error.into_error()));
-                }
-                Err(error) => Err(error.into_error()),
-            };
-            Ok(answer.map_or_else(
-                |it| AttemptResult::Unanswered(describe(&it)),
-                AttemptResult::Answered,
-            ))
+        let deadline = Instant::now() + limit;
+        let read = match timeout_at(deadline, connection.try_send_request(request)).await {
+            Ok(Ok(response)) => self.room.read(response, deadline).await,
+            Ok(Err(error)) if error.message().is_some() => {
+                return Err(describe(&error.into_error()));
+            }
+            Ok(Err(error)) if error.error().is_parse() => {
+                Err(Unread::Broken(error.into_error(), 0))
+            }
+            Ok(Err(error)) => Err(Unread::Cut(error.into_error())),
+            Err(_) => Err(Unread::Late),
         };
-        let late = |_| Ok(AttemptResult::Unanswered(format!("it timed out after {limit:?}")));
-        let result = timeout(limit, exchanging).await.unwrap_or_else(late)?;
-        if matches!(result, AttemptResult::Answered(Answer::Bytes(_))) {
+        if matches!(read, Ok(Answer::Bytes(_))) {
             self.pool.give_back(connection);
         }
-        Ok(result)
+        Ok(match read {
+            Ok(answer) => AttemptResult::Answered(answer),
+            Err(Unread::Late) => AttemptResult::Unanswered(format!("it timed out after {limit:?}")),
+            Err(Unread::Cut(error)) => AttemptResult::Unanswered(describe(&error)),
+            Err(Unread::Broken(error, bytes)) => {
+                let flaw = format!(
+                    "the service's response cannot be read beyond {bytes} bytes of its body: {}",
+                    describe(&error)
+                );
+                match self.flaws.is_lasting(idempotency_key, &flaw, limit) {
+                    true => AttemptResult::Answered(Answer::Error(Problem::ValueError, flaw)),
+                    false => AttemptResult::Unanswered(flaw),
+                }
+            }
+        })
     }
 
     fn build(&self, request: &HttpRequest, key: u128) -> hyper::http::Result<Request<Full<Bytes>>> {
@@ -156,43 +172,23 @@ impl Service {
         let stream =
             TcpStream::connect((&*self.host, self.port)).await.map_err(|it| describe(&it))?;
         stream.set_nodelay(true).map_err(|it| describe(&it))?;
+        let stream = socket::ignoring_failed_writes(stream);
         let Some((connector, name)) = &self.tls else { return shake_hands(stream).await };
         shake_hands(connector.connect(name.clone(), stream).await.map_err(|it| describe(&it))?)
             .await
-    }
-
-    async fn read(&self, response: Response<Incoming>) -> hyper::Result<Answer> {
-        let (head, mut body) = response.into_parts();
-        let headers = head
-            .headers
-            .iter()
-            .map(|(name, it)| (name.as_str(), String::from_utf8_lossy(it.as_bytes())));
-        let status = head.status.as_u16();
-        let mut bytes =
-            serde_json::to_vec(&(status, Vec::from_iter(headers))).expect("it is plain data");
-        bytes.push(b'\n');
-        let (head_bytes, mut permit) = (bytes.len(), None);
-        while let Some(frame) = body.frame().await {
-            bytes.extend_from_slice(&frame?.into_data().unwrap_or_default());
-            if bytes.len() - head_bytes > BYTES_MAX {
-                let mib = BYTES_MAX >> 20;
-                let message = format!(
-                    "the service answered with status {status}, but its response is over {mib} MiB"
-                );
-                return Ok(Answer::Error(Problem::ValueError, message));
-            }
-            if bytes.len() > SMALL_RESPONSE_BYTES_MAX && permit.is_none() {
-                permit = Some(self.large_responses.acquire().await);
-            }
-        }
-        Ok(Answer::Bytes(bytes.into()))
     }
 }
 
 async fn shake_hands(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
 ) -> Result<Connection, String> {
-    let shaking = http1::Builder::new().title_case_headers(true).handshake(TokioIo::new(stream));
+    let shaking = http1::Builder::new()
+        .title_case_headers(true)
+        .max_headers(HEADERS_MAX)
+        .allow_obsolete_multiline_headers_in_responses(true)
+        .allow_spaces_after_header_name_in_responses(true)
+        .ignore_invalid_headers_in_responses(true)
+        .handshake(TokioIo::new(stream));
     let (mut sender, connection) = shaking.await.map_err(|it| describe(&it))?;
     tokio::spawn(connection);
     sender.ready().await.map_err(|it| describe(&it))?;

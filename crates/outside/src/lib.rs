@@ -47,10 +47,10 @@ impl Driver {
         }
     }
 
-    /// Returns whether any idle connection is left.
+    /// Returns whether any idle connection is left, or anything else that a later attempt needs.
     fn close_idle_connections(&self) -> bool {
         match self {
-            Driver::Http(service) => service.pool.close_idle(),
+            Driver::Http(service) => service.pool.close_idle() | service.flaws.forget_old(),
             Driver::Postgres(database) => database.pool.close_idle(),
         }
     }

@@ -46,7 +46,7 @@ class Response:
     @property
     def text(self):
         charset = self.headers.get("content-type", "").lower().partition("charset=")[2]
-        return self.content.decode(charset.partition(";")[0].strip('" ') or "utf-8")
+        return self.content.decode(charset.replace(",", ";").partition(";")[0].strip('" ') or "utf-8")
 
     def json(self):
         value = _native("agent.from_json")(self.text.removeprefix("\ufeff"))

@@ -9,6 +9,7 @@ mod activity;
 mod connection;
 mod inspection;
 mod lease;
+mod login;
 mod parameters;
 mod server;
 mod session;

@@ -4,13 +4,12 @@ use std::fmt;
 use std::time::Duration;
 
 use tokio::time::timeout;
-use tokio_postgres::config::{Host, SslMode};
+use tokio_postgres::config::Host;
 use tokio_postgres::error::{DbError, Severity, SqlState};
-use tokio_postgres::tls::TlsStream;
 use tokio_postgres::{Client, Config, Connection, Socket};
-use tokio_postgres_rustls::MakeRustlsConnect;
 use waypoint_place::outside::Binding;
 
+use super::login::{Connector, Stream};
 use crate::{CONNECT_TIMEOUT, describe, tls};
 
 /// A server that has not stopped a statement this long after its timeout is frozen, or out of reach.
@@ -22,7 +21,7 @@ const USUAL_PORT: u16 = 5432;
 
 pub struct Server {
     config: Config,
-    tls: MakeRustlsConnect,
+    tls: Connector,
     statement_timeout: Duration,
 }
 
@@ -77,13 +76,10 @@ impl Server {
         let config = url.parse::<Config>().ok().filter(|it| !it.get_hosts().is_empty());
         let mut config = config.ok_or("`postgres` must be a URL such as postgresql://user:password@host:5432/database?sslmode=verify-full")?;
         config.application_name("waypoint").keepalives_idle(KEEPALIVE_INTERVAL);
-        let tls = if url != binding.url || binding.ca.is_some() {
-            config.ssl_mode(SslMode::Require);
-            tls::verifying(binding.ca.as_deref())?
-        } else {
-            tls::trusting()
-        };
-        Ok(Server { config, tls: MakeRustlsConnect::new(tls), statement_timeout: binding.timeout })
+        let verifies = url != binding.url || binding.ca.is_some();
+        let tls = if verifies { tls::verifying(binding.ca.as_deref())? } else { tls::trusting() };
+        let tls = Connector::new(&mut config, tls, verifies);
+        Ok(Server { config, tls, statement_timeout: binding.timeout })
     }
 
     pub fn address(&self) -> String {
@@ -95,9 +91,7 @@ impl Server {
         format!("postgresql://{host}:{port}/{}", self.config.get_dbname().unwrap_or_default())
     }
 
-    pub async fn connect(
-        &self,
-    ) -> Result<(Client, Connection<Socket, impl TlsStream + Unpin + Send + use<>>), Failure> {
+    pub async fn connect(&self) -> Result<(Client, Connection<Socket, Stream>), Failure> {
         within(CONNECT_TIMEOUT, async { Ok(self.config.connect(self.tls.clone()).await?) }).await
     }
 

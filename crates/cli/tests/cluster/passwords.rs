@@ -1,0 +1,50 @@
+//! Which PostgreSQL servers get a binding's password.
+
+use serde_json::json;
+use waypoint_local::Postgres;
+
+use crate::databases::sql;
+use crate::harness::Cluster;
+
+/// Writes a file in the server's directory, which only the server may read.
+fn write_file(postgres: &Postgres, name: &str, text: &str) {
+    sql(
+        postgres,
+        &format!("copy (select regexp_split_to_table('{text}', '\\n')) to program 'cat > {name}'"),
+    );
+}
+
+#[test]
+fn a_password_goes_in_clear_only_to_a_verified_server_unless_tls_is_disabled() {
+    let (cluster, mut postgres) = (Cluster::start(1, 1), Postgres::start().unwrap());
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let (port, ca) = (postgres.port(), made.cert.pem());
+    let bind = |login: &str, query: &str, ca: Option<&str>| {
+        let url = format!("postgresql://{login}:a@127.0.0.1:{port}/postgres{query}");
+        let line = json!({"place": "depot-0", "postgres": url, "ca": ca});
+        cluster.run(&["resource", "bind", "db"], &line.to_string())
+    };
+    sql(
+        &postgres,
+        "create user clear superuser password 'a'; create user scram superuser password 'a'",
+    );
+    let methods = "host all clear 127.0.0.1/32 password\nhost all all 127.0.0.1/32 scram-sha-256";
+    write_file(&postgres, "pg_hba.conf", methods);
+    postgres.restart().unwrap();
+    bind("clear", "", None).fails(1, "asks for the password in clear");
+    bind("clear", "?sslmode=disable", None).succeeds();
+    bind("scram", "", None).succeeds();
+    bind("scram", "?sslmode=require", None).fails(1, "does not support TLS");
+    bind("clear", "?sslmode=disable", Some(&ca)).fails(1, "does not support TLS");
+
+    write_file(&postgres, "server.crt", &ca);
+    write_file(&postgres, "server.key", &made.signing_key.serialize_pem());
+    sql(&postgres, "alter system set ssl = on");
+    postgres.restart().unwrap();
+    for query in ["", "?sslmode=require"] {
+        bind("clear", query, None).fails(1, "asks for the password in clear");
+        bind("scram", query, None).succeeds();
+    }
+    bind("clear", "?sslmode=verify-full", None).fails(1, "certificate");
+    bind("clear", "?sslmode=verify-full", Some(&ca)).succeeds();
+}

@@ -1,0 +1,163 @@
+//! Responses that are large, slow, early, odd or broken.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use rustls::{ServerConfig, ServerConnection, StreamOwned};
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, launches, wait_until};
+
+const PRELUDE: &str = "
+from waypoint import InDoubt, rebind
+service = rebind('service')
+def text(call, *args, **options):
+    try:
+        return call(*args, **options).text
+    except (InDoubt, ValueError) as error:
+        return type(error).__name__
+def main(number):";
+
+/// Serves each connection on a thread of its own, and returns the port.
+fn serve(answer: impl Fn(TcpStream) -> Option<()> + Send + Sync + 'static) -> u16 {
+    let (listener, answer) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(answer));
+    let port = listener.local_addr().unwrap().port();
+    std::thread::spawn(move || {
+        for (stream, answer) in listener.incoming().flatten().zip(std::iter::repeat(answer)) {
+            std::thread::spawn(move || answer(stream));
+        }
+    });
+    port
+}
+
+/// Reads a request's head, and returns the number that is its path.
+fn number_asked(stream: impl Read) -> Option<usize> {
+    let lines = BufReader::new(stream).lines().map_while(Result::ok);
+    let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+    head.first()?.split([' ', '/']).nth(2)?.parse().ok()
+}
+
+fn cluster_with(mut binding: Value) -> Cluster {
+    let cluster = Cluster::start(1, 1);
+    binding["place"] = json!("depot-0");
+    cluster.run(&["resource", "bind", "service"], &binding.to_string()).succeeds();
+    cluster
+}
+
+fn cluster_of(port: u16) -> Cluster {
+    cluster_with(json!({"http": format!("http://127.0.0.1:{port}"), "timeout": 600}))
+}
+
+fn launch(cluster: &Cluster, batch: &str, count: usize, body: &str) {
+    cluster.launch(&format!("{PRELUDE} return {body}\n"), batch, &launches(count, "depot-0"));
+}
+
+fn results(cluster: &Cluster, count: usize, body: &str) -> Vec<Value> {
+    let batch = format!("b{}", fastrand::u64(..));
+    launch(cluster, &batch, count, body);
+    cluster.results(&batch)
+}
+
+#[test]
+fn a_call_does_not_time_out_while_other_responses_fill_the_nodes_room() {
+    const LARGE: usize = 15 << 20;
+    let state = Arc::new((AtomicUsize::new(0), AtomicBool::new(false)));
+    let (shared, (begun, may_end)) = (state.clone(), &*state);
+    let cluster = cluster_of(serve(move |mut stream| {
+        let (length, (begun, may_end)) = (number_asked(&stream)?, &*shared);
+        write!(stream, "HTTP/1.0 201 Created\r\nContent-Length: {length}\r\n\r\n").ok()?;
+        begun.fetch_add(1, SeqCst);
+        stream.write_all(&vec![b'x'; length - 1]).ok()?;
+        wait_until("the large ones may end", || length < LARGE || may_end.load(SeqCst));
+        stream.write_all(b"x").ok()
+    }));
+    launch(&cluster, "slow", 10, &format!("len(text(service.post, '{LARGE}'))"));
+    wait_until("they have begun", || begun.load(SeqCst) == 10);
+    launch(&cluster, "quick", 1, "len(text(service.post, '1000000', timeout=8))");
+    wait_until("it has begun", || begun.load(SeqCst) == 11);
+    std::thread::sleep(Duration::from_secs(9));
+    may_end.store(true, SeqCst);
+    assert_eq!(cluster.results("quick"), [1_000_000]);
+    assert_eq!(cluster.results("slow"), [LARGE; 10]);
+}
+
+#[test]
+fn a_head_that_common_clients_take_is_an_answer() {
+    let headers = [
+        String::from_iter((0..1000).map(|it| format!("X-Meta-{it}: 1\r\n"))),
+        "X-Folded: a\r\n b\r\n".to_owned(),
+        "X-Spaced : a\r\n".to_owned(),
+        "Not (a) name: a\r\n".to_owned(),
+        "Content-Type: text/plain; charset=utf-8\r\n".repeat(2),
+    ];
+    let cluster = cluster_of(serve(move |mut stream| {
+        let headers = &headers[number_asked(&stream)?];
+        write!(stream, "HTTP/1.0 200 OK\r\n{headers}Content-Length: 5\r\n\r\nbolts").ok()
+    }));
+    assert_eq!(results(&cluster, 5, "text(service.post, str(number))"), ["bolts"; 5]);
+}
+
+const BROKEN: [&str; 4] = [
+    "220 mail.example is ready\r\n",
+    "HTTP/1.1 200 OK\r\nContent-Length: five\r\n\r\nbolts",
+    "HTTP/1.1 200 OK\r\nContent-Length: 6\r\n\r\nbolts",
+    "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\nnuts",
+];
+
+#[test]
+fn a_response_that_is_always_broken_raises() {
+    let answer = |mut stream: TcpStream| {
+        let response = BROKEN[number_asked(&stream)?];
+        stream.write_all(response.as_bytes()).ok()
+    };
+    let both = "text(service.get, str(number)), text(service.post, str(number))";
+    let expected = vec![json!(["ValueError", "InDoubt"]); 4];
+    assert_eq!(results(&cluster_of(serve(answer)), 4, both), expected);
+}
+
+#[test]
+fn a_response_that_is_broken_for_a_while_is_asked_for_again() {
+    let requests = AtomicUsize::new(0);
+    let cluster = cluster_of(serve(move |mut stream| {
+        number_asked(&stream)?;
+        let response = BROKEN.get(requests.fetch_add(1, SeqCst) / 2);
+        stream.write_all(response.unwrap_or(&"HTTP/1.0 200 OK\r\n\r\nwhole").as_bytes()).ok()
+    }));
+    assert_eq!(results(&cluster, 1, "text(service.get, '0')"), ["whole"]);
+}
+
+#[test]
+fn a_response_of_no_stated_length_is_whole_only_if_its_tls_is_closed() {
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let key = made.signing_key.serialize_der().try_into().unwrap();
+    #[allow(deprecated, reason = "the nodes use ring too")]
+    let provider = rustls::crypto::ring::default_provider().into();
+    let builder =
+        ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    let config =
+        builder.unwrap().with_no_client_auth().with_single_cert(vec![made.cert.der().clone()], key);
+    let config = Arc::new(config.unwrap());
+    let port = serve(move |stream| {
+        let mut stream = StreamOwned::new(ServerConnection::new(config.clone()).ok()?, stream);
+        let closes = number_asked(&mut stream)? == 0;
+        stream.write_all(b"HTTP/1.0 200 OK\r\n\r\nbolts").ok()?;
+        closes.then(|| stream.conn.send_close_notify());
+        stream.flush().ok()
+    });
+    let cluster =
+        cluster_with(json!({"http": format!("https://127.0.0.1:{port}"), "ca": made.cert.pem()}));
+    assert_eq!(results(&cluster, 2, "text(service.get, str(number))"), ["bolts", "ValueError"]);
+}
+
+#[test]
+fn a_refusal_that_comes_before_the_request_has_been_read_is_an_answer() {
+    let cluster = cluster_of(serve(|mut stream| {
+        number_asked(&stream)?;
+        stream.write_all(b"HTTP/1.0 413 Too Large\r\nContent-Length: 2\r\n\r\nno").ok()
+    }));
+    let posts = "list({text(service.post, '0', data=bytes(6 << 20)) for _ in range(10)})";
+    assert_eq!(results(&cluster, 1, posts), [json!(["no"])]);
+}
