@@ -2,9 +2,11 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use futures_util::TryStreamExt;
+use tempfile::NamedTempFile;
 use waypoint_client::Client;
 use waypoint_server::file_name;
 
@@ -28,16 +30,38 @@ pub async fn save(
     };
     fs::create_dir_all(&folder).map_err(failed)?;
     for table in tables {
-        let mut draft = BufWriter::new(tempfile::NamedTempFile::new_in(&folder).map_err(failed)?);
-        let mut rows = client.dump(table, Some(place));
-        while let Some(row) = rows.try_next().await? {
-            draft.write_all(output::json_line(&row)?.as_bytes()).map_err(failed)?;
+        let path = folder.join(file_name(table) + ".jsonl");
+        // If another command saves the table meanwhile, only a new dump is sure to be the later one.
+        loop {
+            let before = inode_of(&path);
+            let mut draft = BufWriter::new(NamedTempFile::new_in(&folder).map_err(failed)?);
+            let mut rows = client.dump(table, Some(place));
+            while let Some(row) = rows.try_next().await? {
+                draft.write_all(output::json_line(&row)?.as_bytes()).map_err(failed)?;
+            }
+            let draft = draft.into_inner().map_err(|it| failed(it.into_error()))?;
+            draft.as_file().sync_all().map_err(failed)?;
+            if inode_of(&path) == before {
+                before.map_or(Ok(()), |_| move_aside(&path)).map_err(failed)?;
+                draft.persist_noclobber(&path).map_err(|it| failed(it.error))?;
+                break;
+            }
         }
-        let draft = draft.into_inner().map_err(|it| failed(it.into_error()))?;
-        draft.as_file().sync_all().map_err(failed)?;
-        draft.persist(folder.join(file_name(table) + ".jsonl")).map_err(|it| failed(it.error))?;
     }
     // Any of the folders above it may be new too.
     File::open(&folder).and_then(|it| Ok(rustix::fs::syncfs(it)?)).map_err(failed)?;
     Ok(folder)
+}
+
+fn inode_of(path: &Path) -> Option<u64> {
+    path.metadata().ok().map(|it| it.ino())
+}
+
+/// The file may be the only copy of what another retirement has dropped.
+fn move_aside(path: &Path) -> io::Result<()> {
+    let (folder, name) = path.parent().zip(path.file_name()).expect("it is a file in a folder");
+    let aside = tempfile::Builder::new().prefix("earlier-").tempdir_in(folder)?.keep().join(name);
+    fs::rename(path, &aside)?;
+    output::note(&format!("kept an earlier file as {}", aside.display()));
+    Ok(())
 }

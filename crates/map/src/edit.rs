@@ -75,6 +75,8 @@ pub enum Edit {
     RaiseVersion(u8),
     /// Places that are added from now on begin without this table.
     DropTable(Name),
+    /// Takes back the leave to drop a retiring place's tables unsaved, unless it is too late.
+    KeepTables(PlaceId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -182,6 +184,11 @@ impl ClusterMap {
             }
             Edit::AddTable(ref name) => next.set_table(name, true),
             Edit::DropTable(ref name) => next.set_table(name, false),
+            Edit::KeepTables(place) => {
+                let is_handing_over = self.handover.is_some_and(|it| it.place == place);
+                next.entry_mut(place)?.drops_tables &=
+                    is_handing_over || self.replicas(place).is_empty();
+            }
             Edit::CopiesDelivered(place) => next.entry_mut(place)?.owes_copies = false,
             Edit::BeginAudit(ref places) => {
                 let audit = next.audit.get_or_insert_default();

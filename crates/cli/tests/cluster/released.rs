@@ -170,22 +170,26 @@ impl Saved {
 
     fn check_session(&self) {
         // The release has applied this write, and its session remembers that.
-        let reply = self.post("places/depot-1/tables/inventory", &self.facts["write"].to_string());
+        let reply = post(
+            &self.cluster,
+            "places/depot-1/tables/inventory",
+            &self.facts["write"].to_string(),
+        );
         assert!(reply.contains(r#""answers":[{"value":5}]"#), "{reply}");
         assert_eq!(self.cluster.stock("depot-1", "once"), 5);
     }
+}
 
-    fn post(&self, path: &str, body: &str) -> String {
-        let cluster = waypoint_config::Cluster::open(&self.cluster.directory()).unwrap();
-        let mut socket = TcpStream::connect(&cluster.map().nodes[0].http_address).unwrap();
-        let (token, length) = (cluster.token().unwrap(), body.len());
-        let head = format!("Authorization: Bearer {}\r\nContent-Length: {length}", token.expose());
-        let request = format!("POST /v1/{path} HTTP/1.0\r\n{head}\r\n\r\n{body}");
-        let mut reply = String::new();
-        socket.write_all(request.as_bytes()).unwrap();
-        socket.read_to_string(&mut reply).unwrap();
-        reply
-    }
+pub fn post(cluster: &Cluster, path: &str, body: &str) -> String {
+    let cluster = waypoint_config::Cluster::open(&cluster.directory()).unwrap();
+    let mut socket = TcpStream::connect(&cluster.map().nodes[0].http_address).unwrap();
+    let (token, length) = (cluster.token().unwrap(), body.len());
+    let head = format!("Authorization: Bearer {}\r\nContent-Length: {length}", token.expose());
+    let request = format!("POST /v1/{path} HTTP/1.0\r\n{head}\r\n\r\n{body}");
+    let mut reply = String::new();
+    socket.write_all(request.as_bytes()).unwrap();
+    socket.read_to_string(&mut reply).unwrap();
+    reply
 }
 
 fn finish_in_each_release(scene: &str, nodes: usize) {

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use serde_json::{Value, json};
 
 use crate::harness::{Cluster, Running, launches, text, wait_until};
+use crate::released::post;
 
 const RETIRE: [&str; 4] = ["place", "retire", "depot-0", "--drop-tables"];
 
@@ -23,6 +24,9 @@ fn what_the_last_agent_writes_is_saved_and_can_be_loaded_elsewhere() {
     cluster.run(&["table", "load", "manifests"], row).succeeds();
     cluster.launch(source, "last", &launches(1, "depot-0"));
     cluster.wait_for_agents_at("depot-0", "door", 1);
+    // The command must take this back.
+    let reply = post(&cluster, "places/depot-0/retire", r#"{"drop_tables": true}"#);
+    assert!(reply.contains("occupied"), "{reply}");
     let retiring = Running::start(&mut cluster.command(&RETIRE));
     wait_until("it waits for the agent", || retiring.stderr().contains("last/a0"));
     cluster.open_gate("depot-0", "door");
@@ -32,6 +36,45 @@ fn what_the_last_agent_writes_is_saved_and_can_be_loaded_elsewhere() {
     let moved = saved(&cluster.directory(), "inventory").replace("depot-0", "depot-1");
     cluster.run(&["table", "load", "inventory"], &moved).succeeds();
     assert_eq!(cluster.stock("depot-1", "late"), 7);
+}
+
+#[test]
+fn what_another_retirement_has_saved_in_the_same_folder_is_kept() {
+    let folder = tempfile::tempdir().unwrap();
+    let rows = ["old", "new"]
+        .map(|key| format!("{}\n", json!({"place": "depot-0", "key": key, "value": 1})));
+    for row in &rows {
+        let cluster = Cluster::start(1, 2);
+        cluster.run(&["table", "load", "inventory"], row).succeeds();
+        cluster.run(&[&RETIRE[..], &["--save", text(folder.path())]].concat(), "").succeeds();
+    }
+    assert!(saved(folder.path(), "inventory").contains("new"));
+    let mut entries = std::fs::read_dir(folder.path().join("retired/depot-0")).unwrap().flatten();
+    let read = |folder: &Path| std::fs::read_to_string(folder.join("inventory.jsonl"));
+    assert!(entries.any(|it| read(&it.path()).is_ok_and(|rows| rows.contains("old"))));
+}
+
+#[test]
+fn a_command_that_was_suspended_does_not_put_its_older_dump_over_the_last() {
+    let cluster = Cluster::start(1, 2);
+    let row = |key: usize| {
+        format!(
+            "{}\n",
+            json!({"place": "depot-0", "key": key.to_string(), "value": "x".repeat(500)})
+        )
+    };
+    cluster.run(&["table", "load", "inventory"], &String::from_iter((1..5000).map(row))).succeeds();
+    let first = Running::start(&mut cluster.command(&RETIRE));
+    let folder = cluster.directory().join("retired/depot-0");
+    let has_bytes = |it: std::fs::DirEntry| it.metadata().is_ok_and(|it| it.len() > 0);
+    while !std::fs::read_dir(&folder).into_iter().flatten().flatten().any(has_bytes) {}
+    first.signal("STOP");
+    let is_confirmed = cluster.run(&["table", "load", "inventory"], &row(0)).status == Some(0);
+    cluster.run(&RETIRE, "").succeeds();
+    first.signal("CONT");
+    first.finish();
+    let lines = saved(&cluster.directory(), "inventory").lines().count();
+    assert_eq!(lines, 4999 + usize::from(is_confirmed));
 }
 
 #[test]

@@ -29,7 +29,19 @@ pub async fn retire(call: Call, Path(name): Path<String>, mut body: Payload) -> 
         }
         call.check_not_paused()?;
     }
-    let map = call.edit_map(Edit::Retire { place, drops_tables: request.drop_tables }).await?;
+    let drops_tables = |map: &ClusterMap| map.places[place.0 as usize].drops_tables;
+    if request.save_tables
+        && drops_tables(&map)
+        && drops_tables(&*call.edit_map(Edit::KeepTables(place)).await?)
+    {
+        let message = format!(
+            "an earlier request with `drop_tables` has dropped the tables of {name} unsaved"
+        );
+        return Err(Problem::new(Code::PlaceRetired, message).into());
+    }
+    let map = call
+        .edit_map(Edit::Retire { place, drops_tables: request.drop_tables && !request.save_tables })
+        .await?;
     Ok(json(&progress(&call, &map, place, &request).await?))
 }
 
