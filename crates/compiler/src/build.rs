@@ -42,9 +42,7 @@ const STATELESS: [&str; 5] = ["__future__", "math", "cmath", "itertools", "datac
 const ALWAYS_IMPORTED_EARLY: [&str; 3] = ["warnings", "linecache", "copyreg"];
 /// The library's functions that import something, and that a program reaches without naming them. Each is given with its
 /// module, and with the word by which a program reaches it, unless most uses of the module can.
-const REACHED_INDIRECTLY: [(&str, &str, Option<&str>); 19] = [
-    ("_pyio", "TextIOWrapper", Some("tostring")),
-    ("_pyio", "TextIOWrapper", Some("tostringlist")),
+const REACHED_INDIRECTLY: [(&str, &str, Option<&str>); 22] = [
     ("argparse", "_copy_items", None),
     ("argparse", "_fill_text", None),
     ("argparse", "_split_lines", None),
@@ -53,6 +51,7 @@ const REACHED_INDIRECTLY: [(&str, &str, Option<&str>); 19] = [
     ("functools", "singledispatch", Some("singledispatchmethod")),
     ("gettext", "_expand_lang", None),
     ("gettext", "translation", None),
+    ("gzip", "read", None),
     ("http.cookies", "_getdate", None),
     ("ipaddress", "_BaseAddress", None),
     ("random", "seed", Some("Random")),
@@ -60,8 +59,21 @@ const REACHED_INDIRECTLY: [(&str, &str, Option<&str>); 19] = [
     ("re._parser", "_escape", None),
     ("tarfile", "gzopen", None),
     ("urllib.parse", "_checknetloc", None),
+    ("uuid", "_random_getnode", Some("getnode")),
+    ("xml.dom.pulldom", "startDocument", None),
+    ("xml.dom.xmlbuilder", "_parse_bytestream", Some("DOMBuilder")),
     ("xml.etree.ElementTree", "XMLParser", None),
+    ("zoneinfo._common", "load_tzdata", None),
     ("xml.sax", "_create_parser", None),
+];
+/// What the library imports without a statement: the importer, a word by which a program gets there, and the module.
+const IMPORTED_BY_CALL: [(&str, &str, &str); 6] = [
+    ("builtins", "__reduce__", "copyreg"),
+    ("builtins", "__reduce_ex__", "copyreg"),
+    ("sys", "__excepthook__", "traceback"),
+    ("sys", "excepthook", "traceback"),
+    ("waypoint", "decimals", "decimal"),
+    ("xml.dom.domreg", "getDOMImplementation", "xml.dom.minidom"),
 ];
 /// A module that mentions one of these may compute the names that it imports.
 const COMPUTED_IMPORTS: [&str; 2] = ["__import__", "import_module"];
@@ -409,6 +421,11 @@ impl Builder {
         let mentioned: BTreeSet<&str> = self.own_modules().flat_map(Compiled::words).collect();
         let (mut wanted, mut packages) = (Vec::new(), BTreeSet::new());
         let certain = |module, is_named| Wanted { module, is_named, is_optional: false };
+        for (importer, word, module) in IMPORTED_BY_CALL {
+            if self.has(importer) && mentioned.contains(word) && !self.machine.has_run(module) {
+                wanted.push(certain(module.to_owned(), true));
+            }
+        }
         for compiled in &self.added {
             let name = &compiled.unit.name;
             let went_well = self.rehearsed.get(name).copied();

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use waypoint_machine::bytecode::Origin;
 
-use crate::diagnostic::Reporter;
+use crate::diagnostic::{Kind, Reporter};
 use crate::imports::Import;
 use crate::load::{Loader, with_deep_stack};
 use crate::unit::{Compiled, package_of, parent_of};
@@ -31,11 +31,31 @@ pub fn check(sources: &Sources) -> Result<Vec<Diagnostics>, BuildError> {
                     }
                 }
             }
+            check_names_from_waypoint(&mut loader, &compiled)?;
             warnings
                 .extend(Some(all_warnings(&loader, &compiled)).filter(|it| !it.errors.is_empty()));
         }
         Ok(warnings)
     })
+}
+
+fn check_names_from_waypoint(loader: &mut Loader, compiled: &Compiled) -> Result<(), BuildError> {
+    let mut reporter = Reporter::new(&compiled.unit.file, &compiled.unit.source);
+    for import in compiled.imports.iter().filter(|it| !it.is_guarded && !it.is_conditional) {
+        if let Some(name) =
+            import.module.strip_prefix("waypoint.").filter(|it| !it.starts_with(['*', '_']))
+            && loader.load("waypoint")?.is_some_and(|it| !it.defines.contains(name))
+        {
+            let remedy = "check its spelling in docs/language.md";
+            reporter.report(
+                Kind::ImportError,
+                import.at,
+                format!("the module `waypoint` has no `{name}`"),
+                remedy,
+            );
+        }
+    }
+    Ok(reporter.verdict()?)
 }
 
 fn all_warnings(loader: &Loader, compiled: &Compiled) -> Diagnostics {

@@ -13,6 +13,8 @@ const DIAGNOSTICS_MAX: usize = 50;
 pub enum Kind {
     /// CPython 3.11 would reject it too.
     SyntaxError,
+    /// It names something that cannot be imported. Only `check` looks for that.
+    ImportError,
     /// It is Python, but outside the agent language.
     Unsupported,
 }
@@ -21,6 +23,7 @@ impl Kind {
     pub fn name(self) -> &'static str {
         match self {
             Kind::SyntaxError => "SyntaxError",
+            Kind::ImportError => "ImportError",
             Kind::Unsupported => "Unsupported",
         }
     }
@@ -115,7 +118,7 @@ impl<'a> Reporter<'a> {
         self.take()
     }
 
-    fn report(&mut self, kind: Kind, at: impl Ranged, message: String, remedy: &str) {
+    pub fn report(&mut self, kind: Kind, at: impl Ranged, message: String, remedy: &str) {
         let start = self.source.floor_char_boundary(at.start().to_usize());
         let end = self.source.floor_char_boundary(at.end().to_usize());
         // Of a construct of many lines, the first says enough.

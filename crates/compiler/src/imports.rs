@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use ruff_python_ast::statement_visitor::{self, StatementVisitor};
 use ruff_python_ast::visitor::{self, Visitor};
-use ruff_python_ast::{ExceptHandler, Expr, Stmt, StmtImportFrom};
+use ruff_python_ast::{Alias, ExceptHandler, Expr, Stmt, StmtImportFrom};
 use ruff_text_size::{Ranged, TextRange};
 
 #[derive(Clone, Debug)]
@@ -168,6 +168,32 @@ impl<'t> Visitor<'t> for PathFinder<'t> {
             _ => {}
         }
     }
+}
+
+/// Whether it calls `rebind` or `resource`, under any name that it imports them by, with more than a name.
+pub fn passes_decimals(body: &[Stmt]) -> bool {
+    struct Finder<'t> {
+        names: Vec<&'t str>,
+        is_found: bool,
+    }
+    impl<'t> Visitor<'t> for Finder<'t> {
+        fn visit_alias(&mut self, alias: &'t Alias) {
+            if self.names.contains(&alias.name.as_str()) {
+                self.names.extend(alias.asname.as_deref());
+            }
+        }
+
+        fn visit_expr(&mut self, expression: &'t Expr) {
+            self.is_found |= expression.as_call_expr().is_some_and(|call| {
+                last_name(&call.func).is_some_and(|it| self.names.contains(&it))
+                    && matches!(*call.arguments.args, [_, _] | [Expr::Starred(_)])
+            });
+            visitor::walk_expr(self, expression);
+        }
+    }
+    let mut finder = Finder { names: vec!["rebind", "resource"], is_found: false };
+    finder.visit_body(body);
+    finder.is_found
 }
 
 /// Whether the file has `from __future__ import annotations`, so that none of its annotations is evaluated.

@@ -15,6 +15,8 @@ pub struct Compiled {
     pub imports: Vec<Import>,
     /// The directories that its functions might add to `sys.path`.
     pub search_paths: Option<BTreeSet<String>>,
+    /// Whether it gives `rebind` or `resource` the argument `decimals` by position.
+    passes_decimals: bool,
     pub warnings: Diagnostics,
 }
 
@@ -64,7 +66,10 @@ impl Compiled {
             Constant::Str(text) | Constant::Builtin(text) => Some(text),
             _ => None,
         });
-        texts.chain(&self.unit.globals).map(String::as_str)
+        texts
+            .chain(&self.unit.globals)
+            .map(String::as_str)
+            .chain(self.passes_decimals.then_some("decimals"))
     }
 }
 
@@ -82,7 +87,15 @@ pub fn compile(file: &File) -> Result<Compiled, BuildError> {
     let defines = scopes[scope::MODULE].bound.keys().cloned().collect();
     let imports = imports::list(&body, file.package());
     let search_paths = if file.is_own { imports::search_paths(&body) } else { None };
-    Ok(Compiled { unit, defines, imports, search_paths, warnings: reporter.take_warnings() })
+    let passes_decimals = file.origin == Origin::Program && imports::passes_decimals(&body);
+    Ok(Compiled {
+        unit,
+        defines,
+        imports,
+        search_paths,
+        passes_decimals,
+        warnings: reporter.take_warnings(),
+    })
 }
 
 /// The `a` of `a.b.c`.
