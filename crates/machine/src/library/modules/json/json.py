@@ -44,7 +44,7 @@ class _Walk:
     def write(self, value, depth):
         return _write(value, depth, self.style) or self.take_apart(value, depth)
 
-    def take_apart(self, value, depth):
+    def enter(self, value):
         if self.check_circular:
             for outer in self.open:
                 if outer is value:
@@ -53,6 +53,9 @@ class _Walk:
             _check_recursion_limit()
             raise RecursionError("maximum recursion depth exceeded in JSON")
         self.open.append(value)
+
+    def take_apart(self, value, depth):
+        self.enter(value)
         if isinstance(value, (list, tuple)):
             text = self.array(value, depth)
         elif isinstance(value, dict):
@@ -73,16 +76,50 @@ class _Walk:
         entries = mapping.items()
         pieces = []
         for key, value in sorted(entries) if self.sort_keys else list(entries):
-            if isinstance(key, str):
-                key = _write(key, 0, self.style)
-            elif key is None or isinstance(key, (int, float)):
-                key = '"' + _write(key, 0, self.style) + '"'
-            elif self.skip_keys:
-                continue
-            else:
-                raise TypeError(f"keys must be str, int, float, bool or None, not {type(key).__name__}")
-            pieces.append(key + self.key_separator + self.write(value, depth + 1))
+            if key := self.key(key):
+                pieces.append(key + self.key_separator + self.write(value, depth + 1))
         return self.enclose("{", pieces, "}", depth)
+
+    def key(self, key: object) -> "str | None":
+        if isinstance(key, str):
+            return _write(key, 0, self.style)
+        if _is_scalar(key):
+            return '"' + _write(key, 0, self.style) + '"'
+        if not self.skip_keys:
+            raise TypeError(f"keys must be str, int, float, bool or None, not {type(key).__name__}")
+
+    def pieces(self, value: object, depth: int) -> "Iterator[str]":
+        """The text, cut where CPython cuts it for a file."""
+        if _is_scalar(value):
+            yield _write(value, 0, self.style)
+            return
+        self.enter(value)
+        outer = "" if self.indent is None else "\n" + self.indent * depth
+        inner = outer + (self.indent or "")
+        if not isinstance(value, (list, tuple, dict)):
+            yield from self.pieces(self.default(value), depth)
+        elif not value:
+            yield "{}" if isinstance(value, dict) else "[]"
+        else:
+            yield from (self.pieces_of_object if isinstance(value, dict) else self.pieces_of_array)(value, inner, depth + 1)
+            yield from filter(None, (outer, "}" if isinstance(value, dict) else "]"))
+        self.open.pop()
+
+    def pieces_of_array(self, items: list, margin: str, depth: int) -> "Iterator[str]":
+        before = "[" + margin
+        for item in items:
+            yield before + _write(item, 0, self.style) if _is_scalar(item) else before
+            yield from () if _is_scalar(item) else self.pieces(item, depth)
+            before = self.item_separator + margin
+
+    def pieces_of_object(self, mapping: dict, margin: str, depth: int) -> "Iterator[str]":
+        yield from filter(None, ("{", margin))
+        before = ()
+        for key, value in sorted(mapping.items()) if self.sort_keys else mapping.items():
+            if key := self.key(key):
+                yield from (*before, key, self.key_separator)
+                yield from self.pieces(value, depth)
+                before = (self.item_separator + margin,)
 
     def enclose(self, opener, pieces, closer, depth):
         if self.indent is None:
@@ -90,6 +127,15 @@ class _Walk:
         outer = "\n" + self.indent * depth
         inner = outer + self.indent
         return opener + inner + (self.item_separator + inner).join(pieces) + outer + closer
+
+
+def _style_of(encoder: "JSONEncoder") -> tuple:
+    return _style(encoder.indent, encoder.item_separator, encoder.key_separator, encoder.skipkeys,
+                   encoder.ensure_ascii, encoder.check_circular, encoder.allow_nan, encoder.sort_keys, True)
+
+
+def _is_scalar(value: object) -> bool:
+    return value is None or isinstance(value, (str, int, float))
 
 
 def _refuse(value):
@@ -122,12 +168,11 @@ class JSONEncoder:
         _refuse(o)
 
     def encode(self, o):
-        style = _style(self.indent, self.item_separator, self.key_separator, self.skipkeys,
-                       self.ensure_ascii, self.check_circular, self.allow_nan, self.sort_keys, True)
+        style = _style_of(self)
         return _write(o, 0, style) or _Walk(style, self.default).take_apart(o, 0)
 
     def iterencode(self, o, _one_shot=False):
-        _unsupported("JSONEncoder.iterencode")
+        return _Walk(_style_of(self), self.default).pieces(o, 0)
 
 
 def dumps(obj, *, skipkeys=False, ensure_ascii=True, check_circular=True, allow_nan=True, cls=None,
@@ -150,9 +195,13 @@ def dumps(obj, *, skipkeys=False, ensure_ascii=True, check_circular=True, allow_
     return _write(obj, 0, style) or _Walk(style, _refuse if default is None else default).take_apart(obj, 0)
 
 
-def dump(obj, fp, **options):
-    # The file would see how the text is cut into pieces.
-    _unsupported("json.dump")
+def dump(obj, fp, *, skipkeys=False, ensure_ascii=True, check_circular=True, allow_nan=True, cls=None,
+         indent=None, separators=None, default=None, sort_keys=False, **kw):
+    encoder = (cls or JSONEncoder)(
+        skipkeys=skipkeys, ensure_ascii=ensure_ascii, check_circular=check_circular, allow_nan=allow_nan,
+        indent=indent, separators=separators, default=default, sort_keys=sort_keys, **kw)
+    for piece in encoder.iterencode(obj):
+        fp.write(piece)
 
 
 class JSONDecoder:
