@@ -63,3 +63,12 @@ pub fn children(package: &str) -> Vec<String> {
 fn entry(module: &str) -> Option<&'static (&'static str, bool, Option<Range<usize>>)> {
     INDEX.binary_search_by_key(&module, |(name, ..)| name).ok().map(|at| &INDEX[at])
 }
+
+#[cfg(test)]
+mod tests {
+    /// See `standard/README.md`.
+    #[test]
+    fn every_finalizer_has_a_patch() {
+        assert!(!super::SOURCES.contains("def __del__"));
+    }
+}

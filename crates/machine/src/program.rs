@@ -48,12 +48,16 @@ pub struct Program {
     pub(crate) holders: OnceLock<Box<[(Id, Id)]>>,
     /// The frozen generators that have cleanups. The first agent that ends lists them.
     pub(crate) frozen_generators: OnceLock<Box<[Id]>>,
+    /// The same for the streams that the top levels left open.
+    pub(crate) frozen_streams: OnceLock<Box<[Id]>>,
     /// What holds each frozen object on a shortest path from a global. The first agent that needs them finds them.
     pub(crate) first_holders: OnceLock<Box<[Option<Changed>]>>,
     /// Whether any generator of the program's has [`Code::cleanups`].
     pub(crate) has_cleanups: bool,
     /// Whether its own code, or a package's, can get a `memoryview`.
     pub(crate) names_views: bool,
+    /// Whether that code can read the flags of a decimal context.
+    pub(crate) names_flags: bool,
     /// Long string constants are shared, so that equal names usually have equal bits.
     interned: HashMap<String, Value>,
     source_hash: OnceLock<[u8; 32]>,
@@ -161,6 +165,12 @@ impl Program {
         self.globals.get(slot as usize).copied().filter(|value| !value.is_unbound())
     }
 
+    /// Whether it was built after ca691e6b. The machine refuses it some guesses with which an older program's agents,
+    /// which are stored, must still finish.
+    pub(crate) fn refuses_guesses(&self) -> bool {
+        self.global(ModuleId::PRELUDE, "_collect_cycles").is_some()
+    }
+
     /// The module that has a global slot, and the global's name. The slot must exist.
     pub(crate) fn owner_of_global(&self, slot: u32) -> (ModuleId, &str) {
         let name = &self.global_names[slot as usize];
@@ -221,6 +231,15 @@ impl Program {
         let had_views = self.names_views;
         let is_view = |name: &String| name == "memoryview" || name == "getbuffer";
         self.names_views |= unit.origin == Origin::Program && unit.globals.iter().any(is_view);
+        let names = |word: &str| {
+            let mut constants = unit.codes.iter().flat_map(|code| &code.constants);
+            constants.any(|it| matches!(it, Constant::Str(it) if it == word))
+                || unit.globals.iter().any(|it| it == word)
+        };
+        self.names_flags |= unit.origin == Origin::Program
+            && (names("FloatOperation")
+                || names("flags")
+                    && ["getcontext", "localcontext", "setcontext"].into_iter().any(names));
         let first_global = self.global_names.len() as u32;
         let first_routine = self.routines.len() as u32;
         for (mut code, depths) in unit.codes.into_iter().zip(depths) {

@@ -23,9 +23,9 @@ mod reading;
 mod statement;
 mod target;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
-use ruff_python_ast::Stmt;
+use ruff_python_ast::{Expr, Stmt};
 use ruff_text_size::{Ranged, TextRange};
 use waypoint_machine::bytecode::{Code, Constant, OTHER_GLOBALS, Op, Origin, Parameters, Unit};
 
@@ -66,6 +66,7 @@ pub fn unit<'a>(
         unit,
         global_slots: HashMap::new(),
         code_indices: HashMap::new(),
+        constant_sets: HashMap::new(),
         work: 0,
         is_too_large: false,
         frame: Frame::new(scopes, scope::MODULE, 1),
@@ -92,6 +93,8 @@ struct Generator<'a, 'r> {
     global_slots: HashMap<String, u32>,
     /// A function in a `finally` block is compiled once, however often the block is.
     code_indices: HashMap<ScopeId, u32>,
+    /// The first display of each set of constant numbers, by its members.
+    constant_sets: HashMap<BTreeSet<String>, &'a [Expr]>,
     /// Ops and statements so far, the unreachable included.
     work: usize,
     is_too_large: bool,

@@ -33,9 +33,6 @@ impl<'a> Generator<'a, '_> {
             return self.emit(Op::Pop);
         }
         match statement {
-            // Nothing is ever finalized, and the standard library's finalizers only close what was left open.
-            Stmt::FunctionDef(def)
-                if def.name.as_str() == "__del__" && self.file.origin == Origin::Standard => {}
             Stmt::Expr(expression) => self.discard(&expression.value),
             Stmt::Assign(assign) => self.assignment(assign),
             Stmt::AugAssign(assign) => self.augmented_assignment(assign),

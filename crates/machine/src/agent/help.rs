@@ -79,6 +79,11 @@ const ADVICE: &[(&str, &str, &str)] = &[
     ),
     (
         "Unsupported",
+        "dropping an open stream",
+        "call its `close()` when you are done with it, or use it in a `with` statement",
+    ),
+    (
+        "Unsupported",
         "dropping the generator",
         "call its `close()` when you are done with it, or use `with contextlib.closing(...)`",
     ),

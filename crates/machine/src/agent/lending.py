@@ -5,7 +5,7 @@
 # `agent(f)` shares its caller's module state until it hops. The caller then goes on, and cannot know whether `f` will undo
 # what it has changed. So each such *setting* (a context variable, a stream, or the seeded `random`) leaves with `f`, as do a
 # changed decimal context and a lock. The caller has a `_Lent` in its place, and using that is `Unsupported`. `f` ends with a
-# `_Parting`, from which `join` settles each loan.
+# `_Parting`, from which `join` settles each loan. It also brings back what `f` first changed after its hop: see `returning.py`.
 #
 # The loans are listed in a *book*, a dict by traveller in the frame of the lender's boundary. In the module state, every
 # later traveller would carry them all. Under `None`, a book has the note that tells an inner agent what it started with.
@@ -35,7 +35,9 @@ class _Call:
 
     def note(self):
         """It names the settings' values by their ids, so that the traveller need not carry them."""
-        return self.variables, self.decimal_context, {id(key): _id_of(value) for key, value in self.settings.items()}
+        first_ids = {id(key): _id_of(value) for key, value in self.settings.items()}
+        locks = {id(lock): count for lock, (count, _) in self.locks.items()}
+        return self.variables, self.decimal_context, first_ids, (id(self), _native("agent.handles")(), self.decimals, locks)
 
     def lend(self):
         """Lends what the agent, which has hopped, has changed since. Returns the loans."""
@@ -51,6 +53,8 @@ class _Call:
                 has_left = has_other_decimals or has_left and not (earlier is _UNSET and _is_default_context(value))
             if has_left:
                 loans.append(_SettingLoan(variables, key, earlier, value))
+            elif key in _STREAMS and not _has_class(value, _Lent) and (key == "stdout" or value is not at_hop.get("stdout")):
+                loans.append(_SharedStream(value))
         for lock in self.locks | dict.fromkeys(_busy_locks()):
             if (earlier := self.locks.get(lock, (0, 0))) != _count_of(lock):
                 loans.append(_LockLoan(lock, earlier[0]))
@@ -62,8 +66,9 @@ class _Call:
 class _Parting:
     """A traveller's result, with the state in which it left all that may have been lent to it."""
 
-    def __init__(self, value, settings, decimals, locks):
+    def __init__(self, value, settings, decimals, locks, streams=(), start=None):
         self.value, self.settings, self.decimals, self.locks = value, settings, decimals, locks
+        self.streams, self.start = streams, start
 
 
 _NOTHING_CHANGED = _Parting(None, {}, (), {})
@@ -73,18 +78,25 @@ def _parting(book, value):
     """Wraps an inner agent's result, unless it has never hopped or has nothing to tell."""
     if len(_books()) > 1:
         return value
-    variables, decimal_context, first_ids = book[None]
-    last = dict.fromkeys(first_ids, _UNSET)
-    last.update({id(key): it for key, it in _settings(_current_variables() if variables is None else variables).items()})
+    variables, decimal_context, first_ids, (number, callers, first_decimals, first_locks) = book[None]
+    current = _settings(_current_variables() if variables is None else variables)
+    last = dict.fromkeys(first_ids, _UNSET) | {id(key): it for key, it in current.items()}
     settings = {key: (_fingerprint(it), it) for key, it in last.items() if _id_of(it) != first_ids.get(key)}
     locks = {id(lock): _count_of(lock) for lock in _busy_locks()}
-    return _Parting(value, settings, _decimals_of(decimal_context), locks) if settings or decimal_context or locks else value
+    streams = {_id_of(current[name]): _state_of_stream(current[name]) for name in _STREAMS if name in current and id(name) not in settings}
+    if not (settings or decimal_context or locks or first_locks or streams):
+        return value
+    keys = {id(key): key for key in current if id(key) in settings}
+    start = _Start(number, callers, keys, first_ids, _id_of(decimal_context), first_decimals, first_locks)
+    return _Parting(value, settings, _decimals_of(decimal_context), locks, streams, start)
 
 
 def _collect_loans(traveller, parting):
     for book in _books():
         for loan in book.pop(traveller, ()) if book else ():
             loan.settle(parting)
+    if parting.start:
+        _bring_back(parting)
 
 
 def _fingerprint(value):
@@ -109,6 +121,8 @@ class _SettingLoan:
         # The lender may have set its own since, or have lent this one again.
         if _has_class(current := _settings(self.variables).get(self.key), _Lent):
             _put_setting(self.variables, self.key, _repaid(current))
+        number = parting.start.number if id(self.key) in parting.settings else 0
+        _note_return(id(self.key), number, _mark_of(self.key, _repaid(current)) if _has_class(current, _Lent) else _ABSENT)
 
 
 def _current_variables():
@@ -171,6 +185,7 @@ class _DecimalLoan:
                 self.slots.setdefault(name, table)
             elif value is not None and type(value) is not bytes:
                 self.slots.setdefault(name, value)
+            _note_return(name, parting.start.number, value)
 
 
 def _decimal_variable():
@@ -202,6 +217,7 @@ class _LockLoan:
         count, loans = parting.locks.get(id(self.lock), (0, 0))
         if loans <= self.other_loans:
             self.lock._change(count - self.kept, -1)
+        _note_return(id(self.lock), parting.start.number if parting.start else 0, None)
 
 
 def _busy_locks():

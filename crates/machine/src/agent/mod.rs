@@ -205,6 +205,7 @@ impl Machine {
                 let unfinished = self.unfinished(&moved);
                 self.leave_boundary()?;
                 self.heap.entomb(&moved);
+                self.forget_departed_streams()?;
                 self.list_unfinished(unfinished)?
             }
             Answer::Done => Value::NONE,

@@ -98,6 +98,7 @@ impl Machine {
             self.check_resting_generators()?;
         }
         if request.is_wait() {
+            self.check_no_generator_is_overdue()?;
             self.check_no_callback_is_overdue()?;
         }
         Err(Cause::Stop(Stop::Request(request)).into())

@@ -333,7 +333,7 @@ impl Heap {
             }
             _ => match (self.packed_key(left), self.packed_key(right)) {
                 (Some(Key::Packed(left)), Some(Key::Packed(right))) => Ok(left == right),
-                _ => self.parts_of_keys_equal(left, right, nesting),
+                _ => self.parts_of_keys_equal(left, right, nesting, false),
             },
         }
     }
@@ -344,11 +344,19 @@ impl Heap {
         crate::library::packed::key(self, self.packed(value)?.1)
     }
 
+    /// With `drops_right`, a set is about to keep only the left one.
     #[inline(never)]
-    fn parts_of_keys_equal(&self, left: Value, right: Value, nesting: u32) -> Result<bool> {
+    pub(super) fn parts_of_keys_equal(
+        &self,
+        left: Value,
+        right: Value,
+        nesting: u32,
+        drops_right: bool,
+    ) -> Result<bool> {
         let mut pending: SmallVec<[(Value, Value); 8]> = smallvec![(left, right)];
         while let Some((left, right)) = pending.pop() {
-            if left == right || self.original(left) == self.original(right) {
+            let finds_own = left == self.original(right) || right == self.original(left);
+            if finds_own && !drops_right || self.are_one(left, right)? {
                 continue;
             }
             if is_simple(left) && is_simple(right) {
@@ -367,7 +375,7 @@ impl Heap {
                 Err(error) if !error.is_fatal() => return Ok(false),
                 stored => stored?,
             };
-            let stored_value = left;
+            let (stored_value, pair) = (left, [left, right]);
             self.charge_bytes(stored.bytes().min(sought.bytes()))?;
             let equal = match (stored, sought) {
                 (Key::Bits(left), Key::Bits(right)) => left == right,
@@ -388,8 +396,19 @@ impl Heap {
             if !equal {
                 return Ok(false);
             }
+            if self.program.names_flags && self.is_float_operation(pair) {
+                return Err(Cause::CustomKey.into());
+            }
         }
         Ok(true)
+    }
+
+    /// Comparing a decimal with a float sets a flag of the decimal context, which only `Decimal.__eq__` can do.
+    #[cold]
+    fn is_float_operation(&self, equal_keys: [Value; 2]) -> bool {
+        equal_keys.iter().any(|it| self.packed(*it).is_some())
+            && equal_keys.iter().any(|it| matches!(self.plain_view(it), Ok(View::Float(_))))
+            && self.program.refuses_guesses()
     }
 
     fn same_members(&self, left: &Dict, right: &Dict, nesting: u32) -> Result<bool> {

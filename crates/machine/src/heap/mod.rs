@@ -7,6 +7,7 @@
 //!
 //! Nothing is collected during an instruction, so library code holds values without rooting them.
 
+mod aliases;
 mod ancestry;
 mod attributes;
 mod buffer;

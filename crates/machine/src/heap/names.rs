@@ -8,7 +8,7 @@
 //!
 //! A message holds a copy of such an object together with its name. `image::arrival` lets the receiver use its own.
 //! Where that would lose a change of the sender's, the copy stays, and may become an *alias*: it keeps its own
-//! contents, but counts as its original for `is`, `==`, `id` and `hash`.
+//! contents, but counts as its original for `hash`, and for `is`, `==` and `id` as far as `aliases.rs` allows.
 
 use std::collections::VecDeque;
 

@@ -1,12 +1,15 @@
-//! The generators whose loss must be noticed, because closing them may run code. See `interpreter/dropping.rs`.
+//! The generators and streams whose loss must be noticed, because closing them may run code. See `interpreter/dropping.rs`.
 
 use foldhash::{HashMap, HashSet};
 
 use super::{Changed, GeneratorState, Heap, Id, Object, Position, Region};
-use crate::program::Program;
+use crate::program::{ModuleId, Program};
+use crate::value::Value;
 
 /// So many are removed one by one, which is quicker than to go through them all.
 const REMOVALS_MAX: usize = 16;
+/// An instance has this attribute while dropping it must close it. See `interpreter/dropping.py`.
+const MUST_CLOSE: Value = Value::name("_must_close__");
 
 /// How the machine will learn that a generator has lost its last holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -135,6 +138,19 @@ impl Program {
             (0..self.objects.len()).map(Id::frozen).filter(has_cleanups).collect()
         })
     }
+
+    pub(crate) fn frozen_streams(&self) -> &[Id] {
+        self.frozen_streams.get_or_init(|| {
+            let peek = |value: Value| self.objects.get(value.as_object()?.index());
+            let is_open = |id: &Id| is_open_stream(&self.objects[id.index()], peek);
+            (0..self.objects.len()).map(Id::frozen).filter(is_open).collect()
+        })
+    }
+}
+
+fn is_open_stream<'a>(object: &Object, peek: impl Fn(Value) -> Option<&'a Object>) -> bool {
+    let Object::Instance(instance) = object else { return false };
+    matches!(peek(instance.attributes), Some(Object::Dict(it)) if it.keys().any(|name| name == MUST_CLOSE))
 }
 
 impl Heap {
@@ -162,9 +178,16 @@ impl Heap {
         self.forget_proof();
     }
 
-    /// Where a generator waits, if closing it would run some of its code.
+    pub fn is_open_stream(&self, id: Id) -> bool {
+        self.get_or_tombstone(id).is_ok_and(|it| is_open_stream(it, |part| self.peek(part)))
+    }
+
+    /// Where a generator waits, if closing it would run some of its code. An open stream waits at the prelude's start.
     pub fn open_at(&self, id: Id) -> Option<Position> {
-        let Ok(Object::Generator(generator)) = self.get_or_tombstone(id) else { return None };
+        let Ok(Object::Generator(generator)) = self.get_or_tombstone(id) else {
+            let prelude = || self.program.module(ModuleId::PRELUDE).top_level;
+            return self.is_open_stream(id).then(|| Position { routine: prelude(), pc: 0 });
+        };
         let Position { routine, pc } = Position { routine: generator.routine, pc: generator.pc };
         let is_open = generator.state == GeneratorState::Suspended
             && self.program.routine(routine).code.cleanups.binary_search(&pc).is_ok();

@@ -315,7 +315,11 @@ impl Heap {
     }
 
     /// Whether two objects are alike, given that the pairs which this adds to `waiting` are.
-    fn compare_parts(&self, (one, other): (Id, Id), waiting: &mut Vec<(Id, Id)>) -> Result<bool> {
+    pub(crate) fn compare_parts(
+        &self,
+        (one, other): (Id, Id),
+        waiting: &mut Vec<(Id, Id)>,
+    ) -> Result<bool> {
         use Object::*;
         let objects = [self.get_or_tombstone(one)?, self.get_or_tombstone(other)?];
         self.charge_bytes(objects[0].size_bytes())?;

@@ -143,7 +143,13 @@ impl Machine {
                 && !(owner == Type::Property && copies())
             {
                 let instance = std::mem::replace(receiver, self.heap.plain(*receiver)?);
-                if instance != *receiver && matches!(owner, Type::Str | Type::Bytes) {
+                let is_of_subclass = instance != *receiver;
+                if let (true, "dict.keys", &[dict], []) =
+                    (is_of_subclass, native.name, &*positional, keywords)
+                {
+                    return crate::library::container::keys_of_subclass(&mut self.heap, dict);
+                }
+                if is_of_subclass && matches!(owner, Type::Str | Type::Bytes) {
                     let args = Args { name: native.name, positional, keywords };
                     let result = (native.body)(self, args)?;
                     return crate::library::text::with_instance(

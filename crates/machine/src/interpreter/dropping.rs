@@ -3,8 +3,8 @@
 //! A generator that is suspended inside a `with` or a `finally` is *open*, and must be closed when it is dropped.
 //! Most are *temporaries*, which only a loop holds, and the compiler calls `_drop` where that lets go. Any other is
 //! *loose*: while there is one, the fast tier rests, and after each instruction the machine checks that it is still held.
-//! So is an object for whose end a callback waits. The rest are those of `contextlib` that a `with` statement will finish,
-//! and those for which there was no room or fuel. Dropping one fails its agent at the end.
+//! So is an object for whose end a callback waits, and an open stream, which counts as a generator here. The rest are those
+//! that a `with` statement will finish, and those for which there was no room or fuel. `overdue.rs` looks after them.
 
 use std::collections::VecDeque;
 
@@ -12,7 +12,7 @@ use foldhash::HashSet;
 
 use super::Flow;
 use crate::bytecode::{CAUGHT, Op, Origin};
-use crate::error::{Result, unsupported};
+use crate::error::Result;
 use crate::heap::{Dict, GeneratorState, Heap, Id, Object, Region, VALUE_BYTES, Watch, Watched};
 use crate::library::container::position;
 use crate::library::container::slice::Selection;
@@ -56,21 +56,27 @@ pub const NATIVES: &[Native] = &[
         let caller = machine.frames.iter().rev().nth(1);
         let ops = caller
             .and_then(|it| machine.program().routine(it.routine).code.ops.get(..=it.pc as usize));
-        if !matches!(ops, Some([.., Op::Unpack(2), Op::Call(0)])) {
-            let generator = args.exactly::<1>()?[0].as_object();
-            generator
-                .filter(|id| machine.watch_of(*id).is_some())
-                .into_iter()
-                .for_each(|id| machine.loosen(id));
+        let is_in_with = matches!(ops, Some([.., Op::Unpack(2), Op::Call(0)]));
+        match args.exactly::<1>()?[0].as_object().filter(|id| machine.watch_of(*id).is_some()) {
+            Some(id) if !is_in_with => machine.loosen(id),
+            Some(id) if machine.heap.is_open_stream(id) && !machine.is_awaited(id) => {
+                machine.heap.identities.get_mut().generators.remove(id);
+            }
+            _ => {}
         }
         Ok(Value::NONE)
     }),
+    // It watches an object if that is an open stream or a callback waits for it, and otherwise stops watching it.
     Native::function("_watch_for_end", |machine, args| {
         let [value] = args.exactly()?;
         match value.as_object() {
             _ if matches!(machine.heap.object(value)?, Some(Object::Class(_))) => {}
             Some(id) if id.region() == Region::Frozen => {
                 machine.heap.identities.get_mut().generators.has_built = false;
+            }
+            Some(id) if machine.heap.is_open_stream(id) => machine.watch(id, Watch::Loose),
+            Some(id) if machine.program().refuses_guesses() && !machine.is_awaited(id) => {
+                machine.heap.identities.get_mut().generators.remove(id);
             }
             _ if machine.are_callbacks_too_dear() => {}
             Some(id) => machine.watch(id, Watch::Loose),
@@ -150,6 +156,7 @@ impl Machine {
 
     fn is_a_generator(&self, id: Id) -> bool {
         matches!(self.heap.peek(Value::object(id)), Some(Object::Generator(_)))
+            || self.heap.is_open_stream(id)
     }
 
     fn loosen(&mut self, id: Id) {
@@ -182,7 +189,11 @@ impl Machine {
         let awaited = self.awaited().flat_map(|table| table.iter());
         let awaited = awaited.filter_map(|(_, boxes)| self.awaited_by(boxes));
         let awaited = awaited.filter(|id| id.region() == Region::Frozen && !built.contains(id));
-        let awaited = awaited.take(LOOSE_MAX).collect();
+        let mut awaited = Vec::from_iter(awaited.take(LOOSE_MAX));
+        if !self.at_top_level() {
+            let streams = self.program().frozen_streams().iter();
+            awaited.extend(streams.filter(|id| self.heap.is_open_stream(**id)));
+        }
         built.extend(self.heap.watch_dormant(awaited));
         self.heap.identities.get_mut().generators.set_built(built);
         let loose = self.heap.identities.get_mut().generators.loose().to_vec();
@@ -254,13 +265,15 @@ impl Machine {
         }
         let mut waiting = VecDeque::from_iter(values.iter().map(|value| (*value, true)));
         let (mut seen, mut room) = (HashSet::default(), VALUES_MAX);
-        let is_crowded = self.heap.identities.borrow().generators.is_crowded();
         while let Some((value, mut is_owned)) = waiting.pop_front() {
             let Some(id) = value.as_object().filter(|id| id.region() != Region::Frozen) else {
                 continue;
             };
             let Some(object) = self.heap.peek(value) else { continue };
-            if is_crowded && self.watch_of(id) == Some(Watch::Crowded) && !self.is_a_generator(id) {
+            if !matches!(object, Object::Generator(_))
+                && let Some(watch) = self.watch_of(id)
+                && (watch == Watch::Crowded || self.heap.is_open_stream(id))
+            {
                 found.push((id, false));
             }
             let count = match object {
@@ -316,7 +329,9 @@ impl Machine {
 
     /// CPython's traceback also holds the frame that catches. The exception gets a list, which is filled when that frame ends.
     pub(super) fn note_catcher(&mut self, exception: Value) -> Result<()> {
-        let matters = self.program().has_cleanups || self.program().names_views;
+        let matters = self.program().has_cleanups
+            || self.program().names_views
+            || self.has_loose_generators();
         let Some(slot) = self.caught_slot().filter(|_| matters) else {
             return Ok(());
         };
@@ -570,7 +585,10 @@ impl Machine {
     pub(super) fn close_loose_generators(&mut self) -> Result<Flow> {
         let fuel = self.fuel_left();
         let unheld = self.unheld_generators()?;
-        if unheld.is_empty() || self.check_room_for_frame(0).is_err() {
+        if unheld.is_empty() {
+            return self.collect_cycles_if_due();
+        }
+        if self.check_room_for_frame(0).is_err() {
             return Ok(None);
         }
         let garbage = self.heap.last_holders(&unheld, &self.stack)?;
@@ -595,7 +613,9 @@ impl Machine {
         let ended = freed.iter().filter(|id| is_open(**id) || self.is_awaited(**id));
         let open = Vec::from_iter(ended.map(|id| Value::object(*id)));
         // The others are held by these, which may yet use them. If there are none, they are held by cycles.
-        let is_cyclic = open.is_empty() && unheld.iter().any(|id| is_open(*id));
+        let cyclic = unheld.iter().filter(|id| open.is_empty() && is_open(**id));
+        let cyclic = Vec::from_iter(cyclic.map(|id| Value::object(*id)));
+        let is_cyclic = !cyclic.is_empty();
         let mut of_cycles = HashSet::default();
         if is_cyclic && !late.is_empty() {
             // The managers of their `with` statements stay open with them.
@@ -627,11 +647,51 @@ impl Machine {
         if open.is_empty() && !is_cyclic {
             return Ok(None);
         }
-        let arguments = [self.heap.new_list(open)?, Value::bool(is_cyclic)];
+        let cyclic = if is_cyclic { self.heap.new_list(cyclic)? } else { Value::FALSE };
+        // While the list is watched, `collect_cycles_if_due` sees every instruction.
+        if let Some(id) = cyclic.as_object().filter(|_| self.program().refuses_guesses()) {
+            self.watch(id, Watch::Loose);
+        }
+        let arguments = [self.heap.new_list(open)?, cyclic];
         self.enter(self.helper("_close_dropped")?, &arguments, &[], Role::Interlude, Value::NONE)
     }
 
-    fn open_generators(&self, watch: Watch) -> Vec<Id> {
+    /// CPython collects cycles after some hundreds of new containers. This counts the instructions that can make one.
+    fn collect_cycles_if_due(&mut self) -> Result<Flow> {
+        use Op::{BuildDict, BuildList, BuildSet, BuildTuple, Call, CallMethod};
+        let Some(frame) = self.frames.last() else { return Ok(None) };
+        let program = self.program();
+        if let Some(
+            BuildDict(_) | BuildList(_) | BuildSet(_) | BuildTuple(_) | Call(_) | CallMethod(_),
+        ) = program.routine(frame.routine).code.ops.get(frame.pc as usize)
+            && program.module_of(frame.routine).origin == Origin::Program
+            && let Some(&slot) = program.module(ModuleId::PRELUDE).globals.get("_until_collection")
+            && let Some(left @ 1..) = self.heap.global(slot).as_int()
+            && self.check_room_for_frame(0).is_ok()
+        {
+            *self.heap.global_mut(slot)? = Value::int(left - 1);
+            if left == 1 {
+                let collect = self.helper("_collect_cycles")?;
+                return self.enter(collect, &[Value::FALSE], &[], Role::Interlude, Value::NONE);
+            }
+        }
+        Ok(None)
+    }
+
+    /// For a caller whose inner agent has hopped. The streams that only that held have left with it, and are still in use.
+    pub(crate) fn forget_departed_streams(&mut self) -> Result<()> {
+        let watched = self.heap.identities.borrow();
+        let streams = watched.generators.all().keys().filter(|id| self.heap.is_open_stream(**id));
+        let mut departed = HashSet::from_iter(streams.copied());
+        drop(watched);
+        if !departed.is_empty() {
+            self.heap.remove_reached(&mut departed, &self.stack)?;
+            self.heap.identities.get_mut().generators.remove_all(&departed);
+        }
+        Ok(())
+    }
+
+    pub(super) fn open_generators(&self, watch: Watch) -> Vec<Id> {
         self.watched_as(watch, |id| self.heap.open_at(id).is_some())
     }
 
@@ -643,45 +703,6 @@ impl Machine {
         let mut wanted = Vec::from_iter(chosen.filter(|id| is_wanted(*id)));
         wanted.sort_unstable();
         wanted
-    }
-
-    /// For wherever a step may end, since the next would take a dropped one for another agent's.
-    pub(crate) fn check_resting_generators(&mut self) -> Result<()> {
-        let resting = self.heap.identities.get_mut().generators.resting.clone();
-        if !resting.is_empty() {
-            let unheld = self.heap.unheld(None, &resting, &self.stack)?;
-            self.heap.forget_proof();
-            let first = unheld.into_iter().filter_map(|id| self.heap.open_at(id)).min();
-            let watched = &mut self.heap.identities.get_mut().generators;
-            watched.dropped = watched.dropped.or(first);
-        }
-        Ok(())
-    }
-
-    /// For the end of an agent, or of the top levels.
-    pub(crate) fn check_no_generator_was_dropped(&mut self) -> Result<()> {
-        self.check_resting_generators()?;
-        if self.has_caller() {
-            return Ok(());
-        }
-        let mut open = [Watch::Late, Watch::Temporary].map(|it| self.open_generators(it)).concat();
-        if self.program().has_cleanups && !self.at_top_level() {
-            let frozen = self.program().frozen_generators().iter().skip(LOOSE_MAX);
-            open.extend(frozen.filter(|id| self.heap.open_at(**id).is_some()));
-        }
-        let unheld =
-            if open.is_empty() { open } else { self.heap.unheld(None, &open, &self.stack)? };
-        self.heap.forget_proof();
-        let earlier = self.heap.identities.get_mut().generators.dropped;
-        let dropped = unheld.into_iter().filter_map(|id| self.heap.open_at(id));
-        let Some(position) = dropped.chain(earlier).min() else { return Ok(()) };
-        let code = &self.program().routine(position.routine).code;
-        Err(unsupported(format!(
-            "dropping the generator `{}` while it waits inside a `with` or a `try` ({}, line {})",
-            code.name,
-            self.program().module_of(position.routine).file,
-            code.lines.get(position.pc as usize).copied().unwrap_or(0),
-        )))
     }
 }
 

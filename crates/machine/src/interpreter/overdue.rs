@@ -1,8 +1,8 @@
-//! Callbacks that CPython would have run already.
+//! Cleanups and callbacks that CPython would have run already.
 //!
-//! `dropping.rs` runs the callback of a weak reference as soon as its object ends, but cannot afford to
-//! watch thousands. An agent that has others searches its heap once before each commit, and stops if one
-//! of their objects has ended. So nobody sees what it did without that callback.
+//! `dropping.rs` closes a generator or a stream, and runs the callback of a weak reference, as soon as the object ends,
+//! but cannot afford to watch thousands. An agent that has others searches its heap once before each commit, and stops if
+//! one of them has ended. So nobody sees what it did without that cleanup.
 
 use foldhash::HashSet;
 
@@ -10,10 +10,61 @@ use super::dropping::LOOSE_MAX;
 use crate::error::{Result, unsupported};
 use crate::heap::{Id, Region, Watch};
 use crate::machine::Machine;
+use crate::program::ModuleId;
 use crate::stack::Role;
 use crate::value::Value;
 
 impl Machine {
+    /// For wherever a step may end, since the next would take a dropped one for another agent's.
+    pub(crate) fn check_resting_generators(&mut self) -> Result<()> {
+        let resting = self.heap.identities.get_mut().generators.resting.clone();
+        if !resting.is_empty() {
+            let unheld = self.heap.unheld(None, &resting, &self.stack)?;
+            self.heap.forget_proof();
+            let first = unheld.into_iter().filter_map(|id| self.heap.open_at(id)).min();
+            let watched = &mut self.heap.identities.get_mut().generators;
+            watched.dropped = watched.dropped.or(first);
+        }
+        Ok(())
+    }
+
+    /// For the end of an agent, or of the top levels.
+    pub(crate) fn check_no_generator_was_dropped(&mut self) -> Result<()> {
+        self.check_resting_generators()?;
+        if self.has_caller() { Ok(()) } else { self.check_no_generator_is_overdue() }
+    }
+
+    /// For the end of a step that would commit.
+    pub(crate) fn check_no_generator_is_overdue(&mut self) -> Result<()> {
+        let watched = &self.heap.identities.get_mut().generators;
+        if watched.all().is_empty() && watched.dropped.is_none() && !self.program().has_cleanups {
+            return Ok(());
+        }
+        let mut open = [Watch::Late, Watch::Temporary].map(|it| self.open_generators(it)).concat();
+        if self.program().has_cleanups && !self.at_top_level() {
+            let frozen = self.program().frozen_generators().iter().skip(LOOSE_MAX);
+            open.extend(frozen.filter(|id| self.heap.open_at(**id).is_some()));
+        }
+        let unheld =
+            if open.is_empty() { open } else { self.heap.unheld(None, &open, &self.stack)? };
+        self.heap.forget_proof();
+        let earlier = self.heap.identities.get_mut().generators.dropped;
+        let dropped = unheld.into_iter().filter_map(|id| self.heap.open_at(id));
+        let Some(position) = dropped.chain(earlier).min() else { return Ok(()) };
+        if self.program().routine(position.routine).module == ModuleId::PRELUDE {
+            return Err(unsupported(
+                "dropping an open stream or archive, among too many to watch,",
+            ));
+        }
+        let code = &self.program().routine(position.routine).code;
+        Err(unsupported(format!(
+            "dropping the generator `{}` while it waits inside a `with` or a `try` ({}, line {})",
+            code.name,
+            self.program().module_of(position.routine).file,
+            code.lines.get(position.pc as usize).copied().unwrap_or(0),
+        )))
+    }
+
     pub(crate) fn check_no_callback_is_overdue(&mut self) -> Result<()> {
         // An interlude is running the callbacks of some objects, and has yet to reach the others.
         if self.awaited().all(|table| table.is_empty())

@@ -13,7 +13,7 @@ _classes = []  # Every class that has been made, for `__subclasses__`.
 _made_late = {}  # It keeps alive what the top levels of late modules have named.
 _twins = {}  # For each late module that made much data in its rehearsal, that data.
 _property_docs = {}
-_collector = {"runs": 0, "spared": [], "owes_a_generator": False, "is_running": False}  # What `gc.collect` has done, and would have to do.
+_collector = {"runs": 0, "spared": [], "owes_a_generator": False, "is_running": False, "is_enabled": True}  # What `gc.collect` has done, and would have to do.
 _awaited = {}  # By the id of an object, the boxes of those weak references to it that have callbacks.
 _at_exit = []  # What `atexit` has registered.
 _finders = []  # This is `sys.meta_path`.
@@ -250,43 +250,6 @@ def _close(generator):
     raise RuntimeError("generator ignored GeneratorExit")
 
 
-def _close_dropped(generators, is_any_in_a_cycle):
-    if is_any_in_a_cycle:
-        _collector["owes_a_generator"] = True
-    # Each is let go of in its turn, so that the generators inside it are closed before the next.
-    generators.reverse()
-    while generators:
-        # CPython only reports what goes wrong here on its standard error.
-        try:
-            references = _awaited and _held_references(_awaited.pop(id(generators[-1]), ()))
-            if _class_of(generators[-1]) is _class_of(it for it in ()):
-                _call_back(references, True)
-                _close(generators.pop())
-            else:
-                generators.pop()
-                _call_back(references, True)
-        except BaseException:
-            pass
-
-
-def _held_references(boxes):
-    return [box[1] for box in reversed(boxes) if not _unheld_references(box)]
-
-
-def _call_back(references, has_ended):
-    """Runs the callbacks of weak references, if their object is known to have ended or turns out to have."""
-    for reference in references:
-        try:
-            reference._call_back__(has_ended)
-        except BaseException:
-            pass
-
-
-def _end_top_levels():
-    _check_dropped_generators()
-    _check_callbacks()
-
-
 def _send_onward(iterator, value):
     try:
         if value is None:
@@ -384,6 +347,7 @@ def _run_finalizers(is_main):
 
 def _uncaught(chain, state, frames, book, is_main):
     # `frames` is not used here: the host reads it from this frame to save the agent's whole state.
+    _check_dropped_generators()
     messages, parting = [], None
     for error in chain:
         try:

@@ -65,8 +65,8 @@ slots! {
 /// come first among the natives, so that the shared ones above are what a lookup by name finds.
 pub const OBJECT_NATIVES: &[Native] = &[
     Native::method("object.itself.__eq__", |machine, args| {
-        let [left, right] = args.exactly()?.map(|it| machine.heap.original(it));
-        Ok(if left == right { Value::TRUE } else { Value::NOT_IMPLEMENTED })
+        let [left, right] = args.exactly()?;
+        Ok(if machine.heap.are_one(left, right)? { Value::TRUE } else { Value::NOT_IMPLEMENTED })
     }),
     Native::method("object.itself.__repr__", |machine, args| {
         machine.delegate("_object_repr", &args.exactly::<1>()?)

@@ -80,5 +80,5 @@ pub(super) fn is_same_object(heap: &Heap, left: Value, right: Value) -> Result<b
     if left != right && is_traceback(right) && is_traceback(left) {
         return Err(unsupported("comparing tracebacks"));
     }
-    Ok(left == right || right.as_object().is_some() && heap.original(left) == heap.original(right))
+    Ok(left == right || right.as_object().is_some() && heap.are_one(left, right)?)
 }

@@ -23,6 +23,7 @@ pub use shortcut::has_shortcut;
 /// The source of the prelude.
 pub const PRELUDE: &str = concat!(
     include_str!("../interpreter/prelude.py"),
+    include_str!("../interpreter/dropping.py"),
     include_str!("../image/arrival.py"),
     include_str!("../interpreter/classes.py"),
     include_str!("../interpreter/class_dict.py"),

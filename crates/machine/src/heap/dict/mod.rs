@@ -518,6 +518,9 @@ impl Heap {
     pub fn insert(&mut self, table: Value, key: Value, value: Value) -> Result<bool> {
         let dict = self.dict(table)?;
         if let Some(position) = self.find(dict, key)? {
+            if value.is_none() && self.has_aliases() {
+                self.parts_of_keys_equal(dict.entries[position].0, key, 0, true)?;
+            }
             self.dict_mut(table)?.set_value_at(position, value);
             return Ok(false);
         }

@@ -16,6 +16,7 @@ use crate::value::Value;
 const NATIVE_NESTING_MAX: u32 = 3;
 /// A table's iterator keeps its entry in so many low bits of its position.
 pub const ENTRY_BITS: u32 = 32;
+const REPLACING_KEYS: &str = "replacing keys of a dict during a loop over it";
 /// Stepping over a removed entry is one comparison.
 pub const HOLES_PER_FUEL: usize = 16;
 
@@ -222,11 +223,16 @@ fn next_of_table(heap: &mut Heap, state: &Iter) -> Result<Found> {
         // Keys were replaced, and some have moved behind the iterator. CPython moves them at other moments.
         let is_of_dict = state.class != Type::SetIterator && state.extra.as_int().is_some();
         if is_of_dict && !is_reversed && given < table.len() as i64 {
-            return Err(unsupported("replacing keys of a dict during a loop over it"));
+            return Err(unsupported(REPLACING_KEYS));
         }
         return Ok(None);
     };
     if given >= table.len() as i64 && state.class != Type::SetIterator {
+        // CPython may end the loop instead if the new keys have filled its table, which is two thirds of a power of two.
+        let room = (table.len() * 3).div_ceil(2).next_power_of_two().max(8) * 2 / 3;
+        if entries.len() > room && heap.program().refuses_guesses() {
+            return Err(unsupported(REPLACING_KEYS));
+        }
         return Err(raise(Type::RuntimeError, "dictionary keys changed during iteration"));
     }
     let (key, value) = entries[entry];

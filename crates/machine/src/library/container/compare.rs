@@ -202,7 +202,7 @@ fn likeness_of_items<'a>(
     if heap.special(*left, "__eq__")?.is_some() || heap.special(*right, "__eq__")?.is_some() {
         return Ok(Likeness::NeedsProgram);
     }
-    if heap.original(*left) == heap.original(*right) {
+    if heap.are_one(*left, *right)? {
         return Ok(Likeness::Known(true));
     }
     likeness(heap, heap.plain_view(left)?, heap.plain_view(right)?)
@@ -241,9 +241,7 @@ fn likeness<'a>(heap: &'a Heap, left: View<'a>, right: View<'a>) -> Result<Liken
         (
             View::Other(Object::Method { function, receiver }),
             View::Other(Object::Method { function: other_function, receiver: other_receiver }),
-        ) => {
-            function == other_function && heap.original(*receiver) == heap.original(*other_receiver)
-        }
+        ) => function == other_function && heap.are_one(*receiver, *other_receiver)?,
         _ => match order_of_leaves(heap, left, right)? {
             Some(Order::Known(order)) => order == Some(Ordering::Equal),
             Some(_) => return Ok(Likeness::NeedsProgram),

@@ -6,6 +6,7 @@
 //!
 //! [`Cause::CustomKey`]: crate::error::Cause::CustomKey
 
+use crate::bytecode::Origin;
 use crate::error::{Interrupt, Result, fault};
 use crate::heap::{Demand, View, hash_of_tuple, valid_hash};
 use crate::library::{Args, Native};
@@ -18,7 +19,16 @@ pub const NATIVES: &[Native] = &[
     Native::function("hash", hash),
     Native::function("id", |machine, args| {
         machine.heap.charge(ID_FUEL)?;
-        machine.heap.id_of(args.exactly::<1>()?[0]).map(Value::int)
+        let ([value], program) = (args.exactly()?, machine.program());
+        // The library tells an alias from its original where that matters, also for a `__deepcopy__` that it calls.
+        if machine.heap.has_aliases()
+            && let routine = machine.frame().routine
+            && program.module_of(routine).origin == Origin::Program
+            && !matches!(&*program.routine(routine).code.name, "__deepcopy__" | "__hash__")
+        {
+            machine.heap.check_passes_for_original(value)?;
+        }
+        machine.heap.id_of(value).map(Value::int)
     }),
     Native::function("_own_id", |machine, args| {
         machine.heap.charge(ID_FUEL)?;

@@ -5,7 +5,7 @@ use super::custom_keys::Located;
 use super::iterate::{native_iterator, plain_iterable};
 use crate::bytecode::BinaryOp;
 use crate::error::{Result, key_error, raise};
-use crate::heap::{Dict, DictPart, Heap, Object, View};
+use crate::heap::{Dict, DictPart, Heap, Identity, Object, View};
 use crate::library::modules::collections::unless_overridden;
 use crate::library::{Args, Native};
 use crate::machine::Machine;
@@ -13,6 +13,9 @@ use crate::types::Type;
 use crate::value::Value;
 
 const FUEL_PER_MERGED_ENTRY: usize = 2;
+
+/// A view of keys has no hash, so that field of its identity is free to say this. It lasts through images and messages.
+const OF_SUBCLASS: Identity = Identity { id: 0, hash: 1 };
 
 pub const NATIVES: &[Native] = &[
     Native::constructor("dict()", dict),
@@ -152,9 +155,11 @@ pub fn view_operator(
         BinaryOp::Xor => "_view_symmetric_difference",
         _ => return Ok(None),
     };
-    // CPython makes a set of the keys as it would of their dict.
+    // CPython makes a set of the keys as it would of their dict, unless that is of a subclass.
+    let identity = left.as_object().and_then(|id| machine.heap.known_identity(id));
+    let is_as_dict = op != BinaryOp::And && identity.is_none_or(|it| it.hash != OF_SUBCLASS.hash);
     let left = match machine.heap.object(left)? {
-        Some(&Object::DictView { dict, part: DictPart::Keys }) if op != BinaryOp::And => dict,
+        Some(&Object::DictView { dict, part: DictPart::Keys }) if is_as_dict => dict,
         _ => left,
     };
     machine.ask(twin, &[left, right]).map(Some)
@@ -256,6 +261,13 @@ fn pop_item(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 fn view(machine: &mut Machine, args: Args<'_>, part: DictPart) -> Result<Value> {
     let [dict] = args.exactly()?;
     machine.heap.allocate(Object::DictView { dict, part })
+}
+
+/// `dict.keys` of the dict inside an instance of a subclass.
+pub fn keys_of_subclass(heap: &mut Heap, dict: Value) -> Result<Value> {
+    let view = heap.allocate(Object::DictView { dict, part: DictPart::Keys })?;
+    heap.identities.get_mut().of_objects.extend(view.as_object().zip(Some(OF_SUBCLASS)));
+    Ok(view)
 }
 
 fn view_is_disjoint(machine: &mut Machine, args: Args<'_>) -> Result<Value> {

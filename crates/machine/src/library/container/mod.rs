@@ -23,6 +23,7 @@ mod wide_range;
 pub use advance::{ENTRY_BITS, Step, advance, is_native, next_native, numbered, state_mut};
 pub use compare::{Order, compare, incomparable, order, same};
 pub use custom_keys::ID_FUEL;
+pub use dict::keys_of_subclass;
 pub use item::{contains, delete_item, get_item, is_index, length, position, set_item};
 pub use iterate::{builtin_iter, new_iterator};
 pub use set::set_operation;

@@ -281,11 +281,14 @@ fn combined(
     left: Value,
     right: Value,
 ) -> Result<Value> {
-    if machine.have_custom_keys(left, right)? {
-        return machine.ask("_combine_sets", &[operation.symbol(), left, right]);
+    if !machine.have_custom_keys(left, right)? {
+        match combine(&mut machine.heap, operation, left, right) {
+            // A decimal has met an equal float.
+            Err(error) if error.is_custom_key() => {}
+            result => return like(&mut machine.heap, left, result?),
+        }
     }
-    let result = combine(&mut machine.heap, operation, left, right)?;
-    like(&mut machine.heap, left, result)
+    machine.ask("_combine_sets", &[operation.symbol(), left, right])
 }
 
 /// A new set, from two tables without custom keys. The right one is a dict only for a difference.

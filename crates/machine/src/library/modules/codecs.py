@@ -3,8 +3,11 @@
 _searchers = []
 _HANDLERS = "strict ignore replace xmlcharrefreplace backslashreplace namereplace surrogateescape surrogatepass".split()
 _NOT_FOR_TEXT = "base64 base-64 bz2 hex quopri quotedprintable quoted-printable rot13 rot-13 uu zip zlib".split()
-_NAMES = {"utf8": "utf-8", "u8": "utf-8", "utf16": "utf-16", "utf32": "utf-32", "utf-16le": "utf-16-le", "utf-16be": "utf-16-be",
-          "us-ascii": "ascii", "latin-1": "iso8859-1", "latin1": "iso8859-1", "iso-8859-1": "iso8859-1", "windows-1252": "cp1252"}
+# Each name, and then its aliases.
+_ALIASES = ("utf-8 utf8 u8 utf", "utf-16 utf16 u16", "utf-32 utf32 u32", "utf-16-le utf-16le", "utf-16-be utf-16be", "utf-32-le utf-32le",
+            "utf-32-be utf-32be", "ascii us-ascii us 646", "iso8859-1 latin-1 latin1 latin l1 8859 cp819", "iso8859-2 latin2 l2",
+            "iso8859-15 latin9 l9", "mac-roman macroman macintosh")
+_NAMES = {alias: names.split()[0] for names in _ALIASES for alias in names.split()}
 
 register = _searchers.append
 
@@ -21,8 +24,16 @@ def lookup(encoding, /):
     for search in _searchers:
         if (found := search(name.replace("-", "_"))) is not None:
             return found
-    "a".encode(encoding)
-    return _import("codecs")._codec_info(_NAMES.get(name, name))
+    return _import("codecs")._codec_info(_NAMES.get(name) or _name_of_table(name))
+
+
+def _name_of_table(name):
+    try:
+        "\U0010ffff".encode(name)
+    except UnicodeEncodeError as error:
+        if error.encoding not in ("charmap", "latin-1"):
+            return error.encoding
+    return "cp" * name.isdigit() + name.replace("windows-", "cp").replace("iso-8859", "iso8859")
 
 
 def encode(obj, encoding="utf-8", errors="strict"):
@@ -64,8 +75,9 @@ def _decode(encoding, data, errors=None, final=False):
             end = starts[-1] if error.reason == "unexpected end of data" else end
     elif not final and encoding.replace("_", "-") == "unicode-escape":
         _unsupported("decoding `unicode-escape` in parts")
-    elif not final:
-        end = _whole_characters(data, encoding)
+    elif not final and (end := _whole_characters(data, encoding)) < len(data):
+        # A bad byte just before the cut must not look like another character that is cut off.
+        return (data[:end] + b"\0\0").decode(encoding, errors or "strict")[:-2], end
     return data[:end].decode(encoding, errors or "strict"), end
 
 

@@ -93,6 +93,9 @@ class ContextVar:
         if not isinstance(name, str):
             raise TypeError("context variable name must be a str")
         self._name, self._default = name, default
+        # `join` brings back a variable that an inner agent has set, and must find the caller's own.
+        if _running_top_level() is None:
+            _name_object(self, None, None)
 
     def get(self, default=_ABSENT, /):
         if _current[0]._has_loans:

@@ -103,7 +103,7 @@ pub fn source(name: &str) -> Option<&'static str> {
         "importlib.metadata" => include_str!("importlib/metadata.py"),
         "importlib.util" => include_str!("importlib/util.py"),
         "importlib.resources" => include_str!("importlib/resources.py"),
-        "io" => include_str!("io.py"),
+        "io" => concat!(include_str!("io/io.py"), include_str!("io/buffered.py")),
         "itertools" => include_str!("itertools.py"),
         "json" => include_str!("json/json.py"),
         "json.decoder" => include_str!("json/decoder.py"),
@@ -119,6 +119,7 @@ pub fn source(name: &str) -> Option<&'static str> {
             concat!(
                 include_str!("../../agent/waypoint.py"),
                 include_str!("../../agent/lending.py"),
+                include_str!("../../agent/returning.py"),
                 include_str!("../../agent/outside.py")
             )
         }

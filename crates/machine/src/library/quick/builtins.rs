@@ -50,6 +50,7 @@ pub const TABLE: super::Table = &[
             .or_else(|| lacks_attribute(heap, object, name).and(Some(Value::FALSE)))
     }),
     ("id", |heap, args| {
+        require(!heap.has_aliases())?;
         heap.pay(ID_FUEL).and_then(|()| heap.id_of(only(args)?).ok()).map(Value::int)
     }),
     ("int()", int),

@@ -2,6 +2,7 @@
 
 use super::builtins::only;
 use crate::heap::{DictPart, Heap, Object, VALUE_BYTES, is_simple};
+use crate::library::container::keys_of_subclass;
 use crate::library::container::{builtin_iter, new_iterator, position};
 use crate::library::shortcut::{Shortcuts, require};
 use crate::types::Type;
@@ -97,7 +98,10 @@ fn plain_dict(heap: &Heap, value: Value) -> Option<Value> {
 }
 
 fn view(heap: &mut Heap, args: &[Value], part: DictPart) -> Option<Value> {
-    heap.allocate(Object::DictView { dict: plain_dict(heap, only(args)?)?, part }).ok()
+    match plain_dict(heap, only(args)?)? {
+        dict if part == DictPart::Keys && dict != args[0] => keys_of_subclass(heap, dict).ok(),
+        dict => heap.allocate(Object::DictView { dict, part }).ok(),
+    }
 }
 
 fn extend(heap: &mut Heap, args: &[Value]) -> Option<Value> {

@@ -34,13 +34,17 @@ def _window(wbits, data=b""):
 
 
 def compress(data, /, level=Z_DEFAULT_COMPRESSION, wbits=MAX_WBITS):
+    return _compress(data, level, wbits)
+
+
+def _compress(data, level, wbits, *flushes):
     level = _index(level)
     if not -1 <= level <= 9 or wbits in (0, 16) or wbits >= 32:
         raise error("Bad compression level")
     if level == 0 and memoryview(data).nbytes > 16000:
         # CPython's blocks then depend on how its buffer grows.
         _unsupported("storing over 16,000 bytes without compression")
-    return _deflate(data, 6 if level == -1 else level, _window(wbits))
+    return _deflate(data, 6 if level == -1 else level, _window(wbits), *flushes)
 
 
 def decompress(data, /, wbits=MAX_WBITS, bufsize=DEF_BUF_SIZE):
@@ -53,30 +57,43 @@ def decompress(data, /, wbits=MAX_WBITS, bufsize=DEF_BUF_SIZE):
 
 
 class Compress:
-    __c_slots__ = ("_level", "_wbits", "_input")
+    __c_slots__ = ("_level", "_wbits", "_input", "_flushes", "_given")
 
-    def __init__(self, level, wbits, input):
-        self._level, self._wbits, self._input = level, wbits, input
+    def __init__(self, level, wbits, input, flushes=(), given=0):
+        self._level, self._wbits, self._input, self._flushes, self._given = level, wbits, input, flushes, given
 
     def compress(self, data, /):
         if self._input is None:
             raise error("Error -2 while compressing data: inconsistent stream state")
         self._input += data
+        # zlib ignores a flush that directly follows another.
+        if self._flushes and self._flushes[-2] == len(self._input):
+            self._flushes += len(self._input), Z_NO_FLUSH
         return b""
 
     def flush(self, mode=Z_FINISH, /):
-        if mode == Z_NO_FLUSH:
+        if (mode := _index(mode)) == Z_NO_FLUSH:
             return b""
-        if mode != Z_FINISH:
-            _unsupported("flushing a compressor before its end")
-        self.compress(b"")
-        input, self._input = self._input, None
-        return compress(input, self._level, self._wbits)
+        if not Z_PARTIAL_FLUSH <= mode <= Z_FINISH:
+            _unsupported(f"flushing a compressor in mode {mode}")
+        if (input := self._input) is None:
+            raise error("Error -2 while flushing: inconsistent stream state")
+        if mode == Z_FINISH:
+            self._input = None
+            if not self._flushes:
+                return compress(input, self._level, self._wbits)
+        self._flushes += len(input), mode
+        try:
+            output = _compress(input, self._level, self._wbits, self._flushes)
+        except TypeError:
+            _unsupported("flushing a compressor before its end, at a node of ca691e6b,")
+        given, self._given = self._given, len(output)
+        return output[given:]
 
     def copy(self):
         if self._input is None:
             raise ValueError("Inconsistent stream state")
-        return Compress(self._level, self._wbits, self._input.copy())
+        return Compress(self._level, self._wbits, self._input.copy(), self._flushes, self._given)
 
     __copy__ = copy
 

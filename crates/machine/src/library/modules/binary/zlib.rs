@@ -15,6 +15,15 @@ pub const NATIVES: &[Native] =
 
 /// Setting up a stream clears tables of some hundreds of kilobytes.
 const DEFLATE_FUEL: usize = 8000;
+const FLUSH_FUEL: usize = 500;
+/// By zlib's numbers.
+const FLUSHES: [FlushCompress; 5] = [
+    FlushCompress::None,
+    FlushCompress::Partial,
+    FlushCompress::Sync,
+    FlushCompress::Full,
+    FlushCompress::Finish,
+];
 const INFLATE_FUEL: usize = 500;
 /// By level. The higher ones search much further for a match, on the worst input.
 const DEFLATE_FUEL_PER_BYTE: [usize; 10] = [1, 4, 4, 6, 6, 8, 16, 24, 64, 160];
@@ -35,14 +44,17 @@ fn window(args: Args<'_>, bits: Value) -> Result<(Wrapper, u8)> {
     }
 }
 
-/// `deflate(data, level, wbits)`
+/// `deflate(data, level, wbits, flushes=(len(data), Z_FINISH))`. Each flush is a position in the data, and then a mode.
 fn deflate(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let [data, level, bits] = args.exactly()?;
+    let ([data, level, bits], [flushes]) = args.bind([""; 3], [""])?;
     let Some(level @ 0..=9) = level.as_int() else { return Err(args.error("needs a level")) };
     let heap = &mut machine.heap;
     let bytes = heap.buffer(data)?;
     heap.charge(DEFLATE_FUEL + bytes.len() * DEFLATE_FUEL_PER_BYTE[level as usize])?;
-    let room = bytes.len() + bytes.len() / 4 + 64;
+    let finish = [Value::count(bytes.len()), Value::count(FLUSHES.len() - 1)];
+    let flushes = flushes.map_or(Ok(&finish[..]), |it| heap.items(it))?.as_chunks().0;
+    heap.charge(flushes.len().saturating_sub(1) * FLUSH_FUEL)?;
+    let room = bytes.len() + bytes.len() / 4 + 64 * flushes.len();
     heap.reserve_scratch(room)?;
     let level = Compression::new(level as u32);
     let mut stream = match window(args, bits)? {
@@ -52,10 +64,17 @@ fn deflate(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         }
     };
     let mut out = Vec::with_capacity(room);
-    match stream.compress_vec(bytes, &mut out, FlushCompress::Finish) {
-        Ok(Status::StreamEnd) => heap.new_bytes(out.into_boxed_slice()),
-        _ => Err(fault("zlib could not compress")),
+    for [end, mode] in flushes {
+        let part = end.as_int().and_then(|it| bytes.get(stream.total_in() as usize..it as usize));
+        let Some((part, mode)) = part.zip(mode.as_int().and_then(|it| FLUSHES.get(it as usize)))
+        else {
+            return Err(args.error("needs flushes in order"));
+        };
+        if stream.compress_vec(part, &mut out, *mode).is_err() || out.len() == out.capacity() {
+            return Err(fault("zlib could not compress"));
+        }
     }
+    heap.new_bytes(out.into_boxed_slice())
 }
 
 /// `inflate(error, data, wbits, limit=None)`: the output so far, and how much input the stream took, or `None` if it

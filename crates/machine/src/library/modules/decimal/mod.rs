@@ -413,7 +413,11 @@ fn result_of<C: Coefficient>(
         Remainder => one.whole_quotient(&other, digits).map(|[_, rest]| rest)?,
         Plus => zero().sum(&one, rounding)?,
         Minus => zero().sum(&one.negated(), rounding)?,
-        Normalize => Some(one).filter(|it| it.coefficient.has_at_most(digits))?.normalized(),
+        Normalize => Some(one)
+            .filter(|it| {
+                (lowest..highest).contains(&it.exponent) && it.coefficient.has_at_most(digits)
+            })?
+            .normalized(),
         Scale => {
             let shift = other.coefficient.to_i64().filter(|it| *it <= digits)?;
             Finite {

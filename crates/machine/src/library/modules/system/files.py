@@ -4,7 +4,6 @@ Those are the data of its packages, whose paths start with the package's name, a
 `_PROGRAM_ROOT`. And they are what `tempfile` has made, which is in the agent's memory, and travels with it.
 """
 
-import codecs  # `TextIOWrapper` imports it late, and it must have shipped.
 import errno
 import io
 import os
@@ -14,6 +13,8 @@ from importlib.resources import _Resource
 
 # By its name, each file that `tempfile` has made, or `None` once it has been removed.
 _temporary_files: dict = {}
+# The buffer of a file is as large as a block of its file system.
+_BLOCK_BYTES = 4096
 
 
 class _Temporary:
@@ -83,12 +84,15 @@ class _RawFile(io.RawIOBase):
         self._position = len(found.read_bytes()) if "a" in mode else 0
 
     def readable(self) -> bool:
+        self._checkClosed()
         return "r" in self.mode or "+" in self.mode
 
     def writable(self) -> bool:
+        self._checkClosed()
         return self.mode != "rb"
 
     def seekable(self) -> bool:
+        self._checkClosed()
         return True
 
     def read(self, size: int = -1) -> bytes:
@@ -111,8 +115,10 @@ class _RawFile(io.RawIOBase):
         contents[start : start + len(data)], self._position = data, start + len(data)
         return len(data)
 
-    def truncate(self, size: int) -> int:
+    def truncate(self, size: "int | None" = None) -> int:
         self._checkClosed()
+        if (size := self._position if size is None else size) < 0:
+            raise OSError(errno.EINVAL, "Invalid argument")
         contents, self._found.changed_at = self._found.contents, time.time()
         contents[size:] = bytes(max(0, size - len(contents)))
         return size
@@ -192,8 +198,8 @@ def open(file: object, mode: str = "r", buffering: int = -1, encoding: "str | No
     raw = _RawFile(found, os.fspath(file), "rb+" if is_both and kind != "a" else kind + "b" + "+" * is_both)
     if kind == "w":
         raw.truncate(0)
-    stream = (io.BufferedRandom if is_both else io.BufferedReader if kind == "r" else io.BufferedWriter)(raw)
+    stream = (io.BufferedRandom if is_both else io.BufferedReader if kind == "r" else io.BufferedWriter)(raw, buffering if buffering > 1 else _BLOCK_BYTES)
     if "b" not in mode:
-        stream = io.TextIOWrapper(stream, "UTF-8" if encoding in (None, "locale") else encoding, errors, newline, buffering == 1)
+        stream = io.TextIOWrapper(_leave_unclosed(stream), "UTF-8" if encoding in (None, "locale") else encoding, errors, newline, buffering == 1)
         stream.mode = mode
-    return stream
+    return stream if raw.writable() else _leave_unclosed(stream)

@@ -1,9 +1,10 @@
-"""`gc`. The collector frees cycles only when it is asked to, and then only weak references can tell."""
+"""`gc`. A collection closes the generators and streams in cycles. Weak references see only one that the program asks for."""
 
 
 def collect(generation=2):
     if _collector["owes_a_generator"]:
         _unsupported("collecting a cycle with a generator that waits inside a `with` or a `try`")
+    _collect_cycles(True)
     _check_callbacks()
     _collector["runs"] += 1
     while _collector["spared"]:
@@ -17,11 +18,13 @@ def collect(generation=2):
 
 
 def enable():
-    pass
+    _collector["is_enabled"] = True
+    _collect_cycles(False)
+
+
+def disable():
+    _collector["is_enabled"] = False
 
 
 def isenabled():
-    return False
-
-
-disable = enable
+    return _collector["is_enabled"]

@@ -11,6 +11,8 @@ class LockType:
 
     def __init__(self):
         self._count = self._loans = 0
+        # An id that is given before a hop is the same on both sides.
+        _is_building() or id(self)
 
     def _change(self, count, loans=0):
         self._count += count

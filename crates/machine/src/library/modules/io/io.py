@@ -5,8 +5,8 @@ __all__ = """BlockingIOError open open_code IOBase RawIOBase FileIO BytesIO Stri
 BufferedRWPair BufferedRandom TextIOBase TextIOWrapper UnsupportedOperation SEEK_SET SEEK_CUR SEEK_END DEFAULT_BUFFER_SIZE
 text_encoding IncrementalNewlineDecoder""".split()
 
-from _pyio import (DEFAULT_BUFFER_SIZE, BlockingIOError, BufferedIOBase, BufferedRandom, BufferedReader, BufferedRWPair,
-                   BufferedWriter, BytesIO, IncrementalNewlineDecoder, IOBase, RawIOBase, TextIOBase, TextIOWrapper,
+from _pyio import (DEFAULT_BUFFER_SIZE, BlockingIOError, BufferedIOBase, BufferedRWPair,
+                   BytesIO, IncrementalNewlineDecoder, IOBase, RawIOBase, TextIOBase, TextIOWrapper,
                    UnsupportedOperation, _parts_of_state, _position_in_state, _restore_attributes, text_encoding)
 
 open = _import("builtins").open
@@ -24,7 +24,7 @@ class StringIO(TextIOBase):
     closed = property(lambda self: self._is_closed__)
 
     def __new__(cls, /, *args, **keywords):
-        self = object.__new__(cls)
+        self = object.__new__(cls) if cls is StringIO else IOBase.__new__(cls)
         self._text__, self._position__, self._newline__, self._seen__, self._is_closed__ = "", 0, "\n", 0, False
         return self
 
@@ -55,6 +55,7 @@ class StringIO(TextIOBase):
 
     def close(self):
         self._text__, self._is_closed__ = "", True
+        _leave_unclosed(self)
 
     def flush(self):
         pass
@@ -69,6 +70,7 @@ class StringIO(TextIOBase):
 
     @property
     def newlines(self):
+        self._open_text__()
         seen = tuple([each for bit, each in enumerate(("\r", "\n", "\r\n")) if self._seen__ >> bit & 1])
         return seen if len(seen) > 1 else seen[0] if seen else None
 
