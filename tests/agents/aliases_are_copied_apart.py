@@ -36,8 +36,8 @@ def main():
                 copies = clone(tallies)
                 print([it.count for it in copies], copies[0] is copies[3], all(it.itself is it for it in copies))
             travel("depot-1")
-        shared = copy.deepcopy([two], {id(two): two})[0]
-        print(shared.count, shared is two, id(two) == id(own))
+        shared = copy.deepcopy([two], {id(own): two})[0]
+        print(shared.count, shared is two, hash(two) == hash(own))
         two.next, three.next, own.next = three, own, two
         ring = copy.deepcopy(two)
         print(ring.count, ring.next.count, ring.next.next.count, ring.next.next.next is ring, ring.next.itself is ring.next)

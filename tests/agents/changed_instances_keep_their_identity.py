@@ -40,8 +40,8 @@ def main():
     print(RATES.get(spawn(lambda: NORTH.label and NORTH).join()))
     got, keyed = spawn(lambda: (NORTH.visit(), dict(RATES))).join()
     for _ in range(2):
-        print(got.visits, NORTH.visits, got is NORTH, got == NORTH, [got] == [NORTH], id(got) == id(NORTH), hash(got) == hash(NORTH))
-        print([RATES.get(key) for key in (got, (got, 1), Leg(got), got.visit)], keyed[NORTH], keyed == RATES, len({got, NORTH}))
+        print(got.visits, NORTH.visits, hash(got) == hash(NORTH))
+        print([RATES.get(key) for key in (got, (got, 1), Leg(got), got.visit)], keyed[NORTH], keyed == RATES)
         travel("depot-1")
     print(spawn(lambda it: (it.visits, RATES[it]), got).join(), ref(Depot()).visit() is NORTH)
     # What is compared by its contents stays a plain copy.

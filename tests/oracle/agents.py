@@ -12,6 +12,7 @@ import sys
 from pathlib import Path
 
 import cpython
+import twins
 
 RUN_MAIN = """
 import sys, types
@@ -201,16 +202,17 @@ def messages(chance):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("kind", choices=["imports", "messages"])
+    kinds = {"imports": imports, "messages": messages, **twins.KINDS}
+    parser.add_argument("kind", choices=kinds)
     parser.add_argument("seed", type=int)
     parser.add_argument("folder", type=Path)
     options = parser.parse_args()
     cpython.require_supported_version()
-    for name, source in globals()[options.kind](random.Random(options.seed)).items():
+    for name, source in kinds[options.kind](random.Random(options.seed)).items():
         (options.folder / name).parent.mkdir(parents=True, exist_ok=True)
         (options.folder / name).write_text(source + "\n")
     with open(options.folder / "main.out", "wb") as output:
-        return subprocess.run([sys.executable, "-B", "-S", "-c", RUN_MAIN, options.folder], stdout=output).returncode
+        return subprocess.run([sys.executable, "-B", "-S", "-Xutf8", "-c", RUN_MAIN, options.folder], stdout=output).returncode
 
 
 if __name__ == "__main__":

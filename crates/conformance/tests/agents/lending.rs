@@ -77,6 +77,28 @@ fn joining_brings_back_what_a_plain_call_would_have_left() {
         "seed(); [it.join() for it in [away(), away(), away()][::-1] * 2]; assert random.random() == FIRST",
         "random.seed(2); [it.join() for it in [away(int, random.random), away(int, seed)]]; assert random.random() == FIRST",
         "seed(); child = away(int, random.random); seed(); child.join(); assert random.random() == FIRST",
+        "away(int, lambda: RATE.set(8)).join(); assert RATE.get() == 8",
+        "RATE.set(1); away(int, lambda: RATE.set(8)).join(); assert RATE.get() == 8",
+        "token = RATE.set(1); away(int, lambda: RATE.reset(token)).join(); assert RATE.get() == 19",
+        "own = contextvars.ContextVar('own'); away(int, lambda: own.set(8)).join(); assert own.get() == 8",
+        "child = away(int, lambda: RATE.set(8)); RATE.set(1); child.join(); assert RATE.get() == 1",
+        "RATE.set(1); child = away(int, lambda: RATE.set(8)); child.join(); RATE.set(1); child.join(); assert RATE.get() == 1",
+        "[it.join() for it in [away(int, lambda: RATE.set(7)), away(int, lambda: RATE.set(8))]]; assert RATE.get() == 8",
+        "[it.join() for it in [away(int, lambda: RATE.set(7)), away(int, lambda: RATE.set(8))][::-1]]; assert RATE.get() == 8",
+        "[it.join() for it in [agent(for_a_while, 7), away(int, lambda: RATE.set(8))]]; assert RATE.get() == 8",
+        "child = away(int, lambda: RATE.set(8)); assert spawn(lambda: child.join() and RATE.get()).join() == 19",
+        "away(int, lambda: away(int, lambda: RATE.set(8)).join()).join(); assert RATE.get() == 8",
+        "away(int, narrow).join(); assert str(Decimal(2) / 3) == '0.667'",
+        "held = getcontext(); away(int, narrow).join(); assert getcontext() is held and held.prec == 3",
+        "getcontext(); away(int, lambda: Decimal(2) / 3).join(); assert getcontext().flags[Inexact]",
+        "child = away(int, lambda: Decimal(2) / 3); child.join(); getcontext().clear_flags(); child.join(); assert not getcontext().flags[Inexact]",
+        "held = getcontext(); away(int, lambda: setcontext(Context(prec=2))).join(); assert (held.prec, getcontext().prec) == (28, 2)",
+        "child = away(int, narrow); getcontext().prec = 5; child.join(); assert getcontext().prec == 5",
+        "away(int, seed).join(); assert random.random() == FIRST",
+        "away(int, lambda: redirect() or print('far')).join(); assert sys.stdout.getvalue() == 'far\\n'",
+        "redirect(); away(lambda: print('near'), lambda: print('far')).join(); assert sys.stdout.getvalue() == 'near\\nfar\\n'",
+        "LOCK.acquire(); away(int, LOCK.release).join(); assert not LOCK.locked()",
+        "away(int, lambda: threading.Lock().acquire()).join()",
         "random.getstate(); assert away(int, random.random).join() != random.random()",
     ] {
         for mode in Mode::ALL {
@@ -92,4 +114,24 @@ fn a_traveller_does_not_carry_the_loans_of_those_before_it() {
     let body = "seed(); [agent(for_a_while, 7) and 0 for _ in range(200)]";
     let sizes = crate::run_text(&format!("{TOP_LEVEL}{body}")).hop_bytes;
     assert!(sizes[199] <= sizes[2] + 16, "{sizes:?}");
+}
+
+#[test]
+fn an_agent_that_fails_brings_back_what_it_set_after_its_hop() {
+    let body = "own = contextvars.ContextVar('own')
+    try: away(int, lambda: (own.set(8), RATE.set(9), 1 / 0)).join()
+    except AgentFailed: print(own.get(0), RATE.get())";
+    assert_eq!(crate::run_text(&format!("{TOP_LEVEL}{body}")).output, "8 9\n");
+}
+
+#[test]
+fn a_join_that_cannot_bring_a_change_back_stops_the_agent() {
+    for body in [
+        "away(int, LOCK.acquire).join()",
+        "sys.stdout = type('Lines', (list,), {'write': list.append})(); away(int, print).join()",
+        "first = away(int, lambda: RATE.set(8)); agent(for_a_while, 7); first.join()",
+    ] {
+        let failures = crate::run_text(&format!("{TOP_LEVEL}{body}")).failures;
+        assert!(matches!(&failures[..], [it] if it.kind == "Unsupported"), "{body}: {failures:?}");
+    }
 }

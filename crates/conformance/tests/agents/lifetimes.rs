@@ -117,3 +117,40 @@ fn a_top_level_cannot_use_a_date_that_it_does_not_have() {
         assert!(build(main).is_err_and(|it| it.contains("Unsupported")), "{main}");
     }
 }
+
+const HOLDS: &str = "import io
+from waypoint import sleep, travel
+def reserve():
+    try: yield
+    finally: pass
+def generator():
+    next(it := reserve())
+    return it
+def stream(): return io.BufferedWriter(io.BytesIO())
+def main():
+    ";
+
+#[test]
+fn an_overdue_cleanup_stops_its_agent_before_anything_commits() {
+    for make in ["generator", "stream"] {
+        for end in ["sleep(0)", "travel('depot-1')", "1 / 0"] {
+            let body = format!(
+                "held = {{n: {make}() for n in range(3000)}}; held.update({{1500: 0}}); {end}; print('seen')"
+            );
+            let world = crate::run_text(&format!("{HOLDS}{body}"));
+            assert_eq!(world.output, "", "{body}");
+            assert_refused(world, "dropping", &body);
+        }
+    }
+}
+
+#[test]
+fn thousands_that_are_still_held_stop_nothing() {
+    for make in ["generator", "stream"] {
+        let body = format!("held = [{make}() for n in range(3000)]; sleep(0); 1 / 0");
+        assert_eq!(
+            crate::run_text(&format!("{HOLDS}{body}")).failures[0].kind,
+            "ZeroDivisionError"
+        );
+    }
+}

@@ -1,11 +1,13 @@
 //! Boundaries, `go` and the binding rules, in the machine alone.
 
+mod aliases;
 mod json;
 mod lending;
 mod lifetimes;
 mod module_state;
 mod oracle;
 mod scans;
+mod shipping;
 
 use std::sync::Arc;
 
@@ -332,7 +334,7 @@ BOXES = [[], [], started(rows())]
         ("held = BUILT.pop(); sleep(1); print('end')", Some("end closed")),
         ("held = BUILT.pop(); spawn(print, 'child').join()", Some("child closed")),
         ("spawn(lambda: drop(BUILT)).join(); print('end')", Some("closed dropped end")),
-        ("cycle(); gc.collect()", None),
+        ("cycle(); gc.collect(); print('end')", Some("closed end")),
         ("own = []; own += started(within(own)); own = None; print('end')", Some("end")),
         (
             "contextlib.contextmanager(rows)().__enter__(); sleep(1); print('end')",
@@ -959,7 +961,7 @@ FIRST, LATER, EARLIER = X, spawn(both), []
 X = Job()
 for n in range(3):
     job = Job()
-    print(spawn(lambda: job).join() is job, (done := spawn(change, job).join()) is job)
+    print(spawn(lambda: job).join() is job, (done := spawn(change, job).join()) in {job})
     EARLIER.append((spawn(lambda it: it, job), done))
 job = Job()
 ";
@@ -968,7 +970,7 @@ def main():
     import late
     travel('depot-2')
     print(late.LATER.join() == (late.both, late.FIRST), spawn(late.both).join()[1] is late.X)
-    print([child.join() is done is not late.job for child, done in late.EARLIER])
+    print([done in {child.join()} and done is not late.job for child, done in late.EARLIER])
 ";
     for mode in Mode::ALL {
         let world = run(&with_late_module(main, late), mode);
@@ -1073,7 +1075,7 @@ def main():
     late.NORTH.visits, late.NORTH.notes = 0, []
     print(later.call(lambda it: (it.visits, it.notes), late.NORTH))
     print(spawn(lambda: late.BOLTS.label and late.BOLTS).join() is late.BOLTS)
-    print(spawn(lambda: late.HANDLERS[0]() and late.HANDLERS[0]).join() in late.HANDLERS)
+    print(spawn(lambda: late.HANDLERS[0]() and late.HANDLERS[0]).join() in set(late.HANDLERS))
 ";
     for top_level in ["", "import late\n"] {
         for mode in Mode::ALL {

@@ -37,3 +37,28 @@ fn modules_run_where_the_source_imports_them() {
 fn values_mean_the_same_after_a_message() {
     compare("messages");
 }
+
+#[test]
+fn streams_act_as_those_of_the_c_module() {
+    compare("streams");
+}
+
+#[test]
+fn coders_act_as_those_of_the_c_module() {
+    compare("coders");
+}
+
+#[test]
+fn elements_act_as_those_of_the_c_module() {
+    compare("elements");
+}
+
+#[test]
+fn pickles_act_as_those_of_the_c_module() {
+    compare("pickles");
+}
+
+#[test]
+fn compressors_act_as_those_of_the_c_module() {
+    compare("compressors");
+}

@@ -1,0 +1,13 @@
+"""A loop that renames a dict's keys raises nothing that CPython would not."""
+
+def main():
+    stock = {"a": 1, "b": 2, "c": 3}
+    try:
+        for key in stock:
+            stock[key + "x"] = stock.pop(key)
+    except RuntimeError:
+        return "RuntimeError"
+    return stock
+
+
+# CPython 3.11 gives: {"ax": 1, "bx": 2, "cx": 3}
