@@ -10,15 +10,16 @@ import re
 import resource
 import subprocess
 import sys
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
 
-from disks import Mounted, Site, deletes, run, stock
+from disks import Mounted, Site, deletes, run
 from harness import main, require, wait_until
 from stage import run_cases
-from store import Rows, add_rows, store_files, stored_mb
+from store import Rows, add_rows, store_files, stored_mb, value_of
 
 
 class Devices(Mounted):
@@ -72,12 +73,15 @@ def wait_until_idle(site):
 
 
 def beneath_the_cache(pattern):
-    """n0 leads the only place, so the dump has it read all its files."""
-    with Devices(3, 1) as site:
+    """The files are mapped, so that the kernel keeps them cached as it does those in use."""
+    with Devices(3, 1) as site, ExitStack() as mapped:
         rows: Rows = {}
         add_rows(site, rows)
         require(site.dump("inventory") == rows, "the rows are wrong before the damage")
         wait_until_idle(site)
+        for path in filter(os.path.getsize, site._data("n0").glob(pattern)):
+            with open(path, "rb") as file:
+                mapped.enter_context(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)).read()
         site.spoil(pattern)
         return require_repair(site, rows)
 
@@ -145,11 +149,12 @@ def no_free_descriptor():
 
 def restart_around_a_deletion():
     with Site(3, 1) as site:
-        require(stock(site, "b", "depot-0", 50, is_random=True), "the rows were not written")
-        wait_until(lambda: stored_mb(site) > 25, "the rows are flushed")
+        keys = [f"k{number}" for number in range(400)]
+        site.load("inventory", [("depot-0", key, value_of(key, 100_000)) for key in keys])
+        wait_until_idle(site)
+        require(stored_mb(site) > 15, "the rows have not been flushed")
+        require(site.transact("n0", "depot-0", deletes(keys), 30)[0] == 200, "the deletion fails")
         site.kill("n0")
-        keys = [f"s0/{row}" for row in range(50)]
-        wait_until(lambda: site.transact("n1", "depot-0", deletes(keys))[0] == 200, "the deletion")
         site.restart("n0")
         wait_until(lambda: stored_mb(site) < 5, "n0's store shrinks", 60)
         return f"{stored_mb(site)} MB are left"
