@@ -13,6 +13,7 @@ use crate::agent::leftovers::LeftoverKind;
 use crate::agent::post::{Address, End, LiveAgents, Post};
 use crate::agent::report::Report;
 use crate::agent::resident::Wakeup;
+use crate::common::version::VERSION_14;
 use crate::ids::{AgentId, PlaceId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -225,10 +226,12 @@ impl LaunchMut<'_> {
             && (self.result.is_some() || may_be_awaited(Cancellation::WaitsForLostAgent))
         {
             self.cancel(Cancellation::WaitsForLostAgent, effects);
-        } else if all_wait && self.result.is_none() {
+        } else if all_wait && (self.result.is_none() || effects.version >= VERSION_14) {
             // Such a stop runs no handler, so the agent could not tell the others either.
             let reason = Cancellation::WaitsForStoppedAgent;
-            if may_be_awaited(reason) {
+            let is_main =
+                self.main_failure().is_some_and(|it| it.failure.kind == reason.describe().0);
+            if is_main || may_be_awaited(reason) {
                 self.cancel(reason, effects);
                 // None of the waits could be interrupted.
                 if self.untimed_waiters == self.machines.count() {

@@ -477,3 +477,20 @@ def main():
         assert_eq!(world.finish().output, "failing\nundone\n", "{loses_hints}");
     }
 }
+
+#[test]
+fn agents_that_wait_in_vain_for_one_that_met_unsupported_end_even_after_main() {
+    let helpers = "
+def produce(): sleep(1); ''.__sizeof__
+def consume():
+    try: receive()
+    finally: receive()";
+    for main in [
+        "spawn(produce); spawn(consume)",
+        "spawn(consume); produce()",
+        "spawn(produce); spawn(consume).join()",
+    ] {
+        let mut world = launched(&format!("{helpers}\ndef main(): {main}"));
+        assert!(failures(&world.finish()).contains(&"Unsupported"), "{main}");
+    }
+}
