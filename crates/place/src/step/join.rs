@@ -1,7 +1,8 @@
 //! `join`, which a step *passes* if it has the answer already (`agent/joins.rs`).
 //!
 //! A `join` is a wait, so the agent must not be able to tell. It gets new fuel and a new microsecond there. If it fails later on, the step
-//! runs again and does end at that `join`, so that what came before is committed, and the report shows that state.
+//! runs again and does end at that `join`, so that what came before is committed, and the report shows that state. It also gets a new seed there,
+//! which the next step then has too. Otherwise a draw that led to the failure would be made again, and no other.
 
 use waypoint_machine::{Answer, Problem};
 
@@ -47,13 +48,26 @@ impl<'a> Run<'a> {
         if let Some(answer) = self.ends().filter(|it| self.may_pass(it)).and_then(|it| it.of(agent))
         {
             self.meters.joins.passed.push(agent);
+            self.meters.random = None;
             self.note_passed_wait();
             self.refuel();
             self.tick();
             self.machine.resume(answer.clone());
             return Ok(Next::Continue);
         }
+        let Joins { passed, passed_max } = &self.meters.joins;
+        if passed.len() == *passed_max {
+            self.effects.next_seed = Some(self.seed_after(passed.len() + 1).into());
+        }
         self.ask_home(self.siblings_of(agent).map_or(Awaited::End { agent }, Awaited::Ends))
+    }
+
+    /// The seed of the part of the step that follows so many passed joins.
+    pub(super) fn seed_after(&self, passed: usize) -> [u8; 32] {
+        match passed as u64 {
+            0 => self.step.seed,
+            passed => blake3::keyed_hash(&self.step.seed, &passed.to_le_bytes()).into(),
+        }
     }
 
     /// Tells the home which values the step has taken, before it hears of anything else.

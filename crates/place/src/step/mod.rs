@@ -86,6 +86,8 @@ pub struct Effects {
     /// The machine after the step. If it has no boundaries left, it has ended.
     pub resident: Resident,
     pub table_call: Option<TableCall>,
+    /// The seed that the agent's next step must have, because this one has seen what comes of it. See `join.rs`.
+    pub next_seed: Option<Box<[u8; 32]>>,
     /// The report on a stranded agent, for its home. It is not a numbered post, because the agent may
     /// be sending posts from another place by now.
     pub stranded: Option<Letter>,
@@ -225,6 +227,7 @@ impl AgentStep {
             machine: resident.outermost(),
             resident,
             table_call: None,
+            next_seed: None,
             stranded: None,
             map_use: MapUse::None,
             only_stops: false,

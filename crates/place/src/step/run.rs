@@ -482,10 +482,11 @@ impl Run<'_> {
     }
 
     fn random(&mut self, count: usize) -> Bytes {
+        let seed = self.seed_after(self.meters.joins.passed.len());
         let stream = self
             .meters
             .random
-            .get_or_insert_with(|| blake3::Hasher::new_keyed(&self.step.seed).finalize_xof());
+            .get_or_insert_with(|| blake3::Hasher::new_keyed(&seed).finalize_xof());
         let mut bytes = vec![0; count];
         stream.fill(&mut bytes);
         bytes.into()

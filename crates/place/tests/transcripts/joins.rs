@@ -59,3 +59,20 @@ fn joins_that_are_passed_still_take_time() {
         "began = now()\n    for it in children: it.join()\n    return now() - began > 400e-6";
     assert_eq!(result(&World::run(Limits::default(), &parent(500, body))), json!(true));
 }
+
+#[test]
+fn a_draw_that_leads_to_a_failure_is_not_made_again() {
+    let source = "
+from waypoint import random
+def toss():
+    children = [spawn(abs, it) for it in range(20)]
+    sleep(5)
+    for it in children: it.join()
+    assert random() < 0.5
+def main():
+    tosses = [spawn(toss) for _ in range(400)]";
+    let mut world = World::new();
+    world.launch(Limits::default(), source);
+    let failed = failures(&world.finish()).len();
+    assert!((150..250).contains(&failed), "{failed}");
+}

@@ -64,6 +64,8 @@ pub struct Scheduler {
     costs: Costs,
     /// The steps that were not recorded after their first inline attempt.
     retries: BTreeMap<ResidentId, Box<Retry>>,
+    /// See [`Effects::next_seed`](crate::step::Effects::next_seed).
+    next_seeds: BTreeMap<ResidentId, [u8; 32]>,
     /// The residents that have yet to be sorted into `runnable`.
     woken: Vec<ResidentId>,
     runnable: FairQueue,
@@ -214,6 +216,7 @@ impl Scheduler {
         self.steps += 1;
         let mut seed = self.seed;
         seed.iter_mut().zip(self.steps.to_le_bytes()).for_each(|(byte, count)| *byte ^= count);
+        let seed = self.next_seeds.get(&id).copied().unwrap_or(seed);
         self.retries.get(&id).map_or(seed, |retry| retry.seed)
     }
 

@@ -32,6 +32,7 @@ impl Leader {
             spawned,
             mut resident,
             table_call,
+            next_seed,
             stranded,
             clock,
             machine,
@@ -40,6 +41,10 @@ impl Leader {
             needs_larger_host: _,
             earliest_end: _,
         } = effects;
+        match next_seed {
+            Some(seed) => self.scheduler.next_seeds.insert(id, *seed),
+            None => self.scheduler.next_seeds.remove(&id),
+        };
         let address = Address { place: self.draft.state().id, resident: id };
         let earlier = self.draft.state().residents.get(id).map(|earlier| &earlier.wait);
         assert!(matches!(earlier, None | Some(Wait::Over(_))), "a waiting agent has taken a step");
