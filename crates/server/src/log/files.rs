@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, fstatvfs};
 use rustix::io::{Errno, pwritev, retry_on_intr};
-use waypoint_engine::disk::patiently;
+use waypoint_engine::disk::{patiently, read_uncached};
 
 /// Every write begins and ends at a multiple of this. A disk that loses power may spoil the whole
 /// of a block that it was writing, so no block is shared between a synced frame and a later one.
@@ -23,6 +23,11 @@ pub trait Files {
     fn list(&mut self) -> io::Result<Vec<String>>;
     fn size_bytes(&mut self, name: &str) -> io::Result<usize>;
     fn read(&mut self, name: &str, offset: usize, into: &mut [u8]) -> io::Result<()>;
+    /// Reads a whole synced file as the disk holds it.
+    fn read_uncached(&mut self, name: &str, into: &mut [u8]) -> io::Result<()> {
+        self.drop_cache(name)?;
+        self.read(name, 0, into)
+    }
     /// Begins to read this part of the file into the page cache, and does not wait for it.
     fn prefetch(&mut self, _name: &str, _range: Range<usize>) {}
     /// Creates a file and allocates this much disk space for it. If the allocation fails, no file
@@ -112,6 +117,12 @@ impl Files for Directory {
 
     fn read(&mut self, name: &str, offset: usize, into: &mut [u8]) -> io::Result<()> {
         self.file_to_read(name)?.read_exact_at(into, offset as u64)
+    }
+
+    /// The cache keeps the pages that another process has mapped.
+    fn read_uncached(&mut self, name: &str, into: &mut [u8]) -> io::Result<()> {
+        self.drop_cache(name)?;
+        read_uncached(&self.path.join(name), 0, into)
     }
 
     fn prefetch(&mut self, name: &str, range: Range<usize>) {

@@ -45,9 +45,8 @@ pub fn recover(files: &mut impl Files) -> Result<(Replay, Stored), LogError> {
         // And where writes are not direct, Linux keeps a frame whose sync failed in the page cache and
         // marks it clean, so that a second sync succeeds without writing it.
         files.sync(&segment.name).map_err(LogError::Sync)?;
-        files.drop_cache(&segment.name)?;
         bytes.resize(segment.size_bytes, 0);
-        files.read(&segment.name, 0, &mut bytes).map_err(LogError::of_reading)?;
+        files.read_uncached(&segment.name, &mut bytes).map_err(LogError::of_reading)?;
         replay.read_segment(segment, &bytes);
     }
     replay.check()?;
