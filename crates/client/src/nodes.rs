@@ -68,7 +68,7 @@ pub struct Nodes {
     /// The HTTP client. It connects directly, and ignores any proxies that the environment names.
     http: Http<HttpsConnector<HttpConnector<Names>>, Full<Bytes>>,
     cluster: String,
-    token: Token,
+    pub token: Token,
     /// The names of the nodes that were removed before this client began, whatever its map says.
     removed: tokio::sync::OnceCell<BTreeSet<String>>,
     health: Mutex<HashMap<NodeId, Health>>,

@@ -20,6 +20,11 @@ const AUDIT_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Client {
+    /// The hash of the token that this client shows.
+    pub fn token_hash(&self) -> String {
+        self.nodes.token.hash_text()
+    }
+
     /// Generates a token. The cluster does not accept it until it is granted.
     pub fn draw_token(&self, grant: &Grant) -> Result<Token> {
         grant.check()?;

@@ -77,11 +77,15 @@ pub struct Grant {
     pub seal_key: SealKey,
 }
 
+/// The time by which an edit judges which tokens have expired, in seconds since 1970.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnixTime(pub u64);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AccessEdit {
     /// The key is used only if this is the owner's first token.
-    Grant(TokenHash, Owner, SealKey),
-    Revoke(TokenHash),
+    Grant(TokenHash, Owner, SealKey, UnixTime),
+    Revoke(TokenHash, UnixTime),
     /// Makes this the operator's token, unless there is one.
     Adopt(TokenHash),
 }
@@ -119,9 +123,22 @@ impl Access {
     }
 
     /// As any of its valid tokens describes it.
-    pub fn owner_named(&self, name: &str) -> Option<&Owner> {
-        let mut owners = self.grants.iter().filter_map(|grant| grant.owner.as_ref());
+    fn owner_named(&self, name: &str, now: UnixTime) -> Option<&Owner> {
+        let mut owners = self.valid(now).map(|(_, owner)| owner);
         owners.find(|owner| *owner.name == *name && owner.terms.role.has_batches())
+    }
+
+    /// The tables of a reader's token that names none. An owner whose tokens have all ended has none to share.
+    pub fn tables_for_reader(&self, name: &str, now: UnixTime) -> Option<Vec<Name>> {
+        match self.owner_named(name, now) {
+            Some(owner) => owner.tables.clone(),
+            None => self.grants.iter().any(|grant| *grant.holder == *name).then(Vec::new),
+        }
+    }
+
+    fn valid(&self, now: UnixTime) -> impl Iterator<Item = (TokenHash, &Owner)> {
+        let unrevoked = self.grants.iter().filter_map(|it| Some((it.hash, it.owner.as_ref()?)));
+        unrevoked.filter(move |(_, owner)| !owner.has_expired(now))
     }
 
     /// Leaves only this token valid, as the operator's.
@@ -149,9 +166,10 @@ impl Access {
 
     pub(super) fn edit(&mut self, edit: &AccessEdit) -> Result<(), AccessError> {
         match edit {
-            AccessEdit::Grant(hash, owner, key) => self.grant(*hash, owner, *key),
-            AccessEdit::Revoke(hash) => {
-                if self.operators().eq([*hash]) {
+            AccessEdit::Grant(hash, owner, key, now) => self.grant(*hash, owner, *key, *now),
+            AccessEdit::Revoke(hash, now) => {
+                let operators = self.valid(*now).filter(|(_, it)| it.terms.role == Role::Operator);
+                if operators.map(|(hash, _)| hash).eq([*hash]) {
                     return Err(AccessError::LastOperator);
                 }
                 let grant = self.grants.iter_mut().find(|grant| grant.hash == *hash);
@@ -168,11 +186,17 @@ impl Access {
         }
     }
 
-    fn grant(&mut self, hash: TokenHash, owner: &Owner, key: SealKey) -> Result<(), AccessError> {
+    fn grant(
+        &mut self,
+        hash: TokenHash,
+        owner: &Owner,
+        key: SealKey,
+        now: UnixTime,
+    ) -> Result<(), AccessError> {
         if let Some(grant) = self.find(hash) {
             return (grant.owner.as_ref() == Some(owner)).then_some(()).ok_or(AccessError::Taken);
         }
-        let other = self.owner_named(&owner.name).filter(|_| owner.terms.role.has_batches());
+        let other = self.owner_named(&owner.name, now).filter(|_| owner.terms.role.has_batches());
         if other.is_some_and(|other| other.tables != owner.tables) {
             return Err(AccessError::OtherTables);
         }
@@ -199,6 +223,10 @@ impl Owner {
         Owner { name: name.into(), tables: None, ceilings: Limits::default(), terms }
     }
 
+    pub fn has_expired(&self, UnixTime(now): UnixTime) -> bool {
+        self.terms.expires_at.is_some_and(|at| now >= at)
+    }
+
     pub fn may_use(&self, table: &str) -> bool {
         self.tables.as_ref().is_none_or(|tables| tables.iter().any(|name| **name == *table))
     }
@@ -219,8 +247,13 @@ mod tests {
         let (mut access, hash) = (Access::default(), TokenHash([1; 32]));
         let owner = Owner::new("ann", Role::Owner);
         let seal_key = SealKey([2; 32]);
-        let grant = AccessEdit::Grant(hash, owner, seal_key);
-        for edit in [&grant, &grant, &AccessEdit::Revoke(hash), &AccessEdit::Revoke(hash)] {
+        let grant = AccessEdit::Grant(hash, owner, seal_key, UnixTime(0));
+        for edit in [
+            &grant,
+            &grant,
+            &AccessEdit::Revoke(hash, UnixTime(0)),
+            &AccessEdit::Revoke(hash, UnixTime(0)),
+        ] {
             access.edit(edit).unwrap();
         }
         assert_eq!(access.edit(&grant), Err(AccessError::Taken));
@@ -232,9 +265,17 @@ mod tests {
         let (mut access, [old, new]) = (Access::default(), [1, 2].map(|it| TokenHash([it; 32])));
         access.edit(&AccessEdit::Adopt(old)).unwrap();
         assert!(access.is_adopted_token_valid());
-        assert_eq!(access.edit(&AccessEdit::Revoke(old)), Err(AccessError::LastOperator));
-        let grant = AccessEdit::Grant(new, Owner::new(OPERATOR, Role::Operator), SealKey([3; 32]));
-        for edit in [grant, AccessEdit::Revoke(old), AccessEdit::Adopt(old)] {
+        assert_eq!(
+            access.edit(&AccessEdit::Revoke(old, UnixTime(0))),
+            Err(AccessError::LastOperator)
+        );
+        let grant = AccessEdit::Grant(
+            new,
+            Owner::new(OPERATOR, Role::Operator),
+            SealKey([3; 32]),
+            UnixTime(0),
+        );
+        for edit in [grant, AccessEdit::Revoke(old, UnixTime(0)), AccessEdit::Adopt(old)] {
             access.edit(&edit).unwrap();
         }
         assert!(access.operators().eq([new]) && !access.is_adopted_token_valid());
@@ -247,8 +288,10 @@ mod tests {
         for (number, name) in (1..).zip(["ann", "bob", "ann"]) {
             let owner = Owner::new(name, Role::Owner);
             let hash = TokenHash([number; 32]);
-            access.edit(&AccessEdit::Grant(hash, owner, SealKey([number; 32]))).unwrap();
-            access.edit(&AccessEdit::Revoke(hash)).unwrap();
+            access
+                .edit(&AccessEdit::Grant(hash, owner, SealKey([number; 32]), UnixTime(0)))
+                .unwrap();
+            access.edit(&AccessEdit::Revoke(hash, UnixTime(0))).unwrap();
         }
         assert!(access.grants.iter().map(|grant| grant.seal_key.0[0]).eq([1, 2, 1]));
     }

@@ -25,7 +25,7 @@ use waypoint_place::{Directory, Era, Listing, Name, PlaceId, Restoration, Standi
 
 pub use access::{
     Access, AccessEdit, AccessError, DIRECTORY_LABEL, Grant, OPERATOR, Owner, Role, SealKey,
-    TokenHash, TokenTerms,
+    TokenHash, TokenTerms, UnixTime,
 };
 pub use arrange::{Barrier, Report, Survey};
 pub use backup::{Backup, BackupEdit};

@@ -149,7 +149,9 @@ pub use packet::{Incarnation, Lane, MalformedPacket, PROTOCOL_VERSION, Packet};
 pub use request_id::RequestId;
 pub use scheduler::ReplicaBatch;
 pub use settings::Settings;
-pub use waypoint_map::{Access, AccessEdit, AccessError, Grant, Owner, SealKey, TokenHash};
+pub use waypoint_map::{
+    Access, AccessEdit, AccessError, Grant, Owner, SealKey, TokenHash, UnixTime,
+};
 pub use waypoint_map::{
     Arrival, ClusterMap, Edit, EditError, Handover, LossRecovery, METADATA_GROUP, Membership,
     NodeEntry, NodeId, PlaceEntry, SlotAssignment, Stage,

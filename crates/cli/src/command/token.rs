@@ -144,7 +144,15 @@ async fn revoke(client: &Client, which: String) -> Result<(), Error> {
     } else {
         let Tokens { tokens, revoked } = client.tokens().await?;
         let valid = tokens.into_iter().filter(|token| token.owner == which);
-        let valid: Vec<String> = valid.map(|token| token.hash).collect();
+        let mut valid: Vec<String> = valid.map(|token| token.hash).collect();
+        if valid.extract_if(.., |hash| *hash == client.token_hash()).count() > 0 {
+            let message =
+                "the token that this command uses stays valid: revoke it by its hash, with another";
+            if valid.is_empty() {
+                return Err(Error::Input(message.to_owned()));
+            }
+            output::note(message);
+        }
         // With none left, this is a repeat, which finds out how far the revocation has spread.
         let revoked = revoked.into_iter().filter(|token| token.owner == which);
         if valid.is_empty() { revoked.map(|token| token.hash).collect() } else { valid }

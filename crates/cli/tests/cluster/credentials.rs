@@ -116,3 +116,26 @@ fn certificates_are_replaced_while_agents_run() {
     cluster.run(&words("table load inventory"), ROW).succeeds();
     assert_eq!(cluster.results("b"), [0, 1, 2, 3]);
 }
+
+#[test]
+fn revoking_the_operators_tokens_by_name_spares_the_callers() {
+    let cluster = Cluster::start(1, 1);
+    let shift = Owner::admit(&cluster, &words("--role operator"));
+    cluster.run(&words("token revoke operator"), "").succeeds();
+    shift.run(&words("table list"), "").fails(2, "revoked");
+    cluster.run(&words("table list"), "").succeeds();
+}
+
+#[test]
+fn an_expired_token_counts_for_nothing() {
+    let cluster = Cluster::start(1, 1);
+    let own = waypoint_config::Cluster::open(&cluster.directory()).unwrap().token().unwrap();
+    Owner::admit(&cluster, &words("--role operator --expires 1s"));
+    let ann = Owner::admit(&cluster, &words("ann --tables inventory --expires 2s"));
+    wait_until("both have expired", || ann.run(&["batches"], "").stderr.contains("expired"));
+    cluster.run(&["token", "revoke", &own.hash_text()], "").fails(2, "last token");
+    let reader = Owner::admit(&cluster, &words("ann --role reader"));
+    reader.run(&words("table dump manifests"), "").fails(2, "may not use");
+    cluster.run(&words("token revoke ann"), "").succeeds();
+    Owner::admit(&cluster, &words("ann --tables manifests"));
+}

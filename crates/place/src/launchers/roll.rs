@@ -70,7 +70,7 @@ impl Roll {
     /// Stops waiting for the launcher, unless it has reported since this beat.
     pub fn give_up(&mut self, id: &str, beat: u64) {
         if let Some(known) = self.launchers.get_mut(id) {
-            known.pulse = known.pulse.max(Pulse { beat, is_given_up: true });
+            known.pulse.is_given_up |= known.pulse.beat <= beat;
         }
     }
 

@@ -1,14 +1,15 @@
 //! The audit log: who changed what, through this node.
 //!
 //! Each of an operator's changes to the cluster has a line. Work on batches and rows is far more frequent, so one
-//! token's repeats of a request within a minute have none. The two kinds have a file each, so that no owner can
-//! push the operator's lines out. No request waits for the disk.
+//! token's repeats of a request within a minute have none. Each holder's work has a file of its own, so that
+//! nobody can push another's lines out. No request waits for the disk.
 
 use std::collections::HashSet;
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use axum::extract::Request;
@@ -25,11 +26,13 @@ use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 
 const CLUSTER_FILE: &str = "audit-cluster.jsonl";
-const WORK_FILE: &str = "audit-work.jsonl";
+const WORK_FILE_PREFIX: &str = "audit-work";
 /// A file of this size replaces the one before it, and another is begun.
 const FILE_BYTES_MAX: u64 = 2 << 20;
 const REQUEST_BYTES_MAX: usize = 1024;
-const QUEUE_MAX: usize = 4096;
+const QUEUE_MAX: usize = 8192;
+/// So many lines may wait for one file of work.
+const QUEUED_PER_FILE_MAX: usize = QUEUE_MAX / 4;
 const REPEAT_WINDOW: Duration = Duration::from_secs(60);
 const REMEMBERED_MAX: usize = 10_000;
 /// Routes that contain one of these are steps of something that has its own line.
@@ -43,13 +46,15 @@ const STEPS: &[&str] = &[
     "{place}/tables",
 ];
 
-type Line = (&'static str, AuditEntry);
+/// The name of its file is shared, so its count of references shows how many lines wait for that.
+type Line = (Arc<str>, AuditEntry);
 
 pub struct Audit {
     node: NodeId,
     queue: mpsc::Sender<Line>,
     /// When the window began, and the hashes of the tokens and requests in it.
     recent: Mutex<(Instant, HashSet<blake3::Hash>)>,
+    work_files: Mutex<HashSet<Arc<str>>>,
 }
 
 /// It is written when it is dropped, so also if the client hangs up.
@@ -67,7 +72,12 @@ impl Audit {
                 }
             }
         });
-        Audit { node, queue, recent: Mutex::new((Instant::now(), HashSet::new())) }
+        Audit {
+            node,
+            queue,
+            recent: Mutex::new((Instant::now(), HashSet::new())),
+            work_files: Mutex::default(),
+        }
     }
 
     pub fn begin(&self, caller: &Caller, request: &Request, route: &str) -> Option<Pending<'_>> {
@@ -77,7 +87,7 @@ impl Audit {
         let request = format!("{} {}", request.method(), request.uri());
         match is_for_owners(route) {
             true => self.begin_work(caller, request),
-            false => Some(self.pending(CLUSTER_FILE, caller, request)),
+            false => Some(self.pending(CLUSTER_FILE.into(), caller, request)),
         }
     }
 
@@ -92,10 +102,21 @@ impl Audit {
         if recent.0.elapsed() >= REPEAT_WINDOW || recent.1.len() >= REMEMBERED_MAX {
             *recent = (Instant::now(), HashSet::new());
         }
-        recent.1.insert(hash).then(|| self.pending(WORK_FILE, caller, request))
+        recent.1.insert(hash).then(|| self.pending(self.work_file_of(caller), caller, request))
     }
 
-    fn pending(&self, file: &'static str, caller: &Caller, mut request: String) -> Pending<'_> {
+    fn work_file_of(&self, Caller { holder, .. }: &Caller) -> Arc<str> {
+        let hash = blake3::hash(format!("{:?} {}", holder.terms.role, holder.name).as_bytes());
+        self.shared(format!("{WORK_FILE_PREFIX}-{:.16}.jsonl", hash.to_hex()).into())
+    }
+
+    fn shared(&self, name: Arc<str>) -> Arc<str> {
+        let mut files = self.work_files.lock();
+        files.insert(Arc::clone(&name));
+        files.get(&name).cloned().unwrap_or(name)
+    }
+
+    fn pending(&self, file: Arc<str>, caller: &Caller, mut request: String) -> Pending<'_> {
         request.truncate(request.floor_char_boundary(REQUEST_BYTES_MAX));
         let entry = AuditEntry {
             time: humantime::format_rfc3339_millis(SystemTime::now()).to_string(),
@@ -114,14 +135,22 @@ impl Audit {
 impl Pending<'_> {
     /// A request that was refused changed nothing, and may hold a token in place of a hash.
     pub fn end(mut self, status: StatusCode) {
-        self.1.take_if(|(file, _)| *file == CLUSTER_FILE && status.is_client_error());
-        self.1.iter_mut().for_each(|(_, entry)| entry.status = Some(status.as_u16()));
+        self.1.take_if(|(file, _)| **file == *CLUSTER_FILE && status.is_client_error());
+        if let Some((file, entry)) = &mut self.1 {
+            entry.status = Some(status.as_u16());
+            // These cost their sender nothing, so they must not push out what it has done.
+            if status.is_client_error() {
+                *file = self.0.shared(file.replace('.', "-refused.").into());
+            }
+        }
     }
 }
 
 impl Drop for Pending<'_> {
     fn drop(&mut self) {
-        if self.1.take().is_some_and(|line| self.0.queue.try_send(line).is_err()) {
+        let Some(line) = self.1.take() else { return };
+        if Arc::strong_count(&line.0) > QUEUED_PER_FILE_MAX || self.0.queue.try_send(line).is_err()
+        {
             tracing::warn!(event = "audit_lost", "the audit log cannot keep up, and lacks a line");
         }
     }
@@ -133,9 +162,12 @@ impl Drop for Pending<'_> {
 pub async fn read(call: Call) -> Answered {
     let directory = call.gateway.node.data_path();
     let read_all = move || {
-        let paths = [CLUSTER_FILE, WORK_FILE].map(|file| directory.join(file));
+        let is_log =
+            |name: &str| name.starts_with(CLUSTER_FILE) || name.starts_with(WORK_FILE_PREFIX);
+        let files = fs::read_dir(directory).into_iter().flatten().flatten();
+        let logs = files.filter(|file| file.file_name().to_str().is_some_and(is_log));
         let mut entries = Vec::<AuditEntry>::new();
-        for bytes in paths.into_iter().flat_map(|path| [earlier(&path), path]).flat_map(fs::read) {
+        for bytes in logs.flat_map(|file| fs::read(file.path())) {
             // A power cut may have left part of a line.
             entries.extend(bytes.split(|byte| *byte == b'\n').flat_map(serde_json::from_slice));
         }
@@ -147,14 +179,14 @@ pub async fn read(call: Call) -> Answered {
 
 fn append(directory: &Path, lines: &[Line]) -> io::Result<()> {
     for lines in lines.chunk_by(|a, b| a.0 == b.0) {
-        let (path, mut text) = (directory.join(lines[0].0), Vec::new());
+        let (path, mut text) = (directory.join(&*lines[0].0), Vec::new());
         for (_, entry) in lines {
             serde_json::to_writer(&mut text, entry)?;
             text.push(b'\n');
         }
         let mut file = OpenOptions::new().append(true).create(true).mode(0o600).open(&path)?;
         file.write_all(&text)?;
-        if lines[0].0 == CLUSTER_FILE {
+        if *lines[0].0 == *CLUSTER_FILE {
             file.sync_data()?;
         }
         if file.metadata()?.len() >= FILE_BYTES_MAX {

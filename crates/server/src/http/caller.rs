@@ -17,7 +17,7 @@ use std::time::UNIX_EPOCH;
 
 use axum::http::Method;
 use waypoint_api::{Code, Problem, Role, check_name, full_batch_name};
-use waypoint_node::{ClusterMap, Owner, SealKey, TokenHash};
+use waypoint_node::{ClusterMap, Owner, SealKey, TokenHash, UnixTime};
 use waypoint_place::{LaunchKey, Name, PlaceId, SessionId};
 
 use super::gateway::Call;
@@ -187,11 +187,12 @@ pub fn only_reads(method: &Method, route: &str) -> bool {
     method.is_safe() || method == Method::POST && READING_ROUTES.contains(&route)
 }
 
+pub fn now() -> UnixTime {
+    UnixTime(UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs()))
+}
+
 pub fn has_expired(holder: &Owner) -> bool {
-    holder
-        .terms
-        .expires_at
-        .is_some_and(|at| UNIX_EPOCH.elapsed().is_ok_and(|it| it.as_secs() >= at))
+    holder.has_expired(now())
 }
 
 pub fn revoked() -> Problem {

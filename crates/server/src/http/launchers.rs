@@ -112,7 +112,15 @@ impl LauncherSource for BatchLaunchers {
         Ok(publish(&rolls.remove(&self.batch).unwrap_or_default()))
     }
 
-    async fn settle(&self, Settle { silent }: Settle) -> Result<Settlement, Problem> {
+    async fn settle(&self, Settle { mut silent }: Settle) -> Result<Settlement, Problem> {
+        // The word of a caller that may change nothing counts only for a silence that the keepers have timed too.
+        if !silent.is_empty() && self.call.caller.check_may_change().is_err() {
+            let (rolls, _) =
+                self.call.ask_keepers(vec![self.batch.clone()], BTreeSet::new()).await?;
+            let sighting = |id: &str| rolls.get(&self.batch)?.launchers.get(id);
+            silent
+                .retain(|last| sighting(&last.id).is_some_and(|it| it.silence >= api::SILENCE_MAX));
+        }
         let mut roll = self.ask_every_place().await?;
         silent.iter().for_each(|last| roll.give_up(&last.id, last.beat));
         roll.close_replaced();

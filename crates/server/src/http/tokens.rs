@@ -14,7 +14,7 @@ use waypoint_place::Name;
 
 use super::body::{Payload, json};
 use super::budgets;
-use super::caller::has_expired;
+use super::caller::{has_expired, now};
 use super::gateway::Call;
 use super::guard::Answered;
 use super::status::views;
@@ -70,7 +70,8 @@ pub async fn grant(call: Call, Path(hash): Path<String>, mut body: Payload) -> A
         tables.dedup();
         tables.into_iter().map(Name::from).collect()
     });
-    let owners_tables = || call.gateway.node.map().access.owner_named(&grant.owner)?.tables.clone();
+    let map = call.edit_map(Edit::Nothing).await?;
+    let owners_tables = || map.access.tables_for_reader(&grant.owner, now());
     let owner = Owner {
         tables: tables.or_else(|| owners_tables().filter(|_| grant.role == Role::Reader)),
         name: grant.owner.into(),
@@ -79,14 +80,15 @@ pub async fn grant(call: Call, Path(hash): Path<String>, mut body: Payload) -> A
     };
     let mut key = SealKey([0; 32]);
     getrandom::fill(&mut key.0).map_err(|error| Problem::new(Code::Internal, error.to_string()))?;
-    Ok(json(&spread(&call, AccessEdit::Grant(parse_hash(&hash)?, owner, key)).await?))
+    Ok(json(&spread(&call, AccessEdit::Grant(parse_hash(&hash)?, owner, key, now())).await?))
 }
 
 /// Revoke a token for good.
 #[utoipa::path(delete, path = "/v1/tokens/{hash}", operation_id = "revoke_token",
     tag = "tokens", responses((status = OK, body = Spread)))]
 pub async fn revoke(call: Call, Path(hash): Path<String>) -> Answered {
-    let Spread { unconfirmed, .. } = spread(&call, AccessEdit::Revoke(parse_hash(&hash)?)).await?;
+    let Spread { unconfirmed, .. } =
+        spread(&call, AccessEdit::Revoke(parse_hash(&hash)?, now())).await?;
     let error = (!unconfirmed.is_empty()).then(|| {
         let message = format!(
             "the token is revoked, but these nodes did not confirm it, and may go on accepting it \

@@ -93,7 +93,16 @@ async fn grant_token(sim: &Sim) -> Result<Arc<ClusterMap>, String> {
         ceilings: Limits::default(),
         terms: Default::default(),
     };
-    edit(sim, Edit::Access(AccessEdit::Grant(TokenHash([1; 32]), owner, SealKey([1; 32])))).await
+    edit(
+        sim,
+        Edit::Access(AccessEdit::Grant(
+            TokenHash([1; 32]),
+            owner,
+            SealKey([1; 32]),
+            Default::default(),
+        )),
+    )
+    .await
 }
 
 #[test]

@@ -12,7 +12,12 @@ fn grant(number: u8) -> Edit {
         ceilings: Limits::default(),
         terms: Default::default(),
     };
-    Edit::Access(AccessEdit::Grant(TokenHash([number; 32]), owner, SealKey([number; 32])))
+    Edit::Access(AccessEdit::Grant(
+        TokenHash([number; 32]),
+        owner,
+        SealKey([number; 32]),
+        Default::default(),
+    ))
 }
 
 async fn grant_token(sim: &Sim, number: u8) -> Result<Arc<ClusterMap>, String> {
