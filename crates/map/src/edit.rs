@@ -359,7 +359,7 @@ impl ClusterMap {
 
     /// The successor of a place that retires. It is in the same region if it can be, so that the place's launches
     /// come to depend on no other.
-    pub(crate) fn heir_of(&self, place: PlaceId) -> Result<PlaceId, EditError> {
+    pub fn heir_of(&self, place: PlaceId) -> Result<PlaceId, EditError> {
         let is_near = |other: &PlaceId| self.region_of_place(*other) == self.region_of_place(place);
         let near = self.directory().open_after(place).find(is_near);
         near.map_or_else(|| self.successor_for(place), Ok)

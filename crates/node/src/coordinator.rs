@@ -124,7 +124,7 @@ impl Coordinator {
             if map.handover.is_none()
                 && map.restoration.is_none()
                 && self.ready.contains_key(&place)
-                && let Ok(successor) = map.successor_for(place)
+                && let Ok(successor) = map.heir_of(place)
             {
                 let task = CoordinatorTask::PingSuccessor { place, successor };
                 tasks.insert(task, (successor, Command::GetOccupancy));
@@ -187,7 +187,7 @@ impl Coordinator {
                 None
             }
             (CoordinatorTask::PingSuccessor { place, successor }, Reply::Occupancy(occupancy))
-                if map.successor_for(place) == Ok(successor) =>
+                if map.heir_of(place) == Ok(successor) =>
             {
                 if self.ready.remove(&place)? > occupancy.room_bytes {
                     self.successor_room_bytes.insert(place, occupancy.room_bytes);

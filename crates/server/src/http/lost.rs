@@ -103,11 +103,14 @@ async fn declare_if_safe(
 
 async fn check_does_not_serve(call: &Call, place: PlaceId, name: &str) -> Result<(), Problem> {
     // Silence says nothing about the place if this node is the one that is cut off.
-    call.edit_map(Edit::Nothing).await?;
+    let map = call.edit_map(Edit::Nothing).await?;
+    // An audited place serves only the clients of its tables.
+    let is_audited = map.audit.as_ref().is_some_and(|audit| audit.places.contains(&place));
+    let question = if is_audited { Command::OpenSession } else { Command::GetOccupancy };
     let patient = Call { timeout: TIMEOUT_MAX, ..call.clone() };
     let asking = async {
         loop {
-            match patient.ask(place, Command::GetOccupancy).await {
+            match patient.ask(place, question.clone()).await {
                 Err(problem) if problem.code.is_transient() => sleep(ROUND_INTERVAL).await,
                 answer => return answer,
             }
@@ -118,10 +121,15 @@ async fn check_does_not_serve(call: &Call, place: PlaceId, name: &str) -> Result
         answer = asking => answer,
         waited = wait_in_touch(call, SERVING_TIMEOUT) => return waited,
     };
-    let Ok(Reply::Occupancy(Occupancy { agents, rows, .. })) = answer else { return Ok(()) };
+    let at_stake = match answer {
+        Ok(Reply::Occupancy(Occupancy { agents, rows, .. })) => {
+            format!("its rows ({rows}) and the agents that are there ({agents})")
+        }
+        Ok(Reply::Session(_)) => "its rows and the agents that are there".to_owned(),
+        _ => return Ok(()),
+    };
     let message = format!(
-        "{name} still serves, so it has not been declared lost; that would give up its rows ({rows}) \
-         and the agents that are there ({agents})"
+        "{name} still serves, so it has not been declared lost; that would give up {at_stake}"
     );
     Err(Problem::new(Code::StillServing, message))
 }

@@ -65,7 +65,7 @@ async fn progress(
     let occupancy = occupancy(call, place, Command::Close).await?;
     let drops_tables = map.places[place.0 as usize].drops_tables;
     if occupancy.allows_freezing(drops_tables)
-        && let Ok(successor) = map.successor_for(place)
+        && let Ok(successor) = map.heir_of(place)
     {
         let successor = directory.name(successor);
         check_room(directory.name(place), &occupancy, successor)?;

@@ -1,0 +1,209 @@
+#!/usr/bin/env python3
+"""Machines that are put back to copies, and losses that are accepted. Arguments name the cases to run."""
+
+import shutil
+import sys
+import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
+
+from ci import REGIONS
+from harness import from_lines, main, require, succeeded, to_lines, wait_until, waypoint
+from replication import whole_first_machine_restored
+from stage import Stage, run_cases
+
+VISIT = """
+from waypoint import rebind, sleep, travel
+
+def main(key, place, seconds=0):
+    travel(place)
+    rebind("inventory").add(key, 1)
+    if seconds:
+        sleep(seconds)
+"""
+
+
+class Site(Stage):
+    def folders_of(self, nodes):
+        return [f"{node}.{part}" for node in nodes for part in ("data", "config")]
+
+    def copy(self, folders):
+        self.kill(*self.nodes)
+        for name in folders:
+            shutil.copytree(self.folder / name, self.folder / "copies" / name)
+        self.heal()
+
+    def put_back(self):
+        self.kill(*self.nodes)
+        for copy in (self.folder / "copies").iterdir():
+            shutil.rmtree(self.folder / copy.name)
+            shutil.copytree(copy, self.folder / copy.name)
+        self.leaving.update(self.nodes)
+
+    def require_row_or_halt(self, key):
+        dump = self.attempt("table", "dump", "inventory")
+        keys = [row["key"] for row in from_lines(dump.stdout)]
+        require(dump.returncode != 0 or key in keys, f"the dump exits 0 without {key!r}")
+        return "no confirmed row is lost in silence"
+
+    def visit(self, ids, home, *args):
+        """Returns how many launches are acknowledged."""
+        (program := self.folder / "visit.py").write_text(VISIT)
+        lines = to_lines({"id": it, "place": home, "args": [it, *args]} for it in ids)
+        return len(from_lines(self.attempt("launch", program, "--batch", "b", stdin=lines).stdout))
+
+    def make_depot_3_forget(self, work):
+        """Does the work while one of its nodes is down, and then empties the other two disks."""
+        self.kill("n4")
+        time.sleep(4)
+        work()
+        time.sleep(1)
+        self.kill("n3", "n5")
+        self.wipe("n3", "n5")
+        self.restart("n3", "n4", "n5")
+        wait_until(lambda: self.attempt("place", "accept-loss").returncode == 1, "the halt")
+
+    def accept_the_loss(self):
+        self.command("place", "accept-loss", "--force")
+        self.attempt("status", "--wait-healthy", timeout_s=30)
+
+
+def two_copies():
+    with Site(3, 1) as site:
+        site.copy(site.folders_of(["n0", "n1"]))
+        site.kill("n2")
+        site.load("inventory", [("depot-0", "late", 1)])
+        site.put_back()
+        site.restart(*site.nodes)
+        return site.require_row_or_halt("late")
+
+
+def copy_of_a_node_that_had_a_peer():
+    with Site(1, 2) as site:
+        site.command("node", "add", "--no-start")
+        site.command("node", "remove", "n1", timeout_s=60)
+        site.copy(site.folders_of(["n0"]))
+        site.load("inventory", [("depot-0", "late", 1)])
+        site.put_back()
+        site.restart("n0")
+        return site.require_row_or_halt("late")
+
+
+def left_out_machine():
+    """Three machines are put back to copies, and a fourth that was added later starts."""
+    with Site(3, 4) as site:
+        first = list(site.nodes)
+        site.copy([site._config.name, *site.folders_of(first)])
+        site.add_node()
+        site.heal()
+        for number in range(8):
+            site.command("token", "create", f"abandoned-{number}")
+        site.put_back()
+        site.restart(*first)
+        if site.attempt("status", "--wait-healthy", timeout_s=40).returncode != 0:
+            return "the copies do not serve"
+        site.command("place", "add", "annex")
+        site.load("inventory", [("annex", "late", 1)])
+        site.restart("n3")
+        time.sleep(12)
+        return site.require_row_or_halt("late")
+
+
+def relaunch_after_a_loss(site, destination):
+    ids = [f"a{number}" for number in range(10)]
+
+    def work():
+        site.visit(ids, "depot-3", destination)
+        site.results("b")
+
+    site.make_depot_3_forget(work)
+    site.accept_the_loss()
+    return site.visit(ids, "depot-3", destination)
+
+
+def repeated_launches_run():
+    with Site(7, 7) as site:
+        acknowledged = relaunch_after_a_loss(site, "depot-3")
+        done = site.attempt("results", "b", "--wait", "--check")
+        figure = f"{len(from_lines(done.stdout))} outcomes of {acknowledged} launches"
+        require(done.returncode != 0 or len(from_lines(done.stdout)) >= acknowledged, figure)
+        return figure
+
+
+def repeated_launches_run_once():
+    with Site(7, 7) as site:
+        relaunch_after_a_loss(site, "depot-0")
+        site.attempt("results", "b", "--wait", timeout_s=8)
+        require(set(site.dump("inventory", "depot-0").values()) == {1}, "a launch has run twice")
+        return "each ran once"
+
+
+def arrival_is_reported():
+    with Site(7, 7) as site:
+        site.make_depot_3_forget(lambda: site.visit(["a"], "depot-0", "depot-3", 8))
+        site.accept_the_loss()
+        has_ended = site.attempt("results", "b", "--wait", timeout_s=20).stdout
+        require(has_ended or "HALTED" in site.command("status"), "the agent is gone unreported")
+        return "the loss is reported"
+
+
+def cancelled_batch_stays_closed():
+    with Site(7, 7) as site:
+        site.visit(["z"], "depot-0", "depot-0")
+        site.make_depot_3_forget(lambda: site.command("cancel", "b"))
+        site.accept_the_loss()
+        site.visit(["a5"], "depot-3", "depot-3")
+        site.attempt("results", "b", "--wait", timeout_s=8)
+        dump = site.attempt("table", "dump", "inventory", "--place", "depot-3")
+        require(not dump.stdout, "a launch has run in a cancelled batch")
+        return "nothing ran"
+
+
+def audited_place_is_not_given_up():
+    with Site(9, 9) as site:
+        site.make_depot_3_forget(lambda: site.load("inventory", [("depot-3", "a", 1)]))
+        site.kill("n7", "n8")
+        site.command("place", "accept-loss", "--force", timeout_s=60)
+        site.load("inventory", [("depot-3", "b", 1)], timeout_s=60)
+        done = site.attempt("place", "declare-lost", "depot-3", timeout_s=30)
+        require("still serves" in done.stderr, f"`declare-lost` ended with {done.returncode}")
+        return "it was refused"
+
+
+def restore_without_one_machine():
+    with Site(5, 4) as site:
+        site.command("backup", backup := site.folder / "backup")
+        site.kill(*site.nodes)
+        for name in [site._config.name, *site.folders_of(site.nodes)]:
+            shutil.rmtree(site.folder / name)
+        shape = ["--nodes", 5, "--base-port", site._base_port]
+        succeeded(waypoint("cluster", "restore", site._config, "--from", backup, *shape))
+        site.restart(*site.nodes[:4])
+        site.wait_serving(30)
+        return "every place serves"
+
+
+def retirement_beside_a_lost_region():
+    with Site(*REGIONS) as site:
+        site.kill(*site.place_status()["depot-3"]["replicas"])
+        site.command("place", "retire", "depot-2", timeout_s=45)
+        return "it handed over within its region"
+
+
+CASES = {
+    "two-copies": two_copies,
+    "copy-of-a-node-that-had-a-peer": copy_of_a_node_that_had_a_peer,
+    "left-out-machine": left_out_machine,
+    "image-and-an-old-client": lambda: whole_first_machine_restored(False, is_image=True),
+    "repeated-launches-run": repeated_launches_run,
+    "repeated-launches-run-once": repeated_launches_run_once,
+    "arrival-is-reported": arrival_is_reported,
+    "cancelled-batch-stays-closed": cancelled_batch_stays_closed,
+    "audited-place-is-not-given-up": audited_place_is_not_given_up,
+    "restore-without-one-machine": restore_without_one_machine,
+    "retirement-beside-a-lost-region": retirement_beside_a_lost_region,
+}
+
+if __name__ == "__main__":
+    main(lambda: run_cases(CASES))
