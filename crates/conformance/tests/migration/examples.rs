@@ -16,12 +16,12 @@ fn corrected(both: &str) -> Result<String, String> {
 }
 
 #[track_caller]
-fn gives(result: &str, both: &str) {
+pub fn gives(result: &str, both: &str) {
     assert_eq!(corrected(both).map(|it| it.replace(' ', "")).as_deref(), Ok(result));
 }
 
 #[track_caller]
-fn refuses(reason: &str, both: &str) {
+pub fn refuses(reason: &str, both: &str) {
     let outcome = corrected(both);
     assert!(outcome.as_ref().is_err_and(|it| it.contains(reason)), "{outcome:?}");
 }
@@ -168,4 +168,42 @@ fn what_cannot_be_matched_for_certain_is_refused_with_its_frame() {
 fn a_generator_expression_keeps_its_reader() {
     gives("[30]", "def main(): return [sum(sleep(0) or «n¦10 * n» for n in (1, 2))]");
     refuses("has changed the call", "def main(): return [«any¦all»(sleep(0) for n in (1, 2))]");
+}
+
+#[test]
+fn a_frame_never_goes_on_from_another_call_that_looks_the_same() {
+    let program = |body: &str| {
+        format!("log = []\ndef main():\n    {}\n    return log", body.replace("; ", "\n    "))
+    };
+    for body in [
+        "log.append(1); «sleep(0)¦sleep(1)»; log.append(2)«¦; sleep(0)»",
+        "log.append(1); «sleep(0); log.append('2')¦sleep(1); log.append(2); sleep(0)»",
+        "«log.append(1); sleep(0)¦sleep(0); log.append(1); sleep(1)»; log.append(2)",
+        "«log.append('1'); sleep(0)¦sleep(0); log.append(1); sleep(1)»",
+    ] {
+        refuses("was on the other side of the call", &program(body));
+    }
+    refuses(
+        "could be the one on line",
+        &program("«sleep(0); log.add(2)¦sleep(1); log.append(2); sleep(0)»"),
+    );
+    gives("[1,2]", &program("log.append(1); sleep(0); log.append(«'2')¦2); sleep(1)»"));
+    gives(
+        "[5]",
+        &program(
+            "rows = {1: 5}; «n = rows.get(1); sleep(0)¦sleep(0); n = rows.get(1)»; log.append(n)",
+        ),
+    );
+}
+
+#[test]
+fn lambdas_that_are_edited_and_reordered_are_not_confused() {
+    let main = "\ndef main():\n    rule = RULES['net']\n    sleep(0)\n    return rule()";
+    gives("3", &format!("RULES = {{'net': lambda: «1¦3», 'vat': lambda: «2¦4»}}{main}"));
+    refuses(
+        "clearly `<lambda>`",
+        &format!(
+            "RULES = {{«'net': lambda: 1, 'vat': lambda: 2¦'vat': lambda: 4, 'net': lambda: 3»}}{main}"
+        ),
+    );
 }

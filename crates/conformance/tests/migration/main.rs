@@ -1,15 +1,22 @@
 //! An agent that is given corrected code goes on as that code says, or is refused.
 
+mod edits;
 mod examples;
 mod random;
+mod state;
 
 use std::sync::Arc;
 
 use waypoint_compiler::Sources;
 use waypoint_machine::{Answer, Budget, Ending, Machine, Migration, Program, Request, Stop};
 
+/// What follows a line `# parts.py` is a second file.
 fn build(file: &str, source: &str) -> Arc<Program> {
-    let sources = Sources::single(file, &format!("from waypoint import sleep\n{source}"));
+    let (main, parts) = source.split_once("# parts.py\n").unwrap_or((source, ""));
+    let files = [(file, main), ("parts.py", parts)];
+    let files =
+        files.map(|(name, text)| (name.to_owned(), format!("from waypoint import sleep\n{text}")));
+    let sources = Sources::in_memory(file, files);
     let built = waypoint_compiler::build(&sources, Budget::default());
     Arc::new(
         Program::link(&built.unwrap_or_else(|error| panic!("{error}\n{source}")).modules).unwrap(),

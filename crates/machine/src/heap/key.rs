@@ -204,7 +204,7 @@ impl Heap {
 
     /// Whether it is a string, a small number, or a short tuple of those.
     #[inline(always)]
-    pub(super) fn is_usual_key(&self, key: Value) -> bool {
+    pub fn is_usual_key(&self, key: Value) -> bool {
         match self.peek(key) {
             Some(Object::Tuple(parts)) => self.are_scalars(parts),
             _ => self.is_scalar(key),

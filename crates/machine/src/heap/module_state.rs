@@ -304,7 +304,7 @@ impl Heap {
     }
 
     /// True of an enum's member or a logger, and of a value of the library's that can be hashed, such as a date.
-    pub(super) fn changes_only_its_caches(&self, value: Value) -> bool {
+    pub fn changes_only_its_caches(&self, value: Value) -> bool {
         let Some(Object::Instance(instance)) = self.peek(value) else { return false };
         let attribute = |name| self.class_attribute(instance.class, name).ok().flatten();
         let is_library = |name: Value| {

@@ -4,15 +4,25 @@
 //! new program. Variables keep their values, and functions and classes become the new program's. Whatever cannot be matched
 //! for certain is a [`Mismatch`].
 //!
-//! - `routines` pairs the two programs' code, and `counterparts` their frozen objects.
+//! - `routines` pairs the two programs' code. `candidates` and `counterparts` pair their frozen objects, with the help of
+//!   `anatomy` and `digests`. `names` finds what may have been renamed.
 //! - `operands` says what each operand of a frame means, and `position` uses that to find the call that the frame waits in.
+//!   `statements` checks that nothing has moved past that call.
 //! - `variables` moves a frame's variables to their new slots.
-//! - `translate` copies the objects and the frames.
+//! - `translate` merges the module state, and copies the objects and the frames. It leaves out the library's `caches`, and
+//!   has the `keys` of dicts hashed again.
 
+mod anatomy;
+mod caches;
+mod candidates;
 mod counterparts;
+mod digests;
+mod keys;
+mod names;
 mod operands;
 mod position;
 mod routines;
+mod statements;
 mod translate;
 mod variables;
 
@@ -20,16 +30,19 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
+use foldhash::{HashMap, HashSet};
 
 use self::counterparts::Counterparts;
+use self::names::Names;
 use self::position::Relocation;
 use self::routines::Routines;
 use self::translate::Translator;
 use super::ImageError;
 use crate::error::Interrupt;
-use crate::heap::Position;
+use crate::heap::{Heap, Id, Object, Position};
 use crate::machine::{Budget, Machine};
 use crate::program::{ModuleId, Program};
+use crate::value::Value;
 
 /// What is translated was within its agent's budget, and the next step checks that again.
 const NO_LIMITS: Budget = Budget { fuel: u64::MAX, memory_bytes: 1 << 40 };
@@ -39,6 +52,13 @@ pub struct Migration {
     programs: Programs,
     routines: Routines,
     counterparts: Counterparts,
+    names: Names,
+    caches: HashSet<Id>,
+    /// Each old frozen instance, by the dict of its attributes.
+    instances: HashMap<Id, Id>,
+    /// What `id` and `hash` gave for each frozen object, and what they give for its partner, if that differs. These numbers
+    /// are 57 bits of a digest or more, so no other integer is taken for one.
+    ids: HashMap<i64, i64>,
     relocations: Mutex<BTreeMap<Position, Result<Arc<Relocation>>>>,
 }
 
@@ -59,8 +79,34 @@ impl Migration {
     pub fn new(old: Arc<Program>, new: Arc<Program>) -> Migration {
         let programs = Programs { old, new };
         let routines = Routines::pair(&programs);
-        let counterparts = Counterparts::find(&programs, &routines);
-        Migration { programs, routines, counterparts, relocations: Mutex::default() }
+        let heaps = programs.heaps();
+        let heaps @ [old, new] = heaps.each_ref();
+        let counterparts = Counterparts::find(&programs, &routines, heaps);
+        let names = Names::compare(&programs, &routines, &counterparts, heaps);
+        let instances = programs.old.objects.iter().enumerate().filter_map(|(index, object)| {
+            let Object::Instance(instance) = object else { return None };
+            Some((
+                instance.attributes.as_object().filter(|_| instance.packed().is_none())?,
+                Id::frozen(index),
+            ))
+        });
+        let identities = counterparts.tokens[0]
+            .iter()
+            .filter_map(|(was, is)| old.known_identity(*was).zip(new.known_identity(*is)));
+        let ids = identities.flat_map(|(was, is)| [(was.id, is.id), (was.hash, is.hash)]);
+        Migration {
+            ids: ids
+                .filter(|(was, is)| was != is)
+                .map(|(was, is)| (was as i64, is as i64))
+                .collect(),
+            instances: instances.collect(),
+            caches: caches::frozen_caches(old),
+            programs,
+            routines,
+            counterparts,
+            names,
+            relocations: Mutex::default(),
+        }
     }
 
     pub fn new_program(&self) -> crate::ProgramHash {
@@ -69,9 +115,10 @@ impl Migration {
 
     pub fn image(&self, image: Bytes) -> Result<Bytes> {
         let source = Machine::restore(self.programs.old.clone(), image, NO_LIMITS)?;
-        let mut translator = Translator::new(self, &source)?;
+        let heaps = self.programs.heaps();
+        let mut translator = Translator::new(self, &source, heaps.each_ref())?;
         translator.frames()?;
-        let image = translator.finish()?.save_exact()?;
+        let image = translator.finish(Value::NONE)?.save_exact()?;
         Machine::verify_image(self.programs.new.clone(), image.clone(), NO_LIMITS)?;
         Ok(image)
     }
@@ -80,9 +127,10 @@ impl Migration {
     pub fn parcel(&self, parcel: &Bytes) -> Result<Bytes> {
         let mut source = Machine::new(self.programs.old.clone(), NO_LIMITS);
         let value = source.unpack_task(parcel)?;
-        let mut translator = Translator::new(self, &source)?;
+        let heaps = self.programs.heaps();
+        let mut translator = Translator::new(self, &source, heaps.each_ref())?;
         let value = translator.value(value)?;
-        Ok(translator.finish()?.capture_task(value)?.bytes)
+        Ok(translator.finish(value)?.capture_task(value)?.bytes)
     }
 
     fn relocation(&self, at: Position) -> Result<Arc<Relocation>> {
@@ -92,6 +140,20 @@ impl Migration {
 }
 
 impl Programs {
+    /// What the old top levels left, and what the new ones leave.
+    fn heaps(&self) -> [Heap; 2] {
+        [&self.old, &self.new].map(|program| Machine::new(program.clone(), NO_LIMITS).heap)
+    }
+
+    /// The slots of the new program's own modules that the old program lacks.
+    fn new_globals(&self) -> impl Iterator<Item = u32> {
+        let kept =
+            HashSet::from_iter((0..self.old.globals.len() as u32).filter_map(|it| self.global(it)));
+        let is_own =
+            |slot: &u32| anatomy::is_programs(&self.new, self.new.owner_of_global(*slot).0);
+        (0..self.new.globals.len() as u32).filter(move |slot| !kept.contains(slot)).filter(is_own)
+    }
+
     /// The main file may have been given another name.
     fn module(&self, old: ModuleId) -> Option<ModuleId> {
         let by_name = || self.new.module_named(&self.old.module(old).name);

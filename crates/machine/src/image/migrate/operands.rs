@@ -20,6 +20,12 @@ pub struct Operand {
     pub fixed: Option<Value>,
 }
 
+impl Operand {
+    pub fn is_exception(&self) -> bool {
+        self.meaning == hash("exception")
+    }
+}
+
 pub fn hash(value: impl Hash) -> u64 {
     FixedState::default().hash_one(value)
 }
@@ -47,11 +53,10 @@ pub fn meanings(program: &Program, routine: RoutineId) -> Vec<u64> {
             Op::LoadGlobal(slot) | Op::StoreGlobal(slot) | Op::DeleteGlobal(slot) => {
                 hash((kind, &program.global_names[slot as usize]))
             }
-            Op::Const(at)
-            | Op::GetAttr(at)
-            | Op::SetAttr(at)
-            | Op::DeleteAttr(at)
-            | Op::LoadMethod(at) => hash((kind, constants[at as usize])),
+            Op::GetAttr(at) | Op::LoadMethod(at) => hash(("attribute", constants[at as usize])),
+            Op::Const(at) | Op::SetAttr(at) | Op::DeleteAttr(at) => {
+                hash((kind, constants[at as usize]))
+            }
             Op::MakeFunction(made) => hash(&program.routine(RoutineId(made)).code.qualified_name),
             _ if op.jump().is_some() => hash(kind),
             _ => hash(postcard::to_slice(op, &mut [0; 16]).ok()),
@@ -60,8 +65,18 @@ pub fn meanings(program: &Program, routine: RoutineId) -> Vec<u64> {
     code.ops.iter().map(meaning).collect()
 }
 
-pub fn handler_at(code: &Code, pc: usize) -> Option<&Handler> {
+fn handler_at(code: &Code, pc: usize) -> Option<&Handler> {
     code.handlers.iter().find(|handler| (handler.start..handler.end).contains(&(pc as u32)))
+}
+
+/// The ops that can run next.
+pub fn successors(code: &Code, pc: usize) -> impl Iterator<Item = usize> {
+    let op = code.ops[pc];
+    let targets = [op.jump().map(|(target, _)| target), handler_at(code, pc).map(|it| it.target)];
+    op.falls_through()
+        .then_some(pc + 1)
+        .into_iter()
+        .chain(targets.into_iter().flatten().map(|it| it as usize))
 }
 
 /// The operands before each op, or `None` if nothing leads to it.

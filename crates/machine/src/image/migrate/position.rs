@@ -4,6 +4,7 @@
 //! function has several such calls, their order and the lines around them must agree on which one it is.
 
 use super::operands::{Operand, hash, meanings, operands};
+use super::statements::check_order;
 use super::variables::Variables;
 use super::{Migration, Mismatch, Programs, Result};
 use crate::bytecode::{Code, Op};
@@ -24,10 +25,10 @@ pub struct Relocation {
     pub operands: Vec<Option<Value>>,
 }
 
-struct Outline<'a> {
-    code: &'a Code,
-    meanings: Vec<u64>,
-    operands: Vec<Option<Vec<Operand>>>,
+pub struct Outline<'a> {
+    pub code: &'a Code,
+    pub meanings: Vec<u64>,
+    pub operands: Vec<Option<Vec<Operand>>>,
 }
 
 impl Relocation {
@@ -40,6 +41,7 @@ impl Relocation {
             return Err(Mismatch("only one version of the function is a generator".to_owned()));
         }
         let pc = was.find_in(&is, from).map_err(|reason| Mismatch(reason.to_owned()))?;
+        check_order(&was, from, &is, pc).map_err(Mismatch)?;
         let to = Position { routine, pc: pc as u32 };
         Ok(Relocation {
             to,
@@ -51,14 +53,14 @@ impl Relocation {
 }
 
 impl<'a> Outline<'a> {
-    fn of(program: &'a Program, routine: RoutineId) -> Outline<'a> {
+    pub fn of(program: &'a Program, routine: RoutineId) -> Outline<'a> {
         let meanings = meanings(program, routine);
         let operands = operands(program, routine, &meanings);
         Outline { code: &program.routine(routine).code, meanings, operands }
     }
 
     /// The operands beneath those of the op, and its own.
-    fn split(&self, pc: usize) -> (&[Operand], &[Operand]) {
+    pub fn split(&self, pc: usize) -> (&[Operand], &[Operand]) {
         let all = self.operands[pc].as_deref().unwrap_or_default();
         all.split_at(all.len().saturating_sub(self.code.ops[pc].effect().pops as usize))
     }

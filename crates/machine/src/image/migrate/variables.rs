@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Programs;
-use super::operands::handler_at;
+use super::operands::successors;
 use crate::bytecode::{Code, Op};
 use crate::heap::Position;
 use crate::program::{Program, RoutineId};
@@ -95,11 +95,7 @@ fn may_read(program: &Program, at: Position, slot: usize) -> bool {
             }
             Op::StoreLocal(it) | Op::StoreCell(it) | Op::ClearLocal(it) | Op::ClearCell(it)
                 if it == slot => {}
-            _ => {
-                waiting.extend(op.falls_through().then_some(pc + 1));
-                waiting.extend(op.jump().map(|(target, _)| target as usize));
-                waiting.extend(handler_at(code, pc).map(|handler| handler.target as usize));
-            }
+            _ => waiting.extend(successors(code, pc)),
         }
     }
     false

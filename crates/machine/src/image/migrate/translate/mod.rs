@@ -1,13 +1,20 @@
 //! Copying a machine's objects, module state and frames into a machine of the new program.
 
-use foldhash::HashMap;
+mod instances;
+mod iterators;
+mod module_state;
 
+use foldhash::{HashMap, HashSet};
+
+use super::caches::cache_of;
+use super::digests::Digests;
+use super::keys;
 use super::operands::meanings;
 use super::variables::{Keeping, first_captured};
 use super::{Migration, Mismatch, NO_LIMITS, Programs, Result};
 use crate::bytecode::{Code, Op};
 use crate::heap::{
-    Changed, Function, Generator, GeneratorState, Id, Maker, Object, Position, Region,
+    Dict, Function, Generator, GeneratorState, Heap, Id, Maker, Object, Position, Region,
 };
 use crate::machine::Machine;
 use crate::program::ModuleId;
@@ -19,18 +26,47 @@ pub struct Translator<'a> {
     programs: &'a Programs,
     source: &'a Machine,
     target: Machine,
+    /// What the old top levels left, and what the new ones leave.
+    heaps: [&'a Heap; 2],
+    /// The digests of those.
+    built: [Digests<'a>; 2],
+    /// The digests of the source's values.
+    held: Digests<'a>,
     /// The target's object for each of the source's that has been met.
     objects: HashMap<Id, Id>,
     /// Those whose contents have yet to be copied.
     waiting: Vec<(Id, Id)>,
+    /// The source's dicts that are to be emptied.
+    caches: HashSet<Id>,
+    /// The target's dicts and sets.
+    tables: Vec<Value>,
 }
 
 impl<'a> Translator<'a> {
-    pub fn new(migration: &'a Migration, source: &'a Machine) -> Result<Translator<'a>> {
+    pub fn new(
+        migration: &'a Migration,
+        source: &'a Machine,
+        heaps: [&'a Heap; 2],
+    ) -> Result<Translator<'a>> {
         let programs = &migration.programs;
         let target = Machine::new(programs.new.clone(), NO_LIMITS);
-        let (objects, waiting) = Default::default();
-        let mut translator = Translator { migration, programs, source, target, objects, waiting };
+        let digests =
+            |heaps| Digests::both(heaps, &migration.routines, &migration.counterparts.tokens);
+        let (built, [held, _]) = (digests(heaps), digests([&source.heap, heaps[1]]));
+        let (objects, waiting, caches, tables) = Default::default();
+        let mut translator = Translator {
+            migration,
+            programs,
+            source,
+            target,
+            heaps,
+            built,
+            held,
+            objects,
+            waiting,
+            caches,
+            tables,
+        };
         translator.module_state()?;
         Ok(translator)
     }
@@ -39,8 +75,12 @@ impl<'a> Translator<'a> {
         let id = match value.unpack() {
             Unpacked::Object(id) => id,
             Unpacked::Module(module) => return self.module(module).map(Value::module),
+            Unpacked::Int(number) => {
+                return Ok(self.migration.ids.get(&number).map_or(value, |id| Value::int(*id)));
+            }
             _ => return Ok(value),
         };
+        self.migration.counterparts.check_may_be_held(self.programs, id)?;
         if let Some(known) = self.known(id) {
             return Ok(Value::object(known));
         }
@@ -51,7 +91,7 @@ impl<'a> Translator<'a> {
     }
 
     fn known(&self, id: Id) -> Option<Id> {
-        self.objects.get(&id).or_else(|| self.migration.counterparts.same.get(&id)).copied()
+        self.objects.get(&id).copied().or_else(|| self.migration.counterparts.get(id))
     }
 
     fn module(&self, module: ModuleId) -> Result<ModuleId> {
@@ -60,41 +100,6 @@ impl<'a> Translator<'a> {
             Mismatch(format!("it holds the module `{name}`, which the new code does not import"))
         };
         self.programs.module(module).ok_or_else(missing)
-    }
-
-    fn module_state(&mut self) -> Result<()> {
-        let (mut changes, old) = (Vec::new(), &self.programs.old);
-        for (changed, value) in self.source.heap.changes() {
-            match changed {
-                Changed::Global(slot) => changes.extend(
-                    self.programs.global(slot).map(|slot| [Value::int(slot.into()), value]),
-                ),
-                Changed::Object(id)
-                    if let Some(&new) = self.migration.counterparts.successors.get(&id) =>
-                {
-                    self.objects.insert(id, new);
-                    changes.push([Value::object(new), value]);
-                }
-                Changed::Object(id) => {
-                    let owner = old
-                        .owner_of_object(id.index() as u32)
-                        .map_or(old.main, |it| ModuleId(it.0));
-                    if self.programs.module(owner).is_some() {
-                        let file = &old.module(owner).file;
-                        return Err(Mismatch(format!(
-                            "it has changed top-level data of {file} that the new code lacks"
-                        )));
-                    }
-                }
-            }
-        }
-        if !changes.is_empty() {
-            self.check_late_imports()?;
-        }
-        for [_, value] in &mut changes {
-            *value = self.value(*value)?;
-        }
-        Ok(self.target.heap.adopt_changes(changes.as_flattened())?)
     }
 
     /// A top level that the agent itself has run is not run again, so it must not have changed.
@@ -178,31 +183,46 @@ impl<'a> Translator<'a> {
         Ok((relocation.to, new))
     }
 
-    pub fn finish(mut self) -> Result<Machine> {
+    /// `kept` is a translated value that no frame holds.
+    pub fn finish(mut self, kept: Value) -> Result<Machine> {
         while let Some((id, copy)) = self.waiting.pop() {
-            *self.target.heap.get_mut(copy)? = self.object(id)?;
+            let object = self.object(id)?;
+            if matches!(object, Object::Dict(_) | Object::Set(_) | Object::FrozenSet(_)) {
+                self.tables.push(Value::object(copy));
+            }
+            *self.target.heap.get_mut(copy)? = object;
         }
         self.identities();
-        self.add_new_modules()?;
+        self.target.heap.forget_classes();
+        keys::rehash(&mut self.target, self.tables, kept)?;
         Ok(self.target)
     }
 
     fn object(&mut self, id: Id) -> Result<Object> {
         let heap = &self.source.heap;
         let mut object = heap.get_or_tombstone(id)?.clone();
+        self.caches.extend(cache_of(heap, id));
+        let is_id =
+            |key: Value| key.as_int().is_some_and(|it| self.migration.ids.contains_key(&it));
         match &mut object {
+            Object::Dict(cache) if self.caches.contains(&id) => *cache = Dict::default(),
+            // A set of integers keeps each at a position that comes from its value.
+            Object::Set(set) | Object::FrozenSet(set) if set.keys().any(is_id) => {
+                *set = keys::in_place(set)
+            }
+            Object::Instance(instance) => return self.instance(id, instance).map(Object::Instance),
+            Object::Iterator(iterator) => {
+                if let Some(corrected) = self.corrected_iterator(iterator)? {
+                    return Ok(Object::Iterator(corrected));
+                }
+            }
             Object::Generator(generator) => return self.generator(generator).map(|()| object),
             Object::Function(function) => self.function(function)?,
             Object::Exception(exception) => {
                 exception.traceback =
                     exception.traceback.iter().filter_map(|at| self.line(*at)).collect();
             }
-            Object::Class(class) if id.region() == Region::Frozen => {
-                let name = heap.str(&class.qualified_name)?;
-                return Err(Mismatch(format!(
-                    "it uses the class `{name}`, which the new code lacks"
-                )));
-            }
+            Object::Class(class) => self.class(id, class)?,
             Object::WideRange(bounds) => {
                 for bound in bounds {
                     *bound = self.value(*bound)?;
@@ -273,7 +293,11 @@ impl<'a> Translator<'a> {
             (was.last_id, was.generators.dropped.and_then(|at| self.line(at)));
         (is.versions.forks, is.versions.stamped) =
             (was.versions.forks.clone(), was.versions.stamped.clone());
-        for (id, &copy) in self.objects.iter().filter(|(id, _)| id.region() != Region::Frozen) {
+        for (id, &copy) in self
+            .objects
+            .iter()
+            .filter(|(id, copy)| ![id.region(), copy.region()].contains(&Region::Frozen))
+        {
             is.of_objects.extend(was.of_objects.get(id).map(|identity| (copy, *identity)));
             is.originals
                 .extend(was.originals.get(id).and_then(|it| Some((copy, self.known(*it)?))));
@@ -285,7 +309,7 @@ impl<'a> Translator<'a> {
                     Maker::Build => {
                         let original = Id::frozen(named.name.number as usize);
                         named.name.number =
-                            self.migration.counterparts.same.get(&original)?.index() as u64;
+                            self.migration.counterparts.get(original)?.index() as u64;
                     }
                 }
                 Some((copy, named))
@@ -297,24 +321,6 @@ impl<'a> Translator<'a> {
                 .extend(self.source.heap.marked_to_move.get(id).map(|_| copy));
         }
         self.target.heap.identities.replace(is);
-    }
-
-    /// An agent that has imported something has its own `sys.modules`, which lacks what only the new top levels import.
-    fn add_new_modules(&mut self) -> Result<()> {
-        let (new, heap) = (&self.programs.new, &mut self.target.heap);
-        let Some(id) = new.global(ModuleId::PRELUDE, "_modules").and_then(Value::as_object) else {
-            return Ok(());
-        };
-        if let Object::Dict(built) = &new.objects[id.index()]
-            && self.objects.values().any(|changed| *changed == id)
-        {
-            for (name, module) in built.iter() {
-                if heap.lookup(heap.dict(Value::object(id))?, name)?.is_none() {
-                    heap.insert(Value::object(id), name, module)?;
-                }
-            }
-        }
-        Ok(())
     }
 }
 
