@@ -124,6 +124,10 @@ impl Access {
         owners.find(|owner| *owner.name == *name && owner.terms.role.has_batches())
     }
 
+    pub fn has_revoked_any_of(&self, holder: &str) -> bool {
+        self.grants.iter().any(|grant| grant.owner.is_none() && *grant.holder == *holder)
+    }
+
     /// Leaves only this token valid, as the operator's.
     pub fn replace_all(&mut self, operator: TokenHash) -> Result<(), AccessError> {
         self.find(operator).map_or(Ok(()), |_| Err(AccessError::Taken))?;

@@ -24,6 +24,8 @@ pub enum HoldCommand {
     Retry(Retries),
     /// `State`, from the place of a held machine: its state at its last wait, from this byte on.
     State { launch: LaunchKey, address: Address, from: u64 },
+    /// `Tables`, from the place of a held machine. It needs version 14.
+    Tables { launch: LaunchKey, address: Address },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,6 +35,8 @@ pub enum HoldReply {
     Retried(u64),
     /// `None` if the machine is no longer held.
     State(Option<HeldState>),
+    /// The only tables that the launch may use, if it is restricted. The outer `None` is as for `State`.
+    Tables(Option<Option<Vec<Name>>>),
 }
 
 /// What a list has of each launch, besides its first held agent.

@@ -4,10 +4,11 @@ use waypoint_machine::SavedState;
 
 use super::Leader;
 use super::command::{CommandResult, own};
+use crate::agent::post::Address;
 use crate::agent::resident::Wakeup;
 use crate::command::Reply;
 use crate::command::hold::{HeldState, HoldCommand, HoldReply, Retries, RetryChange};
-use crate::ids::PlaceId;
+use crate::ids::{LaunchKey, PlaceId};
 use crate::record::Change;
 
 const STATE_PART_BYTES_MAX: usize = 512 << 10;
@@ -15,6 +16,10 @@ const STATE_PART_BYTES_MAX: usize = 512 << 10;
 impl Leader {
     pub(super) fn perform_hold(&mut self, at: PlaceId, command: HoldCommand) -> CommandResult {
         let state = self.draft.state();
+        let held = |launch: LaunchKey, address: Address| {
+            let resident = own(state, at).ok().and(state.residents.get(address.resident));
+            resident.filter(|it| it.held.is_some() && it.terms.launch == launch)
+        };
         Ok(Reply::Hold(Box::new(match command {
             HoldCommand::List { selection, from, detail } => {
                 let home = state.home_for(at, &selection.batch)?;
@@ -35,10 +40,11 @@ impl Leader {
                 }
                 HoldReply::Retried(count)
             }
+            HoldCommand::Tables { launch, address } => {
+                HoldReply::Tables(held(launch, address).map(|it| it.terms.tables.clone()))
+            }
             HoldCommand::State { launch, address, from } => {
-                let resident = own(state, at).ok().and(state.residents.get(address.resident));
-                let resident = resident.filter(|it| it.held.is_some() && it.terms.launch == launch);
-                HoldReply::State(resident.and_then(|resident| {
+                HoldReply::State(held(launch, address).and_then(|resident| {
                     let whole = resident.stored_state()?;
                     let start = whole.bytes.len().min(from as usize);
                     let end = whole.bytes.len().min(start + STATE_PART_BYTES_MAX);
@@ -51,7 +57,7 @@ impl Leader {
                             .collect(),
                         replays_a_transaction: matches!(
                             resident.held.as_deref(),
-                            Some(Wakeup::Receipt(_))
+                            Some(Wakeup::Receipt(receipt)) if receipt.block.is_some()
                         ),
                         bytes_left: (whole.bytes.len() - end) as u64,
                         saved: SavedState { bytes: whole.bytes.slice(start..end), ..whole },

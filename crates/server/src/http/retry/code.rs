@@ -145,7 +145,7 @@ impl Retrier {
         self.finish(translator, home, jobs).await
     }
 
-    /// Reads the launch's state, or only the first part of it. Returns `None` if it is no longer held, or is too large.
+    /// Reads the launch's state, or only the first part of it. Returns `None` if it is no longer held, or is refused.
     async fn job(
         &self,
         translator: &Translator,
@@ -154,6 +154,9 @@ impl Retrier {
     ) -> Result<Option<Arc<Job>>, Problem> {
         let (key, address) =
             (self.selection.key(&launch.id), launch.agents.first().ok_or_else(unexpected)?.address);
+        if !self.may_give_code(launch, address).await? {
+            return Ok(None);
+        }
         let state = match is_whole {
             true => self.call.held_state(&key, address).await?,
             false => self.call.part_of_held_state(&key, address, 0).await?,

@@ -1,6 +1,7 @@
 //! Retries a batch's held launches, a page of each home at a time.
 
 mod code;
+mod rights;
 
 use axum::extract::Path;
 use futures_util::{StreamExt, stream};
@@ -122,7 +123,7 @@ impl Retrier {
     }
 
     fn limits_for(&self, launch: &HeldLaunch) -> waypoint_place::Limits {
-        budgets::with_defaults(self.limits, launch.limits)
+        self.within_ceilings(budgets::with_defaults(self.limits, launch.limits))
     }
 
     fn count(&self, home: &mut Home, total: u64) {
