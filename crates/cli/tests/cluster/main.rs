@@ -10,6 +10,7 @@ mod bad_input;
 mod batches;
 mod conflicts;
 mod console;
+mod corrections;
 mod costs;
 mod credentials;
 mod databases;

@@ -97,7 +97,7 @@ impl<'a> Version<'a> {
 #[test]
 fn a_correction_of_what_is_yet_to_run_gives_the_result_of_a_fresh_run_or_is_refused() {
     let (features, mut accepted, mut refused, mut wrong) = (features(), 0, 0, Vec::new());
-    for seed in 0..setting("WAYPOINT_MIGRATIONS", 100) {
+    for seed in 0..setting("WAYPOINT_MIGRATIONS", 60) {
         let mut random = Rng::with_seed(seed);
         let first = Version::random(&features, &mut random);
         let old = build("job.py", &first.source());

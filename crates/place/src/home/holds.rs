@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, ProgramHash, program_named_in};
 
-use super::launch::{Effects, Launch};
+use super::launch::{Effects, Launch, LaunchOption};
 use super::mailbox::Wants;
 use super::parts::{LaunchMut, Parts, Whole};
 use crate::agent::hold::Hold;
@@ -18,10 +18,12 @@ use crate::command::hold::{
     Detail, HeldAgent, HeldLaunch, LaunchRetry, Selection, Values, values_bytes,
 };
 use crate::command::view::Failed;
+use crate::common::version::VERSION_14;
 use crate::ids::{AgentId, Name};
 
 /// A description of a held launch has the reports on at most this many agents.
 const REPORTS_MAX: usize = 64;
+const EARLIER_REQUESTS_MAX: usize = 1000;
 const VALUES_BYTES_MAX: usize = 16 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -71,8 +73,12 @@ impl Launch {
         &'a self,
         selection: &'a Selection,
     ) -> impl Iterator<Item = (CauseId, u64, &'a Arc<Hold>)> {
-        let is_new =
-            |it: &&Holds| selection.request.is_none() || it.last_request != selection.request;
+        let is_new = |it: &&Holds| {
+            selection.request.is_none_or(|request| {
+                it.last_request != Some(request)
+                    && !self.options.contains(&LaunchOption::RetriedBy(request))
+            })
+        };
         let all = self.holds.as_deref().filter(is_new).into_iter().flat_map(|holds| &holds.all);
         all.map(|((cause, _), (number, hold))| (*cause, *number, hold))
             .filter(|(.., hold)| selection.has_error(&hold.report.failure.kind))
@@ -187,6 +193,7 @@ impl LaunchMut<'_> {
         &mut self,
         selection: &Selection,
         retry: LaunchRetry,
+        version: u8,
         effects: &mut Effects,
     ) {
         for agent in self.agents_to_retry(selection, &retry) {
@@ -196,6 +203,14 @@ impl LaunchMut<'_> {
         if let Some(program) = retry.release.program().filter(|_| !self.is_cancelled()) {
             self.change_program(program, retry.values);
         }
-        self.holds.get_or_insert_default().last_request = selection.request;
+        let last = &mut self.holds.get_or_insert_default().last_request;
+        if let Some(earlier) = std::mem::replace(last, selection.request)
+            && version >= VERSION_14
+        {
+            if self.options.len() >= EARLIER_REQUESTS_MAX {
+                let LaunchOption::RetriedBy(_oldest) = self.options.remove(0);
+            }
+            self.options.push(LaunchOption::RetriedBy(earlier));
+        }
     }
 }

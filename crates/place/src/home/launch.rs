@@ -31,7 +31,6 @@ use crate::agent::resident::Wakeup;
 use crate::agent::trace::{Happening, Note, Trace};
 use crate::command::view::Failed;
 use crate::common::sizes;
-use crate::common::version::Options;
 use crate::ids::{AgentId, Name, PlaceId, Stamp, Timestamp};
 use crate::store::map::Value;
 
@@ -102,7 +101,13 @@ pub struct Launch {
     pub(crate) credits: Option<Box<Credits>>,
     /// `None` until an agent has been held.
     pub(crate) holds: Option<Box<Holds>>,
-    pub(crate) options: Options,
+    pub(crate) options: Vec<LaunchOption>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LaunchOption {
+    /// A request that has retried the launch, before the last one. It needs version 14.
+    RetriedBy(u64),
 }
 
 /// A machine, as its home knows it.
@@ -246,7 +251,7 @@ impl Launch {
             owed: BTreeMap::new(),
             credits: None,
             holds: None,
-            options: Options,
+            options: Vec::new(),
         }
     }
 
@@ -276,6 +281,7 @@ impl Launch {
         };
         let texts = self.short_arguments.len() + OUTPUT_COPIES * self.newest_output.size_bytes();
         let kept = self.holds.as_ref().map_or(0, |holds| holds.size_bytes())
+            + self.options.len() * size_of::<u64>()
             + self.leftovers.as_ref().map_or(0, |it| it.size_bytes());
         sizes::LAUNCH + texts + of_main + kept
     }
@@ -446,7 +452,7 @@ impl LaunchMut<'_> {
             trace,
             has_dropped_output,
             leftovers,
-            options: Options,
+            options: Vec::new(),
         }
     }
 

@@ -13,9 +13,10 @@ impl State {
         if let Some(request) = selection.request {
             batch.held.count_retried(request, launches.len() as u64);
         }
+        let version = self.version;
         for retry in launches {
             self.with_launch(home, &selection.key(&retry.id), events, |launch, effects| {
-                launch.retry(&selection, retry, effects)
+                launch.retry(&selection, retry, version, effects)
             });
         }
     }

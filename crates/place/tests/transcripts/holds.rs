@@ -207,6 +207,15 @@ fn a_late_copy_of_a_retry_ends_no_later_hold() {
 }
 
 #[test]
+fn a_request_that_is_repeated_after_others_finds_nothing_to_retry() {
+    let mut world = held("def main():\n    travel('a'); stumble()");
+    (1..=3).for_each(|request| retry(&mut world, request));
+    world.fail_over(HOME);
+    let is_listed = [1, 2, 3, 4].map(|request| listed(&mut world, Some(request)).is_some());
+    assert_eq!(is_listed, [false, false, false, true]);
+}
+
+#[test]
 fn a_successor_retries_the_launches_of_a_retired_home() {
     let mut world = held("def main():\n    travel('b'); stumble()\n    return 1");
     world.retire(HOME, A);

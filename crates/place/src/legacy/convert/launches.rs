@@ -3,7 +3,6 @@
 use std::mem::take;
 
 use super::Convert;
-use crate::common::version::Options;
 use crate::home::Home;
 use crate::home::launch::{Correspondent, Launch, Unread};
 use crate::home::mailbox::{Member, Waiter, Wants};
@@ -67,7 +66,7 @@ impl Convert for v10::home::launch::Launch {
             owed: self.owed,
             credits: None,
             holds: None,
-            options: Options,
+            options: Vec::new(),
         }
     }
 }
