@@ -31,6 +31,7 @@ use crate::agent::resident::Wakeup;
 use crate::agent::trace::{Happening, Note, Trace};
 use crate::command::view::Failed;
 use crate::common::sizes;
+use crate::common::version::Options;
 use crate::ids::{AgentId, Name, PlaceId, Stamp, Timestamp};
 use crate::store::map::Value;
 
@@ -452,7 +453,7 @@ impl LaunchMut<'_> {
             trace,
             has_dropped_output,
             leftovers,
-            options: Vec::new(),
+            options: Options,
         }
     }
 
