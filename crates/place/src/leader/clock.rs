@@ -19,7 +19,7 @@ use crate::host::Context;
 use crate::ids::{Moment, Timestamp};
 use crate::record::{Anchor, Change};
 use crate::state::State;
-use crate::step::STEPS_LEAD_MAX_MICROS;
+use crate::step::{STEPS_LEAD_MAX_MICROS, WRITER_LEAD_MAX_MICROS};
 
 /// While an alarm is set, a jump of the wall clock is noticed and recorded within this time.
 const CHECK_AGAIN_AFTER: Duration = Duration::from_secs(5);
@@ -46,7 +46,7 @@ impl SteadyClock {
 pub struct Clock {
     steady: SteadyClock,
     wall: Timestamp,
-    /// The time of day that the latest step was given.
+    /// The time of day that the latest step was given, or a later one that a recorded step has read.
     last_step: Timestamp,
     /// The state's steady clock when this leader began.
     inherited: Timestamp,
@@ -100,6 +100,18 @@ impl Clock {
         let is_near = next.saturating_sub(self.wall.0) <= STEPS_LEAD_MAX_MICROS;
         self.last_step = if is_near { self.wall.max(Timestamp(next)) } else { self.wall };
         self.last_step
+    }
+
+    /// New steps get a later time than this, unless the host's clock is put back.
+    pub fn latest_of_steps(&self) -> Timestamp {
+        self.last_step
+    }
+
+    /// Makes new steps start after a time that a recorded step has read, as far as real time can have reached it.
+    pub fn pass(&mut self, time: Timestamp) {
+        let reached = self.wall.max(self.last_step).0.saturating_add(WRITER_LEAD_MAX_MICROS);
+        let limit = reached.min(self.wall.0.saturating_add(STEPS_LEAD_MAX_MICROS / 2));
+        self.last_step = self.last_step.max(time.min(Timestamp(limit)));
     }
 
     pub fn observe(&mut self, context: Context<'_>) {

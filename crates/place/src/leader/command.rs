@@ -212,7 +212,7 @@ impl Leader {
             Command::Catalogue(it) => {
                 return own(state, at).map(|()| self.perform_on_catalogue(it));
             }
-            Command::CreateTable(name) => Change::CreateTable(name),
+            Command::CreateTable(name) => return self.create_table(name),
             Command::Launchers(it) => return self.pulses.perform(&mut self.draft, context, *it),
             Command::KnowsBatch(batch) => {
                 return Ok(Reply::KnowsBatch(state.knows_batch(&batch, None)));

@@ -42,6 +42,7 @@ mod send;
 mod shares;
 mod stuck;
 mod swap;
+mod time_order;
 mod transit;
 mod transmit;
 mod window;

@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Included, Unbounded};
 
-use crate::ids::Name;
+use super::time_order::Marks;
+use crate::ids::{Name, Timestamp};
 use crate::record::Change;
 use crate::step::{Reads, SeriesId};
 use crate::store::footprint::{ABSENT_TABLES, Span};
@@ -15,6 +16,7 @@ use crate::store::tables::Tables;
 /// Beyond this all keys are forgotten, and a step conflicts with any write to a table that it has read.
 const BYTES_MAX: usize = 32 << 20;
 const ENTRY_BYTES: usize = 64;
+const TIMED_BYTES: usize = size_of::<(u64, Timestamp)>();
 const UNTRIMMED_BYTES_MIN: usize = 32 << 10;
 
 #[derive(Default)]
@@ -31,12 +33,34 @@ pub struct RecentWrites {
     pub writer: Option<SeriesId>,
     /// The series that has made the latest changes, and the version before those.
     streak: (Option<SeriesId>, u64),
+    /// For each step that has read the time and written: the version that it made, and its first time. Oldest first.
+    timed: Vec<(u64, Timestamp)>,
+    pub marks: Marks,
 }
 
 impl RecentWrites {
     /// Call this when a copy of the tables is kept beyond the next change.
     pub fn watch(&mut self, tables: &Tables) {
         self.since.get_or_insert(tables.version());
+    }
+
+    pub fn is_watching(&self) -> bool {
+        self.since.is_some()
+    }
+
+    pub fn note_timed_writes(&mut self, version: u64, time: Timestamp) {
+        self.timed.push((version, time));
+        self.bytes += TIMED_BYTES;
+    }
+
+    /// Whether the step's copy may lack the writes of a step that has read an earlier time than it has.
+    pub fn has_missed_earlier_writer(&self, reads: &Reads) -> bool {
+        let missed = &self.timed[self.timed.partition_point(|it| it.0 <= reads.version)..];
+        reads.times.is_some_and(|own| self.has_forgotten(reads) || missed.iter().any(|it| it.1 <= own.last))
+    }
+
+    fn has_forgotten(&self, reads: &Reads) -> bool {
+        self.since.is_none_or(|since| reads.version < since)
     }
 
     /// Notes that a change has taken the tables from one version to another. Unless it is made of writes, it counts as a
@@ -78,7 +102,9 @@ impl RecentWrites {
         self.since = self.since.max(Some(oldest));
         self.tables.values_mut().for_each(|keys| keys.retain(|_, (version, _)| *version > oldest));
         let keys = self.tables.values().flat_map(BTreeMap::keys);
+        self.timed.retain(|(version, _)| *version > oldest);
         self.bytes = keys.map(|key| ENTRY_BYTES + key.len()).sum();
+        self.bytes += TIMED_BYTES * self.timed.len();
         self.bytes_after_trim = self.bytes;
     }
 
@@ -93,7 +119,7 @@ impl RecentWrites {
                 later.take_while(|(key, _)| span.reaches(key)).any(|(_, write)| is_unseen(*write))
             })
         };
-        let is_forgotten = self.since.is_none_or(|since| reads.version < since);
+        let is_forgotten = self.has_forgotten(reads);
         reads.rows.spans().find(|span| {
             (span.table == ABSENT_TABLES && self.last_creation > reads.version)
                 || (tables.has_changed_since(span.table, reads.version)

@@ -312,7 +312,12 @@ impl State {
             Change::Rouse => self.rouse(events),
             Change::WallOffset { micros } => self.wall_offset_micros = micros,
             Change::Anchor(anchor) => self.anchor = anchor,
-            Change::Writes(writes) => self.tables.write(writes),
+            Change::Writes(writes) => {
+                // A record of version 13 may write to a table that has just been dropped, which does nothing.
+                let may_be_lost = self.version < crate::common::version::VERSION_14;
+                assert!(may_be_lost || self.tables.exists(&writes.table), "a write has no table");
+                self.tables.write(writes)
+            }
             Change::Put { id, resident } => self.put(id, resident, events),
             Change::PutDelta { id, resident_delta } => {
                 let earlier = self.residents.get(id).expect("only a resident is revised");

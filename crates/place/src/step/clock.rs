@@ -1,5 +1,5 @@
-//! The time that an agent reads from `now()`. Its readings affect no other agent, nor its place's
-//! clocks.
+//! The time that an agent reads from `now()`. `leader/time_order.rs` keeps the steps of a place in the order of their
+//! readings.
 //!
 //! A step is a pure function, so it is given the time of day once, and within the step the time
 //! advances with the fuel spent. An agent may therefore end a step slightly ahead of its place's clock.
@@ -56,16 +56,25 @@ impl AgentClock {
         self.by_fuel_micros.saturating_sub(LEAD_BY_FUEL_MAX_MICROS)
     }
 
+    /// The place's own time at the last reading.
+    pub fn time_of_place(&self) -> Timestamp {
+        Timestamp(self.time_of_day.0.saturating_add(self.by_fuel_micros))
+    }
+
+    /// The same as [`AgentClock::duration_min_micros`] for a step that writes, which other agents' steps must be able to follow.
+    pub fn writer_duration_min_micros(&self) -> u64 {
+        self.by_fuel_micros.saturating_sub(super::WRITER_LEAD_MAX_MICROS)
+    }
+
     pub fn read(&mut self, fuel_spent: u64) -> Timestamp {
         let spent_micros = fuel_spent / FUEL_PER_MICROSECOND;
         let stride = spent_micros.saturating_sub(self.spent_micros);
         let stride_max = LEAD_BY_FUEL_MAX_MICROS.saturating_sub(self.by_fuel_micros);
         self.by_fuel_micros += stride.min(stride_max.max(STRIDE_MAX_MICROS));
         self.spent_micros = spent_micros;
-        let by_fuel = self.time_of_day.0.saturating_add(self.by_fuel_micros);
         let by_calls =
             self.earliest.0.saturating_add(self.readings.div_ceil(READINGS_PER_MICROSECOND));
         self.readings += 1;
-        Timestamp(by_fuel.max(by_calls))
+        self.time_of_place().max(Timestamp(by_calls))
     }
 }

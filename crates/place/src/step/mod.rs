@@ -14,6 +14,7 @@ mod join;
 mod notes;
 mod outside;
 mod pause;
+mod reads;
 mod rehearsal;
 mod run;
 mod series;
@@ -30,6 +31,7 @@ pub use self::block::Cue;
 use self::cancel::ends_unrun;
 pub use self::convoy::{Queued, StepResult, Stint, StintDone, Track};
 use self::pause::Paused;
+pub use self::reads::Reads;
 pub use self::rehearsal::{Rehearsal, Script};
 pub use self::series::{Attempt, Series, SeriesDone, SeriesId};
 pub use self::tier::Tier;
@@ -40,11 +42,12 @@ use crate::common::backstop::Fault;
 use crate::common::directory::Directory;
 use crate::handoff::letter::Letter;
 use crate::ids::{AgentId, PlaceId, ResidentId, Timestamp};
-use crate::store::footprint::Footprint;
 use crate::store::tables::{Tables, Write};
 
 /// If steps start further ahead of the host's clock than this, the clock was put back, and they follow it.
 pub(crate) const STEPS_LEAD_MAX_MICROS: u64 = 100_000;
+/// A step that writes is recorded with its `now()` at most this far ahead of its place's. No inline step has the fuel for more.
+pub(crate) const WRITER_LEAD_MAX_MICROS: u64 = 200;
 
 /// All that an agent's step depends on.
 pub struct AgentStep {
@@ -127,18 +130,6 @@ pub struct TableCall {
     pub operation: TableOperation,
 }
 
-/// What a step learned from the tables, for checking that it would still learn the same.
-#[derive(Default)]
-pub struct Reads {
-    pub rows: Footprint,
-    /// What its first wide scan is sure to read, from the moment at which it asks for that.
-    pub first_scan: Footprint,
-    /// The version of the place's tables that the step's copy was made from.
-    pub version: u64,
-    /// Set if the copy also has the writes of this series' earlier steps.
-    pub series: Option<SeriesId>,
-}
-
 /// Why a step has no effects of its own.
 enum Dropped {
     /// The step needs more than its tier allows, and cannot pause here. Or it was told to stop.
@@ -159,6 +150,13 @@ enum Dropped {
 impl AgentStep {
     fn is_stopped(&self) -> bool {
         self.stop.as_ref().is_some_and(|stop| stop.load(Relaxed))
+    }
+
+    /// For a step that was prepared before the one ahead of it had run. `time` is the last that any of those has read.
+    fn start_after(&mut self, time: Timestamp) {
+        if time.0.saturating_sub(self.starts_at.0) < STEPS_LEAD_MAX_MICROS {
+            self.starts_at = self.starts_at.max(Timestamp(time.0.saturating_add(1)));
+        }
     }
 
     /// Runs the step, or goes on with it, and adds to `fuel_spent`. Returns `None` if it does not end in this tier.

@@ -10,6 +10,7 @@ use crate::agent::outside::{Call, OutsideWait};
 use crate::agent::resident::Wait;
 use crate::ids::{Name, PlaceId, digest};
 use crate::outside::{self, Kind};
+use crate::store::footprint::ABSENT_TABLES;
 use crate::store::tables::no_such_table;
 
 impl Run<'_> {
@@ -21,13 +22,23 @@ impl Run<'_> {
         let Request::Table { name, .. } = request else { return Ok(None) };
         let bound = self.step.bindings.0.get(&**name).filter(|_| self.may_use(name));
         Ok(bound.map(|bound| {
+            self.note_bindings();
             self.machine.resume(bound.binding.is_not(name, "a table"));
             Next::Continue
         }))
     }
 
-    pub(super) fn is_bound(&self, name: &str) -> Answer {
+    /// Call this when an answer depends on what is bound. That of an existing table does not, since its name cannot be.
+    pub(super) fn note_bindings(&mut self) {
+        self.reads.bindings.get_or_insert_with(|| self.step.bindings.clone());
+    }
+
+    pub(super) fn is_bound(&mut self, name: &str) -> Answer {
         let is_bound = self.may_use(name) && self.step.bindings.0.contains_key(name);
+        match !is_bound && self.may_use(name) && self.step.tables.exists(name) {
+            true => self.reads.add_table(name),
+            false => self.note_bindings(),
+        }
         if is_bound { Answer::Done } else { Answer::Missing }
     }
 
@@ -37,9 +48,15 @@ impl Run<'_> {
         name: &str,
         request: OutsideRequest,
     ) -> Result<Next, Dropped> {
+        self.note_bindings();
         let place = match self.place_to_call(place, name, &request) {
             Ok(place) => place,
             Err(answer) => {
+                // The error says whether the name is a table's.
+                match self.may_use(name) && self.step.tables.exists(name) {
+                    true => self.reads.add_table(name),
+                    false => self.reads.rows.add_table(ABSENT_TABLES),
+                }
                 self.machine.resume(answer);
                 return Ok(Next::Continue);
             }

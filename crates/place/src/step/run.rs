@@ -43,7 +43,7 @@ pub(super) struct Run<'a> {
     pub machine: Box<Machine>,
     pub effects: Effects,
     pub transaction: Transaction<'a>,
-    reads: &'a mut Reads,
+    pub reads: &'a mut Reads,
     /// How many boundaries there were when the step began.
     pub first_depth: usize,
     pub meters: Meters,
@@ -98,6 +98,9 @@ pub(super) fn run(
     match outcome {
         Ok(None) => {
             run.post_passed_joins();
+            if run.reads.times.is_some() && run.transaction.written_bytes() > 0 {
+                run.effects.earliest_end.0 = step.clock.0 + run.meters.clock.writer_duration_min_micros();
+            }
             Ok(Effects { writes: run.transaction.into_writes(), ..run.effects })
         }
         Ok(Some(pending)) => Err(run.pause(pending)),
@@ -415,7 +418,9 @@ impl Run<'_> {
             Request::Sleep { seconds } => {
                 self.effects.resident.note_sleep(|| self.machine.fingerprint_of_calls());
                 let reading = &mut self.effects.resident.last_reading;
-                *reading = reading.map(|reading| reading.after_seconds(seconds));
+                // An agent gets its readings as floats, whose difference may be a fraction of a microsecond short.
+                let margin = u64::from(seconds > 0.0);
+                *reading = reading.map(|it| Timestamp(it.after_seconds(seconds).0.saturating_add(margin)));
                 return Ok(Next::Wait(Wait::Sleep {
                     until: self.step.clock.after_seconds(seconds),
                     is_time_of_day: false,
@@ -475,6 +480,7 @@ impl Run<'_> {
 
     pub(super) fn now(&mut self) -> Timestamp {
         let reading = self.meters.clock.read(self.fuel_spent());
+        self.reads.add_time(self.meters.clock.time_of_place());
         self.effects.earliest_end.0 = self.step.clock.0 + self.meters.clock.duration_min_micros();
         *self.effects.resident.last_reading.insert(reading)
     }
@@ -514,8 +520,14 @@ impl Run<'_> {
         let bytes = operation_bytes(&operation) + answer_bytes(&answer);
         self.charge((bytes / BYTES_PER_FUEL) as u64);
         match answer {
-            Answer::Error(Problem::NoSuchResource, _) => self.reads.rows.add_table(ABSENT_TABLES),
-            _ => self.reads.rows.add_read(&name, &operation, last_key_of(&operation, &answer)),
+            Answer::Error(Problem::NoSuchResource, _) => {
+                self.reads.rows.add_table(ABSENT_TABLES);
+                self.note_bindings();
+            }
+            _ => {
+                self.reads.add_table(&name);
+                self.reads.rows.add_read(&name, &operation, last_key_of(&operation, &answer));
+            }
         }
         self.machine.resume(answer);
         Next::Continue

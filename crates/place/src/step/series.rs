@@ -44,7 +44,9 @@ impl Series {
         let Series { id, tier, steps, mut tables, gives_way, .. } = self;
         let (count, version, mut fuel_spent) = (steps.len(), tables.version(), 0);
         let mut attempts = Vec::with_capacity(count);
+        let mut last_time = None;
         for mut step in steps {
+            last_time.into_iter().for_each(|time| step.start_after(time));
             if tables.version() != version {
                 (step.tables, step.reads.series) = (tables.clone(), Some(id));
             }
@@ -52,6 +54,7 @@ impl Series {
                 attempts.push((step.id, Attempt::Unfinished(Box::new(step))));
                 break;
             };
+            last_time = step.reads.times.map(|it| it.last).or(last_time);
             let is_last = attempts.len() + 1 == count
                 || tier.allowance().is_none_or(|it| fuel_spent >= it.fuel)
                 || gives_way.as_ref().is_some_and(|it| it.load(Relaxed));

@@ -132,6 +132,19 @@ impl Tables {
         }
     }
 
+    /// Stops the node if a step is wrong about the row that it replaces. To take a row for new could bring it back after
+    /// its deletion, so that is always checked. A size is checked if that needs no read of the base.
+    pub fn verify(&self, Write { table, key, old_bytes, .. }: &Write) {
+        let is_right = match *old_bytes {
+            None => true,
+            Some(0) => self.row_bytes(table, key) == Some(0),
+            Some(old_bytes) => self.bytes_at_hand(table, key).is_none_or(|bytes| {
+                bytes > 0 && old_bytes == size(key, Some("")) + bytes as u64
+            }),
+        };
+        assert!(is_right, "a step has replaced another row than it read");
+    }
+
     /// Fills in [`Write::old_bytes`].
     pub fn measure(&self, write: &mut Write) {
         let measured = || self.row_bytes(&write.table, &write.key);
@@ -227,6 +240,7 @@ impl Tables {
         self.small_bytes = SMALL_TABLES_BYTES_MAX.min(whole_bytes);
     }
 
+    /// For a worker's copy. If that lacks a table, the gate will discard the step that has written to it.
     pub fn write_all(&mut self, writes: &[Write]) {
         for writes in writes.chunk_by(|a, b| a.table == b.table) {
             if let Some(table) = self.change(&writes[0].table, writes.len()) {
@@ -236,9 +250,9 @@ impl Tables {
     }
 
     pub fn write_packed(&mut self, writes: &Writes) {
-        if let Some(table) = self.change(&writes.table, writes.count()) {
-            table.set_all(writes.iter().map(|it| (it.key, it.value)));
-        }
+        let table = self.change(&writes.table, writes.count());
+        let table = table.expect("a leader records no write to a table that is missing");
+        table.set_all(writes.iter().map(|it| (it.key, it.value)));
     }
 
     /// Each write makes a version.

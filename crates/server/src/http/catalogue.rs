@@ -8,7 +8,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use waypoint_api::{Code, Problem, Refusal, TableSize, Tables, check_name};
 use waypoint_node::Edit;
-use waypoint_place::{Catalogue, CatalogueCommand, Command, Name, PlaceId, Reply};
+use waypoint_place::{Catalogue, CatalogueCommand, Command, Name, OutsideCommand, OutsideReply, PlaceId, Reply};
 
 use super::body::{Done, JSON_LINES, json, line, lines};
 use super::gateway::{Call, unexpected};
@@ -56,6 +56,24 @@ pub async fn drop_table(
         let dropped = task.await.unwrap_or_else(|_| Err(unexpected()));
         dropped.map_or_else(|error| line(&Refusal { error }), |()| line(&Done {}))
     })))
+}
+
+/// A place refuses a table whose name it has bound. Asking them all first keeps the others from getting the table.
+pub async fn check_unbound(call: &Call, name: &str) -> Result<(), Problem> {
+    for reply in call.ask_everywhere(OutsideCommand::List.into()).await? {
+        let resources = match reply {
+            Ok(Reply::Outside(OutsideReply::Resources(resources))) => resources,
+            Ok(_) => return Err(unexpected()),
+            Err(problem) if problem.code == Code::PlaceRetired => continue,
+            Err(problem) => return Err(problem),
+        };
+        if resources.iter().any(|it| it.name == name) {
+            let message = format!("`{name}` is bound to an outside resource");
+            let remedy = format!("choose another name, or see `waypoint resource list {name}`");
+            return Err(Problem { remedy, ..Problem::new(Code::Invalid, message) });
+        }
+    }
+    Ok(())
 }
 
 async fn sizes(call: &Call) -> Result<BTreeMap<Name, TableSize>, Problem> {

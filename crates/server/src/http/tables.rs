@@ -63,6 +63,7 @@ pub struct Range {
     tag = "tables", responses((status = OK, body = Done)))]
 pub async fn create(call: Call, Path(table): Path<String>) -> Answered {
     check_new_name("a table's name", &table)?;
+    super::catalogue::check_unbound(&call, &table).await?;
     // A place that is added after this edit starts with the table. The existing places get a
     // command.
     call.edit_map(Edit::AddTable(table.as_str().into())).await?;

@@ -8,6 +8,8 @@
 //! | is heavy, and its owner is resting | It is the first to run after the rest (`rest.rs`). |
 //! | writes a locked row | It runs again once the lock is released (`locks.rs`). |
 //! | has read rows that have changed since | It runs again with a lock on them (`lanes.rs`). |
+//! | has used a name that now stands for something else | It runs again. |
+//! | has read the time and writes, after a step with a later time | It runs again with a lock that keeps such steps back (`time_order.rs`). |
 //! | fails its agent because this host is small | It is blocked, while a larger host may take over. |
 //! | adds to an outbox that is backed up | It is blocked until that drains. |
 //! | does not fit | It is blocked until there is room (`room.rs`). |
@@ -24,8 +26,9 @@ use crate::ids::ResidentId;
 use crate::leader::Leader;
 use crate::leader::fair::Tenant;
 use crate::leader::rest::HEAVY_ITEMS_MIN;
+use crate::leader::time_order::Timed;
 use crate::step::{Effects, MapUse, Reads, SeriesId};
-use crate::store::footprint::Footprint;
+use crate::store::footprint::{ABSENT_TABLES, Footprint};
 
 /// A leader that finds itself too small for an agent's step waits this long for a larger one to take
 /// over, before it fails the agent.
@@ -57,7 +60,7 @@ pub struct Conflict {
     /// Whether the step writes any of those.
     is_exclusive: bool,
     read: Footprint,
-    /// Whether what it read has changed. Otherwise it has given way to a lock.
+    /// Whether rows that it read have changed.
     is_stale: bool,
     has_lapsed: bool,
 }
@@ -76,6 +79,10 @@ impl Finished<'_> {
     fn is_heavy(&self) -> bool {
         let Effects { writes, posts, spawned, .. } = &self.effects;
         self.is_from_worker() && writes.len() + posts.len() + spawned.len() >= HEAVY_ITEMS_MIN
+    }
+
+    fn raised_marks(&self) -> Option<Timed> {
+        Timed::raised_by(&self.before.terms.launch, &self.reads, &self.effects)
     }
 
     fn tenant(&self) -> Tenant {
@@ -100,6 +107,8 @@ impl Leader {
         if !step.reads.first_scan.is_empty() {
             self.scheduler.habits.note(step.tenant(), &step.reads.first_scan, &step.effects.writes);
         }
+        step.effects.writes.iter().for_each(|write| self.draft.tables().verify(write));
+        self.note_times(&step);
         self.draft.recent_writes.writer = step.series;
         let (price, earlier_bytes) = (price_of(&step.effects), self.draft.open_bytes());
         self.record_step(context, step.id, step.effects);
@@ -107,6 +116,20 @@ impl Leader {
         self.scheduler.charge_record(&step.before.terms.launch, price, bytes);
         self.draft.recent_writes.writer = None;
         Ok(())
+    }
+
+    fn note_times(&mut self, step: &Finished<'_>) {
+        step.reads.times.inspect(|times| self.clock.pass(times.last));
+        let (version, writes) = (self.draft.tables().version(), step.effects.writes.len() as u64);
+        let recent = &mut self.draft.recent_writes;
+        if recent.is_watching()
+            && let Some(raised) = step.raised_marks()
+        {
+            recent.marks.raise(&raised, self.clock.latest_of_steps());
+            if let Some(times) = step.reads.times.filter(|_| writes > 0) {
+                recent.note_timed_writes(version + writes, times.first);
+            }
+        }
     }
 
     fn check(&self, context: Context<'_>, step: &Finished<'_>) -> Result<(), Discarded> {
@@ -118,7 +141,7 @@ impl Leader {
         {
             return Err(Discarded::Postponed);
         }
-        self.check_rows(step)?;
+        self.check_reads(step)?;
         if effects.needs_larger_host && context.has_other_nodes {
             let until = retry.and_then(|it| it.patient_until);
             let until = until.unwrap_or(context.now + LARGER_HOST_PATIENCE);
@@ -144,37 +167,48 @@ impl Leader {
         Ok(())
     }
 
-    fn check_rows(&self, step: &Finished<'_>) -> Result<(), Discarded> {
+    /// Checks all that is in [`Reads`], and the locks.
+    fn check_reads(&self, step: &Finished<'_>) -> Result<(), Discarded> {
         let Effects { writes, posts, .. } = &step.effects;
         let Finished { series, ref reads, .. } = *step;
-        let forbidden = self.locks.first_forbidden(series, &step.before.terms.launch, writes);
+        let launch = &step.before.terms.launch;
+        let forbidden = self.locks.first_forbidden(series, launch, writes);
+        let forbidden_marks = self.locks.forbidden_marks(series, launch, || step.raised_marks());
         if series.is_none() {
-            return forbidden
-                .map_or(Ok(()), |_| Err(Discarded::Locked(Footprint::of_writes(writes))));
+            let locked = forbidden.map(|_| Footprint::of_writes(writes)).or(forbidden_marks);
+            return locked.map_or(Ok(()), |rows| Err(Discarded::Locked(rows)));
         }
+        let (recent, tables) = (&self.draft.recent_writes, self.draft.tables());
         let lock = self.locks.of(series);
         let has_lapsed = lock.is_some_and(|lock| lock.has_lapsed);
         // A step that writes no row counts as having run when its copy was made. If it sends a message, that then
         // arrives after those of later steps, which is better avoided.
         let precedes_writers = writes.is_empty()
             && reads.series.is_none()
-            && (has_lapsed || posts.iter().all(|post| post.receiver().is_none()));
-        let changed = match precedes_writers {
-            true => None,
-            false => self.draft.recent_writes.first_changed(reads, self.draft.tables()),
-        };
-        let mut contested = Footprint::default();
+            && (has_lapsed || posts.iter().all(|post| post.receiver().is_none()))
+            && !recent.has_missed_earlier_writer(reads);
+        let changed = if precedes_writers { None } else { recent.first_changed(reads, tables) };
+        let passed_marks = Timed::needed_by(launch, reads, &step.effects)
+            .filter(|needed| recent.marks.have_passed(needed, self.clock.latest_of_steps()));
+        let mut contested = forbidden_marks.or(passed_marks.map(|it| it.marks)).unwrap_or_default();
+        let writes_out_of_order = !contested.is_empty() && !writes.is_empty();
         match (changed, forbidden) {
             (Some(span), _) => contested.add(span),
             (None, Some(write)) => match reads.rows.span_around(&write.table, &write.key) {
                 Some(span) => contested.add(span),
                 None => contested.add_key(&write.table, &write.key),
             },
-            (None, None) => return Ok(()),
+            (None, None) => {}
+        }
+        if !precedes_writers && reads.has_stale_names(tables, &self.draft.state().outside.bindings) {
+            contested.add_table(ABSENT_TABLES);
+        }
+        if contested.is_empty() {
+            return Ok(());
         }
         lock.inspect(|lock| contested.add_all(&lock.contested));
         Err(Discarded::Conflict(Box::new(Conflict {
-            is_exclusive: writes.iter().any(|it| contested.has(&it.table, &it.key)),
+            is_exclusive: writes_out_of_order || writes.iter().any(|it| contested.has(&it.table, &it.key)),
             contested,
             read: reads.rows.clone(),
             is_stale: changed.is_some(),

@@ -266,6 +266,7 @@ impl Leader {
                 claimant,
                 contested,
                 rows,
+                starts_at: steps[0].starts_at,
                 lapses_at,
                 has_lapsed,
                 gives_way,
@@ -284,8 +285,8 @@ impl Leader {
     fn is_out_of_date(&self, step: &AgentStep) -> bool {
         let tables = self.draft.tables();
         tables.version() != step.reads.version && {
-            let reads =
-                Reads { rows: step.wanted_rows(), first_scan: Footprint::default(), ..step.reads };
+            let Reads { version, series, .. } = step.reads;
+            let reads = Reads { rows: step.wanted_rows(), version, series, ..Reads::default() };
             self.draft.recent_writes.first_changed(&reads, tables).is_some()
         }
     }
