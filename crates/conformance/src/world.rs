@@ -261,7 +261,8 @@ impl World {
                 *row = add_json(row, &amount).unwrap();
                 return Answer::Json(row.clone());
             }
-            TableOperation::Scan { prefix, after, limit } => {
+            TableOperation::Scan { prefix, after, limit }
+            | TableOperation::Page { prefix, after, limit } => {
                 let wanted = rows
                     .iter()
                     .filter(|(key, _)| key.starts_with(&prefix) && Some(*key) > after.as_ref());

@@ -41,6 +41,7 @@ pub struct Machine {
     pub(crate) undelivered: Option<Result<Answer>>,
     pub(crate) unwound: Unwound,
     pub(crate) output: Vec<Output>,
+    pub(crate) pages: Option<Box<crate::agent::Pages>>,
 }
 
 /// What the machine has produced for a reader. The host takes it away at each stop.
@@ -84,6 +85,7 @@ impl Machine {
             undelivered: None,
             unwound: Unwound::default(),
             output: Vec::new(),
+            pages: None,
         }
     }
 

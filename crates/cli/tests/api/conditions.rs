@@ -111,7 +111,7 @@ async fn an_add_with_a_field_or_a_bound_is_exact() {
             r#""amount": 1, "field": "a""#,
             r#"{"a":1234567890126.4567}"#,
         ),
-        ("0", r#""amount": 0.1"#, "0.30000000000000004"),
+        ("0", r#""amount": 0.1"#, "0.3"),
     ] {
         api.ok("PUT", ROW, row);
         (0..3).for_each(|_| _ = api.ok("POST", TABLE, &add(terms)));

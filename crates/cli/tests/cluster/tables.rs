@@ -28,3 +28,14 @@ fn the_last_line_for_a_key_wins_and_its_value_is_kept_exactly() {
         assert_eq!(run(&mut waypoint(&arguments), "").succeeds().stdout, format!("{exact}\n"));
     }
 }
+
+#[test]
+fn no_place_gets_a_table_whose_name_is_bound_at_one() {
+    let cluster = Cluster::start(1, 2);
+    let service = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let line =
+        json!({"place": "depot-1", "http": format!("http://{}", service.local_addr().unwrap())});
+    cluster.run(&["resource", "bind", "prices", "--no-check"], &line.to_string()).succeeds();
+    cluster.run(&["table", "create", "prices"], "").fails(2, "is bound to an outside resource");
+    assert!(!cluster.run(&["table", "list"], "").succeeds().stdout.contains("prices"));
+}

@@ -89,7 +89,9 @@ fn run(
         match if way == Way::BySteps { machine.step() } else { machine.run() } {
             Stop::Paused => {}
             Stop::Request(Request::Table {
-                operation: TableOperation::Scan { after, limit, .. },
+                operation:
+                    TableOperation::Scan { after, limit, .. }
+                    | TableOperation::Page { after, limit, .. },
                 ..
             }) => {
                 let (mut found, limit) = (Rows::default(), limit.unwrap_or(u64::MAX) as usize);

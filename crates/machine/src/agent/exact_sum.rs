@@ -1,4 +1,4 @@
-//! `add` on a table that was bound with `decimals=True`.
+//! `add` on a table that was bound with `decimals=True`, or on a row that somebody else keeps exactly.
 
 use num_bigint::{BigInt, Sign};
 
@@ -18,6 +18,13 @@ pub fn exact_sum(left: &str, right: &str) -> Option<String> {
     let sign = if sum.sign() == Sign::Minus { "-" } else { "" };
     let point = if places > 0 { "." } else { "" };
     (digits.len() < DECIMAL_DIGITS_MAX).then(|| [sign, whole, point, fraction].concat())
+}
+
+/// Whether the float nearest to a number is written with the same value and places. That holds for `19.9`, but not for `19.90`.
+pub fn survives_as_float(number: &str, nearest: f64) -> bool {
+    let mut buffer = ryu::Buffer::new();
+    let written = buffer.format_finite(nearest);
+    written == number || exact_sum(written, "0.0") == exact_sum(number, "0.0")
 }
 
 fn digits_and_places(number: &str) -> Option<(BigInt, i32)> {

@@ -17,6 +17,7 @@ mod lending;
 mod memory;
 mod natives;
 mod outside;
+mod pages;
 mod report;
 mod request;
 mod rows;
@@ -31,6 +32,7 @@ pub use clause::{Clause, Tags};
 pub use memory::{Extent, Holder, MemoryReport};
 pub use natives::NATIVES;
 pub use outside::{HttpRequest, Isolation, OutsideRequest, Statement};
+pub(crate) use pages::Pages;
 pub use report::{BUDGET_EXCEEDED, Failure, FrameReport, Site};
 pub use request::{
     Answer, Ending, Problem, ROW_BYTES_MAX, RefusalReason, Request, TableOperation, add_json,

@@ -100,6 +100,7 @@ impl Machine {
         if request.is_wait() {
             self.check_no_callback_is_overdue()?;
         }
+        self.note_for_pages(&request);
         Err(Cause::Stop(Stop::Request(request)).into())
     }
 
@@ -317,7 +318,18 @@ fn table(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
             amount: [if how == "add" { "" } else { EXACTLY }, &json::encode(machine, amount)?]
                 .concat(),
         },
-        (Some("scan"), &[prefix, after, limit]) => scan(machine, prefix, after, limit)?,
+        (Some("scan"), &[prefix, after, limit]) => {
+            let (prefix, after, limit) = range(machine, prefix, after, limit)?;
+            TableOperation::Scan { prefix, after, limit }
+        }
+        (Some("page"), &[prefix, after, limit]) => {
+            let (prefix, after, limit) = range(machine, prefix, after, limit)?;
+            TableOperation::Page { prefix, after, limit }
+        }
+        (Some("watch_page"), &[page]) => return Ok(machine.watch_page(page)),
+        (Some("check_page"), &[page, after, last]) => {
+            return machine.check_page(page, [name, after, last]).map(Value::bool);
+        }
         _ => return Err(args.error("got no operation that it knows")),
     };
     let name = machine.string(name)?;
@@ -352,18 +364,18 @@ fn check_row(key: &str, json: &str) -> Result<()> {
     Ok(())
 }
 
-fn scan(
+fn range(
     machine: &mut Machine,
     prefix: Value,
     after: Value,
     limit: Value,
-) -> Result<TableOperation> {
+) -> Result<(String, Option<String>, Option<u64>)> {
     let limit = if limit.is_none() { None } else { Some(machine.clamped_index(limit)?) };
-    Ok(TableOperation::Scan {
-        prefix: machine.string(prefix)?,
-        after: if after.is_none() { None } else { Some(machine.string(after)?) },
-        limit: limit.map(u64::try_from).transpose().map_err(|_| value_error("negative limit"))?,
-    })
+    Ok((
+        machine.string(prefix)?,
+        if after.is_none() { None } else { Some(machine.string(after)?) },
+        limit.map(u64::try_from).transpose().map_err(|_| value_error("negative limit"))?,
+    ))
 }
 
 fn unpack(machine: &mut Machine, args: Args<'_>) -> Result<Value> {

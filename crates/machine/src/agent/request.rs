@@ -7,7 +7,7 @@ use bytes::Bytes;
 use num_bigint::BigInt;
 use serde::{Deserialize, Serialize};
 
-use super::exact_sum::{EXACTLY, exact_sum};
+use super::exact_sum::{EXACTLY, exact_sum, survives_as_float};
 use crate::library::number::DECIMAL_DIGITS_MAX;
 use crate::types::Type;
 
@@ -92,6 +92,12 @@ pub enum TableOperation {
     Clause {
         key: String,
         clause: Box<super::Clause>,
+    },
+    /// `Rows`. Like a scan, but the host may end it after any row, to bound its size. Version 14 has added it.
+    Page {
+        prefix: String,
+        after: Option<String>,
+        limit: Option<u64>,
     },
 }
 
@@ -189,8 +195,8 @@ pub fn row_bytes(key: &str, json: &str) -> usize {
     6 * key.len() + json.len() + growth
 }
 
-/// The sum of two JSON numbers as Python would add them, for a table's `add`. If `right` starts with
-/// a mark that no JSON does, they are added as decimals.
+/// The sum of two JSON numbers as Python would add them, for a table's `add`. They are added as decimals if `right` starts with
+/// a mark that no JSON does, or if `left` has digits that a float would lose.
 pub fn add_json(left: &str, right: &str) -> Result<String, (Problem, String)> {
     let (right, is_exact) = right.strip_prefix(EXACTLY).map_or((right, false), |it| (it, true));
     let is_number =
@@ -213,7 +219,7 @@ pub fn add_json(left: &str, right: &str) -> Result<String, (Problem, String)> {
     if !sum.is_finite() {
         return Err(too_large());
     }
-    if is_exact {
+    if is_exact || !survives_as_float(left, float(left)?) {
         return exact_sum(left, right).ok_or_else(too_large);
     }
     Ok(ryu::Buffer::new().format_finite(sum).to_owned())

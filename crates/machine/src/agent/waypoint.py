@@ -295,13 +295,34 @@ class Table:
         return _table(self._place, self._name, "scan", prefix, after, limit)
 
     def items(self, prefix="", after=None):
-        limit = 1
-        while rows := self.scan(prefix, after, limit):
+        return self._items(type(self)(self._place or here(), self._name), prefix, after)
+
+    def _items(self, origin, prefix, after):
+        """Reads a page of rows ahead, and drops the rest of it as soon as the table may have changed: see `pages.rs`."""
+        name, limit = self._name, 1
+        while rows := (self if here() == origin._place else origin)._page(prefix, after, limit):
             # The next page has about as many bytes as a page should, if its rows are like these.
-            after, limit = rows[-1][0], min(2 * limit, _PAGE_ROWS_MAX, 1 + limit * _PAGE_BYTES // _native("agent.size")(rows))
+            count, last = len(rows), rows[-1][0]
+            limit = min(_PAGE_ROWS_MAX, 1 + count * _PAGE_BYTES // _native("agent.size")(rows))
             rows.reverse()
-            while rows:
+            _ask_of_page(name, "watch_page", rows)
+            while True:
+                after = rows[-1][0]
                 yield rows.pop()
+                if not (rows and _ask_of_page(name, "check_page", rows, after, last)):
+                    break
+            limit = min(limit, 2 * (count - len(rows)))
+            del rows
+
+    def _page(self, prefix, after, limit):
+        if self._decimals:
+            _need_decimal()
+        try:
+            return _table(self._place, self._name, "page", prefix, after, limit)
+        except TypeError:
+            # A node of version 13 has no pages. If an argument is at fault, `scan` says so too.
+            pass
+        return self.scan(prefix, after, 1)
 
     def query(self, sql, /, *params):
         import _waypoint_sql
@@ -355,6 +376,14 @@ class _DecimalTable(Table):
     def scan(self, prefix="", after=None, limit=None):
         _need_decimal()
         return Table.scan(self, prefix, after, limit)
+
+
+def _ask_of_page(name, *question):
+    try:
+        return _table(None, name, *question)
+    except TypeError:
+        # A node of version 13 cannot tell, so there the loop reads each row by itself.
+        return False
 
 
 def _need_decimal():

@@ -115,7 +115,9 @@ impl Leader {
                 TableOperation::Get { key } | TableOperation::Add { key, .. } => {
                     (reply_to.place, -self.draft.tables().growth_bytes(table, key, None) as usize)
                 }
-                TableOperation::Scan { .. } => (reply_to.place, usize::MAX),
+                TableOperation::Scan { .. } | TableOperation::Page { .. } => {
+                    (reply_to.place, usize::MAX)
+                }
                 _ => return false,
             },
             _ => return false,

@@ -107,11 +107,13 @@ impl Clock {
         self.last_step
     }
 
-    /// Makes new steps start after a time that a recorded step has read, as far as real time can have reached it.
+    /// Makes new steps start after a time that a recorded step has read, unless its fuel has outrun real time.
     pub fn pass(&mut self, time: Timestamp) {
         let reached = self.wall.max(self.last_step).0.saturating_add(WRITER_LEAD_MAX_MICROS);
         let limit = reached.min(self.wall.0.saturating_add(STEPS_LEAD_MAX_MICROS / 2));
-        self.last_step = self.last_step.max(time.min(Timestamp(limit)));
+        if time.0 <= limit {
+            self.last_step = self.last_step.max(time);
+        }
     }
 
     pub fn observe(&mut self, context: Context<'_>) {

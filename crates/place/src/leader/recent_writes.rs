@@ -56,7 +56,9 @@ impl RecentWrites {
     /// Whether the step's copy may lack the writes of a step that has read an earlier time than it has.
     pub fn has_missed_earlier_writer(&self, reads: &Reads) -> bool {
         let missed = &self.timed[self.timed.partition_point(|it| it.0 <= reads.version)..];
-        reads.times.is_some_and(|own| self.has_forgotten(reads) || missed.iter().any(|it| it.1 <= own.last))
+        reads.times.is_some_and(|own| {
+            self.has_forgotten(reads) || missed.iter().any(|it| it.1 <= own.last)
+        })
     }
 
     fn has_forgotten(&self, reads: &Reads) -> bool {

@@ -176,11 +176,12 @@ impl Leader {
             return false;
         };
         let tables = self.draft.tables();
-        let is_long = matches!(operation, TableOperation::Scan { .. })
-            && offer.to == self.draft.state().id
-            && Transaction::new(tables)
-                .perform_within(table, operation, QUICK_SCAN_BYTES_MAX)
-                .is_none();
+        let is_long =
+            matches!(operation, TableOperation::Scan { .. } | TableOperation::Page { .. })
+                && offer.to == self.draft.state().id
+                && Transaction::new(tables)
+                    .perform_within(table, operation, QUICK_SCAN_BYTES_MAX)
+                    .is_none();
         if is_long {
             let (table, operation) = (table.clone(), operation.clone());
             let call = Box::new(RemoteScan {

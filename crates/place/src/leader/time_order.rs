@@ -65,7 +65,8 @@ impl Marks {
     }
 
     pub fn have_passed(&self, Timed { time, marks }: &Timed, latest: Timestamp) -> bool {
-        let mut found = marks.spans().filter_map(|it| self.0.get(&(it.table.into(), it.first.into())));
+        let mut found =
+            marks.spans().filter_map(|it| self.0.get(&(it.table.into(), it.first.into())));
         found.any(|mark| (*time..=latest).contains(mark))
     }
 }

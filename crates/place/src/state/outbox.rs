@@ -58,11 +58,14 @@ impl Item {
 
     /// Whether it is a table call whose answer may be large, so that `leader/answers.rs` may put it off.
     fn is_read(&self) -> bool {
-        use TableOperation::{Add, Get, Scan};
+        use TableOperation::{Add, Get, Page, Scan};
         let Item::Letter(letter) = self else { return false };
         matches!(
             **letter,
-            Letter::TableCall { operation: Get { .. } | Add { .. } | Scan { .. }, .. }
+            Letter::TableCall {
+                operation: Get { .. } | Add { .. } | Scan { .. } | Page { .. },
+                ..
+            }
         )
     }
 }

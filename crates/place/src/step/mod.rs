@@ -52,6 +52,8 @@ pub(crate) const WRITER_LEAD_MAX_MICROS: u64 = 200;
 /// All that an agent's step depends on.
 pub struct AgentStep {
     pub(crate) place: PlaceId,
+    /// The version of the formats that the place uses.
+    pub(crate) version: u8,
     pub(crate) id: ResidentId,
     pub(crate) resident: Resident,
     pub(crate) program: Arc<Program>,

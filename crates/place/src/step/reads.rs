@@ -57,8 +57,9 @@ impl Reads {
 
     /// Whether a name that the step has used may now stand for something else.
     pub fn has_stale_names(&self, tables: &Tables, bindings: &Bindings) -> bool {
-        let kinds =
-            |all: &Bindings| Vec::from_iter(all.0.iter().map(|it| (it.0.clone(), it.1.binding.kind)));
+        let kinds = |all: &Bindings| {
+            Vec::from_iter(all.0.iter().map(|it| (it.0.clone(), it.1.binding.kind)))
+        };
         !self.tables.iter().all(|name| tables.exists(name))
             || self.bindings.as_ref().is_some_and(|seen| kinds(seen) != kinds(bindings))
     }

@@ -17,7 +17,7 @@ use crate::agent::post::{Awaited, End, Post};
 use crate::agent::report::Report;
 use crate::agent::resident::{Boundary, Form, Resident, Wait, Wakeup};
 use crate::common::directory::Standing;
-use crate::common::version::Options;
+use crate::common::version::{Options, VERSION_14};
 use crate::ids::{AgentId, Timestamp};
 use crate::store::footprint::ABSENT_TABLES;
 use crate::store::tables::{
@@ -99,7 +99,8 @@ pub(super) fn run(
         Ok(None) => {
             run.post_passed_joins();
             if run.reads.times.is_some() && run.transaction.written_bytes() > 0 {
-                run.effects.earliest_end.0 = step.clock.0 + run.meters.clock.writer_duration_min_micros();
+                run.effects.earliest_end.0 =
+                    step.clock.0 + run.meters.clock.writer_duration_min_micros();
             }
             Ok(Effects { writes: run.transaction.into_writes(), ..run.effects })
         }
@@ -182,16 +183,18 @@ pub(super) fn unusable(error: ImageError) -> Dropped {
     dropped(kind, &error.to_string())
 }
 
-/// The key at which a scan has stopped for its limit.
+/// The key at which a page has ended, or a scan has stopped for its limit.
 fn last_key_of<'a>(operation: &TableOperation, answer: &'a Answer) -> Option<&'a str> {
-    let (TableOperation::Scan { limit, .. }, Answer::Rows(rows)) = (operation, answer) else {
-        return None;
+    let Answer::Rows(rows) = answer else { return None };
+    let is_cut_short = match operation {
+        TableOperation::Scan { limit, .. } => *limit == Some(rows.len() as u64),
+        _ => true,
     };
-    (*limit == Some(rows.len() as u64)).then(|| rows.iter().last())?.map(|(key, _)| key)
+    is_cut_short.then(|| rows.iter().last())?.map(|(key, _)| key)
 }
 
 fn is_wide_scan(operation: &TableOperation) -> bool {
-    matches!(operation, TableOperation::Scan { limit, .. } if limit.is_none_or(|it| it > NARROW_SCAN_ROWS_MAX))
+    matches!(operation, TableOperation::Scan { limit, .. } | TableOperation::Page { limit, .. } if limit.is_none_or(|it| it > NARROW_SCAN_ROWS_MAX))
 }
 
 impl Run<'_> {
@@ -420,7 +423,8 @@ impl Run<'_> {
                 let reading = &mut self.effects.resident.last_reading;
                 // An agent gets its readings as floats, whose difference may be a fraction of a microsecond short.
                 let margin = u64::from(seconds > 0.0);
-                *reading = reading.map(|it| Timestamp(it.after_seconds(seconds).0.saturating_add(margin)));
+                *reading =
+                    reading.map(|it| Timestamp(it.after_seconds(seconds).0.saturating_add(margin)));
                 return Ok(Next::Wait(Wait::Sleep {
                     until: self.step.clock.after_seconds(seconds),
                     is_time_of_day: false,
@@ -536,6 +540,12 @@ impl Run<'_> {
     fn remote_table(&mut self, place: &str, table: String, operation: TableOperation) -> Next {
         let Some(place) = self.step.directory.find(place).filter(|_| self.may_use(&table)) else {
             return Next::Wait(Wait::Over(Wakeup::Answer(no_such_table(&table))));
+        };
+        let operation = match operation {
+            TableOperation::Page { prefix, after, limit } if self.step.version < VERSION_14 => {
+                TableOperation::Scan { prefix, after, limit }
+            }
+            operation => operation,
         };
         self.effects.table_call = Some(TableCall { place, table, operation });
         Next::Wait(Wait::Table { place })

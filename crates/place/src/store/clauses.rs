@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use bigdecimal::BigDecimal;
 use serde::de::IgnoredAny;
-use waypoint_machine::{Answer, Clause, Problem, ROW_BYTES_MAX, Tags, add_json, row_bytes};
+use waypoint_machine::{Answer, Clause, Problem, ROW_BYTES_MAX, Tags, row_bytes};
 
 /// Each level of a comparison reads its text again, so deeper parts must be the same text.
 const COMPARED_DEPTH_MAX: usize = 16;
@@ -44,11 +44,9 @@ fn try_apply(
         Clause::Matches(tags) => require(matches(tags), differs)?,
         Clause::MatchesNone(tags) => require(!matches(tags), "it exists")?,
         Clause::Add { amount, field, min, max } => {
-            // With none of the options, it is an agent's `add`, and must give the same sum.
-            let add = if min.is_none() && max.is_none() { add_json } else { add_exactly };
             let (sum, row) = match field {
                 Some(field) => add_to_field(row.unwrap_or("{}"), field, amount)?,
-                None => add(row.unwrap_or("0"), amount).map(|sum| (sum.clone(), sum))?,
+                None => add_exactly(row.unwrap_or("0"), amount).map(|sum| (sum.clone(), sum))?,
             };
             check_bounds(&sum, min.as_deref(), max.as_deref())?;
             if row_bytes(key, &row) > ROW_BYTES_MAX {
@@ -204,7 +202,7 @@ mod tests {
     #[test]
     fn a_sum_that_an_agent_could_not_read_is_refused() {
         let longest = "9".repeat(SUM_BYTES_MAX);
-        assert_eq!(add_exactly(&longest, "0"), add_json(&longest, "0"));
+        assert_eq!(add_exactly(&longest, "0"), waypoint_machine::add_json(&longest, "0"));
         let exponents = ["1e999999999", "1e-999999999", "0e999999999", "1e9223372036854775808"];
         for number in exponents.into_iter().chain(["1e309", "1e-4300", &longest]) {
             assert_eq!(add_exactly(number, "1").unwrap_err().0, Problem::ValueError, "{number}");

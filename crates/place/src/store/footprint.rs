@@ -180,7 +180,8 @@ impl Footprint {
             TableOperation::Get { key }
             | TableOperation::Add { key, .. }
             | TableOperation::Clause { key, .. } => self.add_key(table, key),
-            TableOperation::Scan { prefix, after, .. } => {
+            TableOperation::Scan { prefix, after, .. }
+            | TableOperation::Page { prefix, after, .. } => {
                 let first = &first_of_scan(prefix, after.as_deref());
                 let end =
                     last_key.map_or_else(|| end_of(prefix, PAST_ALL_TEXT), |key| end_of(key, 0));
@@ -193,7 +194,8 @@ impl Footprint {
     /// Adds what an operation is sure to read. Of a scan with a limit, that is only where it begins.
     pub fn add_coming_read(&mut self, table: &str, operation: &TableOperation) {
         match operation {
-            TableOperation::Scan { prefix, after, limit: Some(_) } => {
+            TableOperation::Scan { prefix, after, limit: Some(_) }
+            | TableOperation::Page { prefix, after, .. } => {
                 self.add_key(table, &first_of_scan(prefix, after.as_deref()))
             }
             _ => self.add_read(table, operation, None),

@@ -19,18 +19,23 @@ thread_local! {
     static BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
 
-/// Gives `None` as soon as there is more than `bytes_max`.
+/// Stops before any row but the first that would take it beyond `page_bytes`. Gives `None` as soon as there is more than `bytes_max`.
 pub fn scan(
     table: &Table,
     prefix: &str,
     after: Option<&str>,
     limit: usize,
+    page_bytes: usize,
     bytes_max: usize,
 ) -> Option<Arc<Rows>> {
     let (mut bytes, mut ends) = (BUFFER.take(), Vec::with_capacity(limit.min(EXPECTED_ROWS)));
     let fits = table.scan_bytes(prefix, after.unwrap_or(prefix), |key, value| {
         if limit > 0 && (!ends.is_empty() || Some(key) != after.map(str::as_bytes)) {
-            if Rows::size_bytes_of(bytes.len(), ends.len()) + key.len() + value.len() > bytes_max {
+            let size_bytes = Rows::size_bytes_of(bytes.len(), ends.len()) + key.len() + value.len();
+            if size_bytes > page_bytes && !ends.is_empty() {
+                return Break(true);
+            }
+            if size_bytes > bytes_max {
                 return Break(false);
             }
             bytes.extend_from_slice(key);
@@ -67,6 +72,6 @@ mod tests {
         let (mut base, character) = (MemoryBase::default(), "é".as_bytes());
         base.set(&[&keys::rows_of("t"), &character[..1]].concat(), Some(&character[1..]));
         let table = Table::above(Beneath::new("t", &(Arc::new(base) as Arc<dyn Base>)));
-        scan(&table, "", None, 10, 1000);
+        scan(&table, "", None, 10, 1000, 1000);
     }
 }

@@ -138,9 +138,9 @@ impl Tables {
         let is_right = match *old_bytes {
             None => true,
             Some(0) => self.row_bytes(table, key) == Some(0),
-            Some(old_bytes) => self.bytes_at_hand(table, key).is_none_or(|bytes| {
-                bytes > 0 && old_bytes == size(key, Some("")) + bytes as u64
-            }),
+            Some(old_bytes) => self
+                .bytes_at_hand(table, key)
+                .is_none_or(|bytes| bytes > 0 && old_bytes == size(key, Some("")) + bytes as u64),
         };
         assert!(is_right, "a step has replaced another row than it read");
     }
@@ -384,10 +384,14 @@ impl<'a> Transaction<'a> {
                 changed.inspect(|row| _ = self.set(name, key, Some(row)));
                 answer
             }
-            TableOperation::Scan { prefix, after, limit } => {
+            TableOperation::Scan { prefix, after, limit }
+            | TableOperation::Page { prefix, after, limit } => {
+                let is_page = matches!(operation, TableOperation::Page { .. });
+                let page_bytes = if is_page { QUICK_SCAN_BYTES_MAX } else { usize::MAX };
                 let rows = self.current_rows(name, rows);
                 let limit = limit.map_or(usize::MAX, |limit| limit as usize);
-                let found = scan(rows, prefix, after.as_deref(), limit, scan_bytes_max)?;
+                let found =
+                    scan(rows, prefix, after.as_deref(), limit, page_bytes, scan_bytes_max)?;
                 self.buffer.last_scan = Some((name.clone(), found.clone()));
                 Answer::Rows(found)
             }
@@ -492,7 +496,10 @@ pub fn written_key(operation: &TableOperation) -> Option<&String> {
         TableOperation::Clause { key, clause } => {
             matches!(**clause, Clause::Add { .. }).then_some(key)
         }
-        TableOperation::Check | TableOperation::Get { .. } | TableOperation::Scan { .. } => None,
+        TableOperation::Check
+        | TableOperation::Get { .. }
+        | TableOperation::Scan { .. }
+        | TableOperation::Page { .. } => None,
     }
 }
 
@@ -504,7 +511,7 @@ pub fn operation_bytes(operation: &TableOperation) -> usize {
         TableOperation::Put { key, value } | TableOperation::Add { key, amount: value } => {
             key.len() + value.len()
         }
-        TableOperation::Scan { prefix, after, .. } => {
+        TableOperation::Scan { prefix, after, .. } | TableOperation::Page { prefix, after, .. } => {
             prefix.len() + after.as_ref().map_or(0, String::len)
         }
     };

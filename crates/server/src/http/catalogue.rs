@@ -8,7 +8,9 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use waypoint_api::{Code, Problem, Refusal, TableSize, Tables, check_name};
 use waypoint_node::Edit;
-use waypoint_place::{Catalogue, CatalogueCommand, Command, Name, OutsideCommand, OutsideReply, PlaceId, Reply};
+use waypoint_place::{
+    Catalogue, CatalogueCommand, Command, Name, OutsideCommand, OutsideReply, PlaceId, Reply,
+};
 
 use super::body::{Done, JSON_LINES, json, line, lines};
 use super::gateway::{Call, unexpected};

@@ -122,6 +122,7 @@ impl Leader {
         let program = context.programs.get(&resident.terms.program);
         AgentStep {
             place: state.id,
+            version: state.version,
             id,
             program: program.expect("a replica has the code that its state names").clone(),
             directory: context.directory.clone(),

@@ -187,7 +187,10 @@ impl Leader {
             && reads.series.is_none()
             && (has_lapsed || posts.iter().all(|post| post.receiver().is_none()))
             && !recent.has_missed_earlier_writer(reads);
-        let changed = if precedes_writers { None } else { recent.first_changed(reads, tables) };
+        let changed = match precedes_writers {
+            true => None,
+            false => recent.first_changed(reads, tables),
+        };
         let passed_marks = Timed::needed_by(launch, reads, &step.effects)
             .filter(|needed| recent.marks.have_passed(needed, self.clock.latest_of_steps()));
         let mut contested = forbidden_marks.or(passed_marks.map(|it| it.marks)).unwrap_or_default();
@@ -200,7 +203,8 @@ impl Leader {
             },
             (None, None) => {}
         }
-        if !precedes_writers && reads.has_stale_names(tables, &self.draft.state().outside.bindings) {
+        if !precedes_writers && reads.has_stale_names(tables, &self.draft.state().outside.bindings)
+        {
             contested.add_table(ABSENT_TABLES);
         }
         if contested.is_empty() {
@@ -208,7 +212,8 @@ impl Leader {
         }
         lock.inspect(|lock| contested.add_all(&lock.contested));
         Err(Discarded::Conflict(Box::new(Conflict {
-            is_exclusive: writes_out_of_order || writes.iter().any(|it| contested.has(&it.table, &it.key)),
+            is_exclusive: writes_out_of_order
+                || writes.iter().any(|it| contested.has(&it.table, &it.key)),
             contested,
             read: reads.rows.clone(),
             is_stale: changed.is_some(),
