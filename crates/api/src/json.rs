@@ -23,6 +23,7 @@ const NESTING_MAX: usize = 998;
 const RESERVED_KEY: &str = "$serde_json::private::RawValue";
 /// Python's limit on converting text to an integer.
 const INTEGER_DIGITS_MAX: usize = 4300;
+const EXPONENT_DIGITS_MAX: usize = 18;
 
 /// Any JSON value, which passes exactly.
 #[derive(Clone, ToSchema)]
@@ -247,6 +248,11 @@ fn number_length(text: &str) -> Result<usize, String> {
         if !number.parse().is_ok_and(f64::is_finite) {
             return Err("a number is too large for a float".to_owned());
         }
+        // An agent could not scan past such a row with `decimals=True`.
+        let exponent = number.split_once(['e', 'E']).map_or("", |it| it.1);
+        if exponent.trim_start_matches(['+', '-', '0']).len() > EXPONENT_DIGITS_MAX {
+            return Err(format!("an exponent has more than {EXPONENT_DIGITS_MAX} digits"));
+        }
     } else if number.trim_start_matches('-').len() > INTEGER_DIGITS_MAX {
         return Err(format!("an integer has more than {INTEGER_DIGITS_MAX} digits"));
     }
@@ -256,6 +262,14 @@ fn number_length(text: &str) -> Result<usize, String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_exponent_that_no_decimal_can_have_is_refused() {
+        assert!(Json::parse("1e-400").is_ok());
+        for number in ["1e-99999999999999999999", "[0E+99999999999999999999]"] {
+            assert!(Json::parse(number).unwrap_err().message.contains("exponent"));
+        }
+    }
 
     #[test]
     fn a_byte_order_mark_is_skipped_and_nan_is_named() {

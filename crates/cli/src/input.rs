@@ -7,11 +7,11 @@
 use std::io::{self, BufRead, BufReader, IsTerminal, Read};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use futures_util::stream::{self, BoxStream, StreamExt};
 use tokio::sync::mpsc;
 use waypoint_client::api::{BODY_BYTES_MAX, Problem};
 
+use crate::decoding::decoded;
 use crate::error::Error;
 use crate::output;
 
@@ -47,11 +47,6 @@ struct JsonLines<T> {
     parse: fn(&[u8]) -> Result<T, Problem>,
     line: Vec<u8>,
     number: u64,
-}
-
-/// Text as UTF-8. A byte order mark is obeyed, and left out.
-pub fn decoded(bytes: impl Read + Send) -> impl Read + Send {
-    DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(bytes)
 }
 
 /// What to add to the error about a line, if the whole file seems to have another form.

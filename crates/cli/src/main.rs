@@ -8,6 +8,7 @@ mod budget;
 mod child_failures;
 mod command;
 mod connection;
+mod decoding;
 mod error;
 mod input;
 mod narrator;

@@ -11,6 +11,10 @@ use crate::error::Error;
 use crate::output;
 use crate::spreadsheet::Sheet;
 
+const COLUMNS: [&str; 4] = ["name", "region", "host", "capacity"];
+/// What a spreadsheet's row of sums is called.
+const TOTALS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "sum"];
+
 pub fn read(path: &Path) -> Result<Vec<PlannedPlace>, Error> {
     let places = File::open(path).map_err(|error| error.to_string()).and_then(parse);
     places.map_err(|reason| Error::Input(format!("{}: {reason}", path.display())))
@@ -30,19 +34,25 @@ pub fn hosts_of(places: &[PlannedPlace]) -> Vec<String> {
 }
 
 fn parse(file: File) -> Result<Vec<PlannedPlace>, String> {
-    let mut sheet = Sheet::open(file, &["name"])?;
-    let columns = ["name", "region", "host", "capacity"].map(|name| sheet.column(name));
+    let mut sheet = Sheet::open(file, &COLUMNS[..1], &COLUMNS[1..])?;
+    check_spelling(&sheet)?;
+    let columns = COLUMNS.map(|name| sheet.column(name));
     let (mut places, mut lines) = (Vec::new(), HashMap::new());
     while let Some(line) = sheet.next_row()? {
+        let cells = columns.map(|column| sheet.cell(column?));
         let cells =
-            columns.map(|column| Some(sheet.cell(column?)?.trim()).filter(|it| !it.is_empty()));
-        let place = parse_place(cells).map_err(|reason| format!("line {line}: {reason}"))?;
+            cells.each_ref().map(|it| Some(it.as_ref()?.trim()).filter(|it| !it.is_empty()));
+        let checked =
+            sheet.check_hides_no_row(columns[0].unwrap_or(0), |it| check_new_name("", it).is_ok());
+        let place = checked
+            .and_then(|()| parse_place(cells))
+            .map_err(|reason| format!("line {line}: {reason}"))?;
         if let Some(earlier) = lines.insert(place.name.clone(), line) {
             return Err(format!("line {line}: `{}` is on line {earlier} too", place.name));
         }
         places.push(place);
     }
-    // A row of totals, or a note below the table, looks like this.
+    // A note below the table looks like this.
     if places.iter().any(|it| it.region.is_some())
         && let Some(PlannedPlace { name, .. }) =
             places.iter().find(|it| it.region.is_none() && it.host.is_none())
@@ -53,9 +63,31 @@ fn parse(file: File) -> Result<Vec<PlannedPlace>, String> {
     if places.is_empty() { Err("it lists no place".to_owned()) } else { Ok(places) }
 }
 
+/// Other columns are ignored, so one that is misspelt would silently leave every place with the default.
+fn check_spelling(sheet: &Sheet) -> Result<(), String> {
+    for known in COLUMNS.into_iter().filter(|it| sheet.column(it).is_none()) {
+        let is_like_it = |name: &&String| {
+            let name = name.trim().to_lowercase();
+            // `cost` is no slip for `host`.
+            name.starts_with(&known[..1]) && strsim::osa_distance(&name, known) <= known.len() / 4
+        };
+        if let Some(name) = sheet.header().iter().find(is_like_it) {
+            return Err(format!(
+                "the header has `{name}`: call it `{known}`, or something else if it is to be ignored"
+            ));
+        }
+    }
+    Ok(())
+}
+
 fn parse_place([name, region, host, capacity]: [Option<&str>; 4]) -> Result<PlannedPlace, String> {
     let name = name.ok_or("the `name` is empty")?;
     check_new_name("a place's name", name).map_err(|problem| problem.message)?;
+    if region.or(host).is_none() && TOTALS.contains(&&*name.to_lowercase()) {
+        return Err(format!(
+            "`{name}` looks like a row of sums: remove it, and if it is a place, use `place add`"
+        ));
+    }
     let number = |text: &str| {
         // A column of whole numbers that has gaps is often exported as `5000.0`.
         let digits = text.strip_suffix(".0").or(text.strip_suffix(".00")).unwrap_or(text);

@@ -120,7 +120,10 @@ impl Client {
     async fn find_living_place(&self, name: &str) -> std::result::Result<PlaceId, Problem> {
         let place = self.find_place(name).await?;
         if self.directory().resolve(place) != place {
-            return Err(Problem::new(Code::PlaceRetired, format!("{name} has retired or is lost")));
+            return Err(Problem::new(
+                Code::PlaceRetired,
+                format!("{name} has retired or is lost: give its rows another `place`"),
+            ));
         }
         Ok(place)
     }

@@ -3,8 +3,8 @@
 use waypoint_client::api::{Code, Json};
 
 use crate::connection::ClusterOption;
+use crate::decoding::decoded;
 use crate::error::Error;
-use crate::input::decoded;
 
 #[derive(clap::Args)]
 pub struct Send {

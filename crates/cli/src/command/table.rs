@@ -111,8 +111,10 @@ impl Load {
     async fn run(self, client: &Client) -> Result<(), Error> {
         let (input, rows) = if self.csv {
             let point = if self.decimal_comma { ',' } else { '.' };
+            let places = client.open_places().await.into_iter().collect();
             Input::read_from(
-                RowReader::open(&self.columns, &self.numbers, point).map_err(Error::Input)?,
+                RowReader::open(&self.columns, &self.numbers, point, places)
+                    .map_err(Error::Input)?,
             )
         } else {
             Input::read(Row::parse)

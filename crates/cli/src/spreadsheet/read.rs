@@ -1,48 +1,53 @@
-//! Reading a CSV file that has a header. The header is the first row that has the columns which the caller needs, and it shows
-//! which separator the file has. Anything above it is a title.
+//! Reading a CSV file that has a header. The header is the first row that has the most of the columns which the caller knows,
+//! and it shows which separator the file has. Anything above it is a title.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::HashSet;
-use std::io::{self, Read};
+use std::io::{self, BufReader, Read};
 
-use csv::{ReaderBuilder, StringRecord};
+use super::SEPARATORS;
+use super::formulas::unguard;
+use super::records::{Record, Records, is_line_end};
+use crate::decoding::decoded;
 
-use super::write::is_like_a_formula;
-use crate::input::decoded;
-
-const SEPARATORS: [u8; 4] = *b",;\t|";
 /// The header must be within this much of the start.
 const HEAD_BYTES: u64 = 256 << 10;
 
 pub struct Sheet {
-    reader: csv::Reader<Box<dyn Read + Send>>,
+    records: Records<BufReader<Box<dyn Read + Send>>>,
     header: Vec<String>,
-    /// The header has spaces around its separators, so those in other rows are not data either.
-    is_padded: bool,
-    has_crlf: bool,
-    row: StringRecord,
+    row: Record,
+    /// The row's text, once each cell is known to be UTF-8.
+    text: String,
 }
 
 impl Sheet {
-    pub fn open(file: impl Read + Send + 'static, needed: &[&str]) -> Result<Sheet, String> {
+    pub fn open(
+        file: impl Read + Send + 'static,
+        needed: &[&str],
+        optional: &[&str],
+    ) -> Result<Sheet, String> {
         let (mut file, mut head) = (decoded(file), Vec::new());
         file.by_ref().take(HEAD_BYTES).read_to_end(&mut head).map_err(|it| it.to_string())?;
-        let (separator, rows_above) = find_header(&head, needed)?;
-        let has_crlf =
-            head.split(|byte| *byte == b'\n').next().is_some_and(|it| it.ends_with(b"\r"));
-        let mut reader = reader(separator, Box::new(io::Cursor::new(head).chain(file)) as _);
-        reader.byte_records().take(rows_above).for_each(drop);
-        let mut sheet = Sheet {
-            reader,
-            header: Vec::new(),
-            is_padded: false,
-            has_crlf,
-            row: StringRecord::new(),
-        };
-        let line = sheet.next_row()?.unwrap_or_default();
-        let names = (0..).map_while(|column| sheet.cell(column));
-        sheet.header = names.map(|name| name.trim().to_owned()).collect();
-        sheet.is_padded = sheet.row.iter().any(|name| name != name.trim());
+        let (separator, line) = find_header(&head, needed, optional)?;
+        let file =
+            BufReader::with_capacity(1 << 16, Box::new(io::Cursor::new(head).chain(file)) as _);
+        let (header, row, text) = Default::default();
+        let mut sheet = Sheet { records: Records::new(file, separator), header, row, text };
+        while sheet.row.line < line {
+            // A title need not be well-formed, and the header is known to be.
+            let _ = sheet.records.read(&mut sheet.row);
+        }
+        sheet.decode()?;
+        sheet.header =
+            Vec::from_iter(sheet.row.cells.iter().zip(sheet.cells()).map(|(cell, name)| {
+                if cell.is_quoted { name.into_owned() } else { name.trim().to_owned() }
+            }));
+        // If all the header's separators have spaces around them, those in other rows are not data either.
+        let separators = sheet.header.iter().rposition(|name| !name.is_empty()).unwrap_or(0);
+        sheet.records.is_padded = separators > 0
+            && sheet.row.cells[..separators].iter().all(|it| it.has_padded_separator);
         let mut seen = HashSet::new();
         if let Some(name) = sheet.header.iter().find(|it| !it.is_empty() && !seen.insert(*it)) {
             return Err(format!("line {line}: two columns are named `{name}`"));
@@ -62,72 +67,107 @@ impl Sheet {
 
     /// Moves to the next row that is neither empty nor the header again, and returns its line.
     pub fn next_row(&mut self) -> Result<Option<u64>, String> {
-        loop {
-            let read = self.reader.read_record(&mut self.row);
-            let line = self.line();
-            match read.map_err(csv::Error::into_kind) {
-                Ok(true) => {}
-                Ok(false) => return Ok(None),
-                Err(csv::ErrorKind::Io(error)) => return Err(format!("line {line}: {error}")),
-                Err(_) => {
-                    return Err(format!(
-                        "line {line}: it is not UTF-8: save the file as \"CSV UTF-8\""
-                    ));
-                }
+        while self.records.read(&mut self.row)? {
+            self.decode()?;
+            let cells = || self.row.cells.iter().map(|it| self.text[it.extent.clone()].trim());
+            if cells().all(str::is_empty) || cells().eq(self.header.iter().map(|it| it.trim())) {
+                continue;
             }
-            let cells = || self.row.iter().map(str::trim);
-            if !cells().all(str::is_empty) && !cells().eq(self.header.iter().map(String::as_str)) {
-                return Ok(Some(line));
-            }
+            let (line, is_unnamed) =
+                (self.row.line, |at: usize| self.header.get(at).is_none_or(String::is_empty));
+            return match cells().enumerate().find(|(at, it)| is_unnamed(*at) && !it.is_empty()) {
+                Some((at, text)) => Err(format!(
+                    "line {line}: column {} has `{text:.80}`, but no name in the header",
+                    at + 1
+                )),
+                None => Ok(Some(line)),
+            };
         }
+        Ok(None)
     }
 
-    /// The line on which the row begins. The reader's own number is from before any empty lines, so this counts back from
-    /// the row's end. There the reader has passed a newline, unless that follows a carriage return, or is missing.
-    fn line(&self) -> u64 {
-        let inside = self.row.as_slice().bytes().filter(|byte| *byte == b'\n').count() as u64;
-        let earliest = self.row.position().map_or(1, csv::Position::line);
-        self.reader
-            .position()
-            .line()
-            .saturating_sub(inside + u64::from(!self.has_crlf))
-            .max(earliest)
+    /// Two stray quotes, such as ditto marks, make well-formed CSV that hides the rows between them. So this refuses a row if
+    /// one of its later lines would be a row by itself, with a place in this column, unless all its cells are in quotes.
+    pub fn check_hides_no_row(
+        &self,
+        column: usize,
+        is_place: impl Fn(&str) -> bool,
+    ) -> Result<(), String> {
+        let quoted = self.row.cells.iter().filter(|it| it.is_quoted).count();
+        let is_row = |line: &&[u8]| {
+            let cells = Vec::from_iter(line.split(|byte| *byte == self.records.separator));
+            cells.len() >= self.header.len()
+                && is_place(String::from_utf8_lossy(cells[column]).trim())
+        };
+        if (1..self.row.cells.len()).contains(&quoted)
+            && let Some(line) = self.row.raw.split(is_line_end).skip(1).find(is_row)
+        {
+            return Err(format!(
+                "a quote here hides the row `{:.80}`: remove it, or if that is all one cell, put each cell of this row in quotes",
+                String::from_utf8_lossy(line)
+            ));
+        }
+        Ok(())
     }
 
     /// Returns `None` if the row ends before this column.
-    pub fn cell(&self, column: usize) -> Option<&str> {
-        let text = self.row.get(column)?;
-        let text = if self.is_padded { text.trim() } else { text };
-        Some(text.strip_prefix('\'').filter(|rest| is_like_a_formula(rest)).unwrap_or(text))
+    pub fn cell(&self, column: usize) -> Option<Cow<'_, str>> {
+        Some(unguard(&self.text[self.row.cells.get(column)?.extent.clone()]))
+    }
+
+    fn cells(&self) -> impl Iterator<Item = Cow<'_, str>> {
+        (0..).map_while(|column| self.cell(column))
+    }
+
+    fn decode(&mut self) -> Result<(), String> {
+        let Record { line, text, cells, .. } = &self.row;
+        let is_whole = |text: &&str| cells.iter().all(|it| text.is_char_boundary(it.extent.end));
+        let text = str::from_utf8(text).ok().filter(is_whole);
+        let text = text.ok_or_else(|| format!("line {line}: it is not UTF-8, or has a broken character: save the file as \"CSV UTF-8\""))?;
+        text.clone_into(&mut self.text);
+        Ok(())
     }
 }
 
-fn reader<R: Read>(separator: u8, file: R) -> csv::Reader<R> {
-    let mut builder = ReaderBuilder::new();
-    builder.delimiter(separator).has_headers(false).flexible(true).buffer_capacity(1 << 16);
-    builder.from_reader(file)
-}
-
 fn is_named(cell: &str, name: &str) -> bool {
-    cell.trim().to_lowercase() == name.to_lowercase()
+    cell.trim().to_lowercase() == name.trim().to_lowercase()
 }
 
-/// Returns the separator, and how many rows come before the header.
-fn find_header(head: &[u8], needed: &[&str]) -> Result<(u8, usize), String> {
-    let rows = SEPARATORS.into_iter().flat_map(|separator| {
-        let rows = reader(separator, head).into_byte_records().map_while(Result::ok).enumerate();
-        rows.map(move |(above, row)| {
-            let has = |name| row.iter().any(|cell| is_named(&String::from_utf8_lossy(cell), name));
-            (Vec::from_iter(needed.iter().filter(|name| !has(name))), above, separator, row)
-        })
+/// Returns the separator, and the header's line.
+fn find_header(head: &[u8], needed: &[&str], optional: &[&str]) -> Result<(u8, u64), String> {
+    let (mut candidates, mut first_fault) = (Vec::new(), None);
+    for separator in SEPARATORS {
+        let (mut records, mut row) = (Records::new(head, separator), Record::default());
+        loop {
+            match records.read(&mut row) {
+                Ok(false) => break,
+                Ok(true) => {
+                    let name = |cell| unguard(&String::from_utf8_lossy(cell)).into_owned();
+                    candidates.push((separator, row.line, Vec::from_iter(row.texts().map(name))));
+                }
+                // With the wrong separator, it is nearly always the first cell that fails.
+                Err(fault) if !row.cells.is_empty() || row.raw.len() == head.len() => {
+                    first_fault.get_or_insert(fault);
+                }
+                Err(_) => {}
+            }
+        }
+    }
+    let lacks = |cells: &[String], name: &str| !cells.iter().any(|cell| is_named(cell, name));
+    let count =
+        |cells: &[String], names: &[&str]| names.iter().filter(|it| lacks(cells, it)).count();
+    let best = candidates.into_iter().min_by_key(|(_, line, cells)| match count(cells, needed) {
+        0 => (0, count(cells, optional), Reverse(0), *line),
+        missing => (missing, 0, Reverse(cells.len()), *line),
     });
-    let (missing, above, separator, row) = rows
-        .min_by_key(|(missing, above, _, row)| match missing.len() {
-            0 => (0, Reverse(0), *above),
-            count => (count, Reverse(row.len()), *above),
-        })
-        .ok_or("it has no header")?;
-    let Some(name) = missing.first() else { return Ok((separator, above)) };
-    let found = Vec::from_iter(row.iter().map(String::from_utf8_lossy)).join(", ");
-    Err(format!("the header has no column `{name}`, only `{found:.200}`: see --help"))
+    let Some((separator, line, cells)) = best else {
+        return Err(first_fault.unwrap_or_else(|| "it has no header".to_owned()));
+    };
+    let Some(name) = needed.iter().find(|name| lacks(&cells, name)) else {
+        return Ok((separator, line));
+    };
+    let found = cells.join(", ");
+    Err(first_fault.unwrap_or_else(|| {
+        format!("the header has no column `{name}`, only `{found:.200}`: see --help")
+    }))
 }

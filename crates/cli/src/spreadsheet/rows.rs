@@ -1,6 +1,7 @@
 //! A table's rows as CSV: a column for the place, one for the key, and one for each field.
 
 use std::borrow::Cow;
+use std::collections::HashSet;
 use std::io::{self, BufRead, BufReader, BufWriter, Seek, Write};
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
@@ -13,8 +14,8 @@ use super::{Sheet, print_records};
 use crate::error::Error;
 use crate::input::Source;
 
-/// The column of the rows that are not objects.
-const VALUE_COLUMN: &str = "value";
+/// The column of the rows that are not objects. A cell has the whole row: as JSON, or else as the text of a string.
+const VALUE_COLUMN: &str = "_value";
 const IN_MEMORY_BYTES_MAX: usize = 32 << 20;
 
 #[derive(Clone, clap::Args)]
@@ -32,6 +33,8 @@ pub struct RowReader {
     place: usize,
     key: usize,
     fields: Vec<Field>,
+    whole_value: Option<Field>,
+    places: HashSet<String>,
     point: char,
     json: String,
 }
@@ -45,21 +48,28 @@ struct Field {
 
 impl RowReader {
     /// Reads the header from standard input.
-    pub fn open(columns: &Columns, numbers: &[String], point: char) -> Result<RowReader, String> {
+    pub fn open(
+        columns: &Columns,
+        numbers: &[String],
+        point: char,
+        places: HashSet<String>,
+    ) -> Result<RowReader, String> {
         let named = [&columns.place_column, &columns.key_column].into_iter().chain(numbers);
         let needed = Vec::from_iter(named.map(String::as_str));
-        let sheet = Sheet::open(io::stdin(), &needed)?;
+        let sheet = Sheet::open(io::stdin(), &needed, &[])?;
         let find =
             |name: &str| sheet.column(name).ok_or(format!("the header has no column `{name}`"));
         let (place, key) = (find(needed[0])?, find(needed[1])?);
         let field = |(column, name): (usize, &String)| {
-            let number = numbers.iter().find(|number| sheet.column(number) == Some(column));
-            let label = format!("{}:", serde_json::json!(number.unwrap_or(name)));
+            let is_number = numbers.iter().any(|number| sheet.column(number) == Some(column));
+            let label = format!("{}:", serde_json::json!(name));
             let is_field = column != place && column != key && !name.is_empty();
-            is_field.then_some(Field { column, label, is_number: number.is_some() })
+            is_field.then_some(Field { column, label, is_number })
         };
-        let fields = sheet.header().iter().enumerate().filter_map(field).collect();
-        Ok(RowReader { sheet, place, key, fields, point, json: String::new() })
+        let mut fields = Vec::from_iter(sheet.header().iter().enumerate().filter_map(field));
+        let whole_value =
+            fields.extract_if(.., |it| sheet.header()[it.column] == VALUE_COLUMN).next();
+        Ok(RowReader { sheet, place, key, fields, whole_value, places, point, json: String::new() })
     }
 
     fn row(&mut self) -> Result<Row, String> {
@@ -70,32 +80,45 @@ impl RowReader {
                 .cell(column)
                 .ok_or_else(|| format!("it ends before the column `{}`", name(column)))
         };
-        let mut cells = (0..).map_while(|column| Some((column, sheet.cell(column)?)));
-        if let Some((column, text)) =
-            cells.find(|(at, it)| name(*at).is_empty() && !it.trim().is_empty())
-        {
-            return Err(format!(
-                "column {} has `{text:.80}`, but no name in the header",
-                column + 1
-            ));
-        }
-        json.clear();
-        json.push('{');
-        for Field { column, label, is_number } in &self.fields {
-            json.extend([if json.len() > 1 { "," } else { "" }, label]);
+        sheet.check_hides_no_row(self.place, |name| self.places.contains(name))?;
+        let push = |json: &mut String, Field { column, is_number, .. }: &Field| {
             let text = cell(*column)?;
             if *is_number {
-                let pushed = push_number(json, text, self.point);
+                let pushed = push_number(json, &text, self.point);
                 pushed
                     .map_err(|fault| format!("column `{}`: `{text:.80}` {fault}", name(*column)))?;
             } else if text.bytes().any(|byte| matches!(byte, ..b' ' | b'"' | b'\\')) {
                 json.push_str(&serde_json::json!(text).to_string());
             } else {
-                json.extend(["\"", text, "\""]);
+                json.extend(["\"", &text, "\""]);
             }
+            Ok::<_, String>(())
+        };
+        let is_filled = |field: &&Field| sheet.cell(field.column).is_some_and(|it| !it.is_empty());
+        json.clear();
+        if let Some(whole) = &self.whole_value
+            && let text = cell(whole.column)?
+            && !text.is_empty()
+        {
+            if let Some(Field { column, .. }) = self.fields.iter().find(is_filled) {
+                return Err(format!(
+                    "it has both a `{VALUE_COLUMN}` and the field `{}`",
+                    name(*column)
+                ));
+            }
+            match is_json(&text) && !whole.is_number {
+                true => json.push_str(&text),
+                false => push(json, whole)?,
+            }
+        } else {
+            json.push('{');
+            for field in &self.fields {
+                json.extend([if json.len() > 1 { "," } else { "" }, &field.label]);
+                push(json, field)?;
+            }
+            json.push('}');
         }
-        json.push('}');
-        let (place, key) = (cell(self.place)?.trim().to_owned(), cell(self.key)?.to_owned());
+        let (place, key) = (cell(self.place)?.trim().to_owned(), cell(self.key)?.into_owned());
         if key.is_empty() {
             return Err(format!("column `{}`: the key is empty", name(self.key)));
         }
@@ -153,10 +176,16 @@ pub async fn print_rows(
 }
 
 fn fields_of(value: &Json) -> Vec<(String, Cow<'_, str>)> {
-    match value.decode::<IndexMap<String, &RawValue>>() {
-        Ok(fields) => fields.into_iter().map(|(name, raw)| (name, cell_of(raw.get()))).collect(),
-        Err(_) => vec![(VALUE_COLUMN.to_owned(), cell_of(value.text()))],
-    }
+    let fields = value.decode::<IndexMap<String, &RawValue>>().ok();
+    let Some(fields) = fields.filter(|it| !it.contains_key(VALUE_COLUMN)) else {
+        let text = Some(cell_of(value.text())).filter(|it| !it.is_empty() && !is_json(it));
+        return vec![(VALUE_COLUMN.to_owned(), text.unwrap_or(value.text().into()))];
+    };
+    fields.into_iter().map(|(name, raw)| (name, cell_of(raw.get()))).collect()
+}
+
+fn is_json(text: &str) -> bool {
+    serde_json::from_str::<&RawValue>(text).is_ok()
 }
 
 /// A string is shown as its text, `null` as nothing, and anything else as its JSON.

@@ -12,6 +12,7 @@ mod conflicts;
 mod console;
 mod costs;
 mod credentials;
+mod csv_cells;
 mod databases;
 mod disks;
 mod documents;

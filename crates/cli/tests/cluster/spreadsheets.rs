@@ -30,7 +30,7 @@ fn a_file_gives_the_same_rows_however_a_spreadsheet_has_saved_it() {
         dumped.clone(),
         format!("\u{feff}{}", clean.replace(',', ";").replace('\n', "\r\n")),
         format!("Stock, by depot\n\n{}", clean.replace(',', "\t").replace('\n', "\t\n\t\t\n")),
-        clean.replace("depot,sku,price", "Depot, SKU, PRICE"),
+        clean.replace(',', ", ").replace("depot, sku", "Depot, SKU"),
     ] {
         cluster.run(&["table", "create", "stock"], "").succeeds();
         cluster.run(&LOAD, &file).succeeds();

@@ -1,0 +1,102 @@
+//! Every CSV file is stored as it was written, or refused with its line.
+
+use fastrand::Rng;
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, run, text, waypoint};
+
+const LOAD: [&str; 4] = ["table", "load", "inventory", "--csv"];
+const DUMP: [&str; 4] = ["table", "dump", "inventory", "--csv"];
+
+#[test]
+fn stray_quotes_and_cut_files_are_refused_with_their_line() {
+    let cluster = Cluster::start(1, 2);
+    for (rows, saying) in [
+        ("depot-0,b,\"fragile\ndepot-0,c,ok\n", "line 3: a quote is never closed"),
+        ("depot-0,b,\"cut o", "line 3: a quote is never closed"),
+        ("depot-0,b,\"Titan\" hinge\n", "line 3: column 3 has text after its closing quote"),
+        ("depot-0,b,\"\ndepot-1,c,\"\n", "line 3: a quote here hides the row `depot-1,c,"),
+        ("depot-0,b,\"x\ndepot-1,c,ok\ndepot-1,d,pipe 3\"\n", "line 3: a quote here hides"),
+        ("depot-0,b", "line 3: it ends before the column `note`"),
+    ] {
+        for end in ["\n", "\r\n", "\r"] {
+            let file = format!("place,key,note\ndepot-0,a,ok\n{rows}").replace('\n', end);
+            cluster.run(&LOAD, &file).fails(2, saying);
+        }
+    }
+    assert_eq!(cluster.run(&DUMP[..3], "").succeeds().lines().len(), 1);
+}
+
+#[test]
+fn cells_and_the_names_of_columns_are_kept_as_written() {
+    let cluster = Cluster::start(1, 1);
+    for (file, key, note) in [
+        ("place,key,Qty,note \ndepot-0,  1,5, a \n", "  1", " a "),
+        ("place, key, Qty, note\ndepot-0, \"  2\", 5, \" a, b\" \n", "  2", " a, b"),
+        ("place,key,Qty,note\ndepot-0,3,5,pipe 3\"\n", "3", "pipe 3\""),
+        ("\"Best\" stock\nplace,key,Qty,note\ndepot-0,4,5,\"to\na,b,c,d\"\n", "4", "to\na,b,c,d"),
+    ] {
+        cluster.run(&[&LOAD[..], &["--numbers", "qty"]].concat(), file).succeeds();
+        let row = cluster.run(&["table", "get", "inventory", key, "--place", "depot-0"], "");
+        assert_eq!(row.succeeds().lines(), [json!({"Qty": 5, "note": note})]);
+    }
+}
+
+fn awkward_text(random: &mut Rng) -> String {
+    let pieces = Vec::from_iter(
+        "a/é/ /\u{a0}/\"/'/,/;/|/\t/\r/\n/=/-/+/@/7/null/\\/{}/\0/\ndepot-0,k,1,2,3,4,5".split('/'),
+    );
+    (0..random.usize(..6)).map(|_| *random.choice(&pieces).unwrap()).collect()
+}
+
+#[test]
+fn awkward_rows_come_back_from_a_dump_in_which_nothing_is_a_formula() {
+    let cluster = Cluster::start(1, 1);
+    for seed in 0..8 {
+        let random = &mut Rng::with_seed(seed);
+        let field = awkward_text(random) + "f" + &awkward_text(random);
+        let rows = String::from_iter((0..300).map(|_| {
+            let key = awkward_text(random) + "k" + &awkward_text(random);
+            let text = awkward_text(random);
+            let value = match random.u8(..8) {
+                0 => json!(text),
+                1 => json!([text, -2]),
+                2 => random.choice([json!(40), json!(-1e-7), json!(null), json!(true)]).unwrap(),
+                3 => json!({"_value": text}),
+                _ => json!({&field: text, "value": awkward_text(random)}),
+            };
+            json!({"place": "depot-0", "key": key, "value": value}).to_string() + "\n"
+        }));
+        let load_afresh = |command: &[&str], input: &str| {
+            cluster.run(&["table", "drop", "inventory", "--force"], "").succeeds();
+            cluster.run(&["table", "create", "inventory"], "").succeeds();
+            cluster.run(command, input).succeeds();
+            cluster.run(&DUMP[..3], "").succeeds().lines()
+        };
+        let before = load_afresh(&LOAD[..3], &rows);
+        let file = cluster.run(&DUMP, "").succeeds().stdout;
+        for cell in file.split([';', '\t', '\r', '\n']) {
+            assert!(!cell.trim_start_matches([' ', '"']).starts_with(['=', '+', '@']), "{cell}");
+        }
+        assert_eq!(load_afresh(&LOAD, &file), before, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_file_of_places_is_refused_if_a_cell_would_be_dropped_or_misread() {
+    let directory = tempfile::tempdir().unwrap();
+    let (file, cluster) = (directory.path().join("depots.csv"), directory.path().join("c"));
+    let init = |csv: &str| {
+        std::fs::write(&file, csv).unwrap();
+        run(&mut waypoint(&["cluster", "init", text(&cluster), "--places-file", text(&file)]), "")
+    };
+    init("name,capacity\nLeeds,20,000\n").fails(2, "line 2: column 3 has `000`");
+    init("name,capcity\nLeeds,20\n").fails(2, "call it `capacity`");
+    init("name,capacity\nLeeds,20\nYork,5\nTotal,25\n").fails(2, "line 4: `Total` looks like");
+    init("name,note\nLeeds,\"new\nYork,old\n").fails(2, "line 2: a quote is never closed");
+    init("name,note\nLeeds,\"\nYork,\"\n").fails(2, "line 2: a quote here hides");
+    init("Name,Depot list\nname,capacity,cost\nLeeds,20,7\n").succeeds();
+    let description = std::fs::read(cluster.join("cluster.json")).unwrap();
+    let map = &serde_json::from_slice::<Value>(&description).unwrap()["map"];
+    assert_eq!(map["initial_capacities"], json!([20]));
+}
