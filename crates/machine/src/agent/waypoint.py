@@ -27,6 +27,7 @@ _PAGE_ROWS_MAX = 256
 _ABSENT = object()
 _BACKOFF_FIRST_SECONDS = 0.02
 _BACKOFF_LONGEST_SECONDS = 2.0
+_LEAD_MAX_SECONDS = 2.0
 
 
 def random():
@@ -85,9 +86,13 @@ def travel(place, timeout=None):
 def _keep_trying(place, timeout, verdict):
     # The clock stands still during a step, and the step that called `travel` may have been long.
     deadline = None if timeout is None else _steady_clock() + timeout
+    deadline_by_now = None if timeout is None else now() + timeout
     backoff = _BACKOFF_FIRST_SECONDS
     while verdict is not True:
         if verdict != "full" or (deadline is not None and _steady_clock() >= deadline):
+            # While the agent's clock is ahead of its place's, it has not counted the time that the hops took.
+            if verdict == "full" and 0 < (left := deadline_by_now - now()) <= min(timeout, _LEAD_MAX_SECONDS):
+                sleep(left)
             raise Refused(Refusal(place, verdict))
         # The jitter keeps agents that were refused together from coming back together.
         pause = backoff * (0.5 + random() / 2)

@@ -52,6 +52,8 @@ pub enum ResidentOption {
     InCleanup,
     /// This has ended such a hold. `Cancelled` is raised as soon as the cleanup is over.
     CancelledInCleanup(Cancellation),
+    /// What `last_reading` becomes if its sleep or its timeout runs to the end.
+    ReadingAtAlarm(Timestamp),
 }
 
 /// A series of consecutive hops that were refused as full, with at most one sleep after each.
@@ -285,7 +287,7 @@ impl Resident {
     pub fn cancellation_after_cleanup(&self) -> Option<Cancellation> {
         self.options.iter().find_map(|option| match *option {
             ResidentOption::CancelledInCleanup(cancellation) => Some(cancellation),
-            ResidentOption::InCleanup => None,
+            ResidentOption::InCleanup | ResidentOption::ReadingAtAlarm(_) => None,
         })
     }
 

@@ -6,6 +6,11 @@
 //! It may also hop to a place whose clock is slightly behind. The agent carries its last reading, so
 //! that in neither case does it see time go backwards.
 
+use waypoint_machine::Answer;
+
+use super::run::Run;
+use crate::agent::resident::{Resident, ResidentOption, Wait, Wakeup};
+use crate::common::version::VERSION_14;
 use crate::ids::Timestamp;
 
 /// The rate at which fuel advances the time. Real hosts spend fuel on ordinary instructions more slowly
@@ -77,4 +82,31 @@ impl AgentClock {
         self.readings += 1;
         self.time_of_place().max(Timestamp(by_calls))
     }
+}
+
+impl Run<'_> {
+    /// Call this when a sleep or a timeout begins. By the agent's own clock too, that must not end early.
+    pub(super) fn note_timer(&mut self, seconds: f64, is_sleep: bool) {
+        let resident = &mut self.effects.resident;
+        let Some(reading) = resident.last_reading.filter(|_| seconds > 0.0) else { return };
+        // An agent gets its readings as floats, whose difference may be a fraction of a microsecond short.
+        let at_alarm = Timestamp(reading.after_seconds(seconds).0.saturating_add(1));
+        if self.step.directory.cluster_version >= VERSION_14 {
+            resident.options.push(ResidentOption::ReadingAtAlarm(at_alarm));
+        } else if is_sleep {
+            // Version 13 has room for only one reading, and nearly every sleep runs to its end.
+            resident.last_reading = Some(at_alarm);
+        }
+    }
+}
+
+/// The agent's last reading, moved on by its sleep or timeout if that has run out.
+pub(super) fn reading_at_wakeup(resident: &Resident) -> Option<Timestamp> {
+    let has_run_out =
+        matches!(resident.wait, Wait::Over(Wakeup::Answer(Answer::Done | Answer::Missing)));
+    let at_alarm = resident.options.iter().find_map(|option| match *option {
+        ResidentOption::ReadingAtAlarm(reading) if has_run_out => Some(reading),
+        _ => None,
+    });
+    at_alarm.or(resident.last_reading)
 }

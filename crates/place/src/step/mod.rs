@@ -206,6 +206,7 @@ impl AgentStep {
     /// The effects of a step that does nothing.
     fn no_effects(&self) -> Effects {
         let mut resident = self.resident.clone();
+        resident.last_reading = clock::reading_at_wakeup(&resident);
         resident.options.clear();
         let mut posts = Vec::from_iter(self.opening_note());
         if let Wait::Over(Wakeup::Messages(messages)) = &resident.wait

@@ -128,7 +128,7 @@ pub(super) fn begin(step: &AgentStep) -> Result<Paused, Dropped> {
         fuel_given: 0,
         joins: Joins { passed: Vec::new(), passed_max: usize::MAX },
         fuel_withheld: step.resident.terms.limits.fuel,
-        clock: AgentClock::new(step.starts_at, step.resident.last_reading),
+        clock: AgentClock::new(step.starts_at, effects.resident.last_reading),
         posted_bytes: 0,
         saved_bytes: 0,
         random: None,
@@ -277,7 +277,7 @@ impl Run<'_> {
             self.effects.resident.form = Form::Image(image);
         }
         if let Wait::Sleep { .. } = wait {
-            self.effects.resident.options = self.step.options_for(&self.machine);
+            self.effects.resident.options.extend(self.step.options_for(&self.machine));
         }
         self.effects.resident.wait = wait;
         Ok(())
@@ -423,11 +423,7 @@ impl Run<'_> {
             }
             Request::Sleep { seconds } => {
                 self.effects.resident.note_sleep(|| self.machine.fingerprint_of_calls());
-                let reading = &mut self.effects.resident.last_reading;
-                // An agent gets its readings as floats, whose difference may be a fraction of a microsecond short.
-                let margin = u64::from(seconds > 0.0);
-                *reading =
-                    reading.map(|it| Timestamp(it.after_seconds(seconds).0.saturating_add(margin)));
+                self.note_timer(seconds, true);
                 return Ok(Next::Wait(Wait::Sleep {
                     until: self.step.clock.after_seconds(seconds),
                     is_time_of_day: false,
@@ -438,6 +434,7 @@ impl Run<'_> {
                 return Ok(Next::Wait(Wait::Sleep { until, is_time_of_day: true }));
             }
             Request::Receive { timeout_seconds } => {
+                timeout_seconds.inspect(|seconds| self.note_timer(*seconds, false));
                 // The agent's clock may be slightly ahead, and by that too the timeout must not be early.
                 let reading = self.effects.resident.last_reading.unwrap_or_default();
                 let lead = reading.0.saturating_sub(self.step.time_of_day.0);
@@ -545,7 +542,9 @@ impl Run<'_> {
             return Next::Wait(Wait::Over(Wakeup::Answer(no_such_table(&table))));
         };
         let operation = match operation {
-            TableOperation::Page { prefix, after, limit } if self.step.directory.cluster_version < VERSION_14 => {
+            TableOperation::Page { prefix, after, limit }
+                if self.step.directory.cluster_version < VERSION_14 =>
+            {
                 TableOperation::Scan { prefix, after, limit }
             }
             operation => operation,

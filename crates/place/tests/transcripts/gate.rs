@@ -192,22 +192,3 @@ fn a_step_is_not_overtaken_by_one_that_only_reads_the_time_or_only_writes() {
     finish_oldest_step(&mut world);
     assert!(world.row(A, "slow").is_some());
 }
-
-#[test]
-fn the_difference_of_two_readings_is_never_less_than_the_sleep_between_them() {
-    let source = "
-def main():
-    now()
-    travel('b')
-    short = 0
-    for number in range(1, 100):
-        began = now()
-        sleep(number / 1000)
-        short += now() - began < number / 1000
-    return short
-";
-    let mut world = World::new();
-    world.set_clock_ahead(A, 1);
-    world.launch(Limits::default(), source);
-    assert_eq!(result(&world.finish()), json!(0));
-}

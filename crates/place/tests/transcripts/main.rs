@@ -47,5 +47,6 @@ mod small_successors;
 mod stale_maps;
 mod stops;
 mod talk;
+mod timers;
 mod unwinding;
 mod world;
