@@ -1,0 +1,24 @@
+# The clock is a read
+
+## The problem
+
+A step on a worker gets its time when it begins, and takes effect later. A follower of events keyed by `now()` missed about one in ten (SP3).
+
+## The options
+
+Only the last was built, and none was measured.
+
+| option | why not |
+|---|---|
+| Run a step again only if a later step has read or written its rows | Clients read at the node, without the leader's knowledge. A client that follows the events would still miss some. |
+| One order for all the steps of a place that call `now()` | An agent that only polls the clock would undo another owner's long step, and then wait for it. |
+| Give a repeated step a time in the future | A program could no longer time its work from one step to the next. |
+| **A mark for each table and each owner** | Steps of two owners that share no table stay unordered. Only somebody who reads both tables could tell. |
+
+Marks are rows of a table that does not exist, so lanes and locks ensure progress with no new mechanism.
+
+## What failed
+
+A step's later readings advance with its fuel, so the next step must start after them. We first let every step move the place's time on by up to 200 µs.
+An existing test showed that this adds up: an agent that burned fuel in 40 steps got 11 ms ahead. Now a reading that real time cannot have reached moves nothing,
+and a step that writes waits until real time has caught up.
