@@ -88,6 +88,10 @@ fn parse_place([name, region, host, capacity]: [Option<&str>; 4]) -> Result<Plan
             "`{name}` looks like a row of sums: remove it, and if it is a place, use `place add`"
         ));
     }
+    // A rule below the table, or the fence of a block of code.
+    if name.bytes().all(|byte| byte.is_ascii_punctuation()) {
+        return Err(format!("the `name`, `{name}`, has no letter or digit"));
+    }
     let number = |text: &str| {
         // A column of whole numbers that has gaps is often exported as `5000.0`.
         let digits = text.strip_suffix(".0").or(text.strip_suffix(".00")).unwrap_or(text);

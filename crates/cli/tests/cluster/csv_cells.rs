@@ -91,6 +91,7 @@ fn a_file_of_places_is_refused_if_a_cell_would_be_dropped_or_misread() {
         run(&mut waypoint(&["cluster", "init", text(&cluster), "--places-file", text(&file)]), "")
     };
     init("name,capacity\nLeeds,20,000\n").fails(2, "line 2: column 3 has `000`");
+    init("name\nLeeds\n---\n").fails(2, "line 3: the `name`, `---`, has no letter");
     init("name,capcity\nLeeds,20\n").fails(2, "call it `capacity`");
     init("name,capacity\nLeeds,20\nYork,5\nTotal,25\n").fails(2, "line 4: `Total` looks like");
     init("name,note\nLeeds,\"new\nYork,old\n").fails(2, "line 2: a quote is never closed");
