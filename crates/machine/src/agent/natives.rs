@@ -98,6 +98,7 @@ impl Machine {
             self.check_resting_generators()?;
         }
         if request.is_wait() {
+            self.check_no_generator_is_overdue()?;
             self.check_no_callback_is_overdue()?;
         }
         self.note_for_pages(&request);
