@@ -46,7 +46,7 @@ def walk(table, rows, seed):
         other, action = f'{int(key[:3]) + seed % 7 - 1:03}', seed // 7 % 30
         if action == 0: table.add(other, value)
         if action == 1: table.delete(other)
-        if action == 2: rebind('stock', decimals=True).put(other, 5)
+        if action == 2: rebind('stock').put(other, 5)
         if action == 3: spawn(stock.put, other, 6).join()
         if action == 4: agent(stock.put, other, 7)
         if action == 5: stock.put(other + 'x' * 2000, 8)
