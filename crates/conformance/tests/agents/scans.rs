@@ -88,6 +88,7 @@ fn run(
     loop {
         match if way == Way::BySteps { machine.step() } else { machine.run() } {
             Stop::Paused => {}
+            Stop::Request(Request::Here) => machine.resume(Answer::Text("here".into())),
             Stop::Request(Request::Table {
                 operation:
                     TableOperation::Scan { after, limit, .. }
