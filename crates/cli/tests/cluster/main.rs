@@ -13,6 +13,7 @@ mod console;
 mod corrections;
 mod costs;
 mod credentials;
+mod csv_cells;
 mod databases;
 mod disks;
 mod documents;

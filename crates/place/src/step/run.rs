@@ -17,6 +17,7 @@ use crate::agent::post::{Awaited, End, Post};
 use crate::agent::report::Report;
 use crate::agent::resident::{Boundary, Form, Resident, Wait, Wakeup};
 use crate::common::directory::Standing;
+use crate::common::version::VERSION_14;
 use crate::ids::{AgentId, Timestamp};
 use crate::store::footprint::ABSENT_TABLES;
 use crate::store::tables::{
@@ -42,7 +43,7 @@ pub(super) struct Run<'a> {
     pub machine: Box<Machine>,
     pub effects: Effects,
     pub transaction: Transaction<'a>,
-    reads: &'a mut Reads,
+    pub reads: &'a mut Reads,
     /// How many boundaries there were when the step began.
     pub first_depth: usize,
     pub meters: Meters,
@@ -97,6 +98,10 @@ pub(super) fn run(
     match outcome {
         Ok(None) => {
             run.post_passed_joins();
+            if run.reads.times.is_some() && run.transaction.written_bytes() > 0 {
+                run.effects.earliest_end.0 =
+                    step.clock.0 + run.meters.clock.writer_duration_min_micros();
+            }
             Ok(Effects { writes: run.transaction.into_writes(), ..run.effects })
         }
         Ok(Some(pending)) => Err(run.pause(pending)),
@@ -123,7 +128,7 @@ pub(super) fn begin(step: &AgentStep) -> Result<Paused, Dropped> {
         fuel_given: 0,
         joins: Joins { passed: Vec::new(), passed_max: usize::MAX },
         fuel_withheld: step.resident.terms.limits.fuel,
-        clock: AgentClock::new(step.starts_at, step.resident.last_reading),
+        clock: AgentClock::new(step.starts_at, effects.resident.last_reading),
         posted_bytes: 0,
         saved_bytes: 0,
         random: None,
@@ -178,16 +183,18 @@ pub(super) fn unusable(error: ImageError) -> Dropped {
     dropped(kind, &error.to_string())
 }
 
-/// The key at which a scan has stopped for its limit.
+/// The key at which a page has ended, or a scan has stopped for its limit.
 fn last_key_of<'a>(operation: &TableOperation, answer: &'a Answer) -> Option<&'a str> {
-    let (TableOperation::Scan { limit, .. }, Answer::Rows(rows)) = (operation, answer) else {
-        return None;
+    let Answer::Rows(rows) = answer else { return None };
+    let is_cut_short = match operation {
+        TableOperation::Scan { limit, .. } => *limit == Some(rows.len() as u64),
+        _ => true,
     };
-    (*limit == Some(rows.len() as u64)).then(|| rows.iter().last())?.map(|(key, _)| key)
+    is_cut_short.then(|| rows.iter().last())?.map(|(key, _)| key)
 }
 
 fn is_wide_scan(operation: &TableOperation) -> bool {
-    matches!(operation, TableOperation::Scan { limit, .. } if limit.is_none_or(|it| it > NARROW_SCAN_ROWS_MAX))
+    matches!(operation, TableOperation::Scan { limit, .. } | TableOperation::Page { limit, .. } if limit.is_none_or(|it| it > NARROW_SCAN_ROWS_MAX))
 }
 
 impl Run<'_> {
@@ -270,7 +277,7 @@ impl Run<'_> {
             self.effects.resident.form = Form::Image(image);
         }
         if let Wait::Sleep { .. } = wait {
-            self.effects.resident.options = self.step.options_for(&self.machine);
+            self.effects.resident.options.extend(self.step.options_for(&self.machine));
         }
         self.effects.resident.wait = wait;
         Ok(())
@@ -416,8 +423,7 @@ impl Run<'_> {
             }
             Request::Sleep { seconds } => {
                 self.effects.resident.note_sleep(|| self.machine.fingerprint_of_calls());
-                let reading = &mut self.effects.resident.last_reading;
-                *reading = reading.map(|reading| reading.after_seconds(seconds));
+                self.note_timer(seconds, true);
                 return Ok(Next::Wait(Wait::Sleep {
                     until: self.step.clock.after_seconds(seconds),
                     is_time_of_day: false,
@@ -428,6 +434,7 @@ impl Run<'_> {
                 return Ok(Next::Wait(Wait::Sleep { until, is_time_of_day: true }));
             }
             Request::Receive { timeout_seconds } => {
+                timeout_seconds.inspect(|seconds| self.note_timer(*seconds, false));
                 // The agent's clock may be slightly ahead, and by that too the timeout must not be early.
                 let reading = self.effects.resident.last_reading.unwrap_or_default();
                 let lead = reading.0.saturating_sub(self.step.time_of_day.0);
@@ -477,6 +484,7 @@ impl Run<'_> {
 
     pub(super) fn now(&mut self) -> Timestamp {
         let reading = self.meters.clock.read(self.fuel_spent());
+        self.reads.add_time(self.meters.clock.time_of_place());
         self.effects.earliest_end.0 = self.step.clock.0 + self.meters.clock.duration_min_micros();
         *self.effects.resident.last_reading.insert(reading)
     }
@@ -517,8 +525,14 @@ impl Run<'_> {
         let bytes = operation_bytes(&operation) + answer_bytes(&answer);
         self.charge((bytes / BYTES_PER_FUEL) as u64);
         match answer {
-            Answer::Error(Problem::NoSuchResource, _) => self.reads.rows.add_table(ABSENT_TABLES),
-            _ => self.reads.rows.add_read(&name, &operation, last_key_of(&operation, &answer)),
+            Answer::Error(Problem::NoSuchResource, _) => {
+                self.reads.rows.add_table(ABSENT_TABLES);
+                self.note_bindings();
+            }
+            _ => {
+                self.reads.add_table(&name);
+                self.reads.rows.add_read(&name, &operation, last_key_of(&operation, &answer));
+            }
         }
         self.machine.resume(answer);
         Next::Continue
@@ -527,6 +541,14 @@ impl Run<'_> {
     fn remote_table(&mut self, place: &str, table: String, operation: TableOperation) -> Next {
         let Some(place) = self.step.directory.find(place).filter(|_| self.may_use(&table)) else {
             return Next::Wait(Wait::Over(Wakeup::Answer(no_such_table(&table))));
+        };
+        let operation = match operation {
+            TableOperation::Page { prefix, after, limit }
+                if self.step.directory.cluster_version < VERSION_14 =>
+            {
+                TableOperation::Scan { prefix, after, limit }
+            }
+            operation => operation,
         };
         self.effects.table_call = Some(TableCall { place, table, operation });
         Next::Wait(Wait::Table { place })
