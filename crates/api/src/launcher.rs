@@ -5,6 +5,8 @@
 //! finished or has been closed, so silence can cause a false alarm, but never a false success.
 //! `waypoint_place::launchers` describes the protocol.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -123,6 +125,14 @@ pub struct Settlement {
     pub launchers: Launchers,
     /// It changes whenever another launcher begins.
     pub mark: String,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Close {
+    /// The ids of the launchers to close, so that a late try spares those that began since. By default, all.
+    #[serde(default)]
+    pub launchers: Option<BTreeSet<String>>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -41,8 +41,9 @@ pub use launch::{
     Verdict,
 };
 pub use launcher::{
-    Attempt, ClosedLaunchers, LastBeat, LauncherReport, LauncherStanding, LauncherTag, Launchers,
-    ReportedState, Settle, Settlement, UnfinishedLauncher, UnfinishedState, check_expected,
+    Attempt, Close, ClosedLaunchers, LastBeat, LauncherReport, LauncherStanding, LauncherTag,
+    Launchers, ReportedState, Settle, Settlement, UnfinishedLauncher, UnfinishedState,
+    check_expected,
 };
 pub use launcher_watch::{LauncherSource, LauncherWatch, SILENCE_MAX};
 pub use lines::Lines;
@@ -61,7 +62,8 @@ pub use retry::{Retried, Retry, RetryRefusal};
 pub use send::{Message, SendOnce};
 pub use status::{Capacity, Condition, NodeStatus, PlaceStatus, Status, Totals, Usage};
 pub use table::{
-    Answer, Answers, Once, Operation, Row, RowPage, Session, TableSize, Tables, Transaction,
+    Answer, Answers, Once, Operation, Row, RowPage, Session, TableGeneration, TableSize, Tables,
+    Transaction,
 };
 pub use token::{
     AuditEntry, AuditLog, DEFAULT_CEILINGS, Grant, Identity, ListedToken, RevokedToken, Role,
@@ -74,6 +76,8 @@ pub use waypoint_place::{Cause, OnFailure, Resource, Tracing};
 
 /// Names the cluster that a request is meant for. Optional.
 pub const CLUSTER_HEADER: &str = "waypoint-cluster";
+/// In a request to create or drop a table: its [`TableGeneration`] before the first try. Optional.
+pub const GENERATION_HEADER: &str = "waypoint-generation";
 /// How many seconds a node may wait for a place before it answers `unavailable`. Optional.
 pub const TIMEOUT_HEADER: &str = "waypoint-timeout";
 /// How many nodes the client's map lists, removed ones included. Optional.

@@ -85,7 +85,7 @@ codes! {
         "repeat that `waypoint launch`, or give it up with `waypoint close`, and then read the results again";
     UnexpectedCount, 409, "The batch has another number of outcomes than the reader expected.",
         "check the number, and that the batch has been sent all of its input";
-    Superseded, 409, "A later write of the session has applied.",
+    Superseded, 409, "A later write of the session has applied, or the table has been created again.",
         "number a session's writes upwards, and send one at a time";
     StaleCursor, 409, "A home has gone back to an earlier state, and has lost outcomes that the reader has had.",
         "read the results again from the start";

@@ -170,3 +170,9 @@ pub struct TableSize {
     pub rows: u64,
     pub bytes: u64,
 }
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct TableGeneration {
+    /// How often a table of this name has been created or dropped.
+    pub generation: u64,
+}

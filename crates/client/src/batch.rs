@@ -2,13 +2,10 @@
 
 use futures_util::stream::BoxStream;
 use hyper::Method;
-use serde::de::IgnoredAny;
-use tokio::time::sleep;
-use waypoint_map::NodeId;
 
-use crate::api::{BatchName, Code, Problem, Progress, check_name};
+use crate::api::{BatchName, Progress, check_name};
 use crate::due_queue::produce;
-use crate::request::{Request, RetryReason};
+use crate::request::Request;
 use crate::route::Route;
 use crate::{Client, Result};
 
@@ -65,7 +62,7 @@ impl Client {
         };
         let mut request = Request::new(Method::POST, path);
         request.path += query;
-        self.tell(route, request).await
+        self.tell(route.for_a_change(), request).await
     }
 
     /// An unused name, which takes no more room in the cluster once its batch is forgotten.
@@ -80,48 +77,12 @@ impl Client {
     pub async fn forget(&self, batch: &str) -> Result<()> {
         check_name("a batch's name", batch)?;
         let request = Request::new(Method::DELETE, &["batches", batch]);
-        let probe = Request::new(Method::GET, &["health"]);
-        let (mut route, mut unanswered_at) = (Route::anywhere(), None);
-        loop {
-            let (node, timeout) = (route.pick(self), route.timeout());
-            let send = |request| async move {
-                self.nodes.send(node, request, timeout).await?.whole::<IgnoredAny>().await
-            };
-            // A node that is silent already gets no try, and so leaves none in doubt.
-            let retry_reason = match send(&probe).await {
-                Err(silent @ RetryReason::Silent(_)) => silent,
-                _ => match (send(&request).await, unanswered_at) {
-                    (Ok(_), _) => return Ok(()),
-                    (Err(RetryReason::Refused(problem)), Some(earlier))
-                        if matches!(problem.code, Code::StillRunning | Code::NoSuchBatch) =>
-                    {
-                        return Err(in_doubt(&problem, earlier).into());
-                    }
-                    (Err(silent @ RetryReason::Silent(_)), _) => {
-                        unanswered_at = Some(node);
-                        silent
-                    }
-                    (Err(refused), _) => refused,
-                },
-            };
-            sleep(route.handle_failure(self, node, retry_reason)?).await;
-        }
+        self.tell(Route::anywhere().for_a_change(), request).await
     }
 
     pub(crate) fn route_launch(&self, batch: &str, id: &str) -> Result<Route> {
         check_name("a batch's name", batch)?;
         check_name("a launch's id", id)?;
         Ok(Route::to(self.registrar_of(batch, id)))
-    }
-}
-
-fn in_doubt(refusal: &Problem, unanswered_at: NodeId) -> Problem {
-    Problem {
-        code: Code::Unavailable,
-        message: format!(
-            "{}, but {unanswered_at} did not answer an earlier try, which may yet take effect",
-            refusal.message
-        ),
-        remedy: "do not count on this batch's outcomes being kept once it has ended".to_owned(),
     }
 }

@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::api::{
-    Attempt, ClosedLaunchers, Launch, LauncherReport, LauncherSource, LauncherStanding,
+    Attempt, Close, ClosedLaunchers, Launch, LauncherReport, LauncherSource, LauncherStanding,
     LauncherTag, Launchers, Limits, OnFailure, Problem, ReportedState, Settle, Settlement, Tracing,
     UnfinishedLauncher, check_name,
 };
@@ -90,7 +90,11 @@ impl Client {
     /// Gives up the batch's unfinished launchers, and returns them. They can add no launch afterwards.
     pub async fn close(&self, batch: &str) -> Result<Vec<UnfinishedLauncher>> {
         check_name("a batch's name", batch)?;
-        let request = Request::new(Method::POST, &["batches", batch, "close"]);
+        // A try that arrives late must not close a launcher that has begun since.
+        let all = BatchLaunchers { client: self.clone(), batch: batch.to_owned() };
+        let unfinished = all.settle(Settle { silent: Vec::new() }).await?.launchers.unfinished;
+        let launchers = Some(unfinished.into_iter().map(|it| it.id).collect());
+        let request = all.request(Method::POST, "close").with(&Close { launchers });
         Ok(self.call::<ClosedLaunchers>(&mut Route::anywhere(), &request).await?.closed)
     }
 }

@@ -22,7 +22,7 @@ impl Client {
     pub async fn declare_lost(&self, place: &str, force: bool) -> Result<Vec<String>> {
         let request =
             Request::new(Method::POST, &["places", place, "lost"]).with(&DeclareLost { force });
-        let (mut route, mut silent_looks) = (Route::anywhere(), 0);
+        let (mut route, mut silent_looks) = (Route::anywhere().for_a_change(), 0);
         loop {
             match self.call(&mut route, &request).await? {
                 Loss::Counted => return Ok(Vec::new()),

@@ -74,7 +74,7 @@ impl Client {
         let mut request = Request::new(Method::PUT, &["nodes", &node.name]).with(node);
         request.path +=
             &format!("?token_hash={}", blake3::Hash::from(self.token.halves().1.hash().0));
-        self.call(&mut Route::anywhere(), &request).await
+        self.call(&mut Route::anywhere().for_a_change(), &request).await
     }
 
     /// Returns once a new node is up, and has its share of the replicas.
@@ -113,9 +113,10 @@ impl Client {
     /// dropped, the removal still continues.
     pub async fn remove_node(&self, node: &str) -> Result<Removed> {
         check_name("a node's name", node)?;
-        let (mut route, mut earlier, mut hold_up) = (Route::anywhere(), None, HoldUp::default());
+        let (mut route, mut earlier, mut hold_up) =
+            (Route::anywhere().for_a_change(), None, HoldUp::default());
         let mut remove = Remove { down: Some(false), ..Remove::default() };
-        let mut own_word = self.ask_to_leave(node, &removal_of(node, &remove)).await?;
+        let mut own_word = self.ask_to_leave(&mut route, node, &removal_of(node, &remove)).await?;
         let was_down = own_word.is_none();
         remove.down = Some(was_down);
         loop {
@@ -153,7 +154,7 @@ impl Client {
             }
             sleep(POLL_INTERVAL).await;
             if may_be_up {
-                own_word = self.ask_to_leave(node, &request).await?;
+                own_word = self.ask_to_leave(&mut route, node, &request).await?;
             }
         }
     }
@@ -209,7 +210,7 @@ impl Client {
         mut announce: impl FnMut(&AtRisk, &[String]),
     ) -> Result<Removed> {
         check_name("a node's name", node)?;
-        let (mut route, mut earlier) = (Route::anywhere(), None);
+        let (mut route, mut earlier) = (Route::anywhere().for_a_change(), None);
         let mut remove = Remove { force: true, ..Remove::default() };
         loop {
             match self.call(&mut route, &removal_of(node, &remove)).await? {
@@ -231,7 +232,12 @@ impl Client {
     /// Sends the removal request to the leaving node itself. Returns `None` if that node is down,
     /// or its disk is full or hung. Another node would presume the leaver dead if it could not hear
     /// it, even if the fault were its own: a node whose disk is full hears nobody.
-    async fn ask_to_leave(&self, name: &str, request: &Request) -> Result<Option<Removal>> {
+    async fn ask_to_leave(
+        &self,
+        route: &mut Route,
+        name: &str,
+        request: &Request,
+    ) -> Result<Option<Removal>> {
         loop {
             let map = self.map().await;
             let node = map.find_node(name).filter(|it| map.membership(*it) != Membership::Removed);
@@ -245,12 +251,12 @@ impl Client {
             match asking.await {
                 Ok(removal) => return Ok(Some(removal)),
                 Err(RetryReason::Refused(problem)) if !problem.code.is_transient() => {
-                    return Err(problem.into());
+                    return Err(route.qualify(problem).into());
                 }
                 Err(RetryReason::Refused(_)) => self.report_waiting(&format!(
                     "{name}, which is up, to reach the others (stop it, to remove it without its help)"
                 )),
-                Err(RetryReason::Silent(_)) => {}
+                Err(RetryReason::Silent(_)) => route.note_unanswered(node),
             }
             sleep(POLL_INTERVAL).await;
         }
@@ -277,7 +283,7 @@ impl Client {
     pub async fn add_place(&self, place: &str, region: Option<String>) -> Result<()> {
         check_name("a place's name", place)?;
         let request = Request::new(Method::PUT, &["places", place]).with(&NewPlace { region });
-        self.tell(Route::anywhere(), request).await
+        self.tell(Route::anywhere().for_a_change(), request).await
     }
 }
 

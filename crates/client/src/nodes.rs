@@ -283,7 +283,11 @@ impl Nodes {
         }
         let origin = &self.map_cache().origins[node.0 as usize];
         let token = request.token.as_ref().unwrap_or(&self.token);
-        let request = hyper::Request::builder()
+        let mut builder = hyper::Request::builder();
+        if let Some((name, number)) = request.header {
+            builder = builder.header(name, number);
+        }
+        let request = builder
             .method(&request.method)
             .uri(format!("{origin}{}", request.path))
             .header(AUTHORIZATION, format!("Bearer {}", token.expose()))

@@ -21,6 +21,8 @@ pub struct Request {
     pub method: Method,
     pub path: String,
     pub body: Bytes,
+    /// For a number that orders the request among others.
+    pub header: Option<(&'static str, u64)>,
     /// In place of the client's own.
     pub token: Option<waypoint_config::Token>,
 }
@@ -49,7 +51,7 @@ impl Request {
             path.push('/');
             path.extend(utf8_percent_encode(segment, NON_ALPHANUMERIC));
         }
-        Request { method, path, body: Bytes::new(), token: None }
+        Request { method, path, body: Bytes::new(), header: None, token: None }
     }
 
     pub fn with(self, body: &impl Serialize) -> Request {

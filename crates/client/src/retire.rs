@@ -51,7 +51,7 @@ impl Client {
         place: &str,
         retire: &Retire,
     ) -> Result<Option<(String, Vec<String>)>> {
-        let mut route = Route::to(self.find_place(place).await?);
+        let mut route = Route::to(self.find_place(place).await?).for_a_change();
         let request = Request::new(Method::POST, &["places", place, "retire"]).with(retire);
         loop {
             match self.call(&mut route, &request).await? {

@@ -3,13 +3,14 @@
 
 use std::time::Duration;
 
+use hyper::Method;
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use tokio::time::{Instant, sleep};
 use waypoint_map::NodeId;
 use waypoint_place::PlaceId;
 
-use crate::api::Code;
+use crate::api::{Code, Problem};
 use crate::request::{Request, Response, RetryReason};
 use crate::{Client, Result};
 
@@ -37,6 +38,9 @@ pub struct Route {
     timeouts: u32,
     held_up_since: Option<Instant>,
     doublings_max: u32,
+    is_for_a_change: bool,
+    /// A node that has left a try of the change unanswered.
+    unanswered_at: Option<NodeId>,
 }
 
 pub type Hook = Box<dyn Fn(&str) + Send + Sync>;
@@ -59,7 +63,15 @@ impl Route {
             timeouts: 0,
             held_up_since: None,
             doublings_max: TIMEOUT_DOUBLINGS_MAX,
+            is_for_a_change: false,
+            unanswered_at: None,
         }
+    }
+
+    /// For a change whose refusal the cluster does not record. A try that was left unanswered may take effect after
+    /// another has been refused, so such a refusal is reported as `Unavailable`.
+    pub fn for_a_change(self) -> Route {
+        Route { is_for_a_change: true, ..self }
     }
 
     /// For a request whose answer may be hundreds of megabytes.
@@ -91,6 +103,7 @@ impl Route {
 
     pub fn succeed(&mut self) {
         (self.failed_attempts, self.timeouts, self.held_up_since) = (0, 0, None);
+        self.unanswered_at = None;
     }
 
     /// Records a failed attempt. Returns how long to pause before the next, or the error if it is
@@ -103,7 +116,9 @@ impl Route {
     ) -> Result<Duration> {
         let is_transient = retry_reason.is_transient();
         let reason = match retry_reason {
-            RetryReason::Refused(problem) if !is_transient => return Err(problem.into()),
+            RetryReason::Refused(problem) if !is_transient => {
+                return Err(self.qualify(problem).into());
+            }
             RetryReason::Refused(problem) => {
                 if problem.code == Code::Unavailable {
                     self.detour = Some((self.passed_over() + 1, Instant::now()));
@@ -120,6 +135,26 @@ impl Route {
         let pause = FIRST_PAUSE.saturating_mul(2u32.saturating_pow(self.failed_attempts));
         self.failed_attempts = self.failed_attempts.saturating_add(1);
         Ok(pause.min(PAUSE_MAX))
+    }
+
+    pub fn note_unanswered(&mut self, node: NodeId) {
+        self.unanswered_at = self.is_for_a_change.then_some(node);
+    }
+
+    /// The error to report for a refusal. See [`Route::for_a_change`].
+    pub fn qualify(&self, refusal: Problem) -> Problem {
+        use Code::{Forbidden, Forgotten, LaunchEnded, PlaceRetired, TooLarge};
+        let is_for_good =
+            matches!(refusal.code, Forbidden | Forgotten | LaunchEnded | PlaceRetired | TooLarge);
+        let Some(node) = self.unanswered_at.filter(|_| !is_for_good) else { return refusal };
+        Problem {
+            code: Code::Unavailable,
+            message: format!(
+                "{}, but {node} did not answer an earlier try, which may yet take effect",
+                refusal.message
+            ),
+            remedy: "do not count on this refusal".to_owned(),
+        }
     }
 
     fn passed_over(&self) -> usize {
@@ -191,7 +226,17 @@ impl Client {
         loop {
             let node = route.pick(self);
             let timeout = route.timeout() + time_to_store(request);
-            let trying = async { read(self.nodes.send(node, request, timeout).await?).await };
+            let trying = async {
+                if route.is_for_a_change {
+                    self.check_answers(node, timeout).await?;
+                }
+                let tried = async { read(self.nodes.send(node, request, timeout).await?).await };
+                tried.await.inspect_err(|reason| {
+                    if matches!(reason, RetryReason::Silent(_)) {
+                        route.note_unanswered(node);
+                    }
+                })
+            };
             let retry_reason = match trying.await {
                 Ok(answer) => {
                     route.succeed();
@@ -200,6 +245,19 @@ impl Client {
                 Err(retry_reason) => retry_reason,
             };
             sleep(route.handle_failure(self, node, retry_reason)?).await;
+        }
+    }
+
+    /// A node that is silent already gets no try, and so leaves none in doubt.
+    async fn check_answers(
+        &self,
+        node: NodeId,
+        timeout: Duration,
+    ) -> std::result::Result<(), RetryReason> {
+        let probe = Request::new(Method::GET, &["health"]);
+        match self.nodes.send(node, &probe, timeout).await {
+            Err(RetryReason::Refused(_)) => Ok(()),
+            response => response?.whole::<IgnoredAny>().await.map(drop),
         }
     }
 

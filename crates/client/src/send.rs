@@ -14,6 +14,6 @@ impl Client {
         let message = Message { value, once: Some(SendOnce::first(bits)) };
         message.check()?;
         let request = Request::new(Method::POST, &["batches", batch, "launches", id, "messages"]);
-        self.tell(self.route_launch(batch, id)?, request.with(&message)).await
+        self.tell(self.route_launch(batch, id)?.for_a_change(), request.with(&message)).await
     }
 }

@@ -10,8 +10,8 @@ use tokio::time::Instant;
 use waypoint_place::PlaceId;
 
 use crate::api::{
-    Answer, Answers, Code, Json, Once, Operation, Problem, Session, TableSize, Tables, Transaction,
-    check_name,
+    Answer, Answers, Code, GENERATION_HEADER, Json, Once, Operation, Problem, Session,
+    TableGeneration, TableSize, Tables, Transaction, check_name,
 };
 use crate::request::{Request, Response, RetryReason};
 use crate::route::Route;
@@ -34,8 +34,22 @@ struct Dropped {
 
 impl Client {
     pub async fn create_table(&self, table: &str) -> Result<()> {
+        let request = self.table_change(Method::PUT, table).await?;
+        self.tell(Route::anywhere().for_a_change(), request).await
+    }
+
+    /// The request names the table's generation, so that a late try cannot undo a later change.
+    async fn table_change(&self, method: Method, table: &str) -> Result<Request> {
         check_name("a table's name", table)?;
-        self.tell(Route::anywhere(), Request::new(Method::PUT, &["tables", table])).await
+        let read = Request::new(Method::GET, &["tables", table, "generation"]);
+        let generation = match self.call(&mut Route::anywhere(), &read).await {
+            Ok(TableGeneration { generation }) => Some(generation),
+            // The node has yet to be upgraded.
+            Err(error) if error.code() == Some(Code::NoSuchRoute) => None,
+            Err(error) => return Err(error),
+        };
+        let header = generation.map(|it| (GENERATION_HEADER, it));
+        Ok(Request { header, ..Request::new(method, &["tables", table]) })
     }
 
     pub async fn tables(&self) -> Result<Vec<TableSize>> {
@@ -54,13 +68,13 @@ impl Client {
             }
             .into());
         }
-        let mut request = Request::new(Method::DELETE, &["tables", table]);
+        let mut request = self.table_change(Method::DELETE, table).await?;
         request.path += &format!("?force={force}");
         let read = async |response: Response| {
             let Dropped { error } = response.whole().await?;
             error.map_or(Ok(()), |problem| Err(RetryReason::Refused(problem)))
         };
-        self.call_and_read(&mut Route::anywhere(), &request, read).await
+        self.call_and_read(&mut Route::anywhere().for_a_change(), &request, read).await
     }
 
     /// Runs the operations as one atomic step, which is applied exactly once. If one of their conditions does

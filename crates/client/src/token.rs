@@ -29,7 +29,7 @@ impl Client {
     pub async fn grant_token(&self, token: &Token, grant: &Grant) -> Result<Spread> {
         let hash = token.hash_text();
         let request = Request::new(Method::PUT, &["tokens", &hash]).with(grant);
-        self.call(&mut Route::anywhere(), &request).await
+        self.call(&mut Route::anywhere().for_a_change(), &request).await
     }
 
     /// Lists the tokens that are currently valid, and those that have been revoked.
@@ -64,7 +64,7 @@ impl Client {
     pub async fn revoke_tokens(&self, hashes: &[String]) -> Result<Spread> {
         let revoke = async |hash: &str| -> Result<Spread> {
             let request = Request::new(Method::DELETE, &["tokens", hash]);
-            self.call(&mut Route::anywhere(), &request).await
+            self.call(&mut Route::anywhere().for_a_change(), &request).await
         };
         let mut spread = Spread::default();
         for hash in hashes {

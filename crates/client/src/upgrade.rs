@@ -11,7 +11,8 @@ impl Client {
     /// Switches the cluster to the newest format that its nodes support, and returns that.
     pub async fn finalize_upgrade(&self) -> Result<u8> {
         let request = Request::new(Method::POST, &["upgrade", "finalize"]);
-        let Finalized { format } = self.call(&mut Route::anywhere(), &request).await?;
+        let Finalized { format } =
+            self.call(&mut Route::anywhere().for_a_change(), &request).await?;
         Ok(format)
     }
 }

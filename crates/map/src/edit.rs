@@ -73,8 +73,14 @@ pub enum Edit {
     FinishAudit(u64),
     /// Switches the cluster to this version, which every node must support.
     RaiseVersion(u8),
-    /// Places that are added from now on begin without this table.
-    DropTable(Name),
+    /// Adds or drops a table for the places that are added later, if that takes its name to this
+    /// [generation](ClusterMap::generation_of).
+    ReachGeneration {
+        name: Name,
+        generation: u64,
+    },
+    /// Takes the map past this version, so that no edit that was based on it can still apply.
+    Outdate(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -180,8 +186,13 @@ impl ClusterMap {
             Edit::AddPlace { ref name, ref region, ref up } => {
                 next.add_place(name, region.as_deref(), up)?
             }
-            Edit::AddTable(ref name) => next.set_table(name, true),
-            Edit::DropTable(ref name) => next.set_table(name, false),
+            Edit::AddTable(ref name) => next.add_table(name),
+            Edit::ReachGeneration { ref name, generation } => {
+                if self.generation_of(name) + 1 == generation {
+                    next.added_tables.push(name.clone());
+                }
+            }
+            Edit::Outdate(version) => next.version += u64::from(self.version == version),
             Edit::CopiesDelivered(place) => next.entry_mut(place)?.owes_copies = false,
             Edit::BeginAudit(ref places) => {
                 let audit = next.audit.get_or_insert_default();
@@ -335,8 +346,17 @@ impl ClusterMap {
         open.all(|place| self.is_beyond_repair(place, &removed))
     }
 
-    fn set_table(&mut self, name: &Name, exists: bool) {
-        if self.tables_after(self.added_tables.len()).contains(name) != exists {
+    /// How often a table of this name has been created or dropped.
+    pub fn generation_of(&self, table: &str) -> u64 {
+        self.added_tables.iter().filter(|name| ***name == *table).count() as u64
+    }
+
+    pub fn has_table_in(&self, table: &str, generation: u64) -> bool {
+        self.initial_tables.iter().any(|name| **name == *table) == generation.is_multiple_of(2)
+    }
+
+    fn add_table(&mut self, name: &Name) {
+        if !self.has_table_in(name, self.generation_of(name)) {
             self.added_tables.push(name.clone());
         }
     }

@@ -8,7 +8,7 @@ from urllib.parse import urlencode
 
 from . import bulk, retries, status
 from .directory import Directory
-from .errors import Invalid, Unavailable
+from .errors import Invalid, Problem, Unavailable
 from .launches import Launcher, LaunchLike, Limits, OnFailure, first_id
 from .launchers import Reporter
 from .nodes import Nodes, Request, Response
@@ -63,9 +63,12 @@ class Client:
         What they have launched runs on, but they can add no more.
         """
         if batch is None:
-            self._nodes.close()
-        else:
-            self._call("POST", batch_path(batch, "close"))
+            return self._nodes.close()
+        # A try that arrives late must not close a launcher that has begun since.
+        route = Route(self._nodes)
+        launchers = route.call(Request("POST", batch_path(batch, "settle"), b"{}"))["launchers"]
+        body = dump({"launchers": [each["id"] for each in launchers["unfinished"]]})
+        route.call(Request("POST", batch_path(batch, "close"), body))
 
     # Launches
 
@@ -161,7 +164,8 @@ class Client:
         With `kill`, the agents end without running their handlers, even if they are unwinding.
         """
         target = batch_path(batch) if id is None else launch_path(batch, id)
-        self._call("POST", f"{target}/cancel?kill=true" if kill else f"{target}/cancel")
+        request = Request("POST", f"{target}/cancel?kill=true" if kill else f"{target}/cancel")
+        Route(self._nodes).change(request)
 
     def retry(
         self,
@@ -204,13 +208,13 @@ class Client:
 
         If a try went unanswered, and may yet take effect, it raises `Unavailable` instead.
         """
-        Route(self._nodes).call_irrevocably(Request("DELETE", batch_path(batch)))
+        Route(self._nodes).change(Request("DELETE", batch_path(batch)))
 
     # Tables
 
     def create_table(self, name: str) -> None:
         """At every place, unless it exists. `inventory` and `manifests` exist from the start."""
-        self._call("PUT", path("tables", check_name("a table's name", name)))
+        self._change_table("PUT", name)
 
     def table(self, place: str, name: str) -> Table:
         """One place's table. Each write to it applies exactly once."""
@@ -236,9 +240,20 @@ class Client:
 
     def drop_table(self, name: str, *, force: bool = False) -> None:
         """At every place, if it exists. Without `force`, it must be empty."""
+        self._change_table("DELETE", name, "?force=true" if force else "")
+
+    def _change_table(self, method: str, name: str, query: str = "") -> None:
+        """The request names the table's generation, so a late try cannot undo a later change."""
         target = path("tables", check_name("a table's name", name))
-        request = Request("DELETE", f"{target}?force=true" if force else target)
-        Route(self._nodes).call_somewhere(request, Response.last_word)
+        headers = {}
+        try:
+            generation = self._call("GET", f"{target}/generation")["generation"]
+            headers["Waypoint-Generation"] = str(generation)
+        except Problem as problem:
+            # A node lacks the route until it is upgraded.
+            if problem.code != "no_such_route":
+                raise
+        Route(self._nodes).change(Request(method, target + query, b"", headers), Response.last_word)
 
     # Outside resources
 

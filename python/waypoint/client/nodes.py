@@ -14,7 +14,7 @@ import weakref
 from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from http import HTTPStatus
 from typing import Any
 
@@ -50,6 +50,7 @@ class Request:
     method: str
     path: str
     body: bytes = b""
+    headers: dict[str, str] = field(default_factory=dict)
 
 
 class Response:
@@ -254,6 +255,7 @@ class Nodes:
             "Waypoint-Cluster": self._directory.id,
             "Waypoint-Nodes": str(self.map_cache.nodes_ever),
             "Waypoint-Timeout": f"{timeout:.3f}",
+            **request.headers,
         }
         connection = self._pool.take(node) or Connection(
             self._directory, node, self._probe_timeout()

@@ -8,9 +8,7 @@ from random import SystemRandom
 from typing import Any
 
 from .directory import MapCache, Node
-from .errors import (
-    NoCluster, NoSuchBatch, NoSuchPlace, Problem, Silent, StillRunning, Unavailable, is_transient,
-)  # fmt: skip
+from .errors import NoCluster, NoSuchPlace, Problem, Silent, Unavailable, is_transient
 from .nodes import Nodes, Request, Response
 
 FIRST_PAUSE_SECONDS = 0.005
@@ -27,6 +25,10 @@ REPORT_INTERVAL_SECONDS = 3.0
 # answers in a row lack it, the cluster has gone back in time.
 DISAGREEMENTS_MAX = 30
 DISAGREEMENT_PAUSE_SECONDS = 0.1
+
+_PROBE = Request("GET", "/v1/health")
+# Every later try would be refused in the same way.
+_LASTING_CODES = {"forbidden", "forgotten", "launch_ended", "place_retired", "too_large"}
 
 _log = logging.getLogger("waypoint")
 
@@ -126,32 +128,32 @@ class Route:
                 problem = error
             self.suffer(problem)
 
-    def call_irrevocably(self, request: Request) -> None:
-        """Like `call`, but no refusal that could change is final once a try has gone unanswered."""
+    def change(self, request: Request, read: Callable[[Response], Any] = Response.whole) -> Any:
+        """Like `call`, for a change whose refusal the cluster does not record.
+
+        A try that was left unanswered may take effect after another has been refused, so such a
+        refusal is raised as `Unavailable`.
+        """
         unanswered_at = None
         while True:
-            node = self.pick()
-            # A node that is silent already gets no try, and so leaves none in doubt.
-            problem = self._try_at(node, Request("GET", "/v1/health"))
-            if not isinstance(problem, Silent):
-                problem = self._try_at(node, request)
-                unanswered_at = node if isinstance(problem, Silent) else unanswered_at
-            if problem is None:
-                return
-            if unanswered_at and isinstance(problem, StillRunning | NoSuchBatch):
+            node, is_sent = self.pick(), False
+            try:
+                # A node that is silent already gets no try, and so leaves none in doubt.
+                with self.nodes.send(node, _PROBE, self.timeout(_PROBE)) as response:
+                    response.whole()
+                is_sent = True
+                with self.nodes.send(node, request, self.timeout(request)) as response:
+                    return read(response)
+            except Problem as error:
+                problem = error
+            if is_sent and isinstance(problem, Silent):
+                unanswered_at = node
+            if unanswered_at and not is_transient(problem) and problem.code not in _LASTING_CODES:
                 raise Unavailable(
                     f"{problem.message}, but {unanswered_at.name} did not answer an earlier try",
                     "the request may yet take effect",
                 )
             self.suffer(problem)
-
-    def _try_at(self, node: Node, request: Request) -> Problem | None:
-        try:
-            with self.nodes.send(node, request, self.timeout(request)) as response:
-                response.whole()
-        except Problem as problem:
-            return problem
-        return None
 
     def _check_time(self, awaited: str) -> None:
         self.check_deadline(awaited)

@@ -31,5 +31,5 @@ class Senders:
         except IndexError:
             sender, number = secrets.token_hex(16), 0
         body = b'{"value":%s,"once":%s}' % (text, dump({"sender": sender, "number": number}))
-        Route(self._nodes).call(Request("POST", launch_path(batch, id, "messages"), body))
+        Route(self._nodes).change(Request("POST", launch_path(batch, id, "messages"), body))
         self._idle.append((sender, number + 1))

@@ -1,26 +1,61 @@
-//! Listing and dropping tables.
+//! Creating, listing and dropping tables.
+
+use std::collections::BTreeMap;
 
 use super::Leader;
+use super::command::CommandResult;
 use crate::command::{Catalogue, CatalogueCommand, Reply};
+use crate::ids::Name;
 use crate::record::Change;
 
+/// Counts the commands to create or drop a table that this leader has taken, even those that changed nothing.
+#[derive(Clone, Default)]
+pub(super) struct Editions {
+    latest: u64,
+    by_table: BTreeMap<Name, u64>,
+}
+
+impl Editions {
+    fn advance(&mut self, table: &Name) {
+        self.latest += 1;
+        self.by_table.insert(table.clone(), self.latest);
+    }
+}
+
 impl Leader {
-    pub(super) fn perform_on_catalogue(&mut self, command: CatalogueCommand) -> Reply {
-        if let CatalogueCommand::Drop { name, deletes_rows, edition } = command
-            && edition == self.catalogue().edition
-            && self.catalogue().rows_of(&name).is_some_and(|rows| rows == 0 || deletes_rows)
-        {
-            self.tables_dropped += 1;
-            self.draft.change(Change::DropTable(name));
+    pub(super) fn create_table(&mut self, name: Name) -> CommandResult {
+        self.editions.advance(&name);
+        self.draft.change(Change::CreateTable(name));
+        Ok(Reply::Done)
+    }
+
+    pub(super) fn perform_on_catalogue(&mut self, command: CatalogueCommand) -> CommandResult {
+        match command {
+            CatalogueCommand::Create { name, edition } if self.is_current(&name, edition) => {
+                self.create_table(name)?;
+            }
+            CatalogueCommand::Drop { name, deletes_rows, edition }
+                if self.is_current(&name, edition) =>
+            {
+                self.editions.advance(&name);
+                if self.catalogue().rows_of(&name).is_some_and(|rows| rows == 0 || deletes_rows) {
+                    self.draft.change(Change::DropTable(name));
+                }
+            }
+            _ => {}
         }
-        Reply::Catalogue(self.catalogue())
+        Ok(Reply::Catalogue(self.catalogue()))
+    }
+
+    fn is_current(&self, table: &Name, (tenure, edition): (u64, u64)) -> bool {
+        tenure == self.scheduler.tenure && self.editions.by_table.get(table) <= Some(&edition)
     }
 
     fn catalogue(&self) -> Catalogue {
         let tables = self.draft.state().tables.totals().into_iter();
         Catalogue {
             tables: tables.map(|(name, totals)| (name, totals.rows, totals.bytes)).collect(),
-            edition: (self.scheduler.tenure, self.tables_dropped),
+            edition: (self.scheduler.tenure, self.editions.latest),
         }
     }
 }

@@ -210,7 +210,7 @@ impl Leader {
             }
             Command::Hold(command) => return self.perform_hold(at, *command),
             Command::Catalogue(it) => {
-                return own(state, at).map(|()| self.perform_on_catalogue(it));
+                return own(state, at).and_then(|()| self.perform_on_catalogue(it));
             }
             Command::CreateTable(name) => Change::CreateTable(name),
             Command::Launchers(it) => return self.pulses.perform(&mut self.draft, context, *it),

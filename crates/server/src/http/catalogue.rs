@@ -1,20 +1,19 @@
 //! Lists and drops tables, at every place.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use axum::extract::{Path, Query};
-use futures_util::{StreamExt, stream};
+use futures_util::stream;
 use serde::Deserialize;
 use utoipa::IntoParams;
-use waypoint_api::{Code, Problem, Refusal, TableSize, Tables, check_name};
+use waypoint_api::{Code, Problem, Refusal, TableGeneration, TableSize, Tables, check_name};
 use waypoint_node::Edit;
-use waypoint_place::{Catalogue, CatalogueCommand, Command, Name, PlaceId, Reply};
+use waypoint_place::{Catalogue, CatalogueCommand, Command, Name, Reply};
 
 use super::body::{Done, JSON_LINES, json, line, lines};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
-
-const PLACES_AT_ONCE: usize = 32;
+use super::table_changes::{Ending, Seen, TableChange, Wanted};
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -35,23 +34,48 @@ pub async fn list(call: Call) -> Answered {
     }))
 }
 
+/// Read how often a table of this name has been created or dropped.
+#[utoipa::path(get, path = "/v1/tables/{table}/generation", operation_id = "table_generation",
+    tag = "tables", responses((status = OK, body = TableGeneration)))]
+pub async fn generation(call: Call, Path(table): Path<String>) -> Answered {
+    check_name("a table's name", &table)?;
+    let generation = call.edit_map(Edit::Nothing).await?.generation_of(&table);
+    Ok(json(&TableGeneration { generation }))
+}
+
 /// Drop a table at every place, if it exists.
 ///
 /// The answer is one line, which comes once the table is gone. If it has an `error`, repeat the request.
 #[utoipa::path(delete, path = "/v1/tables/{table}", operation_id = "drop_table", tag = "tables",
-    params(DropOptions), responses((status = OK, body = Done, content_type = JSON_LINES)))]
+    params(DropOptions, Seen), responses((status = OK, body = Done, content_type = JSON_LINES)))]
 pub async fn drop_table(
     call: Call,
     Path(table): Path<String>,
     Query(DropOptions { force }): Query<DropOptions>,
+    seen: Seen,
 ) -> Answered {
     check_name("a table's name", &table)?;
-    let name = Name::from(table);
-    if let Some(size) = sizes(&call).await?.get(&name).filter(|size| size.rows > 0 && !force) {
-        return Err(has_rows(format!("the table `{name}` has {} rows", size.rows)).into());
+    let change = TableChange::plan(&call, &table, Wanted::Dropped { deletes_rows: force }, seen);
+    let (change, rows) = (change.await?, count_rows(&call, &table).await?);
+    if rows > 0 && !force {
+        return Err(has_rows(format!("the table `{table}` has {rows} rows")).into());
     }
     // It goes on if the client leaves.
-    let task = tokio::spawn(async move { drop_everywhere(&call, &name, force).await });
+    let task = tokio::spawn(async move {
+        if change.carry_out().await? == Ending::Overtaken
+            && rows > 0
+            && count_rows(&call, &table).await? > 0
+        {
+            return Err(Problem {
+                code: Code::Superseded,
+                message: format!(
+                    "`{table}` was created again during the drop, and may keep old rows"
+                ),
+                remedy: "look at its rows, and drop it again if they should go".to_owned(),
+            });
+        }
+        Ok(())
+    });
     Ok(lines(stream::once(async move {
         let dropped = task.await.unwrap_or_else(|_| Err(unexpected()));
         dropped.map_or_else(|error| line(&Refusal { error }), |()| line(&Done {}))
@@ -70,39 +94,12 @@ async fn sizes(call: &Call) -> Result<BTreeMap<Name, TableSize>, Problem> {
     Ok(sizes)
 }
 
-async fn drop_everywhere(call: &Call, name: &Name, force: bool) -> Result<(), Problem> {
-    call.check_not_paused()?;
-    call.edit_map(Edit::DropTable(name.clone())).await?;
-    let mut asked = BTreeSet::new();
-    while let Some(places) = call.places_not_asked(&mut asked) {
-        let drops =
-            Vec::from_iter(places.into_iter().map(|place| drop_at(call, place, name, force)));
-        let mut drops = stream::iter(drops).buffer_unordered(PLACES_AT_ONCE);
-        while drops.next().await.transpose()?.is_some() {}
-    }
-    Ok(())
-}
-
-async fn drop_at(call: &Call, place: PlaceId, name: &Name, force: bool) -> Result<(), Problem> {
-    let mut command = CatalogueCommand::List;
-    while let Some(catalogue) = catalogue_in(call.ask(place, Command::Catalogue(command)).await)?
-        && let Some(rows) = catalogue.rows_of(name)
-    {
-        if rows > 0 && !force {
-            let place = call.directory().name(place).to_owned();
-            return Err(has_rows(format!(
-                "rows came to {place} while `{name}` was being dropped elsewhere"
-            )));
-        }
-        call.check_not_paused()?;
-        let (name, edition) = (name.clone(), catalogue.edition);
-        command = CatalogueCommand::Drop { name, deletes_rows: force, edition };
-    }
-    Ok(())
+async fn count_rows(call: &Call, table: &str) -> Result<u64, Problem> {
+    Ok(sizes(call).await?.get(&Name::from(table)).map_or(0, |size| size.rows))
 }
 
 /// Returns `None` if the place has retired meanwhile.
-fn catalogue_in(reply: Result<Reply, Problem>) -> Result<Option<Catalogue>, Problem> {
+pub fn catalogue_in(reply: Result<Reply, Problem>) -> Result<Option<Catalogue>, Problem> {
     match reply {
         Ok(Reply::Catalogue(catalogue)) => Ok(Some(catalogue)),
         Ok(_) => Err(unexpected()),
@@ -111,7 +108,7 @@ fn catalogue_in(reply: Result<Reply, Problem>) -> Result<Option<Catalogue>, Prob
     }
 }
 
-fn has_rows(message: String) -> Problem {
+pub fn has_rows(message: String) -> Problem {
     let remedy = "to delete them too, drop it with --force".to_owned();
     Problem { remedy, ..Problem::new(Code::HoldsRows, message) }
 }

@@ -187,6 +187,21 @@ impl Call {
         }
     }
 
+    /// Makes a refusal final. An earlier try may have timed out with its edit of the map still on the way, and this
+    /// keeps that edit from applying. If the map is no longer the one that was `checked`, it may have applied.
+    pub async fn refuse_for_good(&self, checked: &ClusterMap, refusal: Problem) -> Problem {
+        let outdating = async {
+            let version = self.edit_map(Edit::Nothing).await?.version;
+            self.edit_map(Edit::Outdate(version)).await
+        };
+        let basis = |map: &ClusterMap| (map.directory_version, map.cluster_version);
+        match outdating.await {
+            Ok(map) if basis(&map) == basis(checked) => refusal,
+            Ok(_) => Problem::new(Code::Unavailable, EditError::Outdated.to_string()),
+            Err(problem) => problem,
+        }
+    }
+
     pub fn no_answer_from_metadata_group(&self) -> Problem {
         let message = format!("{} has no answer from the nodes that keep the map", self.gateway.me);
         Problem::new(Code::Unavailable, message)

@@ -70,7 +70,10 @@ pub async fn permit(
 ) -> Answered {
     caller.check_route(request.method(), route.as_str())?;
     let entry = gateway.audit.begin(&caller, &request, route.as_str());
-    let response = next.run(request).await;
+    let response = match super::unread::refuse_unread(&gateway, route.as_str(), request).await {
+        Ok(request) => next.run(request).await,
+        Err(refused) => refused.into_response(),
+    };
     if let Some(entry) = entry {
         entry.end(response.status());
     }

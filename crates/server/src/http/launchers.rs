@@ -10,9 +10,9 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 use waypoint_api::{
-    self as api, Attempt, ClosedLaunchers, Code, LauncherReport, LauncherSource, LauncherStanding,
-    Launchers, Problem, ReportedState, Settle, Settlement, UnfinishedLauncher, UnfinishedState,
-    check_name,
+    self as api, Attempt, Close, ClosedLaunchers, Code, LauncherReport, LauncherSource,
+    LauncherStanding, Launchers, Problem, ReportedState, Settle, Settlement, UnfinishedLauncher,
+    UnfinishedState, check_name,
 };
 use waypoint_place::launchers::{
     Launcher, LauncherCommand, LauncherState, LauncherTag, Pulse, Roll, Sighting, Wanted,
@@ -86,16 +86,20 @@ pub async fn settle(call: Call, Path(batch): Path<String>, mut payload: Payload)
 
 /// Give up a batch's unfinished launchers. Their launches run on, but they can add no more.
 #[utoipa::path(post, path = "/v1/batches/{batch}/close", operation_id = "close_launchers",
-    tag = "launches", responses((status = OK, body = ClosedLaunchers)))]
-pub async fn close(call: Call, Path(batch): Path<String>) -> Answered {
+    tag = "launches", request_body = Option<Close>, responses((status = OK, body = ClosedLaunchers)))]
+pub async fn close(call: Call, Path(batch): Path<String>, mut body: Payload) -> Answered {
+    let Close { launchers: ids } =
+        if body.bytes.is_empty() { Close::default() } else { body.parse().await? };
     let batch = call.batch_name(&batch)?;
     call.check_batch_exists(&batch).await?;
     let launchers = BatchLaunchers { call, batch };
     let mut roll = launchers.ask_every_place().await?;
     // The owner may have had this request answered elsewhere, and have started another launcher since.
     launchers.call.check_not_paused()?;
-    let closed = publish(&roll).unfinished;
-    roll.close(|_| true);
+    let is_meant = |id: &str| ids.as_ref().is_none_or(|ids| ids.contains(id));
+    let mut closed = publish(&roll).unfinished;
+    closed.retain(|it| is_meant(&it.id));
+    roll.close(|it| is_meant(&it.launcher.tag.id));
     launchers.enforce(&roll).await?;
     Ok(json(&ClosedLaunchers { closed }))
 }

@@ -103,7 +103,7 @@ async fn declare_if_safe(
 
 async fn check_does_not_serve(call: &Call, place: PlaceId, name: &str) -> Result<(), Problem> {
     // Silence says nothing about the place if this node is the one that is cut off.
-    call.edit_map(Edit::Nothing).await?;
+    let map = call.edit_map(Edit::Nothing).await?;
     let patient = Call { timeout: TIMEOUT_MAX, ..call.clone() };
     let asking = async {
         loop {
@@ -123,7 +123,7 @@ async fn check_does_not_serve(call: &Call, place: PlaceId, name: &str) -> Result
         "{name} still serves, so it has not been declared lost; that would give up its rows ({rows}) \
          and the agents that are there ({agents})"
     );
-    Err(Problem::new(Code::StillServing, message))
+    Err(call.refuse_for_good(&map, Problem::new(Code::StillServing, message)).await)
 }
 
 /// Waits for this long, and counts only the time in which this node runs and hears from the metadata group.

@@ -50,9 +50,11 @@ mod retire;
 mod retry;
 mod send;
 mod status;
+mod table_changes;
 mod tables;
 mod tokens;
 mod trace;
+mod unread;
 mod upgrade;
 mod uploads;
 
@@ -159,6 +161,7 @@ fn routes() -> Vec<Route> {
         routes!(results::pages),
         routes!(tables::create),
         routes!(catalogue::list),
+        routes!(catalogue::generation),
         routes!(catalogue::drop_table),
         routes!(tables::open_session),
         routes!(tables::scan),

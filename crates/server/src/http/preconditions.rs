@@ -63,15 +63,6 @@ impl Preconditions {
     }
 }
 
-/// For a write that cannot have them, and must not go ahead as if they held.
-pub fn refuse_preconditions(headers: &HeaderMap) -> Result<(), Problem> {
-    if headers.contains_key(IF_MATCH) || headers.contains_key(IF_NONE_MATCH) {
-        let message = "a transaction has no `ETag`: use a `check` operation instead of the header";
-        return Err(Problem::new(Code::Invalid, message));
-    }
-    Ok(())
-}
-
 pub fn etag_header(tag: &str) -> [(HeaderName, String); 1] {
     [(ETAG, format!("\"{tag}\""))]
 }

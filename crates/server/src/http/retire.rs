@@ -25,7 +25,10 @@ pub async fn retire(call: Call, Path(name): Path<String>, mut body: Payload) -> 
         let rows = occupancy.rows;
         if rows > 0 && !request.drop_tables && !request.save_tables {
             let message = format!("the tables of {name} hold rows ({rows}), so it stays open");
-            return Err(Problem::new(Code::HoldsRows, message).into());
+            return Err(call
+                .refuse_for_good(&map, Problem::new(Code::HoldsRows, message))
+                .await
+                .into());
         }
         call.check_not_paused()?;
     }

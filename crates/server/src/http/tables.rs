@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use axum::extract::{Path, Query};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
@@ -21,7 +21,6 @@ use waypoint_api::{
     check_new_name,
 };
 use waypoint_machine::{Answer, Clause, TableOperation, Tags};
-use waypoint_node::Edit;
 use waypoint_place::{Command, Name, Once, PlaceId, Read, Reply, RowCursor, SessionId, entity_tag};
 
 use super::allowance::FREE_BYTES_MAX;
@@ -31,7 +30,8 @@ use super::body::{
 use super::caller::check_seal;
 use super::gateway::{Call, Held, unexpected};
 use super::guard::Answered;
-use super::preconditions::{Preconditions, etag_header, refuse_preconditions};
+use super::preconditions::{Preconditions, etag_header};
+use super::table_changes::{Seen, TableChange, Wanted};
 
 /// A place keeps a session for far longer than this.
 const SESSION_IDLE_MAX: Duration = Duration::from_secs(1);
@@ -60,13 +60,10 @@ pub struct Range {
 
 /// Create a table at every place, unless it exists.
 #[utoipa::path(put, path = "/v1/tables/{table}", operation_id = "create_table",
-    tag = "tables", responses((status = OK, body = Done)))]
-pub async fn create(call: Call, Path(table): Path<String>) -> Answered {
+    tag = "tables", params(Seen), responses((status = OK, body = Done)))]
+pub async fn create(call: Call, Path(table): Path<String>, seen: Seen) -> Answered {
     check_new_name("a table's name", &table)?;
-    // A place that is added after this edit starts with the table. The existing places get a
-    // command.
-    call.edit_map(Edit::AddTable(table.as_str().into())).await?;
-    call.tell_everywhere(Command::CreateTable(table.into())).await?;
+    TableChange::plan(&call, &table, Wanted::Created, seen).await?.carry_out().await?;
     Ok(done())
 }
 
@@ -82,13 +79,7 @@ pub async fn open_session(call: Call, Path(place): Path<String>) -> Answered {
 /// Perform operations on a table as one atomic step.
 #[utoipa::path(post, path = "/v1/places/{place}/tables/{table}", operation_id = "transact",
     tag = "tables", request_body = Transaction, responses((status = OK, body = Answers)))]
-pub async fn transact(
-    call: Call,
-    Path((place, table)): TablePath,
-    headers: HeaderMap,
-    mut body: Payload,
-) -> Answered {
-    refuse_preconditions(&headers)?;
+pub async fn transact(call: Call, Path((place, table)): TablePath, mut body: Payload) -> Answered {
     let (answers, held) =
         perform(&call, &place, &table, Vec::new(), body.parse_list().await?).await?;
     Ok(large_json(held, || Ok(Answers { answers })).await?)

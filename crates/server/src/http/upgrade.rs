@@ -22,7 +22,10 @@ pub async fn finalize(call: Call) -> Answered {
     if format > map.cluster_version && !behind.is_empty() {
         let names = name_some(&behind);
         let message = format!("these nodes are down, or do not support format {format}: {names}");
-        return Err(Problem::new(Code::NodesBehind, message).into());
+        return Err(call
+            .refuse_for_good(&map, Problem::new(Code::NodesBehind, message))
+            .await
+            .into());
     }
     call.check_not_paused()?;
     Ok(json(&Finalized {
