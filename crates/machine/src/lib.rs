@@ -38,6 +38,7 @@
 mod agent;
 pub mod bytecode;
 mod cpython;
+mod data_files;
 mod error;
 mod heap;
 mod image;

@@ -57,6 +57,7 @@ pub struct Program {
     /// Long string constants are shared, so that equal names usually have equal bits.
     interned: HashMap<String, Value>,
     source_hash: OnceLock<[u8; 32]>,
+    pub(crate) source_and_data_hash: OnceLock<[u8; 32]>,
     pub(crate) provenance: Provenance,
     pub(crate) serial: Serial,
     /// Offsets into frozen strings, which all its agents share. See `library/text/offset.rs`.

@@ -9,6 +9,8 @@ use std::num::NonZeroU64;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::Program;
 
+use crate::common::version::{BASE_VERSION, VERSION_14};
+
 /// Deeper arguments are hashed as text. The API refuses them long before.
 const NESTING_MAX: usize = 256;
 
@@ -26,7 +28,7 @@ pub enum Difference {
     Place,
     #[error("other arguments")]
     Arguments,
-    #[error("other source")]
+    #[error("other source or data files")]
     Source,
 }
 
@@ -39,8 +41,19 @@ impl Fingerprint {
         Fingerprint { arguments: shorten(hash.as_bytes()), source: None }
     }
 
-    pub fn with_source_of(self, program: &Program) -> Fingerprint {
-        Fingerprint { source: shorten(&program.source_hash()), ..self }
+    /// `version` is the registrar's. Data files count only from 14 on.
+    pub fn with_source_of(self, program: &Program, version: u8) -> Fingerprint {
+        let hash = match version >= VERSION_14 {
+            true => program.source_and_data_hash(),
+            false => program.source_hash(),
+        };
+        Fingerprint { source: shorten(&hash), ..self }
+    }
+
+    /// How a launch of this program differs from the claim that has this fingerprint, whichever version made that.
+    pub fn difference_of(self, launch: Fingerprint, program: &Program) -> Option<Difference> {
+        let under = |version| self.difference_from(launch.with_source_of(program, version));
+        under(VERSION_14).and(under(BASE_VERSION))
     }
 
     /// Fills in the unknown parts from another copy.
@@ -51,7 +64,7 @@ impl Fingerprint {
         }
     }
 
-    pub fn difference_from(self, other: Fingerprint) -> Option<Difference> {
+    fn difference_from(self, other: Fingerprint) -> Option<Difference> {
         let differ = |a: Option<NonZeroU64>, b| a.zip(b).is_some_and(|(a, b)| a != b);
         let of_arguments = differ(self.arguments, other.arguments).then_some(Difference::Arguments);
         of_arguments.or(differ(self.source, other.source).then_some(Difference::Source))

@@ -123,9 +123,9 @@ impl Leader {
         }
         let claim = state.home_for(at, &key.batch)?.claims.get(&key);
         let program = context.programs.get(&launch.terms.program).ok_or(Rejection::Busy)?;
-        launch.fingerprint = launch.fingerprint.with_source_of(program);
+        launch.fingerprint = launch.fingerprint.with_source_of(program, state.version);
         let difference = claim.and_then(|claim| match claim.home == launch.terms.home {
-            true => claim.fingerprint.difference_from(launch.fingerprint),
+            true => claim.fingerprint.difference_of(launch.fingerprint, program),
             false => Some(Difference::Place),
         });
         let home = match claim {
