@@ -16,6 +16,7 @@ use crate::api::{
     LauncherTag, Launchers, Limits, OnFailure, Problem, ReportedState, Settle, Settlement, Tracing,
     UnfinishedLauncher, check_name,
 };
+use crate::attempt::{FIRST_ROUND, having_read, next_round, replaced_by};
 use crate::request::Request;
 use crate::route::Route;
 use crate::{Acknowledged, Client, Program, Result};
@@ -35,7 +36,6 @@ const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 /// later launcher of its name has, or it has been closed.
 pub struct Launcher {
     reporter: Arc<LauncherReporter>,
-    is_named_by_caller: bool,
     /// It comes once the cluster has the launcher's name.
     input: Option<oneshot::Receiver<BoxStream<'static, Launch>>>,
     beating: JoinSet<()>,
@@ -45,7 +45,9 @@ pub(crate) struct LauncherReporter {
     launchers: BatchLaunchers,
     id: String,
     name: OnceLock<String>,
+    is_named_by_caller: bool,
     attempt: AtomicU32,
+    launches_read: AtomicU64,
     beats: AtomicU64,
     /// The attempts that this launcher replaces if it finishes.
     namesakes: OnceLock<Vec<Attempt>>,
@@ -74,7 +76,9 @@ impl Client {
             launchers: BatchLaunchers { client: self.clone(), batch: batch.to_owned() },
             id: format!("{:016x}", fastrand::u64(..)),
             name: name.map(|name| name.to_owned().into()).unwrap_or_default(),
-            attempt: AtomicU32::new(0),
+            attempt: AtomicU32::new(FIRST_ROUND),
+            launches_read: AtomicU64::new(0),
+            is_named_by_caller: name.is_some(),
             beats: AtomicU64::new(1),
             namesakes: OnceLock::new(),
             is_closed: watch::Sender::new(false),
@@ -83,8 +87,7 @@ impl Client {
         reporter.tag().check()?;
         let (mut beating, (named, named_input)) = (JoinSet::new(), oneshot::channel());
         beating.spawn(reporter.clone().run(input.boxed(), named));
-        let is_named_by_caller = name.is_some();
-        Ok(Launcher { reporter, is_named_by_caller, input: Some(named_input), beating })
+        Ok(Launcher { reporter, input: Some(named_input), beating })
     }
 
     /// Gives up the batch's unfinished launchers, and returns them. They can add no launch afterwards.
@@ -137,7 +140,7 @@ impl Launcher {
             let standing = self.reporter.report(ReportedState::Failed).await?;
             let has_launched = self.reporter.effective_requests.load(Ordering::SeqCst) > 0;
             // A mistake such as a syntax error creates no batch.
-            if standing.is_alone && !has_launched && !self.is_named_by_caller {
+            if standing.is_alone && !has_launched && !self.reporter.is_named_by_caller {
                 self.reporter.report(ReportedState::Withdrawn).await?;
             }
             Result::Ok(())
@@ -151,8 +154,15 @@ impl LauncherReporter {
         LauncherTag {
             id: self.id.clone(),
             name: self.name.get().cloned(),
-            attempt: self.attempt.load(Ordering::SeqCst),
+            attempt: having_read(
+                self.attempt.load(Ordering::SeqCst),
+                self.launches_read.load(Ordering::SeqCst),
+            ),
         }
+    }
+
+    pub fn note_read(&self, launches: u64) {
+        self.launches_read.store(launches, Ordering::SeqCst);
     }
 
     pub async fn until_closed(&self) {
@@ -186,17 +196,27 @@ impl LauncherReporter {
         tokio::join!(naming, beating);
     }
 
+    /// A name that the caller gave is trusted. One from the first id says nothing about the rest of the input.
+    fn replaces(&self) -> Vec<Attempt> {
+        let read = self.launches_read.load(Ordering::SeqCst);
+        let launches = if self.is_named_by_caller { u64::MAX } else { read };
+        let replace =
+            |it: &Attempt| Attempt { attempt: replaced_by(it.attempt, launches), ..it.clone() };
+        self.namesakes.get().into_iter().flatten().map(replace).collect()
+    }
+
     async fn report(&self, state: ReportedState) -> Result<LauncherStanding> {
         loop {
             let launcher @ LauncherTag { attempt, .. } = self.tag();
-            let replaces = self.namesakes.get().filter(|_| state == ReportedState::Finished);
+            let replaces =
+                if state == ReportedState::Finished { self.replaces() } else { Vec::new() };
             // Each try has a new beat, so that readers see progress even if no answer gets back.
             let request = || {
                 self.launchers.request(Method::POST, "launchers").with(&LauncherReport {
                     launcher: launcher.clone(),
                     beat: self.beats.fetch_add(1, Ordering::SeqCst),
                     state,
-                    replaces: replaces.cloned().unwrap_or_default(),
+                    replaces: replaces.clone(),
                 })
             };
             let standing: LauncherStanding =
@@ -211,7 +231,7 @@ impl LauncherReporter {
             if !standing.is_replaced || attempt == u32::MAX {
                 return Ok(standing);
             }
-            self.attempt.fetch_max(attempt + 1, Ordering::SeqCst);
+            self.attempt.fetch_max(next_round(attempt), Ordering::SeqCst);
         }
     }
 }

@@ -13,6 +13,7 @@
 //!
 //! The other modules implement the calls themselves.
 
+mod attempt;
 mod backup;
 mod batch;
 mod console;

@@ -3,6 +3,10 @@
 A launcher reports that it has begun, again every second, and once more when it has finished. Its
 last report also names the unfinished launchers of its name that it found at the start, which it
 thereby replaces. If it hears that it has itself been replaced, it begins its next attempt.
+
+A shorter input must not pass for a repeat of a longer one. Places take a launcher for replaced only
+if a repeat has named an attempt as high as any that they have seen of it. So an attempt's low bits
+count the launches that have been read, and its high bits, its *round*, rise with each replacement.
 """
 
 import contextlib
@@ -27,6 +31,9 @@ FIRST_HEDGE_SECONDS = 0.05
 TIMEOUT_SECONDS = 2.0
 # A launcher that cannot report its failure in this time is left to fall silent.
 FAILURE_SECONDS_MAX = 2.0
+ROUND = 1 << 24
+# Nothing replaces this one.
+ATTEMPT_MAX = (1 << 32) - 1
 
 Standing = dict[str, Any]
 
@@ -40,13 +47,14 @@ class Reporter:
         self._id = secrets.token_hex(8)
         self._name = name or first_id
         self._is_named_by_caller = name is not None
+        self.launches_read = 0
         self._beats = itertools.count(1)
         self._ended = threading.Event()
         # It guards all that follows.
         self._lock = threading.Lock()
-        self._attempt = 0
+        self._attempt = ROUND
         # The attempts that this launcher replaces if it finishes.
-        self._namesakes: list[object] | None = None
+        self._namesakes: list[dict[str, Any]] | None = None
         # How many of its requests may have launched something.
         self._effective_requests = 0
 
@@ -68,7 +76,9 @@ class Reporter:
         self._report("sending")
 
     def tag(self) -> dict[str, Any]:
-        return {"id": self._id, "name": self._name, "attempt": self._attempt}
+        attempt = self._attempt
+        attempt = max(attempt, _with_count(attempt, self.launches_read))
+        return {"id": self._id, "name": self._name, "attempt": attempt}
 
     @contextlib.contextmanager
     def launching(self) -> Iterator[None]:
@@ -156,14 +166,28 @@ class Reporter:
         answers.put(standing)
 
     def _request(self, tag: dict[str, Any], state: str) -> Request:
-        replaces = self._namesakes if state == "finished" else None
+        namesakes = self._namesakes if state == "finished" else None
+        replaces = [it | {"attempt": self._replaced(it["attempt"])} for it in namesakes or []]
         # Each try has a new beat, so that readers see progress even if no answer gets back.
         report = {"launcher": tag, "beat": next(self._beats), "state": state}
-        return Request("POST", self._path, dump(report | {"replaces": replaces or []}))
+        return Request("POST", self._path, dump(report | {"replaces": replaces}))
+
+    def _replaced(self, noted: int) -> int:
+        """The highest attempt of a namesake that this launcher replaces."""
+        # Such a launcher does not count its launches.
+        if noted < ROUND:
+            return noted
+        # A name from the first id says nothing about the rest of the input.
+        launches = ROUND if self._is_named_by_caller else self.launches_read
+        return min(_with_count(noted, launches), ATTEMPT_MAX - 1)
 
     def _note(self, tag: dict[str, Any], standing: Standing) -> None:
         with self._lock:
             if tag["name"] is not None and self._namesakes is None:
                 self._namesakes = standing["namesakes"]
             if standing["is_replaced"]:
-                self._attempt = max(self._attempt, tag["attempt"] + 1)
+                self._attempt = max(self._attempt, min(tag["attempt"] + ROUND, ATTEMPT_MAX))
+
+
+def _with_count(attempt: int, launches: int) -> int:
+    return attempt - attempt % ROUND + min(launches, ROUND - 1)

@@ -128,6 +128,7 @@ class Launcher:
             try:
                 for count, launch in enumerate(launches, 1):
                     pending = self._check(count, launch)
+                    self._reporter.launches_read = count
                     if count == 1:
                         self._reporter.begin_with(pending.id)
                     self._admit(pending)
