@@ -52,7 +52,7 @@ fn describe(
     batches
         .sort_by(|a, b| (a.running == 0).cmp(&(b.running == 0)).then(b.began.total_cmp(&a.began)));
     let rows = batches.iter().map(|batch| row(batch, unreachable.is_empty()));
-    let text = match batches.is_empty() {
+    let mut text = match batches.is_empty() {
         true => "No batches found.\n".to_owned(),
         false => table(
             ["BATCH", "STATE", "LAUNCHED", "RUNNING", "DONE", "FAILED", "HELD", "TIME"],
@@ -61,6 +61,14 @@ fn describe(
             rows_max,
         ),
     };
+    for batch in batches.iter().take(rows_max).filter(|it| it.failed_children > 0) {
+        let agents = output::count(batch.failed_children as usize, "agent");
+        text += &format!(
+            "In {}, {agents} other than `main` failed.
+",
+            batch.name.escape_debug()
+        );
+    }
     text + &output::incomplete(&unreachable, "The launches recorded there may not be counted.")
 }
 

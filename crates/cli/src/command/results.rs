@@ -27,7 +27,7 @@ pub struct Results {
     /// Print CSV, for a spreadsheet
     #[arg(long)]
     csv: bool,
-    /// Fail if any launch has failed or is held
+    /// Fail if any agent has failed or is held, even a child of a launch that is done
     #[arg(long)]
     check: bool,
 }
@@ -44,6 +44,8 @@ struct Counts {
     all: u64,
     failed: u64,
     held: u64,
+    /// Those that are done, although an agent other than `main` has failed.
+    partly_failed: u64,
     incomplete: usize,
 }
 
@@ -74,7 +76,10 @@ impl Results {
         spreadsheet::print_records(header.chain(wanted.map_ok(cells))).await
     }
 
-    fn conclude(&self, Counts { all, failed, held, incomplete }: Counts) -> Result<(), Error> {
+    fn conclude(
+        &self,
+        Counts { all, failed, held, partly_failed, incomplete }: Counts,
+    ) -> Result<(), Error> {
         let batch = &self.batch;
         if incomplete > 0 {
             let outcomes = output::count(incomplete, "outcome");
@@ -87,9 +92,13 @@ impl Results {
             });
         }
         Error::unless_whole(check_expected(batch, self.expect, all).err())?;
-        if self.check && failed + held > 0 {
+        if self.check && failed + held + partly_failed > 0 {
+            let children = match partly_failed {
+                0 => String::new(),
+                count => format!(", and {count} done although a child failed"),
+            };
             return Err(Error::Work(format!(
-                "{failed} failed and {held} held, of {}: `waypoint batches --failures` gives the causes",
+                "{failed} failed and {held} held, of {}{children}: `waypoint batches --failures` gives the causes",
                 output::launches(all)
             )));
         }
@@ -102,6 +111,8 @@ impl Counts {
         self.all += 1;
         self.failed += u64::from(outcome.status == Ending::Failed);
         self.held += u64::from(outcome.status == Ending::Held);
+        self.partly_failed +=
+            u64::from(outcome.status == Ending::Done && !outcome.failures.is_empty());
         self.incomplete += usize::from(outcome.output_incomplete);
     }
 }
@@ -113,8 +124,12 @@ fn cells(outcome: Outcome) -> [String; COLUMNS.len()] {
         Ending::Held => "held",
     };
     let result = outcome.result.map(|json| json.decode().unwrap_or_else(|_| json.to_string()));
-    let (error, message) = outcome.error.map(|it| (it.kind, it.message)).unwrap_or_default();
+    let (error, place) = match (outcome.error, outcome.failures.into_iter().next()) {
+        (None, Some(child)) => (Some(child.error), Some(child.place)),
+        (error, _) => (error, outcome.place),
+    };
+    let (error, message) = error.map(|it| (it.kind, it.message)).unwrap_or_default();
     let output = outcome.output.into_text().trim_end_matches('\n').to_owned();
-    let (result, place) = (result.unwrap_or_default(), outcome.place.unwrap_or_default());
+    let (result, place) = (result.unwrap_or_default(), place.unwrap_or_default());
     [outcome.id, status.to_owned(), result, error, message, place, output]
 }
