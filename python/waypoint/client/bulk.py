@@ -1,15 +1,17 @@
 """Loading and dumping whole tables. The caller's thread encodes or decodes, and others carry the rows."""
 
 import json
+import os
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import closing
 from functools import partial
 from gc import is_tracked
-from itertools import chain, islice, repeat
+from itertools import chain, islice, pairwise, repeat
 from json.encoder import encode_basestring
 from operator import itemgetter
-from tempfile import SpooledTemporaryFile
+from tempfile import TemporaryFile
 from typing import IO, cast
 
 from .errors import PlaceRetired, Problem, Silent, parse_problem
@@ -161,14 +163,47 @@ def _fetch(
     return cast("Iterator[bytes]", pages)
 
 
+class _Spool:
+    """Pages in memory, and beyond a limit in a temporary file.
+
+    A forked child shares the file's offset, and would flush or rewind a buffer when it exits. So
+    this uses neither.
+    """
+
+    def __init__(self) -> None:
+        self._first_pages: list[bytes] = []
+        self._bytes = 0
+        self._file: IO[bytes] | None = None
+        self._offsets = [0]
+
+    def append(self, page: bytes) -> None:
+        self._bytes += len(page)
+        if self._bytes <= IN_MEMORY_BYTES_MAX:
+            return self._first_pages.append(page)
+        self._file = self._file or TemporaryFile(buffering=0)
+        end = self._offsets[-1] + len(page)
+        while page:
+            page = page[os.pwrite(self._file.fileno(), page, end - len(page)) :]
+        self._offsets.append(end)
+
+    def __iter__(self) -> Iterator[bytes]:
+        yield from self._first_pages
+        if self._file:
+            for start, end in pairwise(self._offsets):
+                yield os.pread(self._file.fileno(), end - start, start)
+
+    def close(self) -> None:
+        if self._file:
+            self._file.close()
+
+
 def _set_aside(response: Response) -> Iterator[bytes]:
     """No row is given until all have come, since a dump that breaks off begins with a new snapshot."""
 
     def keep() -> Iterator[bytes]:
-        with SpooledTemporaryFile(IN_MEMORY_BYTES_MAX) as pages:
+        with closing(_Spool()) as pages:
             _copy_pages(response, pages)
             yield b""
-            pages.seek(0)
             yield from pages
 
     # A generator that has begun closes its file even if it is never read.
@@ -177,10 +212,10 @@ def _set_aside(response: Response) -> Iterator[bytes]:
     return kept
 
 
-def _copy_pages(response: Response, pages: IO[bytes]) -> None:
+def _copy_pages(response: Response, pages: _Spool) -> None:
     last = b""
     for line in filter(None, response.raw_lines()):
-        pages.write(line + b"\n")
+        pages.append(line)
         last = line
     # Only the last page can be finished, and so end like this, or have an error.
     if not last.endswith(b'"finished":true}'):

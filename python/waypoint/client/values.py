@@ -26,13 +26,15 @@ _PLAIN_KEYS = frozenset([str])
 _SCALARS = frozenset([str, int, float, bool, type(None)])
 _STRING_OR_BRACKET = re.compile(rb'"[^"\\]*(?:\\.[^"\\]*)*"|([][{}])')
 
-_TOKEN = re.compile(rb'"[^"\\]*(?:\\.[^"\\]*)*"|[][{}]|[^][{}",:\s]+')
+# A quote that is not closed is a token too, so that decoding it fails.
+_TOKEN = re.compile(rb'"[^"\\]*(?:\\.[^"\\]*)*"|[][{}]|[^][{}",:\s]+|"')
 
 
 class _SpelledFloat(float):
     """A float whose text in JSON was not its `repr`, such as `19.90`. It is written as that text."""
 
-    text: str
+    # `statistics` and the like make their results by calling the class, and those have no text.
+    text = ""
 
 
 def _parse_float(text: str) -> float:
@@ -124,7 +126,8 @@ def _write(value: object) -> str:
         elif isinstance(item, list | tuple):
             brackets, entries = "[]", [("", each) for each in item]
         else:
-            parts.append(item.text if isinstance(item, _SpelledFloat) else _ENCODER.encode(item))
+            spelling = item.text if isinstance(item, _SpelledFloat) else ""
+            parts.append(spelling or _ENCODER.encode(item))
             continue
         if depth == ROW_DEPTH_MAX:
             raise ValueError(f"it is nested over {ROW_DEPTH_MAX} deep")

@@ -34,8 +34,9 @@ BATCH = "runs"
 AGENTS_SHOWN_MAX = 10
 SKIPPED_SECONDS_MAX = 100 * 365 * 86_400
 READY_POLL_SECONDS = 0.02
-# The causes of waits that end by themselves in a moment, if their place is up.
-PASSING_CAUSES = {"running", "in_doubt", "not_started", "home", "reporting", "table"}
+# These waits end only through time, the test or another agent. Any other ends by itself in a
+# moment, unless its place is down or its resource is in trouble.
+RESTING_CAUSES = {"timer", "message", "join", "reply", "inner", "call", "held", "refused", "credit"}
 
 
 class Undo:
@@ -235,8 +236,10 @@ class Cluster:
         except Incomplete as incomplete:
             stuck = incomplete.answer
         return any(
-            wait["cause"] in PASSING_CAUSES and wait["towards"] not in stuck["unreachable"]
-            for wait in (group["wait"] for group in stuck["groups"])
+            group["wait"]["cause"] not in RESTING_CAUSES
+            and group["wait"]["towards"] not in stuck["unreachable"]
+            and not group.get("trouble")
+            for group in stuck["groups"]
         )
 
     def make_full(self, place: str) -> Undo:
