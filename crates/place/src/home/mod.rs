@@ -16,6 +16,7 @@ pub mod outcomes;
 mod parts;
 mod records;
 mod saved;
+mod senders;
 mod sent;
 mod witnessed;
 

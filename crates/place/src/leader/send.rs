@@ -1,6 +1,6 @@
 //! Taking a message from outside, exactly once.
 //!
-//! A client names itself as a *sender*, and numbers its messages upwards. The home keeps the last number of each
+//! A client names itself as a *sender*, and numbers its messages upwards. The home keeps the numbers of each
 //! launch and sender, so it knows a repeat. It keeps them until the batch is forgotten, because a message often
 //! ends its launch, and the repeat must still succeed. They belong to the home, and not to a session of the
 //! place, so that a successor has them too.
@@ -26,11 +26,12 @@ impl Leader {
     ) -> CommandResult {
         let key = &message.launch;
         let home = self.draft.state().home_for(at, &key.batch)?;
-        let list = home.batch(&key.batch).map(|batch| batch.outcomes.number);
-        let last = list.and_then(|list| home.senders.get(&(list, message.channel())));
-        match last.map(|last| message.number.cmp(last)) {
+        match home.last_number_of(&message).map(|last| message.number.cmp(&last)) {
             Some(Ordering::Equal) => return Ok(Reply::Done),
-            Some(Ordering::Less) => return Err(Rejection::Superseded),
+            Some(Ordering::Less) => {
+                let run = home.run_with(&message, message.number);
+                return run.map(|_| Reply::Done).ok_or(Rejection::Superseded);
+            }
             Some(Ordering::Greater) | None => {}
         }
         match home.whole_launch(key) {

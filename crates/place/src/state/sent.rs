@@ -2,7 +2,6 @@
 
 use super::{Event, State};
 use crate::agent::sent::OwnerMessage;
-use crate::common::sizes;
 use crate::ids::PlaceId;
 
 impl State {
@@ -13,13 +12,10 @@ impl State {
         events: &mut Vec<Event>,
     ) {
         let Some(home) = self.homes.get_mut(&at) else { return };
-        let Some(batch) = home.batches.get_mut(&message.launch.batch) else { return };
-        let key = (batch.outcomes.number, message.channel());
-        if home.senders.update(&key, |last| *last = message.number).is_none() {
-            home.senders.insert_new(key, message.number);
-            batch.senders += 1;
-            home.recount(&message.launch.batch, 0, sizes::SENDER, 0);
+        if home.batch(&message.launch.batch).is_none() {
+            return;
         }
+        home.note_arrival(&message, self.version);
         self.with_launch(at, &message.launch, events, |launch, effects| {
             launch.take_owner_message(message.json, effects)
         });

@@ -21,11 +21,29 @@ fn repeats_arrive_once_and_succeed_even_after_the_message_has_ended_the_launch()
         assert_eq!(world.ask(HOME, message(number, json)), Reply::Done);
     }
     assert_eq!(world.finish().result, Ok(r#"[{"price":19.90},null,"WPP"]"#.to_owned()));
-    assert_eq!(world.ask(HOME, message(2, "null")), Reply::Rejected(Rejection::Superseded));
+    assert_eq!(world.ask(HOME, message(2, "null")), Reply::Done);
     assert_eq!(world.ask(HOME, message(4, "4")), Reply::Rejected(Rejection::LaunchEnded));
     let Command::Send(mut stray) = message(1, "1") else { panic!() };
     stray.launch = LaunchKey { id: "other".into(), ..the_launch() };
     assert_eq!(world.ask(HOME, Command::Send(stray)), Reply::Rejected(Rejection::NoSuchLaunch));
+}
+
+#[test]
+fn an_earlier_number_succeeds_if_it_has_arrived_and_is_refused_if_it_was_skipped() {
+    let (mut world, sent) = (World::new(), [1, 2, 3, 5, 8, 9]);
+    world.launch(Limits::default(), "def main(): return list(iter(receive, None))");
+    for number in sent {
+        assert_eq!(world.ask(HOME, message(number, "1")), Reply::Done);
+    }
+    world.fail_over(HOME);
+    world.pass(1.0);
+    for number in 0..10 {
+        let refusal = Reply::Rejected(Rejection::Superseded);
+        let reply = if sent.contains(&number) { Reply::Done } else { refusal };
+        assert_eq!(world.ask(HOME, message(number, "1")), reply, "{number}");
+    }
+    assert_eq!(world.ask(HOME, message(u64::MAX, "null")), Reply::Done);
+    assert_eq!(result(&world.finish()), json!(sent.map(|_| 1)));
 }
 
 #[test]
