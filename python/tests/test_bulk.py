@@ -1,5 +1,7 @@
 """Whole tables, named places, and programs that are built once."""
 
+import subprocess
+import sys
 from collections.abc import Iterator
 
 import pytest
@@ -48,3 +50,22 @@ def test_tiny_rows_and_values_that_look_like_rows_pass_whole(cluster: Cluster) -
         rows = [("Leeds", f"{number:04}", value if number > 999 else 0) for number in range(3000)]
         client.load("manifests", rows)
         assert list(client.dump("manifests")) == rows
+
+
+FORKING = """
+import os, sys
+from waypoint.client import Client, bulk
+bulk.IN_MEMORY_BYTES_MAX = 1000
+for number, row in enumerate(Client().dump("inventory")):
+    assert int(row.key) == number
+    if number % 10_000 == 0:
+        os.waitpid(os.fork() or sys.exit(0), 0)
+print(number + 1)
+"""
+
+
+@pytest.mark.waypoint(places=["Leeds"], timeout=120)
+def test_a_forked_child_that_exits_leaves_a_dump_whole(cluster: Cluster) -> None:
+    rows = [("Leeds", f"{number:05}", 100 * "x") for number in range(40_000)]
+    cluster.client.load("inventory", rows)
+    assert subprocess.check_output([sys.executable, "-c", FORKING]) == b"40000\n"

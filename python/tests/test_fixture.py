@@ -230,3 +230,28 @@ def test_a_missing_binary_says_how_to_get_it(monkeypatch):
     monkeypatch.setattr(binary, "DISTRIBUTION", "not-installed")
     with pytest.raises(NoBinary, match="cargo build --release"):
         Cluster()
+
+
+@pytest.mark.waypoint(places=2, timeout=120)
+@pytest.mark.parametrize("status", [201, 503])
+def test_skipping_time_waits_for_a_call_unless_its_service_is_in_trouble(cluster, status):
+    def answer_slowly(request):
+        time.sleep(1)
+        return status, {}
+
+    cluster.service("ledger", answer_slowly, idempotent=status == 503)
+    source = """
+from waypoint import rebind, sleep
+def main():
+    rebind("ledger").post("/invoices")
+    sleep(3600)
+    return "rested"
+"""
+    run = cluster.start(Program.from_source(source))
+    if status == 503:
+        cluster.skip_time(1)
+        status = 201
+        while "timer" not in (it["wait"]["cause"] for it in cluster.client.stuck(0)["groups"]):
+            time.sleep(0.05)
+    cluster.skip_time(3601)
+    assert run.result() == "rested"

@@ -3,6 +3,7 @@
 import copy
 import json
 import pickle
+import statistics
 
 import pytest
 from waypoint.client.values import dump, parse
@@ -31,3 +32,16 @@ def test_a_float_with_digits_behaves_as_any_other():
 def test_keys_that_are_written_alike_become_one():
     value = [{7: "old", "x": {None: 1, "null": 2}, "7": "new"}]
     assert dump(value) == b'[{"7":"new","x":{"null":2}}]'
+
+
+def test_a_mean_of_floats_with_digits_is_written_as_any_other():
+    assert dump(statistics.mean(parse(b"[19.50,20.50]"))) == b"20.0"
+
+
+def test_a_number_that_no_float_holds_is_written_back_as_it_was():
+    assert dump(parse(b"[1E-400]")) == b"[1E-400]"
+
+
+def test_a_text_that_is_cut_short_is_refused_after_a_deep_value():
+    with pytest.raises(ValueError, match="Unterminated"):
+        parse(b"[" * 100_000 + b"]" * 99_999 + b',["key","5]]')

@@ -240,6 +240,9 @@ pub struct WaitGroup {
     pub count: u64,
     /// Whether the cluster holds them up, rather than their own programs.
     pub needs_attention: bool,
+    /// What is wrong with the outside resource that they wait for, if anything is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trouble: Option<String>,
     /// What an operator can do.
     pub advice: Option<String>,
     /// Longest first.

@@ -22,18 +22,19 @@ impl Program {
         })
     }
 
-    /// The compiler writes such a module as a statement `FILES[path] = contents` for each file.
+    /// The compiler writes such a module as a statement `FILES[path] = contents` for each file, which loads the
+    /// contents and then the path.
     fn files_in(&self, module: &LinkedModule) -> Vec<(&str, &[u8])> {
         let code = &self.routine(module.top_level).code;
-        let (mut paths, mut contents) = (Vec::new(), Vec::new());
+        let (mut files, mut contents) = (Vec::new(), None);
         for op in &code.ops {
             let Op::Const(number) = op else { continue };
             match &code.constants[*number as usize] {
-                Constant::Str(path) => paths.push(&path[..]),
-                Constant::Bytes(bytes) => contents.push(&bytes[..]),
+                Constant::Str(path) => files.extend(contents.take().map(|it| (&path[..], it))),
+                Constant::Bytes(bytes) => contents = Some(&bytes[..]),
                 _ => {}
             }
         }
-        paths.into_iter().zip(contents).collect()
+        files
     }
 }

@@ -9,6 +9,7 @@ mod backups;
 mod boundaries;
 mod bounds;
 mod capacity;
+mod catalogue;
 mod cleanup;
 mod clients;
 mod clocks;

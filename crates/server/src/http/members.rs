@@ -34,6 +34,22 @@ pub struct Growth {
     token_hash: Option<String>,
 }
 
+/// A [`NodeEntry`] in which an unknown field is an error.
+#[derive(Deserialize)]
+struct NewNode(#[serde(with = "NodeFields")] NodeEntry);
+
+#[derive(Deserialize)]
+#[serde(remote = "NodeEntry", deny_unknown_fields)]
+struct NodeFields {
+    name: String,
+    host: String,
+    peer_address: String,
+    http_address: String,
+    #[serde(default)]
+    membership: Membership,
+    region: Option<String>,
+}
+
 /// Add a node, whose name must be the next.
 ///
 /// A cluster's second node revokes every owner's token, and replaces the operator's.
@@ -45,7 +61,10 @@ pub async fn add_node(
     Query(growth): Query<Growth>,
     mut body: Payload,
 ) -> Answered {
-    let node = NodeEntry { name, ..body.parse().await? };
+    let NewNode(node) = body.parse().await?;
+    if node.name != name {
+        return Err(Problem::new(Code::Invalid, "the body names another node than the path").into());
+    }
     waypoint_config::check_node(&node).map_err(|it| Problem::new(Code::Invalid, it.to_string()))?;
     let edit = match growth.token_hash.as_deref().map(parse_hash).transpose()? {
         Some(new) => Edit::Grow(node, new),

@@ -207,6 +207,7 @@ fn publish(call: &Call, ranked: Ranked, troubles: &Troubles) -> Option<api::Wait
         title: waits::title(cause, name, resource.as_deref()),
         count: group.count,
         needs_attention,
+        trouble: group.trouble.clone(),
         advice: match cause {
             Cause::Held => Some(HELD_ADVICE.to_owned()),
             Cause::Credit => Some(CREDIT_ADVICE.to_owned()),

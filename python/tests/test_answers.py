@@ -1,0 +1,104 @@
+"""An acknowledgement, or an exit status of 0, means that all the work was done as it was asked for."""
+
+import csv
+import json
+import re
+import subprocess
+
+import pytest
+from relay import api
+
+from waypoint.client import Conflict, LeaseExpired, NoSuchPlace, Program
+
+pytestmark = pytest.mark.waypoint(nodes=1, timeout=120)
+
+
+def attempt(cluster, *arguments, text=""):
+    line = [cluster.binary, "--cluster", cluster.directory, *arguments]
+    return subprocess.run(line, input=text, capture_output=True, text=True, timeout=120)
+
+
+def launch(cluster, is_python, job, launches, name=None):
+    """Says whether the launcher succeeded."""
+    if not is_python:
+        text = "".join(json.dumps({"id": id, "place": place}) + "\n" for id, place in launches)
+        naming = ["--as", name] if name else []
+        return attempt(cluster, "launch", job, "--batch", "b", *naming, text=text).returncode == 0
+    try:
+        cluster.client.launch(job, "b", launches, name=name)
+    except (Conflict, NoSuchPlace):
+        return False
+    return True
+
+
+@pytest.mark.parametrize(
+    "package",
+    [
+        "from importlib.resources import files\ndef read(): return files('tariff')",
+        "from pathlib import Path\nC = Path(__file__).with_name('c').read_text()\ndef read(): pass",
+    ],
+    ids=["resources", "path"],
+)
+def test_a_repeat_with_other_data_files_is_a_conflict(cluster, tmp_path, package):
+    job, folder = tmp_path / "job.py", tmp_path / "tariff"
+    job.write_text("import tariff\ndef main(): tariff.read()")
+    folder.mkdir()
+
+    def is_acknowledged(files):
+        for path in folder.iterdir():
+            path.unlink()
+        for name, text in {"__init__.py": package, **files}.items():
+            (folder / name).write_text(text)
+        [answer] = {launch(cluster, it, job, [("a", "depot-0")]) for it in (True, False)}
+        return answer
+
+    first = {"a": "2", "b": "3", "c": "2"}
+    assert is_acknowledged(first)
+    assert not is_acknowledged(first | {"c": "4"})
+    assert not is_acknowledged(first | {"c": "3"})
+    assert not is_acknowledged(first | {"d": ""})
+    assert not is_acknowledged({"z": "2", "b": "3", "c": "2"})
+    assert is_acknowledged(first | {".c.swp": "of an editor"})
+
+
+@pytest.mark.parametrize("is_python", [True, False], ids=["python", "command"])
+@pytest.mark.parametrize("name", [None, "north"])
+def test_a_shorter_input_repeats_a_launcher_only_by_a_given_name(cluster, tmp_path, is_python, name):
+    job, lines = tmp_path / "job.py", [(str(number), "depot-0") for number in range(10)]
+    job.write_text("def main(): pass")
+    assert not launch(cluster, is_python, job, [*lines, ("bad", "nowhere")], name)
+    for repeats_in_python in True, False:
+        assert launch(cluster, repeats_in_python, job, lines[:9], name)
+    if name is None:
+        with pytest.raises(LeaseExpired):
+            list(cluster.client.results("b"))
+        assert attempt(cluster, "results", "b", "--wait").returncode == 1
+        assert launch(cluster, not is_python, job, lines)
+    assert len(list(cluster.client.results("b"))) == 10
+
+
+def test_a_failed_child_fails_the_check_and_shows_in_the_csv(cluster):
+    source = "from waypoint import spawn\ndef main():\n    spawn(int, 'five')\n    return 1"
+    cluster.client.launch(Program.from_source(source), "b", [("a", "depot-1")])
+    checked = attempt(cluster, "results", "b", "--wait", "--check", "--csv")
+    [row] = csv.DictReader(checked.stdout.splitlines())
+    assert (row["status"], row["error"], row["place"]) == ("done", "ValueError", "depot-1")
+    assert checked.returncode == 1
+    assert "1 agent other than `main` failed" in attempt(cluster, "batches").stdout
+
+
+def test_no_route_ignores_a_field_or_a_parameter(cluster):
+    paths = json.loads(api(cluster, "GET", "/v1/openapi.json")[2])["paths"]
+    for route, item in paths.items():
+        for method, operation in item.items() if route.startswith("/v1/") else []:
+            names = {it["name"]: it["example"] for it in operation["parameters"] if "example" in it}
+            request = cluster, method.upper(), route.format(**names)
+            answers = [api(*request[:2], request[2] + "?surprise=1")]
+            body = operation.get("requestBody", {"content": {"application/json": {}}})
+            takes_anything = operation["operationId"] == "put_row"
+            if "application/json" in body["content"] and not takes_anything:
+                answers.append(api(*request, b'{"surprise": 1}'))
+            for status, _, text in answers:
+                assert status == 400 and re.search(b"surprise|takes no", text), (method, route, text)
+    for nothing in [b"", b"{}", b" { }\n", b"null"]:
+        assert api(cluster, "POST", "/v1/names", nothing)[0] == 200
