@@ -81,6 +81,8 @@ pub enum Edit {
     },
     /// Takes the map past this version, so that no edit that was based on it can still apply.
     Outdate(u64),
+    /// Takes back the leave to drop a retiring place's tables unsaved, unless it is too late.
+    KeepTables(PlaceId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -193,6 +195,11 @@ impl ClusterMap {
                 }
             }
             Edit::Outdate(version) => next.version += u64::from(self.version == version),
+            Edit::KeepTables(place) => {
+                let is_handing_over = self.handover.is_some_and(|it| it.place == place);
+                next.entry_mut(place)?.drops_tables &=
+                    is_handing_over || self.replicas(place).is_empty();
+            }
             Edit::CopiesDelivered(place) => next.entry_mut(place)?.owes_copies = false,
             Edit::BeginAudit(ref places) => {
                 let audit = next.audit.get_or_insert_default();
