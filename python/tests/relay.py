@@ -44,7 +44,7 @@ class Relay(ThreadingHTTPServer):
 
     def command(self, *arguments):
         line = [self.cluster.binary, "--cluster", self.directory, *arguments]
-        return subprocess.run(line, capture_output=True, text=True, timeout=120)
+        return subprocess.run(line, capture_output=True, text=True, check=False)
 
     def hold(self, method, part_of_path):
         """The next such request gets no answer, and reaches a node only at `deliver`."""

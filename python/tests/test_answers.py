@@ -7,7 +7,6 @@ import subprocess
 
 import pytest
 from relay import api
-
 from waypoint.client import Conflict, LeaseExpired, NoSuchPlace, Program
 
 pytestmark = pytest.mark.waypoint(nodes=1, timeout=120)
@@ -15,7 +14,7 @@ pytestmark = pytest.mark.waypoint(nodes=1, timeout=120)
 
 def attempt(cluster, *arguments, text=""):
     line = [cluster.binary, "--cluster", cluster.directory, *arguments]
-    return subprocess.run(line, input=text, capture_output=True, text=True, timeout=120)
+    return subprocess.run(line, input=text, capture_output=True, text=True, check=False)
 
 
 def launch(cluster, is_python, job, launches, name=None):

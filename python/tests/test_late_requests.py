@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from relay import Relay, api
-
 from waypoint.client import NoSuchBatch, NoSuchLaunch, NoSuchPlace, Program, Unavailable
 
 pytestmark = pytest.mark.waypoint(nodes=1, timeout=120)

@@ -180,7 +180,7 @@ class _Spool:
         self._bytes += len(page)
         if self._bytes <= IN_MEMORY_BYTES_MAX:
             return self._first_pages.append(page)
-        self._file = self._file or TemporaryFile(buffering=0)
+        self._file = self._file or TemporaryFile(buffering=0)  # noqa: SIM115
         end = self._offsets[-1] + len(page)
         while page:
             page = page[os.pwrite(self._file.fileno(), page, end - len(page)) :]
