@@ -131,7 +131,7 @@ async fn check_does_not_serve(call: &Call, place: PlaceId, name: &str) -> Result
     let message = format!(
         "{name} still serves, so it has not been declared lost; that would give up {at_stake}"
     );
-    Err(Problem::new(Code::StillServing, message))
+    Err(call.refuse_for_good(&map, Problem::new(Code::StillServing, message)).await)
 }
 
 /// Waits for this long, and counts only the time in which this node runs and hears from the metadata group.
