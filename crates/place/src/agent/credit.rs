@@ -53,7 +53,7 @@ pub struct Spent {
     mail: Mail,
     births: u64,
     /// While it waits for credit: how the step that it has put off begins.
-    put_off: Option<Wakeup>,
+    pub(super) put_off: Option<Wakeup>,
 }
 
 impl Spent {

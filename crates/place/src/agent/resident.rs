@@ -319,6 +319,30 @@ impl Resident {
         sizes::RESIDENT + self.form.bytes().len() + traveller + unread
     }
 
+    /// The messages that the home has handed over, and that no step has received, each with its agent.
+    pub fn unreceived(&self) -> impl Iterator<Item = (AgentId, &Bytes)> {
+        let next = match &self.wait {
+            Wait::Over(wakeup) => Some(wakeup),
+            Wait::Swapped(wakeup) => Some(&**wakeup),
+            Wait::Hop { .. }
+            | Wait::Sleep { .. }
+            | Wait::Home { .. }
+            | Wait::Table { .. }
+            | Wait::Outside(_) => None,
+        };
+        let put_off = self.spent.as_ref().and_then(|spent| spent.put_off.as_ref());
+        let handed =
+            [self.held.as_deref(), put_off, next].into_iter().flat_map(|wakeup| match wakeup {
+                Some(Wakeup::Messages(messages)) => &messages[..],
+                _ => &[],
+            });
+        let inboxes = self
+            .boundaries
+            .iter()
+            .flat_map(|it| it.inbox.iter().map(|message| (it.agent, message)));
+        inboxes.chain(handed.filter_map(|message| Some((self.innermost()?, message))))
+    }
+
     /// The state as the place stores it, which takes no machine to save.
     pub fn stored_state(&self) -> Option<SavedState> {
         let (encoding, bytes) = match &self.form {

@@ -232,12 +232,7 @@ impl State {
             |home, key: &LaunchKey, item| mail.entry((home, key.clone())).or_default().push(item);
         for resident in self.residents.whole() {
             let Terms { launch, home, .. } = &*resident.terms;
-            for boundary in resident.boundaries.iter() {
-                boundary
-                    .inbox
-                    .iter()
-                    .for_each(|it| add(*home, launch, message(boundary.agent, it)));
-            }
+            resident.unreceived().for_each(|(to, it)| add(*home, launch, message(to, it)));
         }
         for (id, home) in self.homes_held().filter(|(id, _)| is_lost(**id)) {
             for (key, launch) in home.running_from(None) {

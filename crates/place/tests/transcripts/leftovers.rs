@@ -195,6 +195,16 @@ def main(_):
 }
 
 #[test]
+fn the_messages_of_a_held_agent_are_salvaged() {
+    let mut world = crate::holds::holding(
+        "def main():\n    send(me(), 17)\n    send(me(), 18)\n    travel('a')\n    receive() / 0\n",
+    );
+    world.pass(10.0);
+    lose_but_for_one_replica(&mut world, A);
+    assert_eq!(leftovers_of(&mut world, HOME, &the_launch().id), ["Message 17", "Message 18"]);
+}
+
+#[test]
 fn a_message_that_is_sent_while_the_home_is_down_is_kept() {
     let source = "def main(_):\n    print()\n    travel('b')\n    sleep(2)\n    send(me(), 17)\n";
     let mut world = launched(A, source);
