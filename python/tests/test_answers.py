@@ -4,6 +4,7 @@ import csv
 import json
 import re
 import subprocess
+import time
 
 import pytest
 from relay import api
@@ -101,3 +102,30 @@ def test_no_route_ignores_a_field_or_a_parameter(cluster):
                 assert status == 400 and re.search(b"surprise|takes no", text), (method, route, text)
     for nothing in [b"", b"{}", b" { }\n", b"null"]:
         assert api(cluster, "POST", "/v1/names", nothing)[0] == 200
+
+
+@pytest.mark.waypoint(nodes=3, places=5, timeout=120)
+@pytest.mark.parametrize("lost_first", [[], ["depot-3"]], ids=["home", "witness and home"])
+def test_a_loss_stops_only_the_launch_whose_message_it_took(cluster, lost_first):
+    source = """
+from waypoint import rebind, receive, sleep, travel
+stock = rebind("inventory")
+def main():
+    travel("depot-1")
+    stock.add("arrived", 1)
+    while not stock.get("go on"):
+        sleep(0.1)
+    return receive(0)
+"""
+    client, stock = cluster.client, cluster.client.table("depot-1", "inventory")
+    client.launch(Program.from_source(source), "b", [("early", "depot-2"), ("late", "depot-2")])
+    while stock.get("arrived") != 2:
+        time.sleep(0.05)
+    client.send("b", "early", "approved")
+    for place in [*lost_first, "depot-2"]:
+        attempt(cluster, "place", "declare-lost", place, "--force").check_returncode()
+    client.send("b", "late", "approved")
+    attempt(cluster, "place", "declare-lost", "depot-0", "--force").check_returncode()
+    stock.put("go on", 1)
+    assert client.outcome("b", "early").error.type == "PlaceLost"
+    assert client.outcome("b", "late").check() == "approved"

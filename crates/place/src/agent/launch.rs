@@ -91,7 +91,7 @@ pub struct KnownLaunch {
     pub home: PlaceId,
     /// Empty if the place does not have them.
     pub arguments: Bytes,
-    /// How its owner has cancelled it, if at all.
+    /// How its owner has cancelled it, if at all, or else [`KnownLaunch::HAS_MAIL`].
     pub cancellation: Option<Cancellation>,
     /// Whether a loss may have hidden other launches of its batch. A replica's node says so when it names the
     /// launch, because the loss recovery may have found no trace of the batch. So does a copy for a witness.
@@ -116,6 +116,15 @@ impl KnownLaunch {
             fingerprint: Fingerprint::default(),
             launcher: None,
         }
+    }
+
+    /// Says that the launch has been sent a message from outside. Only its home has that, so the launch must stop
+    /// if its record is lost.
+    pub const HAS_MAIL: Cancellation = Cancellation::LettersLost;
+
+    /// It needs `VERSION_14`.
+    pub fn with_mail(key: LaunchKey, home: PlaceId) -> KnownLaunch {
+        KnownLaunch { cancellation: Some(KnownLaunch::HAS_MAIL), ..KnownLaunch::new(key, home) }
     }
 
     pub(crate) fn size_bytes(all: &[KnownLaunch]) -> usize {

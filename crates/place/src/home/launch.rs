@@ -489,6 +489,7 @@ impl LaunchMut<'_> {
 
     pub fn read(&mut self, letter: Posts, effects: &mut Effects) {
         self.meet_first_agent();
+        self.doubt_timeouts(&letter.posts, effects);
         if self.has_lost_letters {
             // The launch must wait for an agent that was born after the loss recovery had counted them.
             births(&letter.posts).for_each(|agent| self.admit_if_unknown(agent, effects));

@@ -10,9 +10,10 @@ use super::mailbox::LEFTOVERS_BYTES_MAX;
 use super::parts::LaunchMut;
 use crate::agent::cancellation::Cancellation;
 use crate::agent::leftovers::LeftoverKind;
-use crate::agent::post::{Address, End, LiveAgents, Post};
+use crate::agent::post::{Address, Awaited, End, LiveAgents, Post};
 use crate::agent::report::Report;
 use crate::agent::resident::Wakeup;
+use crate::common::version::VERSION_14;
 use crate::ids::{AgentId, PlaceId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -78,6 +79,27 @@ impl LaunchMut<'_> {
         reports.into_iter().for_each(|report| self.hear_of_stranded(report.agent, report));
         if may_lack_births && self.is_rebuilt {
             self.stop_output().merge(printed);
+        }
+    }
+
+    /// Every later loss recovery says this again, by when the record and its mail are the stand-in's own.
+    pub fn hear_of_lost_mail(&mut self) {
+        self.has_lost_letters |= self.is_rebuilt && !self.has_ended();
+    }
+
+    /// Until a rebuilt launch is judged, nobody can tell `main` that it has been sent nothing.
+    pub(super) fn doubt_timeouts(&mut self, posts: &[Post], effects: &Effects) {
+        let may_time_out = |post: &Post| {
+            matches!(
+                post,
+                Post::Await {
+                    agent: AgentId::FIRST,
+                    awaited: Awaited::Message { timeout_seconds: Some(_) }
+                }
+            )
+        };
+        if self.is_rebuilt && effects.version >= VERSION_14 && posts.iter().any(may_time_out) {
+            self.hear_of_lost_mail();
         }
     }
 

@@ -142,7 +142,9 @@ impl State {
         self.with_launch(home, &key, events, |launch, _| {
             launch.restore_arguments(arguments, fingerprint)
         });
-        if let Some(reason) = cancellation {
+        if cancellation == Some(KnownLaunch::HAS_MAIL) {
+            self.with_launch(home, &key, events, |launch, _| launch.hear_of_lost_mail());
+        } else if let Some(reason) = cancellation {
             self.cancel(home, &key, reason, events);
         }
         if is_too_late {

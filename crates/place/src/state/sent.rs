@@ -1,7 +1,9 @@
 //! Applying a message from outside. `leader/send.rs` has the protocol.
 
 use super::{Event, State};
+use crate::agent::launch::KnownLaunch;
 use crate::agent::sent::OwnerMessage;
+use crate::common::version::VERSION_14;
 use crate::ids::PlaceId;
 
 impl State {
@@ -16,6 +18,10 @@ impl State {
             return;
         }
         home.note_arrival(&message, self.version);
+        if self.version >= VERSION_14 {
+            // If the witness of this is lost, the home tells another.
+            home.copies.learn(&KnownLaunch::with_mail(message.launch.clone(), at));
+        }
         self.with_launch(at, &message.launch, events, |launch, effects| {
             launch.take_owner_message(message.json, effects)
         });

@@ -1,9 +1,10 @@
 //! Messages from outside.
 
 use serde_json::json;
-use waypoint_place::{Command, LaunchKey, Limits, OwnerMessage, Rejection, Reply};
+use waypoint_place::{Command, KnownLaunch, LaunchKey, Limits, OwnerMessage, Rejection, Reply};
 
-use crate::world::{B, HOME, World, failures, result, the_launch};
+use crate::launches::{launch, lose, outcomes};
+use crate::world::{A, B, HOME, World, failures, result, the_launch};
 
 fn message(number: u64, json: &'static str) -> Command {
     let (launch, sender) = (the_launch(), "clerk".into());
@@ -90,4 +91,25 @@ def main():
     assert_eq!(world.ask(HOME, message(1, "true")), Reply::Done);
     let outcome = world.finish();
     assert_eq!((result(&outcome), failures(&outcome)), (json!(true), vec!["Unsupported"]));
+}
+
+/// The agent asks for its message before each phase of the loss recovery in turn, and after them all.
+#[test]
+fn a_launch_whose_message_went_with_its_home_is_stopped() {
+    for (seconds, timeout) in (2..24).step_by(3).flat_map(|it| [(it, "0"), (it, "None")]) {
+        let source = format!(
+            "def main(_):\n travel('b')\n sleep({seconds})\n try: return receive({timeout})\n except TimeoutError: stock.put('unsent', 1)"
+        );
+        let (mut world, key) = (World::new(), LaunchKey { id: "a".into(), ..the_launch() });
+        launch(&mut world, A, "a", &source);
+        world.pass(1.0);
+        let Command::Send(mut approval) = message(1, "true") else { panic!() };
+        approval.launch = key.clone();
+        assert_eq!(world.ask(A, Command::Send(approval)), Reply::Done);
+        assert_eq!(world.ask(HOME, Command::Witness(KnownLaunch::with_mail(key, A))), Reply::Done);
+        lose(&mut world, &[A]);
+        world.pass(30.0);
+        assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost"], "{source}");
+        assert_eq!(world.row(B, "unsent"), None, "{source}");
+    }
 }

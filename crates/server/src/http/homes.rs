@@ -18,9 +18,9 @@ use super::gateway::{Call, rejected, unexpected};
 
 /// If the registrar has not said by then where a launch's home is, every place is asked.
 const REGISTRAR_TIMEOUT: Duration = Duration::from_millis(700);
-/// How long one place has to store a cancellation before the next is asked as well.
+/// How long one place has to store a copy before the next is asked as well.
 const WITNESS_INTERVAL: Duration = Duration::from_millis(100);
-/// How long a cancellation waits for a second place, in a cluster that can do without.
+/// How long a command waits for a second place, in a cluster that can do without.
 const OPTIONAL_WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
 /// The pause before a home is asked again whether its cancellation has been heard. It doubles each time.
 const CANCEL_PAUSE_MIN: Duration = Duration::from_millis(5);
@@ -70,7 +70,10 @@ impl Call {
     pub async fn cancel(&self, launch: LaunchKey, reason: Cancellation) -> Result<(), Problem> {
         let (deadline, mut pause) = (Instant::now() + self.timeout, CANCEL_PAUSE_MIN);
         let home = self.find_home(&launch).await?;
-        let mut reply = self.store_cancellation(&launch, home, reason).await?;
+        let known =
+            KnownLaunch { cancellation: Some(reason), ..KnownLaunch::new(launch.clone(), home) };
+        let mut reply =
+            self.ask_with_witness(Command::cancelling(launch.clone(), reason), known).await?;
         while let Reply::Unheard(places) = reply {
             if Instant::now() + pause >= deadline {
                 let mut problem = self.explain_silence(&places).await;
@@ -90,21 +93,19 @@ impl Call {
         Ok(())
     }
 
-    /// The home may be lost before the launch's agents hear of that, so a second place
-    /// must know too. The home's stand-in then learns it from there.
+    /// Gives a command to a launch's home. That may be lost before the launch's agents hear of it, so a second
+    /// place must keep what is now `known`. The home's stand-in then learns it from there.
     ///
     /// Returns the home's reply.
-    async fn store_cancellation(
+    pub async fn ask_with_witness(
         &self,
-        launch: &LaunchKey,
-        home: PlaceId,
-        reason: Cancellation,
+        command: Command,
+        known: KnownLaunch,
     ) -> Result<Reply, Problem> {
-        let known =
-            KnownLaunch { cancellation: Some(reason), ..KnownLaunch::new(launch.clone(), home) };
+        let home = known.home;
         loop {
             let directory = self.directory();
-            let reply = self.ask(home, Command::cancelling(launch.clone(), reason)).await?;
+            let reply = self.ask(home, command.clone()).await?;
             let others = directory.witnesses_of(directory.resolve(home)).into_iter().zip(0..);
             let tell = async |(place, turn)| {
                 sleep(WITNESS_INTERVAL * turn).await;

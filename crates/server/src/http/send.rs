@@ -2,7 +2,7 @@
 
 use axum::extract::Path;
 use waypoint_api::{Code, Message, Problem, SendOnce};
-use waypoint_place::{Command, OwnerMessage};
+use waypoint_place::{Command, KnownLaunch, OwnerMessage, VERSION_14};
 
 use super::body::{Done, Payload, done};
 use super::gateway::Call;
@@ -23,8 +23,14 @@ pub async fn send(
     let is_repeatable = message.once.is_some();
     let SendOnce { sender, number } = message.once.map_or_else(new_sender, Ok)?;
     let json = message.value.into_text().into();
+    let known = KnownLaunch::with_mail(launch.clone(), home);
     let message = OwnerMessage { launch, sender: sender.into(), number, json };
-    match call.ask(home, Command::Send(Box::new(message))).await {
+    let command = Command::Send(Box::new(message));
+    let sent = match call.gateway.node.map().cluster_version >= VERSION_14 {
+        true => call.ask_with_witness(command, known).await,
+        false => call.ask(home, command).await,
+    };
+    match sent {
         Ok(_) => Ok(done()),
         Err(problem) if problem.code.is_transient() && !is_repeatable => {
             let message = format!("the message may have been sent, or may yet be: {problem}");
