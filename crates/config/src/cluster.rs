@@ -17,7 +17,7 @@ use crate::{Backup, Error, InitOptions, Token, address, credentials};
 const FORMAT: u32 = 4;
 
 /// A random number that `init` draws. It distinguishes this cluster's peers and data from any
-/// other's.
+/// other's. A restored cluster draws only the lower half: see [`ClusterId::lineage`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct ClusterId(pub u128);
@@ -58,7 +58,10 @@ impl Cluster {
     }
 
     fn create(dir: &Path, map: ClusterMap, backup: Option<&Backup>) -> Result<Cluster, Error> {
-        let id = ClusterId(credentials::random_bits()?);
+        let mut id = ClusterId(credentials::random_bits()?);
+        if let Some(original) = backup.map(Backup::cluster).transpose()? {
+            id.0 = u128::from(original.lineage()) << u64::BITS | u128::from(id.0 as u64);
+        }
         let layout = Layout { root: dir.to_owned() };
         let cluster = Cluster { layout, description: Description::new(id, map) };
         cluster.claim_directory()?;
@@ -235,6 +238,13 @@ fn checksum(description: Value) -> u32 {
     }
     covered.sort_all_objects();
     crc32fast::hash(covered.to_string().as_bytes())
+}
+
+impl ClusterId {
+    /// What a cluster has in common with those that are restored from its backups.
+    pub fn lineage(self) -> u64 {
+        (self.0 >> u64::BITS) as u64
+    }
 }
 
 impl fmt::Display for ClusterId {

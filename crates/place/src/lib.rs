@@ -137,6 +137,8 @@ pub use common::tenant::{OwnerCounts, Tenant};
 pub use common::version::{BASE_VERSION, Options, SUPPORTED_VERSIONS, VERSION, VERSION_14};
 pub use handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 pub use home::Verdict;
+pub use host::baseline::Baseline;
+pub use host::consent::Consent;
 pub use host::exchange::{Exchange, Task};
 pub use host::long::{Step, Stepped, Urgency};
 pub use host::{

@@ -56,6 +56,12 @@ impl Backup {
         &self.map
     }
 
+    /// The cluster that it was taken from.
+    pub(crate) fn cluster(&self) -> Result<crate::ClusterId, Error> {
+        let id = self.manifest.cluster.clone().try_into();
+        id.map_err(|error| damaged(&self.root.join(MANIFEST), error))
+    }
+
     pub fn began_at(&self) -> &str {
         &self.manifest.began_at
     }

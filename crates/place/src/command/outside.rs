@@ -8,7 +8,8 @@ use crate::outside::{Attempt, AttemptResult, Binding, Divergence};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum OutsideCommand {
     /// `Done`. Binds or unbinds a name. Each such command uses a new session, and is ignored once one from a later
-    /// session has applied. So a late duplicate cannot bring an old secret back.
+    /// session has applied. So a late duplicate cannot bring an old secret back. An unbinding is `Busy` while a call
+    /// may still have its effect. `cluster` is the same in a cluster that is restored from a backup.
     Bind { name: Name, binding: Option<Binding>, session: SessionId, cluster: Name },
     /// `Resources`.
     List,

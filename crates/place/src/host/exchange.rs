@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use waypoint_machine::HttpRequest;
 
+use super::baseline::Baseline;
+use super::consent::Consent;
 use crate::command::{Command, OutsideCommand};
 use crate::ids::{Name, PlaceId};
 use crate::outside::{Attempt, AttemptResult, Binding, Slot};
@@ -21,6 +23,9 @@ pub struct Exchange {
     /// Whether a later leader would wait for its result. If so, the host should report
     /// [`AttemptResult::UnderWay`] at each [`Exchange::REPORT_INTERVAL`].
     pub is_marked: bool,
+    /// The host must claim it before it sends a request or a commit. It reports an attempt that is withdrawn as
+    /// [`AttemptResult::withdrawn`].
+    pub consent: Arc<Consent>,
     pub(crate) attempt: Attempt,
 }
 
@@ -33,17 +38,20 @@ pub enum Task {
         idempotency_key: u128,
     },
     /// Ends any transaction that uses one of these slots, raises their epochs, and reads them. `identity` tells the
-    /// place's slots from those of others.
+    /// place's slots from those of others. Unless it `may_create` those that are missing, it then writes nothing, and
+    /// reports them with the epoch 0.
     Fence {
         identity: u128,
         slots: Vec<Slot>,
+        may_create: bool,
+        baseline: Arc<Baseline>,
     },
     /// Runs the script. A transaction that writes may commit only with the slot, and only if that is as given. None may
-    /// begin if the counts of all the place's slots add up to less than `commits`.
+    /// begin unless the database meets the baseline.
     Transact {
         identity: u128,
         slot: Slot,
-        commits: u64,
+        baseline: Arc<Baseline>,
         script: Script,
     },
 }

@@ -1,5 +1,7 @@
 //! What passes between a place and its host, besides messages and commands.
 
+pub mod baseline;
+pub mod consent;
 pub mod exchange;
 pub mod long;
 

@@ -292,6 +292,7 @@ impl Leader {
             self.draft.change(Change::Clock(self.clock.now()));
             self.draft.change(Change::LossRecovery(order));
         }
+        self.end_calls_of_lost_agents(context)?;
         let owes_copies = match phase {
             Phase::Report => self.owes_outcomes(context, |it| matches!(it, Purpose::Return { .. })),
             Phase::Judge => !self.has_delivered_copies(context),

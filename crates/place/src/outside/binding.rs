@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, OutsideRequest, Problem};
 
-use crate::ids::Name;
+use crate::ids::{Name, digest};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Kind {
@@ -33,8 +33,7 @@ pub struct Binding {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Bound {
-    /// The same from when the name is bound until it is unbound, also in a cluster that is restored from a backup.
-    /// No other resource of any cluster has it.
+    /// See `leader/outside/identity.rs`. No other resource has it, except in a cluster that is restored from a backup.
     pub identity: u128,
     pub binding: Arc<Binding>,
 }
@@ -84,6 +83,13 @@ impl Binding {
             timeout,
             connections,
         }
+    }
+
+    /// A hash of where the URL points, without its login and its options.
+    pub(crate) fn location(&self) -> u128 {
+        let url = self.url.split_once("://").map_or(&*self.url, |(_, rest)| rest);
+        let url = url.split_once('@').map_or(url, |(_, rest)| rest);
+        digest(&[url.split_once('?').map_or(url, |(before, _)| before).as_bytes()])
     }
 
     /// The exception for using it as something that it is not, such as "a table".

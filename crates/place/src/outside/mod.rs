@@ -2,6 +2,7 @@
 //! to reach it can end. `leader/outside/` has the protocol.
 
 mod binding;
+mod history;
 mod http;
 mod receipt;
 mod sql;
@@ -11,6 +12,7 @@ use waypoint_machine::{Answer, OutsideRequest, Problem};
 
 pub use self::binding::{Binding, Kind};
 pub(crate) use self::binding::{Bindings, Bound};
+pub(crate) use self::history::{FormerDatabase, History};
 pub use self::http::is_about_the_connection;
 pub(crate) use self::receipt::{BlockStart, input_bytes};
 pub use self::receipt::{Divergence, Receipt, Slot, SlotRow, aborts, sql_error};
@@ -30,8 +32,18 @@ pub struct CallId(pub u64);
 pub struct Attempt {
     /// Tells one leader's attempts from another's.
     pub(crate) tenure: u64,
+    /// Its highest bit is [`Attempt::ONLY_ONCE`].
     pub(crate) number: u64,
     pub(crate) call: Option<CallId>,
+}
+
+impl Attempt {
+    /// Says that the binding under which it left was not idempotent. Version 13 has no field for that.
+    pub(crate) const ONLY_ONCE: u64 = 1 << 63;
+
+    pub(crate) fn may_be_repeated(self) -> bool {
+        self.number & Attempt::ONLY_ONCE == 0
+    }
 }
 
 /// What the host has to say of an attempt. The texts are for people, and never contain a secret.
@@ -55,6 +67,10 @@ pub enum AttemptResult {
 }
 
 impl AttemptResult {
+    pub fn withdrawn() -> AttemptResult {
+        AttemptResult::Unreachable("its leader has withdrawn it".to_owned())
+    }
+
     pub(crate) fn size_bytes(&self) -> usize {
         match self {
             AttemptResult::Answered(Answer::Bytes(bytes)) => bytes.len(),

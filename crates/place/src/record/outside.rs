@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::agent::resident::Wakeup;
 use crate::ids::{Name, SessionId};
-use crate::outside::{Attempt, Bound, CallId, Divergence};
+use crate::outside::{Attempt, Bound, CallId, Divergence, History};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum OutsideChange {
@@ -40,6 +40,8 @@ pub enum OutsideChange {
         session: SessionId,
         divergence: Divergence,
     },
+    /// Replaces what is remembered of a name's earlier bindings. Since version 14.
+    History(Name, History),
 }
 
 impl OutsideChange {

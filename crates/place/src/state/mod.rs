@@ -16,6 +16,7 @@ mod launchers;
 mod launches;
 mod left;
 pub mod loss_recovery;
+mod options;
 mod outbox;
 mod outcome_copies;
 pub mod outside;
@@ -55,7 +56,6 @@ use crate::common::encoding;
 use crate::common::encoding::Malformed;
 use crate::common::ledger::Ledger;
 use crate::common::name_set::NameSet;
-use crate::common::version::Options;
 use crate::handoff::letter::{HandoverState, Letter};
 use crate::home::{Home, Verdict};
 use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Stamp, Timestamp};
@@ -128,7 +128,7 @@ pub struct State {
     pub(crate) swapped: Mirror<(Name, ResidentId), (u64, LaunchKey)>,
     pub(crate) backup: backup::BackupState,
     pub(crate) outside: outside::Outside,
-    pub(crate) options: Options,
+    pub(crate) options: Vec<options::StateOption>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -210,7 +210,7 @@ impl State {
             swapped: Mirror::default(),
             backup: Default::default(),
             outside: Default::default(),
-            options: Options,
+            options: Vec::new(),
         };
         tables.iter().for_each(|name| state.tables.create(name.clone()));
         state

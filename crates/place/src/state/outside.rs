@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::options::StateOption;
 use super::{Event, Item, State};
 use crate::agent::outside::{Call, CallLetter, OutsideWait};
 use crate::agent::post::Address;
@@ -14,7 +15,7 @@ use crate::agent::resident::Wakeup;
 use crate::common::ledger::Ledger;
 use crate::handoff::letter::Letter;
 use crate::ids::{Name, PlaceId, ResidentId, SessionId};
-use crate::outside::{Attempt, Bindings, CallId, Divergence};
+use crate::outside::{Attempt, Bindings, CallId, Divergence, History};
 use crate::record::OutsideChange;
 use crate::store::key::Key;
 use crate::store::mirror::Mirror;
@@ -37,7 +38,7 @@ pub struct Outside {
 pub struct Database {
     /// That of the latest fence.
     pub epoch: u64,
-    /// By slot, unless it is zero.
+    /// By slot, and zero if it is missing. It is empty until a fence has found or created the slots.
     pub counts: BTreeMap<u16, u64>,
     /// What the operator has last accepted.
     pub resumed: (SessionId, Divergence),
@@ -67,6 +68,17 @@ impl Key for CallId {
 }
 
 impl State {
+    pub(crate) fn history(&self, name: &Name) -> Option<&History> {
+        self.options.iter().find_map(|StateOption::Histories(all)| all.get(name))
+    }
+
+    fn set_history(&mut self, name: Name, history: History) {
+        match self.options.iter_mut().map(|StateOption::Histories(all)| all).next() {
+            Some(all) => drop(Arc::make_mut(all).insert(name, history)),
+            None => self.options.push(StateOption::Histories(Arc::new([(name, history)].into()))),
+        }
+    }
+
     /// Passes a resident's new call to the place that will make it.
     pub(super) fn pass_call_on(
         &mut self,
@@ -147,6 +159,7 @@ impl State {
                     .entry(identity)
                     .and_modify(|it| it.resumed = (session, divergence));
             }
+            OutsideChange::History(name, history) => self.set_history(name, history),
         }
     }
 }

@@ -41,6 +41,7 @@ const BUSY_PAUSE: Duration = Duration::from_millis(20);
 /// What all requests share.
 pub struct Gateway {
     pub cluster: String,
+    pub lineage: u64,
     pub me: NodeId,
     pub trust: Trust,
     pub audit: Audit,
@@ -75,6 +76,7 @@ impl Gateway {
         let map = node.map();
         Gateway {
             cluster: cluster.to_string(),
+            lineage: cluster.lineage(),
             me: node.id(),
             trust,
             audit: Audit::new(node.id(), node.data_path()),

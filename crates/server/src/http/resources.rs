@@ -127,7 +127,7 @@ async fn set(
     binding: Option<outside::Binding>,
 ) -> Result<(), Problem> {
     let (session, cluster) =
-        (new_session(call, place).await?, call.gateway.cluster.as_str().into());
+        (new_session(call, place).await?, call.gateway.lineage.to_string().into());
     // The client may have had this done elsewhere meanwhile, and have bound the name again since.
     call.check_not_paused()?;
     let command = OutsideCommand::Bind { name: name.into(), binding, session, cluster };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::command::{OutsideCommand, OutsideReply, Rejection, Reply, ResourceStatus};
 use crate::host::Context;
-use crate::ids::{Name, PlaceId, SessionId, digest};
+use crate::ids::{Name, PlaceId, SessionId};
 use crate::leader::Leader;
 use crate::leader::command::{CommandResult, own};
 use crate::outside::{Binding, Bound};
@@ -22,7 +22,7 @@ impl Leader {
         own(self.draft.state(), at)?;
         match command {
             OutsideCommand::Bind { name, binding, session, cluster } => {
-                self.bind(name, binding, session, &cluster)?
+                self.bind(context, name, binding, session, &cluster)?
             }
             OutsideCommand::Resume { name, session } => {
                 let divergence = self.resume_database(context, name, session)?;
@@ -40,6 +40,7 @@ impl Leader {
 
     fn bind(
         &mut self,
+        context: Context<'_>,
         name: Name,
         binding: Option<Binding>,
         session: SessionId,
@@ -64,9 +65,16 @@ impl Leader {
             }
             _ => {}
         }
-        let (place, first) = (state.id.0.to_le_bytes(), session.0.to_le_bytes());
-        let identity =
-            earlier.map_or_else(|| digest(&[cluster.as_bytes(), &place, &first]), |it| it.identity);
+        let is_same = earlier.map(|it| &*it.binding) == binding.as_ref();
+        let identity = self.identity_of(context, &name, session, cluster);
+        if binding.is_none() {
+            self.close_lane(context, identity)?;
+        }
+        self.dispatcher.withdraw(identity, |_| !is_same);
+        if binding.is_none() {
+            self.keep_history(&name, identity);
+            self.dispatcher.set_lane_aside(identity, session);
+        }
         let bound = binding.map(|binding| Bound { identity, binding: Arc::new(binding) });
         self.change_outside(OutsideChange::Bind { name, session, bound });
         Ok(())

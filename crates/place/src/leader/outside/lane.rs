@@ -13,6 +13,8 @@ use crate::outside::{Binding, Bound, CallId, Kind};
 
 const BACKOFF_MIN: Duration = Duration::from_millis(25);
 const BACKOFF_MAX: Duration = Duration::from_secs(2);
+/// A `resource resume` or `resource unbind` that is not repeated within this time has been given up.
+pub const COMMAND_LIFETIME: Duration = Duration::from_secs(2);
 
 pub struct Lane {
     pub name: Name,
@@ -24,6 +26,12 @@ pub struct Lane {
     pub attempts: usize,
     reach: Reach,
     failed_probes: u32,
+    /// Whether a probe has failed that began after the last one was required.
+    pub has_failed_probe: bool,
+    /// Whether the next probe is made even if no call waits.
+    owes_probe: bool,
+    /// No call begins until then, because the name is about to be unbound.
+    closed_until: Option<Moment>,
     /// Why the latest attempt that failed did so.
     pub trouble: Option<String>,
     pub slots: Slots,
@@ -56,6 +64,9 @@ impl Lane {
             attempts: 0,
             reach: Reach::Up,
             failed_probes: 0,
+            has_failed_probe: false,
+            owes_probe: false,
+            closed_until: None,
             trouble: None,
             slots: Slots::default(),
         }
@@ -76,18 +87,29 @@ impl Lane {
     /// Notes what the name is bound to now. A new binding is tried at once.
     pub fn follow(&mut self, now: Moment, bound: Option<&Bound>) {
         let Some(Bound { binding, .. }) = bound else {
-            (self.binding, self.reach) = (None, Reach::Up);
+            (self.binding, self.reach, self.closed_until) = (None, Reach::Up, None);
             return;
         };
+        self.closed_until.take_if(|until| *until <= now);
         if self.binding.as_ref() != Some(binding) {
             (self.binding, self.failed_probes) = (Some(binding.clone()), 0);
-            if self.is_database() || !self.is_up() {
+            self.slots.baseline.void();
+            if !self.is_up() {
                 self.require_probe(now);
             }
         }
+        if self.is_database() && self.is_up() && self.slots.needs_whole_fence() {
+            self.require_probe(now);
+        }
+    }
+
+    /// Returns whether it was open.
+    pub fn close(&mut self, now: Moment) -> bool {
+        self.closed_until.replace(now + COMMAND_LIFETIME).is_none()
     }
 
     pub fn require_probe(&mut self, now: Moment) {
+        self.has_failed_probe = false;
         self.reach = match self.reach {
             Reach::Probing { .. } => Reach::Probing { counts: false },
             Reach::Up | Reach::Down { .. } => Reach::Down { probe_at: now },
@@ -98,7 +120,7 @@ impl Lane {
     pub fn note_probed(&mut self, now: Moment) -> bool {
         match self.reach {
             Reach::Probing { counts: false } => self.reach = Reach::Down { probe_at: now },
-            _ => (self.reach, self.trouble) = (Reach::Up, None),
+            _ => (self.reach, self.trouble, self.has_failed_probe) = (Reach::Up, None, false),
         }
         self.is_up()
     }
@@ -109,9 +131,20 @@ impl Lane {
 
     pub fn note_unreachable(&mut self, now: Moment, was_probe: bool, trouble: String) {
         self.trouble = Some(trouble);
+        self.has_failed_probe |= was_probe && self.reach == Reach::Probing { counts: true };
         if was_probe || self.reach == Reach::Up {
             self.reach = Reach::Down { probe_at: now + backoff(self.failed_probes) };
             self.failed_probes += 1;
+        }
+    }
+
+    /// The server may still be running a statement of a withdrawn transaction, and holding its locks. A fence ends that.
+    pub fn note_withdrawn(&mut self, now: Moment, was_probe: bool) {
+        if was_probe {
+            self.reach = Reach::Down { probe_at: now };
+        } else if self.is_database() {
+            self.owes_probe = true;
+            self.require_probe(now);
         }
     }
 
@@ -119,7 +152,7 @@ impl Lane {
     pub fn poll_probe(&mut self, now: Moment) -> bool {
         let is_due = self.next_probe().is_some_and(|due| due <= now);
         if is_due {
-            self.reach = Reach::Probing { counts: true };
+            (self.reach, self.owes_probe) = (Reach::Probing { counts: true }, false);
         }
         is_due
     }
@@ -133,15 +166,17 @@ impl Lane {
             Kind::Http => self.attempts >= it.connections as usize,
             Kind::Postgres => !self.slots.has_free(),
         };
-        self.is_up() && !self.binding.as_ref().is_some_and(is_full)
+        self.is_up() && self.closed_until.is_none() && !self.binding.as_ref().is_some_and(is_full)
     }
 
     pub fn next_deadline(&self) -> Option<Moment> {
-        self.next_probe().or((self.queue.len() > 0 && self.has_room()).then_some(Moment(0)))
+        let next_call = (self.queue.len() > 0 && self.has_room()).then_some(Moment(0));
+        self.next_probe().or(self.closed_until).or(next_call)
     }
 
     fn next_probe(&self) -> Option<Moment> {
         let Reach::Down { probe_at } = self.reach else { return None };
-        (self.calls > 0 || self.slots.is_being_resumed()).then_some(probe_at)
+        let is_wanted = self.calls > 0 || self.owes_probe || self.slots.is_being_resumed();
+        (is_wanted && !self.slots.awaits_busy_slots()).then_some(probe_at)
     }
 }

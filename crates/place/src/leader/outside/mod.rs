@@ -17,15 +17,17 @@
 //! So a change of leader puts nothing in doubt, unless the old leader's node is dead, frozen or cut off.
 //! A call on a database needs no marks, because the database can be asked (`slots.rs`).
 //!
-//! A kill ends a call at once. `Cancelled` is raised only between two attempts, and only if none can have had an effect.
+//! An attempt stays its leader's until the request or the commit is sent. `withdraw.rs` takes back those that nobody wants.
 
 mod commands;
+mod identity;
 mod lane;
 mod results;
 mod slots;
+mod withdraw;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::sync::Arc;
 
 use waypoint_machine::OutsideRequest;
 
@@ -33,12 +35,12 @@ use self::lane::Lane;
 use super::Leader;
 use super::draft::Held;
 use super::fair::Tenant;
-use crate::agent::cancellation::Cancellation;
 use crate::agent::resident::Wakeup;
 use crate::host::Context;
+use crate::host::consent::Consent;
 use crate::host::exchange::{Exchange, Task};
 use crate::ids::{Moment, Name, digest};
-use crate::outside::{Attempt, Bound, CallId, Kind, in_doubt};
+use crate::outside::{Attempt, Bound, CallId, in_doubt};
 use crate::record::{Change, OutsideChange};
 use crate::state::State;
 use crate::state::outside::Pending;
@@ -47,8 +49,6 @@ use crate::store::tables::no_such_table;
 
 /// How long the host of an earlier leader may be silent about an attempt, in report intervals.
 const SILENT_INTERVALS_MAX: u32 = 4;
-/// Calls are searched for cancelled ones this often, and so many at a time.
-const SWEEP_INTERVAL: Duration = Duration::from_millis(200);
 const CALLS_PER_TURN_MAX: usize = 2048;
 
 /// What the leader knows of the calls besides what is replicated.
@@ -62,11 +62,16 @@ pub struct Dispatcher {
     calls: BTreeMap<CallId, Tracked>,
     /// By identity, the resources that have calls or attempts.
     lanes: BTreeMap<u128, Lane>,
-    /// This leader's attempts that have no result yet, each with its resource.
-    under_way: BTreeMap<Attempt, u128>,
+    /// This leader's attempts that have no result yet.
+    under_way: BTreeMap<Attempt, OwnAttempt>,
     timers: BTreeSet<(Moment, CallId)>,
     /// When the search for cancelled calls goes on, and from where.
     sweep: (Moment, CallId),
+}
+
+struct OwnAttempt {
+    identity: u128,
+    consent: Arc<Consent>,
 }
 
 struct Tracked {
@@ -78,21 +83,28 @@ struct Tracked {
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
     Queued,
-    UnderWay,
+    UnderWay(Attempt),
     /// It is queued again at this time.
     BackingOff(Moment),
-    /// An earlier leader's attempt is given up at this time.
-    Inherited(Moment),
+    /// An earlier leader's attempt is given up when it is due. Its host may have reported to this leader.
+    Inherited {
+        due: Moment,
+        has_reported: bool,
+    },
 }
 
 impl Stage {
     fn due(self) -> Option<Moment> {
-        if let Stage::BackingOff(due) | Stage::Inherited(due) = self { Some(due) } else { None }
+        if let Stage::BackingOff(due) | Stage::Inherited { due, .. } = self {
+            Some(due)
+        } else {
+            None
+        }
     }
 
-    fn inherited(context: Context<'_>) -> Stage {
+    fn inherited(context: Context<'_>, has_reported: bool) -> Stage {
         let patience = Exchange::REPORT_INTERVAL * SILENT_INTERVALS_MAX * context.slowdown;
-        Stage::Inherited(context.now + patience + context.transit)
+        Stage::Inherited { due: context.now + patience + context.transit, has_reported }
     }
 }
 
@@ -136,7 +148,7 @@ impl Leader {
         self.track_new_calls(context);
         while let Some(&(_, id)) = self.dispatcher.timers.first().filter(|it| it.0 <= context.now) {
             match self.dispatcher.calls[&id].stage {
-                Stage::Inherited(_) => {
+                Stage::Inherited { .. } => {
                     self.note_no_answer(context, id, "its node stopped answering")
                 }
                 _ => self.queue_call(id),
@@ -174,11 +186,20 @@ impl Leader {
     /// the operator may resume its databases.
     fn may_serve(&self, lane: &Lane) -> bool {
         self.dispatcher.unseen >= self.dispatcher.first_own
-            && (self.may_run_agents() || (lane.slots.is_being_resumed() && !lane.is_up()))
+            && (self.may_run_agents() || lane.slots.is_being_resumed())
     }
 
     fn pending(&self, id: CallId) -> &Pending {
         self.draft.state().outside.calls.get(&id).expect("only the leader ends a call")
+    }
+
+    fn lane_of(&self, id: CallId) -> &Lane {
+        &self.dispatcher.lanes[&self.dispatcher.calls[&id].identity]
+    }
+
+    fn calls_on(&self, identity: u128) -> impl Iterator<Item = CallId> {
+        let calls = self.dispatcher.calls.iter();
+        calls.filter(move |(_, it)| it.identity == identity).map(|(id, _)| *id)
     }
 
     fn change_outside(&mut self, change: OutsideChange) {
@@ -198,7 +219,9 @@ impl Leader {
                 return;
             };
             self.dispatcher.unseen = CallId(id.0 + 1);
-            let (identity, name) = (pending.identity.unwrap_or_default(), &pending.call.resource);
+            let name = &pending.call.resource;
+            let was_unbound = self.draft.state().history(name).is_some_and(|it| id < it.first_call);
+            let identity = pending.identity.filter(|_| !was_unbound).unwrap_or_default();
             let lane =
                 self.dispatcher.lanes.entry(identity).or_insert_with(|| Lane::new(name.clone()));
             lane.calls += 1;
@@ -206,7 +229,7 @@ impl Leader {
                 .calls
                 .insert(id, Tracked { identity, stage: Stage::Queued, failures: 0 });
             match pending.mark {
-                Some(_) => self.dispatcher.set_stage(id, Stage::inherited(context)),
+                Some(_) => self.dispatcher.set_stage(id, Stage::inherited(context, false)),
                 None => self.queue_call(id),
             }
         }
@@ -219,50 +242,13 @@ impl Leader {
     }
 
     fn end_call(&mut self, id: CallId, wakeup: Wakeup) {
-        self.dispatcher.set_stage(id, Stage::UnderWay);
+        self.dispatcher.set_stage(id, Stage::Queued);
         let tracked = self.dispatcher.calls.remove(&id).expect("it has just been given a stage");
         let lane = self.dispatcher.lane(tracked.identity);
         lane.calls -= 1;
         lane.trouble.take_if(|_| lane.calls == 0);
         self.draft.change(Change::Clock(self.clock.now()));
         self.change_outside(OutsideChange::Answer(id, wakeup));
-    }
-
-    fn sweep_calls(&mut self, context: Context<'_>) {
-        let (due, from) = self.dispatcher.sweep;
-        if context.now < due {
-            return;
-        }
-        let mut calls = self.dispatcher.calls.range(from..).map(|(id, _)| *id);
-        let some = Vec::from_iter(calls.by_ref().take(CALLS_PER_TURN_MAX));
-        let next = calls.next().unwrap_or_default();
-        let ended = some.into_iter().filter(|id| self.end_if_cancelled(context, *id)).count();
-        let pause = if ended > 0 { Duration::ZERO } else { SWEEP_INTERVAL };
-        self.dispatcher.sweep = (context.now + pause, next);
-    }
-
-    fn end_if_cancelled(&mut self, context: Context<'_>, id: CallId) -> bool {
-        let Pending { call, has_left, reply_to, .. } = self.pending(id);
-        let Some(cancellation) = Cancellation::strongest([
-            self.draft.state().cancellation_of_agent(&call.launch, Some(call.agent)),
-            context.hints.cancellation_of_agent(&call.launch, Some(call.agent)),
-            reply_to.is_none().then_some(Cancellation::Killed),
-        ]) else {
-            return false;
-        };
-        let is_between_attempts =
-            matches!(self.dispatcher.calls[&id].stage, Stage::Queued | Stage::BackingOff(_));
-        let is_harmless = is_between_attempts && !has_left && !self.may_have_committed(id);
-        let ends = match cancellation.kills() {
-            true => is_harmless || Kind::of(&call.request) == Kind::Http,
-            false => is_harmless && call.is_interruptible,
-        };
-        if ends {
-            self.end_call(id, Wakeup::Cancelled(cancellation));
-        } else if cancellation.kills() && reply_to.is_some() {
-            self.change_outside(OutsideChange::Abandon(id, Wakeup::Cancelled(cancellation)));
-        }
-        ends
     }
 
     fn serve_lane(&mut self, context: Context<'_>, identity: u128) {
@@ -272,6 +258,10 @@ impl Leader {
         let bound = self.bound(&self.dispatcher.lanes[&identity].name, identity).cloned();
         let lane = self.dispatcher.lane(identity);
         lane.follow(context.now, bound.as_ref());
+        if lane.slots.awaits_busy_slots() {
+            self.dispatcher.withdraw(identity, |it| it.call.is_some());
+        }
+        let lane = self.dispatcher.lane(identity);
         if let Some(bound) = &bound
             && lane.poll_probe(context.now)
         {
@@ -334,9 +324,13 @@ impl Leader {
     fn begin_attempt(&mut self, bound: &Bound, call: Option<CallId>, task: Task) {
         let dispatcher = &mut self.dispatcher;
         dispatcher.attempts += 1;
-        let attempt = Attempt { tenure: dispatcher.tenure, number: dispatcher.attempts, call };
-        dispatcher.under_way.insert(attempt, bound.identity);
-        call.into_iter().for_each(|id| dispatcher.set_stage(id, Stage::UnderWay));
+        let only_once = if bound.binding.is_idempotent { 0 } else { Attempt::ONLY_ONCE };
+        let attempt =
+            Attempt { tenure: dispatcher.tenure, number: dispatcher.attempts | only_once, call };
+        let consent = Arc::<Consent>::default();
+        let own = OwnAttempt { identity: bound.identity, consent: consent.clone() };
+        dispatcher.under_way.insert(attempt, own);
+        call.into_iter().for_each(|id| dispatcher.set_stage(id, Stage::UnderWay(attempt)));
         let lane = dispatcher.lane(bound.identity);
         lane.attempts += 1;
         let (resource, binding) = (lane.name.clone(), bound.binding.clone());
@@ -345,7 +339,7 @@ impl Leader {
             self.change_outside(OutsideChange::Mark(id, attempt));
         }
         let (place, is_marked) = (self.draft.state().id, marked.is_some());
-        let exchange = Exchange { place, resource, binding, task, is_marked, attempt };
+        let exchange = Exchange { place, resource, binding, task, is_marked, consent, attempt };
         self.draft.hold(Held::Exchange(Box::new(exchange)));
     }
 }

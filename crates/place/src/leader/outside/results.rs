@@ -1,7 +1,7 @@
 //! Acting on what the host reports of an attempt. A report may come twice, late, or from an earlier leader's host.
 
-use super::Stage;
 use super::lane::backoff;
+use super::{OwnAttempt, Stage};
 use crate::agent::resident::Wakeup;
 use crate::command::Rejection;
 use crate::common::ledger::SMALL_ANSWER_BYTES_MAX;
@@ -10,6 +10,7 @@ use crate::ids::Moment;
 use crate::leader::Leader;
 use crate::outside::{Attempt, AttemptResult, CallId, in_doubt};
 use crate::record::OutsideChange;
+use crate::state::outside::Pending;
 
 impl Leader {
     pub(super) fn take_result(
@@ -34,12 +35,14 @@ impl Leader {
             _ if is_own && result == AttemptResult::UnderWay => return Ok(()),
             _ => {}
         }
-        if let Some(identity) = self.dispatcher.under_way.remove(&attempt) {
-            self.tell_lane(context.now, identity, attempt, &result);
+        if let Some(own) = self.dispatcher.under_way.remove(&attempt) {
+            self.tell_lane(context.now, own, attempt, &result);
         }
         let Some(id) = call else { return Ok(()) };
         match result {
-            AttemptResult::UnderWay => self.dispatcher.set_stage(id, Stage::inherited(context)),
+            AttemptResult::UnderWay => {
+                self.dispatcher.set_stage(id, Stage::inherited(context, true))
+            }
             AttemptResult::Answered(answer) => self.end_call(id, Wakeup::Answer(answer)),
             AttemptResult::Ended(receipt) => self.end_call(id, Wakeup::Receipt(receipt.into())),
             AttemptResult::Unanswered(why) => self.note_no_answer(context, id, &why),
@@ -52,14 +55,24 @@ impl Leader {
         Ok(())
     }
 
-    fn tell_lane(&mut self, now: Moment, identity: u128, attempt: Attempt, result: &AttemptResult) {
+    fn tell_lane(
+        &mut self,
+        now: Moment,
+        own: OwnAttempt,
+        attempt: Attempt,
+        result: &AttemptResult,
+    ) {
         use AttemptResult::*;
+        let OwnAttempt { identity, consent } = own;
         let lane = self.dispatcher.lane(identity);
         lane.attempts -= 1;
         match result {
             UnderWay | Answered(_) | Ended(_) => lane.note_answer(),
             Reachable => _ = lane.note_probed(now),
             Fenced(rows) => self.finish_fence(now, identity, rows.clone()),
+            Unreachable(_) if consent.is_withdrawn() => {
+                lane.note_withdrawn(now, attempt.call.is_none())
+            }
             Unreachable(why) => lane.note_unreachable(now, attempt.call.is_none(), why.clone()),
             Unanswered(why) | Aborted(why) => lane.trouble = Some(why.clone()),
         }
@@ -74,9 +87,11 @@ impl Leader {
 
     /// For an attempt that may have had its effect.
     pub(super) fn note_no_answer(&mut self, context: Context<'_>, id: CallId, why: &str) {
-        let call = &self.pending(id).call;
+        let Pending { call, mark, .. } = self.pending(id);
         let bound = self.bound(&call.resource, self.dispatcher.calls[&id].identity);
-        if call.needs_marks() && !bound.is_some_and(|it| it.binding.is_idempotent) {
+        let may_be_repeated = mark.is_some_and(Attempt::may_be_repeated)
+            && bound.is_some_and(|it| it.binding.is_idempotent);
+        if call.needs_marks() && !may_be_repeated {
             return self.end_call(id, Wakeup::Answer(in_doubt(&call.resource, why)));
         }
         self.unmark(id, true);

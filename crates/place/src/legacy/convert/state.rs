@@ -3,7 +3,6 @@
 use super::Convert;
 use crate::command::Document;
 use crate::common::ledger::{Ledger, name_bytes};
-use crate::common::version::Options;
 use crate::ids::{Stamp, owner_of};
 use crate::legacy::v10;
 use crate::record::Anchor;
@@ -55,7 +54,7 @@ impl Convert for v10::state::State {
             swapped: Default::default(),
             backup: Default::default(),
             outside: Default::default(),
-            options: Options,
+            options: Vec::new(),
         };
         for (due, alarm) in self.alarms {
             if let v10::agent::resident::Alarm::Sleep(id) = alarm {

@@ -1,0 +1,15 @@
+//! What versions after 13 have added to a place's state. See [`Options`](crate::Options).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::Name;
+use crate::outside::History;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum StateOption {
+    /// Of each resource that has ever been unbound.
+    Histories(Arc<BTreeMap<Name, History>>),
+}
