@@ -76,6 +76,8 @@ pub use waypoint_place::{Cause, OnFailure, Resource, Tracing};
 pub const CLUSTER_HEADER: &str = "waypoint-cluster";
 /// How many seconds a node may wait for a place before it answers `unavailable`. Optional.
 pub const TIMEOUT_HEADER: &str = "waypoint-timeout";
+/// The session that orders a binding or an unbinding. It is a header because nodes of protocol 13 refuse an unknown parameter.
+pub const SESSION_HEADER: &str = "waypoint-session";
 /// How many nodes the client's map lists, removed ones included. Optional.
 pub const NODES_HEADER: &str = "waypoint-nodes";
 /// In a response: the version of the cluster map that its node has.

@@ -283,7 +283,10 @@ impl Nodes {
         }
         let origin = &self.map_cache().origins[node.0 as usize];
         let token = request.token.as_ref().unwrap_or(&self.token);
-        let request = hyper::Request::builder()
+        let with_session =
+            |it: hyper::http::request::Builder, id: u64| it.header(crate::api::SESSION_HEADER, id);
+        let builder = request.session.into_iter().fold(hyper::Request::builder(), with_session);
+        let request = builder
             .method(&request.method)
             .uri(format!("{origin}{}", request.path))
             .header(AUTHORIZATION, format!("Bearer {}", token.expose()))

@@ -23,6 +23,8 @@ pub struct Request {
     pub body: Bytes,
     /// In place of the client's own.
     pub token: Option<waypoint_config::Token>,
+    /// See [`SESSION_HEADER`](crate::api::SESSION_HEADER).
+    pub session: Option<u64>,
 }
 
 /// Why one attempt failed.
@@ -49,7 +51,7 @@ impl Request {
             path.push('/');
             path.extend(utf8_percent_encode(segment, NON_ALPHANUMERIC));
         }
-        Request { method, path, body: Bytes::new(), token: None }
+        Request { method, path, body: Bytes::new(), token: None, session: None }
     }
 
     pub fn with(self, body: &impl Serialize) -> Request {

@@ -248,17 +248,21 @@ class Client:
         With `check`, it raises `ResourceUnusable` unless a node can use the resource now.
         """
         target = path("places", place, "resources", name) + ("" if check else "?check=false")
-        route = Route(self._nodes, check_place(self._nodes, place))
-        route.call(Request("PUT", target, dump(binding)))
+        route, session = self._open_session_at(place)
+        route.call(Request("PUT", target, dump(binding), session))
 
     def unbind(self, name: str, place: str) -> None:
         """Calls that wait for the resource then raise `NoSuchResource`, or `InDoubt`."""
-        self._call("DELETE", path("places", place, "resources", name))
+        route, session = self._open_session_at(place)
+        route.call(Request("DELETE", path("places", place, "resources", name), session=session))
+
+    def _open_session_at(self, place: str) -> tuple[Route, int]:
+        route = Route(self._nodes, check_place(self._nodes, place))
+        return route, route.call(Request("POST", path("places", place, "sessions")))["session"]
 
     def resume_resource(self, name: str, place: str) -> dict[str, int]:
         """Accepts a restored database. Returns how many transactions are `lost` and `repeated`."""
-        route = Route(self._nodes, check_place(self._nodes, place))
-        session = route.call(Request("POST", path("places", place, "sessions")))["session"]
+        route, session = self._open_session_at(place)
         target = path("places", place, "resources", name, "resume")
         return dict(route.call(Request("POST", f"{target}?session={session}")))
 

@@ -50,6 +50,8 @@ class Request:
     method: str
     path: str
     body: bytes = b""
+    session: int | None = None
+    """Keeps a try that arrives late from replacing a later request."""
 
 
 class Response:
@@ -255,6 +257,8 @@ class Nodes:
             "Waypoint-Nodes": str(self.map_cache.nodes_ever),
             "Waypoint-Timeout": f"{timeout:.3f}",
         }
+        if request.session is not None:
+            headers["Waypoint-Session"] = str(request.session)
         connection = self._pool.take(node) or Connection(
             self._directory, node, self._probe_timeout()
         )

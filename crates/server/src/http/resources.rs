@@ -1,11 +1,13 @@
 //! Binding names to resources outside the cluster. No response has a secret in it.
 
 use axum::extract::{Path, Query};
+use axum::http::HeaderMap;
 use futures_util::future::join_all;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use waypoint_api::{
-    Binding, BoundResource, BoundResources, Code, Problem, check_name, check_new_name,
+    Binding, BoundResource, BoundResources, Code, Problem, SESSION_HEADER, check_name,
+    check_new_name,
 };
 use waypoint_place::outside::{self, Divergence, Kind};
 use waypoint_place::{OutsideCommand, OutsideReply, PlaceId, Reply, ResourceStatus, SessionId};
@@ -25,13 +27,45 @@ pub struct BindOptions {
     check: Option<bool>,
 }
 
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+pub struct Order {
+    /// A new session of the place. The request does nothing once one with that session or a later one has applied.
+    #[param(rename = "waypoint-session", nullable = false)]
+    session: Option<u64>,
+}
+
+impl Order {
+    /// Call this before anything that may take long, because the client may give the request up and send another.
+    async fn session(
+        call: &Call,
+        place: PlaceId,
+        headers: &HeaderMap,
+    ) -> Result<SessionId, Problem> {
+        let invalid = || Problem::new(Code::Invalid, "`Waypoint-Session` must be a whole number");
+        let given = headers.get(SESSION_HEADER).map(|it| it.to_str().ok()?.parse().ok());
+        let order = Order { session: given.map(|it| it.ok_or_else(invalid)).transpose()? };
+        given_or_new_session(call, place, order.session).await
+    }
+}
+
+/// A session that the place has not opened yet would outrank later requests.
+async fn given_or_new_session(
+    call: &Call,
+    place: PlaceId,
+    given: Option<u64>,
+) -> Result<SessionId, Problem> {
+    Ok(new_session(call, place).await?.min(SessionId(given.unwrap_or(u64::MAX))))
+}
+
 /// Bind a name at a place, or change what it is bound to.
 #[utoipa::path(put, path = "/v1/places/{place}/resources/{resource}", operation_id = "bind_resource",
-    tag = "resources", params(BindOptions), request_body = Binding, responses((status = OK, body = Done)))]
+    tag = "resources", params(BindOptions, Order), request_body = Binding, responses((status = OK, body = Done)))]
 pub async fn bind(
     call: Call,
     Path((place, name)): ResourcePath,
     Query(BindOptions { check }): Query<BindOptions>,
+    headers: HeaderMap,
     body: Payload,
 ) -> Answered {
     check_new_name("a resource's name", &name)?;
@@ -43,21 +77,23 @@ pub async fn bind(
     }
     let (id, binding) = (call.place(&place).await?, binding.lower()?);
     let binding = on_a_thread(|| address_of(&binding).map(|_| binding)).await?;
+    let session = Order::session(&call, id, &headers).await?;
     if check != Some(false) {
         let unusable =
             |why| Problem::new(Code::ResourceUnusable, format!("`{name}` at {place}: {why}"));
         waypoint_outside::check(&binding).await.map_err(unusable)?;
     }
-    set(&call, id, &name, Some(binding)).await?;
+    set(&call, id, &name, Some(binding), session).await?;
     Ok(done())
 }
 
 /// Unbind a name at a place, if it is bound.
 #[utoipa::path(delete, path = "/v1/places/{place}/resources/{resource}",
-    operation_id = "unbind_resource", tag = "resources", responses((status = OK, body = Done)))]
-pub async fn unbind(call: Call, Path((place, name)): ResourcePath) -> Answered {
+    operation_id = "unbind_resource", tag = "resources", params(Order), responses((status = OK, body = Done)))]
+pub async fn unbind(call: Call, Path((place, name)): ResourcePath, headers: HeaderMap) -> Answered {
     check_name("a resource's name", &name)?;
-    set(&call, call.place(&place).await?, &name, None).await?;
+    let place = call.place(&place).await?;
+    set(&call, place, &name, None, Order::session(&call, place, &headers).await?).await?;
     Ok(done())
 }
 
@@ -79,7 +115,7 @@ pub async fn resume(
 ) -> Answered {
     check_name("a resource's name", &name)?;
     let place = call.place(&place).await?;
-    let session = new_session(&call, place).await?.min(SessionId(session.unwrap_or(u64::MAX)));
+    let session = given_or_new_session(&call, place, session).await?;
     match call.ask(place, OutsideCommand::Resume { name: name.into(), session }.into()).await {
         Ok(Reply::Outside(OutsideReply::Resumed(divergence))) => Ok(json(&divergence)),
         Ok(_) => Err(unexpected().into()),
@@ -125,9 +161,9 @@ async fn set(
     place: PlaceId,
     name: &str,
     binding: Option<outside::Binding>,
+    session: SessionId,
 ) -> Result<(), Problem> {
-    let (session, cluster) =
-        (new_session(call, place).await?, call.gateway.lineage.to_string().into());
+    let cluster = call.gateway.lineage.to_string().into();
     // The client may have had this done elsewhere meanwhile, and have bound the name again since.
     call.check_not_paused()?;
     let command = OutsideCommand::Bind { name: name.into(), binding, session, cluster };
