@@ -9,7 +9,7 @@
 use super::Leader;
 use crate::command::{AuditCommand, Command, Decided, Reply};
 use crate::ids::{Era, Sequence};
-use crate::record::Change;
+use crate::record::{Change, OutsideChange};
 use crate::state::State;
 
 impl Leader {
@@ -39,11 +39,23 @@ impl Leader {
                     for Decided { to, sequence, .. } in forgotten {
                         self.draft.change(Change::Skip { to, next: Sequence(sequence.0 + 1) });
                     }
+                    self.doubt_waiting_requests();
                 } else if !self.is_halted() {
                     self.draft.change(Change::Halt);
                 }
                 Reply::Done
             }
+        }
+    }
+
+    /// The place may have forgotten that it marked and sent them, and no other place would know.
+    fn doubt_waiting_requests(&mut self) {
+        let calls = self.draft.state().outside.calls.iter();
+        let unsent =
+            calls.filter(|(_, it)| it.call.needs_marks() && it.mark.is_none() && !it.has_left);
+        for call in Vec::from_iter(unsent.map(|(id, _)| *id)) {
+            let change = OutsideChange::Unmark { call, has_left: true };
+            self.draft.change(Change::Outside(Box::new(change)));
         }
     }
 }
@@ -54,5 +66,7 @@ fn can_skip(state: &State, forgotten: &Decided) -> bool {
         && state.residents.is_empty()
         && state.queue.oldest().is_none()
         && state.outbox.len() == 0
-        && !state.homes.values().any(|home| home.has_running_launches())
+        && state.outside.calls.is_empty()
+        && !state.witness.is_awaited()
+        && !state.stored_homes().any(|home| home.has_running_launches())
 }

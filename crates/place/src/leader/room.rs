@@ -39,6 +39,7 @@ use super::shares::Addition;
 use crate::agent::cancellation::Cancellation;
 use crate::agent::credit::ShareNews;
 use crate::agent::launch::Terms;
+use crate::agent::outside::CallLetter;
 use crate::agent::post::{Post, Posts};
 use crate::agent::resident::{Form, Resident, Traveller, Wait, Wakeup};
 use crate::common::ledger::{SMALL_ANSWER_BYTES_MAX, Usage};
@@ -642,7 +643,23 @@ impl Leader {
                 let bytes = self.draft.tables().growth_bytes(table, key, Some(value)).max(0) as u64;
                 Some((launch.clone(), Growth::new(Holder::Table(table.into()), bytes)))
             }
-            _ => None,
+            Letter::Outside(CallLetter { call, reply_to: _ }) => {
+                let holder = Holder::Owner(call.launch.owner().into());
+                Some((call.launch.clone(), Growth::new(holder, call.size_bytes() as u64)))
+            }
+            Letter::Wakeup { resident: _, owner: _, wakeup: _ }
+            | Letter::Cancellations { version: _, predecessors: _, cancellations: _ }
+            | Letter::Stranded { launch: _, agent: _, report: _ }
+            | Letter::Share { launch: _, news: _ }
+            | Letter::LiveAgents(_)
+            | Letter::Claims(_)
+            | Letter::LostRecords(_)
+            | Letter::Copies(_)
+            | Letter::ClosedBatches(_)
+            | Letter::HandoverState(_)
+            | Letter::HandoverPart(_)
+            | Letter::Outcomes(_)
+            | Letter::Launchers(_) => None,
         }
     }
 
@@ -677,7 +694,10 @@ impl Leader {
             return Some(verdict);
         }
         let record = state.homes.get(&at).and_then(|home| home.launch(&launch));
-        let cancellation = state.cancellation_of_launch(&launch);
+        // A call that cleans up after `Cancelled` waits for room like any other.
+        let cleans_up = matches!(letter, Letter::Outside(it) if !it.call.is_interruptible);
+        let cancellation =
+            state.cancellation_of_launch(&launch).filter(|it| it.kills() || !cleans_up);
         let is_stopping = cancellation.is_some() || record.is_some_and(|it| it.is_killed());
         if !is_stopping && !can_never_deliver(context, growth.bytes) {
             self.shortage.note_refusal(context.now);
@@ -698,7 +718,7 @@ impl Leader {
                     posts.posts.insert(0, Post::OutOfRoom);
                 }
             }
-            Letter::TableCall { reply_to, .. } => {
+            Letter::TableCall { reply_to, .. } | Letter::Outside(CallLetter { reply_to, .. }) => {
                 let wakeup = Wakeup::Cancelled(cancellation.unwrap_or(match is_stopping {
                     true => Cancellation::Killed,
                     false => Cancellation::OutOfRoom,

@@ -31,6 +31,7 @@ mod salvage;
 mod sent;
 pub mod session;
 mod sizes;
+mod skip;
 mod swap;
 pub mod witness;
 
@@ -397,7 +398,7 @@ impl State {
             Change::Swap { id, needed_bytes: Some(bytes) } => self.swap_out(id, bytes),
             Change::Swap { id, needed_bytes: None } => self.swap_in(id, events),
             Change::Halt => self.is_halted = true,
-            Change::Skip { to, next } => *self.outbox.next.get_mut(to) = next,
+            Change::Skip { to, next } => self.skip(to, next),
             Change::LossRecovery(order) => self.take_loss_recovery(order, events),
             Change::SetCapacity { capacity, session } => {
                 (self.capacity, self.capacity_session) = (capacity, session)

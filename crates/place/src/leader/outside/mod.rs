@@ -284,7 +284,7 @@ impl Leader {
         let answer = match (bound, found) {
             _ if *has_left && !bound.is_some_and(|it| it.binding.is_idempotent) => in_doubt(
                 &call.resource,
-                "it had no answer, and the service is no longer bound as idempotent",
+                "it may have been sent, and the service is not bound as idempotent now",
             ),
             (None, _) if self.may_have_committed(id) => {
                 in_doubt(&call.resource, "the database has been unbound")

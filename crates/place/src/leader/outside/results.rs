@@ -25,13 +25,13 @@ impl Leader {
         let awaits_it =
             |id: &CallId| calls.get(id).is_some_and(|it| is_own || it.mark == Some(attempt));
         let call = attempt.call.filter(awaits_it);
+        // Waiting calls may hold all the room, which only their answers can free.
+        let growth = |id| result.size_bytes().saturating_sub(self.pending(id).call.size_bytes());
         match call {
             Some(id) if id >= self.dispatcher.unseen => return Err(Rejection::Busy),
-            Some(id) if result.size_bytes() > SMALL_ANSWER_BYTES_MAX => self.check_room_for(
-                context,
-                self.pending(id).call.launch.owner(),
-                result.size_bytes(),
-            )?,
+            Some(id) if growth(id) > SMALL_ANSWER_BYTES_MAX => {
+                self.check_room_for(context, self.pending(id).call.launch.owner(), growth(id))?
+            }
             _ if is_own && result == AttemptResult::UnderWay => return Ok(()),
             _ => {}
         }
