@@ -47,10 +47,10 @@ impl Driver {
         }
     }
 
-    /// Returns whether any idle connection is left.
+    /// Returns whether any idle connection is left, or anything else that a later attempt needs.
     fn close_idle_connections(&self) -> bool {
         match self {
-            Driver::Http(service) => service.pool.close_idle(),
+            Driver::Http(service) => service.pool.close_idle() | service.flaws.forget_old(),
             Driver::Postgres(database) => database.pool.close_idle(),
         }
     }
@@ -118,7 +118,9 @@ pub async fn check(binding: &Binding) -> Result<(), String> {
 /// A plain connection to a database, for tools that fill or check it.
 pub async fn connect_to_database(url: &str) -> Result<tokio_postgres::Client, String> {
     let server = postgres::Server::new(&Binding::new(Kind::Postgres, url.to_owned()))?;
-    server.connect().await.map_err(|failure| failure.to_string())
+    let (client, socket) = server.connect().await.map_err(|failure| failure.to_string())?;
+    tokio::spawn(socket);
+    Ok(client)
 }
 
 /// An error, with its causes.
