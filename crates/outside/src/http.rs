@@ -27,6 +27,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
 use tokio_rustls::TlsConnector;
 use waypoint_machine::{Answer, HttpRequest, Problem};
+use waypoint_place::Consent;
 use waypoint_place::outside::{AttemptResult, Binding, is_about_the_connection};
 
 use self::flaws::Flaws;
@@ -103,6 +104,7 @@ impl Service {
         request: &HttpRequest,
         idempotency_key: u128,
         has_effect: bool,
+        consent: &Consent,
     ) -> Result<AttemptResult, String> {
         let limit = request.timeout_seconds.map_or(self.timeout, Duration::from_secs_f64);
         let Ok(request) = self.build(request, idempotency_key) else {
@@ -112,6 +114,7 @@ impl Service {
         let _permit = self.pool.permit().await;
         let idle_time_max = if has_effect { IDLE_TIME_FOR_EFFECTS_MAX } else { IDLE_TIME_MAX };
         let mut connection = connect_in_time(self.reuse_or_connect(idle_time_max)).await?;
+        consent.obtain().await;
         let deadline = Instant::now() + limit;
         let read = match timeout_at(deadline, connection.try_send_request(request)).await {
             Ok(Ok(response)) => self.room.read(response, deadline).await,

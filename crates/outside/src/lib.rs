@@ -4,6 +4,7 @@
 //! has the protocol.
 //!
 //! - **A request that may have left is never sent again here,** and is never reported as unreachable.
+//! - **No request or commit is sent without the leader's [`Consent`](waypoint_place::Consent).** Until then, an attempt may be dropped at any wait.
 //! - **No text that a driver returns contains a secret of its binding.**
 //!
 //! `http.rs` is the driver for services, and `postgres/` for databases. `pool.rs` keeps connections, and `tls.rs` chooses whom to trust.
@@ -22,7 +23,7 @@ use waypoint_place::outside::{AttemptResult, Binding, Kind};
 use waypoint_place::{Cue, Exchange, Rehearsal, Task};
 
 use crate::http::Service;
-use crate::postgres::Database;
+use crate::postgres::{Database, Warrant};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const TIDYING_INTERVAL: Duration = Duration::from_secs(1);
@@ -58,6 +59,14 @@ impl Driver {
 
 impl Drivers {
     pub async fn attempt(&self, exchange: &Exchange, advance: &Advance) -> AttemptResult {
+        tokio::select! {
+            biased;
+            () = exchange.consent.withdrawal() => AttemptResult::withdrawn(),
+            result = self.carry_out(exchange, advance) => result,
+        }
+    }
+
+    async fn carry_out(&self, exchange: &Exchange, advance: &Advance) -> AttemptResult {
         let driver = match self.find(&exchange.binding) {
             Ok(driver) => driver,
             Err(why) => return AttemptResult::Unreachable(why),
@@ -67,13 +76,19 @@ impl Drivers {
                 service.probe().await.map(|()| AttemptResult::Reachable)
             }
             (Driver::Http(service), Task::Http { request, idempotency_key }) => {
-                service.call(request, *idempotency_key, exchange.is_marked).await
+                service.call(request, *idempotency_key, exchange.is_marked, &exchange.consent).await
             }
-            (Driver::Postgres(database), Task::Fence { identity, slots }) => {
-                database.fence(*identity, slots).await.map(AttemptResult::Fenced)
+            (Driver::Postgres(database), Task::Fence { identity, slots, may_create, baseline }) => {
+                database
+                    .fence(*identity, slots, *may_create, baseline)
+                    .await
+                    .map(AttemptResult::Fenced)
             }
-            (Driver::Postgres(database), Task::Transact { identity, slot, commits, script }) => {
-                database.transact(*identity, *slot, *commits, script, advance).await
+            (Driver::Postgres(database), Task::Transact { identity, slot, baseline, script }) => {
+                let (identity, slot, consent) = (*identity, *slot, &*exchange.consent);
+                database
+                    .transact(Warrant { identity, slot, baseline, consent }, script, advance)
+                    .await
             }
             _ => unreachable!("a task is for its own kind of resource"),
         };

@@ -101,6 +101,11 @@ pub struct Features {
     /// Adds launches that are sent messages from outside, and that call services and databases.
     #[arg(long, conflicts_with_all = ["losses", "overlapping_commands"])]
     pub outside: bool,
+    // It checks that no transaction commits after its launch's outcome (journal/decisions/540-the-leader-owns-every-attempt.md).
+    // It is off to keep other seeds as they are. Use it after a change to kills, or to how attempts are withdrawn.
+    /// Also kills launches in the middle of their transactions.
+    #[arg(long, requires = "outside")]
+    pub killed_callers: bool,
 
     // It checks that a full disk loses nothing. In journal/decisions/25-segments.md, 150 of 600 seeds filled
     // disks, with no violation. It is off to keep plain seeds as they are. Use it after a change to
@@ -211,6 +216,7 @@ impl Features {
         scenario.workloads.extend([workloads::STOCKTAKE; 3].iter().filter(|_| self.stocktakes));
         scenario.takes_a_backup = self.backups;
         scenario.uses_outside = self.outside;
+        scenario.kills_callers = self.killed_callers;
         scenario.workloads.extend([workloads::BORROWERS; 3].iter().filter(|_| self.unwinding));
         scenario.workloads.extend([workloads::STUMBLERS; 3].iter().filter(|_| self.holds));
         scenario.allows_known_issues = self.known_issues;

@@ -47,6 +47,7 @@ pub struct Scenario {
     pub is_watched: bool,
     pub takes_a_backup: bool,
     pub uses_outside: bool,
+    pub kills_callers: bool,
     pub allows_known_issues: bool,
     /// How many faults may be under way at once.
     pub saboteurs: u64,
@@ -83,6 +84,7 @@ impl Scenario {
             is_watched: false,
             takes_a_backup: false,
             uses_outside: false,
+            kills_callers: false,
             allows_known_issues: false,
             lasting_cuts_seed: None,
             place_names: place_names(&map),

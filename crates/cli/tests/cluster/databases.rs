@@ -29,7 +29,7 @@ def main(agent):
     return lines
 ";
 
-const WRITER: &str = "
+pub const WRITER: &str = "
 from waypoint import rebind
 def main(agent):
     return rebind('db').execute('insert into ledger values ($1)', agent)
@@ -40,17 +40,17 @@ pub fn sql(postgres: &Postgres, sql: &str) -> Value {
     serde_json::from_str(&postgres.run("psql", &["-XAtq", "-c", sql]).unwrap()).unwrap_or_default()
 }
 
-fn lines(postgres: &Postgres) -> u64 {
+pub fn lines(postgres: &Postgres) -> u64 {
     sql(postgres, "select count(*) from ledger").as_u64().unwrap()
 }
 
 #[track_caller]
-fn bind(cluster: &Cluster, place: &str, url: &str) {
+pub fn bind(cluster: &Cluster, place: &str, url: &str) {
     let line = json!({"place": place, "postgres": url});
     cluster.run(&["resource", "bind", "db"], &line.to_string()).succeeds();
 }
 
-fn start(nodes: usize) -> (Cluster, Postgres) {
+pub fn start(nodes: usize) -> (Cluster, Postgres) {
     let (cluster, postgres) = (Cluster::start(nodes, 2), Postgres::start().unwrap());
     sql(&postgres, TABLES);
     bind(&cluster, "depot-0", &postgres.url());

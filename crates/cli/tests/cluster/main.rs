@@ -4,6 +4,7 @@
 //! test does something waits at a *gate*, a row that the test writes when it is ready.
 
 mod agents;
+mod attempts;
 mod backstop;
 mod backups;
 mod bad_input;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, BufReader, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -43,7 +43,7 @@ fn answer(mut stream: &TcpStream, requests: &Requests) -> Option<()> {
     }
 }
 
-fn start_callers() -> (Cluster, Requests) {
+pub fn start_service() -> (SocketAddr, Requests) {
     let (listener, requests) = (TcpListener::bind("127.0.0.1:0").unwrap(), Requests::default());
     let (address, shared) = (listener.local_addr().unwrap(), requests.clone());
     std::thread::spawn(move || {
@@ -52,7 +52,11 @@ fn start_callers() -> (Cluster, Requests) {
             std::thread::spawn(move || answer(&stream, &requests));
         }
     });
-    let cluster = Cluster::start(3, 2);
+    (address, requests)
+}
+
+fn start_callers() -> (Cluster, Requests) {
+    let ((address, requests), cluster) = (start_service(), Cluster::start(3, 2));
     for name in ["plain", "keyed"] {
         let url = format!("http://{address}/{name}");
         let line = json!({"place": "depot-0", "http": url, "idempotent": name == "keyed"});

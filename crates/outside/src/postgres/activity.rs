@@ -5,6 +5,7 @@ use tokio_postgres::types::ToSql;
 use super::inspection::OWN_PATH;
 use super::server::Failure;
 use super::session::Session;
+use super::transaction::COMMIT;
 
 /// The server raises an error for a session that this login may not end, such as that of the binding's earlier login.
 /// Its own timeout ends that one.
@@ -13,6 +14,11 @@ const END_TRANSACTIONS: &str = "select pg_terminate_backend(pid) \
     where application_name = any($1) and pid = coalesce($2, pid) and pid <> pg_backend_pid() \
     and (pg_has_role(usesysid, 'usage') or pg_has_role('pg_signal_backend', 'usage')) \
     and (not rolsuper or current_setting('is_superuser')::boolean)";
+/// Ending a commit that waits for a synchronous standby would show its rows at once.
+const IS_NOT_COMMITTING: &str = "not (state = 'active' and query = $3)";
+/// Its node has used or fenced a slot, and has frozen before it could send the commit.
+const IS_STALLED_SLOT_HOLDER: &str = "wait_event_type = 'Client' and starts_with(query, 'select waypoint.') \
+    and state_change < now() - interval '500 ms'";
 const IS_OVERDUE: &str = "select from pg_stat_activity where application_name = $1 and pid = $2 \
     and state = 'active' and wait_event_type is distinct from 'Client' \
     and query_start < now() - current_setting('statement_timeout')::interval";
@@ -24,7 +30,14 @@ impl Session {
         tags: &[String],
         process: Option<i32>,
     ) -> Result<(), Failure> {
-        self.count_as_login(END_TRANSACTIONS, &[&tags, &process]).await.map(drop)
+        let sql = format!("{END_TRANSACTIONS} and {IS_NOT_COMMITTING}");
+        self.count_as_login(&sql, &[&tags, &process, &COMMIT]).await.map(drop)
+    }
+
+    /// Ends only those that would keep a fence from locking their slots.
+    pub async fn end_stalled_slot_holders(&self, tags: &[String]) -> Result<(), Failure> {
+        let sql = format!("{END_TRANSACTIONS} and {IS_STALLED_SLOT_HOLDER}");
+        self.count_as_login(&sql, &[&tags, &None::<i32>]).await.map(drop)
     }
 
     /// Whether the server has been at work on one statement of that transaction for longer than the binding's timeout.

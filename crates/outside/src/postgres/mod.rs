@@ -3,7 +3,7 @@
 //! `transaction.rs` runs one transaction on a connection (`session.rs`) to the server (`server.rs`). This file chooses the
 //! connection (`lease.rs`), and runs a transaction again after a conflict. `statement.rs` runs one statement, whose values
 //! `parameters.rs` and `values.rs` convert. `inspection.rs` asks the server what a transaction has done, and `activity.rs`
-//! ends those that have lost their node.
+//! ends those that have lost their node. `slots.rs` makes fences, and notices a restore.
 
 mod activity;
 mod connection;
@@ -13,23 +13,23 @@ mod login;
 mod parameters;
 mod server;
 mod session;
+mod slots;
 mod statement;
 mod transaction;
 mod values;
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use tokio_postgres::error::SqlState;
-use waypoint_place::Script;
 use waypoint_place::outside::{AttemptResult, Binding, Slot, SlotRow};
+use waypoint_place::{Baseline, Script};
 
 use self::lease::Lease;
 use self::server::Failure;
 pub use self::server::Server;
 use self::session::Session;
+pub use self::transaction::Warrant;
 use self::transaction::{Ending, Suspicions, Transaction, next_cue};
 use crate::pool::Pool;
 use crate::{Advance, CONNECT_TIMEOUT};
@@ -40,29 +40,18 @@ const RUNS_MAX: usize = 32;
 const FATAL_RUNS_MAX: u32 = 24;
 /// The pause after such a run grows by this much each time.
 const FATAL_PAUSE: Duration = Duration::from_millis(50);
-/// For how long a place's slots count as checked, unless a connection is opened.
-const CHECK_LIFETIME: Duration = Duration::from_millis(100);
 const FULL_SERVER_PAUSE: Duration = Duration::from_millis(100);
-
-const COMMITS: &str = "select waypoint.commits($1)";
 
 pub struct Database {
     pub server: Server,
     pub pool: Pool<Arc<Session>>,
-    /// By identity, when the database was last seen to have all of a place's transactions.
-    checked: Mutex<HashMap<u128, Instant>>,
     spare_connection: tokio::sync::Mutex<()>,
 }
 
 impl Database {
     pub fn new(binding: &Binding) -> Result<Database, String> {
         let (server, pool) = (Server::new(binding)?, Pool::new(binding.connections as usize));
-        Ok(Database {
-            server,
-            pool,
-            checked: Mutex::default(),
-            spare_connection: Default::default(),
-        })
+        Ok(Database { server, pool, spare_connection: Default::default() })
     }
 
     pub async fn check(&self) -> Result<(), String> {
@@ -73,13 +62,19 @@ impl Database {
     }
 
     /// The pool's connections may all be waiting for the locks that a fence would free, so it may open one more.
-    pub async fn fence(&self, identity: u128, slots: &[Slot]) -> Result<Vec<SlotRow>, String> {
+    pub async fn fence(
+        &self,
+        identity: u128,
+        slots: &[Slot],
+        may_create: bool,
+        baseline: &Baseline,
+    ) -> Result<Vec<SlotRow>, String> {
         let permit = tokio::time::timeout(FULL_SERVER_PAUSE, self.pool.permit()).await;
         let _turn = if permit.is_err() { Some(self.spare_connection.lock().await) } else { None };
         let session = self.session().await?;
         let rows = self
             .server
-            .in_time(session.fence(identity, slots))
+            .in_time(session.fence(identity, slots, may_create, baseline))
             .await
             .map_err(|it| it.to_string())?;
         if permit.is_ok() {
@@ -91,25 +86,25 @@ impl Database {
     /// Fails only if the transaction has had no effect.
     pub async fn transact(
         &self,
-        identity: u128,
-        slot: Slot,
-        commits: u64,
+        warrant: Warrant<'_>,
         script: &Script,
         advance: &Advance,
     ) -> Result<AttemptResult, String> {
         let (mut is_quick, mut conflict, mut kept) = (true, String::new(), None);
         let (mut suspicions, mut fatal_runs) = (Suspicions::default(), 0);
         for _ in 0..RUNS_MAX {
+            // Any earlier run has certainly not committed.
+            warrant.consent.give_back();
             // No connection need wait while the agent is restored.
             let start = next_cue(script.rehearse(is_quick), advance).await;
             let start = start.map_err(|it| it.to_string())?;
             let lease = match kept.take() {
                 Some(lease) => lease,
-                None => self.lease(identity, commits).await?,
+                None => self.lease(warrant).await?,
             };
             suspicions.ends_its_session = fatal_runs + 1 == FATAL_RUNS_MAX;
             let transaction =
-                Transaction::new(&self.server, &lease.session, identity, slot, script, suspicions);
+                Transaction::new(&self.server, &lease.session, warrant, script, suspicions);
             let ending = transaction.run(start, advance).await;
             kept = Some(lease).filter(|it| it.session.is_clean());
             fatal_runs = if matches!(ending, Err(Failure::Fatal(_))) { fatal_runs + 1 } else { 0 };
@@ -132,36 +127,12 @@ impl Database {
         Ok(AttemptResult::Aborted(conflict))
     }
 
-    async fn lease(&self, identity: u128, commits: u64) -> Result<Lease<'_>, String> {
+    async fn lease(&self, warrant: Warrant<'_>) -> Result<Lease<'_>, String> {
         let permit = self.pool.permit().await;
         let session = self.session().await?;
-        self.check_not_restored(&session, identity, commits).await.map_err(|it| it.to_string())?;
+        let checking = session.check_baseline(warrant.identity, warrant.baseline);
+        self.server.in_time(checking).await.map_err(|it| it.to_string())?;
         Ok(Lease::new(session, &self.pool, permit))
-    }
-
-    /// A transaction's own slot shows a restore only if it has been used since the database's backup.
-    async fn check_not_restored(
-        &self,
-        session: &Session,
-        identity: u128,
-        commits: u64,
-    ) -> Result<(), Failure> {
-        if self
-            .checked
-            .lock()
-            .get(&identity)
-            .is_some_and(|at| *at > session.opened && at.elapsed() < CHECK_LIFETIME)
-        {
-            return Ok(());
-        }
-        let (resource, began) = (&identity.to_be_bytes()[..], Instant::now());
-        let found: i64 =
-            self.server.in_time(session.ask(COMMITS, &[&resource])).await?.try_get(0)?;
-        if (found as u64) < commits {
-            return Err(Failure::Lost("the database was restored".to_owned()));
-        }
-        self.checked.lock().insert(identity, began);
-        Ok(())
     }
 
     /// If the server takes no more connections, this waits a while for it, or for one of the pool's.

@@ -1,26 +1,22 @@
 //! One connection to a database, which agents' transactions use in turn.
 
 use std::collections::HashMap;
-use std::time::Instant;
 
 use futures_util::future::try_join;
 use parking_lot::Mutex;
 use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Row, SimpleQueryMessage, Statement};
-use waypoint_place::outside::{Slot, SlotRow};
+use waypoint_place::outside::Slot;
 
 use super::connection::Connection;
 use super::inspection::OWN_PATH;
 use super::server::{Failure, Server};
 
-const BEGIN_OWN: &str =
+pub const BEGIN_OWN: &str =
     "begin isolation level read committed read write; set local synchronous_commit = on";
-/// The trigger of `schema.sql` knows the driver's statements by how they begin.
-const FENCE: &str = "select waypoint.* from waypoint.fence($1, $2, $3, $4) as waypoint";
 
 pub struct Session {
     pub client: Client,
-    pub opened: Instant,
     /// The id of the server's process. A pooler gives a client another one when it connects.
     pub process: i32,
     pub(super) connection: Connection,
@@ -48,7 +44,6 @@ impl Session {
         let (client, socket) = server.connect().await?;
         let mut session = Session {
             client,
-            opened: Instant::now(),
             process: 0,
             connection: Connection::serve(socket),
             schema_version: Mutex::default(),
@@ -139,30 +134,5 @@ impl Session {
         let (schema, check) = (include_str!("schema.sql"), "select waypoint.commits('')");
         let sql = format!("{BEGIN_OWN}; {schema}; commit; {check}");
         Ok(self.client.batch_execute(&sql).await?)
-    }
-
-    /// A frozen leader's transactions would keep their locks for ever, so they are ended first.
-    pub async fn fence(&self, identity: u128, slots: &[Slot]) -> Result<Vec<SlotRow>, Failure> {
-        let tags = Vec::from_iter(slots.iter().map(|slot| tag(identity, slot)));
-        self.end_transactions(&tags, None).await?;
-        self.install().await?;
-        let numbers = Vec::from_iter(slots.iter().map(|slot| i32::from(slot.number)));
-        let counts = Vec::from_iter(slots.iter().map(|slot| slot.count as i64));
-        let (resource, epoch) =
-            (&identity.to_be_bytes()[..], slots.first().map_or(0, |it| it.epoch as i64));
-        self.client.batch_execute(BEGIN_OWN).await?;
-        // Tagged, so that the next fence can end this one if its node freezes.
-        self.client
-            .execute("select set_config('application_name', $1, true)", &[&tags.first()])
-            .await?;
-        let rows = self.client.query(FENCE, &[&resource, &numbers, &epoch, &counts]).await?;
-        self.client.batch_execute("commit").await?;
-        let read = |row: Row| {
-            let (number, epoch, count): (i32, i64, i64) =
-                (row.try_get(0)?, row.try_get(1)?, row.try_get(2)?);
-            let slot = Slot { number: number as u16, epoch: epoch as u64, count: count as u64 };
-            Ok(SlotRow { slot, receipt: row.try_get::<_, Vec<u8>>(3)?.into() })
-        };
-        rows.into_iter().map(read).collect()
     }
 }

@@ -10,11 +10,12 @@ use tokio_postgres::error::{DbError, SqlState};
 use tokio_postgres::types::ToSql;
 use waypoint_machine::{Answer, Problem, Statement};
 use waypoint_place::outside::{BYTES_MAX, Receipt, Slot, aborts, schema_refusal, sql_error};
-use waypoint_place::{Cue, Rehearsal, Script};
+use waypoint_place::{Baseline, Consent, Cue, Rehearsal, Script};
 
 use super::inspection::Finding;
 use super::server::{Failure, Server};
 use super::session::{Session, tag};
+use super::slots::USE_SLOT;
 use super::statement::too_much;
 use crate::Advance;
 
@@ -25,15 +26,25 @@ const MESSAGE_CHARACTERS_MAX: usize = 2000;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 const HAS_WRITTEN: &str = "select pg_catalog.pg_current_xact_id_if_assigned() is not null";
-const USE_SLOT: &str = "select waypoint.use_slot($1, $2, $3, $4, $5, true)";
 /// A trigger can put itself off until after the inspection, so it must not be able to write then.
-const COMMIT: &str = "set transaction read only; commit";
+pub const COMMIT: &str = "set transaction read only; commit";
+
+/// What the leader has given a transaction to commit with.
+#[derive(Clone, Copy)]
+pub struct Warrant<'a> {
+    pub identity: u128,
+    pub slot: Slot,
+    pub baseline: &'a Baseline,
+    pub consent: &'a Consent,
+}
 
 pub struct Transaction<'a> {
     server: &'a Server,
     session: &'a Session,
     identity: u128,
     slot: Slot,
+    baseline: &'a Baseline,
+    consent: &'a Consent,
     suspicions: Suspicions,
     /// It leaves together with the first statement.
     unsent_begin: Option<String>,
@@ -86,8 +97,7 @@ impl<'a> Transaction<'a> {
     pub fn new(
         server: &'a Server,
         session: &'a Session,
-        identity: u128,
-        slot: Slot,
+        Warrant { identity, slot, baseline, consent }: Warrant<'a>,
         script: &Script,
         suspicions: Suspicions,
     ) -> Self {
@@ -95,7 +105,17 @@ impl<'a> Transaction<'a> {
         let unsent_begin = Some(format!(
             "begin isolation level {level} read write; set local application_name = '{tag}'"
         ));
-        Transaction { server, session, identity, slot, suspicions, unsent_begin, read_bytes: 0 }
+        Transaction {
+            server,
+            session,
+            identity,
+            slot,
+            baseline,
+            consent,
+            suspicions,
+            unsent_begin,
+            read_bytes: 0,
+        }
     }
 
     /// If it fails, it has not committed.
@@ -267,7 +287,9 @@ impl<'a> Transaction<'a> {
         let (resource, encoded) = (&self.identity.to_be_bytes()[..], receipt.encode());
         let (number, epoch, count) =
             (i32::from(self.slot.number), self.slot.epoch as i64, self.slot.count as i64);
-        let parameters: [&(dyn ToSql + Sync); 5] = [&resource, &number, &epoch, &count, &encoded];
+        let parameters: [&(dyn ToSql + Sync); 6] =
+            [&resource, &number, &epoch, &count, &encoded, &self.baseline.incarnation()];
+        self.consent.obtain().await;
         // Each is queued at its first poll. If one fails, so do those behind it.
         let mut all = pin!(join3(
             client.execute(&use_slot, &parameters),
@@ -283,7 +305,10 @@ impl<'a> Transaction<'a> {
             }
         };
         match (used.map_err(Failure::from), committed.map_err(Failure::from)) {
-            (Ok(_), Ok(())) => Ok(Ending::Ended(receipt)),
+            (Ok(_), Ok(())) => {
+                self.baseline.add_commits(1);
+                Ok(Ending::Ended(receipt))
+            }
             (Err(Failure::Refused(error)), _)
                 if *error.code() == SqlState::READ_ONLY_SQL_TRANSACTION =>
             {

@@ -30,6 +30,13 @@ impl Consent {
         !self.update(|it| it.is_claimed |= !it.is_unwanted)
     }
 
+    /// Claims it, or never ends. It is for a host that also waits for [`Consent::withdrawal`].
+    pub async fn obtain(&self) {
+        if !self.claim() {
+            std::future::pending().await
+        }
+    }
+
     /// Undoes a claim whose act has certainly had no effect.
     pub fn give_back(&self) {
         self.update(|it| it.is_claimed = false);

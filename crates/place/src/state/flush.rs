@@ -134,7 +134,7 @@ impl State {
     }
 
     /// The homes that it holds, and those that are still arriving.
-    pub(super) fn stored_homes(&self) -> impl Iterator<Item = &Home> {
+    pub(crate) fn stored_homes(&self) -> impl Iterator<Item = &Home> {
         let handovers = self.handovers.values().chain(self.partial_handovers.values());
         self.homes.values().chain(handovers.flat_map(|it| it.homes.values()))
     }

@@ -3,11 +3,11 @@
 use serde_json::json;
 use waypoint_machine::Answer;
 use waypoint_place::outside::{AttemptResult, Binding, Kind, Receipt, Slot, SlotRow};
-use waypoint_place::{Cancellation, Command, Cue, Exchange, Limits, Task};
+use waypoint_place::{Cancellation, Command, Cue, Exchange, Limits, Rejection, Reply, Task};
 
 use crate::world::{A, HOME, World, failures, result, the_launch};
 
-const BLOCK: &str = "
+pub const BLOCK: &str = "
 from waypoint import now, random
 def main():
     with rebind('r').transaction() as db:
@@ -15,7 +15,7 @@ def main():
         return db.execute('a', now(), random()), db.execute('b')
 ";
 
-fn transacting(source: &str) -> World {
+pub fn transacting(source: &str) -> World {
     let mut world = World::new();
     world.bind(Some(Binding::new(Kind::Postgres, String::new())));
     world.launch(Limits::default(), source);
@@ -35,6 +35,13 @@ impl World {
             SlotRow { slot: Slot { count: row.slot.count, ..*slot }, ..row }
         };
         self.report(&exchange, AttemptResult::Fenced(slots.iter().map(row).collect()));
+    }
+
+    #[track_caller]
+    pub fn fail_fence(&mut self) {
+        let exchange = self.next_exchange();
+        assert!(matches!(exchange.task, Task::Fence { .. }), "{exchange:?}");
+        self.report(&exchange, AttemptResult::Unreachable("refused".into()));
     }
 
     /// Runs the next transaction, each of whose statements gets `answer`, and reports nothing.
@@ -113,6 +120,8 @@ fn unbinding_a_database_leaves_a_transaction_in_doubt() {
     let mut world = transacting(BLOCK);
     world.transact(1);
     world.fail_over(A);
+    assert_eq!(world.try_to_bind(None), Reply::Rejected(Rejection::Busy));
+    world.fail_fence();
     world.bind(None);
     assert_eq!(failures(&world.finish()), ["InDoubt"]);
 }

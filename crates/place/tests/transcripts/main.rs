@@ -3,6 +3,7 @@
 //! and these pin down the ones that somebody did.
 
 mod arrivals;
+mod attempts;
 mod audits;
 mod backstop;
 mod boundaries;
@@ -20,6 +21,7 @@ mod flushing;
 mod following;
 mod handoff;
 mod holds;
+mod identities;
 mod inspection;
 mod joins;
 mod large_launches;

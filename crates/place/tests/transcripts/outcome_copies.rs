@@ -49,7 +49,7 @@ pub fn lose_next(world: &mut World, lost: &[PlaceId], survivor: PlaceId) {
     }
 }
 
-fn no_room(_: PlaceId, _: u64) -> Room {
+pub fn no_room(_: PlaceId, _: u64) -> Room {
     let free_disk = Some(FreeDisk { majority_bytes: 0, least_bytes: 0 });
     Room { disk: Some(Headroom::new(16 << 20, 32 << 20)), free_disk, ..Room::default() }
 }

@@ -7,7 +7,7 @@ use waypoint_place::{Command, Exchange, Limits, OutsideCommand, Reply, Task};
 
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
 
-const POSTER: &str = "
+pub const POSTER: &str = "
 from waypoint import InDoubt
 def main():
     try:
@@ -19,10 +19,14 @@ def main():
 impl World {
     /// Binds or unbinds `r` at `a`.
     pub fn bind(&mut self, binding: Option<Binding>) {
+        assert_eq!(self.try_to_bind(binding), Reply::Done);
+    }
+
+    pub fn try_to_bind(&mut self, binding: Option<Binding>) -> Reply {
         let Reply::Session(session) = self.ask(A, Command::OpenSession) else { panic!() };
         let command =
             OutsideCommand::Bind { name: "r".into(), binding, session, cluster: "c".into() };
-        assert_eq!(self.ask(A, command.into()), Reply::Done);
+        self.ask(A, command.into())
     }
 
     #[track_caller]
@@ -41,14 +45,14 @@ impl World {
     }
 }
 
-fn calling(is_idempotent: bool, source: &str) -> World {
+pub fn calling(is_idempotent: bool, source: &str) -> World {
     let mut world = World::new();
     world.bind(Some(Binding { is_idempotent, ..Binding::new(Kind::Http, String::new()) }));
     world.launch(Limits::default(), source);
     world
 }
 
-fn created() -> AttemptResult {
+pub fn created() -> AttemptResult {
     AttemptResult::Answered(Answer::Bytes("[201,[]]\n".into()))
 }
 

@@ -3,12 +3,12 @@
 //! A commit whose connection has broken may still take effect at any later time.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::Value;
 use waypoint_machine::Answer;
 use waypoint_place::outside::{AttemptResult, Slot, SlotRow};
-use waypoint_place::{Cue, Script};
+use waypoint_place::{Consent, Cue, Script};
 
 use super::host::Driver;
 use crate::check::{Checked, require};
@@ -20,6 +20,10 @@ pub struct Database {
     ledger: RefCell<BTreeMap<String, u64>>,
     numbers: Cell<u64>,
     late: RefCell<Vec<Commit>>,
+    /// The labels of all statements, whether or not they have committed.
+    pub begun: RefCell<BTreeSet<String>>,
+    /// The ids of the launches whose outcomes have been read.
+    pub ended: RefCell<BTreeSet<String>>,
 }
 
 struct Commit {
@@ -57,6 +61,7 @@ impl Database {
         identity: u128,
         slot: Slot,
         script: &Script,
+        consent: &Consent,
     ) -> Result<AttemptResult, String> {
         let (mut rehearsal, mut lines) = (script.rehearse(false), Vec::new());
         loop {
@@ -66,6 +71,7 @@ impl Database {
                 }
                 Cue::Statement(statement) => {
                     let number = self.numbers.replace(self.numbers.get() + 1);
+                    self.begun.borrow_mut().insert(statement.sql.clone());
                     lines.push((statement.sql, number));
                     driver.travel().await;
                     rehearsal.answer(Answer::Json(number.to_string()));
@@ -75,6 +81,10 @@ impl Database {
                     return Ok(AttemptResult::Ended(rehearsal.into_receipt(None).into()));
                 }
             }
+        }
+        if !consent.claim() {
+            driver.sim.reach("outside: a transaction was withdrawn");
+            return Ok(AttemptResult::withdrawn());
         }
         let (receipt, unanswered) =
             (rehearsal.receipt_of_commit(), AttemptResult::Unanswered("reset".to_owned()));
@@ -117,6 +127,11 @@ impl Database {
         for (label, number) in lines {
             require!(!self.ledger.borrow().contains_key(&label), "{label} has committed twice");
             require!(!label.ends_with("undone"), "{label} has committed");
+            let launch = label.split('/').next().unwrap_or_default();
+            require!(
+                !self.ended.borrow().contains(launch),
+                "{label} has committed after its outcome"
+            );
             self.ledger.borrow_mut().insert(label, number);
         }
         Ok(true)

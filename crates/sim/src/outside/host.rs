@@ -52,12 +52,13 @@ impl Driver<'_> {
         }
         match &exchange.task {
             Task::Probe => Ok(AttemptResult::Reachable),
-            Task::Fence { identity, slots } => {
+            Task::Fence { identity, slots, .. } => {
                 resources.database.fence(self, *identity, slots).await
             }
             Task::Transact { identity, slot, script, .. } => {
-                resources.database.transact(self, *identity, *slot, script).await
+                resources.database.transact(self, *identity, *slot, script, &exchange.consent).await
             }
+            Task::Http { .. } if !exchange.consent.claim() => Ok(AttemptResult::withdrawn()),
             Task::Http { request, idempotency_key } => {
                 resources.service.call(self, request, *idempotency_key).await
             }

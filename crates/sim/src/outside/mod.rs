@@ -13,8 +13,8 @@ use futures_util::future::{select, try_join, try_join_all};
 use serde_json::{Value, json};
 use waypoint_place::outside::{Binding, Kind};
 use waypoint_place::{
-    Command, LaunchKey, Limits, NewLaunch, OutsideCommand, OwnerMessage, PlaceId, Rejection, Reply,
-    Terms,
+    Cancellation, Command, LaunchKey, Limits, NewLaunch, Outcome, OutsideCommand, OwnerMessage,
+    PlaceId, Rejection, Reply, Terms,
 };
 
 use self::database::Database;
@@ -23,6 +23,9 @@ use crate::check::{Checked, require};
 use crate::clients::Client;
 use crate::programs::{self, source};
 use crate::sim::Sim;
+
+/// How many launches are killed while they make transactions.
+const VICTIMS: usize = 3;
 
 #[derive(Default)]
 struct Resources {
@@ -38,9 +41,10 @@ pub async fn use_outside(sim: &Sim) -> Checked {
     let owners = async {
         try_join_all(sim.open_places().into_iter().map(|place| bind(sim, place))).await?;
         let launches = 0..sim.random().number(2..=8);
-        try_join_all(launches.map(|number| own(sim, &resources, format!("caller-{number}"))))
-            .await
-            .map(drop)
+        let callers = launches.map(|number| own(sim, &resources, format!("caller-{number}")));
+        let victims = 0..if sim.scenario.kills_callers { VICTIMS } else { 0 };
+        let victims = victims.map(|number| kill(sim, &resources, format!("victim-{number}")));
+        try_join(try_join_all(callers), try_join_all(victims)).await.map(drop)
     };
     select(pin!(host::serve(sim, &resources)), pin!(owners)).await.factor_first().0
 }
@@ -62,14 +66,15 @@ async fn bind(sim: &Sim, place: PlaceId) -> Checked {
     Ok(())
 }
 
-async fn own(sim: &Sim, resources: &Resources, id: String) -> Checked {
+/// Returns the launch, its home, and how many stops it makes.
+async fn launch_caller(sim: &Sim, id: &str) -> (LaunchKey, PlaceId, u64) {
     let (mut client, scenario) = (Client::new(sim), &sim.scenario);
     sim.sleep(client.random.millis(1..=scenario.storm.as_millis() as u64 / 2)).await;
     let home = client.random.pick(&[sim.open_places(), scenario.retiring.clone()].concat());
     let stops = client.random.number(2..=6);
     let stop = |_| &scenario.place_names[client.random.pick(&sim.open_places()).0 as usize];
     let arguments = json!([id, Vec::from_iter((0..stops).map(stop))]).to_string();
-    let launch = LaunchKey { batch: "callers".into(), id: id.as_str().into() };
+    let launch = LaunchKey { batch: "callers".into(), id: id.into() };
     let code = programs::release(source!("callers"), 0);
     let terms = Terms {
         launch: launch.clone(),
@@ -85,21 +90,47 @@ async fn own(sim: &Sim, resources: &Resources, id: String) -> Checked {
     client
         .command_with_code(scenario.map.directory().registrar_of(&launch), command, Some(&code))
         .await;
-    let following = async {
-        let follow =
-            Command::Follow { launch: launch.clone(), from: u64::MAX, notes_from: u64::MAX };
-        loop {
-            match client.command(home, follow.clone()).await {
-                Reply::Progress { outcome: Some(outcome), .. } => return Ok(outcome),
-                Reply::Progress { .. } => {}
-                reply => return Err(format!("the home of {id} answers {reply:?}")),
-            }
+    (launch, home, stops)
+}
+
+async fn follow(sim: &Sim, launch: &LaunchKey, home: PlaceId) -> Result<Arc<Outcome>, String> {
+    let mut client = Client::new(sim);
+    let follow = Command::Follow { launch: launch.clone(), from: u64::MAX, notes_from: u64::MAX };
+    loop {
+        match client.command(home, follow.clone()).await {
+            Reply::Progress { outcome: Some(outcome), .. } => return Ok(outcome),
+            Reply::Progress { .. } => {}
+            reply => return Err(format!("the home of {} answers {reply:?}", launch.id)),
         }
+    }
+}
+
+/// Kills a caller soon after it has begun a transaction. Nothing of its own may commit once it has an outcome.
+async fn kill(sim: &Sim, resources: &Resources, id: String) -> Checked {
+    let (launch, home, _) = launch_caller(sim, &id).await;
+    send(sim, &launch, home, 1).await?;
+    let mut client = Client::new(sim);
+    let killing = async {
+        while !resources.database.begun.borrow().contains(&format!("{id}/0/first")) {
+            sim.sleep(client.random.millis(1..=200)).await;
+        }
+        client.command(home, Command::cancelling(launch.clone(), Cancellation::Killed)).await;
+        std::future::pending().await
     };
-    let (outcome, ()) = try_join(following, send(sim, &launch, home, stops)).await?;
+    select(pin!(follow(sim, &launch, home)), pin!(killing)).await.factor_first().0?;
+    resources.database.ended.borrow_mut().insert(id);
+    Ok(())
+}
+
+async fn own(sim: &Sim, resources: &Resources, id: String) -> Checked {
+    let (launch, home, stops) = launch_caller(sim, &id).await;
+    let (outcome, ()) =
+        try_join(follow(sim, &launch, home), send(sim, &launch, home, stops)).await?;
     let result: Vec<Value> = match &outcome.result {
         Ok(json) => serde_json::from_str(json).map_err(|error| error.to_string())?,
-        Err(report) if report.failure.kind == "Refused" && scenario.retiring.contains(&home) => {
+        Err(report)
+            if report.failure.kind == "Refused" && sim.scenario.retiring.contains(&home) =>
+        {
             return Ok(());
         }
         Err(report) => return Err(format!("{id} has failed: {}", report.failure.traceback)),

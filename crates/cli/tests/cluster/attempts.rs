@@ -1,0 +1,218 @@
+//! A place's leader owns its attempts on a real database or service, and a resource keeps its identity.
+
+use std::collections::BTreeSet;
+
+use serde_json::{Value, json};
+use waypoint_local::Postgres;
+
+use crate::databases::{WRITER, bind, lines, sql, start};
+use crate::harness::{Cluster, launches, text, wait_until};
+use crate::services::start_service;
+
+/// It stays in its first statement until the table `stock` is emptied.
+const SLOW_WRITER: &str = "
+from waypoint import rebind
+def main(agent):
+    with rebind('db').transaction('read committed') as db:
+        db.execute('do $$ begin while exists (table stock) loop perform pg_sleep(0.05); end loop; end $$')
+        db.execute('insert into ledger values ($1)', agent)
+";
+
+fn sessions_that(postgres: &Postgres, condition: &str) -> Value {
+    sql(
+        postgres,
+        &format!(
+            "select count(*) from pg_stat_activity where application_name like 'waypoint %' and {condition}"
+        ),
+    )
+}
+
+fn launch_slow_writers(cluster: &Cluster, postgres: &Postgres, count: usize) {
+    cluster.launch(SLOW_WRITER, "slow", &launches(count, "depot-0"));
+    wait_until("all have called", || listed(cluster)["calls"] == count);
+    wait_until("the connections are busy", || {
+        sessions_that(postgres, "query like 'do %'") == count.min(16)
+    });
+}
+
+fn write(cluster: &Cluster, batch: &str, count: usize) {
+    cluster.launch(WRITER, batch, &launches(count, "depot-0"));
+    assert_eq!(cluster.results(batch).len(), count);
+}
+
+fn listed(cluster: &Cluster) -> Value {
+    cluster.run(&["resource", "list", "db"], "").succeeds().lines().remove(0)
+}
+
+fn wait_for_trouble(cluster: &Cluster, saying: &str) {
+    wait_until(saying, || {
+        listed(cluster)["trouble"].as_str().is_some_and(|it| it.contains(saying))
+    });
+}
+
+fn resume(cluster: &Cluster) -> Value {
+    cluster.run(&["resource", "resume", "db", "--place=depot-0"], "").succeeds().lines().remove(0)
+}
+
+fn unbind(cluster: &Cluster) {
+    cluster.run(&["resource", "unbind", "db"], "").succeeds();
+}
+
+/// Takes a backup, does the work, and returns a cluster that is restored from before that.
+fn go_back_after(mut cluster: Cluster, work: impl FnOnce(&Cluster)) -> Cluster {
+    let directory = tempfile::tempdir().unwrap();
+    let backup = directory.path().join("backup");
+    cluster.run(&["backup", text(&backup)], "").succeeds();
+    work(&cluster);
+    cluster.kill_nodes([0]);
+    cluster = Cluster::restored(1, &backup);
+    cluster.start_nodes([0]);
+    cluster.wait_until_serving();
+    cluster.run(&["cluster", "resume"], "").succeeds();
+    cluster
+}
+
+#[test]
+fn nothing_commits_after_a_kill_a_cancellation_or_an_unbinding() {
+    let endings: [(&[&str], _); 3] = [
+        (&["cancel", "slow", "--kill"], "Cancelled"),
+        (&["cancel", "slow"], "Cancelled"),
+        (&["resource", "unbind", "db"], "NoSuchResource"),
+    ];
+    for (command, error) in endings {
+        let (cluster, postgres) = start(1);
+        launch_slow_writers(&cluster, &postgres, 30);
+        cluster.run(command, "").succeeds();
+        let outcomes = cluster.outcomes("slow");
+        assert!(outcomes.iter().all(|it| it["error"]["type"] == error), "{outcomes:?}");
+        sql(&postgres, "delete from stock");
+        wait_until("no transaction is left", || sessions_that(&postgres, "true") == 0);
+        bind(&cluster, "depot-0", &postgres.url());
+        write(&cluster, "later", 1);
+        assert_eq!(lines(&postgres), 1);
+    }
+}
+
+#[test]
+fn transactions_that_wait_for_a_connection_do_not_go_on_at_a_replica_that_lagged() {
+    let ((cluster, mut primary), replica) = (start(1), Postgres::start().unwrap());
+    for server in [&primary, &replica] {
+        sql(server, "create role clerk login superuser password 'a'");
+    }
+    let (first, second) = (primary.port(), replica.port());
+    bind(
+        &cluster,
+        "depot-0",
+        &format!("postgresql://clerk:a@127.0.0.1:{first},127.0.0.1:{second}/postgres"),
+    );
+    write(&cluster, "replicated", 1);
+    primary.run("pg_dump", &["-Fc", "-fdump"]).unwrap();
+    primary.run("pg_restore", &["-d", &replica.url(), "dump"]).unwrap();
+    sql(&replica, "delete from stock");
+
+    launch_slow_writers(&cluster, &primary, 100);
+    // Those that pass the gate close it behind them.
+    sql(
+        &primary,
+        "create rule close as on insert to ledger do also insert into stock values (0); delete from stock",
+    );
+    wait_until("some have committed, and all of those are answered", || {
+        sessions_that(&primary, "wait_event = 'PgSleep'") == 16
+            && lines(&primary) > 1
+            && listed(&cluster)["calls"] == 101 - lines(&primary)
+    });
+    let lost = lines(&primary) - 1;
+    primary.crash().unwrap();
+    wait_for_trouble(&cluster, "resource resume");
+    assert_eq!(lines(&replica), 1);
+    assert_eq!(resume(&cluster), json!({"lost": lost, "repeated": 0}));
+    assert_eq!((cluster.results("slow").len(), lines(&replica)), (100, 101 - lost));
+}
+
+#[test]
+fn a_resume_answers_while_transactions_are_under_way() {
+    let (cluster, postgres) = start(1);
+    launch_slow_writers(&cluster, &postgres, 8);
+    assert_eq!(resume(&cluster), json!({"lost": 0, "repeated": 0}));
+    sql(&postgres, "delete from stock");
+    assert_eq!((cluster.results("slow").len(), lines(&postgres)), (8, 8));
+}
+
+#[test]
+fn nothing_is_written_to_a_database_whose_dump_is_still_to_be_loaded() {
+    let (cluster, postgres) = start(1);
+    write(&cluster, "saved", 5);
+    postgres.run("pg_dump", &["-Fc", "-fdump"]).unwrap();
+    sql(&postgres, "drop schema waypoint cascade; drop table stock, ledger");
+    bind(&cluster, "depot-0", &format!("{}?connect_timeout=9", postgres.url()));
+    cluster.launch(WRITER, "waiting", &launches(1, "depot-0"));
+    wait_for_trouble(&cluster, "lacks 5 transactions");
+    postgres.run("pg_restore", &["--schema-only", "-dpostgres", "dump"]).unwrap();
+    wait_until("a fence has met the empty table", || {
+        sql(&postgres, "select n_tup_ins from pg_stat_user_tables where relname = 'slots'") != 0
+    });
+    postgres.run("pg_restore", &["--data-only", "-dpostgres", "dump"]).unwrap();
+    assert_eq!((cluster.results("waiting").len(), lines(&postgres)), (1, 6));
+
+    sql(&postgres, "drop schema waypoint cascade");
+    cluster.launch(WRITER, "later", &launches(1, "depot-0"));
+    wait_for_trouble(&cluster, "lacks 6 transactions");
+    assert_eq!(resume(&cluster), json!({"lost": 6, "repeated": 0}));
+    assert_eq!(cluster.results("later").len(), 1);
+}
+
+#[test]
+fn a_database_that_was_bound_after_the_backup_is_seen_to_be_ahead() {
+    for is_first_binding in [false, true] {
+        let (bound, postgres) = start(1);
+        let cluster = if is_first_binding { Cluster::start(1, 2) } else { bound };
+        let restored = go_back_after(cluster, |cluster| {
+            unbind(cluster);
+            bind(cluster, "depot-0", &postgres.url());
+            write(cluster, "b", 3);
+        });
+        bind(&restored, "depot-0", &postgres.url());
+        restored.launch(WRITER, "b", &launches(3, "depot-0"));
+        wait_for_trouble(&restored, "cluster was restored");
+        assert_eq!(lines(&postgres), 3);
+        assert_eq!(resume(&restored), json!({"lost": 0, "repeated": 3}));
+    }
+}
+
+#[test]
+fn a_service_that_was_bound_after_the_backup_gets_the_same_keys_and_another_cluster_has_others() {
+    let (address, requests) = start_service();
+    let pay = |cluster: &Cluster| {
+        let line =
+            json!({"place": "depot-0", "http": format!("http://{address}"), "idempotent": true});
+        cluster.run(&["resource", "bind", "bank"], &line.to_string()).succeeds();
+        let payer = "from waypoint import rebind\ndef main(_): rebind('bank').post('/pay')";
+        cluster.launch(payer, "b", &launches(1, "depot-0"));
+        cluster.results("b");
+        BTreeSet::from_iter(&requests.lock().unwrap()["/pay"]).len()
+    };
+    let restored = go_back_after(Cluster::start(1, 2), |cluster| _ = pay(cluster));
+    assert_eq!([pay(&restored), pay(&Cluster::start(1, 2))], [1, 2]);
+}
+
+#[test]
+fn a_fence_does_not_show_a_commit_that_waits_for_its_standby() {
+    let (mut cluster, postgres) = start(1);
+    let require_standby = |name: &str| {
+        sql(&postgres, &format!("alter system set synchronous_standby_names = '{name}'"));
+        sql(&postgres, "select pg_reload_conf()");
+        // It is the checkpointer that tells the sessions.
+        sql(&postgres, "checkpoint; checkpoint");
+    };
+    write(&cluster, "first", 1);
+    require_standby("absent");
+    cluster.launch(WRITER, "b", &launches(1, "depot-0"));
+    wait_until("the commit waits", || sessions_that(&postgres, "wait_event = 'SyncRep'") == 1);
+    let writer = sql(&postgres, "select pid from pg_stat_activity where wait_event = 'SyncRep'");
+    cluster.cut_power();
+    let is_fence = format!("pid <> {writer} and wait_event in ('SyncRep', 'transactionid')");
+    wait_until("a fence waits too", || sessions_that(&postgres, &is_fence) != 0);
+    assert_eq!(lines(&postgres), 1);
+    require_standby("");
+    assert_eq!((cluster.results("b").len(), lines(&postgres)), (1, 2));
+}

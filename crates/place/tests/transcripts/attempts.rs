@@ -1,0 +1,237 @@
+//! Nothing has its effect outside the cluster after a kill, a loss or an unbinding has ended it. The test plays the host.
+
+use waypoint_place::outside::{AttemptResult, Binding, Kind};
+use waypoint_place::{AuditCommand, Cancellation, Command, Decided, Rejection, Reply};
+
+use crate::databases::{BLOCK, transacting};
+use crate::services::{POSTER, calling, created};
+use crate::world::{A, B, HOME, World, failures, result, the_launch};
+
+const BUSY: Reply = Reply::Rejected(Rejection::Busy);
+
+const REMOTE_POSTER: &str = "
+from waypoint import resource
+def main():
+    service = resource('r')
+    travel('b')
+    return service.post('/a').status
+";
+
+impl World {
+    fn kill(&mut self) {
+        self.ask(HOME, Command::cancelling(the_launch(), Cancellation::Killed));
+    }
+
+    #[track_caller]
+    fn assert_agent_stays(&mut self, seconds: f64) {
+        self.pass(seconds);
+        assert_eq!(self.state(A).agents(), 1);
+    }
+
+    fn decided_at_b(&mut self) -> Vec<Decided> {
+        match self.ask(B, Command::Audit(AuditCommand::Recall([A].into()))) {
+            Reply::Decided(decided) => decided,
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+#[test]
+fn an_attempt_that_has_sent_nothing_is_withdrawn_by_whatever_ends_it() {
+    let endings: [fn(&mut World, Kind); 5] = [
+        |world, _| world.kill(),
+        |world, _| _ = world.ask(HOME, Command::Cancel(the_launch())),
+        |world, _| world.bind(None),
+        |world, kind| world.bind(Some(Binding::new(kind, "elsewhere".into()))),
+        |world, _| world.fail_over(A),
+    ];
+    for (number, end) in endings.into_iter().enumerate() {
+        for mut world in [transacting(BLOCK), calling(false, POSTER)] {
+            let exchange = world.next_exchange();
+            end(&mut world, exchange.binding.kind);
+            world.pass(2.0);
+            assert!(!exchange.consent.claim(), "{number}: {exchange:?}");
+        }
+    }
+}
+
+#[test]
+fn a_kill_waits_for_a_commit_that_was_sent_until_a_fence_has_stopped_it() {
+    for fails_over in [false, true] {
+        let mut world = transacting(BLOCK);
+        let (exchange, ..) = world.transact(1);
+        assert!(exchange.consent.claim());
+        world.kill();
+        world.assert_agent_stays(20.0);
+        match fails_over {
+            true => world.fail_over(A),
+            false => world.report(&exchange, AttemptResult::Unanswered("reset".into())),
+        }
+        world.fail_fence();
+        world.assert_agent_stays(20.0);
+        world.answer_fence(&[]);
+        assert_eq!(failures(&world.finish()), ["Cancelled"]);
+    }
+}
+
+#[test]
+fn a_killed_transaction_that_meets_a_conflict_at_its_commit_cannot_run_again() {
+    let mut world = transacting(BLOCK);
+    let exchange = world.next_exchange();
+    assert!(exchange.consent.claim());
+    world.kill();
+    world.assert_agent_stays(2.0);
+    exchange.consent.give_back();
+    assert!(!exchange.consent.claim());
+    assert_eq!(failures(&world.finish()), ["Cancelled"]);
+}
+
+#[test]
+fn a_kill_waits_until_an_earlier_leader_has_withdrawn_its_request() {
+    let mut world = calling(false, POSTER);
+    let exchange = world.next_exchange();
+    world.fail_over(A);
+    world.kill();
+    world.assert_agent_stays(1.0);
+    world.report(&exchange, AttemptResult::UnderWay);
+    world.pass(1.0);
+    assert_eq!(world.state(A).agents(), 0);
+}
+
+#[test]
+fn an_unbinding_waits_for_a_commit_that_was_sent() {
+    for fails_over in [false, true] {
+        let mut world = transacting(BLOCK);
+        let (exchange, receipt, row) = world.transact(1);
+        assert!(exchange.consent.claim());
+        assert_eq!(world.try_to_bind(None), BUSY);
+        if fails_over {
+            world.fail_over(A);
+            assert_eq!(world.try_to_bind(None), BUSY);
+            world.answer_fence(&[&row]);
+        } else {
+            world.report(&exchange, AttemptResult::Ended(receipt.into()));
+        }
+        world.bind(None);
+        assert_eq!(result(&world.finish()), serde_json::json!([1, 1]));
+    }
+}
+
+#[test]
+fn an_unbinding_that_is_given_up_leaves_the_database_in_use() {
+    let mut world = transacting(BLOCK);
+    world.next_exchange();
+    world.fail_over(A);
+    assert_eq!(world.try_to_bind(None), BUSY);
+    world.answer_fence(&[]);
+    assert!(world.next_exchange().consent.claim());
+}
+
+#[test]
+fn the_next_binding_does_not_carry_a_call_from_before_an_unbinding() {
+    for fails_over in [false, true] {
+        let mut world = calling(false, POSTER);
+        let exchange = world.next_exchange();
+        world.bind(None);
+        world.bind(Some(Binding::clone(&exchange.binding)));
+        if fails_over {
+            world.fail_over(A);
+        }
+        world.report(&exchange, AttemptResult::withdrawn());
+        assert_eq!(failures(&world.finish()), ["NoSuchResource"]);
+    }
+}
+
+#[test]
+fn a_request_that_left_under_a_plain_binding_is_not_repeated_under_an_idempotent_one() {
+    for fails_over in [false, true] {
+        let mut world = calling(false, POSTER);
+        let exchange = world.next_exchange();
+        assert!(exchange.consent.claim());
+        world.bind(Some(Binding { is_idempotent: true, ..Binding::clone(&exchange.binding) }));
+        match fails_over {
+            true => world.fail_over(A),
+            false => world.report(&exchange, AttemptResult::Unanswered("reset".into())),
+        }
+        assert_eq!(result(&world.finish()), "in doubt");
+    }
+}
+
+#[test]
+fn the_call_of_an_agent_that_is_lost_is_withdrawn() {
+    let mut world = calling(false, REMOTE_POSTER);
+    let exchange = world.next_exchange();
+    crate::talk::lose(&mut world, B, A);
+    assert!(!exchange.consent.claim());
+    world.report(&exchange, AttemptResult::withdrawn());
+    assert_eq!(failures(&world.finish()), ["PlaceLost"]);
+    assert!(world.exchanges.is_empty());
+}
+
+#[test]
+fn an_old_copy_that_has_a_call_in_hand_halts_if_it_has_forgotten_a_letter() {
+    let [mut old, mut new] = [(); 2].map(|()| calling(false, REMOTE_POSTER));
+    old.next_exchange();
+    old.pass(2.0);
+    let exchange = new.next_exchange();
+    new.report(&exchange, created());
+    new.finish();
+    old.ask(A, Command::Audit(AuditCommand::Reconcile(new.decided_at_b())));
+    assert!(old.summary(A).is_halted);
+}
+
+#[test]
+fn an_old_copy_doubts_a_request_that_it_may_have_sent_without_telling_anybody() {
+    let mut world = calling(false, POSTER);
+    let exchange = world.next_exchange();
+    world.report(&exchange, AttemptResult::Unreachable("refused".into()));
+    world.ask(A, Command::Audit(AuditCommand::Reconcile(Vec::new())));
+    world.fail_over(A);
+    assert_eq!(result(&world.finish()), "in doubt");
+}
+
+#[test]
+fn the_answer_to_a_forgotten_agent_does_not_wake_a_later_one() {
+    let source = "
+from waypoint import resource
+def main():
+    travel('b')
+    table = resource('inventory')
+    travel('a')
+    return table.get('k')
+";
+    let (mut old, mut new) = (World::new(), World::new());
+    new.launch(Default::default(), source);
+    let is_answer = |it: &waypoint_place::Message| format!("{it:?}").contains("Wakeup");
+    let answer = std::iter::repeat_with(|| {
+        let message = new.intercept(B, A);
+        if !is_answer(&message) {
+            new.deliver(&message);
+        }
+        message
+    })
+    .find(is_answer);
+    old.ask(A, Command::Audit(AuditCommand::Reconcile(new.decided_at_b())));
+    old.launch(
+        Default::default(),
+        "def main():\n    travel('home')\n    travel('a')\n    return receive()",
+    );
+    old.pass(5.0);
+    old.hand(A, &answer.unwrap());
+    old.assert_agent_stays(5.0);
+}
+
+#[test]
+fn a_call_from_another_place_waits_for_room_and_can_be_killed_meanwhile() {
+    let source = REMOTE_POSTER.replace("'/a'", "'/a', data=sleep(5) or bytes(1 << 20)");
+    let mut world = calling(false, &source);
+    world.pass(2.0);
+    world.room = |place, bytes| match place {
+        A => crate::outcome_copies::no_room(place, bytes),
+        _ => Default::default(),
+    };
+    world.pass(20.0);
+    assert!(world.exchanges.is_empty());
+    world.kill();
+    assert_eq!(failures(&world.finish()), ["Cancelled"]);
+}
