@@ -8,7 +8,9 @@
 //! - **No text that a driver returns contains a secret of its binding.**
 //!
 //! `http.rs` is the driver for services, and `postgres/` for databases. `pool.rs` keeps connections, and `tls.rs` chooses whom to trust.
+//! `advance.rs` runs the code of a transaction block.
 
+mod advance;
 mod http;
 mod pool;
 mod postgres;
@@ -20,8 +22,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use waypoint_place::outside::{AttemptResult, Binding, Kind};
-use waypoint_place::{Cue, Exchange, Rehearsal, Task};
+use waypoint_place::{Exchange, Task};
 
+pub use crate::advance::Advance;
 use crate::http::Service;
 use crate::postgres::{Database, Warrant};
 
@@ -36,9 +39,6 @@ enum Driver {
     Http(Box<Service>),
     Postgres(Box<Database>),
 }
-
-/// Calls [`Rehearsal::advance`], and keeps the agent's code from harming the host.
-pub type Advance = Arc<dyn Fn(&mut Rehearsal) -> Cue + Send + Sync>;
 
 impl Driver {
     fn new(binding: &Binding) -> Result<Driver, String> {
@@ -122,11 +122,11 @@ pub fn address_of(binding: &Binding) -> Result<String, String> {
     }
 }
 
-/// Checks that this host can use the resource.
-pub async fn check(binding: &Binding) -> Result<(), String> {
+/// Checks that this host can use the resource. A database that `replaces` another gets its schema from that one's dump.
+pub async fn check(binding: &Binding, replaces: bool) -> Result<(), String> {
     match Driver::new(binding)? {
         Driver::Http(service) => service.probe().await,
-        Driver::Postgres(database) => database.check().await,
+        Driver::Postgres(database) => database.check(replaces).await,
     }
 }
 

@@ -58,7 +58,8 @@ const READ_THREADS_MAX: usize = 16;
 pub struct Workers {
     supervisor: &'static Supervisor,
     main: Pool,
-    steps: Pool,
+    steps: Arc<Pool>,
+    steps_max: usize,
     isolated_steps: Pool,
     checkpoints: Pool,
     reads: Pool,
@@ -103,13 +104,20 @@ impl Workers {
                 "step",
                 Threads { common: long, spare, ..Threads::default() },
                 STEP_NICENESS,
-            ),
+            )
+            .into(),
+            steps_max: long + spare,
             isolated_steps: Pool::new("isolated step", 1, STEP_NICENESS),
             checkpoints: Pool::new("checkpoint", checkpoint_threads_max, WORKER_NICENESS),
             reads: Pool::new("read", READ_THREADS_MAX, 0),
             handed_in: Arc::default(),
             lost_replicas: Pool::new("lost replicas", 1, WORKER_NICENESS),
         }
+    }
+
+    /// Their pool, and how many it runs at once.
+    pub fn for_long_steps(&self) -> (Arc<Pool>, usize) {
+        (self.steps.clone(), self.steps_max)
     }
 
     fn run_batch(&self, batch: ReplicaBatch, inbox: Arc<Inbox>) {

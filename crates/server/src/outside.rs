@@ -18,6 +18,7 @@ use waypoint_place::outside::AttemptResult;
 use waypoint_place::{Backstop, Cue, Exchange, Name, Rehearsal, Rejection, Reply};
 
 use crate::backstop::isolate;
+use crate::driver::Workers;
 use crate::handle::NodeHandle;
 use crate::process;
 
@@ -47,12 +48,23 @@ pub struct Counts {
 }
 
 impl Exchanges {
-    pub fn new(cores: usize, backstop: &'static dyn Backstop) -> Exchanges {
+    pub fn new(
+        cores: usize,
+        backstop: &'static dyn Backstop,
+        workers: &Workers,
+        waiting_bytes_max: usize,
+    ) -> Exchanges {
+        let (pool, turns) = workers.for_long_steps();
         Exchanges {
             threads: cores.min(THREADS_MAX),
             runtime: OnceLock::new(),
             drivers: Drivers::default(),
-            advance: Arc::new(move |rehearsal| advance(backstop, rehearsal)),
+            advance: Advance::new(
+                move |rehearsal| advance(backstop, rehearsal),
+                move |tenant, task| pool.run_for(tenant, Default::default(), task),
+                turns,
+                waiting_bytes_max,
+            ),
             is_draining: AtomicBool::new(false),
             marked: watch::Sender::new(()),
             counts: Mutex::default(),

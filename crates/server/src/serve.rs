@@ -192,6 +192,11 @@ fn assemble(
         sink.push(Input::Transport(event))
     })?);
     let api = Api::bind(cluster, id)?;
+    let step_threads =
+        StepThreads::new(cores, settings.step_cores, settings.memory_bytes.unwrap_or(u64::MAX));
+    let workers = Workers::new(step_threads, supervisor);
+    let exchanges =
+        crate::outside::Exchanges::new(cores, supervisor, &workers, settings.paused_bytes_max);
     let handle = NodeHandle::new(Parts {
         id,
         map,
@@ -201,11 +206,9 @@ fn assemble(
         transport: Arc::clone(&transport),
         data_path: data.path().to_owned(),
         release: release.to_owned(),
-        exchanges: Arc::new(crate::outside::Exchanges::new(cores, supervisor)),
+        exchanges: exchanges.into(),
         cores,
     });
-    let step_threads =
-        StepThreads::new(cores, settings.step_cores, settings.memory_bytes.unwrap_or(u64::MAX));
     let pinger = Arc::clone(&transport);
     let ping = move |to, packet| {
         pinger.send(to, waypoint_node::Lane::Control, waypoint_node::Encoded::of(packet))
@@ -227,7 +230,7 @@ fn assemble(
         log: LogWriter::start(log, watermark, cores, Arc::clone(&inbox), meters)?,
         inbox,
         transport,
-        workers: Workers::new(step_threads, supervisor),
+        workers,
         pace: Pace::new(Instant::now(), settings.replica_threads, cores),
         cpu: crate::cpu::CpuMeter::new(cores, machine_cores()),
         responders: Default::default(),

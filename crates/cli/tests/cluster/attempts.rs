@@ -1,12 +1,13 @@
 //! A place's leader owns its attempts on a real database or service, and a resource keeps its identity.
 
 use std::collections::BTreeSet;
+use std::process::Command;
 
 use serde_json::{Value, json};
 use waypoint_local::Postgres;
 
 use crate::databases::{WRITER, bind, lines, sql, start};
-use crate::harness::{Cluster, launches, text, wait_until};
+use crate::harness::{BINARY, Cluster, Running, launches, text, wait_until};
 use crate::services::start_service;
 
 /// It stays in its first statement until the table `stock` is emptied.
@@ -215,4 +216,27 @@ fn a_fence_does_not_show_a_commit_that_waits_for_its_standby() {
     assert_eq!(lines(&postgres), 1);
     require_standby("");
     assert_eq!((cluster.results("b").len(), lines(&postgres)), (1, 2));
+}
+
+#[test]
+fn blocks_that_hold_much_memory_take_turns() {
+    let (cluster, postgres) = (Cluster::stopped(1, 2), Postgres::start().unwrap());
+    let data = tempfile::tempdir().unwrap();
+    let mut serve = Command::new("sh");
+    serve.args(["-c", "ulimit -d 2097152 && exec \"$@\"", "sh", BINARY, "serve"]);
+    let node =
+        Running::start(serve.arg(cluster.directory()).args(["n0", "--data", text(data.path())]));
+    cluster.wait_until_serving();
+    bind(&cluster, "depot-0", &postgres.url());
+    let program = "
+from waypoint import rebind
+def main(_):
+    with rebind('db').transaction() as db:
+        document = b'x' * 150_000_000
+        db.execute('select pg_sleep(1)')
+        document = len(document)
+";
+    cluster.launch(program, "b", &launches(16, "depot-0"));
+    assert_eq!(cluster.results("b").len(), 16);
+    assert!(!node.stderr().contains("memory allocation of"));
 }

@@ -54,9 +54,13 @@ impl Database {
         Ok(Database { server, pool, spare_connection: Default::default() })
     }
 
-    pub async fn check(&self) -> Result<(), String> {
+    pub async fn check(&self, replaces: bool) -> Result<(), String> {
         let session = self.session().await?;
-        let installed = self.server.in_time(session.install()).await;
+        let installing = async {
+            let awaits_dump = replaces && session.incarnation().await?.is_none();
+            if awaits_dump { Ok(()) } else { session.install().await }
+        };
+        let installed = self.server.in_time(installing).await;
         installed
             .map_err(|failure| format!("cannot create or use the schema `waypoint`: {failure}"))
     }
@@ -95,7 +99,10 @@ impl Database {
         for _ in 0..RUNS_MAX {
             // Any earlier run has certainly not committed.
             warrant.consent.give_back();
-            // No connection need wait while the agent is restored.
+            // No connection need wait while a small agent is restored. A large one must not hold a turn without one.
+            if !is_quick && kept.is_none() {
+                kept = Some(self.lease(warrant).await?);
+            }
             let start = next_cue(script.rehearse(is_quick), advance).await;
             let start = start.map_err(|it| it.to_string())?;
             let lease = match kept.take() {

@@ -74,7 +74,7 @@ impl Session {
         Ok(rows)
     }
 
-    async fn incarnation(&self) -> Result<Option<Vec<u8>>, Failure> {
+    pub async fn incarnation(&self) -> Result<Option<Vec<u8>>, Failure> {
         Ok(self.ask(INCARNATION, &[]).await?.try_get(0)?)
     }
 

@@ -80,17 +80,11 @@ fn answer_to(error: &DbError) -> Answer {
     }
 }
 
-/// Advances the rehearsal on this thread if it is quick, and otherwise on one that may block.
 pub async fn next_cue(
-    mut rehearsal: Rehearsal,
+    rehearsal: Rehearsal,
     advance: &Advance,
 ) -> Result<(Cue, Rehearsal), Failure> {
-    if rehearsal.is_quick() {
-        return Ok((advance(&mut rehearsal), rehearsal));
-    }
-    let advance = advance.clone();
-    let advancing = tokio::task::spawn_blocking(move || (advance(&mut rehearsal), rehearsal));
-    advancing.await.map_err(|error| Failure::Lost(error.to_string()))
+    advance.next_cue(rehearsal).await.map_err(|error| Failure::Lost(error.to_string()))
 }
 
 impl<'a> Transaction<'a> {

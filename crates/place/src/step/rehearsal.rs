@@ -2,8 +2,10 @@
 //!
 //! A rehearsal keeps its machine between two statements, and holds no thread meanwhile.
 
+use std::any::Any;
 use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -18,6 +20,8 @@ use crate::outside::{BlockStart, Receipt, aborts};
 
 /// A quick rehearsal restores no larger image.
 const QUICK_BYTES_MAX: usize = 1 << 20;
+/// Nor does its machine hold more between two statements.
+const QUICK_HELD_BYTES_MAX: usize = 4 << 20;
 
 /// What one transaction is to do.
 pub struct Script {
@@ -25,6 +29,14 @@ pub struct Script {
     /// It has no inputs yet.
     receipt: Arc<Receipt>,
     source: Source,
+    stop: Arc<AtomicBool>,
+}
+
+/// The block of a withdrawn attempt may still be computing.
+impl Drop for Script {
+    fn drop(&mut self) {
+        self.stop.store(true, Relaxed);
+    }
 }
 
 enum Source {
@@ -39,6 +51,8 @@ pub struct Rehearsal {
     asked: u64,
     is_quick: bool,
     progress: Progress,
+    /// Anything of the host's, which is dropped after the machine.
+    pub attachment: Option<Box<dyn Any + Send + Sync>>,
 }
 
 enum Progress {
@@ -62,7 +76,12 @@ impl fmt::Debug for Script {
 impl Script {
     pub(crate) fn of_statement(key: u128, statement: Statement) -> Script {
         let receipt = Arc::new(Receipt { key, ..Receipt::default() });
-        Script { isolation: Isolation::Serializable, receipt, source: Source::Statement(statement) }
+        Script {
+            isolation: Isolation::Serializable,
+            receipt,
+            source: Source::Statement(statement),
+            stop: Arc::default(),
+        }
     }
 
     /// `step` is for a resident that waits at the start of a block.
@@ -77,7 +96,8 @@ impl Script {
         step.resident.wait = Wait::Over(Wakeup::Receipt(receipt.clone()));
         // A block cannot use them, and a copy would keep their old rows in memory.
         step.tables = Default::default();
-        Script { isolation, receipt, source: Source::Block(Arc::new(step.into())) }
+        let stop = step.stop.insert(Arc::default()).clone();
+        Script { isolation, receipt, source: Source::Block(Arc::new(step.into())), stop }
     }
 
     /// A quick rehearsal may be advanced on a thread that has other work, and may end in [`Cue::TooLong`].
@@ -86,7 +106,13 @@ impl Script {
             Source::Statement(statement) => Progress::Statement(Some(statement.clone())),
             Source::Block(step) => Progress::Block(step.clone(), None),
         };
-        Rehearsal { receipt: Receipt::clone(&self.receipt), asked: 0, is_quick, progress }
+        Rehearsal {
+            receipt: Receipt::clone(&self.receipt),
+            asked: 0,
+            is_quick,
+            progress,
+            attachment: None,
+        }
     }
 }
 
@@ -99,6 +125,11 @@ impl Paused {
 impl Rehearsal {
     pub fn is_quick(&self) -> bool {
         self.is_quick
+    }
+
+    /// The memory that it keeps until it is next advanced.
+    pub fn held_bytes(&self) -> usize {
+        if let Progress::Block(_, Some(paused)) = &self.progress { paused.bytes } else { 0 }
     }
 
     /// The arguments for [`Backstop::watch`](crate::Backstop::watch), if advancing it runs an owner's code.
@@ -135,7 +166,8 @@ impl Rehearsal {
         let tier = if self.is_quick { Tier::Inline } else { Tier::Long };
         let ran = run::run(&step, Some(paused), tier, &mut Default::default(), &mut 0);
         let Err(Dropped::Paused(mut paused)) = ran else { return ran.map(|_| Cue::RollBack) };
-        if !matches!(paused.pending, Pending::Nothing) {
+        let is_too_large = self.is_quick && paused.bytes > QUICK_HELD_BYTES_MAX;
+        if is_too_large || !matches!(paused.pending, Pending::Nothing) {
             return Ok(Cue::TooLong);
         }
         let Recording { inputs, cue } = paused.block().recording.take().unwrap_or_default();

@@ -164,7 +164,7 @@ fn the_call_of_an_agent_that_is_lost_is_withdrawn() {
     crate::talk::lose(&mut world, B, A);
     assert!(!exchange.consent.claim());
     world.report(&exchange, AttemptResult::withdrawn());
-    assert_eq!(failures(&world.finish()), ["PlaceLost"]);
+    world.pass(30.0);
     assert!(world.exchanges.is_empty());
 }
 
@@ -196,7 +196,7 @@ fn the_answer_to_a_forgotten_agent_does_not_wake_a_later_one() {
 from waypoint import resource
 def main():
     travel('b')
-    table = resource('inventory')
+    table = resource('stock')
     travel('a')
     return table.get('k')
 ";
@@ -212,10 +212,7 @@ def main():
     })
     .find(is_answer);
     old.ask(A, Command::Audit(AuditCommand::Reconcile(new.decided_at_b())));
-    old.launch(
-        Default::default(),
-        "def main():\n    travel('home')\n    travel('a')\n    return receive()",
-    );
+    old.launch(Default::default(), "def main():\n    return receive()");
     old.pass(5.0);
     old.hand(A, &answer.unwrap());
     old.assert_agent_stays(5.0);

@@ -81,7 +81,13 @@ pub async fn bind(
     if check != Some(false) {
         let unusable =
             |why| Problem::new(Code::ResourceUnusable, format!("`{name}` at {place}: {why}"));
-        waypoint_outside::check(&binding).await.map_err(unusable)?;
+        let Reply::Outside(OutsideReply::Resources(bound)) =
+            call.ask(id, OutsideCommand::List.into()).await?
+        else {
+            return Err(unexpected().into());
+        };
+        let replaces = bound.iter().any(|it| it.name == name);
+        waypoint_outside::check(&binding, replaces).await.map_err(unusable)?;
     }
     set(&call, id, &name, Some(binding), session).await?;
     Ok(done())

@@ -103,9 +103,10 @@ impl Lane {
         }
     }
 
-    /// Returns whether it was open.
-    pub fn close(&mut self, now: Moment) -> bool {
-        self.closed_until.replace(now + COMMAND_LIFETIME).is_none()
+    /// A probe that failed before the lane closed says nothing of the present.
+    pub fn close(&mut self, now: Moment) {
+        let was_open = self.closed_until.replace(now + COMMAND_LIFETIME).is_none();
+        self.has_failed_probe &= !was_open;
     }
 
     pub fn require_probe(&mut self, now: Moment) {

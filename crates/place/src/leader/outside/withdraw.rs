@@ -142,9 +142,7 @@ impl Leader {
         };
         let awaits_host = self.may_run_agents() && self.calls_on(identity).any(is_unheard);
         let Some(lane) = self.dispatcher.lanes.get_mut(&identity) else { return Ok(()) };
-        if lane.close(context.now) && needs_fence {
-            lane.require_probe(context.now);
-        }
+        lane.close(context.now);
         let awaits_commit = lane.is_database() && !is_withdrawn;
         busy_if(awaits_host || awaits_commit || (needs_fence && !lane.has_failed_probe))
     }
