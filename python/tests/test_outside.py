@@ -17,6 +17,7 @@ from waypoint.client import (
     Program,
     ResourceUnusable,
 )
+from waypoint.client.route import Route
 
 PREAMBLE = """
 from waypoint import *
@@ -160,3 +161,21 @@ def test_a_certificate_must_be_trusted(cluster, tmp_path):
         cluster.client.bind("r", "depot-0", http=url)
     cluster.client.bind("r", "depot-0", http=url, ca=certificate.read_text())
     assert cluster.run(program("def main(): return r.post('').status")) == 200
+
+
+def test_a_late_copy_of_a_request_does_not_replace_a_later_binding(cluster, monkeypatch):
+    old, new = cluster.service("old", lambda _: "old"), cluster.service("new", lambda _: "new")
+    sent, call = [], Route.call
+
+    def record(route, request):
+        sent.append((route, request))
+        return call(route, request)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Route, "call", record)
+        cluster.client.unbind("r", "depot-0")
+        cluster.client.bind("r", "depot-0", http=old.url)
+    cluster.client.bind("r", "depot-0", http=new.url)
+    for route, request in sent:
+        call(route, request)
+    assert cluster.run(program("def main(): return r.post('/pay').text")) == "new"

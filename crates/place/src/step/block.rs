@@ -162,6 +162,10 @@ impl Run<'_> {
                 return block.ask(hash as u64, || Cue::Statement(statement.clone()));
             }
             Request::EndTransaction { commits: true } if !block.is_aborted => {
+                // The step will end here, and must not fail after the commit. If the rehearsal has failed, so does the step.
+                if block.recording.is_some() || block.position == block.receipt.inputs.len() {
+                    self.image_to_store()?;
+                }
                 return block.ask(COMMIT, || Cue::Commit);
             }
             // A rehearsal that stops with no cue is rolled back.

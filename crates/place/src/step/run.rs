@@ -260,14 +260,18 @@ impl Run<'_> {
         Dropped::Failed(Box::new(self.machine.failure(BUDGET_EXCEEDED, message)))
     }
 
+    pub(super) fn image_to_store(&self) -> Result<Bytes, Dropped> {
+        let image = self.machine.save().map_err(|error| self.unsaved(error))?;
+        if image.len() as u64 > EFFECT_BYTES_MAX {
+            let message = "the agent's state is too large to store: hold less";
+            return Err(self.too_large(self.machine.failure(BUDGET_EXCEEDED, message)));
+        }
+        Ok(image)
+    }
+
     fn suspend(&mut self, wait: Wait) -> Result<(), Dropped> {
         if !matches!(wait, Wait::Hop { traveller: None, .. }) {
-            let image = self.machine.save().map_err(|error| self.unsaved(error))?;
-            if image.len() as u64 > EFFECT_BYTES_MAX {
-                let message = "the agent's state is too large to store: hold less";
-                return Err(self.too_large(self.machine.failure(BUDGET_EXCEEDED, message)));
-            }
-            self.effects.resident.form = Form::Image(image);
+            self.effects.resident.form = Form::Image(self.image_to_store()?);
         }
         if let Wait::Sleep { .. } = wait {
             self.effects.resident.options = self.step.options_for(&self.machine);

@@ -1,7 +1,11 @@
 //! Nothing has its effect outside the cluster after a kill, a loss or an unbinding has ended it. The test plays the host.
 
+use std::collections::BTreeMap;
+
 use waypoint_place::outside::{AttemptResult, Binding, Kind};
-use waypoint_place::{AuditCommand, Cancellation, Command, Decided, Rejection, Reply};
+use waypoint_place::{
+    AuditCommand, Body, Cancellation, Command, Decided, Limits, Rejection, Reply,
+};
 
 use crate::databases::{BLOCK, transacting};
 use crate::services::{POSTER, calling, created};
@@ -231,4 +235,81 @@ fn a_call_from_another_place_waits_for_room_and_can_be_killed_meanwhile() {
     assert!(world.exchanges.is_empty());
     world.kill();
     assert_eq!(failures(&world.finish()), ["Cancelled"]);
+}
+
+#[test]
+fn a_block_does_not_commit_if_its_agent_could_not_be_stored_afterwards() {
+    let source = "
+def main():
+    kept = []
+    while True:
+        with rebind('r').transaction() as db:
+            db.execute('a')
+            print('paid')
+            kept.append([f'line {len(kept)}/{each}' for each in range(5000)])
+";
+    let mut world = World::new();
+    world.bind(Some(Binding::new(Kind::Postgres, String::new())));
+    world.launch(Limits { memory_bytes: 4 << 20, ..Limits::default() }, source);
+    world.answer_fence(&[]);
+    let mut commits = 0;
+    while world.state(A).agents() > 0 {
+        let (exchange, receipt, _) = world.transact(1);
+        commits += usize::from(receipt != receipt.clone().without_writes());
+        world.report(&exchange, AttemptResult::Ended(receipt.into()));
+        world.pass(1.0);
+    }
+    let outcome = world.finish();
+    assert_eq!(failures(&outcome), ["BudgetExceeded"]);
+    assert_eq!(outcome.output.lines().count(), commits);
+}
+
+#[test]
+fn a_home_that_has_handed_over_leaves_the_joins_that_it_owed_to_its_successor() {
+    let source = "
+def listen():
+    receive()
+def plan(listeners):
+    sleep(30)
+    for each in listeners:
+        send(each, 1)
+    return 'plan' * 700_000
+def join(planner):
+    planner.join()
+    try:
+        return len(receive(timeout=20))
+    except TimeoutError:
+        return 0
+def main():
+    planner = spawn(plan, [spawn(listen) for _ in range(5000)])
+    joiners = [spawn(join, planner) for _ in range(10)]
+    return sum(each.join() for each in joiners)
+";
+    let mut world = World::new();
+    world.set_capacity(A, 10_000);
+    world.launch(Limits::default(), source);
+    world.pass(20.0);
+    world.severed = Some((HOME, A));
+    world.pass(10.2);
+    let unsettled = world.summary(HOME).unsettled as usize;
+    assert!(unsettled > 5000);
+    world.ask(HOME, Command::Freeze { attempt: 1, successor: B, drops_tables: true });
+    world.severed = None;
+    // So many verdicts at once fill the open record, and leave the outbox empty.
+    let mut verdicts = BTreeMap::new();
+    for _ in 0..10 * unsettled {
+        let message = world.intercept(A, HOME);
+        if matches!(message.body, Body::Verdict { .. }) {
+            verdicts.insert(message.sequence, message);
+        } else {
+            world.deliver(&message);
+        }
+        if verdicts.len() == unsettled {
+            break;
+        }
+    }
+    assert_eq!(verdicts.len(), unsettled);
+    verdicts.into_values().for_each(|it| world.enqueue(it));
+    world.retire(HOME, B);
+    assert_eq!(result(&world.finish()), 0);
 }
