@@ -21,7 +21,7 @@ use crate::handoff::letter::Letter;
 use crate::handoff::message::{Body, Cargo, Message};
 use crate::host::Context;
 use crate::ids::{Name, PlaceId, Sequence};
-use crate::record::Change;
+use crate::record::{Change, Lifecycle};
 use crate::state::State;
 use crate::store::tables::is_write;
 
@@ -86,6 +86,10 @@ fn cancelled_read(state: &State, offer: &Message) -> Option<(Address, Cancellati
 
 /// The change that answers a join which can be answered now.
 fn next_join(draft: &Draft) -> Option<Change> {
+    // The successor has the same debts.
+    if matches!(draft.state().lifecycle, Lifecycle::HandedOver { .. }) {
+        return None;
+    }
     draft.state().homes.iter().find_map(|(id, home)| {
         home.owing.iter().find_map(|key| {
             let to =

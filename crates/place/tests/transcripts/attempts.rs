@@ -289,12 +289,15 @@ def main():
     world.set_capacity(A, 10_000);
     world.launch(Limits::default(), source);
     world.pass(20.0);
-    world.severed = Some((HOME, A));
-    world.pass(10.2);
+    let mut has_planned = false;
+    while !has_planned {
+        let message = world.intercept(A, HOME);
+        has_planned = matches!(message.body, Body::Offer { .. }) && message.cargo_bytes() > 2 << 20;
+        world.deliver(&message);
+    }
     let unsettled = world.summary(HOME).unsettled as usize;
-    assert!(unsettled > 5000);
+    assert!(unsettled > 5000, "{unsettled}");
     world.ask(HOME, Command::Freeze { attempt: 1, successor: B, drops_tables: true });
-    world.severed = None;
     // So many verdicts at once fill the open record, and leave the outbox empty.
     let mut verdicts = BTreeMap::new();
     for _ in 0..10 * unsettled {
