@@ -44,7 +44,13 @@ pub async fn use_outside(sim: &Sim) -> Checked {
         let callers = launches.map(|number| own(sim, &resources, format!("caller-{number}")));
         let victims = 0..if sim.scenario.kills_callers { VICTIMS } else { 0 };
         let victims = victims.map(|number| kill(sim, &resources, format!("victim-{number}")));
-        try_join(try_join_all(callers), try_join_all(victims)).await.map(drop)
+        try_join(try_join_all(callers), try_join_all(victims)).await?;
+        // A killed launch's report keeps its code, which the audit would take for a leak.
+        for place in sim.open_places().into_iter().filter(|_| sim.scenario.kills_callers) {
+            let reply = Client::new(sim).command(place, Command::Forget("callers".into())).await;
+            require!(reply == Reply::Done, "forgetting was answered with {reply:?}");
+        }
+        Ok(())
     };
     select(pin!(host::serve(sim, &resources)), pin!(owners)).await.factor_first().0
 }
