@@ -258,6 +258,7 @@ impl Model for Slots {
             }
             Action::Begin { call, slot } => {
                 let row = Row {
+                    is_on_replica: leader.is_on_replica,
                     epoch: leader.epochs[slot]?,
                     count: leader.state.counts[slot],
                     call,

@@ -63,12 +63,12 @@ pub async fn audit(sim: &Sim, ledger: &Ledger) -> Checked {
             ledger.tickets(place).check_none_is_missing()?;
         }
         rows.extend(check_marks(sim, &mut client, ledger, place).await?);
-        forget_batches(&mut client, place).await?;
+        forget_batches(sim, &mut client, place).await?;
     }
     // An added place may have taken over outcomes, and with them the code of failed agents.
     let directory = sim.map().directory();
     for place in directory.living().filter(|place| !sim.places().contains(place)) {
-        forget_batches(&mut client, place).await?;
+        forget_batches(sim, &mut client, place).await?;
     }
     if sim.scenario.has_losses {
         check_losses(ledger, &rows)?;
@@ -87,8 +87,9 @@ pub async fn audit(sim: &Sim, ledger: &Ledger) -> Checked {
     Ok(())
 }
 
-async fn forget_batches(client: &mut Client<'_>, place: PlaceId) -> Checked {
-    for batch in [KEPT_BATCH, CANCELLED_BATCH] {
+async fn forget_batches(sim: &Sim, client: &mut Client<'_>, place: PlaceId) -> Checked {
+    let of_callers = sim.scenario.kills_callers.then_some(crate::outside::BATCH);
+    for batch in [KEPT_BATCH, CANCELLED_BATCH].into_iter().chain(of_callers) {
         let reply = client.command(place, Command::Forget(batch.into())).await;
         require!(reply == Reply::Done, "`{batch}` cannot be forgotten: {reply:?}");
     }

@@ -24,6 +24,7 @@ use crate::clients::Client;
 use crate::programs::{self, source};
 use crate::sim::Sim;
 
+pub const BATCH: &str = "callers";
 /// How many launches are killed while they make transactions.
 const VICTIMS: usize = 3;
 
@@ -44,13 +45,7 @@ pub async fn use_outside(sim: &Sim) -> Checked {
         let callers = launches.map(|number| own(sim, &resources, format!("caller-{number}")));
         let victims = 0..if sim.scenario.kills_callers { VICTIMS } else { 0 };
         let victims = victims.map(|number| kill(sim, &resources, format!("victim-{number}")));
-        try_join(try_join_all(callers), try_join_all(victims)).await?;
-        // A killed launch's report keeps its code, which the audit would take for a leak.
-        for place in sim.open_places().into_iter().filter(|_| sim.scenario.kills_callers) {
-            let reply = Client::new(sim).command(place, Command::Forget("callers".into())).await;
-            require!(reply == Reply::Done, "forgetting was answered with {reply:?}");
-        }
-        Ok(())
+        try_join(try_join_all(callers), try_join_all(victims)).await.map(drop)
     };
     select(pin!(host::serve(sim, &resources)), pin!(owners)).await.factor_first().0
 }
@@ -80,7 +75,7 @@ async fn launch_caller(sim: &Sim, id: &str) -> (LaunchKey, PlaceId, u64) {
     let stops = client.random.number(2..=6);
     let stop = |_| &scenario.place_names[client.random.pick(&sim.open_places()).0 as usize];
     let arguments = json!([id, Vec::from_iter((0..stops).map(stop))]).to_string();
-    let launch = LaunchKey { batch: "callers".into(), id: id.into() };
+    let launch = LaunchKey { batch: BATCH.into(), id: id.into() };
     let code = programs::release(source!("callers"), 0);
     let terms = Terms {
         launch: launch.clone(),
