@@ -3,6 +3,7 @@
 //! and these pin down the ones that somebody did.
 
 mod arrivals;
+mod attempts;
 mod audits;
 mod backstop;
 mod backups;
@@ -24,6 +25,7 @@ mod following;
 mod gate;
 mod handoff;
 mod holds;
+mod identities;
 mod inspection;
 mod items;
 mod joins;
