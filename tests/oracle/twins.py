@@ -7,7 +7,7 @@ import re
 
 HEAD = r"""
 import codecs, collections, copy, dataclasses, datetime, decimal, enum, fractions, gzip, io, pickle
-import tempfile, zlib
+import bisect, hmac, queue, stat, statistics, tempfile, warnings, zlib, zoneinfo
 import xml.etree.ElementTree as ET
 from waypoint import travel
 
@@ -72,6 +72,13 @@ def through_files(value, protocol):
     pickler = pickle.Pickler(file := io.BytesIO(), protocol)
     pickler.dump(value), pickler.dump(value), file.seek(0)
     return (unpickler := pickle.Unpickler(file)).load(), unpickler.load(), file.read()
+
+def warned(action, *arguments):
+    with warnings.catch_warnings(record=True) as caught:
+        warnings.simplefilter(action)
+        for _ in range(2):
+            warnings.warn(*arguments)
+    return [(it.message, it.category) for it in caught]
 
 def main():
     v = {}
@@ -147,6 +154,19 @@ PARTS = {
     "[bytes(40_000 + $n), bytes(70_000), 1]",
     "bad": "(lambda: 0) | (it for it in ()) | let | type('Lost', (), {})() | Reduces(5) | "
     "Reduces((5, ())) | Reduces((list, 5)) | Reduces((list, (), None, [1])) | {}.keys() | io",
+    "any": "$n | $n | $index | None | 1.5 | 'a' | b'a' | True | 2 ** 70",
+    "sorted": "[1, 2, 2, 5] | [] | (1, 3) | ['a', 'b']",
+    "search": "bisect_left | bisect | insort | insort_left",
+    "bounds": "lo=0 | $any | $index, $any | hi=$any | key=abs | key=$any",
+    "queue_use": "put($n) | put($n, False, $any) | put_nowait(1) | get_nowait() | get(False, $any) | "
+    "get(True, -1) | qsize() | empty()",
+    "mode_test": "filemode | S_IMODE | S_IFMT | S_ISDIR | S_ISREG | S_ISLNK",
+    "file_mode": "0o100644 | 0o41777 | 0o126000 | 0o644 | $any",
+    "action": "'always' | 'default' | 'module' | 'error' | 'ignore'",
+    "warning": "'w' | 'w', FutureWarning | UserWarning(1), FutureWarning | 'w', KeyError | $any",
+    "zone": "zoneinfo.ZoneInfo('Europe/Berlin') | zoneinfo.ZoneInfo('Australia/Lord_Howe')",
+    "day": "2021, 3, 28 | 2021, 10, 31 | 2021, 4, 4 | 2021, 10, 3 | 1850, 1, 1 | 2100, 10, 31",
+    "moment": "datetime.datetime($day, $n, 45, tzinfo=$zone, fold=$n % 2)",
     "protocol": "0 | 1 | 2 | 3 | 4 | 5 | None | -1",
 }
 
@@ -218,6 +238,18 @@ KINDS = {
         "through_files($value, $protocol)",
         "pickle.dumps([$bad], $protocol)",
         "pickle.loads(pickle.dumps($value, $protocol)[:-1 - $n])",
+    ),
+    "helpers": kind(
+        (4, "(bisect.$search(it := $sorted, $any, $bounds), it)"),
+        "let('q', queue.SimpleQueue())",
+        (4, "v['q'].$queue_use"),
+        (2, "stat.$mode_test($file_mode)"),
+        "hmac.new($bytes, $bytes, 'sha256').hexdigest() | hmac.digest($bytes, $bytes, 'md5')",
+        "hmac.compare_digest($any, $any) | hmac.compare_digest($text, $text)",
+        "round(statistics.NormalDist($n, 2).inv_cdf($n / 20), 9)",
+        "warned($action, $warning)",
+        "(lambda it: (it.isoformat(), it.dst(), it.tzname()))($moment)",
+        "$moment.astimezone($zone) | $zone.utcoffset(None) | $zone.fromutc($moment)",
     ),
     "compressors": kind(
         "let('c', [zlib.compressobj($n % 10), b''])",

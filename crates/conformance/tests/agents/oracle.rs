@@ -62,3 +62,8 @@ fn pickles_act_as_those_of_the_c_module() {
 fn compressors_act_as_those_of_the_c_module() {
     compare("compressors");
 }
+
+#[test]
+fn smaller_modules_act_as_their_c_versions() {
+    compare("helpers");
+}
