@@ -52,8 +52,8 @@ mod value;
 
 pub use agent::{
     Answer, BUDGET_EXCEEDED, Clause, Encoding, Ending, Extent, Failure, FrameReport, Holder,
-    MemoryReport, Problem, ROW_BYTES_MAX, RefusalReason, Request, Rows, SavedState, Site,
-    TableOperation, Tags, add_json, row_bytes,
+    MemoryReport, Problem, ROW_BYTES_MAX, RefusalReason, Request, ResultCopy, Rows, SavedState,
+    Site, TableOperation, Tags, add_json, row_bytes,
 };
 pub use agent::{HttpRequest, Isolation, OutsideRequest, Statement};
 pub use cpython::cpython_module_lacks;

@@ -58,6 +58,8 @@ pub struct Program {
     pub(crate) names_views: bool,
     /// Whether that code can read the flags of a decimal context.
     pub(crate) names_flags: bool,
+    /// Whether it can get the handle of `main`.
+    pub(crate) names_me: bool,
     /// Long string constants are shared, so that equal names usually have equal bits.
     interned: HashMap<String, Value>,
     source_hash: OnceLock<[u8; 32]>,
@@ -236,6 +238,7 @@ impl Program {
             constants.any(|it| matches!(it, Constant::Str(it) if it == word))
                 || unit.globals.iter().any(|it| it == word)
         };
+        self.names_me |= unit.origin == Origin::Program && names("me");
         self.names_flags |= unit.origin == Origin::Program
             && (names("FloatOperation")
                 || names("flags")

@@ -19,6 +19,7 @@ mod natives;
 mod outside;
 mod report;
 mod request;
+mod result;
 mod rows;
 mod saved;
 
@@ -36,6 +37,7 @@ pub use request::{
     Answer, Ending, Problem, ROW_BYTES_MAX, RefusalReason, Request, TableOperation, add_json,
     row_bytes,
 };
+pub use result::ResultCopy;
 pub use rows::Rows;
 pub use saved::{Encoding, SavedState};
 

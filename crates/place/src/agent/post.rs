@@ -125,6 +125,8 @@ pub enum End {
     Failed(Box<Report>),
     /// A server that was stopped through no fault of its own.
     Closed,
+    /// The result of `main`, and the parcel that its joiners get in place of that, unless it was too large. It needs format 14.
+    JsonAndCopy(String, Option<Bytes>),
 }
 
 impl End {
@@ -134,7 +136,7 @@ impl End {
         let bare = Report::bare(kind, message, place);
         match self {
             End::Failed(report) => Some(*report),
-            End::Json(value) => Some(bare.with_result(value)),
+            End::Json(value) | End::JsonAndCopy(value, _) => Some(bare.with_result(value)),
             End::Parcel(value, program) => Some(bare.with_parcel(program, value)),
             End::Closed => None,
         }
@@ -145,7 +147,7 @@ impl End {
         match self {
             End::Parcel(_, program) => Some(*program),
             End::Failed(report) => report.program(),
-            End::Json(_) | End::Closed => None,
+            End::Json(_) | End::JsonAndCopy(..) | End::Closed => None,
         }
     }
 
@@ -158,6 +160,7 @@ impl End {
     pub fn size_bytes(&self) -> usize {
         match self {
             End::Json(text) => text.len(),
+            End::JsonAndCopy(text, copy) => text.len() + copy.as_ref().map_or(0, Bytes::len),
             End::Parcel(parcel, _) => parcel.len(),
             End::Failed(report) => report.size_bytes(),
             End::Closed => 0,

@@ -669,7 +669,9 @@ impl LaunchMut<'_> {
                 self.cancel_after_main(was_lost, effects);
             }
             End::Failed(report) => self.file_failure(self.complete(agent, *report), effects),
-            End::Json(value) if agent == AgentId::FIRST => self.result = Some(Ok(value)),
+            End::Json(value) | End::JsonAndCopy(value, _) if agent == AgentId::FIRST => {
+                self.result = Some(Ok(value))
+            }
             _ if agent == AgentId::FIRST => self.result = Some(Ok("null".to_owned())),
             End::Parcel(_, program) => self.program = program,
             _ => {}

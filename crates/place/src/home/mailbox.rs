@@ -567,7 +567,13 @@ impl LaunchMut<'_> {
     ) -> Option<bool> {
         let answer = match end {
             End::Json(value) => Answer::Json(value.clone()),
-            End::Parcel(value, _) => Answer::Parcel(value.clone()),
+            End::Parcel(value, _) | End::JsonAndCopy(_, Some(value)) => {
+                Answer::Parcel(value.clone())
+            }
+            End::JsonAndCopy(_, None) => Answer::Error(
+                Problem::Gone,
+                "the value of `main` was too large to keep for `join`".to_owned(),
+            ),
             End::Failed(report) => report.failure.answer(),
             End::Closed => gone(),
         };

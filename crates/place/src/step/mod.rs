@@ -15,6 +15,7 @@ mod notes;
 mod outside;
 mod pause;
 mod rehearsal;
+mod result;
 mod run;
 mod series;
 mod size;

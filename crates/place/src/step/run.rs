@@ -225,7 +225,7 @@ impl Run<'_> {
                         "the agent has ended without leaving its transaction block, which was rolled back",
                     ));
                 }
-                Stop::Ended(Ending::Json(value)) => self.end(End::Json(value))?,
+                Stop::Ended(Ending::Json(value)) => self.end_main(value)?,
                 Stop::Ended(Ending::Parcel(value)) => {
                     self.end(End::Parcel(value, self.step.resident.terms.program))?
                 }
