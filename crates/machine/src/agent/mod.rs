@@ -20,6 +20,7 @@ mod outside;
 mod pages;
 mod report;
 mod request;
+mod result;
 mod rows;
 mod saved;
 
@@ -38,6 +39,7 @@ pub use request::{
     Answer, Ending, Problem, ROW_BYTES_MAX, RefusalReason, Request, TableOperation, add_json,
     row_bytes,
 };
+pub use result::ResultCopy;
 pub use rows::Rows;
 pub use saved::{Encoding, SavedState};
 

@@ -16,6 +16,7 @@ mod outside;
 mod pause;
 mod reads;
 mod rehearsal;
+mod result;
 mod run;
 mod series;
 mod size;
