@@ -31,3 +31,11 @@ That would refuse `total = 0` in place of `total = "0"`.
 
 `crates/conformance/tests/migration/edits.rs` renames, reorders, adds, removes and moves things, and compares each result with a fresh run of the new code. It also lists the edits that must be accepted,
 so refusing everything does not pass.
+
+| of its 360 corrections | right | refused | another result |
+|---|---|---|---|
+| the first translation | 86 | 104 | 170 |
+| this one | 246 | 114 | 0 |
+
+The price shows in `random.rs`, which rewrites many similar statements on both sides of a wait at once. Of its 627 retries, 424 were accepted, and now 373 are. In the others,
+a statement that was removed on one side resembles one that was added on the other, or a new call resembles the one that waits. Comparing statements only by what they call accepted 366.

@@ -152,6 +152,7 @@ fn an_agent_goes_on_as_the_new_source_says_or_is_refused() {
                 }
                 Err(reason) => {
                     assert!(reason.starts_with("in `f"), "seed {seed}, sleep {sleeps}: {reason}");
+                    println!("seed {seed}, sleep {sleeps}: {reason}");
                     refused += 1;
                 }
             }

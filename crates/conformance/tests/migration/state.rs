@@ -92,6 +92,14 @@ def main():
 }
 
 #[test]
+fn a_counter_that_a_subclass_has_taken_over_is_not_left_behind() {
+    refuses(
+        "`made` in `Express`",
+        "class Freight: «made¦count» = 0\nclass Express(Freight): pass\ndef main():\n    Express.«made¦count» += 1\n    sleep(0)",
+    );
+}
+
+#[test]
 fn one_object_never_becomes_two() {
     let main = "\ndef visit(totals):\n    sleep(0)\n    totals['vat'] += 20\ndef main():\n    visit(TOTALS)\n    return TOTALS";
     gives(r#"{"vat":20}"#, &format!("TOTALS = {{«¦'vat': 0»}}{main}"));

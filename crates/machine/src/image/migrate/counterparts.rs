@@ -21,7 +21,7 @@ pub struct Counterparts {
     /// The partner of each old object that has an identity, and each such partner for itself.
     pub tokens: [Tokens; 2],
     equal_values: HashMap<Id, Id>,
-    /// What the new program has in the place of each other value.
+    /// What the new program has in the place of each other value, or of an object that now has another type.
     pub corrected_values: HashMap<Id, Vec<Id>>,
     /// Why an agent may not hold these. It gets a copy of any other object that has no counterpart.
     doubts: HashMap<Id, &'static str>,
@@ -92,6 +92,7 @@ impl Counterparts {
                 self.doubts.insert(was, UNCLEAR);
             } else if kind(0, was) != kind(1, is) || !has_identity(heaps[1], is) {
                 self.doubts.insert(was, OTHER_KIND);
+                self.corrected_values.insert(was, vec![is]);
             } else {
                 self.tokens[0].insert(was, is);
                 self.tokens[1].insert(is, is);

@@ -8,8 +8,10 @@ use super::operands::{hash, successors};
 use super::position::Outline;
 use crate::bytecode::{Code, Constant, Op};
 
+#[derive(Clone, Copy, PartialEq)]
 struct Statement {
-    /// Of its last op.
+    /// Its first op, and its last.
+    start: usize,
     pc: usize,
     meaning: u64,
     /// What it calls, or else what it assigns. That outlasts a correction of the arguments.
@@ -24,39 +26,47 @@ struct Sides {
 
 pub fn check_order(old: &Outline, from: usize, new: &Outline, to: usize) -> Result<(), String> {
     let (was, is) = (Sides::of(old, from), Sides::of(new, to));
-    let last = |sides: &Sides| {
-        let last = sides.before.last()?.meaning;
-        Some((last, sides.before.iter().filter(|it| it.meaning == last).count()))
+    let calls_like_it = |outline: &Outline| {
+        let is_like =
+            |pc: &usize| callee(outline, *pc).is_some_and(|it| Some(it) == callee(old, from));
+        Vec::from_iter((0..outline.code.ops.len()).filter(is_like))
     };
-    let follows_the_same = last(&was) == last(&is);
-    let mut crossed = crossing(&was, &is, new, |it| it.meaning);
-    if !follows_the_same {
-        crossed = crossed.or_else(|| crossing(&was, &is, new, |it| it.gist));
-    }
-    if let Some(pc) = crossed {
-        let line = new.code.lines[pc];
+    let (old_calls, new_calls) = (calls_like_it(old), calls_like_it(new));
+    let (lost, gained) = (was.without(&is), is.without(&was));
+    // The new statements between the last old one and the call.
+    let inserted = is.before.iter().rev().zip(gained.before.iter().rev());
+    let inserted = inserted.take_while(|(one, other)| one.pc == other.pc).count();
+    let (familiar, inserted) = is.before.split_at(is.before.len() - inserted);
+    let follows_the_same =
+        inserted.is_empty() && was.before.last().is_none_or(|it| lost.before.last() != Some(it));
+    let could_be = |was: &Statement, is: &Statement| {
+        let is_edited =
+            || new_calls.len() > old_calls.len() || are_alike(was.ops(old), is.ops(new));
+        was.meaning == is.meaning || !follows_the_same && was.gist == is.gist && is_edited()
+    };
+    let skipped = gained.before.iter().find(|is| lost.after.iter().any(|was| could_be(was, is)));
+    let repeated = gained.after.iter().find(|is| {
+        lost.before.iter().any(|was| could_be(was, is)) && !is.can_be_repeated(new.code)
+    });
+    if let Some(crossed) = skipped.or(repeated) {
+        let line = new.code.lines[crossed.pc];
         return Err(format!(
             "line {line} of the new code was on the other side of the call that it waits in"
         ));
     }
-    // A new call of the same function, with nothing familiar after it, may be the old call with other arguments.
-    let familiar = tally(was.before.iter().map(|it| it.meaning));
-    let start =
-        is.before.iter().rfind(|it| familiar.contains_key(&it.meaning)).map_or(0, |it| it.pc);
-    let like = |outline: &Outline, end| {
-        Vec::from_iter(
-            (0..end)
-                .filter(|pc| callee(outline, *pc).is_some_and(|it| Some(it) == callee(old, from))),
-        )
-    };
-    let rivals = like(new, to);
-    match rivals.last() {
-        Some(&pc) if pc > start && rivals.len() > like(old, from).len() => Err(format!(
-            "the call that it waits in could be the one on line {} of the new code, or the one on line {}",
-            new.code.lines[pc], new.code.lines[to]
-        )),
-        _ => Ok(()),
+    // An inserted call of the same function may be the old call with other arguments.
+    let earlier = &new_calls[..new_calls.partition_point(|pc| *pc < to)];
+    if let Some(&rival) = earlier.last()
+        && earlier.len() > old_calls.partition_point(|pc| *pc < from)
+        && familiar.last().is_none_or(|it| it.pc < rival)
+        && inserted.last().is_some_and(|it| it.start > rival)
+    {
+        let [one, other] = [rival, to].map(|pc| new.code.lines[pc]);
+        return Err(format!(
+            "the call that it waits in could be the one on line {one} of the new code, or the one on line {other}"
+        ));
     }
+    Ok(())
 }
 
 fn tally(keys: impl Iterator<Item = u64>) -> HashMap<u64, usize> {
@@ -65,36 +75,11 @@ fn tally(keys: impl Iterator<Item = u64>) -> HashMap<u64, usize> {
     counts
 }
 
-/// A statement of the new code that one side has gained, and the other has lost.
-fn crossing(was: &Sides, is: &Sides, new: &Outline, key: fn(&Statement) -> u64) -> Option<usize> {
-    let [before, after] = [[&was.before, &is.before], [&was.after, &is.after]]
-        .map(|versions| versions.map(|statements| tally(statements.iter().map(key))));
-    let growth = |[old, new]: &[HashMap<u64, usize>; 2], it: &Statement| {
-        new.get(&key(it)).cmp(&old.get(&key(it)))
-    };
-    let skipped =
-        is.before.iter().rfind(|it| growth(&before, it).is_gt() && growth(&after, it).is_lt());
-    let repeated = is.after.iter().find(|it| {
-        growth(&after, it).is_gt() && growth(&before, it).is_lt() && !can_be_repeated(new, it.pc)
-    });
-    skipped.or(repeated).map(|it| it.pc)
-}
-
-/// Whether the statement only sets a variable, from other variables or with a method `get`.
-fn can_be_repeated(outline: &Outline, end: usize) -> bool {
-    let code = outline.code;
-    let (Op::StoreLocal(variable) | Op::StoreCell(variable)) = code.ops[end] else { return false };
-    let depth = outline.split(end).0.len();
-    let start =
-        (0..end).rfind(|pc| outline.operands[*pc].as_ref().is_some_and(|it| it.len() == depth));
-    code.ops[start.unwrap_or(0)..end].iter().all(|op| match *op {
-        Op::LoadLocal(slot) | Op::LoadCell(slot) => slot != variable,
-        Op::LoadMethod(at) => {
-            matches!(&code.constants[at as usize], Constant::Str(name) if name == "get")
-        }
-        Op::Call(_) | Op::CallKeywords(_) | Op::CallSpread | Op::Yield | Op::ForIter(_) => false,
-        _ => true,
-    })
+/// Whether two statements have two thirds of their ops in common.
+fn are_alike(was: &[u64], is: &[u64]) -> bool {
+    let [old, new] = [was, is].map(|ops| tally(ops.iter().copied()));
+    let common: usize = old.iter().map(|(op, count)| *count.min(new.get(op).unwrap_or(&0))).sum();
+    3 * common >= 2 * was.len().max(is.len())
 }
 
 fn callee(outline: &Outline, pc: usize) -> Option<u64> {
@@ -106,6 +91,20 @@ fn callee(outline: &Outline, pc: usize) -> Option<u64> {
 }
 
 impl Sides {
+    /// Those that the other version lacks on the same side. Of equal ones, the later are taken to be lacking.
+    fn without(&self, other: &Sides) -> Sides {
+        let [before, after] =
+            [(&self.before, &other.before), (&self.after, &other.after)].map(|(own, other)| {
+                let mut counts = tally(other.iter().map(|it| it.meaning));
+                let is_lacking = |it: &Statement| {
+                    let count = counts.get_mut(&it.meaning).filter(|count| **count > 0);
+                    count.map(|count| *count -= 1).is_none()
+                };
+                own.iter().copied().filter(is_lacking).collect()
+            });
+        Sides { before, after }
+    }
+
     fn of(outline: &Outline, at: usize) -> Sides {
         let [leads_here, follows] =
             [true, false].map(|is_backwards| reachable(outline.code, at, is_backwards));
@@ -139,8 +138,32 @@ impl Statement {
             }
             _ => return None,
         };
-        let operands = Vec::from_iter(outline.split(pc).1.iter().map(|operand| operand.meaning));
-        Some(Statement { pc, meaning: hash((outline.meanings[pc], operands)), gist })
+        let depth = outline.split(pc).0.len();
+        let is_start =
+            |pc: &usize| outline.operands[*pc].as_ref().is_some_and(|it| it.len() <= depth);
+        let start = (0..pc).rfind(is_start).unwrap_or(0);
+        Some(Statement { start, pc, meaning: hash(&outline.meanings[start..=pc]), gist })
+    }
+
+    fn ops<'a>(&self, outline: &'a Outline) -> &'a [u64] {
+        &outline.meanings[self.start..=self.pc]
+    }
+
+    /// Whether it only sets a variable, from other variables or with a method `get`.
+    fn can_be_repeated(&self, code: &Code) -> bool {
+        let (Op::StoreLocal(variable) | Op::StoreCell(variable)) = code.ops[self.pc] else {
+            return false;
+        };
+        code.ops[self.start..self.pc].iter().all(|op| match *op {
+            Op::LoadLocal(slot) | Op::LoadCell(slot) => slot != variable,
+            Op::LoadMethod(at) => {
+                matches!(&code.constants[at as usize], Constant::Str(name) if name == "get")
+            }
+            Op::Call(_) | Op::CallKeywords(_) | Op::CallSpread | Op::Yield | Op::ForIter(_) => {
+                false
+            }
+            _ => true,
+        })
     }
 }
 

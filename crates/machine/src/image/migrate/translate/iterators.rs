@@ -39,7 +39,8 @@ impl Translator<'_> {
         let new_items = items(new.get(partner)?).ok_or_else(unclear)?;
         let was = self.built[0].of_each(old_items.iter().copied());
         let is = self.built[1].of_each(new_items.iter().copied());
-        if was == is {
+        let is_sequence = matches!(iterator.class, Type::ListIterator | Type::TupleIterator);
+        if was == is && (counterparts.get(id).is_some() || !is_sequence) {
             return Ok(None);
         }
         let has_holes = old_items.iter().chain(&new_items).any(|key| key.is_unbound());
@@ -53,7 +54,9 @@ impl Translator<'_> {
             (Type::ListIterator | Type::TupleIterator, Object::List(_)) => {
                 (Type::ListIterator, Value::NONE, next)
             }
-            (Type::TupleIterator, Object::Tuple(_)) => (Type::TupleIterator, Value::NONE, next),
+            (Type::ListIterator | Type::TupleIterator, Object::Tuple(_)) => {
+                (Type::TupleIterator, Value::NONE, next)
+            }
             (
                 class @ (Type::DictKeyIterator | Type::DictValueIterator | Type::DictItemIterator),
                 Object::Dict(_),

@@ -134,6 +134,19 @@ impl Translator<'_> {
                 {
                     return Err(self.conflict(id, None));
                 }
+                // A subclass has a counter of its own only once the agent has set it.
+                let fields = self.migration.names.fields.get(&id).filter(|it| it.has_gained);
+                let is_lost = |key: &Value| {
+                    fields
+                        .zip(self.source.heap.str(key).ok())
+                        .is_some_and(|(it, name)| it.lost.contains(name))
+                };
+                let is_set = |entry: &(Value, Value)| !was.attributes.entries().contains(entry);
+                if let Some((key, _)) =
+                    own.attributes.iter().find(|it| is_lost(&it.0) && is_set(it))
+                {
+                    return Err(self.conflict(id, Some(key)));
+                }
                 self.merge_tables(id, [&was.attributes, &own.attributes, &is.attributes])
             }
             _ if self.built[0].of_contents(id) == self.built[1].of_contents(partner) => {
