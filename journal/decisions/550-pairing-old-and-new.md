@@ -37,5 +37,7 @@ so refusing everything does not pass.
 | the first translation | 86 | 104 | 170 |
 | this one | 246 | 114 | 0 |
 
+The test was changed between the two runs, so 54 of the corrections differ.
+
 The price shows in `random.rs`, which rewrites many similar statements on both sides of a wait at once. Of its 627 retries, 424 were accepted, and now 373 are. In the others,
 a statement that was removed on one side resembles one that was added on the other, or a new call resembles the one that waits. Comparing statements only by what they call accepted 366.
