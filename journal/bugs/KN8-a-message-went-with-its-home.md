@@ -10,4 +10,4 @@
 
 **Test.** `a_launch_whose_message_went_with_its_home_is_stopped` in `crates/place/tests/transcripts/sends.rs`, and `test_a_loss_stops_only_the_launch_whose_message_it_took` in `python/tests/test_answers.py`.
 
-**Cost.** Each `send` takes a second commit, and waits while every other place is down. It needs format 14. If the home and that second place are lost together, the launch still runs on.
+**Cost.** Each `send` takes a second commit, and waits while every other place is down. It needs format 14. If the home and that second place are lost together, the launch is stopped only if a replica of the home is up to show its mail. `tests/cases/answers.py` tries both.

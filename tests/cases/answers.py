@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 """A batch or a launch passes for whole, or a message is lost. Arguments name the cases to run."""
 
+import json
 import sys
+from functools import partial
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
@@ -31,14 +33,18 @@ def start(stage, place, timeout):
     wait_until(lambda: stage.dump("inventory"), "the agent has arrived")
 
 
-def message_lost_with_two_places():
-    with Stage(3, 4) as stage:
-        start(stage, "depot-1", 1)
+def message_lost_with_two_places(keeps_disks):
+    with Stage(8, 8) as stage:
+        start(stage, "depot-6", 1)
         stage.command("send", "b", "a", '"approved"')
-        for loss in [stage.begin("place", "declare-lost", it, "--force", timeout_s=60) for it in ("depot-2", "depot-3")]:
+        # With the home down, the recovery from the first loss cannot end before the second.
+        down = stage.place_status()["depot-2"]["replicas"][keeps_disks:]
+        silent = [name for name, it in stage.place_status().items() if len(set(it["replicas"]) & set(down)) > 1]
+        stage.kill(*down)
+        for loss in [stage.begin("place", "declare-lost", it, "--force", timeout_s=90) for it in ("depot-5", *silent)]:
             loss.result()
-        stage.load("inventory", [("depot-1", "go on", 1)])
-        outcome = stage.results("b", timeout_s=60)["a"]
+        stage.load("inventory", [("depot-6", "go on", 1)])
+        outcome = json.loads(stage.attempt("results", "b", "--wait", timeout_s=90).stdout)
         require(outcome.get("result") != "no message", "the launch is done, without its message")
         return f"the launch is {outcome['status']}"
 
@@ -70,7 +76,8 @@ def other_input_with_the_same_first_id():
 
 
 CASES = {
-    "message-lost-with-two-places": message_lost_with_two_places,
+    "message-lost-with-two-places": partial(message_lost_with_two_places, keeps_disks=True),
+    "message-lost-with-two-places-and-their-disks": partial(message_lost_with_two_places, keeps_disks=False),
     "message-on-its-way-from-a-lost-home": message_on_its_way_from_a_lost_home,
     "other-input-with-the-same-first-id": other_input_with_the_same_first_id,
 }

@@ -20,6 +20,7 @@ use crate::agent::cancellation::Cancellation;
 use crate::agent::leftovers::{Leftover, Leftovers, Origin};
 use crate::agent::report::{Outcome, Report};
 use crate::command::{Found, Salvaged, SalvagedLeftovers, Trust};
+use crate::common::version::VERSION_14;
 use crate::home::{Home, Launch, Remains};
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId};
 
@@ -195,7 +196,14 @@ impl State {
                 keep_late_state(home, key, copy);
             }
         }
+        // The second place that knew of a message from outside may have been lost too.
+        let mail = (key.id.clone(), Origin::Mail(at));
+        let had_mail = self.version >= VERSION_14
+            && home.batch(&key.batch).is_some_and(|batch| batch.salvaged.contains_key(&mail));
         self.with_launch(at, key, events, |launch, effects| {
+            if had_mail && launch.was_seen_alive() {
+                launch.hear_of_lost_mail();
+            }
             let is_known_to_have_ended = is_awaited || may_have_been_shown;
             // A launch that an earlier loss has stopped can leave agents behind.
             if is_known_to_have_ended && launch.was_seen_alive() {
