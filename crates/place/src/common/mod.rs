@@ -5,6 +5,7 @@ pub mod by_place;
 pub mod delta;
 pub mod directory;
 pub mod encoding;
+pub mod fields;
 pub mod ledger;
 pub mod name_set;
 pub mod sizes;

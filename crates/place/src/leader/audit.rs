@@ -8,6 +8,7 @@
 
 use super::Leader;
 use crate::command::{AuditCommand, Command, Decided, Reply};
+use crate::common::fields::account_for_fields;
 use crate::ids::{Era, Sequence};
 use crate::record::{Change, OutsideChange};
 use crate::state::State;
@@ -62,6 +63,14 @@ impl Leader {
 }
 
 fn can_skip(state: &State, forgotten: &Decided) -> bool {
+    account_for_fields! {
+        State: state;
+        handles: residents queue outbox outside witness homes handovers partial_handovers;
+        ignores: version id lifecycle capacity capacity_session clock wall_offset_micros anchor
+            tables tally alarms appointments sweeps last_home_number storage cancellations
+            loss_recovery is_halted forgotten closed_bytes launch_holds is_newcomer places_told
+            sessions launchers document stamp swapped backup options
+    }
     // A place that has also forgotten a loss would begin the channel again when it heard of that.
     Era::of(forgotten.sequence) == Era::of(state.outbox.floor(forgotten.to))
         && state.residents.is_empty()

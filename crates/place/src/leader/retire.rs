@@ -6,9 +6,11 @@ use std::time::Duration;
 use super::Leader;
 use super::command::CommandResult;
 use crate::command::{HandoverFit, Occupancy, Rejection, Reply};
+use crate::common::fields::account_for_fields;
 use crate::host::Context;
 use crate::ids::PlaceId;
 use crate::record::{Change, Lifecycle};
+use crate::state::State;
 
 const OCCUPANTS_NAMED_MAX: usize = 10;
 /// A busy registrar always has letters on their way. Those that are merely slow must not keep it from retiring.
@@ -23,6 +25,15 @@ const SMALL_HANDOVER_BYTES_MAX: u64 = 1 << 20;
 
 impl Leader {
     pub(super) fn occupancy(&self, context: Context<'_>) -> Occupancy {
+        account_for_fields! {
+            State: self.draft.state();
+            handles: residents outside tables outbox homes;
+            ignores: version id lifecycle capacity capacity_session clock wall_offset_micros anchor
+                tally alarms appointments sweeps handovers partial_handovers last_home_number
+                storage queue witness cancellations loss_recovery is_halted forgotten closed_bytes
+                launch_holds is_newcomer places_told sessions launchers document stamp swapped
+                backup options
+        }
         let state = self.draft.state();
         let active = state.residents.active().map(|(_, it)| it.terms.launch.clone());
         let parked = state.residents.parked.starting_at(None);

@@ -1,4 +1,4 @@
-//! What a place remembers of a name that it has unbound. `leader/outside/identity.rs` uses it.
+//! What a place remembers of a name besides its binding. `leader/outside/identity.rs` uses it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +16,8 @@ pub struct History {
     pub epoch: u64,
     /// Oldest first.
     pub databases: Vec<FormerDatabase>,
+    /// From a fence that fails until one succeeds, the only calls that may have committed. A new leader must otherwise doubt all.
+    pub in_doubt: Option<BTreeSet<CallId>>,
 }
 
 /// What a database's slots held when it was unbound.

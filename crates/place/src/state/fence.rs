@@ -11,6 +11,7 @@ use super::{Event, Item, State};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::post::Post;
 use crate::agent::resident::{Wait, Wakeup};
+use crate::common::fields::account_for_fields;
 use crate::handoff::letter::Letter;
 use crate::home::Verdict;
 use crate::ids::{Era, PlaceId};
@@ -24,7 +25,17 @@ impl State {
         }
     }
 
+    /// Only the leader can end the calls of the lost place's agents (`leader/outside/withdraw.rs`).
     fn shut_out(&mut self, lost: PlaceId, era: Era, events: &mut Vec<Event>) {
+        account_for_fields! {
+            State: self;
+            handles: homes witness cancellations outbox residents;
+            ignores: version id lifecycle capacity capacity_session clock wall_offset_micros anchor
+                tables tally alarms appointments sweeps handovers partial_handovers last_home_number
+                storage queue loss_recovery is_halted forgotten closed_bytes launch_holds
+                is_newcomer places_told sessions launchers document stamp swapped backup outside
+                options
+        }
         self.homes.remove(&lost).into_iter().for_each(|home| self.drop_home(home));
         self.discount_witnesses(events);
         // The lost place may have made some of these. The others are made again.

@@ -7,6 +7,7 @@
 //! The successor makes no use of a handover until it has the last part.
 
 use super::{Event, Item, State};
+use crate::common::fields::account_for_fields;
 use crate::handoff::handover::{HandoverCursor, HandoverPart};
 use crate::handoff::letter::{HandoverState, Letter};
 use crate::ids::{PlaceId, Timestamp};
@@ -19,6 +20,15 @@ const PART_BYTES_MAX: usize = 2 << 20;
 
 impl State {
     pub(super) fn hand_over(&mut self, events: &mut Vec<Event>) {
+        account_for_fields! {
+            State: self;
+            handles: lifecycle homes clock cancellations forgotten is_newcomer loss_recovery
+                launch_holds launchers;
+            ignores: version id capacity capacity_session wall_offset_micros anchor tables tally
+                residents alarms appointments sweeps outbox handovers partial_handovers
+                last_home_number storage queue witness is_halted closed_bytes places_told sessions
+                document stamp swapped backup outside options
+        }
         let Lifecycle::Frozen { successor, attempt } = self.lifecycle else { return };
         self.lifecycle = Lifecycle::HandedOver { successor, attempt };
         let mut homes = self.homes.clone();

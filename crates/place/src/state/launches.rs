@@ -9,6 +9,7 @@ use crate::agent::post::{Post, Posts};
 use crate::agent::report::Report;
 use crate::agent::resident::Wakeup;
 use crate::command::{ClosedBatches, Rejection};
+use crate::common::fields::account_for_fields;
 use crate::common::ledger::name_bytes;
 use crate::handoff::letter::Letter;
 use crate::home::{Batch, Effects, Home, Launch, LaunchMut, Loss};
@@ -169,6 +170,15 @@ impl State {
     }
 
     pub(super) fn forget(&mut self, batch: Name) {
+        account_for_fields! {
+            State: self;
+            handles: closed_bytes homes cancellations loss_recovery launchers launch_holds witness
+                forgotten sweeps;
+            ignores: version id lifecycle capacity capacity_session clock wall_offset_micros anchor
+                tables tally residents alarms appointments outbox handovers partial_handovers
+                last_home_number storage queue is_halted is_newcomer places_told sessions document
+                stamp swapped backup outside options
+        }
         if self.is_closed(&batch) && !self.forgotten.contains(&batch) {
             self.closed_bytes.subtract(owner_of(&batch), name_bytes(&batch));
         }

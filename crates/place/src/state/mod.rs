@@ -55,6 +55,7 @@ use crate::agent::resident::Wakeup;
 use crate::command::Document;
 use crate::common::encoding;
 use crate::common::encoding::Malformed;
+use crate::common::fields::account_for_fields;
 use crate::common::ledger::Ledger;
 use crate::common::name_set::NameSet;
 use crate::handoff::letter::{HandoverState, Letter};
@@ -237,6 +238,14 @@ impl State {
 
     /// The code that a replica must have if it holds this state.
     pub fn programs(&self) -> BTreeSet<ProgramHash> {
+        account_for_fields! {
+            State: self;
+            handles: residents homes handovers partial_handovers queue outbox witness backup;
+            ignores: version id lifecycle capacity capacity_session clock wall_offset_micros anchor
+                tables tally alarms appointments sweeps last_home_number storage cancellations
+                loss_recovery is_halted forgotten closed_bytes launch_holds is_newcomer places_told
+                sessions launchers document stamp swapped outside options
+        }
         let of_residents = self.residents.active().map(|(_, resident)| resident.terms.program);
         let of_residents = of_residents.chain(self.residents.parked.programs());
         let of_homes = self.stored_homes().flat_map(Home::programs);

@@ -10,6 +10,6 @@ use crate::outside::History;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum StateOption {
-    /// Of each resource that has ever been unbound.
+    /// Of each resource that has ever been unbound or out of reach.
     Histories(Arc<BTreeMap<Name, History>>),
 }

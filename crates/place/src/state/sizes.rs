@@ -8,6 +8,7 @@
 
 use super::State;
 use crate::agent::resident::Wait;
+use crate::common::fields::account_for_fields;
 use crate::common::ledger::{Ledger, Usage};
 use crate::home::Home;
 use crate::store::collection::Weight;
@@ -105,6 +106,14 @@ impl State {
     }
 
     fn sum_ledgers(&self, read: impl Fn(&Ledger) -> u64) -> Usage {
+        account_for_fields! {
+            State: self;
+            handles: residents queue outside homes outbox launchers forgotten closed_bytes;
+            ignores: version id lifecycle capacity capacity_session clock wall_offset_micros anchor
+                tables tally alarms appointments sweeps handovers partial_handovers last_home_number
+                storage witness cancellations loss_recovery is_halted launch_holds is_newcomer
+                places_told sessions document stamp swapped backup options
+        }
         let (agent_bytes, waiting_bytes) = (read(self.residents.bytes()), read(self.queue.bytes()));
         let agent_bytes = agent_bytes + read(&self.outside.bytes);
         let homes = || self.homes.values();

@@ -79,6 +79,23 @@ fn a_kill_waits_for_a_commit_that_was_sent_until_a_fence_has_stopped_it() {
 }
 
 #[test]
+fn a_new_leader_knows_that_no_commit_was_sent_during_an_outage() {
+    for has_ended in [false, true] {
+        let mut world = transacting(BLOCK);
+        let exchange = world.next_exchange();
+        world.report(&exchange, AttemptResult::Unreachable("refused".into()));
+        world.fail_fence();
+        if has_ended {
+            world.answer_fence(&[]);
+        }
+        world.fail_over(A);
+        world.kill();
+        world.pass(5.0);
+        assert_eq!(world.state(A).agents(), u64::from(has_ended));
+    }
+}
+
+#[test]
 fn a_killed_transaction_that_meets_a_conflict_at_its_commit_cannot_run_again() {
     let mut world = transacting(BLOCK);
     let exchange = world.next_exchange();

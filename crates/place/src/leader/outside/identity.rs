@@ -9,13 +9,14 @@
 //! | is elsewhere, and the place has committed in it | The former one that it is most like. |
 //! | is elsewhere, and has no commit of the place's | A new one. |
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use super::Stage;
 use crate::common::version::VERSION_14;
 use crate::host::Context;
 use crate::ids::{Name, SessionId, digest};
 use crate::leader::Leader;
-use crate::outside::{FormerDatabase, History, SlotRow};
+use crate::outside::{CallId, FormerDatabase, History, SlotRow};
 use crate::record::OutsideChange;
 
 /// Beyond either of these, a database that is bound again may need a `resource resume`.
@@ -61,8 +62,41 @@ impl Leader {
             databases.drain(..databases.len().saturating_sub(FORMER_DATABASES_MAX));
             epoch = database.epoch;
         }
-        let history = History { identity, first_call: state.outside.next_call, epoch, databases };
+        let history = History {
+            identity,
+            first_call: state.outside.next_call,
+            epoch,
+            databases,
+            in_doubt: None,
+        };
         self.change_outside(OutsideChange::History(name.clone(), history));
+    }
+
+    /// Records which calls are in doubt while no attempt can begin, so that a later leader can still cancel the others.
+    pub(super) fn begin_outage(&mut self, identity: u128) {
+        let is_bound = self.database(identity).is_some();
+        if !is_bound || self.draft.state().version < VERSION_14 || self.outage(identity).is_some() {
+            return;
+        }
+        let is_under_way = |id| matches!(self.dispatcher.calls[&id].stage, Stage::UnderWay(_));
+        let in_doubt =
+            self.calls_on(identity).filter(|id| is_under_way(*id) || self.may_have_committed(*id));
+        let in_doubt = BTreeSet::from_iter(in_doubt.take(CALLS_IN_DOUBT_MAX));
+        if in_doubt.len() < CALLS_IN_DOUBT_MAX {
+            self.edit_history(identity, |it| it.in_doubt = Some(in_doubt));
+        }
+    }
+
+    pub(super) fn end_outage(&mut self, identity: u128) {
+        if self.outage(identity).is_some() {
+            self.edit_history(identity, |it| it.in_doubt = None);
+        }
+    }
+
+    /// See [`History::in_doubt`].
+    pub(super) fn outage(&self, identity: u128) -> Option<&BTreeSet<CallId>> {
+        let history = self.draft.state().history(&self.dispatcher.lanes[&identity].name);
+        history.filter(|it| it.identity == identity)?.in_doubt.as_ref()
     }
 
     /// The former database that this one is, if no fence has settled that yet. Without `rows`, only its location can tell.
@@ -84,9 +118,14 @@ impl Leader {
 
     /// The place's own counts stand for this database from now on.
     pub(super) fn forget_former_database(&mut self, identity: u128, former: &FormerDatabase) {
+        self.edit_history(identity, |history| history.databases.retain(|it| it != former));
+    }
+
+    fn edit_history(&mut self, identity: u128, edit: impl FnOnce(&mut History)) {
         let name = self.dispatcher.lanes[&identity].name.clone();
-        let mut history = self.draft.state().history(&name).cloned().expect("it is from there");
-        history.databases.retain(|it| it != former);
+        let history = self.draft.state().history(&name).cloned();
+        let mut history = history.unwrap_or(History { identity, ..History::default() });
+        edit(&mut history);
         self.change_outside(OutsideChange::History(name, history));
     }
 }

@@ -27,9 +27,12 @@ impl Leader {
         let call = attempt.call.filter(awaits_it);
         // Waiting calls may hold all the room, which only their answers can free.
         let growth = |id| result.size_bytes().saturating_sub(self.pending(id).call.size_bytes());
+        // A kill needs no room.
+        let kill =
+            call.and_then(|id| self.cancellation_of_call(context, id)).filter(|it| it.kills());
         match call {
             Some(id) if id >= self.dispatcher.unseen => return Err(Rejection::Busy),
-            Some(id) if growth(id) > SMALL_ANSWER_BYTES_MAX => {
+            Some(id) if growth(id) > SMALL_ANSWER_BYTES_MAX && kill.is_none() => {
                 self.check_room_for(context, self.pending(id).call.launch.owner(), growth(id))?
             }
             _ if is_own && result == AttemptResult::UnderWay => return Ok(()),
@@ -39,12 +42,17 @@ impl Leader {
             self.tell_lane(context.now, own, attempt, &result);
         }
         let Some(id) = call else { return Ok(()) };
+        let unless_killed = |wakeup| kill.map_or(wakeup, Wakeup::Cancelled);
         match result {
             AttemptResult::UnderWay => {
                 self.dispatcher.set_stage(id, Stage::inherited(context, true))
             }
-            AttemptResult::Answered(answer) => self.end_call(id, Wakeup::Answer(answer)),
-            AttemptResult::Ended(receipt) => self.end_call(id, Wakeup::Receipt(receipt.into())),
+            AttemptResult::Answered(answer) => {
+                self.end_call(id, unless_killed(Wakeup::Answer(answer)))
+            }
+            AttemptResult::Ended(receipt) => {
+                self.end_call(id, unless_killed(Wakeup::Receipt(receipt.into())))
+            }
             AttemptResult::Unanswered(why) => self.note_no_answer(context, id, &why),
             AttemptResult::Aborted(_) => self.back_off(context, id),
             AttemptResult::Unreachable(_) | AttemptResult::Reachable | AttemptResult::Fenced(_) => {
@@ -81,6 +89,7 @@ impl Leader {
             (Some(id), _) => {
                 self.free_slot(identity, id, matches!(result, Ended(it) if it.has_written))
             }
+            (None, Unreachable(_)) => self.begin_outage(identity),
             (None, _) => {}
         }
     }

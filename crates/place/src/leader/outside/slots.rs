@@ -108,7 +108,9 @@ impl Leader {
     /// Whether the call is on a database, and an attempt that is no longer under way may have committed.
     pub(super) fn may_have_committed(&self, id: CallId) -> bool {
         let slots = &self.lane_of(id).slots;
-        let is_inherited = id < self.dispatcher.first_own && !slots.has_fenced;
+        let is_inherited = id < self.dispatcher.first_own
+            && !slots.has_fenced
+            && self.outage(self.dispatcher.calls[&id].identity).is_none_or(|it| it.contains(&id));
         Kind::of(&self.pending(id).call.request) == Kind::Postgres
             && (is_inherited || slots.doubtful.contains(&id))
     }
@@ -205,6 +207,7 @@ impl Leader {
         let sum = rows.iter().map(|row| row.slot.count).fold(0, u64::saturating_add);
         lane.slots.baseline.add_commits(if is_whole { sum } else { committed.len() as u64 });
         self.record_counts(identity, &rows);
+        self.end_outage(identity);
         for (id, receipt) in committed {
             self.end_call(id, Wakeup::Receipt(Arc::new(receipt)));
         }

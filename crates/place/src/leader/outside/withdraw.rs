@@ -68,15 +68,22 @@ impl Leader {
         self.dispatcher.sweep = (context.now + pause, next);
     }
 
-    pub(super) fn end_if_cancelled(&mut self, context: Context<'_>, id: CallId) -> bool {
-        let Pending { call, has_left, reply_to, .. } = self.pending(id);
-        let Some(cancellation) = Cancellation::strongest([
+    pub(super) fn cancellation_of_call(
+        &self,
+        context: Context<'_>,
+        id: CallId,
+    ) -> Option<Cancellation> {
+        let Pending { call, reply_to, .. } = self.pending(id);
+        Cancellation::strongest([
             self.draft.state().cancellation_of_agent(&call.launch, Some(call.agent)),
             context.hints.cancellation_of_agent(&call.launch, Some(call.agent)),
             (reply_to.is_none() || self.is_of_lost_agent(id)).then_some(Cancellation::Killed),
-        ]) else {
-            return false;
-        };
+        ])
+    }
+
+    pub(super) fn end_if_cancelled(&mut self, context: Context<'_>, id: CallId) -> bool {
+        let Some(cancellation) = self.cancellation_of_call(context, id) else { return false };
+        let Pending { call, has_left, reply_to, .. } = self.pending(id);
         if !cancellation.kills() && (*has_left || !call.is_interruptible) {
             return false;
         }
