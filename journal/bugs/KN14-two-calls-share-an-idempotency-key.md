@@ -1,0 +1,19 @@
+# KN14. After a restore, a different call gets a used idempotency key.
+
+**This is open.** An order for bolts was posted after the backup. The restored agent was told to order nuts, and its call had the same key. The service dropped it, and the agent saw 201.
+
+**Found by** an independent tester (a model), from [221](../decisions/221-outside-calls.md).
+
+**Cause.** The key covers the launch, the agent, its count of calls, the method and the target, but not the body.
+
+**Why it is not fixed.** A restored cluster knows nothing of what was sent after its backup. It cannot tell a new order from the old one with a new time in it. These options were argued, and none was built.
+
+| option | trouble |
+|---|---|
+| Put the body in the key, always or only after a restore. | A payment whose body has a time or a random number is made twice. |
+| Put the agent's messages and reads in the key. | The same, if an approval is sent again with another date. |
+| Hold the calls until the operator chooses. | Any later call may be a repeat, so all would be held, and the operator has no more to go on than before `cluster resume`. |
+
+A service that refuses a known key with another body is safe, and so is a program that sets its own `Idempotency-Key`.
+
+**Test.** `keys:another-order-after-a-restore` in `tests/cases/` is expected to fail.
