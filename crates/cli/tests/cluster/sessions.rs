@@ -372,3 +372,49 @@ fn a_new_leader_ends_a_frozen_ones_transaction_if_the_login_switches_to_a_group_
 fn the_server_ends_a_frozen_leaders_transaction_that_no_fence_can_find() {
     sell_past_a_frozen_leader("set local application_name = sales", 8);
 }
+
+#[test]
+fn the_server_closes_a_frozen_leaders_idle_connection() {
+    let mut site = Site::new(3, "create role clerk login password 'a' connection limit 1");
+    sql(&site.postgres, "grant usage on schema waypoint to clerk");
+    site.bind(&site.url_of("clerk"), 600);
+    let leader = first_leader(&site.cluster);
+    site.result("value('1')");
+    site.cluster.nodes.pause(leader).unwrap();
+    assert_eq!(site.result("return value('2')"), 2);
+}
+
+#[test]
+fn a_statement_that_does_not_touch_the_slots_is_not_refused_for_it() {
+    let setup = "create table readings (temp int); \
+        alter role postgres set default_transaction_isolation = serializable";
+    let site = Site::new(1, setup);
+    let program = "
+    statements = ['insert into readings (temp) values (1)'] * 3 + ['select waypoint.temp from readings as waypoint']
+    return [block(each) for each in statements], db.execute(statements[-1])";
+    std::thread::scope(|scope| {
+        // Predicate locks stay for as long as a transaction that overlaps theirs does.
+        scope.spawn(|| site.postgres.run("psql", &["-cselect pg_sleep(120)"]));
+        wait_until("it has begun", || sleepers(&site.postgres) == 1);
+        let result = site.result(program);
+        sql(
+            &site.postgres,
+            "select pg_cancel_backend(pid) from pg_stat_activity where wait_event = 'PgSleep'",
+        );
+        assert_eq!(result, json!([[null, null, null, null], 3]));
+    });
+}
+
+#[test]
+fn one_huge_value_is_refused_before_it_fills_the_nodes_memory() {
+    let site = Site::new(1, "");
+    let program = r#"
+    huge = "repeat(repeat('x', 1000), 300000)", 'array_fill(1e131071, array[3000])'
+    return [block(lambda: value(each)) for each in huge]"#;
+    assert_eq!(site.result(program), json!(["ValueError", "ValueError"]));
+    let status =
+        std::fs::read_to_string(format!("/proc/{}/status", site.cluster.nodes.pid(0).unwrap()))
+            .unwrap();
+    let peak_kib = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
+    assert!(peak_kib.parse::<u64>().unwrap() < 300_000, "{peak_kib}");
+}

@@ -1,6 +1,8 @@
 //! The task that serves one connection's socket, and what it hears from the server between answers.
 
+use std::error::Error;
 use std::future::poll_fn;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
@@ -8,6 +10,8 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::Notify;
 use tokio_postgres::{AsyncMessage, Socket};
+
+use super::stream::TOO_LARGE;
 
 /// An idle connection says goodbye within this time. A busy one would first read all its answers, and keep its locks meanwhile.
 const CLOSING_TIME_MAX: Duration = Duration::from_millis(50);
@@ -21,6 +25,7 @@ struct Shared {
     /// Whether the messages of `trace_notify` reach us. A pooler might drop them.
     is_traced: AtomicBool,
     has_notified: AtomicBool,
+    was_flooded: AtomicBool,
 }
 
 impl Connection {
@@ -32,8 +37,16 @@ impl Connection {
         let connection = Connection(shared.clone());
         tokio::spawn(async move {
             let serving = async {
-                while let Some(Ok(message)) = poll_fn(|it| socket.poll_message(it)).await {
-                    let AsyncMessage::Notice(notice) = message else { continue };
+                while let Some(message) = poll_fn(|it| socket.poll_message(it)).await {
+                    let notice = match message {
+                        Ok(AsyncMessage::Notice(notice)) => notice,
+                        Ok(_) => continue,
+                        Err(error) => {
+                            let cause = error.source().and_then(|it| it.downcast_ref());
+                            let is_too_large = cause.map(io::Error::kind) == Some(TOO_LARGE);
+                            return shared.was_flooded.store(is_too_large, SeqCst);
+                        }
+                    };
                     match notice.routine() {
                         Some("Async_UnlistenAll") => shared.is_traced.store(true, SeqCst),
                         Some("Async_Notify") => shared.has_notified.store(true, SeqCst),
@@ -57,6 +70,11 @@ impl Connection {
 
     pub fn forget_notifications(&self) {
         self.0.has_notified.store(false, SeqCst);
+    }
+
+    /// Whether it has ended because the server began to send a message that is too large.
+    pub fn was_flooded(&self) -> bool {
+        self.0.was_flooded.load(SeqCst)
     }
 
     pub fn close(&self) {

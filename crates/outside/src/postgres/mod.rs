@@ -14,6 +14,7 @@ mod parameters;
 mod server;
 mod session;
 mod statement;
+mod stream;
 mod transaction;
 mod values;
 
@@ -103,7 +104,7 @@ impl Database {
             // No connection need wait while the agent is restored.
             let start = next_cue(script.rehearse(is_quick), advance).await;
             let start = start.map_err(|it| it.to_string())?;
-            let lease = match kept.take() {
+            let lease = match kept.take().filter(|it: &Lease| !it.session.client.is_closed()) {
                 Some(lease) => lease,
                 None => self.lease(identity, commits).await?,
             };

@@ -9,7 +9,9 @@ use tokio_postgres::error::{DbError, Severity, SqlState};
 use tokio_postgres::{Client, Config, Connection, Socket};
 use waypoint_place::outside::Binding;
 
-use super::login::{Connector, Stream};
+use super::login::Connector;
+use super::stream::Stream;
+use crate::pool::IDLE_TIME_MAX;
 use crate::{CONNECT_TIMEOUT, describe, tls};
 
 /// A server that has not stopped a statement this long after its timeout is frozen, or out of reach.
@@ -98,12 +100,17 @@ impl Server {
     /// - Statements are sent right behind their `begin`. If that were to fail, they must not write by themselves.
     /// - `inspection.rs` needs to hear of notifications.
     /// - The server itself ends the transaction of a node that has stopped sending or reading, and so frees its locks.
+    ///   From version 14, it also closes that node's idle connections, which the next leader may need.
     pub fn session_settings(&self) -> String {
+        let idleness = (IDLE_TIME_MAX + SILENCE_MIN).as_millis();
         let silence = self.statement_timeout.max(SILENCE_MIN).as_millis();
         format!(
             "set default_transaction_read_only = on; set standard_conforming_strings = on; \
              set trace_notify = on; set client_min_messages = debug1; \
-             set idle_in_transaction_session_timeout = {silence}; set tcp_user_timeout = {silence}; {}",
+             set idle_in_transaction_session_timeout = {silence}; set tcp_user_timeout = {silence}; {}; \
+             set default_transaction_isolation = 'read committed'; \
+             select pg_catalog.set_config('idle_session_timeout', '{idleness}', false) \
+             where pg_catalog.current_setting('idle_session_timeout', true) is not null",
             self.timeouts()
         )
     }

@@ -190,6 +190,9 @@ impl<'a> Transaction<'a> {
                 self.session.close();
                 Ok(Err(answer_to(&error)))
             }
+            Err(Failure::Lost(_)) if self.session.connection.was_flooded() => {
+                Ok(Err(too_much("a transaction", BYTES_MAX)))
+            }
             Err(lost @ Failure::Lost(_)) => match self.abandon().await {
                 Ok(true) => {
                     let message = "the statement has run for longer than the binding's timeout";

@@ -17,6 +17,8 @@ use tokio_postgres::{Column, Row};
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 type Writer = fn(&mut String, &[u8]) -> Result<()>;
 
+/// A `numeric` of ten bytes can have 131,072 digits, so the size of an array does not limit that of its text.
+const TEXT_BYTES_MAX: usize = 4 * waypoint_place::outside::BYTES_MAX;
 const MICROS_PER_DAY: i128 = 86_400_000_000;
 
 struct Raw<'a>(&'a [u8]);
@@ -213,6 +215,9 @@ fn write_nested(
     json.push('[');
     let part_length = inner.iter().fold(1, |all: usize, it| all.saturating_mul(*it)).max(1);
     for (index, part) in items.chunks(part_length).enumerate() {
+        if json.len() > TEXT_BYTES_MAX {
+            return Err("it is too large".into());
+        }
         *json += if index == 0 { "" } else { "," };
         match (inner, part[0]) {
             ([_, rest @ ..], _) => write_nested(json, part, rest, write)?,

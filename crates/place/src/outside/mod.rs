@@ -76,15 +76,15 @@ pub(crate) fn request_bytes(request: &OutsideRequest) -> usize {
     }
 }
 
-/// The exception for a request that no resource of its kind may be sent.
-pub(crate) fn check(request: &OutsideRequest) -> Result<(), Answer> {
+/// The exception for a request that no resource of its kind may be sent, by the rules of that format.
+pub(crate) fn check(request: &OutsideRequest, version: u8) -> Result<(), Answer> {
     let value_error = |message| Answer::Error(Problem::ValueError, message);
     if request_bytes(request) > BYTES_MAX {
         return Err(value_error(format!("a request may have {} MiB at most", BYTES_MAX >> 20)));
     }
     match request {
         OutsideRequest::Http(it) => http::check(it).map_err(value_error),
-        OutsideRequest::Sql(it) => sql::check(&it.sql),
+        OutsideRequest::Sql(it) => sql::check(&it.sql, version),
         OutsideRequest::Transaction(_) => Ok(()),
     }
 }

@@ -5,15 +5,18 @@
 use waypoint_machine::{Answer, Problem};
 
 use super::sql_error;
+use crate::common::version::VERSION_14;
 
 const SCHEMA: &str = "waypoint";
+/// What the driver keeps there.
+const OWN_NAMES: [&str; 4] = ["slots", "use_slot", "fence", "commits"];
 const TRANSACTION_CONTROL: [&str; 8] =
     ["abort", "begin", "commit", "end", "release", "rollback", "savepoint", "start"];
 const PLAIN: [&str; 8] =
     ["select", "insert", "update", "delete", "with", "values", "merge", "table"];
 
 /// The exception for a statement that agents may not make.
-pub(super) fn check(sql: &str) -> Result<(), Answer> {
+pub(super) fn check(sql: &str, version: u8) -> Result<(), Answer> {
     if sql.contains('\0') {
         return Err(Answer::Error(
             Problem::ValueError,
@@ -41,6 +44,12 @@ pub(super) fn check(sql: &str) -> Result<(), Answer> {
     }
     // A statement that is not plain may name a schema by itself, or have code in a string.
     let names_schema = match is_plain(&tokens) {
+        true if version >= VERSION_14 => tokens.windows(3).any(|it| {
+            it[0].trim_matches('"') == SCHEMA
+                && it[1] == "."
+                && OWN_NAMES.contains(&it[2].trim_matches('"'))
+        }),
+        // A node of format 13 refuses a table or an alias of that name too, and may have to replay the statement.
         true => tokens.windows(2).any(|pair| pair[0].trim_matches('"') == SCHEMA && pair[1] == "."),
         false => {
             let has = |word| tokens.iter().any(|it| it.trim_matches(['"', '\'']) == word);
@@ -120,10 +129,11 @@ mod tests {
             "",
             "select 'commit', $1, $é, 'waypoint.example', $$waypoint.a$$, e'\\' waypoint.a' -- waypoint.b",
             "update stops set waypoint = 1 /* unfinished",
+            "select waypoint.name, waypoint.* from stops as waypoint",
             "create table stops (waypoint int)",
             "set local work_mem = '64MB'",
         ] {
-            assert_eq!(check(sql), Ok(()), "{sql}");
+            assert_eq!(check(sql, VERSION_14), Ok(()), "{sql}");
         }
         for sql in [
             "COMMIT",
@@ -132,7 +142,10 @@ mod tests {
             "set transaction read only",
             "prepare transaction 'a'",
         ] {
-            assert!(matches!(check(sql), Err(Answer::Error(Problem::RuntimeError, _))), "{sql}");
+            assert!(
+                matches!(check(sql, VERSION_14), Err(Answer::Error(Problem::RuntimeError, _))),
+                "{sql}"
+            );
         }
         for sql in [
             "delete from \"waypoint\" /**/ . slots",
@@ -141,7 +154,7 @@ mod tests {
             "do $a$ begin delete from waypoint.slots; end $a$",
             "set search_path = 'waypoint'",
         ] {
-            assert_eq!(check(sql), Err(schema_refusal()), "{sql}");
+            assert_eq!(check(sql, VERSION_14), Err(schema_refusal()), "{sql}");
         }
     }
 }

@@ -17,6 +17,7 @@ use super::failure::dropped;
 use super::pause::Pending;
 use super::run::{BYTES_PER_FUEL, Meters, Next, REQUEST_FUEL, Run};
 use crate::agent::resident::{Wait, Wakeup};
+use crate::common::version::VERSION_14;
 use crate::ids::digest;
 use crate::outside::{self, Receipt, aborts, input_bytes, sql_error};
 
@@ -65,6 +66,16 @@ impl Block {
         self.is_aborted |= hash != OTHER_INPUT && aborts(&answer);
         self.recording.iter_mut().for_each(|it| it.inputs.push((hash, answer.clone())));
         answer
+    }
+
+    /// The format by whose rules a statement is checked. The cluster's may have risen since the rehearsal, so a replay
+    /// goes by whether that has sent the statement.
+    fn version_for(&self, hash: u64, of_cluster: u8) -> u8 {
+        match self.receipt.inputs.get(self.position) {
+            _ if self.recording.is_some() => of_cluster,
+            Some((sent, _)) if *sent == hash => VERSION_14,
+            _ => VERSION_14 - 1,
+        }
     }
 
     fn replay(&mut self, hash: u64) -> Result<Answer, Dropped> {
@@ -152,13 +163,17 @@ impl Run<'_> {
                     return Ok(Some(refusal("a transaction cannot begin")));
                 };
                 self.machine.spend_fuel((outside::request_bytes(request) / BYTES_PER_FUEL) as u64);
-                let checked =
-                    if block.is_aborted { Err(aborted()) } else { outside::check(request) };
+                let hash = digest(&[&postcard::to_stdvec(statement).expect("it is plain data")]);
+                let version = block.version_for(hash as u64, self.step.directory.cluster_version);
+                let checked = if block.is_aborted {
+                    Err(aborted())
+                } else {
+                    outside::check(request, version)
+                };
                 if let Err(answer) = checked {
                     block.is_aborted |= matches!(answer, Answer::Json(_));
                     return Ok(Some(answer));
                 }
-                let hash = digest(&[&postcard::to_stdvec(statement).expect("it is plain data")]);
                 return block.ask(hash as u64, || Cue::Statement(statement.clone()));
             }
             Request::EndTransaction { commits: true } if !block.is_aborted => {

@@ -85,6 +85,6 @@ impl Run<'_> {
             let message = "a transaction block needs the agent to be at the database's place";
             return Err(Answer::Error(Problem::RuntimeError, message.to_owned()));
         }
-        outside::check(request).map(|()| place)
+        outside::check(request, step.directory.cluster_version).map(|()| place)
     }
 }

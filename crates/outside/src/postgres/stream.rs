@@ -1,0 +1,101 @@
+//! The stream beneath tokio-postgres. It fails at two messages that the library would accept: a request for the password in
+//! clear, and a row so large that gathering it could exhaust the node's memory.
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio_postgres::Socket;
+use tokio_postgres::tls::{ChannelBinding, MakeTlsConnect, TlsStream};
+use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio_util::either::Either;
+use waypoint_place::outside::BYTES_MAX;
+
+/// The message `AuthenticationCleartextPassword`.
+const CLEAR_PASSWORD_REQUEST: &[u8] = b"R\0\0\0\x08\0\0\0\x03";
+const REFUSAL: &str = "the server asks for the password in clear, and has not proved who it is: use `sslmode=verify-full`, \
+    or have the server use SCRAM, or accept the risk with `sslmode=disable`";
+
+/// An error may quote a request several times.
+const MESSAGE_BYTES_MAX: usize = 4 * BYTES_MAX;
+pub const TOO_LARGE: io::ErrorKind = io::ErrorKind::FileTooLarge;
+
+type Inner = Either<Socket, <MakeRustlsConnect as MakeTlsConnect<Socket>>::Stream>;
+
+pub struct Stream {
+    inner: Inner,
+    /// The rest of the request for a password, for as long as the server has sent only the start of it.
+    forbidden: Option<&'static [u8]>,
+    /// What is left of the current message.
+    body_bytes: usize,
+    /// As much as has come of the next message's type and length.
+    head: Vec<u8>,
+}
+
+impl Stream {
+    pub fn new(inner: Inner, may_get_password: bool) -> Stream {
+        let forbidden = (!may_get_password).then_some(CLEAR_PASSWORD_REQUEST);
+        Stream { inner, forbidden, body_bytes: 0, head: Vec::new() }
+    }
+
+    fn check(&mut self, mut read: &[u8]) -> io::Result<()> {
+        if self.forbidden.is_some_and(|rest| read.starts_with(rest)) {
+            return Err(io::Error::other(REFUSAL));
+        }
+        self.forbidden = self.forbidden.and_then(|rest| rest.strip_prefix(read));
+        while let Some([next, rest @ ..]) = read.get(self.body_bytes..) {
+            self.head.push(*next);
+            (read, self.body_bytes) = (rest, 0);
+            if let [_, a, b, c, d] = self.head[..] {
+                self.body_bytes = u32::from_be_bytes([a, b, c, d]).saturating_sub(4) as usize;
+                self.head.clear();
+            }
+            if self.body_bytes > MESSAGE_BYTES_MAX {
+                return Err(io::Error::new(TOO_LARGE, "it has sent a message that is too large"));
+            }
+        }
+        self.body_bytes -= read.len();
+        Ok(())
+    }
+}
+
+impl TlsStream for Stream {
+    fn channel_binding(&self) -> ChannelBinding {
+        match &self.inner {
+            Either::Left(_) => ChannelBinding::none(),
+            Either::Right(tls) => tls.channel_binding(),
+        }
+    }
+}
+
+impl AsyncRead for Stream {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut self.inner).poll_read(context, buffer))?;
+        let checked = self.check(&buffer.filled()[before..]);
+        Poll::Ready(checked.inspect_err(|_| buffer.set_filled(before)))
+    }
+}
+
+impl AsyncWrite for Stream {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.inner).poll_write(context, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.inner).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.inner).poll_shutdown(context)
+    }
+}
