@@ -418,3 +418,19 @@ fn one_huge_value_is_refused_before_it_fills_the_nodes_memory() {
     let peak_kib = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
     assert!(peak_kib.parse::<u64>().unwrap() < 300_000, "{peak_kib}");
 }
+
+#[test]
+fn a_block_that_computes_for_long_does_not_pass_for_a_frozen_nodes() {
+    let site = Site::new(1, "");
+    site.bind(&site.postgres.url(), 5);
+    let program = "
+    clock, work, seconds = 'extract(epoch from clock_timestamp())::float8', 10**7, 0
+    with db.transaction():
+        while seconds < 6:
+            began = value(clock)
+            sum(each for each in range(work))
+            seconds = value(clock) - began
+            work = int(work * 7 / seconds)";
+    site.cluster.write("job.py", &format!("{PRELUDE}{program}\n"));
+    site.cluster.run(&["run", "--fuel=100000000000", "job.py", "0"], "").succeeds();
+}

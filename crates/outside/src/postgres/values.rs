@@ -229,14 +229,9 @@ fn write_nested(
     Ok(())
 }
 
-/// A `"char"` is one byte, which is written as the server writes it.
-fn write_byte(json: &mut String, mut raw: &[u8]) -> Result<()> {
-    let text = match raw.try_get_u8()? {
-        0 => String::new(),
-        ascii @ 1..128 => char::from(ascii).to_string(),
-        other => format!("\\{other:o}"),
-    };
-    Ok(write!(json, "{}", json!(text))?)
+/// A `"char"` is one byte, which is 0 if it is empty. Beyond ASCII, no text stands for it in all versions of the server.
+fn write_byte(json: &mut String, raw: &[u8]) -> Result<()> {
+    Ok(write!(json, "{}", json!(str::from_utf8(raw)?.trim_matches('\0')))?)
 }
 
 /// With its shortest digits, unless rounding those to a Python `float` and then to a `real` gives its neighbour.

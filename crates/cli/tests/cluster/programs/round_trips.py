@@ -27,7 +27,7 @@ KEPT = {
     "time": ["23:59:59.999999"],
     "timetz": ["01:00+05:45:10"],
     "timestamptz": ["0001-01-01 00:00+00", "9999-12-31 23:59:59.999999+00"],
-    '"char"': ["", "a", "é"],
+    '"char"': ["", "a"],
     "char(4)": ["a"],
     "oid": ["4294967295"],
     "bigint": ["-9223372036854775808"],
@@ -36,6 +36,7 @@ REFUSED = {
     "time": ["24:00"],
     "timetz": ["24:00+01"],
     "time[]": ["{24:00}"],
+    '"char"': ["é"],
     "date": ["infinity", "0001-01-01 BC"],
     "timestamp": ["-infinity"],
 }
@@ -63,7 +64,7 @@ def main() -> object:
         for text in texts:
             try:
                 write_back(kind, text)
-            except OverflowError:
+            except (OverflowError, ValueError):
                 continue
             raise AssertionError(text)
     assert value("$1", ["a", None]) == ["a", None] and value("$1", []) == []

@@ -1,0 +1,13 @@
+# OU2. A slow commit was killed and tried again for ever
+
+**How it showed.** A deferred check of 5 s, with a `timeout` of 2 s, had begun 11 times after 40 s.
+
+An independent tester (a model) found it.
+
+**The cause.** `statement_timeout` does not apply to a commit. The driver gave up, and the fence ended the session.
+
+**The fix.** Deferred checks run in a statement of their own before the commit, and raise 57014. A commit that is still late is waited for, as long as the server says that it is at work on it.
+
+**The tests.** `a_commit_that_outlasts_the_timeout_is_made_once`, in `crates/cli/tests/cluster/sessions.rs`.
+
+**What it cost.** It shares the round trip of CN5's inspection.
