@@ -12,4 +12,4 @@ An independent tester (a model) found it.
 
 **What it cost.** About 0.2 ms of the server's time for each transaction. A sequence with a `cache` skips numbers.
 
-**What is left.** PostgreSQL cannot reset the seed of `random()`, an extension's own memory, or the fact that a custom setting exists.
+**What is left.** PostgreSQL cannot reset the seed of `random()`, an extension's own memory, or the fact that a custom setting exists. A function can still leave those.

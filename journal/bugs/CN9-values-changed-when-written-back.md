@@ -12,4 +12,4 @@ An independent tester (a model) found it.
 
 **What it cost.** Reading 24:00 raises `OverflowError`. A list that mixes floats with `Decimal`s is sent as `numeric[]`.
 
-**What is left.** JSON's `null` goes back as SQL's `NULL`, since both are `None`. An agent that an earlier release compiled keeps that release's conversions.
+**What is left.** JSON's `null` goes back as SQL's `NULL`, since both are `None`. A JSON string that spells an object or a list goes back as that. An agent that an earlier release compiled keeps that release's conversions.

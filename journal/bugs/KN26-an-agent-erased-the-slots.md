@@ -6,10 +6,10 @@ It was a known issue. An independent tester (a model) reproduced it.
 
 **The cause.** By default the agents' role owns the schema. Only statements with unusual words were checked for locks on it.
 
-**The fix.** Every transaction is checked before its commit, after its deferred triggers, for locks on the table and for changes to the schema's definitions. The commit itself is read-only ([decision 531](../decisions/531-asking-what-a-transaction-did.md)).
+**The fix.** Every transaction is checked before its commit, for locks on the table and for changes to the schema's definitions. If it may have deferred triggers, it is checked again after those ([decision 531](../decisions/531-asking-what-a-transaction-did.md)).
 
 **The tests.** `a_role_that_owns_the_schema_cannot_commit_a_change_to_it`, in `crates/cli/tests/cluster/sessions.rs`.
 
-**What it cost.** A look at `pg_locks` for each commit. A hidden access raises 42501 at the block's end, and not at its statement.
+**What it cost.** A look at `pg_locks` for each commit. A hidden access raises 42501 at the block's end, and not at its statement. A deferred trigger cannot define a function.
 
-**What is left.** An owner that can run SQL outside its transaction, as through `dblink`, is not stopped. Nor is one that finds a way to write during a read-only commit. Only a second role closes that, as the guide describes.
+**What is left.** An owner that can run SQL outside its transaction, as through `dblink`, is not stopped. Nor is a deferred trigger that closes the cursor which makes the second check. Only a second role closes that, as the guide describes.

@@ -6,8 +6,8 @@ An independent tester (a model) found it.
 
 **The cause.** `statement_timeout` does not apply to a commit. The driver gave up, and the fence ended the session.
 
-**The fix.** Deferred checks run in a statement of their own before the commit, and raise 57014. A commit that is still late is waited for, as long as the server says that it is at work on it.
+**The fix.** When a commit is late, the driver asks the server about it on another connection. If it is running users' triggers, they are cancelled, and the program gets 57014. Otherwise the driver waits, for as long as the server is at work on it.
 
 **The tests.** `a_commit_that_outlasts_the_timeout_is_made_once`, in `crates/cli/tests/cluster/sessions.rs`.
 
-**What it cost.** It shares the round trip of CN5's inspection.
+**What it cost.** One short connection for each late commit.

@@ -21,11 +21,13 @@ An extension in C that acts at commit, with none of these traces, is not seen.
 ## Whether it has touched the slots
 
 Refusing a role that owns the schema would have refused every binding that followed the guide. [391](391-guarding-the-slots.md) had rejected a look at `pg_locks`, for its cost and because it misses deferred triggers.
-We now pay the cost, and run those triggers first. Replacing a function locks no table, so the inspection also compares the versions of the catalog's rows with those that the session saw before.
+We now pay the cost. Replacing a function locks no table, so the inspection also compares the versions of the catalog's rows with those that the session saw before.
 If they differ, it rolls back and looks again, to tell an administrator's change from the transaction's own.
 
-A trigger can defer another, which then runs after the inspection. So the commit is read-only.
+Deferred triggers run after the inspection. We first ran them early, with `set constraints all immediate`, and made the commit read-only. That was wrong: it changes when the checks that they queue are made (TE4).
+A cursor `with hold` now makes a second check, because a commit runs its query after the triggers. A trigger that closes that cursor gets past it.
 
 ## What still goes by words
 
 Transaction control is refused by a statement's first words. That is SQL's grammar and no guess, and the server itself refuses it inside a function. The early refusal of the schema's name is only a convenience.
+Words can also close a session that would otherwise be reset and reused (TE6), but never the reverse.

@@ -15,6 +15,9 @@ Python's types hold less than PostgreSQL's, so copying a row could change it sil
 
 The originals are a new key of the answer, which an old program ignores. A list with no typed item, and a JSON string, have OIDs that no type has, which an old driver treats as unknown, as it did before. So no format changed.
 
+At first every JSON string and every array of JSON had a subclass, and such an array always went back as `jsonb[]`. That broke programs which use these values for something else (TE5).
+Now only a value that would change silently has one, and an array raises if the statement wants an array of JSON.
+
 `None` cannot be subclassed, so JSON's `null` still goes back as `NULL`. Raising for it would refuse every `doc -> 'field'` that is null.
 
 Writing a `"char"` beyond ASCII in octal worked with PostgreSQL 15, and changed the value with 13. It now raises.

@@ -103,7 +103,7 @@ fn a_head_that_common_clients_take_is_an_answer() {
 const BROKEN: [&str; 4] = [
     "220 mail.example is ready\r\n",
     "HTTP/1.1 200 OK\r\nContent-Length: five\r\n\r\nbolts",
-    "HTTP/1.1 200 OK\r\nContent-Length: 6\r\n\r\nbolts",
+    "HTTP/1.1 200 OK\r\nContent-Length: 5\r\nContent-Length: 6\r\n\r\nbolts",
     "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\nnuts",
 ];
 
@@ -160,4 +160,19 @@ fn a_refusal_that_comes_before_the_request_has_been_read_is_an_answer() {
     }));
     let posts = "list({text(service.post, '0', data=bytes(6 << 20)) for _ in range(10)})";
     assert_eq!(results(&cluster, 1, posts), [json!(["no"])]);
+}
+
+#[test]
+fn a_response_that_is_cut_short_is_asked_for_however_often_that_happens() {
+    let requests = [0, 0].map(AtomicUsize::new);
+    let cluster = cluster_of(serve(move |mut stream| {
+        let number = number_asked(&stream)?;
+        let (start, end) = [
+            ("Content-Length: 2\r\n\r\no", "k"),
+            ("Transfer-Encoding: chunked\r\n\r\n", "2\r\nok\r\n0\r\n\r\n"),
+        ][number];
+        let end = if requests[number].fetch_add(1, SeqCst) < 13 { "" } else { end };
+        stream.write_all(format!("HTTP/1.1 200 OK\r\n{start}{end}").as_bytes()).ok()
+    }));
+    assert_eq!(results(&cluster, 2, "text(service.get, str(number))"), ["ok"; 2]);
 }

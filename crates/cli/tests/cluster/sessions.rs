@@ -282,7 +282,7 @@ fn a_role_that_owns_the_schema_cannot_commit_a_change_to_it() {
             'revoke all on slots from current_user', 'drop function commits', 'alter function use_slot security invoker',
             "create function commits(text) returns int language sql as 'select 0'", 'alter schema waypoint rename to other']:
         assert block(hidden(change)) == block(defer(change)) == '42501', change
-        assert block(defer(f'set constraints all deferred; insert into notes values ($${change}$$)')) == '25006', change
+        assert block(defer(f'set constraints all deferred; insert into notes values ($${change}$$)')) == '42501', change
     return block(defer('select'))"#;
     assert_eq!(site.result(program), Value::Null);
 }
@@ -433,4 +433,64 @@ fn a_block_that_computes_for_long_does_not_pass_for_a_frozen_nodes() {
             work = int(work * 7 / seconds)";
     site.cluster.write("job.py", &format!("{PRELUDE}{program}\n"));
     site.cluster.run(&["run", "--fuel=100000000000", "job.py", "0"], "").succeeds();
+}
+
+#[test]
+fn a_conflict_after_a_foreign_server_has_committed_does_not_repeat_its_write() {
+    let site = Site::new(1, "create table stock (qty int); create sequence gate");
+    make_foreign_ledger(&site.postgres);
+    let setup = "create function slow() returns trigger language plpgsql as \
+            'begin while not (select is_called from public.gate) loop perform pg_sleep(0.05); end loop; return null; end'; \
+        create constraint trigger slow after insert on entries initially deferred for each row execute function slow()";
+    sql(&site.postgres, setup);
+    let count = "insert into stock select count(*) from stock";
+    site.launch("b", &format!("block('{count}', 'insert into ledger values (1)')"));
+    wait_until("the other server is committing", || sleepers(&site.postgres) == 1);
+    sql(
+        &site.postgres,
+        &format!("begin isolation level serializable; {count}; commit; select nextval('gate')"),
+    );
+    let outcome = site.cluster.run(&["results", "b", "--wait"], "").lines().remove(0);
+    assert_eq!(sql(&site.postgres, "select count(*) from entries"), 1);
+    assert_eq!(outcome["error"]["type"], "InDoubt");
+}
+
+/// A known issue: `None` stands for both.
+#[test]
+#[should_panic(expected = "it has become NULL")]
+fn a_json_null_that_is_written_back_is_unchanged() {
+    let program = "return value('$1::jsonb::text', value(\"jsonb 'null'\"))";
+    assert_eq!(Site::new(1, "").result(program), "null", "it has become NULL");
+}
+
+#[test]
+fn deferred_triggers_run_as_in_any_commit() {
+    let setup = "create role clerk; create schema books authorization clerk; set role clerk; set search_path = books; \
+        create table orders (); create table lines (amount int); create table checks (who text, total int); \
+        create function post() returns trigger language plpgsql as \
+            'begin insert into lines values (5); insert into lines values (-5); return null; end'; \
+        create function total() returns trigger language plpgsql as \
+            'begin insert into checks select current_user, sum(amount) from lines; return null; end'; \
+        create constraint trigger post after insert on orders initially deferred for each row execute function post(); \
+        create constraint trigger total after insert on lines initially deferred for each row execute function total()";
+    let site = Site::new(1, setup);
+    site.result("block('set local role clerk', 'set local search_path = books', 'insert into orders default values')");
+    assert_eq!(
+        sql(&site.postgres, "select json_agg(who || total) from books.checks"),
+        json!(["clerk0", "clerk0"])
+    );
+}
+
+#[test]
+fn a_session_is_not_reused_after_what_no_reset_takes_back() {
+    let site = Site::new(1, "create extension dblink");
+    let other = site.postgres.url();
+    let program = format!(
+        r#"
+    for statement in 'set local app.tenant = 5', "select set_config('app.tenant', '5', true)",\
+            hidden("select dblink_connect('books', '{other}')"):
+        assert block(statement) is None
+        assert value("current_setting('app.tenant', true)") is value('dblink_get_connections()') is None, statement"#
+    );
+    site.result(&program);
 }

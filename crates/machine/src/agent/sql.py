@@ -20,7 +20,7 @@ _DATE, _TIME, _TIMETZ, _INTERVAL = (1082, 1182), (1083, 1183), (1266, 1270), (11
 _TIMESTAMP, _TIMESTAMPTZ = (1114, 1115), (1184, 1185)
 _WIDENING = [_INT4, _INT8, _FLOAT8, _NUMERIC]
 # No type has these. The driver writes such a value as JSON if the statement wants that.
-_LIST, _JSON_STRING = (1,), (2,)
+_LIST, _JSON_STRING, _LIST_FROM_JSON = (1,), (2,), (3,)
 
 _EPOCH = datetime(2000, 1, 1)
 _EPOCH_IN_UTC = datetime(2000, 1, 1, tzinfo=timezone.utc)
@@ -43,9 +43,9 @@ class _Interval(timedelta):
 
 
 class _Array(list):
-    """An array that a list cannot stand for. It goes back as `_original` for as long as it has the items `_shown`."""
+    """An array with unusual bounds, or with JSON values that would go back as others, as `[]` would."""
 
-    _shown = None
+    _bounds, _length, _is_ambiguous = "", 0, False
 
 
 def _dump(value):
@@ -82,8 +82,6 @@ def _dump(value):
         return _UNKNOWN, value.name
     if not isinstance(value, list):
         raise TypeError(f"a '{type(value).__name__}' cannot be a parameter of a statement")
-    if type(value) is _Array and value._shown == repr(value):
-        return value._original
     types = set()
     text = _dump_array(value, types)
     if len(types) > 1:
@@ -91,7 +89,14 @@ def _dump(value):
             raise TypeError("the items of an array must all have one type")
         widest = max(types, key=_WIDENING.index)
         types = {_NUMERIC if widest == _FLOAT8 and not _fits_floats(value) else widest}
-    return _LIST if types <= {_UNKNOWN} else types.pop()[1:], text
+    oids = _LIST if types <= {_UNKNOWN} else types.pop()[1:]
+    if type(value) is not _Array:
+        return oids, text
+    if value._is_ambiguous and oids == _JSONB[1:]:
+        raise TypeError("this list would change as an array of JSON values: pass `json.dumps` of each item")
+    if value._bounds and value._length == len(value):
+        text = f"{value._bounds}={text}"
+    return _LIST_FROM_JSON if value._is_ambiguous and oids is _LIST else oids, text
 
 
 def _dump_array(item, types):
@@ -134,10 +139,6 @@ def _load(value, loader):
     return None if value is None else loader(value)
 
 
-def _load_json(value, decimals):
-    return _JsonString(value) if type(value) is str else _with_decimals(value) if decimals else value
-
-
 def _with_months(value, text):
     if type(value) is list:
         return list(map(_with_months, value, text))
@@ -147,14 +148,15 @@ def _with_months(value, text):
     return value
 
 
-def _with_original(value, kind, bounds, texts):
-    """The value, in a form that goes back to the database as it came."""
-    if kind == "interval":
-        value = _with_months(value, texts)
+def _with_original(value, kind, bounds, detail):
+    """The value, in a form that goes back to the database as it came, or not at all."""
+    if kind == "interval" and detail:
+        value = _with_months(value, detail)
+    if kind == "json" and type(value) is str:
+        return _JsonString(value)
     if kind == "json" or bounds:
-        oids, text = (_JSONB[1:], _dump_array(texts, set())) if kind == "json" else _dump(value)
         value = _Array(value)
-        value._shown, value._original = repr(value), (_UNKNOWN if oids is _LIST else oids, f"{bounds}={text}" if bounds else text)
+        value._bounds, value._length, value._is_ambiguous = bounds, len(value), detail is True
     return value
 
 
@@ -177,11 +179,12 @@ def perform(handle, sql, values, wants_rows):
     if not wants_rows:
         return answer
     for name, kind in answer["kinds"].items():
-        for row in answer["rows"]:
-            row[name] = _load_json(row[name], handle._decimals) if kind == "json" else _load(row[name], _LOADERS[kind])
-    for index, name, bounds, texts in answer.get("originals", ()):
+        if kind != "json" or handle._decimals:
+            for row in answer["rows"]:
+                row[name] = _with_decimals(row[name]) if kind == "json" else _load(row[name], _LOADERS[kind])
+    for index, name, bounds, detail in answer.get("originals", ()):
         row = answer["rows"][index]
-        row[name] = _with_original(row[name], answer["kinds"].get(name), bounds, texts)
+        row[name] = _with_original(row[name], answer["kinds"].get(name), bounds, detail)
     return answer["rows"]
 
 

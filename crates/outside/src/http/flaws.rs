@@ -1,6 +1,6 @@
 //! Telling a response that a fault has broken from one that its service always sends so.
 //!
-//! One such response looks the same in both cases. But faults do not break it at the same byte again and again.
+//! One such response looks the same in both cases. But a fault seldom garbles it at the same byte again and again.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};

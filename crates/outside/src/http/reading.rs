@@ -1,8 +1,12 @@
 //! Reading a service's responses, with a limit on the memory that they take together.
 
+use std::error::Error;
+use std::io::{self, ErrorKind};
+
 use http_body_util::BodyExt;
 use hyper::Response;
 use hyper::body::Incoming;
+use hyper::header::{CONTENT_LENGTH, TRANSFER_ENCODING};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout_at};
 use waypoint_machine::{Answer, Problem};
@@ -21,10 +25,22 @@ pub struct Room {
 
 pub enum Unread {
     Late,
-    /// The connection ended before the response's head did.
+    /// The connection ended before the response did, as it would in an outage.
     Cut(hyper::Error),
-    /// The response breaks off, or breaks the rules of HTTP, after so many bytes of its body.
+    /// The response breaks the rules of HTTP, after so many bytes of its body.
     Broken(hyper::Error, usize),
+}
+
+impl Unread {
+    /// `is_framed` says that the head gives a way to find the body's end.
+    fn in_body(error: hyper::Error, length: usize, is_framed: bool) -> Unread {
+        match error.source().and_then(|it| it.downcast_ref()).map(io::Error::kind) {
+            Some(ErrorKind::InvalidData | ErrorKind::InvalidInput) => Unread::Broken(error, length),
+            // Some services never close their TLS.
+            Some(ErrorKind::UnexpectedEof) if !is_framed => Unread::Broken(error, length),
+            _ => Unread::Cut(error),
+        }
+    }
 }
 
 impl Room {
@@ -56,14 +72,18 @@ impl Room {
             .headers
             .iter()
             .map(|(name, it)| (name.as_str(), String::from_utf8_lossy(it.as_bytes())));
+        let is_framed =
+            [CONTENT_LENGTH, TRANSFER_ENCODING].iter().any(|it| head.headers.contains_key(it));
         let status = head.status.as_u16();
         let mut bytes =
             serde_json::to_vec(&(status, Vec::from_iter(headers))).expect("it is plain data");
         bytes.push(b'\n');
         let (mut length, mut room, mut permits) = (0, UNIT_BYTES, Vec::new());
         while let Some(frame) = timeout_at(deadline, body.frame()).await.or(Err(Unread::Late))? {
-            let data =
-                frame.map_err(|it| Unread::Broken(it, length))?.into_data().unwrap_or_default();
+            let data = frame
+                .map_err(|it| Unread::in_body(it, length, is_framed))?
+                .into_data()
+                .unwrap_or_default();
             length += data.len();
             if length > BYTES_MAX {
                 let mib = BYTES_MAX >> 20;

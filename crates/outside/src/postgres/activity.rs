@@ -32,6 +32,15 @@ impl Session {
         Ok(self.count_as_login(IS_OVERDUE, &[&tag, &process]).await? > 0)
     }
 
+    /// Cancels an overdue commit, unless it has got as far as waiting for a disk or a replica.
+    pub async fn cancel_triggers(&self, tag: &str, process: i32) -> Result<(), Failure> {
+        let sql = format!(
+            "select pg_cancel_backend($2) where exists ({IS_OVERDUE} \
+            and coalesce(wait_event_type, '') not in ('IO', 'IPC', 'LWLock'))"
+        );
+        self.count_as_login(&sql, &[&tag, &process]).await.map(drop)
+    }
+
     /// A session belongs to its login. A group role that the login switches to has no rights over it.
     async fn count_as_login(
         &self,

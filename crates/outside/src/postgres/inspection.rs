@@ -4,7 +4,7 @@
 use std::sync::LazyLock;
 
 use futures_util::future::join;
-use tokio_postgres::SimpleQueryMessage;
+use tokio_postgres::{SimpleQueryMessage, SimpleQueryRow};
 
 use super::server::{Failure, Server};
 use super::session::Session;
@@ -26,6 +26,7 @@ const SCHEMA_VERSION: &str = "select concat(n.xmin, \
 ///
 /// Predicate locks outlast their transaction, so they may be an earlier one's.
 static INSPECTION: LazyLock<String> = LazyLock::new(|| {
+    let writes = count_of_writes("to_regclass('waypoint.slots')");
     format!(
         "with held as materialized (select relation, mode from pg_locks \
             where pid = pg_backend_pid() and locktype = 'relation' and mode <> 'SIReadLock') \
@@ -38,11 +39,20 @@ static INSPECTION: LazyLock<String> = LazyLock::new(|| {
                 or current_setting('trace_notify') <> 'on' \
                 or exists (select from pg_foreign_data_wrapper where fdwhandler = 0) \
                 or exists (select from pg_proc where oid >= {FIRST_USER_OID} \
-                    and proconfig::text ~ 'client_min_messages|trace_notify')) \
+                    and proconfig::text ~ 'client_min_messages|trace_notify')), \
+            (select count(distinct ftserver) from held join pg_foreign_table on ftrelid = relation \
+                having bool_or(mode not in ('AccessShareLock', 'RowShareLock'))), \
+            (select array[to_regclass('waypoint.slots')::int8, {writes}] from held \
+                where exists (select from pg_trigger where tgrelid = relation and tgdeferrable and not tgisinternal offset 0) \
+                limit 1) \
         from (select current_setting('transaction_read_only') = 'off' as may_write) as settings"
     )
 });
 const FIRST_USER_OID: u32 = 16384;
+/// The error of a commit has this in its message if a deferred trigger has touched the slots.
+pub const TOUCHED_AT_COMMIT: &str = "a trigger has touched the schema waypoint";
+/// The driver replaces these for its own statements. Setting the first resets the second.
+const REPLACED: [&str; 4] = ["session_authorization", "role", "search_path", "lock_timeout"];
 
 /// With another path, a user's function or operator could stand in for the catalog's.
 pub const OWN_PATH: &str = "set local search_path = pg_catalog, pg_temp";
@@ -53,33 +63,78 @@ const FORGED_STATEMENTS: &str =
 pub enum Finding {
     /// The server says that the commit can have no effect.
     NoEffect,
-    Effect,
+    Effect(Effect),
     TouchedSlots,
     /// This transaction has changed the schema `waypoint`, or somebody else has since the session last looked.
     ChangedSchema,
 }
 
+pub struct Effect {
+    /// If it has written to a foreign table, how many servers commit one after the other, before the database does.
+    pub foreign_servers: i64,
+    /// If the commit may run triggers, what must be sent just before it.
+    pub before_triggers: Option<String>,
+}
+
+/// A number that rises whenever the transaction writes to the table with the OID `slots`, defines a function or alters a schema.
+fn count_of_writes(slots: &str) -> String {
+    format!(
+        "(select sum(pg_stat_get_xact_tuples_inserted(it) + pg_stat_get_xact_tuples_updated(it) \
+            + pg_stat_get_xact_tuples_deleted(it))::int8 from unnest(array['pg_proc', {slots}::regclass]) as it) \
+        + pg_stat_get_xact_tuples_updated('pg_namespace'::regclass)"
+    )
+}
+
+/// Gives deferred triggers the transaction's own settings, and has the server check them afterwards: a commit runs its
+/// triggers, and then the query of each cursor that outlasts it. SQL can raise an error only by failing, here in a cast.
+fn before_triggers(settings: &SimpleQueryRow, slots: i64, writes: i64) -> String {
+    let writes_then = count_of_writes(&slots.to_string());
+    let restore = |(index, name)| {
+        let literal = settings.try_get(index).ok().flatten().unwrap_or("null");
+        format!("; select pg_catalog.set_config('{name}', {literal}, true)")
+    };
+    format!(
+        "declare waypoint no scroll cursor with hold for select case when {writes_then} > {writes} + 1 \
+            or exists (select from pg_locks where pid = pg_backend_pid() and relation = {slots} \
+                and mode not in ('RowExclusiveLock', 'AccessShareLock', 'SIReadLock')) \
+            or exists (select from pg_class, unnest(array['select', 'insert', 'update']) as it \
+                where oid = {slots} and not has_table_privilege(relowner, oid, it)) \
+        then '{TOUCHED_AT_COMMIT}' end::int{}",
+        String::from_iter(REPLACED.iter().enumerate().map(restore))
+    )
+}
+
 impl Session {
-    /// Does the work that was deferred to the commit, where no timeout would apply to it, and takes back the settings
-    /// that could harm the driver's own statements.
+    /// This also takes back the settings that could harm the driver's own statements.
     pub async fn inspect(&self, server: &Server) -> Result<Finding, Failure> {
-        let finish = format!(
-            "set constraints all immediate; close all; reset session authorization; reset role; {}; {OWN_PATH}; {FORGED_STATEMENTS}",
+        let settings = REPLACED
+            .map(|it| format!("pg_catalog.quote_literal(pg_catalog.current_setting('{it}'))"));
+        let take_over = format!(
+            "select {}; close all; reset session authorization; reset role; {}; set local jit = off; \
+            {OWN_PATH}; {FORGED_STATEMENTS}",
+            settings.join(", "),
             server.timeouts()
         );
-        let (finished, row) =
-            join(self.client.simple_query(&finish), self.ask(&INSPECTION, &[])).await;
-        let is_forged = finished?.iter().any(|it| matches!(it, SimpleQueryMessage::Row(_)));
-        if is_forged {
-            return Ok(Finding::TouchedSlots);
-        }
+        let (messages, row) =
+            join(self.client.simple_query(&take_over), self.ask(&INSPECTION, &[])).await;
+        let rows = Vec::from_iter(messages?.into_iter().filter_map(|message| match message {
+            SimpleQueryMessage::Row(row) => Some(row),
+            _ => None,
+        }));
+        // Any further row is a forged statement's.
+        let [settings] = &rows[..] else { return Ok(Finding::TouchedSlots) };
         let row = row?;
         Ok(if row.try_get(1)? {
             Finding::TouchedSlots
         } else if *self.schema_version.lock() != row.try_get(0)? {
             Finding::ChangedSchema
         } else if row.try_get(2)? || self.connection.may_have_notified() {
-            Finding::Effect
+            let foreign_servers = row.try_get::<_, Option<i64>>(3)?.unwrap_or(0);
+            let before_triggers = match row.try_get::<_, Option<Vec<i64>>>(4)?.as_deref() {
+                Some(&[slots, writes]) => Some(before_triggers(settings, slots, writes)),
+                _ => None,
+            };
+            Finding::Effect(Effect { foreign_servers, before_triggers })
         } else {
             Finding::NoEffect
         })

@@ -1,6 +1,6 @@
 //! Sending parameters, as the text that `machine/src/agent/sql.py` has made.
 //!
-//! Two kinds of value are written in one way as JSON, and in another way as anything else. Only the server knows which
+//! Some values are written in one way as JSON, and in another way as anything else. Only the server knows which
 //! the statement wants, so `sql.py` gives them OIDs that no type has.
 
 use std::error::Error;
@@ -13,6 +13,8 @@ use tokio_postgres::types::{Format, IsNull, Kind, ToSql, Type, to_sql_checked};
 const LIST: u32 = 1;
 /// A `str` that was read from a JSON column. Its text has no quotes.
 const JSON_STRING: u32 = 2;
+/// A `LIST` that was read from an array of JSON values, and that would go back to such an array with other items.
+const LIST_FROM_JSON: u32 = 3;
 
 #[derive(Debug)]
 pub struct Parameter<'a> {
@@ -29,9 +31,13 @@ impl<'a> Parameter<'a> {
         Type::from_oid(self.oid).unwrap_or(Type::UNKNOWN)
     }
 
+    pub fn would_change_as(&self, of: &Type) -> bool {
+        self.oid == LIST_FROM_JSON && matches!(of.kind(), Kind::Array(item) if is_json(item))
+    }
+
     /// Where nothing asks for another type, as in `select $1`, the server takes a list for one text.
     pub fn note_inferred(&mut self, of: &Type) {
-        if self.oid == LIST && *of == Type::TEXT {
+        if matches!(self.oid, LIST | LIST_FROM_JSON) && *of == Type::TEXT {
             self.oid = Type::TEXT_ARRAY.oid();
         }
     }
@@ -45,7 +51,9 @@ impl ToSql for Parameter<'_> {
     ) -> Result<IsNull, Box<dyn Error + Send + Sync>> {
         let Some(text) = self.text else { return Ok(IsNull::Yes) };
         match self.oid {
-            LIST if is_json(of) => out.extend_from_slice(array_as_json(text).as_bytes()),
+            LIST | LIST_FROM_JSON if is_json(of) => {
+                out.extend_from_slice(array_as_json(text).as_bytes())
+            }
             JSON_STRING if is_json(of) => out.extend_from_slice(json!(text).to_string().as_bytes()),
             _ => out.extend_from_slice(text.as_bytes()),
         }

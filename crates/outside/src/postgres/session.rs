@@ -23,12 +23,21 @@ pub struct Session {
     pub opened: Instant,
     /// The id of the server's process. A pooler gives a client another one when it connects.
     pub process: i32,
+    /// The function that lists its connections through `dblink`, if the database has one.
+    links: Option<String>,
     pub(super) connection: Connection,
     pub(super) schema_version: Mutex<Option<String>>,
     state: Mutex<State>,
+    is_retired: Mutex<bool>,
     /// The driver's own statements, by their text.
     prepared: Mutex<HashMap<String, Statement>>,
 }
+
+/// Its `process` and `links`. The role's own path applies here, so every name has its schema.
+const FACTS: &str = "select pg_catalog.pg_backend_pid(), \
+    (select pg_catalog.concat(pronamespace::pg_catalog.regnamespace, '.', proname, '()') from pg_catalog.pg_proc \
+    where proname operator(pg_catalog.=) 'dblink_get_connections' and probin is not null \
+    and pg_catalog.has_schema_privilege(pronamespace, 'usage') and pg_catalog.has_function_privilege(oid, 'execute') limit 1)";
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
@@ -50,14 +59,16 @@ impl Session {
             client,
             opened: Instant::now(),
             process: 0,
+            links: None,
             connection: Connection::serve(socket),
             schema_version: Mutex::default(),
             state: Mutex::new(State::Used),
+            is_retired: Mutex::new(false),
             prepared: Mutex::default(),
         };
-        let process = session.ask("select pg_catalog.pg_backend_pid()", &[]);
-        let ((), process) = server.in_time(try_join(session.reset(server), process)).await?;
-        session.process = process.try_get(0)?;
+        let facts = session.ask(FACTS, &[]);
+        let ((), facts) = server.in_time(try_join(session.reset(server), facts)).await?;
+        (session.process, session.links) = (facts.try_get(0)?, facts.try_get(1)?);
         Ok(session)
     }
 
@@ -68,6 +79,17 @@ impl Session {
     pub fn close(&self) {
         *self.state.lock() = State::Closed;
         self.connection.close();
+    }
+
+    /// Makes the current transaction its last.
+    pub fn retire(&self) {
+        *self.is_retired.lock() = true;
+    }
+
+    pub fn close_if_retired(&self) {
+        if *self.is_retired.lock() {
+            self.close();
+        }
     }
 
     fn pass(&self, from: State, to: State) {
@@ -96,13 +118,14 @@ impl Session {
     /// Takes back what a transaction has left in the session. It is sent right behind a `commit` or a `rollback`.
     ///
     /// This is `discard all`, but for plans and prepared statements, since tokio-postgres cannot do without its own.
-    /// So a session in which SQL has made or removed a prepared statement does not become clean.
+    /// So a session in which SQL has made or removed a prepared statement, or left a `dblink` open, does not become clean.
     pub async fn reset(&self, server: &Server) -> Result<(), Failure> {
         let (settings, own) = (server.session_settings(), self.prepared.lock().len());
+        let links = self.links.as_deref().unwrap_or("null");
         let sql = format!(
             "close all; reset session authorization; reset role; reset all; {settings}; \
              unlisten *; discard temp; discard sequences; {OWN_PATH}; \
-             select count(*) >= {own} and bool_or(from_sql) is not true, pg_advisory_unlock_all() \
+             select count(*) >= {own} and bool_or(from_sql) is not true and {links} is null, pg_advisory_unlock_all() \
              from pg_prepared_statements"
         );
         if self.last_value(&sql).await?.is_some_and(|it| it == "t") {

@@ -44,6 +44,12 @@ impl Session {
                 prepared.params().len()
             ));
         }
+        if parameters.iter().zip(prepared.params()).any(|(it, of)| it.would_change_as(of)) {
+            return type_error(
+                "this list would change as an array of JSON values: pass `json.dumps` of each item"
+                    .to_owned(),
+            );
+        }
         if !statement.wants_rows {
             let count = self.client.execute_raw(&prepared, parameters).await?;
             return Ok(Answer::Json(count.to_string()));

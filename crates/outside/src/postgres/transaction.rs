@@ -5,14 +5,16 @@
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use futures_util::future::{join, join3};
+use futures_util::future::{join, join3, try_join};
 use tokio_postgres::error::{DbError, SqlState};
 use tokio_postgres::types::ToSql;
 use waypoint_machine::{Answer, Problem, Statement};
-use waypoint_place::outside::{BYTES_MAX, Receipt, Slot, aborts, schema_refusal, sql_error};
+use waypoint_place::outside::{
+    BYTES_MAX, Receipt, Slot, aborts, may_outlast_a_reset, schema_refusal, sql_error,
+};
 use waypoint_place::{Cue, Rehearsal, Script};
 
-use super::inspection::Finding;
+use super::inspection::{Effect, Finding, TOUCHED_AT_COMMIT};
 use super::server::{Failure, Server};
 use super::session::{Session, tag};
 use super::statement::too_much;
@@ -26,8 +28,7 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 const HAS_WRITTEN: &str = "select pg_catalog.pg_current_xact_id_if_assigned() is not null";
 const USE_SLOT: &str = "select waypoint.use_slot($1, $2, $3, $4, $5, true)";
-/// A trigger can put itself off until after the inspection, so it must not be able to write then.
-const COMMIT: &str = "set transaction read only; commit";
+const COMMIT: &str = "commit";
 
 pub struct Transaction<'a> {
     server: &'a Server,
@@ -54,6 +55,15 @@ pub enum Ending {
     Unchecked,
     /// It may have committed, or the slot was not as expected.
     InDoubt(String),
+}
+
+/// Whether a commit that has failed so may have been made by a foreign server. Those commit after the triggers, but before
+/// the database's last check for conflicts.
+fn may_be_half_done(effect: &Effect, error: &DbError) -> bool {
+    match error.routine().unwrap_or_default() {
+        "PreCommit_CheckForSerializationFailure" => effect.foreign_servers > 0,
+        routine => effect.foreign_servers > 1 && routine.starts_with("pgfdw_"),
+    }
 }
 
 fn answer_to(error: &DbError) -> Answer {
@@ -112,6 +122,7 @@ impl<'a> Transaction<'a> {
             _ if self.session.is_clean() => {}
             _ => self.session.roll_back(self.server).await,
         }
+        self.session.close_if_retired();
         ending
     }
 
@@ -148,6 +159,9 @@ impl<'a> Transaction<'a> {
 
     async fn perform(&mut self, statement: &Statement) -> Result<Answer, Failure> {
         let (session, begin) = (self.session, self.unsent_begin.take());
+        if may_outlast_a_reset(&statement.sql) {
+            session.retire();
+        }
         let performing = session.perform(statement, BYTES_MAX.saturating_sub(self.read_bytes));
         let performed = self.for_program(async {
             let Some(begin) = begin else { return performing.await };
@@ -156,7 +170,7 @@ impl<'a> Transaction<'a> {
         });
         let (Ok(answer) | Err(answer)) = performed.await?;
         if let (Answer::Json(rows), true) = (&answer, statement.wants_rows) {
-            self.read_bytes += rows.len();
+            self.read_bytes += super::values::read_bytes(rows);
         }
         if !aborts(&answer)
             && self.read_bytes > WRITER_READ_BYTES_MAX
@@ -224,10 +238,14 @@ impl<'a> Transaction<'a> {
         ended
     }
 
-    /// Whether the server says that it is still at work on the last statement.
-    async fn is_overdue(&self) -> Result<bool, Failure> {
+    /// Asks the server about a late commit. No timeout applies to its triggers, so this cancels them.
+    async fn is_still_committing(&self, effect: &Effect) -> Result<bool, Failure> {
         let (tag, other) = (tag(self.identity, &self.slot), Session::open(self.server).await?);
-        self.server.in_time(other.is_overdue(&tag, self.session.process)).await
+        let is_overdue = self.server.in_time(other.is_overdue(&tag, self.session.process)).await?;
+        if is_overdue && effect.before_triggers.is_some() && effect.foreign_servers == 0 {
+            self.server.in_time(other.cancel_triggers(&tag, self.session.process)).await?;
+        }
+        Ok(is_overdue)
     }
 
     async fn finish(&self, rehearsal: Rehearsal) -> Result<Ending, Failure> {
@@ -249,9 +267,22 @@ impl<'a> Transaction<'a> {
                 };
             }
             Ok(Finding::NoEffect) => self.commit_reads(receipt).await,
-            Ok(Finding::Effect) => self.commit(receipt).await,
+            Ok(Finding::Effect(effect)) => match self.commit(receipt, &effect).await {
+                Err(Failure::Conflict(error) | Failure::Refused(error))
+                    if may_be_half_done(&effect, &error) =>
+                {
+                    let why = error.message();
+                    return refuse(Answer::Text(format!(
+                        "the transaction is rolled back, but a foreign server may have committed its part: {why}"
+                    )));
+                }
+                committed => committed,
+            },
         };
         match committed {
+            Err(Failure::Refused(error)) if error.message().contains(TOUCHED_AT_COMMIT) => {
+                refuse(schema_refusal())
+            }
             Err(Failure::Refused(error)) => refuse(answer_to(&error)),
             ending => ending,
         }
@@ -263,17 +294,21 @@ impl<'a> Transaction<'a> {
         Ok(Ending::Ended(receipt.without_writes()))
     }
 
-    async fn commit(&self, receipt: Receipt) -> Result<Ending, Failure> {
+    async fn commit(&self, receipt: Receipt, effect: &Effect) -> Result<Ending, Failure> {
         let client = &self.session.client;
+        let before_triggers = async {
+            let Some(sql) = &effect.before_triggers else { return Ok(()) };
+            client.batch_execute(sql).await
+        };
         let use_slot = self.server.in_time(self.session.own(USE_SLOT)).await;
         let use_slot = use_slot.map_err(|failure| Failure::Lost(failure.to_string()))?;
         let (resource, encoded) = (&self.identity.to_be_bytes()[..], receipt.encode());
         let (number, epoch, count) =
             (i32::from(self.slot.number), self.slot.epoch as i64, self.slot.count as i64);
         let parameters: [&(dyn ToSql + Sync); 5] = [&resource, &number, &epoch, &count, &encoded];
-        // Each is queued at its first poll. If one fails, so do those behind it.
+        // Each is queued at its first poll. After a failure, the `commit` rolls back, and reports no error.
         let mut all = pin!(join3(
-            client.execute(&use_slot, &parameters),
+            try_join(client.execute(&use_slot, &parameters), before_triggers),
             client.batch_execute(COMMIT),
             self.session.reset(self.server),
         ));
@@ -281,7 +316,7 @@ impl<'a> Transaction<'a> {
         let (used, committed, _) = loop {
             match self.server.in_time(async { Ok(all.as_mut().await) }).await {
                 Ok(answers) => break answers,
-                Err(_) if self.is_overdue().await.unwrap_or(false) => {}
+                Err(_) if self.is_still_committing(effect).await.unwrap_or(false) => {}
                 Err(late) => return Ok(Ending::InDoubt(late.to_string())),
             }
         };

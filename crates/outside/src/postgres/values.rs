@@ -9,6 +9,7 @@ use std::fmt::Write;
 
 use bytes::Buf;
 use postgres_protocol::types::array_from_sql;
+use serde::de::IgnoredAny;
 use serde_json::json;
 use tokio_postgres::fallible_iterator::FallibleIterator;
 use tokio_postgres::types::{FromSql, Kind, Type};
@@ -47,7 +48,7 @@ pub struct Rows {
     columns: Vec<(usize, String, Decoder)>,
     count: usize,
     json: String,
-    /// Each is `[row, column, bounds, items],`.
+    /// Each is `[row, column, bounds, detail],`.
     originals: String,
 }
 
@@ -103,33 +104,56 @@ impl Rows {
 
     pub fn finish(self) -> String {
         match self.originals.strip_suffix(',') {
-            Some(originals) => self.json + r#"],"originals":["# + originals + "]}",
+            Some(originals) => format!(r#"{{"originals":[{originals}],{}]}}"#, &self.json[1..]),
             None => self.json + "]}",
         }
     }
 }
 
+/// How much of an answer counts as read. Its originals come first, and do not.
+pub fn read_bytes(answer: &str) -> usize {
+    answer.len() - answer.find(r#""kinds":"#).map_or(0, |at| at - 1)
+}
+
 impl Decoder {
     /// What the Python value lacks, if anything, as two JSON values. The first is an array's bounds as SQL writes them.
-    /// The second has the text of the value or of each item, or is `null` if Python can make that.
+    /// For intervals, the second has the text of each. For JSON, it says whether the value would go back as another.
     fn original(&self, raw: &[u8]) -> Result<Option<String>> {
-        let write: Option<Writer> = match self.kind {
-            Some("interval") if self.is_array || !is_timedelta(raw)? => Some(write_interval_text),
-            Some("json") if self.is_array => {
-                Some(|json, raw| Ok(write!(json, "{}", json!(json_text(raw)?))?))
-            }
-            _ => None,
-        };
         let bounds = if self.is_array { unusual_bounds(raw)? } else { String::new() };
-        let mut items = String::new();
-        match write {
-            Some(write) if self.is_array => write_array(&mut items, raw, write)?,
-            Some(write) => write(&mut items, raw)?,
-            None if bounds.is_empty() => return Ok(None),
-            None => items += "null",
+        let mut detail = String::new();
+        match (self.kind, self.is_array) {
+            (Some("interval"), true) if has_item(raw, |it| Ok(!is_timedelta(it)?))? => {
+                write_array(&mut detail, raw, write_interval_text)?
+            }
+            (Some("interval"), false) if !is_timedelta(raw)? => {
+                write_interval_text(&mut detail, raw)?
+            }
+            (Some("json"), true)
+                if has_item(raw, |it| Ok(is_json_list(it)? || spells_a_scalar(it)?))? =>
+            {
+                detail += "true"
+            }
+            (Some("json"), false) if spells_a_scalar(raw)? => detail += "true",
+            _ if bounds.is_empty() => return Ok(None),
+            _ => detail += "null",
         }
-        Ok(Some(format!("\"{bounds}\",{items}")))
+        Ok(Some(format!("\"{bounds}\",{detail}")))
     }
+}
+
+fn has_item(array: &[u8], test: fn(&[u8]) -> Result<bool>) -> Result<bool> {
+    array_from_sql(array)?.values().any(|item| item.map_or(Ok(false), test))
+}
+
+fn is_json_list(raw: &[u8]) -> Result<bool> {
+    Ok(json_text(raw)?.trim_start().starts_with('['))
+}
+
+/// Whether it is a JSON string such as "7" or "true". One that spells a whole document is meant to be parsed.
+fn spells_a_scalar(raw: &[u8]) -> Result<bool> {
+    let Ok(text) = serde_json::from_str::<String>(json_text(raw)?) else { return Ok(false) };
+    let is_document = text.trim_start().starts_with(['[', '{']);
+    Ok(!is_document && serde_json::from_str::<IgnoredAny>(&text).is_ok())
 }
 
 /// Empty if all the array's indexes begin at 1.

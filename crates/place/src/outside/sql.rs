@@ -15,6 +15,14 @@ const TRANSACTION_CONTROL: [&str; 8] =
 const PLAIN: [&str; 8] =
     ["select", "insert", "update", "delete", "with", "values", "merge", "table"];
 
+/// No reset takes back the seed of `random()`, or that a custom setting exists, and the server cannot be asked about them.
+/// So the driver closes a session after a statement that visibly may have left such a thing. It resets all others.
+pub fn may_outlast_a_reset(sql: &str) -> bool {
+    let sql = sql.to_ascii_lowercase();
+    let tokens = tokens(&sql);
+    !is_plain(&tokens) || tokens.contains(&"set_config") || tokens.contains(&"setseed")
+}
+
 /// The exception for a statement that agents may not make.
 pub(super) fn check(sql: &str, version: u8) -> Result<(), Answer> {
     if sql.contains('\0') {

@@ -12,10 +12,10 @@ from waypoint import SqlError, rebind, travel
 db = rebind("db")
 
 KEPT = {
-    "jsonb": ["[]", "[[]]", "{}", '"7"', '"bolt"', '"null"', '""', r'["a\n\"\\", null, ["é"]]', '{"a": 1.10}'],
+    "jsonb": ["[]", "[[]]", "{}", '"7"', '"1e999"', '"null"', r'["a\n\"\\", null, ["é"]]', '{"a": 1.10}'],
     "json": ["[]", '"true"'],
     "document": ["[]", '"7"'],
-    "jsonb[]": ['{"[]"}', r'{"\"7\"","null",NULL}', '{"[1, 2]","[3]"}', "{}", '[0:0]={"[]"}'],
+    "jsonb[]": ["{}", '[0:1]={"{}",NULL}'],
     "interval": ["1 mon", "-1 year 2 days", "24:00", "-01:00:00.000001", "1 day -1 hour", "2000000000 hours", "0"],
     "interval[]": ['{"1 mon",NULL}', '[2:2][0:0]={{"-01:00"}}'],
     "int[]": ["{}", "[0:1]={7,8}", "{NULL}", "[-1:-1][1:2]={{7,NULL}}"],
@@ -33,6 +33,8 @@ KEPT = {
     "bigint": ["-9223372036854775808"],
 }
 REFUSED = {
+    "jsonb": ['"bolt"', '""', "7", "true", "[1]"],
+    "jsonb[]": ['{"[]"}', r'{"\"7\"",NULL}', '{"[1, 2]","[3]"}', '{"[{}]"}'],
     "time": ["24:00"],
     "timetz": ["24:00+01"],
     "time[]": ["{24:00}"],
@@ -64,7 +66,7 @@ def main() -> object:
         for text in texts:
             try:
                 write_back(kind, text)
-            except (OverflowError, ValueError):
+            except (OverflowError, SqlError, TypeError, ValueError):
                 continue
             raise AssertionError(text)
     assert value("$1", ["a", None]) == ["a", None] and value("$1", []) == []
@@ -76,13 +78,20 @@ def main() -> object:
     except SqlError as error:
         assert error.sqlstate == "22P02"
 
-    month, place = value("interval '1 mon'"), value("""jsonb '"depot-1"'""")
+    month, seven = value("interval '1 mon'"), value("to_jsonb(text '7')")
     assert (month, repr(month), month + month) == (timedelta(30), repr(timedelta(30)), timedelta(60))
-    assert value("$1::text", place) == pickle.loads(pickle.dumps(place)) == "depot-1"
-    assert json.dumps({place: place}) == '{"depot-1": "depot-1"}'
+    assert value("$1::text", seven) == pickle.loads(pickle.dumps(seven)) == "7"
+    assert json.dumps({seven: seven}) == '{"7": "7"}' and type(value("to_jsonb(text 'bolt')")) is str
+    assert value("$1::jsonb", value("to_jsonb(text '[1]')")) == [1]
+    assert value("$1::text[]", value("array[to_jsonb(text '7')]")) == ["7"]
+    assert value("1 = any($1)", value("array[to_jsonb(1)]"))
     shifted = value("'[0:0]={7}'::int[]")
-    shifted[0] = 8
-    assert value("$1", shifted) == [8]
-    travel(place)
-    rebind("inventory").put(place, [place, shifted])
-    return [place, rebind("inventory").get(place)]
+    shifted.append(8)
+    assert value("$1", shifted) == [7, 8]
+    with db.transaction():
+        db.execute("create temp table written ()")
+        assert len(db.query("select interval '1 mon' as a from generate_series(1, 9000)")) == 9000
+    travel("depot-1")
+    rebind("inventory").put(seven, [seven, shifted])
+    assert rebind("inventory").get("7") == ["7", [7, 8]]
+    return seven, shifted
