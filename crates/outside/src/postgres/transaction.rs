@@ -12,11 +12,12 @@ use waypoint_machine::{Answer, Problem, Statement};
 use waypoint_place::outside::{
     BYTES_MAX, Receipt, Slot, aborts, may_outlast_a_reset, schema_refusal, sql_error,
 };
-use waypoint_place::{Cue, Rehearsal, Script};
+use waypoint_place::{Baseline, Consent, Cue, Rehearsal, Script};
 
 use super::inspection::{Effect, Finding, TOUCHED_AT_COMMIT};
 use super::server::{Failure, Server};
 use super::session::{Session, tag};
+use super::slots::USE_SLOT;
 use super::statement::too_much;
 use crate::Advance;
 
@@ -27,14 +28,24 @@ const MESSAGE_CHARACTERS_MAX: usize = 2000;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 const HAS_WRITTEN: &str = "select pg_catalog.pg_current_xact_id_if_assigned() is not null";
-const USE_SLOT: &str = "select waypoint.use_slot($1, $2, $3, $4, $5, true)";
-const COMMIT: &str = "commit";
+pub const COMMIT: &str = "commit";
+
+/// What the leader has given a transaction to commit with.
+#[derive(Clone, Copy)]
+pub struct Warrant<'a> {
+    pub identity: u128,
+    pub slot: Slot,
+    pub baseline: &'a Baseline,
+    pub consent: &'a Consent,
+}
 
 pub struct Transaction<'a> {
     server: &'a Server,
     session: &'a Session,
     identity: u128,
     slot: Slot,
+    baseline: &'a Baseline,
+    consent: &'a Consent,
     suspicions: Suspicions,
     /// It leaves together with the first statement.
     unsent_begin: Option<String>,
@@ -79,25 +90,18 @@ fn answer_to(error: &DbError) -> Answer {
     }
 }
 
-/// Advances the rehearsal on this thread if it is quick, and otherwise on one that may block.
 pub async fn next_cue(
-    mut rehearsal: Rehearsal,
+    rehearsal: Rehearsal,
     advance: &Advance,
 ) -> Result<(Cue, Rehearsal), Failure> {
-    if rehearsal.is_quick() {
-        return Ok((advance(&mut rehearsal), rehearsal));
-    }
-    let advance = advance.clone();
-    let advancing = tokio::task::spawn_blocking(move || (advance(&mut rehearsal), rehearsal));
-    advancing.await.map_err(|error| Failure::Lost(error.to_string()))
+    advance.next_cue(rehearsal).await.map_err(|error| Failure::Lost(error.to_string()))
 }
 
 impl<'a> Transaction<'a> {
     pub fn new(
         server: &'a Server,
         session: &'a Session,
-        identity: u128,
-        slot: Slot,
+        Warrant { identity, slot, baseline, consent }: Warrant<'a>,
         script: &Script,
         suspicions: Suspicions,
     ) -> Self {
@@ -105,7 +109,17 @@ impl<'a> Transaction<'a> {
         let unsent_begin = Some(format!(
             "begin isolation level {level} read write; set local application_name = '{tag}'"
         ));
-        Transaction { server, session, identity, slot, suspicions, unsent_begin, read_bytes: 0 }
+        Transaction {
+            server,
+            session,
+            identity,
+            slot,
+            baseline,
+            consent,
+            suspicions,
+            unsent_begin,
+            read_bytes: 0,
+        }
     }
 
     /// If it fails, it has not committed.
@@ -305,7 +319,9 @@ impl<'a> Transaction<'a> {
         let (resource, encoded) = (&self.identity.to_be_bytes()[..], receipt.encode());
         let (number, epoch, count) =
             (i32::from(self.slot.number), self.slot.epoch as i64, self.slot.count as i64);
-        let parameters: [&(dyn ToSql + Sync); 5] = [&resource, &number, &epoch, &count, &encoded];
+        let parameters: [&(dyn ToSql + Sync); 6] =
+            [&resource, &number, &epoch, &count, &encoded, &self.baseline.incarnation()];
+        self.consent.obtain().await;
         // Each is queued at its first poll. After a failure, the `commit` rolls back, and reports no error.
         let mut all = pin!(join3(
             try_join(client.execute(&use_slot, &parameters), before_triggers),
@@ -321,7 +337,10 @@ impl<'a> Transaction<'a> {
             }
         };
         match (used.map_err(Failure::from), committed.map_err(Failure::from)) {
-            (Ok(_), Ok(())) => Ok(Ending::Ended(receipt)),
+            (Ok(_), Ok(())) => {
+                self.baseline.add_commits(1);
+                Ok(Ending::Ended(receipt))
+            }
             (Err(Failure::Refused(error)), _)
                 if *error.code() == SqlState::READ_ONLY_SQL_TRANSACTION =>
             {

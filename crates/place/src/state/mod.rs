@@ -16,6 +16,7 @@ mod launchers;
 mod launches;
 mod left;
 pub mod loss_recovery;
+mod options;
 mod outbox;
 mod outcome_copies;
 pub mod outside;
@@ -30,6 +31,7 @@ mod salvage;
 mod sent;
 pub mod session;
 mod sizes;
+mod skip;
 mod swap;
 pub mod witness;
 
@@ -55,7 +57,6 @@ use crate::common::encoding;
 use crate::common::encoding::Malformed;
 use crate::common::ledger::Ledger;
 use crate::common::name_set::NameSet;
-use crate::common::version::Options;
 use crate::handoff::letter::{HandoverState, Letter};
 use crate::home::{Home, Verdict};
 use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Stamp, Timestamp};
@@ -128,7 +129,7 @@ pub struct State {
     pub(crate) swapped: Mirror<(Name, ResidentId), (u64, LaunchKey)>,
     pub(crate) backup: backup::BackupState,
     pub(crate) outside: outside::Outside,
-    pub(crate) options: Options,
+    pub(crate) options: Vec<options::StateOption>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -210,7 +211,7 @@ impl State {
             swapped: Mirror::default(),
             backup: Default::default(),
             outside: Default::default(),
-            options: Options,
+            options: Vec::new(),
         };
         tables.iter().for_each(|name| state.tables.create(name.clone()));
         state
@@ -397,7 +398,7 @@ impl State {
             Change::Swap { id, needed_bytes: Some(bytes) } => self.swap_out(id, bytes),
             Change::Swap { id, needed_bytes: None } => self.swap_in(id, events),
             Change::Halt => self.is_halted = true,
-            Change::Skip { to, next } => *self.outbox.next.get_mut(to) = next,
+            Change::Skip { to, next } => self.skip(to, next),
             Change::LossRecovery(order) => self.take_loss_recovery(order, events),
             Change::SetCapacity { capacity, session } => {
                 (self.capacity, self.capacity_session) = (capacity, session)
