@@ -104,9 +104,13 @@ impl Database {
             if !is_quick && kept.is_none() {
                 kept = Some(self.lease(warrant).await?);
             }
-            let start = next_cue(script.rehearse(is_quick), advance).await;
+            let starting = next_cue(script.rehearse(is_quick), advance);
+            let start = match &kept {
+                Some(lease) => lease.session.with_heartbeats(starting).await,
+                None => starting.await,
+            };
             let start = start.map_err(|it| it.to_string())?;
-            let lease = match kept.take().filter(|it: &Lease| !it.session.client.is_closed()) {
+            let lease = match kept.take() {
                 Some(lease) => lease,
                 None => self.lease(warrant).await?,
             };

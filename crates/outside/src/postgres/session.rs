@@ -1,6 +1,8 @@
 //! One connection to a database, which agents' transactions use in turn.
 
 use std::collections::HashMap;
+use std::pin::pin;
+use std::time::Duration;
 
 use futures_util::future::try_join;
 use parking_lot::Mutex;
@@ -11,6 +13,9 @@ use waypoint_place::outside::Slot;
 use super::connection::Connection;
 use super::inspection::OWN_PATH;
 use super::server::{Failure, Server};
+
+/// How often the server hears from a session whose program is computing.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 pub const BEGIN_OWN: &str =
     "begin isolation level read committed read write; set local synchronous_commit = on";
@@ -99,6 +104,18 @@ impl Session {
         self.pass(State::Clean, State::Used);
         self.connection.forget_notifications();
         Ok(self.client.batch_execute(sql).await?)
+    }
+
+    /// The server ends a session that is silent for long, because its node may be frozen.
+    pub async fn with_heartbeats<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        loop {
+            let beat = async {
+                tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+                self.client.batch_execute("").await
+            };
+            tokio::select! { biased; done = &mut work => return done, _ = beat => {} }
+        }
     }
 
     /// Ends an agent's transaction, if need be by closing the session.

@@ -3,7 +3,7 @@
 //! However a run ends, its session has then been reset or closed.
 
 use std::pin::pin;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures_util::future::{join, join3, try_join};
 use tokio_postgres::error::{DbError, SqlState};
@@ -24,8 +24,6 @@ use crate::Advance;
 /// What a transaction that writes has read is stored with it.
 const WRITER_READ_BYTES_MAX: usize = 256 << 10;
 const MESSAGE_CHARACTERS_MAX: usize = 2000;
-/// How often the server hears from a transaction whose program is computing.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 const HAS_WRITTEN: &str = "select pg_catalog.pg_current_xact_id_if_assigned() is not null";
 pub const COMMIT: &str = "commit";
@@ -155,19 +153,7 @@ impl<'a> Transaction<'a> {
                 Cue::RollBack => return Ok(Ending::Ended(rehearsal.into_receipt(None))),
                 Cue::TooLong => return Ok(Ending::TooLong),
             }
-            (cue, rehearsal) = self.with_heartbeats(next_cue(rehearsal, advance)).await?;
-        }
-    }
-
-    /// The server ends a transaction that is silent for long, because its node may be frozen.
-    async fn with_heartbeats<T>(&self, work: impl Future<Output = T>) -> T {
-        let mut work = pin!(work);
-        loop {
-            let beat = async {
-                tokio::time::sleep(HEARTBEAT_INTERVAL).await;
-                self.session.client.batch_execute("").await
-            };
-            tokio::select! { biased; done = &mut work => return done, _ = beat => {} }
+            (cue, rehearsal) = self.session.with_heartbeats(next_cue(rehearsal, advance)).await?;
         }
     }
 
