@@ -68,7 +68,7 @@ pub struct Nodes {
     /// The HTTP client. It connects directly, and ignores any proxies that the environment names.
     http: Http<HttpsConnector<HttpConnector<Names>>, Full<Bytes>>,
     cluster: String,
-    token: Token,
+    pub token: Token,
     /// The names of the nodes that were removed before this client began, whatever its map says.
     removed: tokio::sync::OnceCell<BTreeSet<String>>,
     health: Mutex<HashMap<NodeId, Health>>,
@@ -283,9 +283,10 @@ impl Nodes {
         }
         let origin = &self.map_cache().origins[node.0 as usize];
         let token = request.token.as_ref().unwrap_or(&self.token);
-        let with_session =
-            |it: hyper::http::request::Builder, id: u64| it.header(crate::api::SESSION_HEADER, id);
-        let builder = request.session.into_iter().fold(hyper::Request::builder(), with_session);
+        let mut builder = hyper::Request::builder();
+        if let Some((name, number)) = request.header {
+            builder = builder.header(name, number);
+        }
         let request = builder
             .method(&request.method)
             .uri(format!("{origin}{}", request.path))

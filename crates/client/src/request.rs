@@ -21,10 +21,10 @@ pub struct Request {
     pub method: Method,
     pub path: String,
     pub body: Bytes,
+    /// For a number that orders the request among others.
+    pub header: Option<(&'static str, u64)>,
     /// In place of the client's own.
     pub token: Option<waypoint_config::Token>,
-    /// See [`SESSION_HEADER`](crate::api::SESSION_HEADER).
-    pub session: Option<u64>,
 }
 
 /// Why one attempt failed.
@@ -51,7 +51,7 @@ impl Request {
             path.push('/');
             path.extend(utf8_percent_encode(segment, NON_ALPHANUMERIC));
         }
-        Request { method, path, body: Bytes::new(), token: None, session: None }
+        Request { method, path, body: Bytes::new(), header: None, token: None }
     }
 
     pub fn with(self, body: &impl Serialize) -> Request {

@@ -14,7 +14,7 @@ import weakref
 from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from http import HTTPStatus
 from typing import Any
 
@@ -50,8 +50,7 @@ class Request:
     method: str
     path: str
     body: bytes = b""
-    session: int | None = None
-    """Keeps a try that arrives late from replacing a later request."""
+    headers: dict[str, str] = field(default_factory=dict)
 
 
 class Response:
@@ -256,9 +255,8 @@ class Nodes:
             "Waypoint-Cluster": self._directory.id,
             "Waypoint-Nodes": str(self.map_cache.nodes_ever),
             "Waypoint-Timeout": f"{timeout:.3f}",
+            **request.headers,
         }
-        if request.session is not None:
-            headers["Waypoint-Session"] = str(request.session)
         connection = self._pool.take(node) or Connection(
             self._directory, node, self._probe_timeout()
         )

@@ -52,6 +52,8 @@ pub enum ResidentOption {
     InCleanup,
     /// This has ended such a hold. `Cancelled` is raised as soon as the cleanup is over.
     CancelledInCleanup(Cancellation),
+    /// What `last_reading` becomes if its sleep or its timeout runs to the end.
+    ReadingAtAlarm(Timestamp),
 }
 
 /// A series of consecutive hops that were refused as full, with at most one sleep after each.
@@ -285,7 +287,7 @@ impl Resident {
     pub fn cancellation_after_cleanup(&self) -> Option<Cancellation> {
         self.options.iter().find_map(|option| match *option {
             ResidentOption::CancelledInCleanup(cancellation) => Some(cancellation),
-            ResidentOption::InCleanup => None,
+            ResidentOption::InCleanup | ResidentOption::ReadingAtAlarm(_) => None,
         })
     }
 
@@ -317,6 +319,30 @@ impl Resident {
             + self.held.as_ref().map_or(0, |it| it.size_bytes())
             + self.spent.as_ref().map_or(0, |it| it.size_bytes());
         sizes::RESIDENT + self.form.bytes().len() + traveller + unread
+    }
+
+    /// The messages that the home has handed over, and that no step has received, each with its agent.
+    pub fn unreceived(&self) -> impl Iterator<Item = (AgentId, &Bytes)> {
+        let next = match &self.wait {
+            Wait::Over(wakeup) => Some(wakeup),
+            Wait::Swapped(wakeup) => Some(&**wakeup),
+            Wait::Hop { .. }
+            | Wait::Sleep { .. }
+            | Wait::Home { .. }
+            | Wait::Table { .. }
+            | Wait::Outside(_) => None,
+        };
+        let put_off = self.spent.as_ref().and_then(|spent| spent.put_off.as_ref());
+        let handed =
+            [self.held.as_deref(), put_off, next].into_iter().flat_map(|wakeup| match wakeup {
+                Some(Wakeup::Messages(messages)) => &messages[..],
+                _ => &[],
+            });
+        let inboxes = self
+            .boundaries
+            .iter()
+            .flat_map(|it| it.inbox.iter().map(|message| (it.agent, message)));
+        inboxes.chain(handed.filter_map(|message| Some((self.innermost()?, message))))
     }
 
     /// The state as the place stores it, which takes no machine to save.

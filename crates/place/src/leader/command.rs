@@ -210,9 +210,9 @@ impl Leader {
             }
             Command::Hold(command) => return self.perform_hold(at, *command),
             Command::Catalogue(it) => {
-                return own(state, at).map(|()| self.perform_on_catalogue(it));
+                return own(state, at).and_then(|()| self.perform_on_catalogue(it));
             }
-            Command::CreateTable(name) => Change::CreateTable(name),
+            Command::CreateTable(name) => return self.create_table(name),
             Command::Launchers(it) => return self.pulses.perform(&mut self.draft, context, *it),
             Command::KnowsBatch(batch) => {
                 return Ok(Reply::KnowsBatch(state.knows_batch(&batch, None)));

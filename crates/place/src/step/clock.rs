@@ -1,11 +1,16 @@
-//! The time that an agent reads from `now()`. Its readings affect no other agent, nor its place's
-//! clocks.
+//! The time that an agent reads from `now()`. `leader/time_order.rs` keeps the steps of a place in the order of their
+//! readings.
 //!
 //! A step is a pure function, so it is given the time of day once, and within the step the time
 //! advances with the fuel spent. An agent may therefore end a step slightly ahead of its place's clock.
 //! It may also hop to a place whose clock is slightly behind. The agent carries its last reading, so
 //! that in neither case does it see time go backwards.
 
+use waypoint_machine::Answer;
+
+use super::run::Run;
+use crate::agent::resident::{Resident, ResidentOption, Wait, Wakeup};
+use crate::common::version::VERSION_14;
 use crate::ids::Timestamp;
 
 /// The rate at which fuel advances the time. Real hosts spend fuel on ordinary instructions more slowly
@@ -56,16 +61,52 @@ impl AgentClock {
         self.by_fuel_micros.saturating_sub(LEAD_BY_FUEL_MAX_MICROS)
     }
 
+    /// The place's own time at the last reading.
+    pub fn time_of_place(&self) -> Timestamp {
+        Timestamp(self.time_of_day.0.saturating_add(self.by_fuel_micros))
+    }
+
+    /// The same as [`AgentClock::duration_min_micros`] for a step that writes, which other agents' steps must be able to follow.
+    pub fn writer_duration_min_micros(&self) -> u64 {
+        self.by_fuel_micros.saturating_sub(super::WRITER_LEAD_MAX_MICROS)
+    }
+
     pub fn read(&mut self, fuel_spent: u64) -> Timestamp {
         let spent_micros = fuel_spent / FUEL_PER_MICROSECOND;
         let stride = spent_micros.saturating_sub(self.spent_micros);
         let stride_max = LEAD_BY_FUEL_MAX_MICROS.saturating_sub(self.by_fuel_micros);
         self.by_fuel_micros += stride.min(stride_max.max(STRIDE_MAX_MICROS));
         self.spent_micros = spent_micros;
-        let by_fuel = self.time_of_day.0.saturating_add(self.by_fuel_micros);
         let by_calls =
             self.earliest.0.saturating_add(self.readings.div_ceil(READINGS_PER_MICROSECOND));
         self.readings += 1;
-        Timestamp(by_fuel.max(by_calls))
+        self.time_of_place().max(Timestamp(by_calls))
     }
+}
+
+impl Run<'_> {
+    /// Call this when a sleep or a timeout begins. By the agent's own clock too, that must not end early.
+    pub(super) fn note_timer(&mut self, seconds: f64, is_sleep: bool) {
+        let resident = &mut self.effects.resident;
+        let Some(reading) = resident.last_reading.filter(|_| seconds > 0.0) else { return };
+        // An agent gets its readings as floats, whose difference may be a fraction of a microsecond short.
+        let at_alarm = Timestamp(reading.after_seconds(seconds).0.saturating_add(1));
+        if self.step.directory.cluster_version >= VERSION_14 {
+            resident.options.push(ResidentOption::ReadingAtAlarm(at_alarm));
+        } else if is_sleep {
+            // Version 13 has room for only one reading, and nearly every sleep runs to its end.
+            resident.last_reading = Some(at_alarm);
+        }
+    }
+}
+
+/// The agent's last reading, moved on by its sleep or timeout if that has run out.
+pub(super) fn reading_at_wakeup(resident: &Resident) -> Option<Timestamp> {
+    let has_run_out =
+        matches!(resident.wait, Wait::Over(Wakeup::Answer(Answer::Done | Answer::Missing)));
+    let at_alarm = resident.options.iter().find_map(|option| match *option {
+        ResidentOption::ReadingAtAlarm(reading) if has_run_out => Some(reading),
+        _ => None,
+    });
+    at_alarm.or(resident.last_reading)
 }

@@ -1,9 +1,10 @@
 //! Messages from outside.
 
 use serde_json::json;
-use waypoint_place::{Command, LaunchKey, Limits, OwnerMessage, Rejection, Reply};
+use waypoint_place::{Command, KnownLaunch, LaunchKey, Limits, OwnerMessage, Rejection, Reply};
 
-use crate::world::{B, HOME, World, failures, result, the_launch};
+use crate::launches::{launch, lose, outcomes};
+use crate::world::{A, B, HOME, World, failures, result, the_launch};
 
 fn message(number: u64, json: &'static str) -> Command {
     let (launch, sender) = (the_launch(), "clerk".into());
@@ -21,11 +22,29 @@ fn repeats_arrive_once_and_succeed_even_after_the_message_has_ended_the_launch()
         assert_eq!(world.ask(HOME, message(number, json)), Reply::Done);
     }
     assert_eq!(world.finish().result, Ok(r#"[{"price":19.90},null,"WPP"]"#.to_owned()));
-    assert_eq!(world.ask(HOME, message(2, "null")), Reply::Rejected(Rejection::Superseded));
+    assert_eq!(world.ask(HOME, message(2, "null")), Reply::Done);
     assert_eq!(world.ask(HOME, message(4, "4")), Reply::Rejected(Rejection::LaunchEnded));
     let Command::Send(mut stray) = message(1, "1") else { panic!() };
     stray.launch = LaunchKey { id: "other".into(), ..the_launch() };
     assert_eq!(world.ask(HOME, Command::Send(stray)), Reply::Rejected(Rejection::NoSuchLaunch));
+}
+
+#[test]
+fn an_earlier_number_succeeds_if_it_has_arrived_and_is_refused_if_it_was_skipped() {
+    let (mut world, sent) = (World::new(), [1, 2, 3, 5, 8, 9]);
+    world.launch(Limits::default(), "def main(): return list(iter(receive, None))");
+    for number in sent {
+        assert_eq!(world.ask(HOME, message(number, "1")), Reply::Done);
+    }
+    world.fail_over(HOME);
+    world.pass(1.0);
+    for number in 0..10 {
+        let refusal = Reply::Rejected(Rejection::Superseded);
+        let reply = if sent.contains(&number) { Reply::Done } else { refusal };
+        assert_eq!(world.ask(HOME, message(number, "1")), reply, "{number}");
+    }
+    assert_eq!(world.ask(HOME, message(u64::MAX, "null")), Reply::Done);
+    assert_eq!(result(&world.finish()), json!(sent.map(|_| 1)));
 }
 
 #[test]
@@ -72,4 +91,25 @@ def main():
     assert_eq!(world.ask(HOME, message(1, "true")), Reply::Done);
     let outcome = world.finish();
     assert_eq!((result(&outcome), failures(&outcome)), (json!(true), vec!["Unsupported"]));
+}
+
+/// The agent asks for its message before each phase of the loss recovery in turn, and after them all.
+#[test]
+fn a_launch_whose_message_went_with_its_home_is_stopped() {
+    for (seconds, timeout) in (2..24).step_by(3).flat_map(|it| [(it, "0"), (it, "None")]) {
+        let source = format!(
+            "def main(_):\n travel('b')\n sleep({seconds})\n try: return receive({timeout})\n except TimeoutError: stock.put('unsent', 1)"
+        );
+        let (mut world, key) = (World::new(), LaunchKey { id: "a".into(), ..the_launch() });
+        launch(&mut world, A, "a", &source);
+        world.pass(1.0);
+        let Command::Send(mut approval) = message(1, "true") else { panic!() };
+        approval.launch = key.clone();
+        assert_eq!(world.ask(A, Command::Send(approval)), Reply::Done);
+        assert_eq!(world.ask(HOME, Command::Witness(KnownLaunch::with_mail(key, A))), Reply::Done);
+        lose(&mut world, &[A]);
+        world.pass(30.0);
+        assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost"], "{source}");
+        assert_eq!(world.row(B, "unsent"), None, "{source}");
+    }
 }
