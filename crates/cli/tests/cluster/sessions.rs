@@ -282,7 +282,7 @@ fn a_role_that_owns_the_schema_cannot_commit_a_change_to_it() {
             'revoke all on slots from current_user', 'drop function commits', 'alter function use_slot security invoker',
             "create function commits(text) returns int language sql as 'select 0'", 'alter schema waypoint rename to other']:
         assert block(hidden(change)) == block(defer(change)) == '42501', change
-        assert block(defer(f'set constraints all deferred; insert into notes values ($${change}$$)')) == '25006', change
+        assert block(defer(f'set constraints all deferred; insert into notes values ($${change}$$)')) == '42501', change
     return block(defer('select'))"#;
     assert_eq!(site.result(program), Value::Null);
 }
@@ -371,4 +371,126 @@ fn a_new_leader_ends_a_frozen_ones_transaction_if_the_login_switches_to_a_group_
 #[test]
 fn the_server_ends_a_frozen_leaders_transaction_that_no_fence_can_find() {
     sell_past_a_frozen_leader("set local application_name = sales", 8);
+}
+
+#[test]
+fn the_server_closes_a_frozen_leaders_idle_connection() {
+    let mut site = Site::new(3, "create role clerk login password 'a' connection limit 1");
+    sql(&site.postgres, "grant usage on schema waypoint to clerk");
+    site.bind(&site.url_of("clerk"), 600);
+    let leader = first_leader(&site.cluster);
+    site.result("value('1')");
+    site.cluster.nodes.pause(leader).unwrap();
+    assert_eq!(site.result("return value('2')"), 2);
+}
+
+#[test]
+fn a_statement_that_does_not_touch_the_slots_is_not_refused_for_it() {
+    let setup = "create table readings (temp int); \
+        alter role postgres set default_transaction_isolation = serializable";
+    let site = Site::new(1, setup);
+    let program = "
+    statements = ['insert into readings (temp) values (1)'] * 3 + ['select waypoint.temp from readings as waypoint']
+    return [block(each) for each in statements], db.execute(statements[-1])";
+    std::thread::scope(|scope| {
+        // Predicate locks stay for as long as a transaction that overlaps theirs does.
+        scope.spawn(|| site.postgres.run("psql", &["-cselect pg_sleep(120)"]));
+        wait_until("it has begun", || sleepers(&site.postgres) == 1);
+        let result = site.result(program);
+        sql(
+            &site.postgres,
+            "select pg_cancel_backend(pid) from pg_stat_activity where wait_event = 'PgSleep'",
+        );
+        assert_eq!(result, json!([[null, null, null, null], 3]));
+    });
+}
+
+#[test]
+fn one_huge_value_is_refused_before_it_fills_the_nodes_memory() {
+    let site = Site::new(1, "");
+    let program = r#"
+    huge = "repeat(repeat('x', 1000), 300000)", 'array_fill(1e131071, array[3000])'
+    return [block(lambda: value(each)) for each in huge]"#;
+    assert_eq!(site.result(program), json!(["ValueError", "ValueError"]));
+    let status =
+        std::fs::read_to_string(format!("/proc/{}/status", site.cluster.nodes.pid(0).unwrap()))
+            .unwrap();
+    let peak_kib = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
+    assert!(peak_kib.parse::<u64>().unwrap() < 300_000, "{peak_kib}");
+}
+
+#[test]
+fn a_block_that_computes_for_long_does_not_pass_for_a_frozen_nodes() {
+    let site = Site::new(1, "");
+    site.bind(&site.postgres.url(), 5);
+    let program = "
+    clock, work, seconds = 'extract(epoch from clock_timestamp())::float8', 10**7, 0
+    with db.transaction():
+        while seconds < 6:
+            began = value(clock)
+            sum(each for each in range(work))
+            seconds = value(clock) - began
+            work = int(work * 7 / seconds)";
+    site.cluster.write("job.py", &format!("{PRELUDE}{program}\n"));
+    site.cluster.run(&["run", "--fuel=100000000000", "job.py", "0"], "").succeeds();
+}
+
+#[test]
+fn a_conflict_after_a_foreign_server_has_committed_does_not_repeat_its_write() {
+    let site = Site::new(1, "create table stock (qty int); create sequence gate");
+    make_foreign_ledger(&site.postgres);
+    let setup = "create function slow() returns trigger language plpgsql as \
+            'begin while not (select is_called from public.gate) loop perform pg_sleep(0.05); end loop; return null; end'; \
+        create constraint trigger slow after insert on entries initially deferred for each row execute function slow()";
+    sql(&site.postgres, setup);
+    let count = "insert into stock select count(*) from stock";
+    site.launch("b", &format!("block('{count}', 'insert into ledger values (1)')"));
+    wait_until("the other server is committing", || sleepers(&site.postgres) == 1);
+    sql(
+        &site.postgres,
+        &format!("begin isolation level serializable; {count}; commit; select nextval('gate')"),
+    );
+    let outcome = site.cluster.run(&["results", "b", "--wait"], "").lines().remove(0);
+    assert_eq!(sql(&site.postgres, "select count(*) from entries"), 1);
+    assert_eq!(outcome["error"]["type"], "InDoubt");
+}
+
+/// A known issue: `None` stands for both.
+#[test]
+#[should_panic(expected = "it has become NULL")]
+fn a_json_null_that_is_written_back_is_unchanged() {
+    let program = "return value('$1::jsonb::text', value(\"jsonb 'null'\"))";
+    assert_eq!(Site::new(1, "").result(program), "null", "it has become NULL");
+}
+
+#[test]
+fn deferred_triggers_run_as_in_any_commit() {
+    let setup = "create role clerk; create schema books authorization clerk; set role clerk; set search_path = books; \
+        create table orders (); create table lines (amount int); create table checks (who text, total int); \
+        create function post() returns trigger language plpgsql as \
+            'begin insert into lines values (5); insert into lines values (-5); return null; end'; \
+        create function total() returns trigger language plpgsql as \
+            'begin insert into checks select current_user, sum(amount) from lines; return null; end'; \
+        create constraint trigger post after insert on orders initially deferred for each row execute function post(); \
+        create constraint trigger total after insert on lines initially deferred for each row execute function total()";
+    let site = Site::new(1, setup);
+    site.result("block('set local role clerk', 'set local search_path = books', 'insert into orders default values')");
+    assert_eq!(
+        sql(&site.postgres, "select json_agg(who || total) from books.checks"),
+        json!(["clerk0", "clerk0"])
+    );
+}
+
+#[test]
+fn a_session_is_not_reused_after_what_no_reset_takes_back() {
+    let site = Site::new(1, "create extension dblink");
+    let other = site.postgres.url();
+    let program = format!(
+        r#"
+    for statement in 'set local app.tenant = 5', "select set_config('app.tenant', '5', true)",\
+            hidden("select dblink_connect('books', '{other}')"):
+        assert block(statement) is None
+        assert value("current_setting('app.tenant', true)") is value('dblink_get_connections()') is None, statement"#
+    );
+    site.result(&program);
 }

@@ -3,16 +3,18 @@
 //! However a run ends, its session has then been reset or closed.
 
 use std::pin::pin;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use futures_util::future::{join, join3};
+use futures_util::future::{join, join3, try_join};
 use tokio_postgres::error::{DbError, SqlState};
 use tokio_postgres::types::ToSql;
 use waypoint_machine::{Answer, Problem, Statement};
-use waypoint_place::outside::{BYTES_MAX, Receipt, Slot, aborts, schema_refusal, sql_error};
+use waypoint_place::outside::{
+    BYTES_MAX, Receipt, Slot, aborts, may_outlast_a_reset, schema_refusal, sql_error,
+};
 use waypoint_place::{Baseline, Consent, Cue, Rehearsal, Script};
 
-use super::inspection::Finding;
+use super::inspection::{Effect, Finding, TOUCHED_AT_COMMIT};
 use super::server::{Failure, Server};
 use super::session::{Session, tag};
 use super::slots::USE_SLOT;
@@ -22,12 +24,9 @@ use crate::Advance;
 /// What a transaction that writes has read is stored with it.
 const WRITER_READ_BYTES_MAX: usize = 256 << 10;
 const MESSAGE_CHARACTERS_MAX: usize = 2000;
-/// How often the server hears from a transaction whose program is computing.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 const HAS_WRITTEN: &str = "select pg_catalog.pg_current_xact_id_if_assigned() is not null";
-/// A trigger can put itself off until after the inspection, so it must not be able to write then.
-pub const COMMIT: &str = "set transaction read only; commit";
+pub const COMMIT: &str = "commit";
 
 /// What the leader has given a transaction to commit with.
 #[derive(Clone, Copy)]
@@ -65,6 +64,15 @@ pub enum Ending {
     Unchecked,
     /// It may have committed, or the slot was not as expected.
     InDoubt(String),
+}
+
+/// Whether a commit that has failed so may have been made by a foreign server. Those commit after the triggers, but before
+/// the database's last check for conflicts.
+fn may_be_half_done(effect: &Effect, error: &DbError) -> bool {
+    match error.routine().unwrap_or_default() {
+        "PreCommit_CheckForSerializationFailure" => effect.foreign_servers > 0,
+        routine => effect.foreign_servers > 1 && routine.starts_with("pgfdw_"),
+    }
 }
 
 fn answer_to(error: &DbError) -> Answer {
@@ -126,6 +134,7 @@ impl<'a> Transaction<'a> {
             _ if self.session.is_clean() => {}
             _ => self.session.roll_back(self.server).await,
         }
+        self.session.close_if_retired();
         ending
     }
 
@@ -144,24 +153,15 @@ impl<'a> Transaction<'a> {
                 Cue::RollBack => return Ok(Ending::Ended(rehearsal.into_receipt(None))),
                 Cue::TooLong => return Ok(Ending::TooLong),
             }
-            (cue, rehearsal) = self.with_heartbeats(next_cue(rehearsal, advance)).await?;
-        }
-    }
-
-    /// The server ends a transaction that is silent for long, because its node may be frozen.
-    async fn with_heartbeats<T>(&self, work: impl Future<Output = T>) -> T {
-        let mut work = pin!(work);
-        loop {
-            let beat = async {
-                tokio::time::sleep(HEARTBEAT_INTERVAL).await;
-                self.session.client.batch_execute("").await
-            };
-            tokio::select! { biased; done = &mut work => return done, _ = beat => {} }
+            (cue, rehearsal) = self.session.with_heartbeats(next_cue(rehearsal, advance)).await?;
         }
     }
 
     async fn perform(&mut self, statement: &Statement) -> Result<Answer, Failure> {
         let (session, begin) = (self.session, self.unsent_begin.take());
+        if may_outlast_a_reset(&statement.sql) {
+            session.retire();
+        }
         let performing = session.perform(statement, BYTES_MAX.saturating_sub(self.read_bytes));
         let performed = self.for_program(async {
             let Some(begin) = begin else { return performing.await };
@@ -170,7 +170,7 @@ impl<'a> Transaction<'a> {
         });
         let (Ok(answer) | Err(answer)) = performed.await?;
         if let (Answer::Json(rows), true) = (&answer, statement.wants_rows) {
-            self.read_bytes += rows.len();
+            self.read_bytes += super::values::read_bytes(rows);
         }
         if !aborts(&answer)
             && self.read_bytes > WRITER_READ_BYTES_MAX
@@ -204,6 +204,9 @@ impl<'a> Transaction<'a> {
                 self.session.close();
                 Ok(Err(answer_to(&error)))
             }
+            Err(Failure::Lost(_)) if self.session.connection.was_flooded() => {
+                Ok(Err(too_much("a transaction", BYTES_MAX)))
+            }
             Err(lost @ Failure::Lost(_)) => match self.abandon().await {
                 Ok(true) => {
                     let message = "the statement has run for longer than the binding's timeout";
@@ -235,10 +238,14 @@ impl<'a> Transaction<'a> {
         ended
     }
 
-    /// Whether the server says that it is still at work on the last statement.
-    async fn is_overdue(&self) -> Result<bool, Failure> {
+    /// Asks the server about a late commit. No timeout applies to its triggers, so this cancels them.
+    async fn is_still_committing(&self, effect: &Effect) -> Result<bool, Failure> {
         let (tag, other) = (tag(self.identity, &self.slot), Session::open(self.server).await?);
-        self.server.in_time(other.is_overdue(&tag, self.session.process)).await
+        let is_overdue = self.server.in_time(other.is_overdue(&tag, self.session.process)).await?;
+        if is_overdue && effect.before_triggers.is_some() && effect.foreign_servers == 0 {
+            self.server.in_time(other.cancel_triggers(&tag, self.session.process)).await?;
+        }
+        Ok(is_overdue)
     }
 
     async fn finish(&self, rehearsal: Rehearsal) -> Result<Ending, Failure> {
@@ -260,9 +267,22 @@ impl<'a> Transaction<'a> {
                 };
             }
             Ok(Finding::NoEffect) => self.commit_reads(receipt).await,
-            Ok(Finding::Effect) => self.commit(receipt).await,
+            Ok(Finding::Effect(effect)) => match self.commit(receipt, &effect).await {
+                Err(Failure::Conflict(error) | Failure::Refused(error))
+                    if may_be_half_done(&effect, &error) =>
+                {
+                    let why = error.message();
+                    return refuse(Answer::Text(format!(
+                        "the transaction is rolled back, but a foreign server may have committed its part: {why}"
+                    )));
+                }
+                committed => committed,
+            },
         };
         match committed {
+            Err(Failure::Refused(error)) if error.message().contains(TOUCHED_AT_COMMIT) => {
+                refuse(schema_refusal())
+            }
             Err(Failure::Refused(error)) => refuse(answer_to(&error)),
             ending => ending,
         }
@@ -274,8 +294,12 @@ impl<'a> Transaction<'a> {
         Ok(Ending::Ended(receipt.without_writes()))
     }
 
-    async fn commit(&self, receipt: Receipt) -> Result<Ending, Failure> {
+    async fn commit(&self, receipt: Receipt, effect: &Effect) -> Result<Ending, Failure> {
         let client = &self.session.client;
+        let before_triggers = async {
+            let Some(sql) = &effect.before_triggers else { return Ok(()) };
+            client.batch_execute(sql).await
+        };
         let use_slot = self.server.in_time(self.session.own(USE_SLOT)).await;
         let use_slot = use_slot.map_err(|failure| Failure::Lost(failure.to_string()))?;
         let (resource, encoded) = (&self.identity.to_be_bytes()[..], receipt.encode());
@@ -284,9 +308,9 @@ impl<'a> Transaction<'a> {
         let parameters: [&(dyn ToSql + Sync); 6] =
             [&resource, &number, &epoch, &count, &encoded, &self.baseline.incarnation()];
         self.consent.obtain().await;
-        // Each is queued at its first poll. If one fails, so do those behind it.
+        // Each is queued at its first poll. After a failure, the `commit` rolls back, and reports no error.
         let mut all = pin!(join3(
-            client.execute(&use_slot, &parameters),
+            try_join(client.execute(&use_slot, &parameters), before_triggers),
             client.batch_execute(COMMIT),
             self.session.reset(self.server),
         ));
@@ -294,7 +318,7 @@ impl<'a> Transaction<'a> {
         let (used, committed, _) = loop {
             match self.server.in_time(async { Ok(all.as_mut().await) }).await {
                 Ok(answers) => break answers,
-                Err(_) if self.is_overdue().await.unwrap_or(false) => {}
+                Err(_) if self.is_still_committing(effect).await.unwrap_or(false) => {}
                 Err(late) => return Ok(Ending::InDoubt(late.to_string())),
             }
         };

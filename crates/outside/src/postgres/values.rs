@@ -9,6 +9,7 @@ use std::fmt::Write;
 
 use bytes::Buf;
 use postgres_protocol::types::array_from_sql;
+use serde::de::IgnoredAny;
 use serde_json::json;
 use tokio_postgres::fallible_iterator::FallibleIterator;
 use tokio_postgres::types::{FromSql, Kind, Type};
@@ -17,6 +18,8 @@ use tokio_postgres::{Column, Row};
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 type Writer = fn(&mut String, &[u8]) -> Result<()>;
 
+/// A `numeric` of ten bytes can have 131,072 digits, so the size of an array does not limit that of its text.
+const TEXT_BYTES_MAX: usize = 4 * waypoint_place::outside::BYTES_MAX;
 const MICROS_PER_DAY: i128 = 86_400_000_000;
 
 struct Raw<'a>(&'a [u8]);
@@ -45,7 +48,7 @@ pub struct Rows {
     columns: Vec<(usize, String, Decoder)>,
     count: usize,
     json: String,
-    /// Each is `[row, column, bounds, items],`.
+    /// Each is `[row, column, bounds, detail],`.
     originals: String,
 }
 
@@ -101,33 +104,56 @@ impl Rows {
 
     pub fn finish(self) -> String {
         match self.originals.strip_suffix(',') {
-            Some(originals) => self.json + r#"],"originals":["# + originals + "]}",
+            Some(originals) => format!(r#"{{"originals":[{originals}],{}]}}"#, &self.json[1..]),
             None => self.json + "]}",
         }
     }
 }
 
+/// How much of an answer counts as read. Its originals come first, and do not.
+pub fn read_bytes(answer: &str) -> usize {
+    answer.len() - answer.find(r#""kinds":"#).map_or(0, |at| at - 1)
+}
+
 impl Decoder {
     /// What the Python value lacks, if anything, as two JSON values. The first is an array's bounds as SQL writes them.
-    /// The second has the text of the value or of each item, or is `null` if Python can make that.
+    /// For intervals, the second has the text of each. For JSON, it says whether the value would go back as another.
     fn original(&self, raw: &[u8]) -> Result<Option<String>> {
-        let write: Option<Writer> = match self.kind {
-            Some("interval") if self.is_array || !is_timedelta(raw)? => Some(write_interval_text),
-            Some("json") if self.is_array => {
-                Some(|json, raw| Ok(write!(json, "{}", json!(json_text(raw)?))?))
-            }
-            _ => None,
-        };
         let bounds = if self.is_array { unusual_bounds(raw)? } else { String::new() };
-        let mut items = String::new();
-        match write {
-            Some(write) if self.is_array => write_array(&mut items, raw, write)?,
-            Some(write) => write(&mut items, raw)?,
-            None if bounds.is_empty() => return Ok(None),
-            None => items += "null",
+        let mut detail = String::new();
+        match (self.kind, self.is_array) {
+            (Some("interval"), true) if has_item(raw, |it| Ok(!is_timedelta(it)?))? => {
+                write_array(&mut detail, raw, write_interval_text)?
+            }
+            (Some("interval"), false) if !is_timedelta(raw)? => {
+                write_interval_text(&mut detail, raw)?
+            }
+            (Some("json"), true)
+                if has_item(raw, |it| Ok(is_json_list(it)? || spells_a_scalar(it)?))? =>
+            {
+                detail += "true"
+            }
+            (Some("json"), false) if spells_a_scalar(raw)? => detail += "true",
+            _ if bounds.is_empty() => return Ok(None),
+            _ => detail += "null",
         }
-        Ok(Some(format!("\"{bounds}\",{items}")))
+        Ok(Some(format!("\"{bounds}\",{detail}")))
     }
+}
+
+fn has_item(array: &[u8], test: fn(&[u8]) -> Result<bool>) -> Result<bool> {
+    array_from_sql(array)?.values().any(|item| item.map_or(Ok(false), test))
+}
+
+fn is_json_list(raw: &[u8]) -> Result<bool> {
+    Ok(json_text(raw)?.trim_start().starts_with('['))
+}
+
+/// Whether it is a JSON string such as "7" or "true". One that spells a whole document is meant to be parsed.
+fn spells_a_scalar(raw: &[u8]) -> Result<bool> {
+    let Ok(text) = serde_json::from_str::<String>(json_text(raw)?) else { return Ok(false) };
+    let is_document = text.trim_start().starts_with(['[', '{']);
+    Ok(!is_document && serde_json::from_str::<IgnoredAny>(&text).is_ok())
 }
 
 /// Empty if all the array's indexes begin at 1.
@@ -213,6 +239,9 @@ fn write_nested(
     json.push('[');
     let part_length = inner.iter().fold(1, |all: usize, it| all.saturating_mul(*it)).max(1);
     for (index, part) in items.chunks(part_length).enumerate() {
+        if json.len() > TEXT_BYTES_MAX {
+            return Err("it is too large".into());
+        }
         *json += if index == 0 { "" } else { "," };
         match (inner, part[0]) {
             ([_, rest @ ..], _) => write_nested(json, part, rest, write)?,
@@ -224,14 +253,9 @@ fn write_nested(
     Ok(())
 }
 
-/// A `"char"` is one byte, which is written as the server writes it.
-fn write_byte(json: &mut String, mut raw: &[u8]) -> Result<()> {
-    let text = match raw.try_get_u8()? {
-        0 => String::new(),
-        ascii @ 1..128 => char::from(ascii).to_string(),
-        other => format!("\\{other:o}"),
-    };
-    Ok(write!(json, "{}", json!(text))?)
+/// A `"char"` is one byte, which is 0 if it is empty. Beyond ASCII, no text stands for it in all versions of the server.
+fn write_byte(json: &mut String, raw: &[u8]) -> Result<()> {
+    Ok(write!(json, "{}", json!(str::from_utf8(raw)?.trim_matches('\0')))?)
 }
 
 /// With its shortest digits, unless rounding those to a Python `float` and then to a `real` gives its neighbour.

@@ -16,7 +16,7 @@ pub(crate) use self::history::{FormerDatabase, History};
 pub use self::http::is_about_the_connection;
 pub(crate) use self::receipt::{BlockStart, input_bytes};
 pub use self::receipt::{Divergence, Receipt, Slot, SlotRow, aborts, sql_error};
-pub use self::sql::schema_refusal;
+pub use self::sql::{may_outlast_a_reset, schema_refusal};
 
 /// Of a request, and of its answer. Each is stored in a record.
 pub const BYTES_MAX: usize = 16 << 20;
@@ -92,15 +92,15 @@ pub(crate) fn request_bytes(request: &OutsideRequest) -> usize {
     }
 }
 
-/// The exception for a request that no resource of its kind may be sent.
-pub(crate) fn check(request: &OutsideRequest) -> Result<(), Answer> {
+/// The exception for a request that no resource of its kind may be sent, by the rules of that format.
+pub(crate) fn check(request: &OutsideRequest, version: u8) -> Result<(), Answer> {
     let value_error = |message| Answer::Error(Problem::ValueError, message);
     if request_bytes(request) > BYTES_MAX {
         return Err(value_error(format!("a request may have {} MiB at most", BYTES_MAX >> 20)));
     }
     match request {
         OutsideRequest::Http(it) => http::check(it).map_err(value_error),
-        OutsideRequest::Sql(it) => sql::check(&it.sql),
+        OutsideRequest::Sql(it) => sql::check(&it.sql, version),
         OutsideRequest::Transaction(_) => Ok(()),
     }
 }
