@@ -128,6 +128,10 @@ impl<'a> Client<'a> {
     async fn put_program(&mut self, code: &Release) {
         let modules = code.modules.iter().map(|module| module.bytes().clone()).collect();
         match self.ask(Request::PutProgram { manifest: code.manifest.clone(), modules }).await {
+            // A node that was added just before the metadata group was lost never stores one.
+            None if self.sim.map().node(self.node).is_none() => {
+                self.node = self.random.pick(&self.sim.nodes())
+            }
             None | Some(Response::ProgramStored { has_main: true, .. }) => {}
             Some(response) => panic!("a good program was answered with {response:?}"),
         }
