@@ -4,18 +4,21 @@ import pytest
 from waypoint.client import LaunchFailed, NotHeld, Program, RetryRefused
 from waypoint.testing import Cluster
 
-PRICER = Program.from_source("""
-from waypoint import rebind, travel
+SOURCE = """
+from waypoint import rebind, sleep, travel
 
-def main(undoes=False):
+def main(undoes=False, loops=False):
     rebind("inventory").add("left", 1)
     travel("depot-1")
+    for _ in range(loops):
+        sleep(0)
     try:
         return 2 * rebind("inventory").get("price")
     finally:
         if undoes:
             travel("depot-0")
-""")
+"""
+PRICER = Program.from_source(SOURCE)
 
 WAITER = Program.from_source("""
 from waypoint import now, receive, sleep, travel
@@ -44,19 +47,28 @@ def test_a_held_run_goes_on_once_its_row_is_mended(cluster: Cluster) -> None:
         run.retry()
 
 
-def test_a_batch_is_retried_apart_from_what_has_crossed_a_wait(cluster: Cluster) -> None:
+def test_an_exception_that_has_crossed_a_wait_is_final(cluster: Cluster) -> None:
+    cluster.client.launch(PRICER, "b", [("a", "depot-0", [True])], on_failure="hold")
+    [outcome] = cluster.client.results("b", expect=1)
+    assert outcome.status == "failed"
+    with pytest.raises(LaunchFailed, match="TypeError"):
+        outcome.check()
+
+
+def test_a_batch_is_retried_apart_from_what_cannot_take_the_new_code(cluster: Cluster) -> None:
     client = cluster.client
-    launches = [(f"a{number}", "depot-0", [number == 0]) for number in range(5)]
+    launches = [(f"a{number}", "depot-0", [False, number == 0]) for number in range(5)]
     client.launch(PRICER, "b", launches, on_failure="hold")
     assert [outcome.status for outcome in client.results("b", expect=5)] == ["held"] * 5
     assert list(client.results("b", status="done")) == []
     [group] = client.failures("b")["groups"]
-    assert (group["type"], group["line"], group["held"]) == ("TypeError", 8, 5)
+    assert (group["type"], group["line"], group["held"]) == ("TypeError", 10, 5)
     assert [batch["held"] for batch in client.batches()] == [5]
     client.table("depot-1", "inventory").put("price", 4)
-    assert list(client.retry("b", dry_run=True).refusals) == ["a0"]
-    with pytest.raises(RetryRefused, match="a0: its exception has crossed a wait") as refused:
-        client.retry("b")
+    new = Program.from_source(SOURCE.replace("sleep(0)", "pass"))
+    assert list(client.retry("b", code=new, dry_run=True).refusals) == ["a0"]
+    with pytest.raises(RetryRefused, match="a0: ") as refused:
+        client.retry("b", code=new)
     assert refused.value.result.retried == 4
     assert [outcome.result for outcome in client.results("b", status="done")] == [8] * 4
 

@@ -31,8 +31,11 @@ impl Client {
     /// A try that was given up may still arrive. Its session keeps it from replacing a later request.
     async fn tell_in_order(&self, place: &str, request: Request) -> Result<()> {
         let (route, session) = self.open_session_at(place).await?;
-        self.tell(route, Request { header: Some((crate::api::SESSION_HEADER, session)), ..request })
-            .await
+        self.tell(
+            route.for_a_change(),
+            Request { header: Some((crate::api::SESSION_HEADER, session)), ..request },
+        )
+        .await
     }
 
     async fn open_session_at(&self, place: &str) -> Result<(Route, u64)> {

@@ -264,13 +264,13 @@ class Client:
         """
         target = path("places", place, "resources", name) + ("" if check else "?check=false")
         route, session = self._open_session_at(place)
-        route.call(Request("PUT", target, dump(binding), {"Waypoint-Session": str(session)}))
+        route.change(Request("PUT", target, dump(binding), {"Waypoint-Session": str(session)}))
 
     def unbind(self, name: str, place: str) -> None:
         """Calls that wait for the resource then raise `NoSuchResource`, or `InDoubt`."""
         route, session = self._open_session_at(place)
         target = path("places", place, "resources", name)
-        route.call(Request("DELETE", target, headers={"Waypoint-Session": str(session)}))
+        route.change(Request("DELETE", target, headers={"Waypoint-Session": str(session)}))
 
     def _open_session_at(self, place: str) -> tuple[Route, int]:
         route = Route(self._nodes, check_place(self._nodes, place))
