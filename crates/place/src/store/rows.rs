@@ -273,8 +273,14 @@ pub fn is_paged(key: &str, value: &str) -> bool {
 }
 
 pub fn row_bytes(key: &str, value: &str) -> u64 {
-    let overhead = if is_paged(key, value) { PAGED_OVERHEAD_BYTES } else { LARGE_OVERHEAD_BYTES };
-    (overhead + key.len() + value.len()) as u64
+    with_overhead(key.len() + value.len())
+}
+
+/// The size of a row whose key and value have this length together.
+pub fn with_overhead(length: usize) -> u64 {
+    let overhead =
+        if length <= PAGED_ROW_BYTES_MAX { PAGED_OVERHEAD_BYTES } else { LARGE_OVERHEAD_BYTES };
+    (overhead + length) as u64
 }
 
 /// The position of the child that holds this key, if any does.

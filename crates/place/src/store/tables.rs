@@ -138,9 +138,9 @@ impl Tables {
         let is_right = match *old_bytes {
             None => true,
             Some(0) => self.row_bytes(table, key) == Some(0),
-            Some(old_bytes) => self
-                .bytes_at_hand(table, key)
-                .is_none_or(|bytes| bytes > 0 && old_bytes == size(key, Some("")) + bytes as u64),
+            Some(old_bytes) => self.bytes_at_hand(table, key).is_none_or(|bytes| {
+                bytes > 0 && old_bytes == super::rows::with_overhead(key.len() + bytes)
+            }),
         };
         assert!(is_right, "a step has replaced another row than it read");
     }

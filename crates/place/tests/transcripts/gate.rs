@@ -192,3 +192,15 @@ fn a_step_is_not_overtaken_by_one_that_only_reads_the_time_or_only_writes() {
     finish_oldest_step(&mut world);
     assert!(world.row(A, "slow").is_some());
 }
+
+#[test]
+fn a_step_replaces_a_row_of_any_size_that_it_has_read() {
+    let source = "
+def main():
+    for size in [*range(240, 270), 600, 5000, 100_000, 0]:
+        stock.get('k')
+        stock.put('k', 'x' * size)
+        sleep(1)
+    return stock.get('k')";
+    assert_eq!(result(&World::run(Limits::default(), source)), "");
+}
