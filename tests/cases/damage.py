@@ -130,6 +130,20 @@ def first_node_of_a_grown_cluster():
         return require_repair(site, rows)
 
 
+def only_copy_while_a_node_is_added():
+    with Site(1, 1) as site:
+        add_rows(site, {})
+        wait_until_idle(site)
+        for path in store_files(site, "n0"):
+            os.truncate(path, path.stat().st_size // 2)
+        site.leaving.add("n0")
+        site.add_node()
+        set_aside = site._data("n0") / "damaged-1"
+        wait_until(lambda: site.has_exited("n0") or set_aside.exists(), "n0 meets the damage", 60)
+        require(not set_aside.exists(), "n0 has set the only copy aside")
+        return "n0 stopped, and left its data"
+
+
 def no_free_descriptor():
     """An idle node opens files to check them, and a busy one to flush."""
     with Site(3, 3) as site:
@@ -167,6 +181,7 @@ CASES = {
     "identity": identity_beneath_the_cache,
     "unreadable-inode": unreadable_inode,
     "first-node-of-a-grown-cluster": first_node_of_a_grown_cluster,
+    "only-copy-while-a-node-is-added": only_copy_while_a_node_is_added,
     "no-free-descriptor": no_free_descriptor,
     "restart-around-a-deletion": restart_around_a_deletion,
 }

@@ -104,6 +104,8 @@ pub enum AccessError {
     TooMany,
     #[error("this is the operator's last token, so create another first")]
     LastOperator,
+    #[error("all of that owner's tokens have been revoked, so name the reader's tables")]
+    UnknownTables,
 }
 
 impl Access {
@@ -128,11 +130,18 @@ impl Access {
         owners.find(|owner| *owner.name == *name && owner.terms.role.has_batches())
     }
 
-    /// The tables of a reader's token that names none. An owner whose tokens have all ended has none to share.
-    pub fn tables_for_reader(&self, name: &str, now: UnixTime) -> Option<Vec<Name>> {
-        match self.owner_named(name, now) {
-            Some(owner) => owner.tables.clone(),
-            None => self.grants.iter().any(|grant| *grant.holder == *name).then(Vec::new),
+    /// The tables of a reader's token that names none.
+    pub fn tables_for_reader(
+        &self,
+        name: &str,
+        now: UnixTime,
+    ) -> Result<Option<Vec<Name>>, AccessError> {
+        let mut unrevoked = self.grants.iter().filter_map(|grant| grant.owner.as_ref());
+        let expired = || unrevoked.rfind(|it| *it.name == *name && it.terms.role.has_batches());
+        match self.owner_named(name, now).or_else(expired) {
+            Some(owner) => Ok(owner.tables.clone()),
+            None if self.has_revoked_any_of(name) => Err(AccessError::UnknownTables),
+            None => Ok(None),
         }
     }
 

@@ -9,7 +9,9 @@ use crate::data_directory::Copies;
 
 impl Copies {
     pub fn of(node: NodeId, map: &ClusterMap) -> Copies {
-        let is_alone = map.place_ids().any(|place| map.is_alone_in(place, node));
+        let has_it = |place, other| other != node && !map.is_new_in(place, other);
+        let mut places = map.place_ids().filter(|place| map.members(*place).any(|it| it == node));
+        let is_alone = places.any(|place| !map.members(place).any(|other| has_it(place, other)));
         if is_alone { Copies::OnlyHere } else { Copies::Elsewhere }
     }
 }

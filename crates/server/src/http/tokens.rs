@@ -73,7 +73,12 @@ pub async fn grant(call: Call, Path(hash): Path<String>, mut body: Payload) -> A
     let map = call.edit_map(Edit::Nothing).await?;
     let owners_tables = || map.access.tables_for_reader(&grant.owner, now());
     let owner = Owner {
-        tables: tables.or_else(|| owners_tables().filter(|_| grant.role == Role::Reader)),
+        tables: match tables {
+            None if grant.role == Role::Reader => {
+                owners_tables().map_err(|it| Problem::new(Code::Invalid, it.to_string()))?
+            }
+            tables => tables,
+        },
         name: grant.owner.into(),
         ceilings: budgets::ceilings(grant.ceilings),
         terms: TokenTerms { role: grant.role, expires_at: grant.expires_at, label: grant.label },
