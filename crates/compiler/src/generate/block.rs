@@ -163,7 +163,7 @@ impl<'a> Generator<'a, '_> {
         self.jump(Op::Jump, done);
         if let Some(name) = &clause.name {
             self.bind(raised);
-            self.unbind(name);
+            self.cleanup(|this| this.unbind(name));
             self.emit(Op::Reraise);
         }
         self.frame.code.depth = depth;

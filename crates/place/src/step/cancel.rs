@@ -74,12 +74,19 @@ impl Run<'_> {
         self.step.cancellation.filter(|it| self.effects.resident.is_interrupted_by(*it))
     }
 
-    /// A held step would only fail again, so after a cancellation no more of it runs than its cleanup.
+    /// A held step would only fail again, so after a cancellation no more of it runs than its cleanup. Any other step
+    /// that begins in a cleanup stops before the next round of a loop around that, which may have no other wait.
     pub(super) fn run_machine(&mut self) -> Stop {
-        if self.step.resident.cancellation_after_cleanup().is_some()
-            && let Some(cancellation) = self.due_cancellation()
+        if let Some(cancellation) = self.due_cancellation().filter(|_| self.meters.block.is_none())
         {
-            if let Some(stop) = self.machine.finish_cleanup() {
+            let loops =
+                self.meters.loops.get_or_insert_with(|| self.machine.loops_around_cleanup());
+            let stop = match self.step.resident.cancellation_after_cleanup() {
+                Some(_) => self.machine.finish_cleanup(),
+                None if loops.is_empty() => Some(self.machine.run()),
+                None => self.machine.finish_round(loops),
+            };
+            if let Some(stop) = stop {
                 return stop;
             }
             self.refuel();
@@ -123,8 +130,19 @@ impl Run<'_> {
         (Boundary { cancellation, ..boundary }, Wakeup::Start)
     }
 
+    /// Decides the fate of the boundary that `agent(f)` has just been given a handle for.
+    pub(super) fn admit_inner(&mut self) -> Result<Next, Dropped> {
+        let Some(cancellation) = self.step.cancellation else { return Ok(Next::Continue) };
+        if !self.machine.is_cleaning_up() {
+            return self.end_inner_unrun(cancellation);
+        }
+        // It is part of the cleanup, wherever it goes.
+        mark(&mut self.effects.resident, cancellation);
+        Ok(Next::Continue)
+    }
+
     /// Ends the boundary that `agent(f)` has just been given a handle for, before it calls `f`.
-    pub(super) fn end_inner_unrun(&mut self, cancellation: Cancellation) -> Result<Next, Dropped> {
+    fn end_inner_unrun(&mut self, cancellation: Cancellation) -> Result<Next, Dropped> {
         for _ in 0..ENTRY_INSTRUCTIONS_MAX {
             match self.machine.step() {
                 Stop::Paused if self.machine.depth() < self.effects.resident.boundaries.len() => {}

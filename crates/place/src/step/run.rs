@@ -61,6 +61,8 @@ pub(super) struct Meters {
     saved_bytes: usize,
     pub random: Option<blake3::OutputReader>,
     pub block: Option<Box<Block>>,
+    /// See [`Machine::loops_around_cleanup`].
+    pub loops: Option<Vec<u32>>,
 }
 
 pub(super) enum Next {
@@ -133,6 +135,7 @@ pub(super) fn begin(step: &AgentStep) -> Result<Paused, Dropped> {
         saved_bytes: 0,
         random: None,
         block: None,
+        loops: None,
     };
     if let Wait::Over(Wakeup::Receipt(receipt)) = &step.resident.wait {
         block::resume(&mut machine, &mut meters, receipt);
@@ -400,10 +403,7 @@ impl Run<'_> {
                 let child = self.new_child(false)?;
                 self.effects.resident.boundaries.push(Boundary::new(child, false));
                 self.machine.resume(Answer::Bytes(child.to_handle()));
-                return self
-                    .step
-                    .cancellation
-                    .map_or(Ok(Next::Continue), |it| self.end_inner_unrun(it));
+                return self.admit_inner();
             }
             Request::Spawn { task, is_server } => {
                 Answer::Bytes(self.spawn(task, is_server)?.to_handle())

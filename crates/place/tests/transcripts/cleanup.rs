@@ -204,3 +204,60 @@ fn an_undo_by_a_transaction_outlasts_a_cancellation_while_its_database_is_down()
     assert_eq!((failures(&outcome), &*outcome.output), (vec!["Cancelled"], "1\n"));
     assert!(world.exchanges.is_empty());
 }
+
+#[test]
+fn a_loop_whose_only_wait_is_in_a_cleanup_is_cancelled_before_its_next_round() {
+    for form in FORMS {
+        for rounds in ["while True: guarded()", "[guarded() for _ in range(10**6)]"] {
+            let parts = "def work(): stock.add('reserved', 1)\ndef undo(): sleep(10); stock.add('freed', 1)";
+            let mut world = World::new();
+            world.launch(
+                Limits::default(),
+                &format!("{MANAGERS}{parts}\n{form}\ndef main():\n    {rounds}"),
+            );
+            world.pass(15.0);
+            world.ask(HOME, Command::Cancel(the_launch()));
+            assert_eq!(failures(&world.finish()), ["Cancelled"], "{form}");
+            assert_eq!(
+                ["reserved", "freed"].map(|key| world.row(A, key).unwrap()),
+                [2, 2],
+                "{form}"
+            );
+        }
+    }
+}
+
+#[test]
+fn cancelling_a_hold_lets_an_exception_reach_the_next_undo() {
+    let mut world = holding(
+        "
+def inner():
+    try: stumble()
+    except KeyError as error:
+        travel('a')
+        raise ValueError from error
+def main():
+    try: inner()
+    except TimeoutError: pass
+    except Exception: stock.add('freed', 1); raise",
+    );
+    world.pass(10.0);
+    world.ask(HOME, Command::Cancel(the_launch()));
+    assert_eq!(failures(&world.finish()), ["ValueError"]);
+    assert_eq!(world.row(A, "freed"), Some(json!(1)));
+}
+
+#[test]
+fn an_inner_agent_that_a_cleanup_calls_after_the_cancellation_runs() {
+    let source = "
+def undo(): sleep(1); travel('b'); sleep(1); stock.add('freed', 1)
+def main():
+    try: receive()
+    finally: agent(undo).join()";
+    let mut world = World::new();
+    world.launch(Limits::default(), source);
+    world.pass(5.0);
+    world.ask(HOME, Command::Cancel(the_launch()));
+    assert_eq!(failures(&world.finish()), ["Cancelled"]);
+    assert_eq!(world.row(B, "freed"), Some(json!(1)));
+}
