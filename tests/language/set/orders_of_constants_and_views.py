@@ -6,3 +6,4 @@ for size in range(1, 14):
     counts = Counter(n * 37 % 101 for n in range(size))
     for keys in counts.keys(), defaultdict(int, counts).keys(), dict(counts).keys():
         print(list(keys - {0}), list(keys | {5}), list(keys ^ {37}), list({5} | keys))
+print({1, 1.0, 2}, {1.0, 1, 2}, [list({2, 10, 18}) for _ in {18, 10, 2}])

@@ -108,7 +108,6 @@ impl<'a> Generator<'a, '_> {
             match (operator, right) {
                 // Its order cannot be seen, so it is built in the quickest way.
                 (ast::CmpOp::In | ast::CmpOp::NotIn, Expr::Set(set)) => {
-                    self.first_equal_display(&set.elts);
                     self.set_by_adding(&set.elts)
                 }
                 _ => self.expression(right),

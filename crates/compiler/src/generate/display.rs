@@ -1,7 +1,6 @@
 //! List, tuple, set and dict displays.
 
-use ruff_python_ast::comparable::ComparableExpr;
-use ruff_python_ast::{DictItem, Expr, ExprBinOp, Operator, UnaryOp};
+use ruff_python_ast::{DictItem, Expr, ExprBinOp, Operator};
 use waypoint_machine::bytecode::Op;
 
 use super::Generator;
@@ -32,36 +31,6 @@ fn are_constant_numbers(items: &[Expr]) -> bool {
         }
     }
     true
-}
-
-/// A text that only equal constants of one type share.
-fn spelling(constant: &Expr) -> String {
-    match (small_integer(constant), constant) {
-        (Some(number), _) => number.to_string(),
-        (_, Expr::Tuple(tuple)) => {
-            format!("({})", Vec::from_iter(tuple.iter().map(spelling)).join(","))
-        }
-        _ => format!("{:?}", ComparableExpr::from(constant)),
-    }
-}
-
-fn small_integer(constant: &Expr) -> Option<i64> {
-    match constant {
-        Expr::NumberLiteral(number) => number.value.as_int()?.as_i64(),
-        Expr::UnaryOp(it) if it.op == UnaryOp::USub => small_integer(&it.operand)?.checked_neg(),
-        Expr::BinOp(it) => {
-            let (left, right) = (small_integer(&it.left)?, small_integer(&it.right)?);
-            match it.op {
-                Operator::Add => left.checked_add(right),
-                Operator::Sub => left.checked_sub(right),
-                Operator::Mult => left.checked_mul(right),
-                Operator::Pow => left.checked_pow(right.try_into().ok()?),
-                Operator::LShift => left.checked_mul(2_i64.checked_pow(right.try_into().ok()?)?),
-                _ => None,
-            }
-        }
-        _ => None,
-    }
 }
 
 fn is_too_large_to_fold(binary: &ExprBinOp) -> bool {
@@ -125,17 +94,9 @@ impl<'a> Generator<'a, '_> {
 
     fn constant_frozenset(&mut self, items: &'a [Expr]) {
         self.builtin("_constant_frozenset");
-        let items = self.first_equal_display(items);
+        let items = self.constant_sets.first_like(items);
         self.tuple(items);
         self.emit(Op::Call(1));
-    }
-
-    /// CPython keeps one constant for all of a file's equal sets of constants, so the first gives its order to the others.
-    pub fn first_equal_display(&mut self, items: &'a [Expr]) -> &'a [Expr] {
-        if !are_constant_numbers(items) {
-            return items;
-        }
-        self.constant_sets.entry(items.iter().map(spelling).collect()).or_insert(items)
     }
 
     pub fn set_by_adding(&mut self, items: &'a [Expr]) {

@@ -11,6 +11,7 @@ mod block;
 mod call;
 mod comprehension;
 mod condition;
+mod constant_sets;
 mod definition;
 mod display;
 mod dropping;
@@ -23,9 +24,9 @@ mod reading;
 mod statement;
 mod target;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 
-use ruff_python_ast::{Expr, Stmt};
+use ruff_python_ast::Stmt;
 use ruff_text_size::{Ranged, TextRange};
 use waypoint_machine::bytecode::{Code, Constant, OTHER_GLOBALS, Op, Origin, Parameters, Unit};
 
@@ -35,6 +36,7 @@ use crate::subset::Gaps;
 use crate::unit::{File, Mode};
 use assembler::{Assembler, Label};
 use block::Block;
+use constant_sets::ConstantSets;
 
 /// Bounds a file's code, which nested `finally` blocks can make grow exponentially.
 const OPS_MAX: usize = 1 << 20;
@@ -66,7 +68,7 @@ pub fn unit<'a>(
         unit,
         global_slots: HashMap::new(),
         code_indices: HashMap::new(),
-        constant_sets: HashMap::new(),
+        constant_sets: ConstantSets::of(if file.origin == Origin::Program { body } else { &[] }),
         work: 0,
         is_too_large: false,
         frame: Frame::new(scopes, scope::MODULE, 1),
@@ -93,8 +95,7 @@ struct Generator<'a, 'r> {
     global_slots: HashMap<String, u32>,
     /// A function in a `finally` block is compiled once, however often the block is.
     code_indices: HashMap<ScopeId, u32>,
-    /// The first display of each set of constant numbers, by its members.
-    constant_sets: HashMap<BTreeSet<String>, &'a [Expr]>,
+    constant_sets: ConstantSets<'a>,
     /// Ops and statements so far, the unreachable included.
     work: usize,
     is_too_large: bool,

@@ -4,7 +4,7 @@ use waypoint_compiler::Sources;
 use waypoint_conformance::Mode;
 
 const TOP_LEVEL: &str = "import contextvars, io, random, sys, threading
-from decimal import Context, Decimal, Inexact, getcontext, setcontext
+from decimal import Context, Decimal, Inexact, getcontext, localcontext, setcontext
 from waypoint import AgentFailed, agent, me, receive, send, spawn, travel
 RATE, LOCK, AGAIN = contextvars.ContextVar('rate', default=19), threading.Lock(), threading.RLock()
 FIRST = random.Random(1).random()
@@ -94,6 +94,19 @@ fn joining_brings_back_what_a_plain_call_would_have_left() {
         "child = away(int, lambda: Decimal(2) / 3); child.join(); getcontext().clear_flags(); child.join(); assert not getcontext().flags[Inexact]",
         "held = getcontext(); away(int, lambda: setcontext(Context(prec=2))).join(); assert (held.prec, getcontext().prec) == (28, 2)",
         "child = away(int, narrow); getcontext().prec = 5; child.join(); assert getcontext().prec == 5",
+        "child = away(int, narrow); setcontext(Context(prec=28)); child.join(); assert getcontext().prec == 28",
+        "child = away(int, narrow)\n    with localcontext(): child.join(); assert getcontext().prec == 28",
+        "child = away(int, narrow)\n    with localcontext() as it: it.prec = 9\n    child.join(); assert getcontext().prec == 3",
+        "child = away(int, narrow); Decimal(2) / 3; child.join(); assert getcontext().prec == 3",
+        "getcontext(); child = away(int, narrow); getcontext().prec = 28; child.join(); assert getcontext().prec == 28",
+        "child = away(int, lambda: Decimal(2) / 3); getcontext().clear_flags(); child.join(); assert not getcontext().flags[Inexact]",
+        "[it.join() for it in [away(int, narrow), away(int, lambda: setattr(getcontext(), 'prec', 28))]]; assert getcontext().prec == 28",
+        "RATE.set(1); [it.join() for it in [away(int, lambda: RATE.set(7)), away(int, lambda: RATE.set(1))]]; assert RATE.get() == 1",
+        "RATE.set(1); child = away(int, lambda: RATE.set(8)); RATE.set(1); child.join(); assert RATE.get() == 1",
+        "child = away(int, lambda: RATE.set(8)); RATE.reset(RATE.set(1)); child.join(); assert RATE.get() == 8",
+        "contextvars.copy_context().run(away, int, lambda: RATE.set(8)).join(); assert RATE.get() == 19",
+        "child = away(int, redirect); sys.stdout = sys.__stdout__; child.join(); assert sys.stdout is sys.__stdout__",
+        "child = away(int, seed); random.seed(); child.join(); assert random.random() != FIRST",
         "away(int, seed).join(); assert random.random() == FIRST",
         "away(int, lambda: redirect() or print('far')).join(); assert sys.stdout.getvalue() == 'far\\n'",
         "redirect(); away(lambda: print('near'), lambda: print('far')).join(); assert sys.stdout.getvalue() == 'near\\nfar\\n'",

@@ -126,7 +126,8 @@ def reserve():
 def generator():
     next(it := reserve())
     return it
-def stream(): return io.BufferedWriter(io.BytesIO())
+class Sink(io.BytesIO): pass
+def stream(): return io.BufferedWriter(Sink())
 def main():
     ";
 
@@ -153,4 +154,10 @@ fn thousands_that_are_still_held_stop_nothing() {
             "ZeroDivisionError"
         );
     }
+}
+
+#[test]
+fn a_wrapper_that_alone_holds_its_stream_needs_no_watching() {
+    let body = "held = {n: io.TextIOWrapper(io.BufferedReader(io.BytesIO()), encoding='ascii') for n in range(3000)}; held.update({1500: 0})";
+    assert_eq!(crate::run_text(&format!("{HOLDS}{body}")).failures.len(), 0);
 }

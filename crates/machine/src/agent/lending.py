@@ -26,7 +26,7 @@ class _Call:
     """The state in which an inner agent is called."""
 
     def __init__(self):
-        self.variables = _current_variables()
+        self.era, self.variables = _begin_era(), _current_variables()
         self.settings = _settings(self.variables)
         context = _repaid(self.settings.get(_decimal_variable()))
         self.decimal_context = None if _has_class(context, _Lent) else context
@@ -37,7 +37,7 @@ class _Call:
         """It names the settings' values by their ids, so that the traveller need not carry them."""
         first_ids = {id(key): _id_of(value) for key, value in self.settings.items()}
         locks = {id(lock): count for lock, (count, _) in self.locks.items()}
-        return self.variables, self.decimal_context, first_ids, (id(self), _native("agent.handles")(), self.decimals, locks)
+        return self.variables, self.decimal_context, first_ids, (self.era, _id_of(self.variables), _native("agent.handles")(), self.decimals, locks)
 
     def lend(self):
         """Lends what the agent, which has hopped, has changed since. Returns the loans."""
@@ -59,16 +59,16 @@ class _Call:
             if (earlier := self.locks.get(lock, (0, 0))) != _count_of(lock):
                 loans.append(_LockLoan(lock, earlier[0]))
         if (generator := _shared_generator()) and generator._is_by_chance__:
-            generator.seed()
+            _put_setting(variables, "random", _UNSET)
         return loans
 
 
 class _Parting:
     """A traveller's result, with the state in which it left all that may have been lent to it."""
 
-    def __init__(self, value, settings, decimals, locks, streams=(), start=None):
+    def __init__(self, value, settings, decimals, locks, streams=(), assigned=(), start=None):
         self.value, self.settings, self.decimals, self.locks = value, settings, decimals, locks
-        self.streams, self.start = streams, start
+        self.streams, self.assigned, self.start = streams, assigned, start
 
 
 _NOTHING_CHANGED = _Parting(None, {}, (), {})
@@ -78,25 +78,28 @@ def _parting(book, value):
     """Wraps an inner agent's result, unless it has never hopped or has nothing to tell."""
     if len(_books()) > 1:
         return value
-    variables, decimal_context, first_ids, (number, callers, first_decimals, first_locks) = book[None]
-    current = _settings(_current_variables() if variables is None else variables)
+    variables, decimal_context, first_ids, (era, variables_id, callers, first_decimals, first_locks) = book[None]
+    variables = _current_variables() if variables is None else variables
+    current = _settings(variables)
     last = dict.fromkeys(first_ids, _UNSET) | {id(key): it for key, it in current.items()}
     settings = {key: (_fingerprint(it), it) for key, it in last.items() if _id_of(it) != first_ids.get(key)}
     locks = {id(lock): _count_of(lock) for lock in _busy_locks()}
     streams = {_id_of(current[name]): _state_of_stream(current[name]) for name in _STREAMS if name in current and id(name) not in settings}
-    if not (settings or decimal_context or locks or first_locks or streams):
+    stamps = {} if variables is None else variables._stamps
+    assigned = {key: current.get(key, _UNSET) for key, stamp in stamps.items() if stamp >= era}
+    assigned |= {key: current.get(key, _UNSET) for key in (*_STREAMS, "random") if id(key) in settings}
+    if not (settings or assigned or decimal_context or locks or first_locks or streams):
         return value
-    keys = {id(key): key for key in current if id(key) in settings}
-    start = _Start(number, callers, keys, first_ids, _id_of(decimal_context), first_decimals, first_locks)
-    return _Parting(value, settings, _decimals_of(decimal_context), locks, streams, start)
+    start = _Start(era, callers, variables_id, first_ids, _id_of(decimal_context), first_decimals, first_locks)
+    return _Parting(value, settings, _decimals_of(decimal_context), locks, streams, [list(it) for it in assigned.items()], start)
 
 
 def _collect_loans(traveller, parting):
-    for book in _books():
-        for loan in book.pop(traveller, ()) if book else ():
-            loan.settle(parting)
-    if parting.start:
-        _bring_back(parting)
+    loans = [loan for book in _books() if book for loan in book.pop(traveller, ())]
+    for loan in loans:
+        loan.settle(parting)
+    if parting.start and not set(parting.start.callers).isdisjoint(_native("agent.handles")()):
+        _bring_back(parting, loans)
 
 
 def _fingerprint(value):
@@ -121,8 +124,6 @@ class _SettingLoan:
         # The lender may have set its own since, or have lent this one again.
         if _has_class(current := _settings(self.variables).get(self.key), _Lent):
             _put_setting(self.variables, self.key, _repaid(current))
-        number = parting.start.number if id(self.key) in parting.settings else 0
-        _note_return(id(self.key), number, _mark_of(self.key, _repaid(current)) if _has_class(current, _Lent) else _ABSENT)
 
 
 def _current_variables():
@@ -147,7 +148,9 @@ def _settings(variables):
 
 
 def _put_setting(variables, key, value):
-    lent = value if _has_class(value, _Lent) else None
+    """This is no assignment of the program's, so it leaves the stamps as they are."""
+    _stamp_streams()
+    stamp, lent = _stamps.get(key, 0), value if _has_class(value, _Lent) else None
     if key == "random":
         (generator := _shared_generator()).seed()
         generator._lent__ = lent
@@ -162,6 +165,9 @@ def _put_setting(variables, key, value):
     else:
         variables._has_loans = True
         variables._put(key, value)
+    _stamp_streams()
+    if key in _stamps:
+        _stamps[key] = stamp
 
 
 # Decimal contexts
@@ -185,7 +191,6 @@ class _DecimalLoan:
                 self.slots.setdefault(name, table)
             elif value is not None and type(value) is not bytes:
                 self.slots.setdefault(name, value)
-            _note_return(name, parting.start.number, value)
 
 
 def _decimal_variable():
@@ -217,7 +222,6 @@ class _LockLoan:
         count, loans = parting.locks.get(id(self.lock), (0, 0))
         if loans <= self.other_loans:
             self.lock._change(count - self.kept, -1)
-        _note_return(id(self.lock), parting.start.number if parting.start else 0, None)
 
 
 def _busy_locks():

@@ -34,3 +34,9 @@ def _id_of(value):
         return id(value)
     except _native("Moved"):
         return 0
+
+
+# `join` must know who assigned a setting last: see `returning.py`. So an assignment is stamped with the *era*, a number that
+# grows when `agent` is called and when it returns. The stamps of context variables and decimals are in their `Context`.
+_era = [0]
+_stamps = {}

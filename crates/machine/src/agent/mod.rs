@@ -42,7 +42,7 @@ pub use rows::Rows;
 pub use saved::{Encoding, SavedState};
 
 use crate::error::{Result, fault, raise};
-use crate::heap::{Fuel, Id, View};
+use crate::heap::{Fuel, View};
 use crate::library::modules::json;
 use crate::library::shortcut::Known;
 use crate::machine::{Budget, Machine};
@@ -203,11 +203,10 @@ impl Machine {
                 return Err(fault("the machine was given an answer to no request"));
             }
             Answer::Departed => {
-                let moved = self.objects_that_departed()?;
-                let unfinished = self.unfinished(&moved);
+                let captured = self.objects_that_departed()?;
+                let unfinished = self.unfinished(&captured.moved);
                 self.leave_boundary()?;
-                self.heap.entomb(&moved);
-                self.forget_departed_streams()?;
+                self.let_go_of(&captured);
                 self.list_unfinished(unfinished)?
             }
             Answer::Done => Value::NONE,
@@ -247,11 +246,11 @@ impl Machine {
 
     /// Nothing has run since the traveller was captured, so capturing it again finds the same
     /// objects. That was paid for then, and the hop has happened, so fuel must not stop it now.
-    fn objects_that_departed(&mut self) -> Result<Vec<Id>> {
+    fn objects_that_departed(&mut self) -> Result<crate::image::Captured> {
         let fuel = std::mem::replace(&mut self.heap.fuel, Fuel::new(u64::MAX));
         let captured = self.capture_frames(self.innermost_boundary());
         self.heap.fuel = fuel;
-        Ok(captured?.moved)
+        captured
     }
 
     /// Drops the innermost boundary's frames without unwinding them, and returns its handle.

@@ -108,7 +108,7 @@ impl Machine {
     pub(super) fn pack(&mut self, value: Value) -> Result<Bytes> {
         self.require_agent()?;
         let captured = self.capture_value(value)?;
-        self.heap.entomb(&captured.moved);
+        self.let_go_of(&captured);
         Ok(captured.bytes)
     }
 
@@ -117,7 +117,7 @@ impl Machine {
         self.require_agent()?;
         self.note_fork()?;
         let captured = self.capture_task(task)?;
-        self.heap.entomb(&captured.moved);
+        self.let_go_of(&captured);
         Ok(captured.bytes)
     }
 

@@ -2,96 +2,100 @@
 
 # Returning: what `join` brings back of the settings that an inner agent first changed after its hop.
 #
-# Nothing was lent, so the caller has no record of the call, and the traveller's `_Parting` says how things stood then. A
-# change comes back unless the caller has made its own since, or has joined a later inner agent that made one.
+# Nothing was lent, so the caller has no record of the call, and the traveller's `_Parting` says how things stood then. An
+# assignment comes back unless the setting has a later stamp (see `lent.py`): the caller has assigned it since, or has joined
+# a later inner agent that did.
 
-# For each setting, the number of the latest call that has brought one back, and a mark of what it brought.
-_returned = {}
 _FIRST_BUILT_ID = 2**61
 
 
 class _Start:
-    """How things stood when an inner agent was called. Later calls have greater numbers, and so have the ids of newer objects."""
+    """How things stood when an inner agent was called. The ids of newer objects are greater than its era."""
 
-    def __init__(self, number: int, callers: list, keys: dict, ids: dict, context_id: int, decimals: tuple, locks: dict) -> None:
-        self.number, self.callers, self.keys, self.ids = number, callers, keys, ids
+    def __init__(self, era: int, callers: list, variables_id: int, ids: dict, context_id: int, decimals: tuple, locks: dict) -> None:
+        self.era, self.callers, self.variables_id, self.ids = era, callers, variables_id, ids
         self.context_id, self.decimals, self.locks = context_id, decimals, locks
 
 
-def _note_return(name: object, number: int, mark: object) -> None:
-    latest, its_mark = _returned.get(name, (0, _ABSENT))
-    _returned[name] = max(number, latest), its_mark if mark is _ABSENT else mark
+def _begin_era() -> int:
+    _stamp_streams()
+    _era[0] = id([])
+    return _era[0]
 
 
-def _may_return(name: object, number: int, mark: object, first_mark: object) -> bool:
-    latest, its_mark = _returned.get(name, (0, _ABSENT))
-    return latest < number and mark in (first_mark, its_mark)
+def _stamp_streams() -> None:
+    for name in _STREAMS if (system := _modules.get("sys")) else ():
+        if _module_global(system, counter := f"_{name}_assignments"):
+            _stamps[name] = _era[0]
+            setattr(system, counter, 0)
 
 
-def _mark_of(key: object, value: object) -> int:
-    return _id_of(value[0] if key == "random" and _has_class(value, tuple) else value)
+def _claim(stamps: dict, key: object, era: int) -> bool:
+    """Whether the call of this era is the last to have assigned the setting. It says so only once."""
+    if is_last := stamps.get(key, 0) <= era:
+        stamps[key] = era + 1
+    return is_last
 
 
-def _bring_back(parting: _Parting) -> None:
+def _bring_back(parting: _Parting, loans: list) -> None:
     start, variables = parting.start, _current_variables()
-    if set(start.callers).isdisjoint(_native("agent.handles")()):
-        return
-    settings = _settings(variables)
-    if _id_of(context := _repaid(settings.get(_decimal_variable()))) == start.context_id and context:
-        _bring_back_decimals(context, start.number, start.decimals, parting.decimals)
+    is_same_context = variables is not None and start.variables_id in (id(variables), id(None))
+    if is_same_context and _decimal_variable():
+        _bring_back_decimals(parting, variables)
     # The parting of an agent that failed has not been through `_settle`, so it has copies of our variables.
-    _take_own([[start.keys], start.keys, *start.keys.values()], True)
-    keys = {id(key): key for key in settings} | start.keys
-    for name, (_, value) in parting.settings.items():
-        if (key := keys.get(name)) is not None:
-            _bring_back_setting(variables, key, settings.get(key, _UNSET), start.ids.get(name), value, start.number)
-    _bring_back_locks(parting)
+    _take_own([parting.assigned, *parting.assigned, *[key for key, _ in parting.assigned]], True)
+    settings, lent = _settings(variables), [loan.key for loan in loans if type(loan) is _SettingLoan]
+    for key, value in parting.assigned:
+        stamps = _stamps if type(key) is str else variables._stamps
+        if key in _DECIMAL_SLOTS or not (stamps is _stamps or is_same_context):
+            continue
+        current, is_repeated = settings.get(key, _UNSET), stamps.get(key) == start.era + 1
+        if _claim(stamps, key, start.era):
+            if key not in lent and (id(key) in parting.settings or _id_of(current) != start.ids.get(id(key))):
+                _put_setting(variables, key, value)
+        elif key not in lent and not is_repeated and _has_class(_repaid(current), _Lent):
+            _refuse_lent("a setting that this `join` brings back")
+    _bring_back_locks(parting, [id(loan.lock) for loan in loans if type(loan) is _LockLoan])
 
 
-def _bring_back_setting(variables: object, key: object, current: object, first_id: "int | None", value: object, number: int) -> None:
-    if _returned.get(id(key), (0,))[0] >= number:
+def _bring_back_decimals(parting: _Parting, variables: object) -> None:
+    """For what the traveller did to the context that it was called in."""
+    start, stamps, module, key = parting.start, variables._stamps, _modules["_pydecimal"], _decimal_variable()
+    assigned, context = [name for name, _ in parting.assigned], _repaid(variables._values.get(key))
+    if start.decimals and id(context) == start.context_id:
+        firsts, lasts = start.decimals, parting.decimals
+    elif id(key) in parting.settings and id(key) not in start.ids and key not in assigned and stamps.get(key, 0) <= start.era:
+        # Each side makes its context when it first needs one. In a plain call the two would be the same.
+        firsts, lasts = _decimals_of(module.DefaultContext), _decimals_of(parting.settings[id(key)][1])
+        context = module.getcontext() if context is None else context
+    else:
         return
-    if key is _decimal_variable() and first_id is None and not (_has_class(current, _Lent) or _has_class(value, _Lent)):
-        # Each side made its context when it first needed one. In a plain call the two would be the same.
-        module = _modules["_pydecimal"]
-        _bring_back_decimals(module.getcontext(), number, _decimals_of(module.DefaultContext), _decimals_of(value))
-    elif _may_return(id(key), number, _mark_of(key, current), first_id or _id_of(_UNSET)):
-        _put_setting(variables, key, value)
-        _note_return(id(key), number, _mark_of(key, value))
-    elif _has_class(_repaid(current), _Lent):
-        _refuse_lent("a setting that this `join` brings back")
-
-
-def _bring_back_decimals(context: object, number: int, firsts: tuple, lasts: tuple) -> None:
     slots = _slots_of(context)
-    for name, current, first, last in zip(_DECIMAL_SLOTS, _decimals_of(context), firsts, lasts):
-        if last == first:
+    for name, first, last in zip(_DECIMAL_SLOTS, firsts, lasts):
+        if last == first and name not in assigned or stamps.get(name, 0) > start.era:
             continue
-        if last is None or current is None:
-            _refuse_lent("the decimal context")
-        if type(last) is not bytes:
-            if _may_return(name, number, current, first):
-                slots[name] = last
-                _note_return(name, number, last)
-            continue
-        for at, signal in enumerate(list(slots[name])):
-            if last[at] != first[at] and _returned.get(name, (0,))[0] < number and _may_return((name, at), number, None, None):
-                dict.__setitem__(slots[name], signal, bool(last[at]))
-                _note_return((name, at), number, None)
+        # It is lent to another inner agent, whose flags will stand.
+        if None in (first, last) or name not in slots:
+            name in assigned and _refuse_lent("the decimal context")
+        elif type(last) is bytes:
+            for at, signal in enumerate(list(slots[name])):
+                if last[at] != first[at] and _claim(stamps, (name, at), start.era):
+                    dict.__setitem__(slots[name], signal, bool(last[at]))
+        elif _claim(stamps, name, start.era):
+            slots[name] = last
 
 
-def _bring_back_locks(parting: _Parting) -> None:
+def _bring_back_locks(parting: _Parting, lent: list) -> None:
     start, own = parting.start, {id(lock): lock for lock in _busy_locks()}
     for name in start.locks | parting.locks:
         first, (last, loans) = start.locks.get(name, 0), parting.locks.get(name, (0, 0))
-        is_travellers_own = start.number < name < _FIRST_BUILT_ID
-        if first == last or loans or is_travellers_own or not _may_return(name, start.number, None, None):
+        is_travellers_own = start.era < name < _FIRST_BUILT_ID
+        if first == last or loans or is_travellers_own or not _claim(_stamps, name, start.era) or name in lent:
             continue
         if name in own:
             own[name]._change(max(last - first, -own[name]._count))
         elif last > first:
             _unsupported("joining an inner agent that has acquired a lock after its hop, and has not released it,")
-        _note_return(name, start.number, None)
 
 
 class _SharedStream:

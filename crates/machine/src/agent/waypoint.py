@@ -155,6 +155,7 @@ def agent(f, /, *args):
         _leave_blocks(unfinished)
         if loans := call.lend():
             book[token] = loans
+    _begin_era()
     if book:
         _own_book().update(book)
     return Handle(token)

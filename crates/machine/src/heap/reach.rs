@@ -308,9 +308,9 @@ impl Heap {
         Ok(doubtful.into_iter().map(|(id, _)| id).collect())
     }
 
-    /// Removes from `sought` the objects that are held. It is free of charge, and leaves the caches alone.
-    pub fn remove_reached(&self, sought: &mut HashSet<Id>, stack: &[Value]) -> Result<()> {
-        self.search(&mut Reach::default(), sought, stack, Scope::Own, 1).map(drop)
+    /// Removes from `sought` the objects that are held. It leaves the caches alone, and returns the fuel that it is worth.
+    pub fn remove_reached(&self, sought: &mut HashSet<Id>, stack: &[Value]) -> Result<usize> {
+        self.search(&mut Reach::default(), sought, stack, Scope::Own, 1)
     }
 
     fn root(&self, root: Root, stack: &[Value]) -> Option<Id> {

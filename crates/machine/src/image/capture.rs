@@ -14,10 +14,11 @@ use super::codec::Decoder;
 use super::header::{self, Magic};
 use super::restore::{read_identities, read_marks};
 use super::{Context, Encoder, Locals};
+use crate::bytecode::Origin;
 use crate::error::{Result, fault, type_error};
 use crate::heap::{GeneratorState, Id, VALUE_BYTES, Watch};
 use crate::machine::Machine;
-use crate::stack::Role;
+use crate::stack::{Frame, Role};
 use crate::value::Value;
 
 /// Room for a typical message.
@@ -27,6 +28,8 @@ pub struct Captured {
     pub bytes: Bytes,
     /// The objects that it holds and that go by move: marked ones, and generators under way.
     pub moved: Vec<Id>,
+    /// The open streams that nothing here goes on holding. Their copies are closed in their place.
+    pub handed_over: HashSet<Id>,
 }
 
 impl Machine {
@@ -85,6 +88,9 @@ impl Machine {
         encoder.trace()?;
         self.write_marks(encoder);
         let identities_start = encoder.output.bytes.len();
+        if encoder.leaves_frames {
+            self.note_staying_streams(encoder, self.frames.len(), reached)?;
+        }
         self.write_identities(encoder);
         if changes.is_empty() && encoder.output.bytes.len() == identities_start {
             encoder.output.bytes.truncate(end);
@@ -201,6 +207,60 @@ impl Machine {
         }
         moved.sort_unstable();
         moved.dedup();
-        Ok(Captured { bytes: header::seal(encoder.finish().0), moved })
+        let handed_over = &self.streams_written_by(&encoder) - &encoder.staying_streams;
+        Ok(Captured { bytes: header::seal(encoder.finish().0), moved, handed_over })
+    }
+
+    fn streams_written_by(&self, encoder: &Encoder) -> HashSet<Id> {
+        let identities = self.heap.identities.borrow();
+        let written =
+            identities.generators.all().keys().filter(|id| encoder.numbering.get(**id).is_some());
+        written.copied().filter(|id| self.heap.is_open_stream(*id)).collect()
+    }
+
+    /// Closing a stream has effects, so only one of it and its copy is closed when it is dropped. That is the original if
+    /// the module state holds it, or any of the first `count` frames but those that are only passing it on.
+    pub(super) fn note_staying_streams(
+        &self,
+        encoder: &mut Encoder,
+        count: usize,
+        reached: u32,
+    ) -> Result<()> {
+        let written = self.streams_written_by(encoder);
+        if written.is_empty() {
+            return Ok(());
+        }
+        let program = self.program();
+        let stays = |frame: &Frame| {
+            program.module_of(frame.routine).origin != Origin::Library
+                || program.routine(frame.routine).code.name == "_serve"
+        };
+        let passing = self.frames[..count].iter().rposition(stays).map_or(0, |at| at + 1);
+        let end = self.frames.get(passing).map_or(self.stack.len(), |it| it.base as usize);
+        let mut handed_over = written.clone();
+        self.heap.charge(self.heap.remove_reached(&mut handed_over, &self.stack[..end])?)?;
+        // Whoever holds an object that moves keeps only its tombstone.
+        let (mut inside_moved, moved) = (HashSet::default(), self.marked_among(encoder));
+        let generators =
+            encoder.generators.iter().filter(|(_, it)| *it == GeneratorState::Suspended);
+        let serving = self.frames[passing..count]
+            .last()
+            .filter(|it| program.routine(it.routine).code.name == "ref");
+        let served = serving.and_then(|it| self.stack.get(it.base as usize)?.as_object());
+        let moved =
+            Vec::from_iter(moved.into_iter().chain(generators.map(|(id, _)| *id)).chain(served));
+        let is_reached =
+            |id: &Id| encoder.numbering.get(*id).is_some_and(|number| number < reached);
+        self.heap.parts_first(moved.into_iter().filter(is_reached), &mut inside_moved, |id| {
+            is_reached(&id)
+        })?;
+        encoder.staying_streams = &(&written - &handed_over) - &inside_moved;
+        Ok(())
+    }
+
+    /// For when what was captured has really left.
+    pub(crate) fn let_go_of(&mut self, captured: &Captured) {
+        self.heap.entomb(&captured.moved);
+        self.heap.identities.get_mut().generators.remove_all(&captured.handed_over);
     }
 }

@@ -24,6 +24,7 @@ mod save;
 mod tests;
 
 pub use arrival::NATIVES;
+pub use capture::Captured;
 pub use codec::{Arena, Context, Decoder, Encoder, Externals, Leaf, Locals, Names};
 pub use header::program_named_in;
 pub use migrate::{Migration, Mismatch};

@@ -165,6 +165,8 @@ impl Machine {
         if roots.stack_start == 0 {
             let is_kept = |id: &Id| encoder.numbering.get(*id).is_some();
             encoder.dropped_generator = self.heap.first_dropped_generator(is_kept);
+        } else {
+            self.note_staying_streams(encoder, self.frames.len() - roots.frames.len(), reached)?;
         }
         self.write_identities(encoder);
         Ok(reached)
@@ -251,7 +253,10 @@ impl Machine {
     fn generators_written_by(&self, encoder: &Encoder) -> Vec<(u32, Watch)> {
         let identities = self.heap.identities.borrow();
         let watched = identities.generators.all();
-        let numbered = |id: Id| Some((encoder.numbering.get(id)?, *watched.get(&id)?));
+        let numbered = |id: Id| {
+            Some((encoder.numbering.get(id)?, *watched.get(&id)?))
+                .filter(|_| !encoder.staying_streams.contains(&id))
+        };
         let mut written: Vec<_> = match encoder.numbering.all_if_fewer(watched.capacity()) {
             _ if encoder.share.is_some() => Vec::new(),
             Some(all) => all.filter_map(numbered).collect(),

@@ -9,9 +9,23 @@ _until_collection = 0  # While there are any, the machine counts this down.
 
 def _close_when_dropped(stream: object) -> object:
     """Has its `_del__` called when nothing holds it. That is our name for a `__del__` of the standard library."""
-    _slots_of(stream)["_must_close__"] = True
-    _watch_for_end(stream)
+    # One that has this attribute and is not watched is in a `with` statement, or is another agent's to close.
+    if "_must_close__" not in _slots_of(stream):
+        _slots_of(stream)["_must_close__"] = True
+        _watch_for_end(stream)
     return stream
+
+
+def _close_wrapper_when_dropped(wrapper: object, slot: str) -> None:
+    """Nobody could tell if it only closes a stream of the library's that needs no closing, and that only its slot holds."""
+    slots = _slots_of(wrapper)
+    if _class_of(slots[slot]).__module__ in ("_io", "gzip", "tarfile", "zipfile") and "_must_close__" not in _slots_of(slots[slot]):
+        box = "<weak>", slots.pop(slot)
+        is_private = _unheld_references(box)
+        slots[slot] = box[1]
+        if is_private:
+            return
+    _close_when_dropped(wrapper)
 
 
 def _leave_unclosed(stream: object) -> object:

@@ -678,19 +678,6 @@ impl Machine {
         Ok(None)
     }
 
-    /// For a caller whose inner agent has hopped. The streams that only that held have left with it, and are still in use.
-    pub(crate) fn forget_departed_streams(&mut self) -> Result<()> {
-        let watched = self.heap.identities.borrow();
-        let streams = watched.generators.all().keys().filter(|id| self.heap.is_open_stream(**id));
-        let mut departed = HashSet::from_iter(streams.copied());
-        drop(watched);
-        if !departed.is_empty() {
-            self.heap.remove_reached(&mut departed, &self.stack)?;
-            self.heap.identities.get_mut().generators.remove_all(&departed);
-        }
-        Ok(())
-    }
-
     pub(super) fn open_generators(&self, watch: Watch) -> Vec<Id> {
         self.watched_as(watch, |id| self.heap.open_at(id).is_some())
     }

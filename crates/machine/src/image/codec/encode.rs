@@ -49,6 +49,8 @@ pub struct Encoder<'a> {
     pub versions: HashMap<Id, u64>,
     /// Only for a whole machine: see [`crate::heap::Watched::dropped`].
     pub dropped_generator: Option<Position>,
+    /// Only for a capture: the open streams whose copies are not to be watched, because their originals still are.
+    pub staying_streams: HashSet<Id>,
     pub(super) heap: &'a Heap,
     pub(super) shapes: ShapeTable,
     /// The caller's header, then the objects.
@@ -80,6 +82,7 @@ impl<'a> Encoder<'a> {
             named_parts: HashSet::default(),
             versions: HashMap::default(),
             dropped_generator: None,
+            staying_streams: HashSet::default(),
             heap,
             shapes: ShapeTable::default(),
             header_bytes: header.len(),

@@ -6,10 +6,10 @@ _ABSENT = object()
 
 
 class Context(_Mapping):
-    __c_slots__ = ("_values", "_is_entered", "_has_loans", "__weakref__")
+    __c_slots__ = ("_values", "_is_entered", "_has_loans", "_stamps", "__weakref__")
 
     def __init__(self):
-        self._values, self._is_entered = {}, False
+        self._values, self._stamps, self._is_entered = {}, {}, False
         self._has_loans = False  # Whether a value may be a `_Lent`.
 
     def __getitem__(self, variable):
@@ -75,13 +75,14 @@ def _unless_lent(variable, value):
 
 
 class Token:
-    __c_slots__ = ("var", "_old_value", "_context")
+    __c_slots__ = ("var", "_old_value", "_context", "_stamp")
     __class_getitem__ = classmethod(_GenericAlias)
     MISSING = _Lent.UNSET
     old_value = property(lambda self: _unless_lent(self.var, self._old_value))
 
     def __init__(self, var, old_value):
         self.var, self._old_value, self._context = var, old_value, _current[0]
+        self._stamp = _era[0] and _current[0]._stamps.get(var, 0)
 
 
 class ContextVar:
@@ -108,6 +109,8 @@ class ContextVar:
     def set(self, value, /):
         token = Token(self, _current[0]._values.get(self, Token.MISSING))
         _current[0]._values[self] = value
+        if _era[0]:
+            _current[0]._stamps[self] = _era[0]
         # An id that is given before a hop is the same on both sides.
         _id_of(value), id(self)
         return token
@@ -119,3 +122,5 @@ class ContextVar:
             raise ValueError(f"{token!r} was created by a different ContextVar or in a different Context")
         token._context = None
         _current[0]._put(self, token._old_value)
+        if _era[0]:
+            _current[0]._stamps[self] = token._stamp

@@ -21,7 +21,7 @@ class Random:
         Random.seed(self, seed)
 
     def seed(self, seed=None, /):
-        self._is_by_chance__, self._lent__ = False, None
+        _take_over(self)
         if seed is None:
             self._state__ = None
             return
@@ -54,8 +54,14 @@ class Random:
             raise TypeError("state vector must be a tuple")
         if len(state) != 625 or not 0 <= range(state[-1]).stop <= 624:
             raise ValueError("state vector is the wrong size" if len(state) != 625 else "invalid state")
-        self._is_by_chance__, self._lent__ = False, None
+        _take_over(self)
         self._state__ = bytearray(b"".join([int.to_bytes(word, 8, "little")[:4] for word in state]))
+
+
+def _take_over(generator):
+    generator._is_by_chance__, generator._lent__ = False, None
+    if _era[0] and generator is getattr(_modules.get("random"), "_inst", None):
+        _stamps["random"] = _era[0]
 
 
 def _by_chance(generator, count):

@@ -183,6 +183,27 @@ def ignore_subclasses(Decimal, Context, plain):
     Decimal.__copy__ = Decimal.__deepcopy__ = lambda self, memo=None: self
 
 
+def _variables():
+    return _modules["_contextvars"]._current[0]
+
+
+def _stamp(name: str, changed: object) -> None:
+    """Notes an assignment for `join`, if it is to the current context or to that one's table of this name."""
+    current = _variables()._values.get(_modules["_pydecimal"]._current_context_var)
+    if current is not None and (changed is current or changed is _slots_of(current).get(name)):
+        _variables()._stamps[name] = _era[0]
+
+
+def stamps(variable: object) -> dict:
+    return {key: it for key, it in _variables()._stamps.items() if key is variable or type(key) is str} if _era[0] else {}
+
+
+def restore_stamps(variable: object, earlier: dict) -> None:
+    """For the end of a `localcontext`, and for making the first context. Neither leaves anything of the program's choice."""
+    if _era[0]:
+        _variables()._stamps.update(dict.fromkeys(stamps(variable), 0) | earlier)
+
+
 class SignalDict(dict):
     """A context's `flags` or `traps`, which has a truth for each signal and takes no other key."""
 
@@ -198,6 +219,10 @@ class SignalDict(dict):
         raise KeyError("valid values for signals are: " + ", ".join([it.__name__ for it in self]))
 
     def __setitem__(self, signal, value):
+        # Raising a flag is no assignment, since it hides nothing that another agent has raised.
+        if _era[0]:
+            _stamp("traps", self)
+            value or _stamp("flags", self)
         if signal not in self:
             self.__missing__(signal)
         _plain(self)[signal] = bool(value)
@@ -352,6 +377,8 @@ def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, g
     @_replaces(Context)
     def __setattr__(general):
         def method(self, name, value):
+            if _era[0] and name[:1] != "_":
+                _stamp(name, self)
             is_valid = name == "prec" and type(value) is int and 0 < value <= _EXPONENT_MAX or name == "rounding" and value in rounding_modes
             if is_valid or name not in slots:
                 return object.__setattr__(self, name, value)

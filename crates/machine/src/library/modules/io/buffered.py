@@ -25,7 +25,8 @@ class _Buffered(BufferedIOBase):
         self._raw__, self._window__, self._at__, self._raw_at__ = raw, bytearray(), 0, 0
         self._read_end__ = self._unwritten__ = self._raw_position__ = None
         self._try_to_tell__()
-        _close_when_dropped(self)
+        del raw
+        _close_wrapper_when_dropped(self, "_raw__")
 
     def __reduce_ex__(self, protocol: int, /) -> None:
         raise TypeError(f"cannot pickle {_type_text(type(self))!r} object")

@@ -6,6 +6,7 @@ have_one_name = _have_one_name
 is_building = _is_building
 loosen_unless_in_with = _loosen_unless_in_with
 close_when_dropped, leave_unclosed = _close_when_dropped, _leave_unclosed
+close_wrapper_when_dropped = _close_wrapper_when_dropped
 own_id = _own_id
 slots_of = _slots_of
 

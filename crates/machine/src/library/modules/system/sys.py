@@ -107,6 +107,8 @@ stdout = __stdout__ = _Output("<stdout>")
 stderr = __stderr__ = _Output("<stderr>")
 # While a stream is lent to an inner agent, its global is unbound, and this stands for it.
 _lent_stdout = _lent_stderr = None
+# The machine counts these up, and `returning.py` turns them into stamps.
+_stdout_assignments = _stderr_assignments = 0
 stdin = __stdin__ = _stub_getattr("sys")("stdin")
 
 _recursion_limit = 1000
