@@ -31,7 +31,7 @@ def _stamp_streams() -> None:
 
 
 def _claim(stamps: dict, key: object, era: int) -> bool:
-    """Whether the call of this era is the last to have assigned the setting. It says so only once."""
+    """Whether the call of this era is the last to have assigned the setting. It says so only once, by an odd stamp."""
     if is_last := stamps.get(key, 0) <= era:
         stamps[key] = era + 1
     return is_last
@@ -50,12 +50,21 @@ def _bring_back(parting: _Parting, loans: list) -> None:
         if key in _DECIMAL_SLOTS or not (stamps is _stamps or is_same_context):
             continue
         current, is_repeated = settings.get(key, _UNSET), stamps.get(key) == start.era + 1
+        if key is _decimal_variable() and not _is_context_of_call(current, stamps, start):
+            continue
         if _claim(stamps, key, start.era):
             if key not in lent and (id(key) in parting.settings or _id_of(current) != start.ids.get(id(key))):
                 _put_setting(variables, key, value)
         elif key not in lent and not is_repeated and _has_class(_repaid(current), _Lent):
             _refuse_lent("a setting that this `join` brings back")
     _bring_back_locks(parting, [id(loan.lock) for loan in loans if type(loan) is _LockLoan])
+
+
+def _is_context_of_call(context: object, stamps: dict, start: _Start) -> bool:
+    """Whether the caller has neither left nor changed the decimal context of the call, or one that a `join` has brought in its place."""
+    was_brought = stamps.get(_decimal_variable(), 0) % 2
+    is_current = not start.decimals or id(context) == start.context_id or was_brought
+    return is_current and all([stamps.get(name, 0) <= start.era for name in _DECIMAL_SLOTS])
 
 
 def _bring_back_decimals(parting: _Parting, variables: object) -> None:

@@ -195,6 +195,7 @@ impl Machine {
         if !(is_simple || builtin == Type::Dict && initializer.is_some())
             || !has_plain_initializer
             || self.heap.class_attribute(class, "__new__")?.is_some()
+                && !is_new_only_for_subclasses(&self.heap, class)
             || self.is_abstract(class)?
         {
             let positional = self.heap.new_tuple(call.positional.as_slice())?;
@@ -245,6 +246,12 @@ impl Machine {
         }
         Ok(dict)
     }
+}
+
+/// A class of the library can say that its `__new__` does nothing for its own instances. No frame but that of its `__init__` then holds the arguments.
+fn is_new_only_for_subclasses(heap: &Heap, class: Value) -> bool {
+    heap.dict(class)
+        .is_ok_and(|own| heap.lookup_bits(own, const { Value::name("__plain_new__") }).is_some())
 }
 
 /// The `__new__` of a class, if calling the class does nothing else. One that has a shortcut always gives an

@@ -75,14 +75,14 @@ def _unless_lent(variable, value):
 
 
 class Token:
-    __c_slots__ = ("var", "_old_value", "_context", "_stamp")
+    __c_slots__ = ("var", "_old_value", "_context", "_stamps")
     __class_getitem__ = classmethod(_GenericAlias)
     MISSING = _Lent.UNSET
     old_value = property(lambda self: _unless_lent(self.var, self._old_value))
 
     def __init__(self, var, old_value):
         self.var, self._old_value, self._context = var, old_value, _current[0]
-        self._stamp = _era[0] and _current[0]._stamps.get(var, 0)
+        self._stamps = _era[0], _era[0] and _current[0]._stamps.get(var, 0)
 
 
 class ContextVar:
@@ -122,5 +122,6 @@ class ContextVar:
             raise ValueError(f"{token!r} was created by a different ContextVar or in a different Context")
         token._context = None
         _current[0]._put(self, token._old_value)
+        # Undoing a `set` is an assignment only if an inner agent was called between the two.
         if _era[0]:
-            _current[0]._stamps[self] = token._stamp
+            _current[0]._stamps[self] = token._stamps[1] if token._stamps[0] == _era[0] else _era[0]

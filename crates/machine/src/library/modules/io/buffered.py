@@ -302,15 +302,15 @@ class _Writing(_Buffered):
 
 
 class BufferedReader(_Reading):
-    __module__ = "_io"
+    __module__, __plain_new__ = "_io", True
 
     def flush(self) -> None:
         return self._attached__().flush()
 
 
 class BufferedWriter(_Writing):
-    __module__ = "_io"
+    __module__, __plain_new__ = "_io", True
 
 
 class BufferedRandom(_Reading, _Writing):
-    __module__ = "_io"
+    __module__, __plain_new__ = "_io", True
