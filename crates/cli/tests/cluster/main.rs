@@ -4,14 +4,17 @@
 //! test does something waits at a *gate*, a row that the test writes when it is ready.
 
 mod agents;
+mod attempts;
 mod backstop;
 mod backups;
 mod bad_input;
 mod batches;
 mod conflicts;
 mod console;
+mod corrections;
 mod costs;
 mod credentials;
+mod csv_cells;
 mod databases;
 mod disks;
 mod documents;

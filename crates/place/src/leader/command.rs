@@ -210,9 +210,9 @@ impl Leader {
             }
             Command::Hold(command) => return self.perform_hold(at, *command),
             Command::Catalogue(it) => {
-                return own(state, at).map(|()| self.perform_on_catalogue(it));
+                return own(state, at).and_then(|()| self.perform_on_catalogue(it));
             }
-            Command::CreateTable(name) => Change::CreateTable(name),
+            Command::CreateTable(name) => return self.create_table(name),
             Command::Launchers(it) => return self.pulses.perform(&mut self.draft, context, *it),
             Command::KnowsBatch(batch) => {
                 return Ok(Reply::KnowsBatch(state.knows_batch(&batch, None)));
@@ -292,6 +292,7 @@ impl Leader {
             self.draft.change(Change::Clock(self.clock.now()));
             self.draft.change(Change::LossRecovery(order));
         }
+        self.end_calls_of_lost_agents(context)?;
         let owes_copies = match phase {
             Phase::Report => self.owes_outcomes(context, |it| matches!(it, Purpose::Return { .. })),
             Phase::Judge => !self.has_delivered_copies(context),

@@ -42,6 +42,7 @@ mod send;
 mod shares;
 mod stuck;
 mod swap;
+mod time_order;
 mod transit;
 mod transmit;
 mod window;
@@ -133,7 +134,7 @@ pub struct Leader {
     transmitter: Transmitter,
     dispatcher: outside::Dispatcher,
     watchers: Vec<Watcher>,
-    tables_dropped: u64,
+    editions: catalogue::Editions,
     inspect_queue: InspectQueue,
     outputs: VecDeque<Output>,
     cutter: backup::Cutter,
@@ -226,7 +227,7 @@ impl Leader {
             transmitter: Transmitter::new(committed, context.now),
             dispatcher: outside::Dispatcher::new(committed, seed),
             watchers: Vec::new(),
-            tables_dropped: 0,
+            editions: Default::default(),
             inspect_queue: InspectQueue::default(),
             outputs: VecDeque::new(),
             cutter: backup::Cutter::default(),

@@ -3,12 +3,14 @@
 //! and these pin down the ones that somebody did.
 
 mod arrivals;
+mod attempts;
 mod audits;
 mod backstop;
 mod backups;
 mod boundaries;
 mod bounds;
 mod capacity;
+mod catalogue;
 mod cleanup;
 mod clients;
 mod clocks;
@@ -20,9 +22,12 @@ mod elision;
 mod flow;
 mod flushing;
 mod following;
+mod gate;
 mod handoff;
 mod holds;
+mod identities;
 mod inspection;
+mod items;
 mod joins;
 mod large_launches;
 mod launchers;
@@ -45,5 +50,6 @@ mod small_successors;
 mod stale_maps;
 mod stops;
 mod talk;
+mod timers;
 mod unwinding;
 mod world;

@@ -41,6 +41,7 @@ const BUSY_PAUSE: Duration = Duration::from_millis(20);
 /// What all requests share.
 pub struct Gateway {
     pub cluster: String,
+    pub lineage: u64,
     pub me: NodeId,
     pub trust: Trust,
     pub audit: Audit,
@@ -75,6 +76,7 @@ impl Gateway {
         let map = node.map();
         Gateway {
             cluster: cluster.to_string(),
+            lineage: cluster.lineage(),
             me: node.id(),
             trust,
             audit: Audit::new(node.id(), node.data_path()),
@@ -184,6 +186,21 @@ impl Call {
             )) => Err(Problem::new(Code::Unavailable, error.to_string())),
             Ok(Response::EditRefused(error)) => Err(refusal_of_edit(error)),
             _ => Err(self.no_answer_from_metadata_group()),
+        }
+    }
+
+    /// Makes a refusal final. An earlier try may have timed out with its edit of the map still on the way, and this
+    /// keeps that edit from applying. If the map is no longer the one that was `checked`, it may have applied.
+    pub async fn refuse_for_good(&self, checked: &ClusterMap, refusal: Problem) -> Problem {
+        let outdating = async {
+            let version = self.edit_map(Edit::Nothing).await?.version;
+            self.edit_map(Edit::Outdate(version)).await
+        };
+        let basis = |map: &ClusterMap| (map.directory_version, map.cluster_version);
+        match outdating.await {
+            Ok(map) if basis(&map) == basis(checked) => refusal,
+            Ok(_) => Problem::new(Code::Unavailable, EditError::Outdated.to_string()),
+            Err(problem) => problem,
         }
     }
 

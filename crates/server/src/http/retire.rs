@@ -25,7 +25,10 @@ pub async fn retire(call: Call, Path(name): Path<String>, mut body: Payload) -> 
         let rows = occupancy.rows;
         if rows > 0 && !request.drop_tables && !request.save_tables {
             let message = format!("the tables of {name} hold rows ({rows}), so it stays open");
-            return Err(Problem::new(Code::HoldsRows, message).into());
+            return Err(call
+                .refuse_for_good(&map, Problem::new(Code::HoldsRows, message))
+                .await
+                .into());
         }
         call.check_not_paused()?;
     }
@@ -65,7 +68,7 @@ async fn progress(
     let occupancy = occupancy(call, place, Command::Close).await?;
     let drops_tables = map.places[place.0 as usize].drops_tables;
     if occupancy.allows_freezing(drops_tables)
-        && let Ok(successor) = map.successor_for(place)
+        && let Ok(successor) = map.heir_of(place)
     {
         let successor = directory.name(successor);
         check_room(directory.name(place), &occupancy, successor)?;
