@@ -36,7 +36,7 @@ def main():
                 copies = clone(tallies)
                 print([it.count for it in copies], copies[0] is copies[3], all(it.itself is it for it in copies))
             travel("depot-1")
-        shared = copy.deepcopy([two], {id(own): two})[0]
+        shared = copy.deepcopy([two], {id(own): two})[0]  # An alias has the id of its original.
         print(shared.count, shared is two, hash(two) == hash(own))
         two.next, three.next, own.next = three, own, two
         ring = copy.deepcopy(two)

@@ -61,7 +61,7 @@ def main():
     child = spawn(sender, me())
     change_all("receiver")
     own = receive()
-    print([one in {other} for one, other in zip(own, (math, Settings, whose, SETTINGS, RED, ERROR))])
+    print([one in {other} if other is SETTINGS else one is other for one, other in zip(own, (math, Settings, whose, SETTINGS, RED, ERROR))])
     print(own[1].mode, own[2](), own[3].name)
 
     items, nested, unchanged, origin, counts, numbers, records = receive()

@@ -239,10 +239,14 @@ impl Program {
             constants.any(|it| matches!(it, Constant::Str(it) if it == word))
                 || unit.globals.iter().any(|it| it == word)
         };
+        let reads_flags = |code: &Code| {
+            let is_flags = |at: &u32| matches!(code.constants.get(*at as usize), Some(Constant::Str(it)) if it == "flags");
+            code.ops.iter().any(|op| matches!(op, Op::GetAttr(at) if is_flags(at)))
+        };
         self.names_me |= unit.origin == Origin::Program && names("me");
         self.names_flags |= unit.origin == Origin::Program
             && (names("FloatOperation")
-                || names("flags")
+                || unit.codes.iter().any(reads_flags)
                     && ["getcontext", "localcontext", "setcontext"].into_iter().any(names));
         let first_global = self.global_names.len() as u32;
         let first_routine = self.routines.len() as u32;

@@ -434,6 +434,7 @@ def _clearing(name):
     def make(general):
         def method(self):
             table = getattr(self, name)
+            _era[0] and _stamp(name, self)
             _plain(table).update(dict.fromkeys(table, False))
 
         return method
