@@ -38,6 +38,7 @@ def _claim(stamps: dict, key: object, era: int) -> bool:
 
 
 def _bring_back(parting: _Parting, loans: list) -> None:
+    _stamp_streams()
     start, variables = parting.start, _current_variables()
     is_same_context = variables is not None and start.variables_id in (id(variables), id(None))
     if is_same_context and _decimal_variable():
