@@ -143,9 +143,11 @@ impl Route {
 
     /// The error to report for a refusal. See [`Route::for_a_change`].
     pub fn qualify(&self, refusal: Problem) -> Problem {
-        use Code::{Forbidden, Forgotten, LaunchEnded, PlaceRetired, TooLarge};
-        let is_for_good =
-            matches!(refusal.code, Forbidden | Forgotten | LaunchEnded | PlaceRetired | TooLarge);
+        use Code::{Forbidden, Forgotten, LaunchEnded, PlaceLost, PlaceRetired, TooLarge};
+        let is_for_good = matches!(
+            refusal.code,
+            Forbidden | Forgotten | LaunchEnded | PlaceLost | PlaceRetired | TooLarge
+        );
         let Some(node) = self.unanswered_at.filter(|_| !is_for_good) else { return refusal };
         Problem {
             code: Code::Unavailable,

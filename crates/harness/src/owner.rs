@@ -112,11 +112,18 @@ async fn follow(stage: &Stage, id: &str) {
 async fn cancel(stage: &Stage, id: &str, after_ms: u64) {
     pause_ms(after_ms).await;
     let sending = async {
-        match stage.client.cancel(&stage.name, Some(id)).await {
-            Err(error) if matches!(error.code(), Some(Code::PlaceLost | Code::NoSuchLaunch)) => {
-                Ok(Reply::Lost(error.to_string()))
+        loop {
+            let Err(error) = stage.client.cancel(&stage.name, Some(id)).await else {
+                return Ok(Reply::Done);
+            };
+            match error.code() {
+                Some(Code::PlaceLost | Code::NoSuchLaunch) => {
+                    return Ok(Reply::Lost(error.to_string()));
+                }
+                // A refusal after a try that got no answer settles nothing.
+                Some(Code::Unavailable) => {}
+                _ => return Err(error.into()),
             }
-            cancelled => Ok(cancelled.map(|()| Reply::Done)?),
         }
     };
     stage.recorder.call(Request::Cancel { id: id.to_owned() }, sending).await;

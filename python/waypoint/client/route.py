@@ -28,7 +28,7 @@ DISAGREEMENT_PAUSE_SECONDS = 0.1
 
 _PROBE = Request("GET", "/v1/health")
 # Every later try would be refused in the same way.
-_LASTING_CODES = {"forbidden", "forgotten", "launch_ended", "place_retired", "too_large"}
+_LASTING_CODES = {"forbidden", "forgotten", "launch_ended", "place_lost", "place_retired", "too_large"}
 
 _log = logging.getLogger("waypoint")
 

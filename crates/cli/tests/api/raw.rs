@@ -196,6 +196,9 @@ async fn a_mistyped_batch_is_not_found_and_a_launcher_keeps_its_results_open() {
     api.ok("POST", "batches/b/launchers", &failed);
     assert_eq!(error_in("wait=true&expect=3"), "lease_expired");
     assert_eq!(parse(&api.ok("POST", "batches/b/close", ""))["closed"][0]["id"], "other");
+    for no_body in ["null", "\n"] {
+        assert_eq!(parse(&api.ok("POST", "batches/b/close", no_body))["closed"], parse("[]"));
+    }
     assert!(error_in("wait=true&expect=3").is_null());
     assert_eq!(parse(&api.ok("POST", "batches/b/launchers", &failed))["is_closed"], true);
 }
