@@ -175,7 +175,7 @@ impl Service {
         let stream =
             TcpStream::connect((&*self.host, self.port)).await.map_err(|it| describe(&it))?;
         stream.set_nodelay(true).map_err(|it| describe(&it))?;
-        let stream = socket::ignoring_failed_writes(stream);
+        let stream = socket::Socket::new(stream);
         let Some((connector, name)) = &self.tls else { return shake_hands(stream).await };
         shake_hands(connector.connect(name.clone(), stream).await.map_err(|it| describe(&it))?)
             .await

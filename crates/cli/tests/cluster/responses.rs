@@ -176,3 +176,15 @@ fn a_response_that_is_cut_short_is_asked_for_however_often_that_happens() {
     }));
     assert_eq!(results(&cluster, 2, "text(service.get, str(number))"), ["ok"; 2]);
 }
+
+#[test]
+fn an_early_response_that_a_reset_ends_does_not_pass_for_a_whole_one() {
+    let cluster = cluster_of(serve(|mut stream| {
+        number_asked(&stream)?;
+        stream.write_all(b"HTTP/1.0 200 OK\r\n\r\nhalf").ok()?;
+        // Closing with bytes unread resets the connection.
+        stream.peek(&mut [0]).ok().map(drop)
+    }));
+    let posts = "list({text(service.post, '0', data=bytes(6 << 20)) for _ in range(10)})";
+    assert_eq!(results(&cluster, 1, posts), [json!(["InDoubt"])]);
+}

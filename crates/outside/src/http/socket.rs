@@ -1,30 +1,51 @@
-//! A socket whose writes never fail.
+//! A socket that reports a failed write only once there is no more to read.
 //!
 //! A service may answer and close before it has read a large request (RFC 9112, section 9.5). hyper gives up at the first
-//! failed write, with the answer unread. If there is no answer, its next read fails instead.
+//! failed write, with the answer unread.
 
 use std::io;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::net::tcp::OwnedWriteHalf;
 
-pub fn ignoring_failed_writes(stream: TcpStream) -> impl AsyncRead + AsyncWrite + Send + Unpin {
-    let (reader, writer) = stream.into_split();
-    tokio::io::join(reader, Writer(writer))
+pub struct Socket {
+    stream: TcpStream,
+    failure: Option<io::Error>,
 }
 
-struct Writer(OwnedWriteHalf);
+impl Socket {
+    pub fn new(stream: TcpStream) -> Socket {
+        Socket { stream, failure: None }
+    }
 
-impl AsyncWrite for Writer {
+    fn put_off(&mut self, written: io::Result<usize>, all: usize) -> Poll<io::Result<usize>> {
+        Poll::Ready(Ok(written.map_err(|error| self.failure.get_or_insert(error)).unwrap_or(all)))
+    }
+}
+
+impl AsyncRead for Socket {
+    /// The kernel reports a reset only once. If a write has had it, a body that was cut short must not seem whole.
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let room = buffer.remaining();
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        Poll::Ready(self.failure.take_if(|_| buffer.remaining() == room).map_or(Ok(()), Err))
+    }
+}
+
+impl AsyncWrite for Socket {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write(context, bytes).map(|it| it.or(Ok(bytes.len())))
+        let written = ready!(Pin::new(&mut self.stream).poll_write(context, bytes));
+        self.put_off(written, bytes.len())
     }
 
     fn poll_write_vectored(
@@ -33,7 +54,8 @@ impl AsyncWrite for Writer {
         parts: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let all = parts.iter().map(|it| it.len()).sum();
-        Pin::new(&mut self.0).poll_write_vectored(context, parts).map(|it| it.or(Ok(all)))
+        let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, parts));
+        self.put_off(written, all)
     }
 
     /// Otherwise hyper would copy each request's body.
@@ -42,10 +64,10 @@ impl AsyncWrite for Writer {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(context)
+        Pin::new(&mut self.stream).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(context)
+        Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }
