@@ -382,3 +382,128 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [Y25k](Y25k-annotations-and-lines.md) | A postponed annotation lost brackets that mattered, and a running frame's line stood still. |
 | [Y25m](Y25m-annotations-of-several-lines.md) | A `ClassVar` whose postponed annotation spanned lines became a field of its dataclass. |
 | [K14c](K14c-an-added-place-never-starts.md) | An added place never served, because the simulator kept a watermark that a real host replaces. |
+| [CL1](CL1-a-late-drop.md) | A late `table drop` erased the table that had been loaded since. |
+| [CL2](CL2-a-reader-gave-up-a-launcher.md) | A reader's token could have a live launcher given up. |
+| [CL3](CL3-an-ignored-body.md) | A cancel whose body named one launch cancelled the batch. |
+| [CL4](CL4-a-fork-garbled-a-dump.md) | A forked child that exited garbled its parent's dump. |
+| [CL5](CL5-skip-time-cut-a-call.md) | The fixture's `skip_time` cut a call that was under way. |
+| [CL6](CL6-a-lost-place-called-unavailable.md) | After a try with no answer, `place_lost` was reported as `unavailable`. |
+| [CN1](CN1-a-functions-temporary-table.md) | A function's temporary table reached other agents |
+| [CN2](CN2-values-cut-to-an-old-type.md) | Values were cut to a column's old type |
+| [CN3](CN3-a-failover-under-load.md) | Under load, a failover to a replica that lagged went unnoticed. |
+| [CN4](CN4-a-killed-agent-commits.md) | A killed agent committed a payment after its batch was forgotten. |
+| [CN5](CN5-a-foreign-write-committed-twice.md) | A write to a foreign table committed twice |
+| [CN6](CN6-waiting-for-a-lost-connection.md) | A block waited for the locks of its own lost connection |
+| [CN7](CN7-a-rolled-back-write-committed.md) | A block ran again inside its own open transaction |
+| [CN8](CN8-a-block-that-alters-a-table.md) | A block's own failure was tried again for ever |
+| [CN9](CN9-values-changed-when-written-back.md) | A value that was read and written back changed |
+| [CN10](CN10-an-answered-get-for-ever.md) | An answered `GET` was sent for ever |
+| [CN11](CN11-one-huge-row.md) | One huge row filled a node's memory before it was refused |
+| [CN12](CN12-a-conflict-after-a-foreign-commit.md) | A conflict after a foreign commit repeated the foreign write |
+| [CN13](CN13-a-reset-passed-for-a-bodys-end.md) | A reset passed for the end of a body |
+| [DS1](DS1-backup-during-a-loss.md) | A backup that overlapped `declare-lost` verified, but its restored cluster never recovered. |
+| [DS2](DS2-the-wrong-successor.md) | With regions, `place retire` checked one successor and handed over to another. |
+| [DS3](DS3-new-code-keeps-lost-tables.md) | `retry --code` runs an owner's new code on tables that it has lost |
+| [DS4](DS4-the-call-of-a-lost-agent.md) | A lost agent's POST was sent after its launch had ended. |
+| [DS5](DS5-expired-tokens-counted.md) | An expired token still counted. |
+| [DS6](DS6-remote-calls-need-no-room.md) | Calls from other places filled the disks of a place, which then stayed down. |
+| [DS7](DS7-no-new-code-after-a-statement.md) | `retry --code` is refused after a lone SQL statement |
+| [DS8](DS8-the-audit-overlooks-calls.md) | After `accept-loss`, a POST was sent twice, and `receive()` returned its response. |
+| [DS9](DS9-a-table-takes-a-bound-name.md) | A table could take a bound name |
+| [DS10](DS10-salvage-dropped-held-messages.md) | Salvage dropped a held agent's messages. |
+| [KN1, KN2, KN6, TC3 and OP5](KN1-open-bugs-of-old-disks.md) | Copies of machines lose data, and a restore waits for every machine. |
+| [KN8](KN8-a-message-went-with-its-home.md) | An acknowledged message went with a lost home, and its launch ended as done. |
+| [KN11](KN11-other-data-files.md) | A repeat with a corrected data file was acknowledged, and gave the old result. |
+| [KN12](KN12-a-shorter-repeat.md) | A launch of one line stood for a launcher that had died. |
+| [KN14](KN14-two-calls-share-an-idempotency-key.md) | After a restore, a different call gets a used idempotency key. |
+| [KN16](KN16-a-dict-has-one-key-twice.md) | after `retry --code`, a dict has one key twice |
+| [KN18](KN18-add-rounds-money.md) | A plain `add` rounded an exact amount |
+| [KN20](KN20-small-differences.md) | Six small programs differed from CPython silently |
+| [KN21](KN21-unlike-aliases.md) | `a is b` held for two objects with different attributes |
+| [KN22](KN22-commit-before-unsupported.md) | A wrong row committed before a dropped generator was reported |
+| [KN25](KN25-a-password-for-any-server.md) | A database's password went in clear to whoever answered |
+| [KN26](KN26-an-agent-erased-the-slots.md) | An agent could erase everybody's slots |
+| [KN27, KN28 and KN30](KN27-open-bugs-of-rights.md) | A key, a backup or an old `cluster.json` gives away more than it should. |
+| [KN33](KN33-a-flood-erased-the-audit-log.md) | Any owner could erase the others' lines from the audit log. |
+| [LA1](LA1-dropped-streams.md) | A file that was dropped without `close` lost what was written |
+| [LA2](LA2-xml-elements.md) | An XML element's `items()` was a live view |
+| [LA3](LA3-streams-without-a-mark.md) | A UTF-16 stream with no byte order mark was read as garbage |
+| [LA4](LA4-settings-after-the-hop.md) | `join` dropped a setting that an inner agent first changed after its hop |
+| [MB1](MB1-revoking-the-operator.md) | `token revoke operator` revoked the caller's token, and left the other valid. |
+| [OP1](OP1-a-restore-starts-sleeps-again.md) | A restore started an idle place's sleeps and timeouts again. |
+| [OP2](OP2-cancelled-in-the-pause.md) | Work that was cancelled in a paused cluster ran after `cluster resume`. |
+| [OP3 and OP4](OP3-the-format-of-a-backup.md) | A backup bore the command's format, and not the cluster's. |
+| [OP6](OP6-a-later-binding-changes-the-key.md) | A service that was bound after the backup got other idempotency keys after a restore. |
+| [OU1](OU1-a-frozen-leaders-locks.md) | A frozen leader's locks stayed if the login switched roles |
+| [OU2](OU2-a-slow-commit-for-ever.md) | A slow commit was killed and tried again for ever |
+| [OU3](OU3-a-rebinding-repeats-a-request.md) | A request was sent again if its service had been rebound as idempotent meanwhile. |
+| [OU4](OU4-a-fence-spoils-a-restore.md) | A waiting agent spoiled `pg_restore`. |
+| [OU5](OU5-blocks-outside-the-count-of-memory.md) | Blocks that ran at once put a node in a loop of crashes. |
+| [OU6](OU6-unbinding-hides-a-restore.md) | A restored cluster repeated transactions unasked, if the database had been unbound and bound again since the backup. |
+| [OU7](OU7-resume-under-load.md) | `resource resume` never answered while agents used the database. |
+| [OU8](OU8-answered-calls-timed-out.md) | Answered calls timed out in the node's queue |
+| [PR1](PR1-a-stray-quote-swallows-rows.md) | A stray quote swallowed the rest of a CSV file (also US1) |
+| [PR2, US6](PR2-state-goes-to-another-object.md) | `retry --code` gives one object's state to another |
+| [PR3, US4](PR3-a-named-tuples-fields-shift.md) | `retry --code` shifts a named tuple's fields |
+| [PR4, US8](PR4-a-fix-to-a-class-is-ignored.md) | `retry --code` ignores a fix to a class that has a counter |
+| [PR5, US7](PR5-a-renamed-total-is-reset.md) | `retry --code` resets a total whose global was renamed |
+| [PR6](PR6-extra-cells-in-a-places-file.md) | A file of places dropped extra cells |
+| [PR7](PR7-a-space-in-the-header.md) | A space in a CSV header trimmed every cell |
+| [PR8](PR8-a-dump-wraps-plain-rows.md) | A CSV dump that was loaded again wrapped plain rows |
+| [PR9](PR9-formulas-after-a-semicolon.md) | Dumped text could become a formula |
+| [SP1](SP1-a-drop-swallows-writes.md) | `table drop` swallowed the writes of a running step |
+| [SP2](SP2-items-changes-tables.md) | A loop over `items()` went on in another place's table (also KN17) |
+| [SP3](SP3-steps-out-of-time-order.md) | Steps took effect in another order than their `now()` |
+| [SP4](SP4-modules-that-did-not-ship.md) | A table of decimals that a function opened stopped its agent |
+| [SP5](SP5-pages-of-large-rows.md) | `items()` failed if large rows followed small ones |
+| [SS1 to SS3](SS1-wakeups-pass-no-check-for-room.md) | What comes from disk passes no check for room. |
+| [ST1](ST1-the-scrub-read-the-page-cache.md) | The check for damage read the page cache. |
+| [ST2](ST2-the-first-node-thought-it-was-alone.md) | A grown cluster's first node believed that it had the only copy. |
+| [ST3](ST3-an-unreadable-file.md) | One unreadable file kept a node down. |
+| [ST4](ST4-no-free-descriptor.md) | With no free file descriptor, the store stopped the node and blamed the disk. |
+| [ST5](ST5-space-after-a-restart.md) | A node that restarted around a deletion kept the space. |
+| [TA1](TA1-a-join-is-answered-twice.md) | A join was answered twice when its home retired. |
+| [TA2](TA2-the-clock-after-a-wait.md) | `now()` was wrong after a cancelled sleep, or a timeout (also TA3) |
+| [TA4](TA4-a-failure-drew-again.md) | A step that failed after many joins drew its random numbers again. |
+| [TA5](TA5-joining-main.md) | Joining `main` gave its value as parsed JSON |
+| [TA6](TA6-waiting-after-main.md) | After `Unsupported`, the other agents waited for ever if `main` had ended. |
+| [TB1](TB1-a-late-binding.md) | A late copy of a `bind` replaced a later one. |
+| [TB2](TB2-a-late-close.md) | A late `close` cut off a launcher that began afterwards. |
+| [TB3](TB3-a-refused-send-arrived.md) | A `send` that had been refused arrived all the same. |
+| [TB4](TB4-a-refused-cancel-killed.md) | A `cancel` that had been refused killed the next batch of that name. |
+| [TB5](TB5-now-stood-still.md) | `'now'` in SQL was an earlier agent's time |
+| [TB6](TB6-a-repeated-retry-applies-again.md) | a repeated retry applies again if another came between |
+| [TB7](TB7-an-earlier-message-repeated.md) | The repeat of a sender's earlier message was refused. |
+| [TB8](TB8-a-mean-of-prices.md) | The Python client could not store a mean of prices that it had read. |
+| [TB9](TB9-bad-utf16-merges-keys.md) | Broken UTF-16 made two keys into one |
+| [TB10](TB10-a-row-after-a-deep-one.md) | The Python client's dump misread a row after a very deep one. |
+| [TB11](TB11-a-fence-shows-an-unreplicated-commit.md) | A fence showed a commit that the synchronous standby lacked. |
+| [TB12](TB12-valid-sql-refused.md) | Valid SQL was refused as touching the slots |
+| [TB13](TB13-a-block-commits-and-its-step-is-dropped.md) | A block that ran out of memory committed, although its step was dropped. |
+| [TB14](TB14-half-a-table.md) | A creation beside a drop left the table at only some places. |
+| [TB15](TB15-a-frozen-leaders-connections.md) | A frozen leader kept all of the role's connections |
+| [TC1, TC2, TC7 and TC8](TC1-after-accept-loss.md) | After `accept-loss`, launches vanish or run twice. |
+| [TC4 and TC5](TC5-saved-tables-were-overwritten.md) | `place retire --drop-tables` overwrote the only copy of dropped rows. |
+| [TC6](TC6-a-retirement-that-saved-nothing.md) | `place retire --drop-tables` exited 0 and saved nothing. |
+| [TC9](TC9-an-audited-place-was-given-up.md) | `declare-lost` without `--force` gave up a place that served its tables. |
+| [TE1](TE1-a-stream-closed-twice.md) | A copied stream was flushed twice |
+| [TE2](TE2-join-overwrote-own-settings.md) | `join` overwrote the caller's own settings |
+| [TE3](TE3-a-display-took-other-members.md) | A set display took another's members |
+| [TE4](TE4-deferred-checks-ran-early.md) | A deferred trigger lost its deferred checks |
+| [TE5](TE5-json-values-were-not-what-they-showed.md) | Values read from JSON were not what they showed |
+| [TE6](TE6-a-reset-session-showed-the-last-agent.md) | A reset session still showed the last agent |
+| [TE7](TE7-an-outage-failed-a-repeatable-call.md) | A short outage failed a repeatable call |
+| [TE8](TE8-a-planner-setting-slowed-later-agents.md) | One block's planner setting slowed later agents |
+| [TE9](TE9-a-reader-was-watched.md) | A wrapper that only read was watched |
+| [TE10](TE10-a-hop-searches-the-callers-heap.md) | A hop with an open stream searches its caller's heap |
+| [TF8](TF8-a-large-row-stopped-the-cluster.md) | Replacing a row of over 256 bytes stopped every leader in turn. |
+| [TG12](TG12-close-refuses-a-null-body.md) | `close` refused a body of `null` or of a line end. |
+| [TH1 to TH4](TH1-gaps-in-the-rule-for-cleanup.md) | The first rule for cleanup had gaps. |
+| [TH6](TH6-the-only-copy-during-node-add.md) | `node add` on a lone node with one bad bit set the only copy aside. |
+| [US2](US2-hold-drops-the-undo.md) | `--on-failure hold` dropped the undo in a `finally`, and nothing could run it. |
+| [US3](US3-cancel-interrupts-the-undo.md) | `cancel` interrupted the undo in a `finally`. |
+| [US5](US5-a-frame-resumes-at-another-call.md) | `retry --code` resumes at another call |
+| [US9](US9-one-object-becomes-two.md) | `retry --code` splits one object into two |
+| [US10](US10-check-missed-a-child.md) | `results --check --csv` passed a launch whose child had failed. |
+| [US11](US11-silent-in-the-pause.md) | `results --wait` did not say that the cluster was paused. |
+| [US12](US12-numbers-renames-a-column.md) | `--numbers qty` renamed the column `Qty` |

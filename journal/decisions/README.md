@@ -290,3 +290,26 @@
 | [500](500-the-fault-tests-since-the-release.md) | The fault tests since the release |
 | [501](501-the-promise-check-after-the-deep-changes.md) | The promise check after the changes to the store, the log and reads |
 | [510](510-the-real-night-to-its-end.md) | The real night to its end |
+
+## Fixing what ca691e6b got wrong
+
+| entry | subject |
+|---|---|
+| [511](511-cleanup-is-not-interrupted.md) | Cleanup is not interrupted |
+| [512](512-format-14.md) | Format 14 |
+| [513](513-what-the-testers-checked.md) | What the testers checked, and what they left |
+| [520](520-the-clock-is-a-read.md) | The clock is a read |
+| [521](521-pages-that-no-program-sees.md) | Pages that no program sees |
+| [522](522-strict-csv.md) | Strict CSV |
+| [530](530-clean-sessions-and-fresh-statements.md) | Clean sessions and fresh statements |
+| [531](531-asking-what-a-transaction-did.md) | Asking the server what a transaction did |
+| [532](532-which-failures-can-pass.md) | Which failures can pass |
+| [533](533-values-that-go-back-unchanged.md) | Values that go back unchanged |
+| [534](534-passwords-and-unproven-servers.md) | Passwords and unproven servers |
+| [540](540-the-leader-owns-every-attempt.md) | The leader owns every attempt |
+| [541](541-noticing-that-a-database-went-back.md) | Noticing that a database went back |
+| [542](542-one-identity-for-a-resource.md) | One identity for a resource |
+| [550](550-pairing-old-and-new.md) | Pairing an agent's state with corrected code |
+| [560](560-closing-dropped-streams.md) | An open stream is watched as a generator is |
+| [570](570-late-requests.md) | A late try undoes nothing |
+| [571](571-attempts-count-launches.md) | A launcher's attempt counts its launches |
