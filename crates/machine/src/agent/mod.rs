@@ -17,8 +17,10 @@ mod lending;
 mod memory;
 mod natives;
 mod outside;
+mod pages;
 mod report;
 mod request;
+mod result;
 mod rows;
 mod saved;
 
@@ -31,11 +33,13 @@ pub use clause::{Clause, Tags};
 pub use memory::{Extent, Holder, MemoryReport};
 pub use natives::NATIVES;
 pub use outside::{HttpRequest, Isolation, OutsideRequest, Statement};
+pub(crate) use pages::Pages;
 pub use report::{BUDGET_EXCEEDED, Failure, FrameReport, Site};
 pub use request::{
     Answer, Ending, Problem, ROW_BYTES_MAX, RefusalReason, Request, TableOperation, add_json,
     row_bytes,
 };
+pub use result::ResultCopy;
 pub use rows::Rows;
 pub use saved::{Encoding, SavedState};
 

@@ -27,6 +27,7 @@ _PAGE_ROWS_MAX = 256
 _ABSENT = object()
 _BACKOFF_FIRST_SECONDS = 0.02
 _BACKOFF_LONGEST_SECONDS = 2.0
+_LEAD_MAX_SECONDS = 2.0
 
 
 def random():
@@ -85,9 +86,13 @@ def travel(place, timeout=None):
 def _keep_trying(place, timeout, verdict):
     # The clock stands still during a step, and the step that called `travel` may have been long.
     deadline = None if timeout is None else _steady_clock() + timeout
+    deadline_by_now = None if timeout is None else now() + timeout
     backoff = _BACKOFF_FIRST_SECONDS
     while verdict is not True:
         if verdict != "full" or (deadline is not None and _steady_clock() >= deadline):
+            # While the agent's clock is ahead of its place's, it has not counted the time that the hops took.
+            if verdict == "full" and 0 < (left := deadline_by_now - now()) <= min(timeout, _LEAD_MAX_SECONDS):
+                sleep(left)
             raise Refused(Refusal(place, verdict))
         # The jitter keeps agents that were refused together from coming back together.
         pause = backoff * (0.5 + random() / 2)
@@ -295,13 +300,34 @@ class Table:
         return _table(self._place, self._name, "scan", prefix, after, limit)
 
     def items(self, prefix="", after=None):
-        limit = 1
-        while rows := self.scan(prefix, after, limit):
+        return self._items(type(self)(self._place or here(), self._name), prefix, after)
+
+    def _items(self, origin, prefix, after):
+        """Reads a page of rows ahead, and drops the rest of it as soon as the table may have changed: see `pages.rs`."""
+        name, limit = self._name, 1
+        while rows := (self if here() == origin._place else origin)._page(prefix, after, limit):
             # The next page has about as many bytes as a page should, if its rows are like these.
-            after, limit = rows[-1][0], min(2 * limit, _PAGE_ROWS_MAX, 1 + limit * _PAGE_BYTES // _native("agent.size")(rows))
+            count, last = len(rows), rows[-1][0]
+            limit = min(_PAGE_ROWS_MAX, 1 + count * _PAGE_BYTES // _native("agent.size")(rows))
             rows.reverse()
-            while rows:
+            _ask_of_page(name, "watch_page", rows)
+            while True:
+                after = rows[-1][0]
                 yield rows.pop()
+                if not (rows and _ask_of_page(name, "check_page", rows, after, last)):
+                    break
+            limit = min(limit, 2 * (count - len(rows)))
+            del rows
+
+    def _page(self, prefix, after, limit):
+        if self._decimals:
+            _need_decimal()
+        try:
+            return _table(self._place, self._name, "page", prefix, after, limit)
+        except TypeError:
+            # A node of version 13 has no pages. If an argument is at fault, `scan` says so too.
+            pass
+        return self.scan(prefix, after, 1)
 
     def query(self, sql, /, *params):
         import _waypoint_sql
@@ -355,6 +381,14 @@ class _DecimalTable(Table):
     def scan(self, prefix="", after=None, limit=None):
         _need_decimal()
         return Table.scan(self, prefix, after, limit)
+
+
+def _ask_of_page(name, *question):
+    try:
+        return _table(None, name, *question)
+    except TypeError:
+        # A node of version 13 cannot tell, so there the loop reads each row by itself.
+        return False
 
 
 def _need_decimal():

@@ -102,7 +102,13 @@ pub struct Launch {
     pub(crate) credits: Option<Box<Credits>>,
     /// `None` until an agent has been held.
     pub(crate) holds: Option<Box<Holds>>,
-    pub(crate) options: Options,
+    pub(crate) options: Vec<LaunchOption>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LaunchOption {
+    /// A request that has retried the launch, before the last one. It needs version 14.
+    RetriedBy(u64),
 }
 
 /// A machine, as its home knows it.
@@ -246,7 +252,7 @@ impl Launch {
             owed: BTreeMap::new(),
             credits: None,
             holds: None,
-            options: Options,
+            options: Vec::new(),
         }
     }
 
@@ -276,6 +282,7 @@ impl Launch {
         };
         let texts = self.short_arguments.len() + OUTPUT_COPIES * self.newest_output.size_bytes();
         let kept = self.holds.as_ref().map_or(0, |holds| holds.size_bytes())
+            + self.options.len() * size_of::<u64>()
             + self.leftovers.as_ref().map_or(0, |it| it.size_bytes());
         sizes::LAUNCH + texts + of_main + kept
     }
@@ -489,6 +496,7 @@ impl LaunchMut<'_> {
 
     pub fn read(&mut self, letter: Posts, effects: &mut Effects) {
         self.meet_first_agent();
+        self.doubt_timeouts(&letter.posts, effects);
         if self.has_lost_letters {
             // The launch must wait for an agent that was born after the loss recovery had counted them.
             births(&letter.posts).for_each(|agent| self.admit_if_unknown(agent, effects));
@@ -669,7 +677,9 @@ impl LaunchMut<'_> {
                 self.cancel_after_main(was_lost, effects);
             }
             End::Failed(report) => self.file_failure(self.complete(agent, *report), effects),
-            End::Json(value) if agent == AgentId::FIRST => self.result = Some(Ok(value)),
+            End::Json(value) | End::JsonAndCopy(value, _) if agent == AgentId::FIRST => {
+                self.result = Some(Ok(value))
+            }
             _ if agent == AgentId::FIRST => self.result = Some(Ok("null".to_owned())),
             End::Parcel(_, program) => self.program = program,
             _ => {}
