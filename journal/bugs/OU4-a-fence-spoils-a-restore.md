@@ -6,7 +6,7 @@
 
 **Cause.** Every fence created the schema and any missing slots. The dump's true slots then collided with those.
 
-**Fix.** Only a binding's first fence, or one for `resource resume`, creates anything. Binding a name that is already bound creates no schema either.
+**Fix.** Once anything may have committed, only a fence for `resource resume` creates anything. From format 14, binding such a name again creates no schema either.
 
 **Test.** `nothing_is_written_to_a_database_whose_dump_is_still_to_be_loaded` in `crates/cli/tests/cluster/attempts.rs`.
 

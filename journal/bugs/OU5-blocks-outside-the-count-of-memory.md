@@ -6,7 +6,7 @@
 
 **Cause.** Rehearsals ran on threads of the driver's own, and kept their machines while they waited. Only the number of connections limited them.
 
-**Fix.** A rehearsal that is not quick runs in the pool for long steps, and needs one of as many turns as that has threads. While it waits for the database, it trades the turn for bytes of a small allowance, if it fits (`outside/src/advance.rs`). In one run, the same load then peaked at 1,075 MiB.
+**Fix.** A rehearsal that is not quick runs in the pool for long steps. If it holds over 16 MiB, it needs bytes of an allowance, or one of a few turns, to wait for the database (`outside/src/advance.rs`). Without either it rolls back, and waits for a turn.
 
 **Test.** `blocks_that_hold_much_memory_take_turns` in `crates/cli/tests/cluster/attempts.rs`.
 

@@ -21,3 +21,6 @@ The model of slots now loses a commit at a failover, and kills an agent. With tw
 
 Each transaction takes one more round trip, and each block [one more save](../bugs/TB13-a-block-commits-and-its-step-is-dropped.md). Development builds ran `night --postgres --places 16 --agents 1000 --state 4KiB --seconds 5` in turn, three times each,
 on a machine that other work had overloaded. They made 3,150 to 4,930 hops a second before these changes, and 3,040 to 4,970 after them. So the cost is hidden by that noise.
+
+Together with the changes to the driver's sessions, the cost is clear. `quick` builds ran `night --postgres --state 4KiB --seconds 6` three times each, on 32 cores of a busy host. The median fell from 5,190 hops a second (3,830–8,010)
+at ca691e6b to 2,820 (2,700–3,430). The CPU time of a run rose from 392 s (343–442) to 755 s (699–756).

@@ -1,15 +1,17 @@
 //! Running agents' code between two statements, within the host's memory.
 //!
-//! A quick rehearsal holds little, and runs on the driver's thread. Any other may use its agent's whole budget, so it needs one
-//! of a few *turns*, and runs as a long step does. While it then waits for the database, it trades its turn for as many bytes
-//! as its machine holds. If there are not so many, it keeps the turn.
+//! A quick rehearsal runs on the driver's thread, and any other as a long step does. Both keep their machines while they wait for
+//! the database. The connections limit the small ones. A large one needs as many bytes of an allowance, or one of a few *turns*.
 //!
-//! One that keeps a turn may wait for the lock of one that needs a turn. The lock timeout ends that.
+//! It never waits for those inside its transaction, because their holders may be waiting for its locks. It is rolled back, and
+//! begins again once it has a turn.
 
 use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use waypoint_place::{Cue, Name, Rehearsal};
+
+const SMALL_BYTES_MAX: usize = 16 << 20;
 
 type Task = Box<dyn FnOnce() + Send>;
 
@@ -37,7 +39,13 @@ impl Advance {
         }
     }
 
-    /// Fails only if the host has dropped the task.
+    /// For a rehearsal that has not begun. It keeps the turn to its end.
+    pub(crate) async fn give_turn(&self, rehearsal: &mut Rehearsal) {
+        let turn = self.turns.clone().acquire_owned().await;
+        rehearsal.attachment = Some(Box::new(turn.expect("the semaphore is never closed")));
+    }
+
+    /// Gives [`Cue::TooLong`] if the rehearsal needs a turn. Fails only if the host has dropped the task.
     pub(crate) async fn next_cue(
         &self,
         mut rehearsal: Rehearsal,
@@ -46,22 +54,26 @@ impl Advance {
             return Ok(((self.run)(&mut rehearsal), rehearsal));
         }
         let held = rehearsal.attachment.as_ref().and_then(|it| it.downcast_ref());
-        if !held.is_some_and(|it: &OwnedSemaphorePermit| Arc::ptr_eq(it.semaphore(), &self.turns)) {
-            let turn = self.turns.clone().acquire_owned().await;
-            rehearsal.attachment = Some(Box::new(turn.expect("the semaphore is never closed")));
-        }
+        let has_turn =
+            held.is_some_and(|it: &OwnedSemaphorePermit| Arc::ptr_eq(it.semaphore(), &self.turns));
         let tenant = rehearsal.owners_work().map(|(launch, _)| launch.tenant().into());
-        let (run, waiting_kib) = (self.run.clone(), self.waiting_kib.clone());
+        let (run, turns, waiting_kib) =
+            (self.run.clone(), self.turns.clone(), self.waiting_kib.clone());
         let (sender, advanced) = oneshot::channel();
         let task = move || {
             // The attempt has been withdrawn.
             if sender.is_closed() {
                 return;
             }
-            let cue = run(&mut rehearsal);
-            let kib = u32::try_from(rehearsal.held_bytes() >> 10).unwrap_or(u32::MAX);
-            if let Ok(room) = waiting_kib.try_acquire_many_owned(kib) {
-                rehearsal.attachment = Some(Box::new(room));
+            let mut cue = run(&mut rehearsal);
+            if !has_turn && rehearsal.held_bytes() > SMALL_BYTES_MAX {
+                let kib = u32::try_from(rehearsal.held_bytes() >> 10).unwrap_or(u32::MAX);
+                rehearsal.attachment = None;
+                match waiting_kib.try_acquire_many_owned(kib).or_else(|_| turns.try_acquire_owned())
+                {
+                    Ok(room) => rehearsal.attachment = Some(Box::new(room)),
+                    Err(_) => cue = rehearsal.give_up(),
+                }
             }
             let _ = sender.send((cue, rehearsal));
         };

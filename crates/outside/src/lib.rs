@@ -122,7 +122,7 @@ pub fn address_of(binding: &Binding) -> Result<String, String> {
     }
 }
 
-/// Checks that this host can use the resource. A database that `replaces` another gets its schema from that one's dump.
+/// Checks that this host can use the resource. A database that `replaces` one with commits gets its schema from that one's dump.
 pub async fn check(binding: &Binding, replaces: bool) -> Result<(), String> {
     match Driver::new(binding)? {
         Driver::Http(service) => service.probe().await,

@@ -216,6 +216,36 @@ fn a_fence_does_not_show_a_commit_that_waits_for_its_standby() {
     assert_eq!(lines(&postgres), 1);
     require_standby("");
     assert_eq!((cluster.results("b").len(), lines(&postgres)), (1, 2));
+
+    let line = json!({"place": "depot-0", "postgres": postgres.url(), "timeout": 5});
+    cluster.run(&["resource", "bind", "db"], &line.to_string()).succeeds();
+    write(&cluster, "fenced", 1);
+    require_standby("absent");
+    cluster.launch(WRITER, "c", &launches(1, "depot-0"));
+    wait_until("another commit waits", || sessions_that(&postgres, "wait_event = 'SyncRep'") == 1);
+    unbind(&cluster);
+    assert_eq!(cluster.outcomes("c")[0]["error"]["type"], "InDoubt");
+    assert_eq!(lines(&postgres), 3);
+}
+
+#[test]
+fn a_database_in_which_nothing_has_committed_needs_no_resume() {
+    let (cluster, postgres) = start(1);
+    let reader = "from waypoint import rebind\ndef main(_): rebind('db').query('select 1')";
+    for batch in ["before", "after"] {
+        cluster.launch(reader, batch, &launches(1, "depot-0"));
+        assert_eq!(cluster.results(batch).len(), 1);
+        sql(&postgres, "drop schema waypoint cascade");
+    }
+    bind(&cluster, "depot-0", &postgres.url());
+    assert_eq!(sql(&postgres, "select count(*) from waypoint.slots"), 0);
+
+    write(&cluster, "written", 1);
+    unbind(&cluster);
+    sql(&postgres, "create database another");
+    bind(&cluster, "depot-0", &format!("{}?dbname=another", postgres.url()));
+    cluster.launch(reader, "another", &launches(1, "depot-0"));
+    assert_eq!(cluster.results("another").len(), 1);
 }
 
 #[test]
@@ -238,5 +268,10 @@ def main(_):
 ";
     cluster.launch(program, "b", &launches(16, "depot-0"));
     assert_eq!(cluster.results("b").len(), 16);
+    // These are too many for the turns and the allowance, and yet all get to the database at once.
+    sql(&postgres, "create table stock as select 1");
+    let small = SLOW_WRITER.replace("    with", "    state = 'x' * 14_000_000\n    with");
+    cluster.launch(&small, "small", &launches(16, "depot-0"));
+    wait_until("all have begun", || sessions_that(&postgres, "query like 'do %'") == 16);
     assert!(!node.stderr().contains("memory allocation of"));
 }

@@ -97,6 +97,7 @@ impl Database {
     ) -> Result<AttemptResult, String> {
         let (mut is_quick, mut conflict, mut kept) = (true, String::new(), None);
         let (mut suspicions, mut fatal_runs) = (Suspicions::default(), 0);
+        let mut needs_turn = false;
         for _ in 0..RUNS_MAX {
             // Any earlier run has certainly not committed.
             warrant.consent.give_back();
@@ -104,7 +105,13 @@ impl Database {
             if !is_quick && kept.is_none() {
                 kept = Some(self.lease(warrant).await?);
             }
-            let starting = next_cue(script.rehearse(is_quick), advance);
+            let starting = async {
+                let mut rehearsal = script.rehearse(is_quick);
+                if needs_turn {
+                    advance.give_turn(&mut rehearsal).await;
+                }
+                next_cue(rehearsal, advance).await
+            };
             let start = match &kept {
                 Some(lease) => lease.session.with_heartbeats(starting).await,
                 None => starting.await,
@@ -122,7 +129,7 @@ impl Database {
             fatal_runs = if matches!(ending, Err(Failure::Fatal(_))) { fatal_runs + 1 } else { 0 };
             match ending {
                 Ok(Ending::Ended(receipt)) => return Ok(AttemptResult::Ended(receipt.into())),
-                Ok(Ending::TooLong) => is_quick = false,
+                Ok(Ending::TooLong) => (is_quick, needs_turn) = (false, !is_quick),
                 Ok(Ending::Unchecked) => conflict = "the schema `waypoint` has changed".to_owned(),
                 Ok(Ending::InDoubt(why)) => return Ok(AttemptResult::Unanswered(why)),
                 Err(Failure::Conflict(error)) => {

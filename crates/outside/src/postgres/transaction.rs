@@ -318,6 +318,10 @@ impl<'a> Transaction<'a> {
         let (used, committed, _) = loop {
             match self.server.in_time(async { Ok(all.as_mut().await) }).await {
                 Ok(answers) => break answers,
+                // A new binding or an unbinding waits for this attempt.
+                Err(late) if self.consent.is_unwanted() => {
+                    return Ok(Ending::InDoubt(late.to_string()));
+                }
                 Err(_) if self.is_still_committing(effect).await.unwrap_or(false) => {}
                 Err(late) => return Ok(Ending::InDoubt(late.to_string())),
             }

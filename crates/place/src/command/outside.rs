@@ -17,12 +17,15 @@ pub enum OutsideCommand {
     Report(Attempt, AttemptResult),
     /// `Resumed`, and `Busy` until the database has been read. A repeat has the same session.
     Resume { name: Name, session: SessionId },
+    /// `HasCommits`: whether anything may have committed in the database that has this name. Since version 14.
+    HasCommits(Name),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum OutsideReply {
     Resources(Vec<ResourceStatus>),
     Resumed(Divergence),
+    HasCommits(bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

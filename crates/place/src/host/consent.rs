@@ -47,6 +47,11 @@ impl Consent {
         self.update(|it| it.is_unwanted = true)
     }
 
+    /// Whether the leader has tried to withdraw it, in time or not.
+    pub fn is_unwanted(&self) -> bool {
+        self.0.lock().is_unwanted
+    }
+
     pub fn is_withdrawn(&self) -> bool {
         self.0.lock().is_withdrawn()
     }

@@ -85,11 +85,17 @@ impl Binding {
         }
     }
 
-    /// A hash of where the URL points, without its login and its options.
+    /// A hash of the parts of the URL that choose the database. The user's name does so only if nothing else names one.
     pub(crate) fn location(&self) -> u128 {
         let url = self.url.split_once("://").map_or(&*self.url, |(_, rest)| rest);
-        let url = url.split_once('@').map_or(url, |(_, rest)| rest);
-        digest(&[url.split_once('?').map_or(url, |(before, _)| before).as_bytes()])
+        let (login, url) = url.split_once('@').unwrap_or(("", url));
+        let (address, options) = url.split_once('?').unwrap_or((url, ""));
+        let (hosts, path) = address.split_once('/').unwrap_or((address, ""));
+        let option = |key: &str| options.rsplit('&').find_map(|it| it.strip_prefix(key));
+        let user = option("user=").or(login.split(':').next());
+        let name = option("dbname=").or(Some(path).filter(|it| !it.is_empty())).or(user);
+        let parts = [Some(hosts), option("host="), option("hostaddr="), option("port="), name];
+        digest(&parts.map(|it| it.unwrap_or_default().as_bytes()))
     }
 
     /// The exception for using it as something that it is not, such as "a table".

@@ -132,6 +132,14 @@ impl Rehearsal {
         if let Progress::Block(_, Some(paused)) = &self.progress { paused.bytes } else { 0 }
     }
 
+    /// Frees its machine at once.
+    pub fn give_up(&mut self) -> Cue {
+        if let Progress::Block(_, kept) = &mut self.progress {
+            *kept = None;
+        }
+        Cue::TooLong
+    }
+
     /// The arguments for [`Backstop::watch`](crate::Backstop::watch), if advancing it runs an owner's code.
     pub fn owners_work(&self) -> Option<(LaunchKey, Duration)> {
         let Progress::Block(step, _) = &self.progress else { return None };

@@ -81,12 +81,9 @@ pub async fn bind(
     if check != Some(false) {
         let unusable =
             |why| Problem::new(Code::ResourceUnusable, format!("`{name}` at {place}: {why}"));
-        let Reply::Outside(OutsideReply::Resources(bound)) =
-            call.ask(id, OutsideCommand::List.into()).await?
-        else {
-            return Err(unexpected().into());
-        };
-        let replaces = bound.iter().any(|it| it.name == name);
+        let question = OutsideCommand::HasCommits(name.as_str().into()).into();
+        let replaces = call.gateway.node.map().cluster_version >= waypoint_place::VERSION_14
+            && call.ask(id, question).await? == Reply::Outside(OutsideReply::HasCommits(true));
         waypoint_outside::check(&binding, replaces).await.map_err(unusable)?;
     }
     set(&call, id, &name, Some(binding), session).await?;

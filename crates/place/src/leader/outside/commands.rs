@@ -28,6 +28,11 @@ impl Leader {
                 let divergence = self.resume_database(context, name, session)?;
                 return Ok(Reply::Outside(OutsideReply::Resumed(divergence)));
             }
+            OutsideCommand::HasCommits(name) => {
+                let bound = self.draft.state().outside.bindings.0.get(&name);
+                let has_commits = bound.is_some_and(|it| self.may_have_commits(it.identity));
+                return Ok(Reply::Outside(OutsideReply::HasCommits(has_commits)));
+            }
             OutsideCommand::List => {
                 return Ok(Reply::Outside(OutsideReply::Resources(self.resources())));
             }

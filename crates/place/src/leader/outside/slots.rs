@@ -13,7 +13,7 @@
 //! | is the place's | Nothing has committed, so the call may be tried again. |
 //! | is one more, and the receipt is a pending call's | That call has committed. |
 //! | is anything else | One side was restored. The calls wait for `resource resume`. |
-//! | is missing | The same, unless this is the first fence. Nothing is written, because a dump may be about to bring it back. |
+//! | is missing | The same, unless nothing can have committed. Nothing is written, because a dump may be about to bring it back. |
 //!
 //! One slot shows a restore only if it was used since the backup. So each transaction first checks the database against a
 //! [`Baseline`]. If that fails, the leader withdraws its attempts, waits for the others, and makes a *whole* fence, of all the slots.
@@ -123,10 +123,19 @@ impl Leader {
         can_fence && !lane.slots.is_shut && self.may_have_committed(id)
     }
 
+    /// Whether anything may have committed in the database since it was bound.
+    pub(super) fn may_have_commits(&self, identity: u128) -> bool {
+        let Some(Database { counts, .. }) = self.database(identity) else { return false };
+        counts.values().any(|count| *count > 0)
+            || (!counts.is_empty() && self.calls_on(identity).any(|id| self.may_have_committed(id)))
+    }
+
     pub(super) fn fence(&mut self, now: Moment, identity: u128) -> Task {
         let history = self.draft.state().history(&self.dispatcher.lanes[&identity].name);
         let epoch = self.database(identity).map(|it| it.epoch).max(history.map(|it| it.epoch));
         let counts = self.expected_slots(identity, &[]).counts;
+        let is_unused =
+            !self.may_have_commits(identity) && self.former_database(identity, &[]).is_none();
         let slots = self.slots(identity);
         let epoch = epoch.unwrap_or(0).max(slots.epoch_seen).saturating_add(1);
         slots.resume.take_if(|(_, until)| *until < now);
@@ -140,7 +149,7 @@ impl Leader {
         let task = Task::Fence {
             identity,
             slots: idle.map(slot).collect(),
-            may_create: counts.is_empty() || slots.is_being_resumed(),
+            may_create: is_unused || slots.is_being_resumed(),
             baseline: slots.baseline.clone(),
         };
         self.change_outside(OutsideChange::Epoch { identity, epoch });
