@@ -6,7 +6,7 @@
 
 **Cause.** The fix of CL1 gave the route an optional body, and took only an empty one for none.
 
-**Fix.** The body is parsed as an `Option`, and white space counts as none.
+**Fix.** Both count as no body.
 
 **Test.** `crates/cli/tests/api/raw.rs`, where a batch's launchers are closed.
 

@@ -17,6 +17,7 @@ def main(undoes=False, loops=False):
     finally:
         if undoes:
             travel("depot-0")
+            rebind("inventory").add("left", -1)
 """
 PRICER = Program.from_source(SOURCE)
 
@@ -51,6 +52,7 @@ def test_an_exception_that_has_crossed_a_wait_is_final(cluster: Cluster) -> None
     cluster.client.launch(PRICER, "b", [("a", "depot-0", [True])], on_failure="hold")
     [outcome] = cluster.client.results("b", expect=1)
     assert outcome.status == "failed"
+    assert cluster.client.table("depot-0", "inventory").get("left") == 0
     with pytest.raises(LaunchFailed, match="TypeError"):
         outcome.check()
 
@@ -67,7 +69,7 @@ def test_a_batch_is_retried_apart_from_what_cannot_take_the_new_code(cluster: Cl
     client.table("depot-1", "inventory").put("price", 4)
     new = Program.from_source(SOURCE.replace("sleep(0)", "pass"))
     assert list(client.retry("b", code=new, dry_run=True).refusals) == ["a0"]
-    with pytest.raises(RetryRefused, match="a0: ") as refused:
+    with pytest.raises(RetryRefused, match="a0: .*in `main`") as refused:
         client.retry("b", code=new)
     assert refused.value.result.retried == 4
     assert [outcome.result for outcome in client.results("b", status="done")] == [8] * 4

@@ -112,17 +112,21 @@ async fn follow(stage: &Stage, id: &str) {
 async fn cancel(stage: &Stage, id: &str, after_ms: u64) {
     pause_ms(after_ms).await;
     let sending = async {
+        let mut was_refused = false;
         loop {
-            let Err(error) = stage.client.cancel(&stage.name, Some(id)).await else {
-                return Ok(Reply::Done);
-            };
-            match error.code() {
-                Some(Code::PlaceLost | Code::NoSuchLaunch) => {
+            match stage.client.cancel(&stage.name, Some(id)).await {
+                // The client reports a refusal in this way after a try that got no answer. The checker still
+                // judges it, and the repeat shows whether it was for another reason.
+                Err(error) if error.code() == Some(Code::Unavailable) => was_refused = true,
+                Err(error)
+                    if matches!(error.code(), Some(Code::PlaceLost | Code::NoSuchLaunch)) =>
+                {
                     return Ok(Reply::Lost(error.to_string()));
                 }
-                // A refusal after a try that got no answer settles nothing.
-                Some(Code::Unavailable) => {}
-                _ => return Err(error.into()),
+                Ok(()) if was_refused => {
+                    return Ok(Reply::Lost("a first try was refused".to_owned()));
+                }
+                cancelled => return Ok(cancelled.map(|()| Reply::Done)?),
             }
         }
     };

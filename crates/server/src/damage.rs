@@ -8,6 +8,12 @@ use waypoint_node::{ClusterMap, NodeId};
 use crate::data_directory::Copies;
 
 impl Copies {
+    /// `cluster.json` is written when a newcomer is listed, and not when it has its copy. So here every member counts.
+    pub fn at_start(node: NodeId, listed: &ClusterMap) -> Copies {
+        let is_alone = listed.place_ids().any(|place| listed.is_alone_in(place, node));
+        if is_alone { Copies::OnlyHere } else { Copies::Elsewhere }
+    }
+
     pub fn of(node: NodeId, map: &ClusterMap) -> Copies {
         let has_it = |place, other| other != node && !map.is_new_in(place, other);
         let mut places = map.place_ids().filter(|place| map.members(*place).any(|it| it == node));

@@ -66,7 +66,7 @@ pub fn serve(
     let id = cluster.find_node(name)?;
     let configuration = Configuration::read(cluster_directory)?;
     let identity = Identity::new(cluster.id().to_string(), name.to_owned());
-    let copies = Copies::of(id, cluster.map());
+    let copies = Copies::at_start(id, cluster.map());
     let data = Arc::new(DataDirectory::claim(data_path, &identity, copies)?);
 
     let cores =

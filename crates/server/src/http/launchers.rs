@@ -88,9 +88,10 @@ pub async fn settle(call: Call, Path(batch): Path<String>, mut payload: Payload)
 #[utoipa::path(post, path = "/v1/batches/{batch}/close", operation_id = "close_launchers",
     tag = "launches", request_body = Option<Close>, responses((status = OK, body = ClosedLaunchers)))]
 pub async fn close(call: Call, Path(batch): Path<String>, mut body: Payload) -> Answered {
-    let close: Option<Close> =
-        if body.bytes.trim_ascii().is_empty() { None } else { body.parse().await? };
-    let Close { launchers: ids } = close.unwrap_or_default();
+    let Close { launchers: ids } = match body.bytes.trim_ascii() {
+        b"" | b"null" => Close::default(),
+        _ => body.parse().await?,
+    };
     let batch = call.batch_name(&batch)?;
     call.check_batch_exists(&batch).await?;
     let launchers = BatchLaunchers { call, batch };
