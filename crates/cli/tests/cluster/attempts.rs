@@ -74,10 +74,9 @@ fn go_back_after(mut cluster: Cluster, work: impl FnOnce(&Cluster)) -> Cluster {
 }
 
 #[test]
-fn nothing_commits_after_a_kill_a_cancellation_or_an_unbinding() {
-    let endings: [(&[&str], _); 3] = [
+fn nothing_commits_after_a_kill_or_an_unbinding() {
+    let endings: [(&[&str], _); 2] = [
         (&["cancel", "slow", "--kill"], "Cancelled"),
-        (&["cancel", "slow"], "Cancelled"),
         (&["resource", "unbind", "db"], "NoSuchResource"),
     ];
     for (command, error) in endings {
@@ -160,6 +159,21 @@ fn nothing_is_written_to_a_database_whose_dump_is_still_to_be_loaded() {
     wait_for_trouble(&cluster, "lacks 6 transactions");
     assert_eq!(resume(&cluster), json!({"lost": 6, "repeated": 0}));
     assert_eq!(cluster.results("later").len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "the known issue TG10")]
+fn a_place_that_has_not_used_a_shared_database_waits_for_its_dump_too() {
+    let (cluster, postgres) = start(1);
+    bind(&cluster, "depot-1", &postgres.url());
+    write(&cluster, "saved", 1);
+    sql(&postgres, "drop schema waypoint cascade; drop table ledger");
+    cluster.launch(WRITER, "other", &launches(1, "depot-1"));
+    let has_schema = || sql(&postgres, "select count(to_regnamespace('waypoint'))") == 1;
+    wait_until("it has tried the database", || {
+        has_schema() || cluster.run(&["resource", "list"], "").stdout.contains("resource resume")
+    });
+    assert!(!has_schema(), "the known issue TG10: the schema is in the way of the dump");
 }
 
 #[test]

@@ -42,9 +42,8 @@ impl World {
 
 #[test]
 fn an_attempt_that_has_sent_nothing_is_withdrawn_by_whatever_ends_it() {
-    let endings: [fn(&mut World, Kind); 5] = [
+    let endings: [fn(&mut World, Kind); 4] = [
         |world, _| world.kill(),
-        |world, _| _ = world.ask(HOME, Command::Cancel(the_launch())),
         |world, _| world.bind(None),
         |world, kind| world.bind(Some(Binding::new(kind, "elsewhere".into()))),
         |world, _| world.fail_over(A),
@@ -56,6 +55,16 @@ fn an_attempt_that_has_sent_nothing_is_withdrawn_by_whatever_ends_it() {
             world.pass(2.0);
             assert!(!exchange.consent.claim(), "{number}: {exchange:?}");
         }
+    }
+}
+
+#[test]
+fn a_cancellation_that_does_not_kill_lets_an_attempt_finish() {
+    for mut world in [transacting(BLOCK), calling(false, POSTER)] {
+        let exchange = world.next_exchange();
+        world.ask(HOME, Command::Cancel(the_launch()));
+        world.assert_agent_stays(2.0);
+        assert!(exchange.consent.claim());
     }
 }
 

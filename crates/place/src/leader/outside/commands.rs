@@ -71,7 +71,7 @@ impl Leader {
             _ => {}
         }
         let is_same = earlier.map(|it| &*it.binding) == binding.as_ref();
-        let identity = self.identity_of(context, &name, session, cluster);
+        let identity = self.identity_of(context, &name, cluster);
         if binding.is_none() {
             self.close_lane(context, identity)?;
         }

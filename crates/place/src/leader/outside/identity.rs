@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Stage;
 use crate::common::version::VERSION_14;
 use crate::host::Context;
-use crate::ids::{Name, SessionId, digest};
+use crate::ids::{Name, digest};
 use crate::leader::Leader;
 use crate::outside::{CallId, FormerDatabase, History, SlotRow};
 use crate::record::OutsideChange;
@@ -24,18 +24,12 @@ const FORMER_DATABASES_MAX: usize = 8;
 const CALLS_IN_DOUBT_MAX: usize = 1024;
 
 impl Leader {
-    pub(super) fn identity_of(
-        &self,
-        context: Context<'_>,
-        name: &Name,
-        session: SessionId,
-        lineage: &str,
-    ) -> u128 {
+    pub(super) fn identity_of(&self, context: Context<'_>, name: &Name, lineage: &str) -> u128 {
         let state = self.draft.state();
         let bound = state.outside.bindings.0.get(name).map(|it| it.identity);
         bound.or(state.history(name).map(|it| it.identity)).unwrap_or_else(|| {
             // Version 13 forgets the counts at an unbinding, so the old slots would pass for those of a restored cluster.
-            let salt = if state.outside.sessions.contains_key(name) { session.0 } else { 0 };
+            let salt = state.outside.sessions.get(name).map_or(0, |unbinding| unbinding.0);
             let place = context.directory.name(state.id);
             digest(&[lineage.as_bytes(), place.as_bytes(), name.as_bytes(), &salt.to_le_bytes()])
         })

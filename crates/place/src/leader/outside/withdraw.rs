@@ -89,6 +89,7 @@ impl Leader {
         }
         let (is_between_attempts, is_spent) = match self.dispatcher.calls[&id].stage {
             Stage::Queued | Stage::BackingOff(_) => (true, !self.may_still_commit(id)),
+            Stage::UnderWay(_) if !cancellation.kills() => return false,
             Stage::UnderWay(attempt) => {
                 let is_withdrawn = self.dispatcher.under_way[&attempt].consent.withdraw();
                 (false, is_withdrawn || Kind::of(&call.request) == Kind::Http)
