@@ -4,7 +4,7 @@ use waypoint_machine::Migration;
 
 use crate::{build, finish_with, launch, step};
 
-fn corrected(both: &str) -> Result<String, String> {
+pub fn corrected(both: &str) -> Result<String, String> {
     let version = |side| {
         let parts = both.split(['«', '»']).map(|part| part.split('¦').nth(side).unwrap_or(part));
         String::from_iter(parts)

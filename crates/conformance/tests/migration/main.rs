@@ -1,5 +1,6 @@
 //! An agent that is given corrected code goes on as that code says, or is refused.
 
+mod doubts;
 mod edits;
 mod examples;
 mod random;
@@ -7,16 +8,21 @@ mod state;
 
 use std::sync::Arc;
 
-use waypoint_compiler::Sources;
+use waypoint_compiler::{SentDirectory, Sources};
 use waypoint_machine::{Answer, Budget, Ending, Machine, Migration, Program, Request, Stop};
 
-/// What follows a line `# parts.py` is a second file.
+/// What follows a line `# parts.py` is a second file, and what follows `# installed.py` is an installed package.
 fn build(file: &str, source: &str) -> Arc<Program> {
+    let (source, installed) = source.split_once("# installed.py\n").unwrap_or((source, ""));
     let (main, parts) = source.split_once("# parts.py\n").unwrap_or((source, ""));
-    let files = [(file, main), ("parts.py", parts)];
-    let files =
-        files.map(|(name, text)| (name.to_owned(), format!("from waypoint import sleep\n{text}")));
-    let sources = Sources::in_memory(file, files);
+    let directory = |files: &[(&str, &str)]| {
+        let files = files.iter().map(|&(name, text)| {
+            (name.to_owned(), format!("from waypoint import sleep\n{text}").into_bytes())
+        });
+        SentDirectory::new(files.collect(), Default::default())
+    };
+    let own = directory(&[(file, main), ("parts.py", parts)]);
+    let sources = Sources::sent(file, own, &[directory(&[("installed.py", installed)])]);
     let built = waypoint_compiler::build(&sources, Budget::default());
     Arc::new(
         Program::link(&built.unwrap_or_else(|error| panic!("{error}\n{source}")).modules).unwrap(),

@@ -13,9 +13,11 @@ use super::anatomy::{
     tuple_fields, values_in,
 };
 use super::digests::{Digests, Tokens, unique_pairs};
+use super::growth::only_appends;
 use super::routines::Routines;
 use crate::bytecode::OTHER_GLOBALS;
 use crate::heap::{Class, Dict, Heap, Id, Object};
+use crate::program::RoutineId;
 use crate::value::Value;
 
 /// An old object, and a new one.
@@ -32,19 +34,28 @@ pub fn rivals(pairs: &[Pair]) -> [HashMap<Id, Vec<Id>>; 2] {
 }
 
 /// The walk does not enter the pairs that are `ruled_out`. The two objects of a pair may be of different kinds.
+/// Also returns the functions in whose place it met something else.
 pub fn find(
     programs: &Programs,
     routines: &Routines,
     heaps: [&Heap; 2],
     ruled_out: &HashSet<Pair>,
-) -> Vec<Pair> {
+) -> (Vec<Pair>, Vec<(RoutineId, Value)>) {
     let classes = heaps.map(|heap| {
         let name = |it: &Object| {
             if let Object::Class(it) = it { Some(class_name(heap, it)) } else { None }
         };
         heap.program().objects.iter().filter_map(name).collect()
     });
-    let mut walk = Walk { routines, heaps, classes, seen: ruled_out.clone(), pairs: Vec::new() };
+    let mut walk = Walk {
+        routines,
+        heaps,
+        classes,
+        seen: ruled_out.clone(),
+        pairs: Vec::new(),
+        replaced: Vec::new(),
+        only_appends: false,
+    };
     let mut arrivals: HashMap<&str, Vec<u32>> = HashMap::default();
     for slot in programs.new_globals() {
         arrivals.entry(programs.new.owner_of_global(slot).1).or_default().push(slot);
@@ -69,11 +80,12 @@ pub fn find(
     }
     let mut exact = Digests::both(heaps, routines, &tokens);
     let mut loose = Digests::both(heaps, routines, &tokens).map(Digests::ignoring_numbers);
+    walk.only_appends = only_appends(programs, routines, heaps, &walk.pairs, &mut exact);
     while let Some(&pair) = walk.pairs.get(compared) {
         walk.follow_contents(pair, &mut exact, &mut loose);
         (named, compared) = (walk.follow_names(named), compared + 1);
     }
-    walk.pairs
+    (walk.pairs, walk.replaced)
 }
 
 struct Walk<'a> {
@@ -82,6 +94,8 @@ struct Walk<'a> {
     classes: [HashSet<ClassName>; 2],
     seen: HashSet<Pair>,
     pairs: Vec<Pair>,
+    replaced: Vec<(RoutineId, Value)>,
+    only_appends: bool,
 }
 
 impl<'a> Walk<'a> {
@@ -102,6 +116,12 @@ impl<'a> Walk<'a> {
             (Some(Object::Class(_) | Object::Function(_)), _) => false,
             _ => member_name(old, was) == member_name(new, is),
         };
+        if !could_be
+            && let Some(Object::Function(function)) = old.peek(was)
+            && is_programs(old.program(), owner(old.program(), pair.0))
+        {
+            self.replaced.push((function.routine, was));
+        }
         if could_be && self.seen.insert(pair) {
             self.pairs.push(pair);
         }
@@ -168,25 +188,27 @@ impl<'a> Walk<'a> {
 
     fn follow_contents(&mut self, pair: Pair, exact: &mut [Digests; 2], loose: &mut [Digests; 2]) {
         use Object::{Dict, FrozenSet, List, Set, Tuple};
+        let program = self.heaps[0].program();
+        let is_librarys = !is_programs(program, owner(program, pair.0));
+        let only_appends = self.only_appends || is_librarys;
         match self.objects(pair) {
             Some([Dict(was) | Set(was) | FrozenSet(was), Dict(is) | Set(is) | FrozenSet(is)]) => {
                 let [was, is] = [was, is].map(|table| Vec::from_iter(table.iter()));
                 let keys = [&was, &is].map(|entries| Vec::from_iter(entries.iter().map(|it| it.0)));
-                for (old, new) in recognise(&keys, exact, None) {
+                for (old, new) in recognise(&keys, exact, None, only_appends) {
                     self.meet(was[old].0, is[new].0);
                     self.meet(was[old].1, is[new].1);
                 }
             }
             Some(objects @ [List(_) | Tuple(_), _]) => {
                 let items = objects.map(values_in);
-                let program = self.heaps[0].program();
                 // The library uses a list of one item as a variable.
                 if let [&[was], &[is]] = [&items[0][..], &items[1][..]]
-                    && !is_programs(program, owner(program, pair.0))
+                    && is_librarys
                 {
                     self.meet(was, is);
                 }
-                for (old, new) in recognise(&items, exact, Some(loose)) {
+                for (old, new) in recognise(&items, exact, Some(loose), only_appends) {
                     self.meet(items[0][old], items[1][new]);
                 }
             }
@@ -211,12 +233,18 @@ fn recognise(
     items: &[Vec<Value>; 2],
     exact: &mut [Digests; 2],
     loose: Option<&mut [Digests; 2]>,
+    only_appends: bool,
 ) -> Vec<(usize, usize)> {
     let digests =
         |by: &mut [Digests; 2]| [0, 1].map(|side| by[side].of_each(items[side].iter().copied()));
     let [was, is] = digests(exact);
     if is.starts_with(&was) {
-        return (0..was.len()).map(|at| (at, at)).collect();
+        // The new items may have been inserted sooner. An item has surely stayed if it has no later place.
+        let mut later = is.iter();
+        let has_stayed =
+            |at: &usize| only_appends || later.rposition(|it| *it == was[*at]) == Some(*at);
+        let settled = (0..was.len()).rfind(has_stayed).map_or(0, |at| at + 1);
+        return (0..settled).map(|at| (at, at)).collect();
     }
     let mut pairs = unique_pairs(&was, &is);
     if was.len() == is.len() && pairs.iter().all(|(old, new)| old == new) {

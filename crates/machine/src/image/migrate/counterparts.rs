@@ -14,6 +14,7 @@ use super::digests::{Digests, Tokens};
 use super::routines::Routines;
 use super::{Mismatch, Programs, Result};
 use crate::heap::{Heap, Id, Object};
+use crate::program::RoutineId;
 use crate::value::Value;
 
 #[derive(Default)]
@@ -26,7 +27,9 @@ pub struct Counterparts {
     /// Why an agent may not hold these. It gets a copy of any other object that has no counterpart.
     doubts: HashMap<Id, &'static str>,
     /// A global of the program's own that leads to each object.
-    globals: HashMap<Id, u32>,
+    pub globals: HashMap<Id, u32>,
+    /// The program's old functions of which some name now leads to something else.
+    pub replaced_functions: Vec<(RoutineId, Value)>,
 }
 
 const UNCLEAR: &str = "and it is not clear which of the new code's objects that is";
@@ -38,10 +41,11 @@ impl Counterparts {
     pub fn find(programs: &Programs, routines: &Routines, heaps: [&Heap; 2]) -> Counterparts {
         let (no_tokens, mut ruled_out) = (Default::default(), HashSet::default());
         let mut contents = Digests::both(heaps, routines, &no_tokens);
-        let mut pairs = candidates::find(programs, routines, heaps, &ruled_out);
+        let (mut pairs, mut replaced_functions) =
+            candidates::find(programs, routines, heaps, &ruled_out);
         ruled_out.extend(redirections(programs, heaps[0], &pairs, &mut contents));
         if !ruled_out.is_empty() {
-            pairs = candidates::find(programs, routines, heaps, &ruled_out);
+            (pairs, replaced_functions) = candidates::find(programs, routines, heaps, &ruled_out);
         }
         let (objects, values): (Vec<_>, Vec<_>) =
             pairs.iter().partition(|it| has_identity(heaps[0], it.0));
@@ -59,7 +63,7 @@ impl Counterparts {
                 found.doubts.entry(id).or_insert(UNCLEAR);
             }
         }
-        Counterparts { globals: old_data.globals, ..found }
+        Counterparts { globals: old_data.globals, replaced_functions, ..found }
     }
 
     pub fn get(&self, old: Id) -> Option<Id> {

@@ -5,7 +5,7 @@
 //! for certain is a [`Mismatch`].
 //!
 //! - `routines` pairs the two programs' code. `candidates` and `counterparts` pair their frozen objects, with the help of
-//!   `anatomy` and `digests`. `names` finds what may have been renamed.
+//!   `anatomy`, `digests` and `growth`. `names` and `renamings` find what may have been renamed.
 //! - `operands` says what each operand of a frame means, and `position` uses that to find the call that the frame waits in.
 //!   `statements` checks that nothing has moved past that call.
 //! - `variables` moves a frame's variables to their new slots.
@@ -17,10 +17,12 @@ mod caches;
 mod candidates;
 mod counterparts;
 mod digests;
+mod growth;
 mod keys;
 mod names;
 mod operands;
 mod position;
+mod renamings;
 mod routines;
 mod statements;
 mod translate;

@@ -8,10 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::{HashMap, HashSet};
 
 use super::Programs;
-use super::anatomy::{ancestors, is_programs, owner};
+use super::anatomy::{ancestors, attribute, is_programs, owner};
 use super::counterparts::Counterparts;
 use super::operands::meanings;
-use super::routines::{Routines, Uses};
+use super::position::Outline;
+use super::renamings::{Kind, renamings};
+use super::routines::{Routines, Uses, made_by};
 use crate::bytecode::{Constant, Op};
 use crate::heap::{Heap, Id, Object};
 use crate::program::{Program, RoutineId};
@@ -19,6 +21,12 @@ use crate::value::{Unpacked, Value};
 
 pub struct Names {
     doubtful_globals: HashSet<u32>,
+    /// The old globals that seem to have been renamed, while their names now stand for something else.
+    pub reused_globals: HashSet<u32>,
+    /// For each class of the library, or of an installed package, whose methods assign new attributes.
+    pub library_fields: HashMap<Id, LibraryFields>,
+    /// The old nested functions whose defaults the new code writes differently.
+    pub changed_defaults: BTreeSet<RoutineId>,
     /// For each of the program's own classes.
     pub fields: HashMap<Id, Fields>,
     /// The qualified names of the classes whose statements differ in more than the bodies of methods.
@@ -31,6 +39,12 @@ pub struct Fields {
     pub has_gained: bool,
 }
 
+pub struct LibraryFields {
+    /// The new attributes for which the class has no value of its own.
+    pub needed: Vec<String>,
+    pub replaced: BTreeSet<String>,
+}
+
 impl Names {
     pub fn compare(
         programs: &Programs,
@@ -40,24 +54,37 @@ impl Names {
     ) -> Names {
         let old = &programs.old;
         let assigned = [old, &programs.new].map(|program| assigned_attributes(program));
-        let classes = counterparts.tokens[0].iter().filter(|(id, _)| {
-            matches!(old.objects[id.index()], Object::Class(_))
-                && is_programs(old, owner(old, **id))
-        });
+        let classes = counterparts.tokens[0]
+            .iter()
+            .filter(|(id, _)| matches!(old.objects[id.index()], Object::Class(_)));
+        let of_library = classes.clone().filter(|(id, _)| !old.module(owner(old, **id)).is_own);
+        let classes = classes.filter(|(id, _)| is_programs(old, owner(old, **id)));
+        let functions =
+            Vec::from_iter(own_functions(old).filter_map(|id| Some((id, routines.get(id)?))));
+        let renamed = renamings(programs, functions.iter().copied(), Kind::Attribute);
         let compare = |(&was, &is): (&Id, &Id)| {
             let (old, new) =
                 (fields(heaps[0], was, &assigned[0]), fields(heaps[1], is, &assigned[1]));
-            (was, Fields { lost: &old - &new, has_gained: !new.is_subset(&old) })
+            let is_renamed =
+                |name: &&String| renamed.get(name.as_str()).is_some_and(|it| new.contains(*it));
+            let reused = BTreeSet::from_iter(old.intersection(&new).filter(is_renamed).cloned());
+            let has_gained = !new.is_subset(&old) || !reused.is_empty();
+            (was, Fields { lost: &(&old - &new) | &reused, has_gained })
         };
         Names {
             doubtful_globals: doubtful_globals(programs, routines),
+            reused_globals: reused_globals(programs, &functions),
+            library_fields: of_library
+                .filter_map(|(was, is)| Some((*was, library_fields(heaps, [*was, *is])?)))
+                .collect(),
+            changed_defaults: changed_defaults(programs, routines, &functions),
             fields: classes.map(compare).collect(),
             changed_classes: changed_classes(programs, routines),
         }
     }
 
     pub fn may_have_been_renamed(&self, global: u32) -> bool {
-        self.doubtful_globals.contains(&global)
+        self.doubtful_globals.contains(&global) || self.reused_globals.contains(&global)
     }
 }
 
@@ -66,16 +93,87 @@ fn own_routines(program: &Program) -> impl Iterator<Item = RoutineId> {
     all.filter(|id| is_programs(program, program.routine(*id).module))
 }
 
+pub fn own_functions(program: &Program) -> impl Iterator<Item = RoutineId> {
+    own_routines(program).filter(|id| program.module_of(*id).top_level != *id)
+}
+
+fn reused_globals(programs: &Programs, functions: &[(RoutineId, RoutineId)]) -> HashSet<u32> {
+    let Programs { old, new } = programs;
+    let renamed = renamings(programs, functions.iter().copied(), Kind::Global);
+    let is_reused = |slot: &u32| {
+        let (module, name) = old.owner_of_global(*slot);
+        let Some((other, kept)) = renamed.get(name).zip(programs.global(*slot)) else {
+            return false;
+        };
+        let other = new.module(new.owner_of_global(kept).0).globals.get(*other);
+        let value = new.globals[kept as usize];
+        let is_alias = value.as_object().is_some()
+            && other.is_some_and(|it| new.globals[*it as usize] == value);
+        is_programs(old, module) && !is_alias
+    };
+    (0..old.globals.len() as u32).filter(is_reused).collect()
+}
+
+fn changed_defaults(
+    Programs { old, new }: &Programs,
+    routines: &Routines,
+    functions: &[(RoutineId, RoutineId)],
+) -> BTreeSet<RoutineId> {
+    let defaults = |program: &Program, maker: RoutineId| {
+        let outline = Outline::of(program, maker);
+        let at = |pc| Vec::from_iter(outline.split(pc).1.iter().map(|it| it.meaning));
+        BTreeMap::from_iter(made_by(program, maker).map(|(pc, made)| (RoutineId(made), at(pc))))
+    };
+    let mut changed = BTreeSet::new();
+    for &(was, is) in functions.iter().filter(|it| meanings(old, it.0) != meanings(new, it.1)) {
+        let (was, is) = (defaults(old, was), defaults(new, is));
+        let differs = |id: &RoutineId| {
+            routines.get(*id).and_then(|it| is.get(&it)).is_some_and(|it| *it != was[id])
+        };
+        changed.extend(was.keys().copied().filter(differs));
+    }
+    changed
+}
+
+fn library_fields(heaps: [&Heap; 2], classes: [Id; 2]) -> Option<LibraryFields> {
+    let classes = classes.map(Value::object);
+    let [old, new] = [0, 1].map(|side| assigned_to_self(heaps[side], classes[side]));
+    let is_needed = |name: &&String| {
+        let found = heaps[1].class_attribute(classes[1], name).ok().flatten();
+        found.is_none_or(|it| attribute(heaps[1], it, "<slot>").is_some())
+    };
+    let needed = new.difference(&old).filter(is_needed).cloned().collect();
+    (!new.is_subset(&old)).then(|| LibraryFields { needed, replaced: &old - &new })
+}
+
+/// This goes by the class's own functions, since several modules of the library have classes of one name.
+fn assigned_to_self(heap: &Heap, class: Value) -> BTreeSet<String> {
+    let mut names = BTreeSet::new();
+    let classes = ancestors(heap, class).filter_map(|it| heap.class(it).ok()?);
+    for (_, method) in classes.flat_map(|it| it.attributes.iter()) {
+        let Some(Object::Function(method)) = heap.peek(method) else { continue };
+        let code = &heap.program().routine(method.routine).code;
+        for ops in code.ops.windows(2) {
+            if let [Op::LoadLocal(slot) | Op::LoadCell(slot), Op::SetAttr(at)] = *ops
+                && code.locals[slot as usize] == "self"
+                && let Constant::Str(name) = &code.constants[at as usize]
+            {
+                names.insert(name.clone());
+            }
+        }
+    }
+    names
+}
+
 /// Each function, with each global that it assigns.
 fn assignments(program: &Program) -> BTreeSet<(RoutineId, u32)> {
-    let functions = own_routines(program).filter(|id| program.module_of(*id).top_level != *id);
     let of = |id| {
         let ops = program.routine(id).code.ops.iter();
         ops.filter_map(
             move |op| if let Op::StoreGlobal(slot) = op { Some((id, *slot)) } else { None },
         )
     };
-    functions.flat_map(of).collect()
+    own_functions(program).flat_map(of).collect()
 }
 
 fn doubtful_globals(programs: &Programs, routines: &Routines) -> HashSet<u32> {

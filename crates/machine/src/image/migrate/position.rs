@@ -19,6 +19,8 @@ const SEVERAL_CALLS: &str = "several calls look like the one that it waits in, a
 pub struct Relocation {
     pub to: Position,
     pub variables: Variables,
+    /// What the new op calls, if that is fixed.
+    pub callee: Option<Value>,
     /// For each operand beneath those of the op itself: whether the new frame has it too.
     pub is_kept: Vec<bool>,
     /// Those of the new frame. Each is a fixed value, or else the next that is kept.
@@ -46,6 +48,7 @@ impl Relocation {
         Ok(Relocation {
             to,
             variables: Variables::between(programs, at, to),
+            callee: is.split(pc).1.first().and_then(|operand| operand.fixed),
             is_kept: was.split(from).0.iter().map(|operand| operand.fixed.is_none()).collect(),
             operands: is.split(pc).0.iter().map(|operand| operand.fixed).collect(),
         })

@@ -120,7 +120,7 @@ impl<'a> Uses<'a> {
     }
 }
 
-fn made_by(program: &Program, maker: RoutineId) -> impl Iterator<Item = (usize, u32)> {
+pub fn made_by(program: &Program, maker: RoutineId) -> impl Iterator<Item = (usize, u32)> {
     let ops = program.routine(maker).code.ops.iter().enumerate();
     ops.filter_map(
         |(pc, op)| if let Op::MakeFunction(made) = op { Some((pc, *made)) } else { None },

@@ -8,7 +8,7 @@ use crate::value::Value;
 
 impl Translator<'_> {
     /// `None` for a class that the agent has made, or that is gone.
-    fn new_class(&self, old: Value) -> Option<Value> {
+    pub(super) fn new_class(&self, old: Value) -> Option<Value> {
         self.migration.counterparts.get(old.as_object()?).map(Value::object)
     }
 
@@ -47,8 +47,33 @@ impl Translator<'_> {
         Ok(())
     }
 
+    /// The library's classes may keep their state in other attributes after an upgrade.
+    fn check_library_fields(&self, instance: &Instance) -> Result<()> {
+        let (heap, changed) = (&self.source.heap, &self.migration.names.library_fields);
+        let Some(Object::Dict(table)) =
+            heap.peek(instance.attributes).filter(|_| !changed.is_empty())
+        else {
+            return Ok(());
+        };
+        let has = |name: &str| matches!(heap.lookup_str(table, name), Ok(Some(_)));
+        for fields in ancestors(heap, instance.class).filter_map(|it| changed.get(&it.as_object()?))
+        {
+            let lacking = fields.needed.iter().find(|it| !has(it));
+            if let Some(name) = lacking.or_else(|| fields.replaced.iter().find(|it| has(it))) {
+                return Err(self.misfit(
+                    instance,
+                    &format!(
+                        "whose fields differ in the new code's version of its library (`{name}`)"
+                    ),
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// The new class must find each attribute where the instance has it.
     pub(super) fn check_attributes(&self, instance: &Instance) -> Result<()> {
+        self.check_library_fields(instance)?;
         let (heap, new) = (&self.source.heap, self.heaps[1]);
         let (Some(class), Some(Object::Dict(table))) =
             (self.new_class(instance.class), heap.peek(instance.attributes))

@@ -1,5 +1,6 @@
 //! Copying a machine's objects, module state and frames into a machine of the new program.
 
+mod calls;
 mod instances;
 mod iterators;
 mod module_state;
@@ -130,6 +131,7 @@ impl<'a> Translator<'a> {
             let anchor = self.value(stack[frame.base as usize - 1])?;
             let (Position { routine, pc }, slots) =
                 self.frame(frame.position(), &stack[frame.base as usize..end])?;
+            self.check_call(frames[..index].last(), frame)?;
             self.target.stack.push(anchor);
             self.target.frames.push(Frame {
                 routine,
@@ -159,6 +161,12 @@ impl<'a> Translator<'a> {
                 let name = &variable.name;
                 return Err(Mismatch(format!(
                     "the new code could read `{name}` before it assigns it"
+                )));
+            }
+            if !contents.is_unbound() && variable.is_reused {
+                let name = &variable.name;
+                return Err(Mismatch(format!(
+                    "the new code may have renamed `{name}`, and uses that name for something else"
                 )));
             }
             new.push(match variable.keeping {
@@ -241,6 +249,7 @@ impl<'a> Translator<'a> {
     /// A closure gets its new code, and keeps its cells and its defaults.
     fn function(&self, function: &mut Function) -> Result<()> {
         let was = &self.programs.old.routine(function.routine).code;
+        let has_other_defaults = self.migration.names.changed_defaults.contains(&function.routine);
         function.routine = self.migration.routines.require(self.programs, function.routine)?;
         let is = &self.programs.new.routine(function.routine).code;
         let mismatch = |change: &str| {
@@ -248,6 +257,9 @@ impl<'a> Translator<'a> {
         };
         if (was.parameters, parameter_names(was)) != (is.parameters, parameter_names(is)) {
             return Err(mismatch("whose parameters have changed"));
+        }
+        if has_other_defaults {
+            return Err(mismatch("whose defaults have changed since it was defined"));
         }
         let cell = |name: &String| {
             let position = was.locals[first_captured(was)..].iter().position(|it| it == name);

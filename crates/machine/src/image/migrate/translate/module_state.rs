@@ -107,7 +107,9 @@ impl Translator<'_> {
         {
             self.check_attributes(instance)?;
         }
-        partner.map(Some).ok_or_else(|| {
+        let global = migration.counterparts.globals.get(&id);
+        let is_reused = global.is_some_and(|it| migration.names.reused_globals.contains(it));
+        partner.filter(|_| !is_reused || !is_programs(old, module)).map(Some).ok_or_else(|| {
             let name = migration.counterparts.describe(self.programs, id);
             Mismatch(format!("it has changed {name}, and the new code has nothing that is clearly the same object"))
         })
