@@ -81,6 +81,10 @@ def main():\n    «TOTALS¦BY_ITEM»['bolts'] = 500\n    sleep(0)\n    return «
         "A, B = {}, {}\ndef main():\n    «A¦B»['in'] = 1\n    sleep(0)\n    return «A¦B»",
     );
     refuses(
+        "it has changed `A`",
+        "A, B = [], []\ndef main():\n    «A.append(5)¦B.extend([5])»\n    sleep(0)\n    return «A¦B»",
+    );
+    refuses(
         "may have renamed",
         "def main():\n    «a, b¦b, a» = 100, 7\n    sleep(0)\n    return «a - b¦b - a»",
     );
@@ -142,6 +146,6 @@ fn known_issue_a_renamed_key_leaves_its_value_behind() {
 fn known_issue_a_reused_name_is_missed_if_its_lines_are_rewritten_too() {
     gives_or_refuses(
         "[5]",
-        "A, B = [], []\ndef main():\n    «A.append(5)¦B.extend([5])»\n    sleep(0)\n    return «A¦B»",
+        "A, B = [], []\ndef main():\n    «A.append(5)¦B.extend([5])»\n    sleep(0)\n    return «A¦list(B)»",
     );
 }
