@@ -17,5 +17,8 @@ Only the last was built.
 
 The machine tracks which pages are current, and saves none of that. So a copy of the iterator, or a restored one, is right with no more work.
 
+One wait spares remote pages: another loop's wait for a page after its first. Otherwise two remote loops spoil each other's pages at every row (TF4). The machine may be
+restored after that wait, so the waiting loop carries the other pages' tokens in a variable.
+
 A node of format 13 must link programs that we build, so there can be no new native. The new questions go to the existing one. An old node answers them with
 `TypeError`, and the loop then reads row by row.

@@ -13,7 +13,7 @@ const QUOTE_REMEDY: &str = "to keep a quote as text, double it and put the whole
 pub struct Records<R> {
     input: R,
     pub separator: u8,
-    /// Whether spaces around a cell, outside any quotes, are left out.
+    /// Whether spaces and tabs around a cell, outside any quotes, are left out.
     pub is_padded: bool,
     lines_read: u64,
 }
@@ -32,7 +32,7 @@ pub struct Record {
 pub struct Cell {
     pub extent: Range<usize>,
     pub is_quoted: bool,
-    /// Whether a separator follows it that has a space on either side.
+    /// Whether a separator follows it that has a space or a tab on either side.
     pub has_padded_separator: bool,
 }
 
@@ -80,8 +80,11 @@ impl<R: BufRead> Records<R> {
                 at += cell.len();
             }
             let has_next = raw.get(at) == Some(&separator);
-            let has_padded_separator =
-                has_next && (raw[..at].ends_with(b" ") || raw.get(at + 1) == Some(&b' '));
+            let has_padded_separator = has_next
+                && [raw[..at].last(), raw.get(at + 1)]
+                    .into_iter()
+                    .flatten()
+                    .any(|it| self.is_blank(*it));
             cells.push(Cell { extent: start..text.len(), is_quoted, has_padded_separator });
             if !has_next {
                 return Ok(true);
@@ -117,7 +120,11 @@ impl<R: BufRead> Records<R> {
     }
 
     fn skip_padding(&self, raw: &[u8], at: usize) -> usize {
-        at + raw[at..].iter().take_while(|byte| self.is_padded && **byte == b' ').count()
+        at + raw[at..].iter().take_while(|byte| self.is_padded && self.is_blank(**byte)).count()
+    }
+
+    fn is_blank(&self, byte: u8) -> bool {
+        matches!(byte, b' ' | b'\t') && byte != self.separator
     }
 
     /// Appends a line with its end, which is LF, CR or both. Returns whether there was one.

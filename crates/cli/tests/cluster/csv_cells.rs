@@ -33,6 +33,9 @@ fn cells_and_the_names_of_columns_are_kept_as_written() {
     for (file, key, note) in [
         ("place,key,Qty,note \ndepot-0,  1,5, a \n", "  1", " a "),
         ("place, key, Qty, note\ndepot-0, \"  2\", 5, \" a, b\" \n", "  2", " a, b"),
+        ("place,\tkey,\tQty,\tnote\ndepot-0,\t5,\t5,\t\"\ta\"\n", "5", "\ta"),
+        ("place\tkey\tnote\tQty\ndepot-0\t 6\t\t5\n", " 6", ""),
+        ("place,key,Qty,note\ndepot-0,7,5,\"a;'+44\n'-18 C'\"\n", "7", "a;'+44\n'-18 C'"),
         ("place,key,Qty,note\ndepot-0,3,5,pipe 3\"\n", "3", "pipe 3\""),
         ("\"Best\" stock\nplace,key,Qty,note\ndepot-0,4,5,\"to\na,b,c,d\"\n", "4", "to\na,b,c,d"),
     ] {

@@ -327,9 +327,17 @@ fn table(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
             let (prefix, after, limit) = range(machine, prefix, after, limit)?;
             TableOperation::Page { prefix, after, limit }
         }
-        (Some("watch_page"), &[page]) => return Ok(machine.watch_page(page)),
-        (Some("check_page"), &[page, after, last]) => {
-            return machine.check_page(page, [name, after, last]).map(Value::bool);
+        (Some("other_pages"), &[token]) => return machine.other_pages(token),
+        (Some("watch_page"), &[page, token, is_here, others]) => {
+            return machine.watch_page(
+                page,
+                token,
+                (is_here == Value::TRUE).then_some(name),
+                others,
+            );
+        }
+        (Some("check_page"), &[page, token, after, last]) => {
+            return machine.check_page(page, token, [name, after, last]).map(Value::bool);
         }
         _ => return Err(args.error("got no operation that it knows")),
     };

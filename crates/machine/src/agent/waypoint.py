@@ -80,19 +80,29 @@ def travel(place, timeout=None):
     timeout = None if timeout is None else 0.0 + timeout
     verdict = _go(place)
     if verdict is not True:
+        if timeout is None:
+            _keep_trying(place, timeout, verdict)
+        else:
+            _try_for_all_of(place, timeout, verdict)
+
+
+def _try_for_all_of(place, timeout, verdict):
+    deadline = now() + timeout
+    try:
         _keep_trying(place, timeout, verdict)
+    except Refused as refused:
+        # While the agent's clock is ahead of its place's, it has not counted the time that the hops took.
+        if not refused.permanent and 0 < (left := deadline - now()) <= min(timeout, _LEAD_MAX_SECONDS):
+            sleep(left)
+        raise
 
 
 def _keep_trying(place, timeout, verdict):
     # The clock stands still during a step, and the step that called `travel` may have been long.
     deadline = None if timeout is None else _steady_clock() + timeout
-    deadline_by_now = None if timeout is None else now() + timeout
     backoff = _BACKOFF_FIRST_SECONDS
     while verdict is not True:
         if verdict != "full" or (deadline is not None and _steady_clock() >= deadline):
-            # While the agent's clock is ahead of its place's, it has not counted the time that the hops took.
-            if verdict == "full" and 0 < (left := deadline_by_now - now()) <= min(timeout, _LEAD_MAX_SECONDS):
-                sleep(left)
             raise Refused(Refusal(place, verdict))
         # The jitter keeps agents that were refused together from coming back together.
         pause = backoff * (0.5 + random() / 2)
@@ -300,21 +310,48 @@ class Table:
         return _table(self._place, self._name, "scan", prefix, after, limit)
 
     def items(self, prefix="", after=None):
+        # Nothing calls this. An agent of ca691e6b may stand in it, and can take new code only if that has it unchanged.
+        limit = 1
+        while rows := self.scan(prefix, after, limit):
+            after, limit = rows[-1][0], min(2 * limit, _PAGE_ROWS_MAX, 1 + limit * _PAGE_BYTES // _native("agent.size")(rows))
+            rows.reverse()
+            while rows:
+                yield rows.pop()
+
+    def items(self, prefix="", after=None):  # noqa: F811
         return self._items(type(self)(self._place or here(), self._name), prefix, after)
 
     def _items(self, origin, prefix, after):
         """Reads a page of rows ahead, and drops the rest of it as soon as the table may have changed: see `pages.rs`."""
-        name, limit = self._name, 1
-        while rows := (self if here() == origin._place else origin)._page(prefix, after, limit):
+        name, place, limit, token = self._name, origin._place, 1, None
+        while True:
+            if (others := _ask_of_page(name, "other_pages", token)) is False:
+                # A node of version 13 cannot tell whether a page is current.
+                for _ in range(_PAGE_ROWS_MAX):
+                    if not (rows := (self if here() == place else origin).scan(prefix, after, 1)):
+                        return
+                    after = rows[0][0]
+                    yield rows.pop()
+                continue
+            is_here = here() == place
+            rows = (self if is_here else origin)._page(prefix, after, limit)
+            # No other page has this token, even if the loop is sent to another agent.
+            token = hash((_native("agent.me")(), id(object()))) if rows and (self._place or not is_here) else None
+            _ask_of_page(name, "watch_page", rows, token, is_here, others)
+            if not rows:
+                return
             # The next page has about as many bytes as a page should, if its rows are like these.
-            count, last = len(rows), rows[-1][0]
+            count, last, others = len(rows), rows[-1][0], None
             limit = min(_PAGE_ROWS_MAX, 1 + count * _PAGE_BYTES // _native("agent.size")(rows))
             rows.reverse()
-            _ask_of_page(name, "watch_page", rows)
             while True:
                 after = rows[-1][0]
                 yield rows.pop()
-                if not (rows and _ask_of_page(name, "check_page", rows, after, last)):
+                # A call of `_ask_of_page` for each row would cost too much fuel.
+                try:
+                    if not (rows and _table(None, name, "check_page", rows, token, after, last)):
+                        break
+                except TypeError:
                     break
             limit = min(limit, 2 * (count - len(rows)))
             del rows
@@ -322,12 +359,7 @@ class Table:
     def _page(self, prefix, after, limit):
         if self._decimals:
             _need_decimal()
-        try:
-            return _table(self._place, self._name, "page", prefix, after, limit)
-        except TypeError:
-            # A node of version 13 has no pages. If an argument is at fault, `scan` says so too.
-            pass
-        return self.scan(prefix, after, 1)
+        return _table(self._place, self._name, "page", prefix, after, limit)
 
     def query(self, sql, /, *params):
         import _waypoint_sql
@@ -387,7 +419,7 @@ def _ask_of_page(name, *question):
     try:
         return _table(None, name, *question)
     except TypeError:
-        # A node of version 13 cannot tell, so there the loop reads each row by itself.
+        # A node of version 13 has no pages.
         return False
 
 

@@ -60,6 +60,49 @@ def main():
 }
 
 #[test]
+fn remote_loops_side_by_side_still_read_whole_pages() {
+    for place in ["a", "b"] {
+        let source = format!(
+            "
+from waypoint import resource
+def main():
+    for number in range(1000): stock.put(str(number), 1)
+    far, total = resource('stock'), 0
+    travel('{place}')
+    for one, other in zip(far.items(), far.items()):
+        total += one == other
+        if here() == 'b': stock.put(*one)
+    return total
+"
+        );
+        let mut world = World::new();
+        world.launch(Limits::default(), &source);
+        assert_eq!(result(&world.finish()), json!(1000));
+        assert!(world.records.len() < 300, "{} records at {place}", world.records.len());
+    }
+}
+
+#[test]
+fn remote_loops_side_by_side_see_writes_ahead_of_them() {
+    let source = "
+from waypoint import resource
+def walk(far, add):
+    for number in range(100): far.put(f'{number:03}', 0)
+    seen = []
+    for (key, one), (_, other) in zip(far.items(), far.items(after='002')):
+        seen.append((one, other))
+        if int(key) % 10 == 0: add(f'{int(key) + 5:03}', 1)
+    return seen == [(it % 10 == 5, it % 10 == 2) for it in range(97)]
+def main():
+    far = resource('stock')
+    near = walk(far, stock.add)
+    travel('b')
+    return [near, walk(far, far.add), walk(far, lambda *it: spawn(far.add, *it).join())]
+";
+    assert_eq!(run(source), json!(vec![true; 3]));
+}
+
+#[test]
 fn large_rows_after_small_ones_fit_in_a_small_budget() {
     let source = "
 def main():

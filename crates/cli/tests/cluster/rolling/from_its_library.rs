@@ -1,0 +1,88 @@
+//! A program carries the library of the command that built it. So the last release's library meets our nodes, and ours meets its.
+
+use std::path::PathBuf;
+use std::process::Command;
+
+use serde_json::Value;
+use waypoint_local::{Shape, Throwaway};
+
+use crate::harness::{Cluster, launches, run};
+
+fn released() -> PathBuf {
+    std::env::var_os("WAYPOINT_RELEASED").unwrap().into()
+}
+
+#[test]
+#[ignore = "it needs a build of the last release: run `.ci/run upgrade-from-release`"]
+fn its_agents_take_new_code_inside_items_and_travel() {
+    let cluster = Cluster::start(1, 2);
+    cluster.set_capacity("depot-1", 0);
+    for (batch, body) in [
+        ("local", "return sum(sleep(0) or qty // 0 for _, qty in stock.items())"),
+        ("remote", "return sum(qty // 0 for _, qty in resource('inventory').items())"),
+        ("unbegun", "rows = stock.items(); sleep(0); return len(list(rows)) // 0"),
+        ("method", "items = stock.items; sleep(0); return len(list(items())) // 0"),
+        ("travel", "try: travel('depot-1', timeout=0.3)\n    except Refused: return 4 // 0"),
+    ] {
+        let source = format!(
+            "from waypoint import Refused, rebind, resource, sleep, travel
+stock = rebind('inventory')
+def main(n):
+    for key in 'abcd': stock.put(key, 1)
+    sleep(0.001)
+    {body}
+"
+        );
+        std::fs::write(cluster.directory().join("job.py"), &source).unwrap();
+        let mut launch = Command::new(released());
+        launch.args([
+            "launch",
+            "job.py",
+            "--batch",
+            batch,
+            "--on-failure",
+            "hold",
+            "--cluster",
+            ".",
+        ]);
+        run(launch.current_dir(cluster.directory()), &launches(1, "depot-0")).succeeds();
+        assert_eq!(cluster.outcomes(batch)[0]["status"], "held");
+        cluster.write("job.py", &source.replace("// 0", "// 1"));
+        cluster.run(&["retry", batch, "--code", "job.py"], "").succeeds();
+        assert_eq!(cluster.results(batch), [4], "{batch}");
+    }
+}
+
+/// Sums rows in one step that has a hundredth of the usual fuel.
+fn sum_on_its_node(count: usize) -> Value {
+    let shape = Shape { nodes: 1, places: 1, capacity: None };
+    let mut cluster = Cluster::of(Throwaway::init(&released(), shape).unwrap());
+    cluster.start_nodes([0]);
+    cluster.wait_until_serving();
+    let rows = String::from_iter((0..count).map(|key| format!("depot-0,{key:07},1\n")));
+    let file = format!("place,key,_value\n{rows}");
+    cluster.run(&["table", "load", "inventory", "--csv"], &file).succeeds();
+    let source = "from waypoint import rebind
+def main(n): return sum(qty for _, qty in rebind('inventory').items())
+";
+    cluster.write("job.py", source);
+    let launch = ["launch", "job.py", "--batch", "b", "--fuel", "1500000"];
+    cluster.run(&launch, &launches(1, "depot-0")).succeeds();
+    cluster.outcomes("b").remove(0)
+}
+
+#[test]
+#[ignore = "it needs a build of the last release: run `.ci/run upgrade-from-release`"]
+fn its_nodes_have_fuel_for_half_as_many_rows_as_ours() {
+    let outcome = sum_on_its_node(5_000);
+    assert_eq!(outcome["result"], 5_000, "{outcome}");
+}
+
+/// This is expected to fail: see docs/known-issues.md.
+#[test]
+#[ignore = "it needs a build of the last release: run `.ci/run upgrade-from-release`"]
+#[should_panic(expected = "BudgetExceeded")]
+fn its_nodes_have_fuel_for_as_many_rows_as_ours() {
+    let outcome = sum_on_its_node(10_000);
+    assert_eq!(outcome["result"], 10_000, "{outcome}");
+}
