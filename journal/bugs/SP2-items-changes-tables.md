@@ -10,4 +10,4 @@ An independent tester (a model) found it.
 
 **The tests.** `crates/place/tests/transcripts/items.rs`.
 
-**What it cost.** A check for each row, and a new read after each wait. Agents that were launched earlier carry the old library.
+**What it cost.** A check for each row, and a new read after each wait. Agents that were launched earlier carry the old library. At first `items()` failed at a top level, which has no place. Such a loop now takes the place where it begins.

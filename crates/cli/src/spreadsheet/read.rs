@@ -97,7 +97,7 @@ impl Sheet {
         let is_row = |line: &&[u8]| {
             let cells = Vec::from_iter(line.split(|byte| *byte == self.records.separator));
             cells.len() >= self.header.len()
-                && is_place(String::from_utf8_lossy(cells[column]).trim())
+                && is_place(String::from_utf8_lossy(cells[column]).trim().trim_matches('"'))
         };
         if (1..self.row.cells.len()).contains(&quoted)
             && let Some(line) = self.row.raw.split(is_line_end).skip(1).find(is_row)

@@ -17,6 +17,8 @@ fn stray_quotes_and_cut_files_are_refused_with_their_line() {
         ("depot-0,b,\"Titan\" hinge\n", "line 3: column 3 has text after its closing quote"),
         ("depot-0,b,\"\ndepot-1,c,\"\n", "line 3: a quote here hides the row `depot-1,c,"),
         ("depot-0,b,\"x\ndepot-1,c,ok\ndepot-1,d,pipe 3\"\n", "line 3: a quote here hides"),
+        ("depot-0,b,\"\n\"depot-1\",c,\"\n", "line 3: column 3 has text after its closing quote"),
+        ("depot-0,b,\"\n\"\"depot-1\"\",c,\"\n", "line 3: a quote here hides"),
         ("depot-0,b", "line 3: it ends before the column `note`"),
     ] {
         for end in ["\n", "\r\n", "\r"] {
@@ -25,6 +27,14 @@ fn stray_quotes_and_cut_files_are_refused_with_their_line() {
         }
     }
     assert_eq!(cluster.run(&DUMP[..3], "").succeeds().lines().len(), 1);
+}
+
+/// This is expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "a row was hidden")]
+fn stray_quotes_are_refused_among_quoted_cells() {
+    let file = "place,key,note\n\"depot-0\",\"b\",\"\ndepot-1,c,\"\n";
+    assert_eq!(Cluster::start(1, 2).run(&LOAD, file).status, Some(2), "a row was hidden");
 }
 
 #[test]

@@ -320,11 +320,17 @@ class Table:
                 yield rows.pop()
 
     def items(self, prefix="", after=None):  # noqa: F811
-        return self._items(type(self)(self._place or here(), self._name), prefix, after)
+        try:
+            place = self._place or here()
+        except RuntimeError:
+            # A top level runs at no place, so the table is that of where the loop begins.
+            place = None
+        return self._items(place, prefix, after)
 
-    def _items(self, origin, prefix, after):
+    def _items(self, place, prefix, after):
         """Reads a page of rows ahead, and drops the rest of it as soon as the table may have changed: see `pages.rs`."""
-        name, place, limit, token = self._name, origin._place, 1, None
+        name, place, limit, token = self._name, place or here(), 1, None
+        origin = type(self)(place, name)
         while True:
             if (others := _ask_of_page(name, "other_pages", token)) is False:
                 # A node of version 13 cannot tell whether a page is current.

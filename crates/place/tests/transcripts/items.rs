@@ -103,6 +103,17 @@ def main():
 }
 
 #[test]
+fn a_loop_of_a_top_level_reads_the_table_where_it_begins() {
+    let source = "
+rows = stock.items()
+def main():
+    stock.put('k', 1)
+    return list(rows)
+";
+    assert_eq!(run(source), json!([["k", 1]]));
+}
+
+#[test]
 fn large_rows_after_small_ones_fit_in_a_small_budget() {
     let source = "
 def main():
