@@ -17,6 +17,8 @@ fn stray_quotes_and_cut_files_are_refused_with_their_line() {
         ("depot-0,b,\"Titan\" hinge\n", "line 3: column 3 has text after its closing quote"),
         ("depot-0,b,\"\ndepot-1,c,\"\n", "line 3: a quote here hides the row `depot-1,c,"),
         ("depot-0,b,\"x\ndepot-1,c,ok\ndepot-1,d,pipe 3\"\n", "line 3: a quote here hides"),
+        ("depot-0,b,\"\n\"depot-1\",c,\"\n", "line 3: column 3 has text after its closing quote"),
+        ("depot-0,b,\"\n\"\"depot-1\"\",c,\"\n", "line 3: a quote here hides"),
         ("depot-0,b", "line 3: it ends before the column `note`"),
     ] {
         for end in ["\n", "\r\n", "\r"] {
@@ -27,12 +29,23 @@ fn stray_quotes_and_cut_files_are_refused_with_their_line() {
     assert_eq!(cluster.run(&DUMP[..3], "").succeeds().lines().len(), 1);
 }
 
+/// This is expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "a row was hidden")]
+fn stray_quotes_are_refused_among_quoted_cells() {
+    let file = "place,key,note\n\"depot-0\",\"b\",\"\ndepot-1,c,\"\n";
+    assert_eq!(Cluster::start(1, 2).run(&LOAD, file).status, Some(2), "a row was hidden");
+}
+
 #[test]
 fn cells_and_the_names_of_columns_are_kept_as_written() {
     let cluster = Cluster::start(1, 1);
     for (file, key, note) in [
         ("place,key,Qty,note \ndepot-0,  1,5, a \n", "  1", " a "),
         ("place, key, Qty, note\ndepot-0, \"  2\", 5, \" a, b\" \n", "  2", " a, b"),
+        ("place,\tkey,\tQty,\tnote\ndepot-0,\t5,\t5,\t\"\ta\"\n", "5", "\ta"),
+        ("place\tkey\tnote\tQty\ndepot-0\t 6\t\t5\n", " 6", ""),
+        ("place,key,Qty,note\ndepot-0,7,5,\"a;'+44\n'-18 C'\"\n", "7", "a;'+44\n'-18 C'"),
         ("place,key,Qty,note\ndepot-0,3,5,pipe 3\"\n", "3", "pipe 3\""),
         ("\"Best\" stock\nplace,key,Qty,note\ndepot-0,4,5,\"to\na,b,c,d\"\n", "4", "to\na,b,c,d"),
     ] {
