@@ -507,3 +507,22 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [US10](US10-check-missed-a-child.md) | `results --check --csv` passed a launch whose child had failed. |
 | [US11](US11-silent-in-the-pause.md) | `results --wait` did not say that the cluster was paused. |
 | [US12](US12-numbers-renames-a-column.md) | `--numbers qty` renamed the column `Qty` |
+| [TF1](TF1-library-fields-change.md) | `retry --code` breaks an older library's instances |
+| [TF2](TF2-old-frames-of-the-library.md) | An agent of ca691e6b could not take new code inside `items()` or `travel` |
+| [TF3](TF3-changed-decorators.md) | `retry --code` ignores a changed decorator of a running function |
+| [TF4](TF4-remote-loops-side-by-side.md) | Two remote loops side by side read row by row |
+| [TF5](TF5-equal-buckets-shift.md) | a new first bucket takes another's amounts |
+| [TF6](TF6-reused-names.md) | a name that is used again resets or swaps state |
+| [TF7](TF7-corrected-defaults.md) | a nested function keeps a default that was corrected |
+| [TF9](TF9-items-ran-out-of-fuel.md) | `items()` ran out of fuel on a node of ca691e6b |
+| [TF10](TF10-a-load-dropped-apostrophes.md) | A CSV load dropped apostrophes inside cells |
+| [TG1](TG1-waiters-keep-the-turns.md) | Large agents that updated one row starved the holder of its lock. Eight of 60 ended in a minute. |
+| [TG2](TG2-a-waiting-commit-holds-a-binding.md) | A commit that waited for a standby held up a new binding, and an unbinding, for ever. |
+| [TG3](TG3-a-slow-database-keeps-the-turns.md) | A slow database held up a block on another for 19 s. |
+| [TG4](TG4-a-kill-waits-after-a-restart.md) | After a restart, a kill ended no agent that waited for a dead database. |
+| [TG5](TG5-another-database-at-one-address.md) | After an unbinding, a different database was taken for the former one, and a loss was reported. |
+| [TG6](TG6-a-rebuilt-database-that-was-only-read.md) | A database that agents only read needed `resource resume` after each rebuild. |
+| [TG7](TG7-a-second-binding-checks-nothing.md) | A second `bind` accepted an unusable role, and made no schema. |
+| [TG8](TG8-a-name-unbound-before-the-upgrade.md) | A name that was unbound in format 13 still got other idempotency keys after a restore. |
+| [TG10](TG10-a-second-place-spoils-a-restore.md) | A place that has committed nothing in a shared database creates the schema there while its dump is still to be loaded. `pg_restore` then exits 1, and the agent fails in the empty database. |
+| [TG11](TG11-a-cancel-rolls-back-an-undo.md) | A plain `cancel` rolled back a statement that was under way, even an undo. |

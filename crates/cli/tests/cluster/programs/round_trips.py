@@ -32,16 +32,19 @@ KEPT = {
     "oid": ["4294967295"],
     "bigint": ["-9223372036854775808"],
 }
-REFUSED = {
-    "jsonb": ['"bolt"', '""', "7", "true", "[1]"],
-    "jsonb[]": ['{"[]"}', r'{"\"7\"",NULL}', '{"[1, 2]","[3]"}', '{"[{}]"}'],
-    "time": ["24:00"],
-    "timetz": ["24:00+01"],
-    "time[]": ["{24:00}"],
-    '"char"': ["é"],
-    "date": ["infinity", "0001-01-01 BC"],
-    "timestamp": ["-infinity"],
-}
+# Each with its exception's SQLSTATE, or else its class.
+REFUSED = [
+    ("jsonb", ['"bolt"', '""'], "22P02"),
+    ("jsonb", ["7", "true", "[1]"], "42804"),
+    ("jsonb[]", ['{"[1, 2]","[3]"}'], "42804"),
+    ("jsonb[]", ['{"[]"}', r'{"\"7\"",NULL}', '{"[{}]"}'], "TypeError"),
+    ("time", ["24:00"], "OverflowError"),
+    ("timetz", ["24:00+01"], "OverflowError"),
+    ("time[]", ["{24:00}"], "OverflowError"),
+    ('"char"', ["é"], "ValueError"),
+    ("date", ["infinity", "0001-01-01 BC"], "OverflowError"),
+    ("timestamp", ["-infinity"], "OverflowError"),
+]
 
 
 def value(expression: str, *params: object) -> Any:
@@ -62,11 +65,12 @@ def main() -> object:
     for kind, texts in KEPT.items():
         for text in texts:
             write_back(kind, text)
-    for kind, texts in REFUSED.items():
+    for kind, texts, expected in REFUSED:
         for text in texts:
             try:
                 write_back(kind, text)
-            except (OverflowError, SqlError, TypeError, ValueError):
+            except (OverflowError, SqlError, TypeError, ValueError) as refusal:
+                assert getattr(refusal, "sqlstate", type(refusal).__name__) == expected, text
                 continue
             raise AssertionError(text)
     assert value("$1", ["a", None]) == ["a", None] and value("$1", []) == []
