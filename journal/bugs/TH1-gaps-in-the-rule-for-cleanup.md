@@ -6,7 +6,7 @@
 
 **Cause.** `Cancelled` came only in place of a wait outside cleanup, and for a hold at the first instruction that was not marked.
 
-**Fix.** It also comes before the next round of a loop around the cleanup. Raising it at every cleanup's end was simpler, but would have come between `with db.transaction():` and the `try` that undoes it. A hold waits until no exception is being handled. A cleanup's `agent(f)` runs.
+**Fix.** It also comes before the next round of a loop around the cleanup. Raising it at every cleanup's end was simpler, but would have come between `with db.transaction():` and the `try` that undoes it. A hold waits until no exception is being handled. A cleanup's `agent(f)` runs. [TI1](TI1-cancelled-between-two-rounds.md) replaced the first two.
 
 **Test.** The last three tests in `crates/place/tests/transcripts/cleanup.rs`.
 

@@ -1,7 +1,7 @@
 //! What a host must know to raise `Cancelled` in an agent.
 
 use super::Request;
-use crate::bytecode::Op;
+use crate::bytecode::{Code, Op};
 use crate::machine::{Machine, Stop};
 use crate::program::{ModuleId, Program};
 use crate::stack::{Frame, Role};
@@ -12,56 +12,26 @@ impl Machine {
         self.frames.iter().any(|frame| self.is_cleanup(frame))
     }
 
+    /// Where the frames stand, up to the first that is cleaning up, if one is. Of two positions, the one that a run
+    /// reaches later is the greater, unless it has gone round a loop.
+    pub fn position_in_cleanup(&self) -> Option<Vec<u32>> {
+        let last = self.frames.iter().position(|it| self.is_cleanup(it))?;
+        Some(self.frames[..=last].iter().map(|it| it.pc).collect())
+    }
+
     /// Like [`Machine::run`], but returns `None` between two instructions once no cleanup is running and no exception
-    /// is on its way up or being handled.
+    /// is on its way to a handler.
     pub fn finish_cleanup(&mut self) -> Option<Stop> {
-        let mut outermost = 0;
-        self.run_until(|machine| {
-            // Of the frames below that one, only the top can have begun a cleanup since.
-            let first = outermost.min(machine.frames.len().saturating_sub(1));
-            let found = machine.frames[first..].iter().position(|it| machine.is_unfinished(it));
-            outermost = first + found.unwrap_or(0);
-            found.is_none()
-        })
-    }
-
-    /// Where the frames stand, up to the first that is cleaning up. It is empty unless one is, inside a loop.
-    pub fn loops_around_cleanup(&self) -> Vec<u32> {
-        let Some(last) = self.frames.iter().position(|it| self.is_cleanup(it)) else {
-            return Vec::new();
-        };
-        let is_in_a_loop = |frame: &Frame| {
-            let later =
-                self.program().routine(frame.routine).code.ops.iter().skip(frame.pc as usize);
-            later.filter_map(|op| op.jump()).any(|(target, _)| target <= frame.pc)
-        };
-        let frames = &self.frames[..=last];
-        if frames.iter().any(is_in_a_loop) {
-            frames.iter().map(|it| it.pc).collect()
-        } else {
-            Vec::new()
-        }
-    }
-
-    /// Like [`Machine::run`], but returns `None` just before one of those loops would begin its next round.
-    pub fn finish_round(&mut self, loops: &mut Vec<u32>) -> Option<Stop> {
-        self.run_until(|machine| {
-            loops.truncate(machine.frames.len());
-            let (Some(top), Some(&start)) = (machine.frames.last(), loops.last()) else {
-                return false;
-            };
-            let op = machine.program().routine(top.routine).code.ops.get(top.pc as usize);
-            loops.len() == machine.frames.len()
-                && op
-                    .and_then(|op| op.jump())
-                    .is_some_and(|(target, _)| (target..=top.pc).contains(&start))
-                && !machine.is_cleanup(top)
-        })
-    }
-
-    fn run_until(&mut self, mut has_arrived: impl FnMut(&Machine) -> bool) -> Option<Stop> {
         self.heap.join_thread();
-        while self.undelivered.is_some() || !has_arrived(self) {
+        let mut outermost = 0;
+        loop {
+            // Of the frames below that one, only the top can have begun a cleanup since.
+            let first = outermost.min(self.frames.len().saturating_sub(1));
+            match self.frames[first..].iter().position(|frame| self.is_unfinished(frame)) {
+                Some(found) => outermost = first + found,
+                None if self.undelivered.is_none() => return None,
+                None => {}
+            }
             if self.heap.fuel.is_pause_due() {
                 return Some(Stop::Paused);
             }
@@ -71,14 +41,13 @@ impl Machine {
                 stop => return Some(stop),
             }
         }
-        None
     }
 
     fn is_unfinished(&self, frame: &Frame) -> bool {
         let code = &self.program().routine(frame.routine).code;
         self.is_cleanup(frame)
             || code.ops.get(frame.pc as usize) == Some(&Op::Reraise)
-            || code.handling.iter().any(|it| (it.start..it.end).contains(&frame.pc))
+            || is_matching(code, frame.pc)
     }
 
     /// The report of an uncaught exception is the last cleanup of an agent.
@@ -86,6 +55,18 @@ impl Machine {
         let code = &self.program().routine(frame.routine).code;
         code.is_cleanup(frame.pc) || (frame.role == Role::Boundary && code.name == "_uncaught")
     }
+}
+
+/// Whether the op is in the head of an `except` clause, which ends with the jump after `MatchException`.
+fn is_matching(code: &Code, pc: u32) -> bool {
+    let is_test = |at: &usize| code.ops[*at] == Op::MatchException;
+    let Some(test) = (pc.saturating_sub(1) as usize..code.ops.len()).find(is_test) else {
+        return false;
+    };
+    let first_heads = code.handlers.iter().map(|it| it.target);
+    let later_heads = (0..test).filter(is_test).filter_map(|at| Some(code.ops[at + 1].jump()?.0));
+    let head = first_heads.chain(later_heads).filter(|it| *it as usize <= test).max();
+    head.is_some_and(|head| head <= pc)
 }
 
 impl Program {

@@ -21,6 +21,30 @@ use crate::common::version::VERSION_14;
 /// The library enters a boundary within this many instructions of getting its handle.
 const ENTRY_INSTRUCTIONS_MAX: usize = 1000;
 
+/// The cleanup in which a step of a cancelled launch has begun.
+pub(super) struct FirstCleanup {
+    position: Option<Vec<u32>>,
+    has_ended: bool,
+    /// `Cancelled` is due right after it, and not in place of the next wait. A held step would only fail again, and a
+    /// loop may have no wait outside cleanup.
+    pub is_last: bool,
+}
+
+impl FirstCleanup {
+    pub fn of(step: &AgentStep, machine: &Machine) -> FirstCleanup {
+        FirstCleanup {
+            position: step.cancellation.and_then(|_| machine.position_in_cleanup()),
+            has_ended: false,
+            is_last: step.resident.cancellation_after_cleanup().is_some(),
+        }
+    }
+
+    /// Whether the step has found out too late, and must run again.
+    pub fn is_overrun(&self) -> bool {
+        self.has_ended && self.is_last
+    }
+}
+
 /// Whether this cancellation ends the resident's agents without running them.
 pub fn ends_unrun(cancellation: Cancellation, resident: &Resident, program: &Program) -> bool {
     let was_born_cancelled = matches!(resident.wait, Wait::Over(Wakeup::Cancelled(_)))
@@ -74,39 +98,40 @@ impl Run<'_> {
         self.step.cancellation.filter(|it| self.effects.resident.is_interrupted_by(*it))
     }
 
-    /// A held step would only fail again, so after a cancellation no more of it runs than its cleanup. Any other step
-    /// that begins in a cleanup stops before the next round of a loop around that, which may have no other wait.
     pub(super) fn run_machine(&mut self) -> Stop {
-        if let Some(cancellation) = self.due_cancellation().filter(|_| self.meters.block.is_none())
+        let first = &self.meters.first_cleanup;
+        if (first.is_last || first.position.is_some())
+            && !first.has_ended
+            && self.meters.block.is_none()
+            && let Some(cancellation) = self.due_cancellation()
         {
-            let loops =
-                self.meters.loops.get_or_insert_with(|| self.machine.loops_around_cleanup());
-            let stop = match self.step.resident.cancellation_after_cleanup() {
-                Some(_) => self.machine.finish_cleanup(),
-                None if loops.is_empty() => Some(self.machine.run()),
-                None => self.machine.finish_round(loops),
-            };
-            if let Some(stop) = stop {
+            if let Some(stop) = self.machine.finish_cleanup() {
                 return stop;
             }
-            self.refuel();
-            self.machine.resume(raise_in(&mut self.effects.resident, cancellation));
+            if self.meters.first_cleanup.is_last {
+                self.refuel();
+                self.machine.resume(raise_in(&mut self.effects.resident, cancellation));
+            } else {
+                self.meters.first_cleanup.has_ended = true;
+            }
         }
         self.machine.run()
     }
 
     /// Raises `Cancelled` in place of this request if it is due there, and returns whether it did.
-    pub(super) fn interrupt(&mut self, request: &Request) -> bool {
+    pub(super) fn interrupt(&mut self, request: &Request) -> Result<bool, Dropped> {
         // The caller of `agent(f)` waits for `f`, and must not go on as if that had run.
         let is_wait = |_: &_| request.is_wait() || *request == Request::NewHandle;
-        let Some(cancellation) = self.due_cancellation().filter(is_wait) else { return false };
-        if self.machine.is_cleaning_up() {
-            return false;
+        let Some(cancellation) = self.due_cancellation().filter(is_wait) else { return Ok(false) };
+        if let position @ Some(_) = self.machine.position_in_cleanup() {
+            let first = &mut self.meters.first_cleanup;
+            first.is_last |= first.has_ended && position <= first.position;
+            return if first.is_overrun() { Err(Dropped::Unfinished) } else { Ok(false) };
         }
         // After the wait, the handlers would have had a step's fuel to themselves.
         self.refuel();
         self.machine.resume(raise_in(&mut self.effects.resident, cancellation));
-        true
+        Ok(true)
     }
 
     /// How the caller of `agent(f)` goes on, now that `f` has ended. `has_unwound` is set if `Cancelled` ended it.

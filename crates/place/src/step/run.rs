@@ -7,7 +7,7 @@ use waypoint_machine::{
 };
 
 use super::block::{self, Block};
-use super::cancel::raise_in;
+use super::cancel::{FirstCleanup, raise_in};
 use super::clock::AgentClock;
 use super::failure::{SAVED_BYTES_MAX, dropped};
 use super::join::Joins;
@@ -61,8 +61,7 @@ pub(super) struct Meters {
     saved_bytes: usize,
     pub random: Option<blake3::OutputReader>,
     pub block: Option<Box<Block>>,
-    /// See [`Machine::loops_around_cleanup`].
-    pub loops: Option<Vec<u32>>,
+    pub first_cleanup: FirstCleanup,
 }
 
 pub(super) enum Next {
@@ -108,18 +107,26 @@ pub(super) fn run(
         }
         Ok(Some(pending)) => Err(run.pause(pending)),
         Err(_) if step.is_stopped() => Err(Dropped::Unfinished),
+        Err(_) if run.meters.first_cleanup.is_overrun() => run_again(run, fuel_spent),
         Err(_) if run.machine.fuel_left() == 0 && run.meters.fuel_withheld > 0 => {
             Err(Dropped::Unfinished)
         }
         Err(Dropped::Failed(_)) if run.meters.joins.passed.pop().is_some() => {
-            let passed_max = run.meters.joins.passed.len();
-            drop(run);
-            let mut again = Box::new(begin(step)?);
-            again.meters.joins.passed_max = passed_max;
-            self::run(step, Some(again), tier, reads, fuel_spent)
+            run.meters.joins.passed_max = run.meters.joins.passed.len();
+            run_again(run, fuel_spent)
         }
         Err(dropped) => Err(dropped),
     }
+}
+
+/// Runs a step from its beginning, now that an earlier run has shown where it must stop.
+fn run_again(earlier: Run<'_>, fuel_spent: &mut u64) -> Result<Effects, Dropped> {
+    // The braces free the earlier machine before the next is restored.
+    let Run { step, tier, reads, meters, .. } = { earlier };
+    let mut again = Box::new(begin(step)?);
+    again.meters.joins.passed_max = meters.joins.passed_max;
+    again.meters.first_cleanup.is_last = meters.first_cleanup.is_last;
+    run(step, Some(again), tier, reads, fuel_spent)
 }
 
 /// The step before its first instruction.
@@ -135,7 +142,7 @@ pub(super) fn begin(step: &AgentStep) -> Result<Paused, Dropped> {
         saved_bytes: 0,
         random: None,
         block: None,
-        loops: None,
+        first_cleanup: FirstCleanup::of(step, &machine),
     };
     if let Wait::Over(Wakeup::Receipt(receipt)) = &step.resident.wait {
         block::resume(&mut machine, &mut meters, receipt);
@@ -384,7 +391,7 @@ impl Run<'_> {
         if let Some(next) = self.divert(&request)? {
             return Ok(next);
         }
-        if self.interrupt(&request) {
+        if self.interrupt(&request)? {
             return Ok(Next::Continue);
         }
         self.note_request(&request)?;

@@ -261,3 +261,51 @@ def main():
     assert_eq!(failures(&world.finish()), ["Cancelled"]);
     assert_eq!(world.row(B, "freed"), Some(json!(1)));
 }
+
+#[test]
+fn a_loop_around_a_cleanup_skips_no_undo() {
+    let parts = "
+from contextlib import ExitStack
+from waypoint import Cancelled
+def free(): stock.add('freed', 1)
+def poll():
+    try: return True
+    finally: sleep(10)
+def main():";
+    for body in [
+        "done = False\n    while not done: done = poll()\n    try: sleep(99)\n    finally: free()",
+        "for _ in 'a': poll()\n    try: pass\n    finally: sleep(1); free()",
+        "while True:\n        try: poll()\n        except Cancelled: free(); raise",
+        "stack = ExitStack()\n    for it in free, poll, poll: stack.callback(it)\n    stack.close()",
+    ] {
+        let mut world = World::new();
+        world.launch(Limits::default(), &format!("{parts}\n    {body}\n    receive()"));
+        world.pass(5.0);
+        world.ask(HOME, Command::Cancel(the_launch()));
+        assert_eq!(failures(&world.finish()), ["Cancelled"], "{body}");
+        assert_eq!(world.row(A, "freed"), Some(json!(1)), "{body}");
+    }
+}
+
+#[test]
+fn cancelling_a_hold_runs_no_more_of_a_plain_except_clause() {
+    for head in ["except KeyError", "except"] {
+        let mut world = holding(&format!(
+            "
+from waypoint import Cancelled
+def main():
+    try:
+        try: raise KeyError
+        {head}:
+            try: pass
+            finally: sleep(1)
+            stock.add('billed', 1)
+            1 / 0
+    except Cancelled: stock.add('freed', 1); raise"
+        ));
+        world.pass(10.0);
+        world.ask(HOME, Command::Cancel(the_launch()));
+        world.finish();
+        assert_eq!(["billed", "freed"].map(|key| world.row(A, key)), [None, Some(json!(1))]);
+    }
+}
