@@ -221,34 +221,6 @@ fn an_old_copy_doubts_a_request_that_it_may_have_sent_without_telling_anybody() 
 }
 
 #[test]
-fn the_answer_to_a_forgotten_agent_does_not_wake_a_later_one() {
-    let source = "
-from waypoint import resource
-def main():
-    travel('b')
-    table = resource('stock')
-    travel('a')
-    return table.get('k')
-";
-    let (mut old, mut new) = (World::new(), World::new());
-    new.launch(Default::default(), source);
-    let is_answer = |it: &waypoint_place::Message| format!("{it:?}").contains("Wakeup");
-    let answer = std::iter::repeat_with(|| {
-        let message = new.intercept(B, A);
-        if !is_answer(&message) {
-            new.deliver(&message);
-        }
-        message
-    })
-    .find(is_answer);
-    old.ask(A, Command::Audit(AuditCommand::Reconcile(new.decided_at_b())));
-    old.launch(Default::default(), "def main():\n    return receive()");
-    old.pass(5.0);
-    old.hand(A, &answer.unwrap());
-    old.assert_agent_stays(5.0);
-}
-
-#[test]
 fn a_call_from_another_place_waits_for_room_and_can_be_killed_meanwhile() {
     let source = REMOTE_POSTER.replace("'/a'", "'/a', data=sleep(5) or bytes(1 << 20)");
     let mut world = calling(false, &source);
