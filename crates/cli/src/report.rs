@@ -2,7 +2,7 @@
 
 use bytesize::ByteSize;
 use waypoint_client::api::{
-    FailedChild, Frame, Happening, Holder, Leftover, LeftoverKind, Leftovers, Memory, Note,
+    Ending, FailedChild, Frame, Happening, Holder, Leftover, LeftoverKind, Leftovers, Memory, Note,
     Outcome, Path, Report,
 };
 use waypoint_machine::BUDGET_EXCEEDED;
@@ -19,7 +19,13 @@ const OUTPUT_WARNING: &str = "Lines may be missing from the launch's output.\n\n
 
 /// `None` if no agent of the launch failed.
 pub fn describe_failures(outcome: &Outcome) -> Option<String> {
-    let reports = describe_reports(&outcome.failures, outcome.report().as_ref(), 0)?;
+    describe_failures_as(outcome, (outcome.status != Ending::Held).then_some("main"))
+}
+
+/// `agent` is the one whose error the outcome itself has, if that is known. In a held launch it can be any.
+pub fn describe_failures_as(outcome: &Outcome, agent: Option<&str>) -> Option<String> {
+    let own = outcome.report().map(|it| Report { agent: agent.unwrap_or("ID").to_owned(), ..it });
+    let reports = describe_reports(&outcome.failures, own.as_ref(), 0)?;
     let warning = if outcome.output_incomplete { OUTPUT_WARNING } else { "" };
     Some(outcome.leftovers.iter().map(describe_leftovers).collect::<String>() + warning + &reports)
 }

@@ -1,7 +1,7 @@
 //! `waypoint inspect`: one launch as it is now. The first few agents are shown in full, and the rest
 //! get a line each.
 
-use waypoint_client::api::{Agent, Cause, Frame, Inspection, LaunchStatus};
+use waypoint_client::api::{Agent, Cause, Frame, Inspection, LaunchStatus, Outcome};
 
 use crate::connection::ClusterOption;
 use crate::error::Error;
@@ -74,7 +74,9 @@ impl Inspect {
             None,
             launch.unlisted_failures as usize,
         ));
-        parts.extend(launch.outcome.as_ref().and_then(report::describe_failures));
+        if let Some(outcome) = &launch.outcome {
+            parts.extend(report::describe_failures_as(outcome, subject(launch, outcome)));
+        }
         parts.join("\n")
             + &output::incomplete(&launch.unreachable, "Any agents there may be missing.")
     }
@@ -121,6 +123,17 @@ impl Inspect {
             _ => None,
         }
     }
+}
+
+/// The agent whose error the outcome itself has. In a held launch, it is the held agent that the other reports leave out.
+fn subject<'a>(launch: &'a Inspection, outcome: &Outcome) -> Option<&'a str> {
+    if launch.status != LaunchStatus::Held {
+        return Some("main");
+    }
+    let is_named = |agent: &Agent| outcome.failures.iter().any(|it| it.agent == agent.id);
+    let mut rest = launch.agents.iter().filter(|it| it.wait.cause == Cause::Held && !is_named(it));
+    let first = rest.next()?;
+    (launch.unlisted == 0 && rest.next().is_none()).then_some(first.id.as_str())
 }
 
 fn headline(launch: &Inspection) -> String {
