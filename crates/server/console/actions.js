@@ -2,7 +2,7 @@
 
 import { fill, h } from "./dom.js";
 import { plural } from "./format.js";
-import { Silence, me, post } from "./session.js";
+import { Silence, get, me, post } from "./session.js";
 
 const REFUSALS_SHOWN_MAX = 5;
 
@@ -20,14 +20,22 @@ export class Actions {
     [this.#batch, this.#id] = [batch, id];
     this.element.onclick = ({ target, detail }) => {
       const { action } = target.dataset;
-      // The second half of a double click must not confirm the first.
-      if (action === "confirm") return detail < 2 && this.#perform();
-      if (action) this.propose(action === "dismiss" ? null : { action });
+      // Neither the second half of a double click nor a held key may answer the question that it raised.
+      if (!action || detail > 1) return;
+      if (action === "confirm") this.#perform();
+      else this.propose(action === "dismiss" ? null : { action });
+    };
+    this.element.onkeydown = (event) => {
+      if (event.repeat && ["Enter", " "].includes(event.key)) event.preventDefault();
     };
   }
 
+  /** `isOver` withdraws an open question: its subject has ended for good, or is gone. */
   show(state) {
     this.#state = state;
+    if (state.isOver && this.#proposed) {
+      [this.#proposed, this.#report] = [null, `Nothing is left to ${this.#proposed.action}.`];
+    }
     this.#draw();
   }
 
@@ -35,6 +43,8 @@ export class Actions {
   propose(proposed) {
     [this.#proposed, this.#report] = [proposed, null];
     this.#draw();
+    // The button that had the focus may have been redrawn as Yes.
+    this.element.querySelector("b")?.focus({ preventScroll: true });
     this.element.scrollIntoView({ block: "nearest" });
   }
 
@@ -47,7 +57,7 @@ export class Actions {
     const button = (kind, action, label) => h(`button.${kind}`, { "data-action": action }, label);
     const { isHeld, isRunning } = this.#state;
     if (this.#proposed) {
-      return [h("b", this.#question()), button("primary", "confirm", "Yes"), button("quiet", "dismiss", "No")];
+      return [h("b", { tabindex: -1 }, this.#question()), button("primary", "confirm", "Yes"), button("quiet", "dismiss", "No")];
     }
     return [isHeld && button("primary", "retry", "Retry"), (isHeld || isRunning) && button("danger", "cancel", "Cancel")];
   }
@@ -78,8 +88,16 @@ export class Actions {
   }
 
   async #cancel() {
-    await post(["batches", this.#batch, ...(this.#id ? ["launches", this.#id] : []), "cancel"]);
-    return "Cancelled. Agents may still run their `finally` blocks.";
+    const route = ["batches", this.#batch, ...(this.#id ? ["launches", this.#id] : [])];
+    await post([...route, "cancel"]);
+    // A cancel also succeeds if it comes too late, so only the outcome tells what it did.
+    const launch = this.#id ? await get([...route, "agents"]).catch(() => null) : null;
+    if (launch?.status === "done") return "The launch was not stopped: it is done.";
+    if (launch?.status === "failed") {
+      const { type } = launch.outcome.error;
+      return type === "Cancelled" ? "Cancelled." : `The launch has ended with ${type}.`;
+    }
+    return "Whatever had not ended is cancelled. Agents may still run their `finally` blocks.";
   }
 }
 

@@ -24,6 +24,10 @@ export function exists(launch) {
   return Boolean(launch?.home ?? launch?.agents.length);
 }
 
+function hasEnded({ status }) {
+  return status === "done" || status === "failed";
+}
+
 export function agentPage({ batch, id, agent }, watch) {
   const status = h("span.heading");
   const body = h("div.stack", h("section.card", empty("Loading…")));
@@ -35,7 +39,7 @@ export function agentPage({ batch, id, agent }, watch) {
   const draw = () => {
     const before = body.querySelector(".current")?.dataset.line;
     fill(status, statusBadges(launch));
-    actions.show({ isHeld: launch.status === "held", isRunning: launch.status === "running" });
+    actions.show({ isHeld: launch.status === "held", isRunning: launch.status === "running", isOver: hasEnded(launch) });
     fill(body, launchPanels(launch, agent, frameIndex));
     const current = body.querySelector(".current");
     if (current && current.dataset.line !== before) centre(current);
@@ -52,10 +56,11 @@ export function agentPage({ batch, id, agent }, watch) {
     if (feed.data === null || GONE_CODES.includes(feed.error?.code)) {
       feed.data = null;
       fill(status);
+      actions.show({ isOver: true });
       return fill(body, h("section.card", empty(feed.error.message)));
     }
     launch = feed.data;
-    if (launch.outcome && launch.status !== "held" && launch.unreachable.length === 0) feed.stop();
+    if (hasEnded(launch) && launch.unreachable.length === 0) feed.stop();
     draw();
   });
   const breadcrumbs = h("nav", h("a", { href: "#" }, "Overview"), " / ", batchLink(batch), " / launch");
@@ -66,7 +71,7 @@ export function agentPage({ batch, id, agent }, watch) {
 async function inspect(route, agent) {
   const launch = await get(route, {}, parseLaunch);
   const listed = launch.agents.find(({ id }) => id === agent);
-  if (!agent || launch.outcome || listed?.frames.length > 0) return launch;
+  if (!agent || hasEnded(launch) || listed?.frames.length > 0) return launch;
   const [found] = (await get(route, { agent })).agents;
   if (listed) Object.assign(listed, found);
   else if (found) launch.agents.push(found);
@@ -86,18 +91,30 @@ function statusBadges({ status, home, stopping, outcome }) {
 }
 
 function launchPanels(launch, agentId, frameIndex) {
-  if (launch.outcome) return outcomePanels(launch, frameIndex);
+  const held = launch.status === "held" && launch.outcome ? heldReports(launch) : [];
+  const isOnlyMain = held[0]?.agent === "main" && launch.agents.length === 1;
+  if (hasEnded(launch) || isOnlyMain) return outcomePanels(launch, frameIndex);
   if (!exists(launch)) {
     return h("section.card", empty("No place that answered knows of such a launch."));
   }
   const agent = agentId ? launch.agents.find(({ id }) => id === agentId) : launch.agents[0];
   const absent = "The agent was not found just now: it has ended, is on the move, or is out of reach.";
   return [
+    held.length > 0 && [h("h2", "Held agents"), held.map(report)],
     agent ? summary(launch, agent) : h("section.card", empty(absent)),
     h("div.stack", agent && stackPanels(agent, launch.sources, frameIndex)),
     launch.agents.length + launch.unlisted > 1 && agentList(launch, agent),
     failedAgents(launch.failures, launch.unlisted_failures),
+    launch.outcome && outputPanels(launch.outcome),
   ];
+}
+
+/** A held launch's outcome is itself the report on one held agent, unnamed: the one that its other reports leave out. */
+function heldReports({ outcome, agents, unlisted }) {
+  const isNamed = (id) => outcome.failures.some(({ agent }) => agent === id);
+  const rest = agents.filter(({ id, wait }) => wait.cause === "held" && !isNamed(id));
+  const agent = unlisted === 0 && rest.length === 1 ? rest[0].id : null;
+  return [{ ...outcome, agent }, ...outcome.failures];
 }
 
 function summary(launch, agent) {
@@ -182,17 +199,24 @@ function agentList({ batch, id, agents, unlisted }, shown) {
 }
 
 function outcomePanels({ outcome, resultText, sources }, frameIndex) {
-  const { error, state, output, failures, dead_letters } = outcome;
+  const { error, state, failures, dead_letters } = outcome;
   const letters = dead_letters > 0 && badge("warn", plural(dead_letters, "dead letter"));
   return [
     error ? report(outcome) : card(".result", "Result", letters, block(resultText)),
     state?.path.places.length > 1 && card("", "Path", null, path(state.path)),
     state?.frames.length > 0 && [stateLabel(outcome), stackPanels(state, sources, frameIndex)],
+    outputPanels(outcome),
+    failedAgents(failures, 0),
+  ];
+}
+
+function outputPanels(outcome) {
+  const { output } = outcome;
+  return [
     outcome.output_incomplete && h("p.notice.warn.incomplete", "Lines may be missing from the launch's output."),
     output.length > 0 && card(".output", "Output", null, block(output.join("\n"))),
     outcome.output_after_gap &&
       card("", "Output after a gap", null, block(outcome.output_after_gap.join("\n"))),
-    failedAgents(failures, 0),
   ];
 }
 
@@ -213,8 +237,8 @@ function failedAgents(failures, unlisted) {
 function report({ agent, error, place, state }) {
   const aside = agent && h("span.soft", `agent ${agent}`);
   const help = error.help && h("p.help", h("b", "Help: "), error.help);
-  // Those of `main` are shown with its stack.
-  const frames = agent ? (state?.frames ?? []) : [];
+  // An outcome has no `agent`, and its frames are shown as a stack.
+  const frames = agent === undefined ? [] : (state?.frames ?? []);
   const unfolding = (frame) => h("details.variables", h("summary", `Variables of ${frame.function}`), variables(frame));
   return card(".failure", `${error.type} at ${place}`, aside, block(error.traceback || error.message), help, frames.map(unfolding));
 }

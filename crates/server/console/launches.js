@@ -1,5 +1,5 @@
 // A batch's launches that have ended or are held, filtered. Reading outcomes is real work for the cluster, so
-// this is done only when asked for, and only so far.
+// the first list must be asked for, goes only so far, and is refreshed sparingly.
 
 import { badge, card, empty, fill, h, table } from "./dom.js";
 import { count } from "./format.js";
@@ -9,21 +9,56 @@ import { readLines } from "./session.js";
 export const STATUS_TONES = { running: "plain", held: "warn", done: "good", failed: "bad" };
 const LISTED_MAX = 200;
 const READ_MAX = 200_000;
+/** A list is not read again unasked until this many times as long as it took has passed. */
+const PAUSE_PER_READ = 10;
+/** A retried launch may be held again for another error, which changes no count. */
+const HELD_EVERY_MS = 30_000;
 
-export function launchesCard(batch) {
-  const statuses = ["any", "held", "failed", "done"].map((name) => h("option", name));
-  const status = h("select", { "aria-label": "Status" }, statuses);
-  const words = h("input", { type: "search", "aria-label": "Filter", placeholder: "Id, error or place" });
-  const button = h("button.primary", "List");
-  const body = h("div.scroll", empty("Lists the launches that have ended or are held."));
-  const submit = async (event) => {
-    event.preventDefault();
-    button.disabled = true;
-    fill(body, empty("Reading…"));
-    fill(body, await list(batch, status.value, words.value.trim()).catch(({ message }) => h("p.error", message)));
-    button.disabled = false;
-  };
-  return card(".launches", "Launches", h("form.actions", { submit }, status, words, button), body);
+export class Launches {
+  #batch;
+  #button = h("button.primary", "List");
+  #note = h("div");
+  #body = h("div.scroll", empty("Lists the launches that have ended or are held."));
+  #counts = null;
+  /** The newest reading: its filter, the batch's counts when it began, and its times. */
+  #reading = null;
+
+  constructor(batch) {
+    this.#batch = batch;
+    const statuses = ["any", "held", "failed", "done"].map((name) => h("option", name));
+    const status = h("select", { "aria-label": "Status" }, statuses);
+    const words = h("input", { type: "search", "aria-label": "Filter", placeholder: "Id, error or place" });
+    const submit = (event) => {
+      event.preventDefault();
+      this.#button.disabled = true;
+      fill(this.#body, empty("Reading…"));
+      this.#read([status.value, words.value.trim()]);
+    };
+    const form = h("form.actions", { submit }, status, words, this.#button);
+    this.element = card(".launches", "Launches", form, this.#note, this.#body);
+  }
+
+  /** Takes the batch's newest progress, if it has any, and reads a list again that may be out of date. */
+  follow(progress) {
+    this.#counts = JSON.stringify([progress?.held, progress?.done, progress?.failed]);
+    if (!this.#reading) return;
+    const { filter, counts, atMs, nextAtMs } = this.#reading;
+    const hasChanged = counts !== this.#counts;
+    const isOld = progress?.held > 0 && performance.now() - atMs > HELD_EVERY_MS;
+    fill(this.#note, hasChanged && h("p.soft", "The batch has changed since this list was read."));
+    if ((hasChanged || isOld) && performance.now() >= nextAtMs) this.#read(filter);
+  }
+
+  async #read(filter) {
+    const reading = { filter, counts: this.#counts, atMs: performance.now(), nextAtMs: Infinity };
+    this.#reading = reading;
+    const shown = await list(this.#batch, ...filter).catch(({ message }) => h("p.error", message));
+    if (reading !== this.#reading) return;
+    reading.nextAtMs = performance.now() + PAUSE_PER_READ * (performance.now() - reading.atMs);
+    if (reading.counts === this.#counts) fill(this.#note);
+    fill(this.#body, shown);
+    this.#button.disabled = false;
+  }
 }
 
 async function list(batch, wanted, words) {

@@ -8,7 +8,7 @@ import { h } from "./dom.js";
 import { Feed } from "./feed.js";
 import { address, amend, here } from "./links.js";
 import { learnNodes, showNotices } from "./notices.js";
-import { batchPage, overviewPage } from "./pages.js";
+import { batchPage, foreignPage, overviewPage } from "./pages.js";
 import { searchPage } from "./search.js";
 import { get, me, setToken, shareWithTabs, signOutEverywhere, token } from "./session.js";
 
@@ -52,7 +52,8 @@ function identify() {
   });
 }
 
-function choosePage({ find, batch, id }) {
+function choosePage({ find, batch, id, isForeign }) {
+  if (isForeign) return foreignPage;
   if (find) return searchPage;
   if (batch) return id ? agentPage : batchPage;
   return overviewPage;

@@ -4,7 +4,7 @@ import { badge, fill, h } from "./dom.js";
 import { clock, duration, names } from "./format.js";
 import { headline } from "./headline.js";
 import { Silence, get, token } from "./session.js";
-import { address, here } from "./links.js";
+import { amended } from "./links.js";
 
 const OTHER_NODES_MAX = 8;
 /** These are answers, which the page that asked explains. */
@@ -71,7 +71,7 @@ function otherNodes() {
 }
 
 function moveTo({ target }) {
-  const fragment = address({ ...here(), token: token() });
+  const fragment = amended({ token: token() });
   location.assign(`${location.protocol}//${target.value}/console/${fragment}`);
 }
 

@@ -5,7 +5,7 @@
 import { Actions } from "./actions.js";
 import { card, empty, fill, h } from "./dom.js";
 import { count, milliseconds, names, short } from "./format.js";
-import { launchesCard } from "./launches.js";
+import { Launches } from "./launches.js";
 import { noteDown, silentPlaces } from "./notices.js";
 import { Places } from "./places.js";
 import { Plot, logarithmic } from "./plot.js";
@@ -59,6 +59,7 @@ export function batchPage({ batch }, watch) {
   const progress = new Progress();
   const failures = loading(".failures", "Failures");
   const actions = new Actions(batch);
+  const launches = new Launches(batch);
   failures.onclick = ({ target }) => {
     if (target.dataset.error) actions.propose({ action: "retry", error: target.dataset.error });
   };
@@ -67,7 +68,8 @@ export function batchPage({ batch }, watch) {
     const isPartial = answer.unreachable.length > 0;
     if (found || isPartial) progress.show(found, isPartial);
     else fill(progress.element, empty("No launch has been recorded in this batch, or it has been forgotten."));
-    actions.show({ isHeld: found?.held > 0, isRunning: found?.running > 0 });
+    actions.show({ isHeld: found?.held > 0, isRunning: found?.running > 0, isOver: !found && !isPartial });
+    launches.follow(found);
     fill(failures, failuresPanel(answer, me.may_change));
   });
   return [
@@ -75,7 +77,14 @@ export function batchPage({ batch }, watch) {
     actions.element,
     progress.element,
     failures,
-    launchesCard(batch),
+    launches.element,
+  ];
+}
+
+export function foreignPage() {
+  return [
+    h("div.heading", h("nav", h("a", { href: "#" }, "Overview"))),
+    h("section.card", empty(`Nothing was found: this link is to a batch that does not belong to ${me.owner}.`)),
   ];
 }
 

@@ -41,8 +41,7 @@ async function search(text) {
   const known = byInterest([...listed.batches, ...(named?.batches ?? [])]).map(nameOf);
   const batches = [...new Set(known)];
   const guesses = batches.slice(0, BATCHES_TRIED_MAX).map((batch) => ({ batch, id: text }));
-  const [, batch, id] = text.match(/^(\S+)\s+(.+)$/) ?? [];
-  if (id) guesses.push({ batch, id });
+  guesses.push(...splits(text, batches));
   const launches = await Promise.all(guesses.map(findLaunch));
   const places = overview?.places.map(nameOf) ?? [];
   const matches = [
@@ -52,6 +51,14 @@ async function search(text) {
   ];
   const unreachable = [listed, ...launches].flatMap((answer) => answer?.unreachable ?? []);
   return { matches, unreachable: [...new Set(unreachable)] };
+}
+
+/** The ways to read a text as `BATCH ID`, each of which may have spaces. Those with a known batch come first. */
+function splits(text, known) {
+  const split = ({ 0: space, index }) => ({ batch: text.slice(0, index), id: text.slice(index + space.length) });
+  const isKnown = ({ batch }) => known.includes(batch);
+  const all = [...text.matchAll(/\s+/g)].map(split).filter(({ batch, id }) => batch && id);
+  return all.sort((one, other) => isKnown(other) - isKnown(one)).slice(0, BATCHES_TRIED_MAX);
 }
 
 /** The list of batches with only this one in it, if it exists. The list is by name, a page at a time. */

@@ -38,13 +38,14 @@ function waitRow({ title, count: agents, wait, needs_attention, advice, examples
 export function failuresPanel({ groups, unlisted, unreachable }, mayRetry) {
   const isPartial = unreachable.length > 0;
   const total = sum(groups, (group) => group.count);
-  const title = h("h2", "Failures ", total > 0 && badge("bad", atLeast(total, isPartial || unlisted > 0)));
+  const agents = `${atLeast(total, isPartial || unlisted > 0)} ${total === 1 ? "agent" : "agents"}`;
+  const title = h("h2", "Failures ", total > 0 && badge("bad", agents));
   const aside = unlisted > 0 && `without those of ${plural(unlisted, "more batch", "more batches")}`;
   const where = isPartial ? " at the places that answered" : "";
   const rows = groups.map((group) => causeRow(group, isPartial, mayRetry));
   const body =
     total > 0
-      ? h("div.scroll", table(["Cause", "#Held", "#Failed", "Example", mayRetry ? "" : "Batch"], rows))
+      ? h("div.scroll", table(["Cause", "#Held agents", "#Failed agents", "Example", mayRetry ? "" : "Batch"], rows))
       : empty(`No launch has failed${where}.`);
   return [h("header", title, h("span.soft", aside)), body];
 }
