@@ -526,3 +526,12 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [TG8](TG8-a-name-unbound-before-the-upgrade.md) | A name that was unbound in format 13 still got other idempotency keys after a restore. |
 | [TG10](TG10-a-second-place-spoils-a-restore.md) | A place that has committed nothing in a shared database creates the schema there while its dump is still to be loaded. `pg_restore` then exits 1, and the agent fails in the empty database. |
 | [TG11](TG11-a-cancel-rolls-back-an-undo.md) | A plain `cancel` rolled back a statement that was under way, even an undo. |
+| [CO1](CO1-a-held-key-cancelled-a-batch.md) | A held key cancelled a whole batch |
+| [CO2](CO2-a-link-opened-another-owners-batch.md) | A link opened another owner's batch of the same name |
+| [CO3](CO3-cancelled-beside-done.md) | The console said "Cancelled." of a launch that was done |
+| [CO4](CO4-old-launches-under-live.md) | The list of launches went out of date under the badge Live |
+| [CO5](CO5-a-held-child-was-taken-for-main.md) | A held child was taken for `main` |
+| [CO6](CO6-search-and-spaces.md) | Search missed a launch whose batch had a space in its name |
+| [CO7](CO7-agents-and-launches-under-one-label.md) | Agents and launches were counted under the same labels |
+| [TI1, TI2 and TI4](TI1-cancelled-between-two-rounds.md) | The fixes of TH1 and TH2 skipped undos. |
+| [TI3](TI3-a-deferred-trigger-is-refused.md) | A deferred trigger that grants on a schema, or defines a function, is refused. |

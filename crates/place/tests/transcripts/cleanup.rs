@@ -306,6 +306,6 @@ def main():
         world.pass(10.0);
         world.ask(HOME, Command::Cancel(the_launch()));
         world.finish();
-        assert_eq!(["billed", "freed"].map(|key| world.row(A, key)), [None, Some(json!(1))]);
+        assert_eq!(["billed", "freed"].map(|key| world.row(HOME, key)), [None, Some(json!(1))]);
     }
 }
