@@ -8,6 +8,6 @@
 
 **Fix.** Open. Undoing that fix would bring back a worse bug: deferred checks that ran early, or slots that an agent could erase.
 
-**Test.** None yet.
+**Test.** `sessions::a_deferred_trigger_may_grant_on_another_schema`, which is expected to fail.
 
 **Cost.** None yet.

@@ -463,6 +463,37 @@ fn a_json_null_that_is_written_back_is_unchanged() {
     assert_eq!(Site::new(1, "").result(program), "null", "it has become NULL");
 }
 
+/// The SQLSTATE of a block whose deferred trigger runs this statement.
+fn deferring(statement: &str) -> Value {
+    let setup = "create table notes (sql text); \
+        create function later() returns trigger language plpgsql as 'begin execute new.sql; return null; end'; \
+        create constraint trigger later after insert on notes initially deferred for each row execute function later()";
+    let insert = format!("db.execute('insert into notes values ($1)', {statement:?})");
+    Site::new(1, setup).result(&format!("return block(lambda: {insert})"))
+}
+
+#[test]
+#[should_panic(expected = "known issue TI3")]
+fn a_deferred_trigger_may_grant_on_another_schema() {
+    let statement = "create schema tenant; grant usage on schema tenant to public";
+    assert_eq!(deferring(statement), Value::Null, "known issue TI3");
+}
+
+#[test]
+#[should_panic(expected = "known issue KN26")]
+fn a_deferred_trigger_that_closes_all_cursors_cannot_change_the_schema() {
+    let statement = "close all; alter table waypoint.slots disable trigger all";
+    assert_eq!(deferring(statement), "42501", "known issue KN26");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the session keeps")]
+fn the_name_of_a_functions_setting_reaches_no_later_transaction() {
+    let program =
+        r#"block(hidden("set app.who = 'ann'")); return value("current_setting('app.who', true)")"#;
+    assert_eq!(Site::new(1, "").result(program), Value::Null, "known issue: the session keeps it");
+}
+
 #[test]
 fn deferred_triggers_run_as_in_any_commit() {
     let setup = "create role clerk; create schema books authorization clerk; set role clerk; set search_path = books; \
