@@ -535,3 +535,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [CO7](CO7-agents-and-launches-under-one-label.md) | Agents and launches were counted under the same labels |
 | [TI1, TI2 and TI4](TI1-cancelled-between-two-rounds.md) | The fixes of TH1 and TH2 skipped undos. |
 | [TI3](TI3-a-deferred-trigger-is-refused.md) | A deferred trigger that grants on a schema, or defines a function, is refused. |
+| [TJ1](TJ1-cancelled-in-the-middle-of-a-round.md) | The fix of TI1 cut off the rest of a loop's round. |

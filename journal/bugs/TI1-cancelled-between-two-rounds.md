@@ -6,7 +6,7 @@
 
 **Cause.** A backward jump does not mean another round, and lies outside handlers that cover every wait. Any handling of an exception counted as unfinished cleanup.
 
-**Fix.** The step runs on. If it comes round to wait in a cleanup again, it runs once more from its beginning, and gets `Cancelled` as its first cleanup ends. Of a plain clause, only the head counts.
+**Fix.** The step runs on. If it comes round to wait in a cleanup again, it runs once more from its beginning, and gets `Cancelled` as its first cleanup ends. [TJ1](TJ1-cancelled-in-the-middle-of-a-round.md) moved that point. Of a plain clause, only the head counts.
 
 **Test.** `a_loop_around_a_cleanup_skips_no_undo` and `cancelling_a_hold_runs_no_more_of_a_plain_except_clause`, in `transcripts/cleanup.rs`.
 

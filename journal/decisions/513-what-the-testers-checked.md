@@ -13,7 +13,7 @@ Three testers took the core (TA1 to TA6), the clients and connectors (TB1 to TB1
 ## The fixes
 
 Four more testers attacked the first versions of the fixes, and made 38 finds (TE, TF, TG and TH). Many were regressions, and the project's own tests had passed over one that stopped a cluster ([TF8](../bugs/TF8-a-large-row-stopped-the-cluster.md)).
-A fifth tested some of the fixes of those, and found four more regressions (TI). So a fix needs its own tester, and so does the fix of a regression.
+A fifth tested some of the fixes of those, and found four more regressions (TI). A sixth found one in the fix of those (TJ). So a fix needs its own tester, and so does the fix of a regression.
 
 ## Leads
 

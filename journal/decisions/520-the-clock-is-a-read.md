@@ -22,3 +22,8 @@ Marks are rows of a table that does not exist, so lanes and locks ensure progres
 A step's later readings advance with its fuel, so the next step must start after them. We first let every step move the place's time on by up to 200 µs.
 An existing test showed that this adds up: an agent that burned fuel in 40 steps got 11 ms ahead. Now a reading that real time cannot have reached moves nothing,
 and a step that writes waits until real time has caught up.
+
+## What it cost
+
+The night with `--visit money` fell from a median of 42,477 to 17,031 hops/s, and its syncs for each hop rose from 0.05 to 0.28. The plain night lost under 2%. [The runs](../../docs/performance.md#todays-rates) compare all the
+fixes together, so blaming this one is an inference: each such visit calls `now()`, scans and writes, and the busiest depot gets 15% of them.

@@ -115,9 +115,13 @@ async fn cancel(stage: &Stage, id: &str, after_ms: u64) {
         let mut was_refused = false;
         loop {
             match stage.client.cancel(&stage.name, Some(id)).await {
-                // The client reports a refusal in this way after a try that got no answer. The checker still
-                // judges it, and the repeat shows whether it was for another reason.
-                Err(error) if error.code() == Some(Code::Unavailable) => was_refused = true,
+                // The client reports the refusal in this way after a try that got no answer.
+                Err(error)
+                    if error.code() == Some(Code::Unavailable)
+                        && error.to_string().contains("no such launch") =>
+                {
+                    was_refused = true
+                }
                 Err(error)
                     if matches!(error.code(), Some(Code::PlaceLost | Code::NoSuchLaunch)) =>
                 {

@@ -98,7 +98,14 @@ impl<'a> Generator<'a, '_> {
         }
         let (raised, done) = (self.frame.code.handler(self.depth()), self.label());
         let kind = BlockKind::Finally(&attempt.finalbody);
-        self.block(kind, Some(raised), |this| this.try_except(attempt));
+        self.block(kind, Some(raised), |this| {
+            this.try_except(attempt);
+            // `Cancelled` may be raised by the block's last op, so it needs one.
+            if attempt.body.iter().all(Stmt::is_pass_stmt) {
+                this.push(Constant::None);
+                this.emit(Op::Pop);
+            }
+        });
         self.cleanup(|this| this.body(&attempt.finalbody));
         self.jump(Op::Jump, done);
         self.bind(raised);

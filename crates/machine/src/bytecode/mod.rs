@@ -80,6 +80,11 @@ pub struct Code {
 const CLEANUP_EDGE: u32 = 1 << 31;
 
 impl Code {
+    /// Where an exception that this op raises goes first.
+    pub fn handler_at(&self, pc: u32) -> Option<&Handler> {
+        self.handlers.iter().find(|handler| (handler.start..handler.end).contains(&pc))
+    }
+
     /// Whether the op is in a `finally` block, in an `except` clause that ends with `raise`, or calls an `__exit__`.
     pub fn is_cleanup(&self, pc: u32) -> bool {
         let later_edges = self.temporaries.len()

@@ -21,27 +21,22 @@ use crate::common::version::VERSION_14;
 /// The library enters a boundary within this many instructions of getting its handle.
 const ENTRY_INSTRUCTIONS_MAX: usize = 1000;
 
-/// The cleanup in which a step of a cancelled launch has begun.
-pub(super) struct FirstCleanup {
-    position: Option<Vec<u32>>,
-    has_ended: bool,
-    /// `Cancelled` is due right after it, and not in place of the next wait. A held step would only fail again, and a
-    /// loop may have no wait outside cleanup.
-    pub is_last: bool,
+/// Finds out that a cancelled agent is in a loop whose only waits are in cleanups, where `Cancelled` cannot be raised.
+/// The step then runs again, and it is raised as the block before such a cleanup ends.
+pub(super) enum CleanupLoop {
+    No,
+    /// The step has begun in a cleanup, at this [position](Machine::position_in_cleanup).
+    InFirst(Vec<u32>),
+    AfterFirst(Vec<u32>),
+    /// It has come round to wait at this position, and must run again.
+    Found(Vec<u32>),
+    Cutting(Vec<u32>),
 }
 
-impl FirstCleanup {
-    pub fn of(step: &AgentStep, machine: &Machine) -> FirstCleanup {
-        FirstCleanup {
-            position: step.cancellation.and_then(|_| machine.position_in_cleanup()),
-            has_ended: false,
-            is_last: step.resident.cancellation_after_cleanup().is_some(),
-        }
-    }
-
-    /// Whether the step has found out too late, and must run again.
-    pub fn is_overrun(&self) -> bool {
-        self.has_ended && self.is_last
+impl CleanupLoop {
+    pub fn at_start(step: &AgentStep, machine: &Machine) -> CleanupLoop {
+        let position = step.cancellation.and_then(|_| machine.position_in_cleanup());
+        position.map_or(CleanupLoop::No, CleanupLoop::InFirst)
     }
 }
 
@@ -99,23 +94,34 @@ impl Run<'_> {
     }
 
     pub(super) fn run_machine(&mut self) -> Stop {
-        let first = &self.meters.first_cleanup;
-        if (first.is_last || first.position.is_some())
-            && !first.has_ended
-            && self.meters.block.is_none()
-            && let Some(cancellation) = self.due_cancellation()
+        if let Some(cancellation) = self.due_cancellation().filter(|_| self.meters.block.is_none())
         {
-            if let Some(stop) = self.machine.finish_cleanup() {
+            if let Some(stop) = self.run_until_cancelled() {
                 return stop;
             }
-            if self.meters.first_cleanup.is_last {
-                self.refuel();
-                self.machine.resume(raise_in(&mut self.effects.resident, cancellation));
-            } else {
-                self.meters.first_cleanup.has_ended = true;
-            }
+            self.refuel();
+            self.machine.resume(raise_in(&mut self.effects.resident, cancellation));
         }
         self.machine.run()
+    }
+
+    /// Returns `None` if `Cancelled` is due between two instructions.
+    fn run_until_cancelled(&mut self) -> Option<Stop> {
+        // A held step would only fail again, so no more of it runs than its cleanup.
+        if self.step.resident.cancellation_after_cleanup().is_some() {
+            return self.machine.finish_cleanup();
+        }
+        match &mut self.meters.cleanup_loop {
+            CleanupLoop::Cutting(position) => return self.machine.finish_block_before(position),
+            CleanupLoop::InFirst(position) => {
+                if let Some(stop) = self.machine.finish_cleanup() {
+                    return Some(stop);
+                }
+                self.meters.cleanup_loop = CleanupLoop::AfterFirst(std::mem::take(position));
+            }
+            CleanupLoop::No | CleanupLoop::AfterFirst(_) | CleanupLoop::Found(_) => {}
+        }
+        Some(self.machine.run())
     }
 
     /// Raises `Cancelled` in place of this request if it is due there, and returns whether it did.
@@ -123,10 +129,13 @@ impl Run<'_> {
         // The caller of `agent(f)` waits for `f`, and must not go on as if that had run.
         let is_wait = |_: &_| request.is_wait() || *request == Request::NewHandle;
         let Some(cancellation) = self.due_cancellation().filter(is_wait) else { return Ok(false) };
-        if let position @ Some(_) = self.machine.position_in_cleanup() {
-            let first = &mut self.meters.first_cleanup;
-            first.is_last |= first.has_ended && position <= first.position;
-            return if first.is_overrun() { Err(Dropped::Unfinished) } else { Ok(false) };
+        if let Some(position) = self.machine.position_in_cleanup() {
+            if matches!(&self.meters.cleanup_loop, CleanupLoop::AfterFirst(first) if position <= *first)
+            {
+                self.meters.cleanup_loop = CleanupLoop::Found(position);
+                return Err(Dropped::Unfinished);
+            }
+            return Ok(false);
         }
         // After the wait, the handlers would have had a step's fuel to themselves.
         self.refuel();

@@ -7,7 +7,7 @@ use waypoint_machine::{
 };
 
 use super::block::{self, Block};
-use super::cancel::{FirstCleanup, raise_in};
+use super::cancel::{CleanupLoop, raise_in};
 use super::clock::AgentClock;
 use super::failure::{SAVED_BYTES_MAX, dropped};
 use super::join::Joins;
@@ -61,7 +61,7 @@ pub(super) struct Meters {
     saved_bytes: usize,
     pub random: Option<blake3::OutputReader>,
     pub block: Option<Box<Block>>,
-    pub first_cleanup: FirstCleanup,
+    pub cleanup_loop: CleanupLoop,
 }
 
 pub(super) enum Next {
@@ -107,7 +107,9 @@ pub(super) fn run(
         }
         Ok(Some(pending)) => Err(run.pause(pending)),
         Err(_) if step.is_stopped() => Err(Dropped::Unfinished),
-        Err(_) if run.meters.first_cleanup.is_overrun() => run_again(run, fuel_spent),
+        Err(_) if matches!(run.meters.cleanup_loop, CleanupLoop::Found(_)) => {
+            run_again(run, fuel_spent)
+        }
         Err(_) if run.machine.fuel_left() == 0 && run.meters.fuel_withheld > 0 => {
             Err(Dropped::Unfinished)
         }
@@ -125,7 +127,9 @@ fn run_again(earlier: Run<'_>, fuel_spent: &mut u64) -> Result<Effects, Dropped>
     let Run { step, tier, reads, meters, .. } = { earlier };
     let mut again = Box::new(begin(step)?);
     again.meters.joins.passed_max = meters.joins.passed_max;
-    again.meters.first_cleanup.is_last = meters.first_cleanup.is_last;
+    if let CleanupLoop::Found(position) | CleanupLoop::Cutting(position) = meters.cleanup_loop {
+        again.meters.cleanup_loop = CleanupLoop::Cutting(position);
+    }
     run(step, Some(again), tier, reads, fuel_spent)
 }
 
@@ -142,7 +146,7 @@ pub(super) fn begin(step: &AgentStep) -> Result<Paused, Dropped> {
         saved_bytes: 0,
         random: None,
         block: None,
-        first_cleanup: FirstCleanup::of(step, &machine),
+        cleanup_loop: CleanupLoop::at_start(step, &machine),
     };
     if let Wait::Over(Wakeup::Receipt(receipt)) = &step.resident.wait {
         block::resume(&mut machine, &mut meters, receipt);

@@ -8,7 +8,7 @@ use std::hash::{BuildHasher, Hash};
 
 use foldhash::quality::FixedState;
 
-use crate::bytecode::{Code, Constant, Handler, Op};
+use crate::bytecode::{Code, Constant, Op};
 use crate::heap::Object;
 use crate::program::{Program, RoutineId};
 use crate::value::{Unpacked, Value};
@@ -65,14 +65,11 @@ pub fn meanings(program: &Program, routine: RoutineId) -> Vec<u64> {
     code.ops.iter().map(meaning).collect()
 }
 
-fn handler_at(code: &Code, pc: usize) -> Option<&Handler> {
-    code.handlers.iter().find(|handler| (handler.start..handler.end).contains(&(pc as u32)))
-}
-
 /// The ops that can run next.
 pub fn successors(code: &Code, pc: usize) -> impl Iterator<Item = usize> {
     let op = code.ops[pc];
-    let targets = [op.jump().map(|(target, _)| target), handler_at(code, pc).map(|it| it.target)];
+    let targets =
+        [op.jump().map(|(target, _)| target), code.handler_at(pc as u32).map(|it| it.target)];
     op.falls_through()
         .then_some(pc + 1)
         .into_iter()
@@ -99,7 +96,7 @@ pub fn operands(
                 (0..pushes).map(|nth| Operand { meaning: hash((meanings[pc], &used, nth)), fixed });
             Vec::from_iter(kept.iter().copied().chain(made))
         };
-        if let Some(handler) = handler_at(code, pc) {
+        if let Some(handler) = code.handler_at(pc as u32) {
             let kept = before.iter().take(handler.depth as usize).copied();
             let exception = Operand { meaning: hash("exception"), fixed: None };
             flow.reach(handler.target as usize, kept.chain([exception]).collect());
