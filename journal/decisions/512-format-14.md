@@ -22,3 +22,6 @@ older records by the newer rules. The extra record broke 26 transcripts of Raft 
 That record and the fixes shift every seed, so `crates/sim/expected-failures` was listed afresh: 104 seeds of 15,145, where there were 98. No kind is new.
 The two new K4d seeds, 21040247 and 21040393, get a leadership back only at 88 and 105 s, and the audit then waits over 100 s for code to be freed, as it does in 21040174, which passes.
 The new seeds of K2 and K6d were not traced one by one, and those allowances still go by symptom.
+
+Two of the simulator's tests failed for the same shift. None of the 18 seeds with `--store-faults` restarted with its store ahead of its log any more. About one in twelve does, so the test now runs 48, the old ones among them.
+And a garbled packet in seed 2000012 gave a follower a write to a missing table. Format 14 stops at such a record, so that check joined the list of those that only a false record can fail.

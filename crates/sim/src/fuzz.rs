@@ -19,13 +19,14 @@ use crate::{Detail, Features, Run, describe_panic, story};
 /// The messages of the checks that a replica makes when it applies a committed record. They cannot
 /// be made earlier, and a replica that skipped the record would diverge for ever, so it stops
 /// instead.
-const FALSE_RECORDS: [&str; 6] = [
+const FALSE_RECORDS: [&str; 7] = [
     "an offer is decided twice",
     "only a resident is revised",
     "a delta copies only what the earlier image has",
     "an agent in doubt has taken a step",
     "a verdict is for an agent in doubt",
     "a launch is made twice",
+    "a write has no table",
 ];
 
 pub fn is_stop_at_a_false_record(panic: &str) -> bool {

@@ -139,5 +139,5 @@ fn stores_fill_and_roll_back_apart_from_their_logs() {
         "store: set aside with a log that it does not match",
         "store: ahead of the log's record at a start",
     ];
-    check(&[(0..12, "--store-faults"), (0..6, "--store-faults --frenzy")], &paths);
+    check(&[(0..24, "--store-faults"), (0..24, "--store-faults --frenzy")], &paths);
 }
