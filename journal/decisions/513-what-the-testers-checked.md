@@ -13,7 +13,7 @@ Three testers took the core (TA1 to TA6), the clients and connectors (TB1 to TB1
 ## The fixes
 
 Four more testers attacked the first versions of the fixes, and made 38 finds (TE, TF, TG and TH). Many were regressions, and the project's own tests had passed over one that stopped a cluster ([TF8](../bugs/TF8-a-large-row-stopped-the-cluster.md)).
-A fifth tested some of the fixes of those, and found four more regressions (TI). A sixth found one in the fix of those (TJ). So a fix needs its own tester, and so does the fix of a regression.
+A fifth tested some of the fixes of those, and found four more regressions (TI). A sixth found one in the fix of those (TJ), and a seventh a gap in the fix of that (TK). So a fix needs its own tester, and so does the fix of a regression.
 
 ## Leads
 
@@ -21,3 +21,5 @@ A fifth tested some of the fixes of those, and found four more regressions (TI).
 - From reading: `Member::has_failed` seems to miss `Answer::Failed`. A late `accept-loss` would accept a second halt. A wakeup still names a resident, and not one of its waits.
 - Seen once: `Response.json()` raises a plain `ValueError`. A set in `params=` is sent as its `repr`. `returning 'infinity'::date` commits, and then raises. A lone surrogate in a reply is `Unsupported`.
   Thirty children of `agent(f)` count as one sender to a small mailbox. Removing one of two nodes by force stalls without a word.
+- `night --agents 20000 --crash-every 10` once had hops of 29 s, as all of CI's tests began on the same machine. The next run's longest took 0.7 s. The cause is not known, and the logs were not kept.
+- The test that rolls from ca691e6b uses the old client only from its second night on, and does not require a second.

@@ -349,3 +349,11 @@ def main():
     assert_eq!(failures(&world.finish()), ["Cancelled"]);
     assert_eq!(world.row(A, "reserved"), world.row(A, "noted"), "an effect was not noted");
 }
+
+#[test]
+#[should_panic(expected = "the third round is not the last")]
+fn known_issue_a_loop_in_which_one_cleanup_runs_into_the_next_is_cancelled() {
+    cancel_a_loop_whose_only_wait_is_in_a_cleanup(
+        "def guarded():\n    try:\n        with suppress(ValueError): work(); int('')\n    finally: undo()",
+    );
+}
