@@ -18,6 +18,7 @@
 //! | `ring` | the newest frames in memory, from where they are written |
 //! | `deduplicate` | referring to earlier frames instead of repeating their bytes |
 //! | `reclaim` | freeing segments, and watching the free space on the disk |
+//! | `overtake` | letting checkpoints pass the writes that wait for space |
 //! | `recover` | reading it all back, and telling a torn tail from damage |
 //! | `scrub` | finding damage while the node runs |
 //! | `writer` | the thread, and what it does about a disk that is full or fails |
@@ -29,6 +30,7 @@ mod files;
 mod frame;
 mod index;
 mod item;
+mod overtake;
 mod reclaim;
 mod recover;
 mod ring;

@@ -42,6 +42,9 @@ const GARBAGE_BYTES_MIN: usize = 1 << 20;
 /// refusals and departures. It is enough for two of the largest agents.
 const LOW_WATER_BYTES: usize = 32 << 20;
 
+/// A purge of the store writes a few files anew before it deletes the old ones.
+const PURGE_BYTES: usize = 8 << 20;
+
 /// Freeing a segment requires a write. This file reserves space for that write, and is deleted when
 /// the disk is full.
 const RESERVE_FILE: &str = "reserve";
@@ -103,7 +106,7 @@ impl<F: Files> Log<F> {
     }
 
     /// Measures how much the log could write now.
-    fn free_bytes(&mut self) -> Result<usize, LogError> {
+    pub(super) fn free_bytes(&mut self) -> Result<usize, LogError> {
         Ok(self.files.available_bytes()?.saturating_add(self.spare_bytes() + self.tail_bytes()))
     }
 
@@ -239,6 +242,11 @@ impl<F: Files> Log<F> {
             self.remove_spares()?;
         }
         Ok(())
+    }
+
+    /// The space that the store may need before the log can free anything: to flush all entries, and then to purge.
+    pub fn owed_bytes(&self) -> usize {
+        self.index.tally.entry_bytes.min(self.used_bytes()) + PURGE_BYTES
     }
 
     /// Frees as much disk space as possible after [`LogError::Full`].

@@ -3,6 +3,9 @@
 //! If the disk is full, the thread tells the node and retries the writes until they fit. Any other
 //! failure stops the node. In particular, a failed sync is never retried: the contents of the disk
 //! are then unknown, and a second sync can report success without having written anything.
+//!
+//! Only a flush lets the log free its entries, and a flush needs space. So a large write waits while it would take that
+//! space. Otherwise a burst could fill the disk with entries that can never be flushed.
 
 use std::io;
 use std::sync::Arc;
@@ -16,7 +19,7 @@ use super::batch::Batch;
 use super::deduplicate::Deduplicator;
 use super::files::{Files, Progress};
 use super::scrub::Scrubber;
-use super::{Directory, Log, LogError};
+use super::{Directory, Log, LogError, overtake};
 use crate::damage::CurrentCopies;
 use crate::inbox::{Inbox, Input};
 use crate::pool::Pool;
@@ -34,6 +37,14 @@ const SEGMENTS_FREED_PER_SYNC_MAX: usize = 4;
 
 /// How often free space is measured while there are writes, or while the disk is short of space.
 const MEASURE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A write of up to this size may use the last of the space.
+const SMALL_WRITE_BYTES_MAX: usize = 64 << 10;
+/// The disk counts as full once writes have waited this long for space.
+const FULL_AFTER: Duration = Duration::from_millis(600);
+/// If flushes have freed nothing for this long, the log stops leaving space for them. Its entries may not be committed yet.
+const FLUSH_PATIENCE: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// After this long without a write, the log shrinks to what is live.
 const IDLE_AFTER: Duration = Duration::from_secs(8);
@@ -111,6 +122,7 @@ pub(super) fn write_or_halt(
     let (room, measured_at, busy_at) = (Room::Plenty, now, now);
     let copies = scrubbing.as_ref().map(|(_, copies)| copies.clone());
     let writer = Writer {
+        spares_space: true,
         log,
         watermark,
         scrubbing,
@@ -148,6 +160,8 @@ struct Writer<F> {
     store_bytes: u64,
     measured_at: Instant,
     busy_at: Instant,
+    /// Whether large writes wait for flushes. After a wait in vain they do not, until there has been enough space again.
+    spares_space: bool,
 }
 
 impl<F: Files> Writer<F> {
@@ -234,13 +248,31 @@ impl<F: Files> Writer<F> {
 
     fn commit_when_there_is_room(&mut self, mut batches: Vec<Arc<Batch>>) -> Result<(), LogError> {
         batches.extend(self.deferred.take());
-        loop {
-            unless_full(self.log.make_room())?;
-            match self.write_to_log(&batches) {
-                Err(LogError::Full) => self.report_room(Room::Full),
-                outcome => break outcome?,
+        let (began, mut freed_at) = (Instant::now(), Instant::now());
+        while !batches.is_empty() {
+            if unless_full(self.write_checkpoints(&mut batches))? {
+                freed_at = Instant::now();
             }
-            std::thread::sleep(MEASURE_INTERVAL);
+            unless_full(self.log.make_room())?;
+            self.spares_space &= freed_at.elapsed() < FLUSH_PATIENCE;
+            let mut bytes = 0;
+            let fitting = batches.iter().take_while(|it| {
+                bytes += it.size_bytes;
+                bytes <= SMALL_WRITE_BYTES_MAX
+            });
+            let count = fitting.count().max(1);
+            match self.write_to_log(&batches[..count]) {
+                Err(LogError::Full) => {}
+                written => {
+                    written?;
+                    self.report_synced(&Vec::from_iter(batches.drain(..count)));
+                    freed_at = Instant::now();
+                    continue;
+                }
+            }
+            self.report_room(if began.elapsed() < FULL_AFTER { Room::Short } else { Room::Full });
+            self.measure_space()?;
+            std::thread::sleep(RETRY_INTERVAL);
             loop {
                 match self.queue.try_recv() {
                     Ok(next) => batches.push(next),
@@ -251,11 +283,35 @@ impl<F: Files> Writer<F> {
                 }
             }
         }
-        self.report_synced(&batches);
         self.measure_room()
     }
 
+    /// Takes the checkpoints out of these batches, and writes them first. Returns whether there were any.
+    fn write_checkpoints(&mut self, batches: &mut Vec<Arc<Batch>>) -> Result<bool, LogError> {
+        let (checkpoints, rest) = overtake::split(batches);
+        if checkpoints.is_empty() {
+            return Ok(false);
+        }
+        self.write_to_log(&[Arc::new(Batch::new(batches[0].number, checkpoints))])?;
+        *batches = rest;
+        Ok(true)
+    }
+
+    /// A large write that is bound to fail is not tried, because it would leave the store no space at all.
+    fn check_space(&mut self, batches: &[Arc<Batch>]) -> Result<(), LogError> {
+        let size = |batch: &Arc<Batch>| batch.prepare(&self.log.deduplicator).draft.size_bytes();
+        let bytes: usize = batches.iter().map(size).sum();
+        if bytes <= SMALL_WRITE_BYTES_MAX {
+            return Ok(());
+        }
+        let left_bytes = self.log.free_bytes()?.checked_sub(bytes).ok_or(LogError::Full)?;
+        let leaves_enough = left_bytes >= self.log.owed_bytes() + bytes;
+        self.spares_space |= leaves_enough;
+        if self.spares_space && !leaves_enough { Err(LogError::Full) } else { Ok(()) }
+    }
+
     fn write_to_log(&mut self, batches: &[Arc<Batch>]) -> Result<(), LogError> {
+        self.check_space(batches)?;
         if let Some(watermark) = &mut self.watermark {
             watermark.lower(batches.iter().flat_map(|batch| &batch.writes));
         }
@@ -330,12 +386,17 @@ impl<F: Files> Writer<F> {
 
     fn measure_room(&mut self) -> Result<(), LogError> {
         self.scrub();
+        let room = self.measure_space()?;
+        self.report_room(room);
+        Ok(())
+    }
+
+    fn measure_space(&mut self) -> Result<Room, LogError> {
         self.store_bytes = self.meters.store_bytes();
         self.measured_at = Instant::now();
         let room = self.log.measure_room()?;
-        self.report_room(room);
         self.report_space();
-        Ok(())
+        Ok(room)
     }
 
     /// Tells the node of any change that is large enough to matter.
