@@ -537,3 +537,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [TI3](TI3-a-deferred-trigger-is-refused.md) | A deferred trigger that grants on a schema, or defines a function, is refused. |
 | [TJ1](TJ1-cancelled-in-the-middle-of-a-round.md) | The fix of TI1 cut off the rest of a loop's round. |
 | [TK1](TK1-one-cleanup-runs-into-the-next.md) | `cancel` does not end a loop in which one cleanup runs straight into the one that waits. |
+| [G1b](G1b-the-log-took-the-room-for-flushes.md) | The log took the space that flushes needed |
