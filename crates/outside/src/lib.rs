@@ -96,6 +96,7 @@ impl Drivers {
     }
 
     fn find(&self, binding: &Arc<Binding>) -> Result<Arc<Driver>, String> {
+        binding.why_blank().map_or(Ok(()), Err)?;
         let mut all = self.0.lock();
         if let Some(driver) = all.get(binding).and_then(Weak::upgrade) {
             return Ok(driver);
