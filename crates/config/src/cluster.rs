@@ -158,6 +158,11 @@ impl Cluster {
         token.ok_or_else(|| Error::damaged(&path, "it holds no token"))
     }
 
+    /// Whether this is the token in the directory.
+    pub fn has_token(&self, token: &Token) -> bool {
+        self.token().is_ok_and(|it| it.hash() == token.hash())
+    }
+
     /// Call this while holding [`Cluster::lock_credentials`].
     pub fn replace_token(&self, token: &Token) -> Result<(), Error> {
         files::replace(&self.layout.token(), files::SECRET, &format!("{}\n", token.expose()))

@@ -77,6 +77,13 @@ class Directory:
             raise NoCluster(f"{self.path}/credentials/ca.pem is damaged: {error}") from None
         return context
 
+    def is_own_token(self) -> bool:
+        """Whether the token in use is the one in the directory."""
+        try:
+            return self._read("credentials/operator.token").strip() == self.token
+        except (NoCluster, ValueError):
+            return False
+
     def _read_description(self) -> tuple[str, MapCache]:
         try:
             description = json.loads(self._read("cluster.json"))

@@ -71,8 +71,10 @@ class Connection:
         """`timeout` is for the handshake."""
         self._http = http.client.HTTPConnection(node.address, timeout=CONNECT_TIMEOUT_SECONDS)
         # Even on loopback, any user may listen on the port of a node that is down. Every node's
-        # certificate names `localhost`, which stands for all the loopback addresses.
-        tls, name = directory.tls, "localhost" if is_loopback(self._http.host) else self._http.host
+        # certificate names `localhost`, which stands for all the loopback addresses. Elsewhere a
+        # node is known by its own name, because its host may be newer than `ca.pem`.
+        own_name = f"{node.name}.node.waypoint.invalid"
+        tls, name = directory.tls, "localhost" if is_loopback(self._http.host) else own_name
         with _as_silence(node):
             self._http.sock = connect(self._http.host, self._http.port, CONNECT_TIMEOUT_SECONDS)
             self._http.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

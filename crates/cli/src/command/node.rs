@@ -97,18 +97,25 @@ async fn add(
     if !had_certificate {
         cluster.issue_certificate(id, &node.host)?;
     }
+    let is_new_host = cluster.vouch_for(&node.host)?;
     let added = if id == NodeId(1) {
         grow(cluster, &node).await
     } else {
         client.add_node(&node).await.map_err(Error::from)
     };
-    match added {
-        Ok(_) if had_certificate => cluster.issue_certificate(id, &node.host)?,
-        Err(_) if !had_certificate => cluster.discard_certificate(id),
-        _ => {}
+    // The certificate stays after an error, because an earlier try may have added the node.
+    let added = added?;
+    if had_certificate {
+        cluster.issue_certificate(id, &node.host)?;
     }
-    cluster.record_map(added?)?;
+    cluster.record_map(added)?;
     finish_growing(cluster)?;
+    if is_new_host {
+        note(&format!(
+            "credentials/ca.pem now vouches for {} too: browsers, curl and Prometheus need the new file to reach it",
+            node.host
+        ));
+    }
     Ok(node)
 }
 

@@ -38,6 +38,7 @@ mod metrics;
 mod openapi;
 mod outcomes;
 mod overview;
+mod passes;
 mod pauses;
 mod preconditions;
 mod probes;
@@ -138,6 +139,8 @@ fn routes() -> Vec<Route> {
         routes!(tokens::list),
         routes!(tokens::grant),
         routes!(tokens::revoke),
+        routes!(passes::issue),
+        routes!(passes::redeem),
         routes!(programs::upload),
         routes!(programs::compile),
         routes!(programs::compile_files),
