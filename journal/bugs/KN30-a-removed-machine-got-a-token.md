@@ -10,4 +10,4 @@
 
 **Test.** `rights:removed-machine-gets-no-token`, with both clients, a stand-in that lies, and nodes that are paused and then killed.
 
-**Cost.** A client that reaches only one of several nodes waits, unless it uses its directory's `operator.token`. One that has been idle for a second makes one more round of requests.
+**Cost.** A client that reaches only one of several nodes waits, unless it uses `operator.token` in the directory that has `ca.key`. One that has been idle for a second makes one more round of requests.

@@ -10,8 +10,8 @@
 | Store removals in the client's directory | That is often read-only, and it does not help the first time. |
 | **Wait for a majority, three at most, or up to 5 s for each node, and then require two** | No node's word counts for itself, and any place with three replicas that serves has two nodes up. |
 
-`status` and `node remove --force` must work with one node left, and nothing can tell that node from a removed one that lies. So the directory's own `operator.token` needs one answer.
-`node remove` and `token rotate` record removals in that directory.
+`status` and `node remove --force` must work with one node left, and nothing can tell that node from a removed one that lies. So in the directory that has `ca.key`, `operator.token` needs one answer.
+`node remove` and `token rotate` record removals there. At first any directory's `operator.token` was excepted, but copies on other machines are the very ones that go stale.
 
 A node that says that all the others were removed is believed, once they have failed to answer. Otherwise a cluster that has shrunk to one node would shut out every client with an older file.
 

@@ -106,7 +106,7 @@ impl Nodes {
             http: connection_pool(names, cluster.http_client_tls()?),
             cluster: cluster.id().to_string(),
             token: token.clone(),
-            removals: Removals::new(cluster.has_token(token)),
+            removals: Removals::new(cluster.has_token(token) && cluster.has_authority_key()),
             health: Mutex::default(),
             is_found: AtomicBool::new(false),
             bytes_in_flight: AtomicUsize::new(0),

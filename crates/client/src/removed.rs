@@ -5,8 +5,8 @@
 //! no node's word is enough for its own membership, and silence proves nothing: the token stays back until two nodes
 //! have answered.
 //!
-//! The exception is the directory's own `operator.token`. It must be able to repair a cluster of which one node is
-//! left, and `node remove` and `token rotate` keep that directory's map current.
+//! The exception is the `operator.token` of the directory that has `ca.key`. It must be able to repair a cluster of
+//! which one node is left, and `node remove` and `token rotate` keep that directory's map current.
 //!
 //! Every response names its node's version of the map, so a busy client hears of later removals by itself. One that
 //! has heard nothing for a moment holds another roll call. `python/waypoint/client/removed.py` does the same.
@@ -42,7 +42,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 pub type Question = BoxFuture<'static, Result<Vec<String>, RetryReason>>;
 
 pub struct Removals {
-    is_directorys_token: bool,
+    trusts_one: bool,
     latest: Arc<Mutex<RollCall>>,
     /// Held during a roll call.
     turn: Arc<tokio::sync::Mutex<()>>,
@@ -58,8 +58,8 @@ struct RollCall {
 }
 
 impl Removals {
-    pub fn new(is_directorys_token: bool) -> Removals {
-        Removals { is_directorys_token, latest: Arc::default(), turn: Arc::default() }
+    pub fn new(trusts_one: bool) -> Removals {
+        Removals { trusts_one, latest: Arc::default(), turn: Arc::default() }
     }
 
     /// Fails unless this node may be shown the token.
@@ -75,7 +75,7 @@ impl Removals {
             if has_lapsed() {
                 let (latest, removed) = (self.latest.clone(), self.latest.lock().removed.clone());
                 let next = RollCall { removed, ..RollCall::default() };
-                let holding = next.hold(questions(), self.is_directorys_token);
+                let holding = next.hold(questions(), self.trusts_one);
                 // It may take longer than this caller waits.
                 let _ = tokio::spawn(async move {
                     let held = holding.await;
@@ -145,7 +145,7 @@ impl RollCall {
         } else if self.answered.contains(&node) {
             let message = format!(
                 "only {node} answers. Until another confirms that it has not been removed, it is \
-                 shown no token but the directory's operator.token"
+                 shown no token but the operator.token of the directory that has ca.key"
             );
             Err(RetryReason::Refused(Problem::new(Code::Unavailable, message)))
         } else {

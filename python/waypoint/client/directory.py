@@ -77,8 +77,10 @@ class Directory:
             raise NoCluster(f"{self.path}/credentials/ca.pem is damaged: {error}") from None
         return context
 
-    def is_own_token(self) -> bool:
-        """Whether the token in use is the one in the directory."""
+    def is_operators_own(self) -> bool:
+        """Whether the directory has `ca.key`, and the token in use."""
+        if not os.path.exists(self.path / "credentials/ca.key"):
+            return False
         try:
             return self._read("credentials/operator.token").strip() == self.token
         except (NoCluster, ValueError):

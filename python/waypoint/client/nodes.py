@@ -137,7 +137,7 @@ class Nodes:
         """What nodes have answered to the latest programs, by a digest of the request."""
         self._directory = directory
         self._pool = _Pool()
-        self._removals = Removals(directory.is_own_token())
+        self._removals = Removals(directory.is_operators_own())
         self._suspects: set[Node] = set()
         self._probed_at: dict[Node, float] = {}
         # Whether any node has shown that it belongs to this cluster.

@@ -99,8 +99,8 @@ class _RollCall:
 
 
 class Removals:
-    def __init__(self, is_directorys_token: bool) -> None:
-        self._is_directorys_token = is_directorys_token
+    def __init__(self, trusts_one: bool) -> None:
+        self._trusts_one = trusts_one
         self.start_afresh()
         keep_from_children(self)
 
@@ -116,7 +116,7 @@ class Removals:
             latest = self._latest
             if latest is None or latest.stands_until < time.monotonic():
                 latest = _RollCall(latest.removed if latest else set())
-                arguments = (nodes, ask, self._is_directorys_token)
+                arguments = (nodes, ask, self._trusts_one)
                 threading.Thread(target=latest.hold, args=arguments, daemon=True).start()
                 self._latest = latest
         if not latest.has_ended.wait(PATIENCE_SECONDS):

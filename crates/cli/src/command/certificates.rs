@@ -64,7 +64,7 @@ async fn check_all_have_switched(cluster: &Cluster) -> Result<(), Error> {
             "still have old certificates, so give each its credentials/nK.pem and restart it",
         ),
         (
-            &[Handshake::Silent, Handshake::Unreachable],
+            &[Handshake::Silent, Handshake::Stopped, Handshake::Unreachable],
             "may still have old certificates, and do not answer, so start or remove them",
         ),
     ] {

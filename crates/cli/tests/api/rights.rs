@@ -45,7 +45,7 @@ struct Route {
 impl Route {
     fn all() -> Vec<Route> {
         let document = parse(include_str!("../../../../docs/openapi.json"));
-        assert_eq!(document["paths"], parse(&waypoint_server::openapi_document())["paths"]);
+        assert_eq!(document["paths"], parse(waypoint_server::openapi_document())["paths"]);
         let mut routes = Vec::new();
         for (template, item) in document["paths"].as_object().unwrap() {
             let path = Vec::from_iter(template.split('/').map(fill)).join("/");

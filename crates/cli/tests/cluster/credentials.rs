@@ -160,6 +160,22 @@ fn a_refused_node_keeps_its_certificate() {
 }
 
 #[test]
+fn a_node_that_alone_answers_is_shown_only_the_token_beside_the_authoritys_key() {
+    let mut cluster = Cluster::start(3, 1);
+    let shift = cluster.run(&words("token create --role operator"), "").succeeds().stdout;
+    cluster.kill_nodes([1, 2]);
+    cluster.run(&["status"], "").succeeds();
+    let is_kept_back = |arguments: &[&str]| {
+        let status = cluster.run(arguments, "");
+        assert_eq!(status.status, Some(1));
+        status.stderr.contains("only n0 answers")
+    };
+    wait_until("it says why", || is_kept_back(&["status", "--token", shift.trim()]));
+    remove(&cluster, "ca.key");
+    wait_until("it says why", || is_kept_back(&["status"]));
+}
+
+#[test]
 fn revoking_the_operators_tokens_by_name_spares_the_callers() {
     let cluster = Cluster::start(1, 1);
     let shift = Owner::admit(&cluster, &words("--role operator"));
