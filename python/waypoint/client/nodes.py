@@ -250,13 +250,13 @@ class Nodes:
     ) -> Iterator[Response]:
         if node.name in self.map_cache.removed:
             raise Silent(f"{node.name} has been removed")
-        self._removals.check(node, self.map_cache.nodes, self._ask_for_removed)
         headers = {
             "Waypoint-Cluster": self._directory.id,
             "Waypoint-Nodes": str(self.map_cache.nodes_ever),
             "Waypoint-Timeout": f"{timeout:.3f}",
             **request.headers,
         }
+        self._removals.check(node, self.map_cache.nodes, self._ask_for_removed)
         connection = self._pool.take(node) or Connection(
             self._directory, node, self._probe_timeout()
         )

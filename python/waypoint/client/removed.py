@@ -38,6 +38,7 @@ class _RollCall:
         self.has_ended = threading.Event()
         self._answered: list[Node] = []
         self._failures: dict[Node, Problem] = {}
+        self._surprise: Exception | None = None
 
     def hold(self, nodes: list[Node], ask: Ask, trusts_one: bool) -> None:
         try:
@@ -54,6 +55,8 @@ class _RollCall:
             raise Silent(f"{node.name} has been removed")
         if self.is_conclusive:
             return
+        if self._surprise:
+            raise self._surprise
         if node in self._answered:
             raise Silent(f"too few nodes answer to confirm that {node.name} has not been removed")
         failure = self._failures.get(node)
@@ -63,7 +66,7 @@ class _RollCall:
 
     def _gather(self, nodes: list[Node], ask: Ask, trusts_one: bool) -> None:
         unasked = random.SystemRandom().sample(nodes, len(nodes))
-        answers: queue.SimpleQueue[tuple[Node, list[str] | Problem]] = queue.SimpleQueue()
+        answers: queue.SimpleQueue[tuple[Node, list[str] | Exception]] = queue.SimpleQueue()
         wanted, started = min(ANSWERS_MAX, len(nodes) // 2 + 1), time.monotonic()
         at_once, asking = FIRST_QUESTIONS, 0
 
@@ -74,6 +77,8 @@ class _RollCall:
                 # Its frames would keep the client alive.
                 problem.__context__ = None
                 answers.put((node, problem.with_traceback(None)))
+            except Exception as error:  # noqa: BLE001 (`judge` raises it in the caller.)
+                answers.put((node, error))
 
         while self._count_members(self._answered) < wanted and (unasked or asking):
             while unasked and asking < at_once:
@@ -87,9 +92,11 @@ class _RollCall:
             if trusts_one and time.monotonic() - started >= OPERATORS_WAIT_SECONDS:
                 wanted = 1
 
-    def _note(self, node: Node, answer: list[str] | Problem) -> None:
+    def _note(self, node: Node, answer: list[str] | Exception) -> None:
         if isinstance(answer, Problem):
             self._failures[node] = answer
+        elif isinstance(answer, Exception):
+            self._surprise = answer
         else:
             self.removed.update(answer)
             self._answered.append(node)
