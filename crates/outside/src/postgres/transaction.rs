@@ -48,6 +48,8 @@ pub struct Transaction<'a> {
     /// It leaves together with the first statement.
     unsent_begin: Option<String>,
     read_bytes: usize,
+    /// Why it may not commit a write: a parameter may have been taken for another value than the one that was read.
+    ambiguity: Option<String>,
 }
 
 /// The failures of earlier runs that the transaction may have brought on itself, and that would then never pass.
@@ -117,6 +119,7 @@ impl<'a> Transaction<'a> {
             suspicions,
             unsent_begin,
             read_bytes: 0,
+            ambiguity: None,
         }
     }
 
@@ -162,13 +165,15 @@ impl<'a> Transaction<'a> {
         if may_outlast_a_reset(&statement.sql) {
             session.retire();
         }
-        let performing = session.perform(statement, BYTES_MAX.saturating_sub(self.read_bytes));
+        let (bytes_max, mut ambiguity) = (BYTES_MAX.saturating_sub(self.read_bytes), None);
+        let performing = session.perform(statement, bytes_max, &mut ambiguity);
         let performed = self.for_program(async {
             let Some(begin) = begin else { return performing.await };
             let (begun, performed) = join(session.begin(&begin), performing).await;
             begun.map_err(|failure| Failure::Lost(failure.to_string())).and(performed)
         });
         let (Ok(answer) | Err(answer)) = performed.await?;
+        self.ambiguity = self.ambiguity.take().or(ambiguity);
         if let (Answer::Json(rows), true) = (&answer, statement.wants_rows) {
             self.read_bytes += super::values::read_bytes(rows);
         }
@@ -267,6 +272,10 @@ impl<'a> Transaction<'a> {
                 };
             }
             Ok(Finding::NoEffect) => self.commit_reads(receipt).await,
+            Ok(Finding::Effect(_)) if self.ambiguity.is_some() => {
+                let why = self.ambiguity.clone().unwrap_or_default();
+                return refuse(Answer::Error(Problem::TypeError, why));
+            }
             Ok(Finding::Effect(effect)) => match self.commit(receipt, &effect).await {
                 Err(Failure::Conflict(error) | Failure::Refused(error))
                     if may_be_half_done(&effect, &error) =>
