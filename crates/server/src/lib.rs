@@ -72,6 +72,7 @@ mod pool;
 mod process;
 mod recovery;
 mod serve;
+mod shared_databases;
 mod set_aside;
 mod side_thread;
 mod store;

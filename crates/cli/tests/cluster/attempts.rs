@@ -162,18 +162,23 @@ fn nothing_is_written_to_a_database_whose_dump_is_still_to_be_loaded() {
 }
 
 #[test]
-#[should_panic(expected = "the known issue TG10")]
 fn a_place_that_has_not_used_a_shared_database_waits_for_its_dump_too() {
     let (cluster, postgres) = start(1);
     bind(&cluster, "depot-1", &postgres.url());
     write(&cluster, "saved", 1);
+    postgres.run("pg_dump", &["-Fc", "-fdump"]).unwrap();
     sql(&postgres, "drop schema waypoint cascade; drop table ledger");
     cluster.launch(WRITER, "other", &launches(1, "depot-1"));
     let has_schema = || sql(&postgres, "select count(to_regnamespace('waypoint'))") == 1;
     wait_until("it has tried the database", || {
         has_schema() || cluster.run(&["resource", "list"], "").stdout.contains("resource resume")
     });
-    assert!(!has_schema(), "the known issue TG10: the schema is in the way of the dump");
+    assert!(!has_schema(), "the schema is in the way of the dump");
+    bind(&cluster, "depot-1", &format!("{}?connect_timeout=9", postgres.url()));
+    assert!(!has_schema(), "binding it again has made the schema");
+    sql(&postgres, "drop table stock");
+    postgres.run("pg_restore", &["-dpostgres", "dump"]).unwrap();
+    assert_eq!((cluster.results("other").len(), lines(&postgres)), (1, 2));
 }
 
 #[test]

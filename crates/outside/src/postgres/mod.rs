@@ -55,13 +55,15 @@ impl Database {
         Ok(Database { server, pool, spare_connection: Default::default() })
     }
 
-    pub async fn check(&self, replaces: bool) -> Result<(), String> {
+    pub async fn check(&self, replaces: impl Future<Output = bool>) -> Result<(), String> {
         let session = self.session().await?;
-        let installing = async {
-            let awaits_dump = replaces && session.incarnation().await?.is_none();
-            if awaits_dump { Ok(()) } else { session.install().await }
+        let installed = match self.server.in_time(session.incarnation()).await {
+            Ok(incarnation) => match incarnation.is_none() && replaces.await {
+                true => Ok(()),
+                false => self.server.in_time(session.install()).await,
+            },
+            Err(failure) => Err(failure),
         };
-        let installed = self.server.in_time(installing).await;
         installed
             .map_err(|failure| format!("cannot create or use the schema `waypoint`: {failure}"))
     }
@@ -73,10 +75,23 @@ impl Database {
         slots: &[Slot],
         may_create: bool,
         baseline: &Baseline,
+        awaits_dump: impl Future<Output = Option<bool>>,
     ) -> Result<Vec<SlotRow>, String> {
         let permit = tokio::time::timeout(FULL_SERVER_PAUSE, self.pool.permit()).await;
         let _turn = if permit.is_err() { Some(self.spare_connection.lock().await) } else { None };
         let session = self.session().await?;
+        let incarnation = self.server.in_time(session.incarnation());
+        if may_create && incarnation.await.map_err(|it| it.to_string())?.is_none() {
+            let refusal = |why| format!(
+                "the database lacks the schema `waypoint`, and {why}. Unless its dump is still to be loaded, \
+                `waypoint resource resume` creates the schema"
+            );
+            match awaits_dump.await {
+                Some(false) => {}
+                Some(true) => return Err(refusal("transactions of this cluster had committed in it")),
+                None => return Err(refusal("a place that may have used it does not answer")),
+            }
+        }
         let rows = self
             .server
             .in_time(session.fence(identity, slots, may_create, baseline))
