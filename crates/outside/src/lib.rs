@@ -60,7 +60,12 @@ impl Driver {
 impl Drivers {
     /// `had_commits` is awaited only if a fence would create the schema of a database. It says whether any place has committed
     /// there, if that is known.
-    pub async fn attempt(&self, exchange: &Exchange, advance: &Advance, had_commits: impl Future<Output = Option<bool>>) -> AttemptResult {
+    pub async fn attempt(
+        &self,
+        exchange: &Exchange,
+        advance: &Advance,
+        had_commits: impl Future<Output = Option<bool>>,
+    ) -> AttemptResult {
         tokio::select! {
             biased;
             () = exchange.consent.withdrawal() => AttemptResult::withdrawn(),
@@ -68,7 +73,12 @@ impl Drivers {
         }
     }
 
-    async fn carry_out(&self, exchange: &Exchange, advance: &Advance, had_commits: impl Future<Output = Option<bool>>) -> AttemptResult {
+    async fn carry_out(
+        &self,
+        exchange: &Exchange,
+        advance: &Advance,
+        had_commits: impl Future<Output = Option<bool>>,
+    ) -> AttemptResult {
         let driver = match self.find(&exchange.binding) {
             Ok(driver) => driver,
             Err(why) => return AttemptResult::Unreachable(why),
@@ -80,8 +90,12 @@ impl Drivers {
             (Driver::Http(service), Task::Http { request, idempotency_key }) => {
                 service.call(request, *idempotency_key, exchange.is_marked, &exchange.consent).await
             }
-            (Driver::Postgres(database), Task::Fence { identity, slots, may_create, is_resumed, baseline }) => {
-                let awaits_dump = async { if *is_resumed { Some(false) } else { had_commits.await } };
+            (
+                Driver::Postgres(database),
+                Task::Fence { identity, slots, may_create, is_resumed, baseline },
+            ) => {
+                let awaits_dump =
+                    async { if *is_resumed { Some(false) } else { had_commits.await } };
                 database
                     .fence(*identity, slots, *may_create, baseline, awaits_dump)
                     .await

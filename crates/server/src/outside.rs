@@ -92,8 +92,9 @@ impl Exchanges {
         });
         let (this, marked) = (self.clone(), exchange.is_marked.then(|| self.marked.subscribe()));
         runtime.spawn(async move {
-            let mut work =
-                pin!(async { report(&node, &exchange, this.attempt(&node, &exchange).await).await });
+            let mut work = pin!(async {
+                report(&node, &exchange, this.attempt(&node, &exchange).await).await
+            });
             while marked.is_some() {
                 let beat = async {
                     sleep(Exchange::REPORT_INTERVAL).await;

@@ -455,6 +455,56 @@ fn a_conflict_after_a_foreign_server_has_committed_does_not_repeat_its_write() {
     assert_eq!(outcome["error"]["type"], "InDoubt");
 }
 
+#[test]
+fn a_foreign_write_is_not_repeated_if_the_database_fails_before_its_own_commit() {
+    let (mut site, other) = (Site::new(1, ""), Postgres::start().unwrap());
+    make_foreign_ledger(&site.postgres);
+    let setup = "create role clerk login superuser password 'a'; create table entries (amount int); create sequence gate; \
+        create function slow() returns trigger language plpgsql as \
+            'begin while (select last_value from public.gate) < new.amount loop perform pg_sleep(0.05); end loop; return null; end'; \
+        create constraint trigger slow after insert on entries initially deferred for each row execute function slow()";
+    sql(&other, setup);
+    let port = other.port();
+    let moving = format!(
+        "alter server other options (set port '{port}', dbname 'postgres'); \
+        alter user mapping for postgres server other options (set user 'clerk', set password 'a')"
+    );
+    sql(&site.postgres, &moving);
+    const COMMITTER: &str =
+        "select pid from pg_stat_activity where query = 'commit' and state = 'active'";
+    let faults: [fn(&mut Postgres); 3] = [
+        |it| it.restart().unwrap(),
+        |it| _ = sql(it, &format!("select pg_terminate_backend(({COMMITTER}))")),
+        |it| _ = it.run("sh", &["-c", &format!("kill -9 {}", sql(it, COMMITTER))]).unwrap(),
+    ];
+    for (fault, amount) in faults.into_iter().zip(2..) {
+        let (batch, call) =
+            (format!("b{amount}"), if amount == 2 { "block" } else { "db.execute" });
+        site.launch(&batch, &format!("{call}('insert into ledger values ({amount})')"));
+        wait_until("the other server is committing", || sleepers(&other) == 1);
+        fault(&mut site.postgres);
+        sql(&other, &format!("select setval('gate', {amount})"));
+        let outcome = site.cluster.outcomes(&batch).remove(0);
+        let written = sql(&other, &format!("select count(*) from entries where amount = {amount}"));
+        assert!(written.as_u64() <= Some(1), "{amount} was written {written} times");
+        assert_eq!(outcome["error"]["type"], "InDoubt", "{outcome}");
+        wait_until("the other server has finished", || sleepers(&other) == 0);
+    }
+    site.postgres.restart().unwrap();
+    assert_eq!(site.result("return db.execute('insert into ledger values (1)')"), 1);
+}
+
+#[test]
+fn a_foreign_write_whose_commit_never_arrives_is_not_in_doubt() {
+    let site = Site::new(1, "");
+    make_foreign_ledger(&site.postgres);
+    let proxy = Proxy::new(&site.postgres, b"case when pg_catalog.byteaeq");
+    proxy.result(&site, "db.execute('insert into ledger values (1)')");
+    site.postgres.run("psql", &["-c", "select pg_stat_reset_shared('bgwriter')"]).unwrap();
+    site.bind(&site.postgres.url(), 600);
+    assert_eq!(site.result("return value('(select count(*) from entries)')"), 1);
+}
+
 /// A known issue: `None` stands for both.
 #[test]
 #[should_panic(expected = "it has become NULL")]

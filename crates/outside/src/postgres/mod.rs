@@ -3,11 +3,12 @@
 //! `transaction.rs` runs one transaction on a connection (`session.rs`) to the server (`server.rs`). This file chooses the
 //! connection (`lease.rs`), and runs a transaction again after a conflict. `statement.rs` runs one statement, whose values
 //! `parameters.rs` and `values.rs` convert. `inspection.rs` asks the server what a transaction has done, and `activity.rs`
-//! ends those that have lost their node. `slots.rs` makes fences, and notices a restore.
+//! ends those that have lost their node. `slots.rs` makes fences, and notices a restore. `intents.rs` guards writes to foreign servers.
 
 mod activity;
 mod connection;
 mod inspection;
+mod intents;
 mod lease;
 mod login;
 mod parameters;
@@ -80,15 +81,19 @@ impl Database {
         let permit = tokio::time::timeout(FULL_SERVER_PAUSE, self.pool.permit()).await;
         let _turn = if permit.is_err() { Some(self.spare_connection.lock().await) } else { None };
         let session = self.session().await?;
-        let incarnation = self.server.in_time(session.incarnation());
-        if may_create && incarnation.await.map_err(|it| it.to_string())?.is_none() {
-            let refusal = |why| format!(
-                "the database lacks the schema `waypoint`, and {why}. Unless its dump is still to be loaded, \
+        let incarnation = self.server.in_time(session.incarnation()).await;
+        if may_create && incarnation.map_err(|it| it.to_string())?.is_none() {
+            let refusal = |why| {
+                format!(
+                    "the database lacks the schema `waypoint`, and {why}. Unless its dump is still to be loaded, \
                 `waypoint resource resume` creates the schema"
-            );
+                )
+            };
             match awaits_dump.await {
                 Some(false) => {}
-                Some(true) => return Err(refusal("transactions of this cluster had committed in it")),
+                Some(true) => {
+                    return Err(refusal("transactions of this cluster had committed in it"));
+                }
                 None => return Err(refusal("a place that may have used it does not answer")),
             }
         }

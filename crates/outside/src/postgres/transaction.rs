@@ -5,6 +5,7 @@
 use std::pin::pin;
 use std::time::Instant;
 
+use futures_util::TryFutureExt;
 use futures_util::future::{join, join3, try_join};
 use tokio_postgres::error::{DbError, SqlState};
 use tokio_postgres::types::ToSql;
@@ -15,6 +16,7 @@ use waypoint_place::outside::{
 use waypoint_place::{Baseline, Consent, Cue, Rehearsal, Script};
 
 use super::inspection::{Effect, Finding, TOUCHED_AT_COMMIT};
+use super::intents::Doubt;
 use super::server::{Failure, Server};
 use super::session::{Session, tag};
 use super::slots::USE_SLOT;
@@ -69,12 +71,21 @@ pub enum Ending {
 }
 
 /// Whether a commit that has failed so may have been made by a foreign server. Those commit after the triggers, but before
-/// the database's last check for conflicts.
+/// the database's last check for conflicts. The class 08 says that the connection to one was lost.
 fn may_be_half_done(effect: &Effect, error: &DbError) -> bool {
     match error.routine().unwrap_or_default() {
         "PreCommit_CheckForSerializationFailure" => effect.foreign_servers > 0,
+        routine if routine.starts_with("pgfdw_") && error.code().code().starts_with("08") => {
+            effect.foreign_servers > 0
+        }
         routine => effect.foreign_servers > 1 && routine.starts_with("pgfdw_"),
     }
+}
+
+fn half_done(why: &str) -> Answer {
+    Answer::Text(format!(
+        "the transaction is rolled back, but a foreign server may have committed its part: {why}"
+    ))
 }
 
 fn answer_to(error: &DbError) -> Answer {
@@ -280,10 +291,7 @@ impl<'a> Transaction<'a> {
                 Err(Failure::Conflict(error) | Failure::Refused(error))
                     if may_be_half_done(&effect, &error) =>
                 {
-                    let why = error.message();
-                    return refuse(Answer::Text(format!(
-                        "the transaction is rolled back, but a foreign server may have committed its part: {why}"
-                    )));
+                    return refuse(half_done(error.message()));
                 }
                 committed => committed,
             },
@@ -303,7 +311,46 @@ impl<'a> Transaction<'a> {
         Ok(Ending::Ended(receipt.without_writes()))
     }
 
+    /// An attempt that may leave a live intent ends in doubt, so that a fence comes before its slot's next use.
     async fn commit(&self, receipt: Receipt, effect: &Effect) -> Result<Ending, Failure> {
+        let unless_fatal = |ending| match ending {
+            Err(fatal @ Failure::Fatal(_)) => Ok(Ending::InDoubt(fatal.to_string())),
+            ending => ending,
+        };
+        if effect.foreign_servers == 0 {
+            return unless_fatal(self.commit_with_slot(receipt, effect).await);
+        }
+        let in_doubt =
+            receipt.clone().ending_with(half_done("the database failed during the commit"));
+        let other = Session::open(self.server).await.map_err(|failure| {
+            Failure::Lost(format!(
+                "a write to a foreign table needs a second connection: {failure}"
+            ))
+        })?;
+        let write = |other: Session, doubt| {
+            self.server
+                .in_time(async move { other.write_intent(self.identity, self.slot, doubt).await })
+        };
+        self.consent.obtain().await;
+        if let Err(failure) =
+            self.session.with_heartbeats(write(other, Doubt::AfterACrash(&in_doubt))).await
+        {
+            return Ok(Ending::InDoubt(failure.to_string()));
+        }
+        let ending = self.commit_with_slot(receipt, effect).await;
+        let doubt = match &ending {
+            Ok(_) => return ending,
+            Err(Failure::Fatal(_)) => Doubt::Anyway(&in_doubt),
+            Err(_) => Doubt::None,
+        };
+        match Session::open(self.server).and_then(|other| write(other, doubt)).await {
+            Ok(()) => unless_fatal(ending),
+            Err(failure) => Ok(Ending::InDoubt(failure.to_string())),
+        }
+    }
+
+    /// After a [`Failure::Fatal`], it may have committed.
+    async fn commit_with_slot(&self, receipt: Receipt, effect: &Effect) -> Result<Ending, Failure> {
         let client = &self.session.client;
         let before_triggers = async {
             let Some(sql) = &effect.before_triggers else { return Ok(()) };
@@ -346,7 +393,10 @@ impl<'a> Transaction<'a> {
                 Err(Failure::Refused(error))
             }
             (Err(failure @ Failure::Conflict(_)), _)
-            | (Ok(_), Err(failure @ (Failure::Conflict(_) | Failure::Refused(_)))) => Err(failure),
+            | (
+                Ok(_),
+                Err(failure @ (Failure::Conflict(_) | Failure::Refused(_) | Failure::Fatal(_))),
+            ) => Err(failure),
             (Err(failure), _) | (_, Err(failure)) => Ok(Ending::InDoubt(failure.to_string())),
         }
     }

@@ -75,7 +75,13 @@ impl Rows {
         }
         kinds.retain(|_, kind| kind.is_some());
         let json = format!(r#"{{"kinds":{},"rows":["#, json!(kinds));
-        Ok(Rows { columns: decoders, count: 0, json, originals: String::new(), has_json_null: false })
+        Ok(Rows {
+            columns: decoders,
+            count: 0,
+            json,
+            originals: String::new(),
+            has_json_null: false,
+        })
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -144,7 +150,9 @@ impl Decoder {
                 write_interval_text(&mut detail, raw)?
             }
             (Some("json"), true)
-                if has_item(raw, |it| Ok(is_json_list(it)? || is_json_null(it)? || spells_json(it)?))? =>
+                if has_item(raw, |it| {
+                    Ok(is_json_list(it)? || is_json_null(it)? || spells_json(it)?)
+                })? =>
             {
                 detail += "true"
             }
