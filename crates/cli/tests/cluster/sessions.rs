@@ -513,13 +513,14 @@ fn a_json_null_that_is_written_back_is_unchanged() {
     assert_eq!(Site::new(1, "").result(program), "null", "it has become NULL");
 }
 
-/// The SQLSTATE of a block whose deferred trigger runs this statement.
-fn deferring(statement: &str) -> Value {
-    let setup = "create table notes (sql text); \
+const DEFERRING: &str = "create table notes (sql text); \
         create function later() returns trigger language plpgsql as 'begin execute new.sql; return null; end'; \
         create constraint trigger later after insert on notes initially deferred for each row execute function later()";
+
+/// The SQLSTATE of a block whose deferred trigger runs this statement.
+fn deferring(statement: &str) -> Value {
     let insert = format!("db.execute('insert into notes values ($1)', {statement:?})");
-    Site::new(1, setup).result(&format!("return block(lambda: {insert})"))
+    Site::new(1, DEFERRING).result(&format!("return block(lambda: {insert})"))
 }
 
 #[test]
@@ -574,4 +575,23 @@ fn a_session_is_not_reused_after_what_no_reset_takes_back() {
         assert value("current_setting('app.tenant', true)") is value('dblink_get_connections()') is None, statement"#
     );
     site.result(&program);
+}
+
+#[test]
+fn hidden_catalogs_are_done_without_or_refused_at_the_binding() {
+    let setup = format!(
+        "create role clerk login password 'a'; grant create on database postgres to clerk; create extension dblink; \
+        {DEFERRING}; grant all on notes to clerk; revoke select on pg_locks, pg_proc, pg_prepared_statements, pg_roles, \
+            pg_stat_activity, pg_foreign_data_wrapper, pg_foreign_table, pg_trigger from public"
+    );
+    let site = Site::new(1, &setup);
+    sql(&site.postgres, "drop schema waypoint cascade");
+    site.bind(&site.url_of("clerk"), 600);
+    let program = "
+    changes = 'select', 'drop function waypoint.commits', 'lock waypoint.slots'
+    return [block(lambda: db.execute(how, each)) for each in changes for how in ['select run($1)', 'insert into notes values ($1)']]";
+    assert_eq!(site.result(program), json!([null, null, "42501", "42501", "42501", "42501"]));
+    sql(&site.postgres, "revoke execute on function pg_lock_status from public");
+    let line = json!({"place": "depot-1", "postgres": site.url_of("clerk")});
+    site.cluster.run(&["resource", "bind", "db"], &line.to_string()).fails(1, "pg_lock_status");
 }

@@ -63,7 +63,7 @@ impl Session {
         let begin =
             format!("begin isolation level read committed; set local role none; {OWN_PATH}");
         self.client.batch_execute(&begin).await?;
-        let count = self.client.execute(sql, parameters).await?;
+        let count = self.client.execute(&*self.hidden.replace_in(sql), parameters).await?;
         self.client.batch_execute("rollback").await?;
         Ok(count)
     }

@@ -115,8 +115,11 @@ impl Session {
             settings.join(", "),
             server.timeouts()
         );
-        let (messages, row) =
-            join(self.client.simple_query(&take_over), self.ask(&INSPECTION, &[])).await;
+        let (messages, row) = join(
+            self.client.simple_query(&self.hidden.replace_in(&take_over)),
+            self.ask(&INSPECTION, &[]),
+        )
+        .await;
         let rows = Vec::from_iter(messages?.into_iter().filter_map(|message| match message {
             SimpleQueryMessage::Row(row) => Some(row),
             _ => None,
@@ -131,7 +134,9 @@ impl Session {
         } else if row.try_get(2)? || self.connection.may_have_notified() {
             let foreign_servers = row.try_get::<_, Option<i64>>(3)?.unwrap_or(0);
             let before_triggers = match row.try_get::<_, Option<Vec<i64>>>(4)?.as_deref() {
-                Some(&[slots, writes]) => Some(before_triggers(settings, slots, writes)),
+                Some(&[slots, writes]) => Some(
+                    self.hidden.replace_in(&before_triggers(settings, slots, writes)).into_owned(),
+                ),
                 _ => None,
             };
             Finding::Effect(Effect { foreign_servers, before_triggers })
@@ -140,13 +145,22 @@ impl Session {
         })
     }
 
+    /// Fails if the role may not ask what transactions and fences need to.
+    pub async fn try_out(&self, server: &Server) -> Result<(), Failure> {
+        self.client.batch_execute("begin").await?;
+        self.inspect(server).await?;
+        self.client.batch_execute("rollback").await?;
+        self.end_transactions(&[String::new()], Some(self.process)).await
+    }
+
     pub fn knows_schema(&self) -> bool {
         self.schema_version.lock().is_some()
     }
 
     /// Between two transactions, looks at the schema `waypoint`. Returns whether it has changed since the last look.
     pub async fn look_at_schema(&self) -> Result<bool, Failure> {
-        let version = self.last_value(&format!("{OWN_PATH}; {SCHEMA_VERSION}")).await?;
+        let sql = format!("{OWN_PATH}; {}", self.hidden.replace_in(SCHEMA_VERSION));
+        let version = self.last_value(&sql).await?;
         Ok(std::mem::replace(&mut *self.schema_version.lock(), version.clone()) != version)
     }
 }

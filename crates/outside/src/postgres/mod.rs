@@ -3,9 +3,11 @@
 //! `transaction.rs` runs one transaction on a connection (`session.rs`) to the server (`server.rs`). This file chooses the
 //! connection (`lease.rs`), and runs a transaction again after a conflict. `statement.rs` runs one statement, whose values
 //! `parameters.rs` and `values.rs` convert. `inspection.rs` asks the server what a transaction has done, and `activity.rs`
-//! ends those that have lost their node. `slots.rs` makes fences, and notices a restore. `intents.rs` guards writes to foreign servers.
+//! ends those that have lost their node. `slots.rs` makes fences, and notices a restore.
+//! `intents.rs` guards writes to foreign servers, and `catalogs.rs` does without hidden catalogs.
 
 mod activity;
+mod catalogs;
 mod connection;
 mod inspection;
 mod intents;
@@ -66,7 +68,9 @@ impl Database {
             Err(failure) => Err(failure),
         };
         installed
-            .map_err(|failure| format!("cannot create or use the schema `waypoint`: {failure}"))
+            .map_err(|failure| format!("cannot create or use the schema `waypoint`: {failure}"))?;
+        let tried = self.server.in_time(session.try_out(&self.server)).await;
+        tried.map_err(|failure| format!("the role lacks a right that Waypoint needs: {failure}"))
     }
 
     /// The pool's connections may all be waiting for the locks that a fence would free, so it may open one more.
