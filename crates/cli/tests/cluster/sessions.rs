@@ -524,10 +524,13 @@ fn deferring(statement: &str) -> Value {
 }
 
 #[test]
-#[should_panic(expected = "known issue TI3")]
 fn a_deferred_trigger_may_grant_on_another_schema() {
     let statement = "create schema tenant; grant usage on schema tenant to public";
-    assert_eq!(deferring(statement), Value::Null, "known issue TI3");
+    assert_eq!(deferring(statement), Value::Null);
+    assert_eq!(
+        deferring("create function fence() returns int language sql as 'select 1'"),
+        Value::Null
+    );
 }
 
 #[test]
