@@ -598,3 +598,86 @@ fn hidden_catalogs_are_done_without_or_refused_at_the_binding() {
     let line = json!({"place": "depot-1", "postgres": site.url_of("clerk")});
     site.cluster.run(&["resource", "bind", "db"], &line.to_string()).fails(1, "pg_lock_status");
 }
+
+#[test]
+fn sql_may_prepare_statements_with_any_name_but_cannot_replace_the_drivers() {
+    let program = r#"
+    forge = """do $do$ declare it record; begin
+        for it in select name from pg_prepared_statements where statement like 'with held%' loop
+            execute format('deallocate %s; prepare %1$s as select', it.name); end loop; end $do$"""
+    many = [f'prepare s{number} as insert into notes default values' for number in range(100)]
+    return block(*many, 'execute s1'), block(*many[:1] * 2), db.execute('table notes'), block(forge)"#;
+    assert_eq!(
+        Site::new(1, "create table notes ()").result(program),
+        json!([null, "42P05", 1, "42501"])
+    );
+}
+
+#[test]
+fn a_databases_encoding_and_settings_change_no_answer() {
+    let site = Site::new(1, "alter role postgres set array_nulls = off");
+    sql(&site.postgres, "create database old encoding sql_ascii template template0");
+    site.bind(&format!("{}?dbname=old", site.postgres.url()), 600);
+    let program = r#"
+    return block("do $$ begin raise log '%', E'caf\\351'; end $$"), block(lambda: value("E'caf\\351'")), value('$1::text[]', [None])"#;
+    assert_eq!(site.result(program), json!([null, "22021", [null]]));
+}
+
+#[test]
+fn a_conflict_that_a_function_always_raises_reaches_the_program() {
+    let site = Site::new(1, &format!("{DEFERRING}; create sequence runs"));
+    let raising = |condition| {
+        format!("'do $do$ begin if {condition} then raise serialization_failure; end if; end $do$'")
+    };
+    let always = raising("true");
+    site.launch("plain", &format!("return block({always})"));
+    site.launch(
+        "deferred",
+        &format!("return block(lambda: db.execute('insert into notes values ($1)', {always}))"),
+    );
+    assert_eq!(
+        site.result(&format!("return block({})", raising("nextval($$runs$$) < 5"))),
+        Value::Null
+    );
+    assert_eq!([site.cluster.results("plain"), site.cluster.results("deferred")], [["40001"]; 2]);
+}
+
+#[test]
+fn short_waits_for_locks_do_not_add_up_to_a_timeout() {
+    let site = Site::new(1, "");
+    site.bind(&site.postgres.url(), 6);
+    let holder = "do $$ begin perform pg_advisory_lock(n) from generate_series(1, 16) as n; for n in 1..16 loop \
+        while not exists (select from pg_locks where not granted) loop perform pg_sleep(0.01); end loop; \
+        perform pg_sleep(0.5), pg_advisory_unlock(n); end loop; end $$";
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            site.postgres.run("psql", &["-cset statement_timeout = '2min'", "-c", holder])
+        });
+        wait_until("the locks are held", || sleepers(&site.postgres) == 1);
+        let result = site.result(
+            "return block('select pg_advisory_xact_lock(n) from generate_series(1, 16) as n')",
+        );
+        sql(
+            &site.postgres,
+            "select pg_cancel_backend(pid) from pg_stat_activity where query like 'do %'",
+        );
+        assert_eq!(result, Value::Null);
+    });
+}
+
+#[test]
+fn a_statement_does_not_time_out_because_its_node_is_paused() {
+    let mut site = Site::new(1, "create sequence gate");
+    site.bind(&site.postgres.url(), 8);
+    let wait = "create function wait() returns void language plpgsql as \
+        'begin while not (select is_called from gate) loop perform pg_sleep(0.05); end loop; end'";
+    sql(&site.postgres, wait);
+    site.launch("b", "return len(db.query('select repeat($1, 1000) from wait(), generate_series(1, 14000)', 'x'))");
+    wait_until("the query runs", || sleepers(&site.postgres) == 1);
+    site.cluster.nodes.pause(0).unwrap();
+    let until_timeout = "select nextval('gate'); select pg_sleep_until(query_start + '8.1 s') \
+        from pg_stat_activity where query like 'select repeat%'";
+    sql(&site.postgres, until_timeout);
+    site.cluster.nodes.resume(0).unwrap();
+    assert_eq!(site.cluster.results("b"), [14000]);
+}

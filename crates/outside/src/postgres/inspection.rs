@@ -57,9 +57,10 @@ const REPLACED: [&str; 4] = ["session_authorization", "role", "search_path", "lo
 
 /// With another path, a user's function or operator could stand in for the catalog's.
 pub const OWN_PATH: &str = "set local search_path = pg_catalog, pg_temp";
-/// tokio-postgres gives its statements such names.
-const FORGED_STATEMENTS: &str =
-    "select from pg_prepared_statements where from_sql and name ~ '^s[0-9]+$'";
+/// If SQL has prepared a statement with a name like those of tokio-postgres, this has a row for each prepared statement.
+/// Only those that SQL has not made show their text.
+const STATEMENTS: &str = "select case when not from_sql then statement end from pg_prepared_statements \
+    where exists (select from pg_prepared_statements where from_sql and name ~ '^s[0-9]+$')";
 
 pub enum Finding {
     /// The server says that the commit can have no effect.
@@ -124,7 +125,7 @@ impl Session {
             .map(|it| format!("pg_catalog.quote_literal(pg_catalog.current_setting('{it}'))"));
         let take_over = format!(
             "select {}; close all; reset session authorization; reset role; {}; set local jit = off; \
-            {OWN_PATH}; {FORGED_STATEMENTS}",
+            {OWN_PATH}; {STATEMENTS}",
             settings.join(", "),
             server.timeouts()
         );
@@ -137,8 +138,11 @@ impl Session {
             SimpleQueryMessage::Row(row) => Some(row),
             _ => None,
         }));
-        // Any further row is a forged statement's.
-        let [settings] = &rows[..] else { return Ok(Finding::TouchedSlots) };
+        let [settings, statements @ ..] = &rows[..] else { return Ok(Finding::TouchedSlots) };
+        let genuine = Vec::from_iter(statements.iter().filter_map(|it| it.try_get(0).ok()?));
+        if !statements.is_empty() && !self.has_own_statements_among(&genuine) {
+            return Ok(Finding::TouchedSlots);
+        }
         let row = row?;
         Ok(if row.try_get(1)? {
             Finding::TouchedSlots

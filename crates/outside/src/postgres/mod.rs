@@ -4,11 +4,12 @@
 //! connection (`lease.rs`), and runs a transaction again after a conflict. `statement.rs` runs one statement, whose values
 //! `parameters.rs` and `values.rs` convert. `inspection.rs` asks the server what a transaction has done, and `activity.rs`
 //! ends those that have lost their node. `slots.rs` makes fences, and notices a restore.
-//! `intents.rs` guards writes to foreign servers, and `catalogs.rs` does without hidden catalogs.
+//! `intents.rs` guards writes to foreign servers, and `catalogs.rs` does without hidden catalogs. `delays.rs` watches slow statements.
 
 mod activity;
 mod catalogs;
 mod connection;
+mod delays;
 mod inspection;
 mod intents;
 mod lease;
@@ -25,7 +26,6 @@ mod values;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio_postgres::error::SqlState;
 use waypoint_place::outside::{AttemptResult, Binding, Slot, SlotRow};
 use waypoint_place::{Baseline, Script};
 
@@ -34,13 +34,14 @@ use self::server::Failure;
 pub use self::server::Server;
 use self::session::Session;
 pub use self::transaction::Warrant;
-use self::transaction::{Ending, Suspicions, Transaction, next_cue};
+use self::transaction::{Ending, Suspicions, Transaction, is_raised, next_cue};
 use crate::pool::Pool;
 use crate::{Advance, CONNECT_TIMEOUT};
 
 /// After so many conflicts the place decides when to try again.
 const RUNS_MAX: usize = 32;
 /// A transaction whose session the server ends so often in a row, while it takes new ones, gets the server's error.
+/// So does one in which a function raises a conflict of its own so often.
 const FATAL_RUNS_MAX: u32 = 24;
 /// The pause after such a run grows by this much each time.
 const FATAL_PAUSE: Duration = Duration::from_millis(50);
@@ -121,7 +122,7 @@ impl Database {
     ) -> Result<AttemptResult, String> {
         let (mut is_quick, mut conflict, mut kept) = (true, String::new(), None);
         let (mut suspicions, mut fatal_runs) = (Suspicions::default(), 0);
-        let mut needs_turn = false;
+        let (mut needs_turn, mut raising_runs) = (false, 0);
         for _ in 0..RUNS_MAX {
             // Any earlier run has certainly not committed.
             warrant.consent.give_back();
@@ -146,18 +147,25 @@ impl Database {
                 None => self.lease(warrant).await?,
             };
             suspicions.ends_its_session = fatal_runs + 1 == FATAL_RUNS_MAX;
+            suspicions.raises_conflicts = raising_runs + 1 == FATAL_RUNS_MAX;
             let transaction =
-                Transaction::new(&self.server, &lease.session, warrant, script, suspicions);
+                Transaction::new(&self.server, &lease.session, warrant, script, &suspicions);
             let ending = transaction.run(start, advance).await;
             kept = Some(lease).filter(|it| it.session.is_clean());
             fatal_runs = if matches!(ending, Err(Failure::Fatal(_))) { fatal_runs + 1 } else { 0 };
+            let has_raised = matches!(&ending, Err(Failure::Conflict(error)) if is_raised(error));
+            raising_runs = if has_raised { raising_runs + 1 } else { 0 };
             match ending {
                 Ok(Ending::Ended(receipt)) => return Ok(AttemptResult::Ended(receipt.into())),
                 Ok(Ending::TooLong) => (is_quick, needs_turn) = (false, !is_quick),
                 Ok(Ending::Unchecked) => conflict = "the schema `waypoint` has changed".to_owned(),
                 Ok(Ending::InDoubt(why)) => return Ok(AttemptResult::Unanswered(why)),
                 Err(Failure::Conflict(error)) => {
-                    suspicions.sets_lock_timeout |= *error.code() == SqlState::LOCK_NOT_AVAILABLE;
+                    suspicions.note_conflict(&error);
+                    if raising_runs > 0 {
+                        kept = None;
+                        tokio::time::sleep(FATAL_PAUSE * (raising_runs - 1)).await;
+                    }
                     conflict = error.message().to_owned();
                 }
                 Err(Failure::Fatal(error)) => {

@@ -9,6 +9,7 @@ use tokio_postgres::error::{DbError, Severity, SqlState};
 use tokio_postgres::{Client, Config, Connection, Socket};
 use waypoint_place::outside::Binding;
 
+use super::delays::Watcher;
 use super::login::Connector;
 use super::stream::Stream;
 use crate::pool::IDLE_TIME_MAX;
@@ -24,7 +25,8 @@ const USUAL_PORT: u16 = 5432;
 pub struct Server {
     config: Config,
     tls: Connector,
-    statement_timeout: Duration,
+    pub statement_timeout: Duration,
+    pub watcher: Watcher,
 }
 
 pub enum Failure {
@@ -81,7 +83,7 @@ impl Server {
         let verifies = url != binding.url || binding.ca.is_some();
         let tls = if verifies { tls::verifying(binding.ca.as_deref())? } else { tls::trusting() };
         let tls = Connector::new(&mut config, tls, verifies);
-        Ok(Server { config, tls, statement_timeout: binding.timeout })
+        Ok(Server { config, tls, statement_timeout: binding.timeout, watcher: Watcher::default() })
     }
 
     pub fn address(&self) -> String {
@@ -105,7 +107,7 @@ impl Server {
         let idleness = (IDLE_TIME_MAX + SILENCE_MIN).as_millis();
         let silence = self.statement_timeout.max(SILENCE_MIN).as_millis();
         format!(
-            "set default_transaction_read_only = on; set standard_conforming_strings = on; \
+            "set default_transaction_read_only = on; set standard_conforming_strings = on; set array_nulls = on; \
              set trace_notify = on; set client_min_messages = debug1; \
              set idle_in_transaction_session_timeout = {silence}; set tcp_user_timeout = {silence}; {}; \
              set default_transaction_isolation = 'read committed'; \

@@ -179,6 +179,10 @@ impl Session {
         Ok(statement)
     }
 
+    pub fn has_own_statements_among(&self, texts: &[&str]) -> bool {
+        self.prepared.lock().keys().all(|sql| texts.contains(&&*self.hidden.replace_in(sql)))
+    }
+
     pub async fn ask(&self, sql: &str, parameters: &[&(dyn ToSql + Sync)]) -> Result<Row, Failure> {
         Ok(self.client.query_one(&self.own(sql).await?, parameters).await?)
     }

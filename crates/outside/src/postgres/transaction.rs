@@ -15,6 +15,7 @@ use waypoint_place::outside::{
 };
 use waypoint_place::{Baseline, Consent, Cue, Rehearsal, Script};
 
+use super::delays::watch;
 use super::inspection::{Effect, Finding, TOUCHED_AT_COMMIT};
 use super::intents::Doubt;
 use super::server::{Failure, Server};
@@ -46,7 +47,7 @@ pub struct Transaction<'a> {
     slot: Slot,
     baseline: &'a Baseline,
     consent: &'a Consent,
-    suspicions: Suspicions,
+    suspicions: &'a Suspicions,
     /// It leaves together with the first statement.
     unsent_begin: Option<String>,
     read_bytes: usize,
@@ -55,10 +56,35 @@ pub struct Transaction<'a> {
 }
 
 /// The failures of earlier runs that the transaction may have brought on itself, and that would then never pass.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub struct Suspicions {
     pub sets_lock_timeout: bool,
     pub ends_its_session: bool,
+    pub raises_conflicts: bool,
+    /// The server could not encode a text, which may have been a message that only the driver had asked for.
+    pub has_unreadable_messages: bool,
+    /// The error for a prepared statement's name that was taken, perhaps by the driver. No later session has those names.
+    pub taken_name: Option<String>,
+}
+
+impl Suspicions {
+    pub fn note_conflict(&mut self, error: &DbError) {
+        self.sets_lock_timeout |= *error.code() == SqlState::LOCK_NOT_AVAILABLE;
+        self.has_unreadable_messages |= is_about_encoding(error);
+        if *error.code() == SqlState::DUPLICATE_PSTATEMENT {
+            self.taken_name = Some(error.message().to_owned());
+        }
+    }
+}
+
+fn is_about_encoding(error: &DbError) -> bool {
+    [SqlState::CHARACTER_NOT_IN_REPERTOIRE, SqlState::UNTRANSLATABLE_CHARACTER]
+        .contains(error.code())
+}
+
+/// Whether it comes from a function's `raise`, and not from the server.
+pub fn is_raised(error: &DbError) -> bool {
+    error.routine() == Some("exec_stmt_raise")
 }
 
 pub enum Ending {
@@ -114,11 +140,16 @@ impl<'a> Transaction<'a> {
         session: &'a Session,
         Warrant { identity, slot, baseline, consent }: Warrant<'a>,
         script: &Script,
-        suspicions: Suspicions,
+        suspicions: &'a Suspicions,
     ) -> Self {
         let (level, tag) = (script.isolation.name(), tag(identity, &slot));
+        let quiet = if suspicions.has_unreadable_messages {
+            "; set local client_min_messages = error"
+        } else {
+            ""
+        };
         let unsent_begin = Some(format!(
-            "begin isolation level {level} read write; set local application_name = '{tag}'"
+            "begin isolation level {level} read write; set local application_name = '{tag}'{quiet}"
         ));
         Transaction {
             server,
@@ -205,8 +236,22 @@ impl<'a> Transaction<'a> {
     ) -> Result<Result<T, Answer>, Failure> {
         let has_own_timeout = self.suspicions.sets_lock_timeout && self.has_lock_timeout().await?;
         let began = Instant::now();
-        match self.server.in_time(work).await {
+        let (done, was_held_up) =
+            watch(self.server, self.session.process, self.server.in_time(work)).await;
+        match done {
             Ok(done) => Ok(Ok(done)),
+            Err(Failure::Refused(error))
+                if was_held_up && *error.code() == SqlState::QUERY_CANCELED =>
+            {
+                Err(Failure::Conflict(error))
+            }
+            Err(Failure::Refused(error)) if self.may_be_the_drivers(&error) => {
+                self.session.retire();
+                Err(Failure::Conflict(error))
+            }
+            Err(Failure::Conflict(error)) if self.always_raises(&error) => {
+                Ok(Err(answer_to(&error)))
+            }
             Err(Failure::Refused(error)) => Ok(Err(answer_to(&error))),
             // A function's own setting shows only in how soon the wait ends.
             Err(Failure::Conflict(error))
@@ -232,6 +277,23 @@ impl<'a> Transaction<'a> {
             },
             Err(failure @ (Failure::Conflict(_) | Failure::Fatal(_))) => Err(failure),
         }
+    }
+
+    /// Whether another run, on another session, may be spared this error.
+    fn may_be_the_drivers(&self, error: &DbError) -> bool {
+        let Suspicions { taken_name, has_unreadable_messages, .. } = self.suspicions;
+        match *error.code() == SqlState::DUPLICATE_PSTATEMENT {
+            true => taken_name.as_deref() != Some(error.message()),
+            false => {
+                is_about_encoding(error)
+                    && !has_unreadable_messages
+                    && !self.session.connection.is_utf8()
+            }
+        }
+    }
+
+    fn always_raises(&self, conflict: &DbError) -> bool {
+        self.suspicions.raises_conflicts && is_raised(conflict)
     }
 
     async fn has_lock_timeout(&self) -> Result<bool, Failure> {
@@ -301,6 +363,9 @@ impl<'a> Transaction<'a> {
                 refuse(schema_refusal())
             }
             Err(Failure::Refused(error)) => refuse(answer_to(&error)),
+            Err(Failure::Conflict(error)) if self.always_raises(&error) => {
+                refuse(answer_to(&error))
+            }
             ending => ending,
         }
     }
