@@ -8,6 +8,7 @@
 
 mod activity;
 mod catalogs;
+mod certificates;
 mod connection;
 mod delays;
 mod inspection;

@@ -4,16 +4,17 @@ use std::fmt;
 use std::time::Duration;
 
 use tokio::time::timeout;
-use tokio_postgres::config::Host;
+use tokio_postgres::config::{ChannelBinding, Host};
 use tokio_postgres::error::{DbError, Severity, SqlState};
 use tokio_postgres::{Client, Config, Connection, Socket};
 use waypoint_place::outside::Binding;
 
+use super::certificates::{Check, client_config};
 use super::delays::Watcher;
 use super::login::Connector;
 use super::stream::Stream;
 use crate::pool::IDLE_TIME_MAX;
-use crate::{CONNECT_TIMEOUT, describe, tls};
+use crate::{CONNECT_TIMEOUT, describe};
 
 /// A server that has not stopped a statement this long after its timeout is frozen, or out of reach.
 const TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
@@ -81,7 +82,22 @@ impl Server {
         let mut config = config.ok_or("`postgres` must be a URL such as postgresql://user:password@host:5432/database?sslmode=verify-full")?;
         config.application_name("waypoint").keepalives_idle(KEEPALIVE_INTERVAL);
         let verifies = url != binding.url || binding.ca.is_some();
-        let tls = if verifies { tls::verifying(binding.ca.as_deref())? } else { tls::trusting() };
+        let check = match binding.ca {
+            // Anybody can get a certificate from one of the host's authorities.
+            Some(_)
+                if binding.url.contains("sslmode=verify-ca")
+                    && !binding.url.contains("sslmode=verify-full") =>
+            {
+                Check::Issuer
+            }
+            _ if verifies => Check::IssuerAndName,
+            _ => Check::Nothing,
+        };
+        // A proxy that ends TLS would fail the login, so the URL must ask for this.
+        if config.get_channel_binding() == ChannelBinding::Prefer {
+            config.channel_binding(ChannelBinding::Disable);
+        }
+        let tls = client_config(check, binding.ca.as_deref())?;
         let tls = Connector::new(&mut config, tls, verifies);
         Ok(Server { config, tls, statement_timeout: binding.timeout, watcher: Watcher::default() })
     }
