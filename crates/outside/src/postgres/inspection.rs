@@ -129,6 +129,7 @@ impl Session {
             settings.join(", "),
             server.timeouts()
         );
+        let own = self.own_texts();
         let (messages, row) = join(
             self.client.simple_query(&self.hidden.replace_in(&take_over)),
             self.ask(&INSPECTION, &[]),
@@ -140,7 +141,7 @@ impl Session {
         }));
         let [settings, statements @ ..] = &rows[..] else { return Ok(Finding::TouchedSlots) };
         let genuine = Vec::from_iter(statements.iter().filter_map(|it| it.try_get(0).ok()?));
-        if !statements.is_empty() && !self.has_own_statements_among(&genuine) {
+        if !statements.is_empty() && own.iter().any(|it| !genuine.contains(&it.as_str())) {
             return Ok(Finding::TouchedSlots);
         }
         let row = row?;

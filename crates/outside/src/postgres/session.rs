@@ -179,8 +179,9 @@ impl Session {
         Ok(statement)
     }
 
-    pub fn has_own_statements_among(&self, texts: &[&str]) -> bool {
-        self.prepared.lock().keys().all(|sql| texts.contains(&&*self.hidden.replace_in(sql)))
+    /// The texts of those that it has prepared so far.
+    pub fn own_texts(&self) -> Vec<String> {
+        self.prepared.lock().keys().map(|sql| self.hidden.replace_in(sql).into_owned()).collect()
     }
 
     pub async fn ask(&self, sql: &str, parameters: &[&(dyn ToSql + Sync)]) -> Result<Row, Failure> {

@@ -77,6 +77,12 @@ impl Suspicions {
     }
 }
 
+/// tokio-postgres names its statements `s0`, `s1` and so on.
+fn has_a_name_like_ours(error: &DbError) -> bool {
+    let mut words = error.message().split(|it: char| !it.is_ascii_alphanumeric());
+    words.any(|it| it.strip_prefix('s').is_some_and(|number| number.parse::<u64>().is_ok()))
+}
+
 fn is_about_encoding(error: &DbError) -> bool {
     [SqlState::CHARACTER_NOT_IN_REPERTOIRE, SqlState::UNTRANSLATABLE_CHARACTER]
         .contains(error.code())
@@ -283,7 +289,7 @@ impl<'a> Transaction<'a> {
     fn may_be_the_drivers(&self, error: &DbError) -> bool {
         let Suspicions { taken_name, has_unreadable_messages, .. } = self.suspicions;
         match *error.code() == SqlState::DUPLICATE_PSTATEMENT {
-            true => taken_name.as_deref() != Some(error.message()),
+            true => has_a_name_like_ours(error) && taken_name.as_deref() != Some(error.message()),
             false => {
                 is_about_encoding(error)
                     && !has_unreadable_messages
