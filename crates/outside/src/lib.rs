@@ -52,7 +52,9 @@ impl Driver {
     fn close_idle_connections(&self) -> bool {
         match self {
             Driver::Http(service) => service.pool.close_idle() | service.flaws.forget_old(),
-            Driver::Postgres(database) => database.pool.close_idle(),
+            Driver::Postgres(database) => {
+                database.pool.close_idle() | database.crashes.forget_old()
+            }
         }
     }
 }

@@ -681,3 +681,17 @@ fn a_statement_does_not_time_out_because_its_node_is_paused() {
     site.cluster.nodes.resume(0).unwrap();
     assert_eq!(site.cluster.results("b"), [14000]);
 }
+
+#[test]
+fn only_the_statement_that_crashes_the_database_fails() {
+    let site = Site::new(1, "create sequence gate");
+    crate::databases::bind(&site.cluster, "depot-0", &site.postgres.url());
+    let wait = "do $$ begin while not (select is_called from gate) loop perform pg_sleep(0.05); end loop; end $$";
+    site.launch("neighbour", &format!("return block('{wait}')"));
+    wait_until("the neighbour runs", || sleepers(&site.postgres) == 1);
+    assert_eq!(site.result("return block(\"copy (select) to program 'kill -9 $PPID'\")"), "57P02");
+    wait_until("the gate is open", || {
+        site.postgres.run("psql", &["-cselect nextval('gate')"]).is_ok()
+    });
+    assert_eq!(site.cluster.results("neighbour"), [Value::Null]);
+}

@@ -10,12 +10,10 @@
 use serde::{Deserialize, Serialize};
 use waypoint_place::outside::{Receipt, Slot, SlotRow};
 
+use super::crashes::SERVER_RUN;
 use super::server::Failure;
 use super::session::{BEGIN_OWN, Session};
 
-/// It changes at each start of a server. The recovery from one process's crash keeps the postmaster, but resets the statistics.
-const SERVER_RUN: &str = "select waypoint.* from pg_catalog.byteacat(pg_catalog.timestamptz_send(pg_catalog.pg_postmaster_start_time()), \
-    pg_catalog.timestamptz_send(pg_catalog.pg_stat_get_bgwriter_stat_reset_time())) as waypoint";
 /// It fails if a later epoch has had an intent.
 const WRITE: &str = "select waypoint.use_slot($1, $2, $3, count, $4, true) \
     from waypoint.fence($1, array[$2::integer], $3, '{}')";
@@ -106,7 +104,7 @@ impl Session {
         Ok(())
     }
 
-    async fn server_run(&self) -> Result<Vec<u8>, Failure> {
+    pub(super) async fn server_run(&self) -> Result<Vec<u8>, Failure> {
         Ok(self.ask(SERVER_RUN, &[]).await?.try_get(0)?)
     }
 }

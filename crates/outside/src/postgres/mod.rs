@@ -4,12 +4,14 @@
 //! connection (`lease.rs`), and runs a transaction again after a conflict. `statement.rs` runs one statement, whose values
 //! `parameters.rs` and `values.rs` convert. `inspection.rs` asks the server what a transaction has done, and `activity.rs`
 //! ends those that have lost their node. `slots.rs` makes fences, and notices a restore.
-//! `intents.rs` guards writes to foreign servers, and `catalogs.rs` does without hidden catalogs. `delays.rs` watches slow statements.
+//! `intents.rs` guards writes to foreign servers, and `catalogs.rs` does without hidden catalogs.
+//! `delays.rs` watches slow statements, `crashes.rs` finds those that crash the server, and `certificates.rs` checks its identity.
 
 mod activity;
 mod catalogs;
 mod certificates;
 mod connection;
+mod crashes;
 mod delays;
 mod inspection;
 mod intents;
@@ -30,6 +32,7 @@ use std::time::{Duration, Instant};
 use waypoint_place::outside::{AttemptResult, Binding, Slot, SlotRow};
 use waypoint_place::{Baseline, Script};
 
+use self::crashes::{CRASHES_MAX, Crashes};
 use self::lease::Lease;
 use self::server::Failure;
 pub use self::server::Server;
@@ -51,13 +54,19 @@ const FULL_SERVER_PAUSE: Duration = Duration::from_millis(100);
 pub struct Database {
     pub server: Server,
     pub pool: Pool<Arc<Session>>,
+    pub crashes: Crashes,
     spare_connection: tokio::sync::Mutex<()>,
 }
 
 impl Database {
     pub fn new(binding: &Binding) -> Result<Database, String> {
         let (server, pool) = (Server::new(binding)?, Pool::new(binding.connections as usize));
-        Ok(Database { server, pool, spare_connection: Default::default() })
+        Ok(Database {
+            server,
+            pool,
+            crashes: Crashes::default(),
+            spare_connection: Default::default(),
+        })
     }
 
     pub async fn check(&self, replaces: impl Future<Output = bool>) -> Result<(), String> {
@@ -149,9 +158,14 @@ impl Database {
             };
             suspicions.ends_its_session = fatal_runs + 1 == FATAL_RUNS_MAX;
             suspicions.raises_conflicts = raising_runs + 1 == FATAL_RUNS_MAX;
+            let crashes = self.crashes.count_before(script.key(), &lease.session.opened_in_run);
+            suspicions.crashes_the_server = crashes + 1 >= CRASHES_MAX;
             let transaction =
                 Transaction::new(&self.server, &lease.session, warrant, script, &suspicions);
             let ending = transaction.run(start, advance).await;
+            if matches!(ending, Err(Failure::Lost(_))) && lease.session.has_vanished() {
+                self.crashes.note_loss(script.key(), &lease.session.opened_in_run);
+            }
             kept = Some(lease).filter(|it| it.session.is_clean());
             fatal_runs = if matches!(ending, Err(Failure::Fatal(_))) { fatal_runs + 1 } else { 0 };
             let has_raised = matches!(&ending, Err(Failure::Conflict(error)) if is_raised(error));

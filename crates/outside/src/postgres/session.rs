@@ -27,6 +27,8 @@ pub struct Session {
     pub process: i32,
     /// The function that lists its connections through `dblink`, if the database has one.
     links: Option<String>,
+    /// See [`SERVER_RUN`](super::crashes::SERVER_RUN).
+    pub opened_in_run: Vec<u8>,
     pub(super) hidden: Hidden,
     pub(super) connection: Connection,
     pub(super) schema_version: Mutex<Option<String>>,
@@ -64,6 +66,7 @@ impl Session {
             client,
             process: 0,
             links: None,
+            opened_in_run: Vec::new(),
             hidden: Hidden::default(),
             connection: Connection::serve(socket),
             schema_version: Mutex::default(),
@@ -72,13 +75,15 @@ impl Session {
             prepared: Mutex::default(),
         };
         let hidden = format!("{OWN_PATH}; {}", Hidden::query());
-        let process = session.ask("select pg_catalog.pg_backend_pid()", &[]);
+        let process =
+            try_join(session.ask("select pg_catalog.pg_backend_pid()", &[]), session.server_run());
         let settings = server.session_settings();
         let setting = session.last_value(&settings);
-        let (_, hidden, process) =
+        let (_, hidden, (process, server_run)) =
             server.in_time(try_join3(setting, session.last_value(&hidden), process)).await?;
         (session.hidden, session.process) =
             (Hidden(hidden.unwrap_or_default()), process.try_get(0)?);
+        session.opened_in_run = server_run;
         let links = if session.hidden.has("pg_proc") { LINKS_WITHOUT_PG_PROC } else { LINKS };
         let links = format!("{OWN_PATH}; {links}");
         ((), session.links) =
@@ -88,6 +93,10 @@ impl Session {
 
     pub fn is_clean(&self) -> bool {
         *self.state.lock() == State::Clean
+    }
+
+    pub fn has_vanished(&self) -> bool {
+        self.client.is_closed() && !self.connection.was_warned()
     }
 
     pub fn close(&self) {

@@ -60,6 +60,7 @@ pub struct Transaction<'a> {
 pub struct Suspicions {
     pub sets_lock_timeout: bool,
     pub ends_its_session: bool,
+    pub crashes_the_server: bool,
     pub raises_conflicts: bool,
     /// The server could not encode a text, which may have been a message that only the driver had asked for.
     pub has_unreadable_messages: bool,
@@ -278,6 +279,10 @@ impl<'a> Transaction<'a> {
                 Ok(true) => {
                     let message = "the statement has run for longer than the binding's timeout";
                     Ok(Err(sql_error(SqlState::QUERY_CANCELED.code(), message)))
+                }
+                _ if self.suspicions.crashes_the_server && self.session.has_vanished() => {
+                    let message = "the statement has crashed the database again and again: see the database's log";
+                    Ok(Err(sql_error(SqlState::CRASH_SHUTDOWN.code(), message)))
                 }
                 Ok(false) | Err(_) => Err(lost),
             },
