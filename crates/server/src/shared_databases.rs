@@ -1,7 +1,7 @@
 //! Telling a database whose dump is still to be loaded from a new one. Neither has the schema `waypoint`.
 //!
 //! A place that has committed nothing there cannot tell by itself, so the other places are asked. That happens only while the
-//! schema is missing, and never for a name's first binding.
+//! schema is missing. The check of a name's first binding creates it without asking.
 
 use std::time::Duration;
 

@@ -505,7 +505,26 @@ fn a_foreign_write_whose_commit_never_arrives_is_not_in_doubt() {
     assert_eq!(site.result("return value('(select count(*) from entries)')"), 1);
 }
 
-/// A known issue: `None` stands for both.
+#[test]
+fn an_agent_remembers_a_json_null_across_blocks_hops_and_inner_agents() {
+    let program = r#"
+    from waypoint import agent, travel
+    def copy():
+        with db.transaction():
+            read = value("jsonb 'null'")
+        travel('depot-1')
+        try:
+            return db.execute('insert into docs values ($1)', read)
+        except TypeError:
+            return 'refused'
+    return db.execute('insert into docs values ($1)', None), agent(copy).join(), copy()"#;
+    assert_eq!(
+        Site::new(1, "create table docs (doc jsonb)").result(program),
+        json!([1, "refused", "refused"])
+    );
+}
+
+/// A known issue: in a transaction that only reads, `None` stands for both.
 #[test]
 #[should_panic(expected = "it has become NULL")]
 fn a_json_null_that_is_written_back_is_unchanged() {

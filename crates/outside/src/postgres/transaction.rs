@@ -396,8 +396,9 @@ impl<'a> Transaction<'a> {
         if effect.foreign_servers == 0 {
             return unless_fatal(self.commit_with_slot(receipt, effect).await);
         }
-        let in_doubt =
-            receipt.clone().ending_with(half_done("the database failed during the commit"));
+        let in_doubt = receipt
+            .clone()
+            .ending_with(half_done("the database has crashed, or has refused the commit"));
         let other = Session::open(self.server).await.map_err(|failure| {
             Failure::Lost(format!(
                 "a write to a foreign table needs a second connection: {failure}"
@@ -414,14 +415,20 @@ impl<'a> Transaction<'a> {
             return Ok(Ending::InDoubt(failure.to_string()));
         }
         let ending = self.commit_with_slot(receipt, effect).await;
-        let doubt = match &ending {
+        let is_half_done = match &ending {
             Ok(_) => return ending,
-            Err(Failure::Fatal(_)) => Doubt::Anyway(&in_doubt),
-            Err(_) => Doubt::None,
+            Err(Failure::Conflict(error) | Failure::Refused(error)) => {
+                may_be_half_done(effect, error)
+            }
+            Err(Failure::Fatal(_)) => true,
+            Err(Failure::Lost(_)) => false,
         };
-        match Session::open(self.server).and_then(|other| write(other, doubt)).await {
-            Ok(()) => unless_fatal(ending),
-            Err(failure) => Ok(Ending::InDoubt(failure.to_string())),
+        let doubt = if is_half_done { Doubt::Anyway(&in_doubt) } else { Doubt::None };
+        match (Session::open(self.server).and_then(|other| write(other, doubt)).await, ending) {
+            (Ok(()), Err(failure)) if is_half_done => Ok(Ending::InDoubt(failure.to_string())),
+            (Err(failure), _) if !is_half_done => Ok(Ending::InDoubt(failure.to_string())),
+            // A stray intent can only ask for a `resource resume`, whereas a fence might repeat the write.
+            (_, ending) => unless_fatal(ending),
         }
     }
 
