@@ -507,6 +507,8 @@ fn a_foreign_write_whose_commit_never_arrives_is_not_in_doubt() {
 
 #[test]
 fn an_agent_remembers_a_json_null_across_blocks_hops_and_inner_agents() {
+    let site = Site::new(1, "create table docs (doc jsonb)");
+    crate::databases::bind(&site.cluster, "depot-1", &site.postgres.url());
     let program = r#"
     from waypoint import agent, travel
     def copy():
@@ -518,10 +520,7 @@ fn an_agent_remembers_a_json_null_across_blocks_hops_and_inner_agents() {
         except TypeError:
             return 'refused'
     return db.execute('insert into docs values ($1)', None), agent(copy).join(), copy()"#;
-    assert_eq!(
-        Site::new(1, "create table docs (doc jsonb)").result(program),
-        json!([1, "refused", "refused"])
-    );
+    assert_eq!(site.result(program), json!([1, "refused", "refused"]));
 }
 
 /// A known issue: in a transaction that only reads, `None` stands for both.
@@ -704,6 +703,10 @@ fn a_statement_does_not_time_out_because_its_node_is_paused() {
 #[test]
 fn only_the_statement_that_crashes_the_database_fails() {
     let site = Site::new(1, "create sequence gate");
+    // Each recovery would otherwise sync every file.
+    site.postgres
+        .run("psql", &["-calter system set fsync = off", "-cselect pg_reload_conf()"])
+        .unwrap();
     crate::databases::bind(&site.cluster, "depot-0", &site.postgres.url());
     let wait = "do $$ begin while not (select is_called from gate) loop perform pg_sleep(0.05); end loop; end $$";
     site.launch("neighbour", &format!("return block('{wait}')"));
