@@ -73,6 +73,7 @@ mod process;
 mod recovery;
 mod serve;
 mod set_aside;
+mod shared_databases;
 mod side_thread;
 mod store;
 pub mod transport;
