@@ -53,6 +53,21 @@ impl HoldUp {
     }
 }
 
+/// A map that has a new node, with the milestones that a node of format 14 sends beside its fields.
+#[derive(serde::Deserialize)]
+#[serde(try_from = "serde_json::Value")]
+struct Grown(ClusterMap);
+
+impl TryFrom<serde_json::Value> for Grown {
+    type Error = serde_json::Error;
+
+    fn try_from(mut answer: serde_json::Value) -> serde_json::Result<Grown> {
+        let milestones = answer.get_mut("milestones").map(|it| serde_json::from_value(it.take()));
+        let milestones = milestones.transpose()?.unwrap_or_default();
+        Ok(Grown(ClusterMap { milestones, ..serde_json::from_value(answer)? }))
+    }
+}
+
 impl Client {
     /// Returns the cluster map, refreshed from the first node to answer if any does.
     pub async fn map(&self) -> ClusterMap {
@@ -74,7 +89,8 @@ impl Client {
         let mut request = Request::new(Method::PUT, &["nodes", &node.name]).with(node);
         request.path +=
             &format!("?token_hash={}", blake3::Hash::from(self.token.halves().1.hash().0));
-        self.call(&mut Route::anywhere().for_a_change(), &request).await
+        let Grown(map) = self.call(&mut Route::anywhere().for_a_change(), &request).await?;
+        Ok(map)
     }
 
     /// Returns once a new node is up, and has its share of the replicas.

@@ -682,6 +682,9 @@ mod tests {
 
     #[test]
     fn maps_are_as_pinned() {
-        Format::default().with::<ClusterMap>().assert_pinned("maps");
+        Format::default()
+            .with::<ClusterMap>()
+            .with::<waypoint_map::Milestones>()
+            .assert_pinned("maps");
     }
 }

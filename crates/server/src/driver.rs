@@ -360,6 +360,11 @@ impl Driver {
                 Output::MapConfirmed => drop(self.is_map_confirmed.send_replace(true)),
                 Output::StartFrom(map) => self.start_from(&map),
                 Output::Forked(map) => self.start_afresh(&map),
+                Output::ForeignMap(from) => tracing::warn!(
+                    event = "foreign_map",
+                    "{from} has a map from another history of this cluster, so it is ignored. If \
+                     the other machines have been put back, stop {from}, and move its data aside"
+                ),
                 Output::SetAside { place, state } => self.set_aside(place, state),
                 Output::Bookmark(bookmark) => halt_if_stale(self.bookmark.keep(bookmark)),
                 Output::Restored => {

@@ -6,8 +6,8 @@
 //! After a reboot it may therefore be behind or torn, but never ahead. It then counts as inexact, and still shows
 //! that the node has run.
 //!
-//! A watermark says nothing if it was restored together with the data. That matters to a cluster's only node,
-//! which has no peer to ask. The file system gives such a restore away, because no program can set the time at
+//! A watermark says nothing if it was restored together with the data. Such a disk counts as one that has lost
+//! data, so a group halts if most of its disks are copies. The file system gives such a restore away, because no program can set the time at
 //! which a file was made or last changed. So the watermark holds the times of its own making and writing, and the file
 //! `origin` in the data directory holds the time of its own making. It also holds its path, because a restore puts
 //! files back where they were. Files that are somewhere else have been moved, which loses nothing.
@@ -133,8 +133,7 @@ impl WatermarkFile {
     /// Returns `None` if the node has never run with this directory.
     pub fn read(&self) -> Option<Watermark> {
         let watermark = self.read_file();
-        let is_alone = watermark.as_ref().is_none_or(|it| !it.has_peers);
-        match is_alone && self.is_data_a_copy() && !self.is_as_the_node_left_it() {
+        match self.is_data_a_copy() && !self.is_as_the_node_left_it() {
             true => Some(watermark.unwrap_or_default().into_copy()),
             false => watermark,
         }
@@ -323,7 +322,7 @@ impl Sink {
         let began = Instant::now();
         file.write_all_at(&self.encode(file, watermark), 0)?;
         // A write that was held up would look like somebody else's.
-        if began.elapsed() > Duration::from_millis(WRITING_MILLIS_MAX / 2) && !watermark.has_peers {
+        if began.elapsed() > Duration::from_millis(WRITING_MILLIS_MAX / 2) {
             file.write_all_at(&self.encode(file, watermark), 0)?;
         }
         if need == Need::Synced { file.sync_data() } else { Ok(()) }

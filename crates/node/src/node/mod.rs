@@ -9,6 +9,7 @@ mod balancing;
 mod early;
 mod first_map;
 mod flushes;
+mod foreign_maps;
 mod founding;
 mod gossip;
 mod lineage;
@@ -124,6 +125,7 @@ pub struct Node {
     awaited_map: Option<AwaitedMap>,
     freshness: Freshness,
     gossip: Gossip,
+    foreign_maps: foreign_maps::ForeignMaps,
     tasks: Tasks,
     members: Members,
     outages: Outages,
@@ -161,6 +163,9 @@ impl Node {
         let given: Arc<ClusterMap> = map.into();
         let seen = stored.blobs.get(&BlobKey::Map).and_then(|bytes| ClusterMap::decode(bytes));
         let (seen, mut writer) = (seen.map(Arc::new), Writer::default());
+        if seen.as_ref().is_some_and(|seen| seen.has_namesake_in(&given, me)) {
+            return Err(StartError::Namesake(me));
+        }
         let map = first_map::choose(seen.as_ref(), &given, me);
         map.node(me).ok_or(StartError::UnknownNode(me))?;
         let removed = stored.blobs.get(&BlobKey::Removed);
@@ -222,6 +227,7 @@ impl Node {
             awaited_map: None,
             freshness: Freshness::new(now.moment),
             gossip: Gossip::default(),
+            foreign_maps: Default::default(),
             tasks: Tasks::default(),
             members: Members::default(),
             outages: Outages::default(),

@@ -84,13 +84,13 @@ pub fn explain(map: &ClusterMap, place: PlaceId, halt: Halt) -> String {
     let name = map.places.get(place.0 as usize).map_or("--map", |it| &it.listing.name);
     let accept = format!("run `waypoint place accept-loss {name}`");
     match halt {
-        Halt::MayBeBehind if map.nodes.len() == 1 => format!(
+        Halt::MayBeBehind if map.replicas(place).len() == 1 => format!(
             "its node's files have been restored or copied, so they may lack the last writes, or date \
              from before the cluster grew. If there are other nodes, let them reach it. If not, {accept}"
         ),
         Halt::MayBeBehind => format!(
             "most of its disks have lost data, and the copy that is left may lack the last writes. \
-             Start their nodes on the right disks, or {accept}"
+             Files that were put back from copies count as such. Start their nodes on the right disks, or {accept}"
         ),
         Halt::NoCopy if place == METADATA_GROUP => format!(
             "none of its disks has its data any more. Start their nodes on the right disks, or {accept}"

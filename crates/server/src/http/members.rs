@@ -74,7 +74,11 @@ pub async fn add_node(
             return Err(Problem::new(Code::Invalid, message).into());
         }
     };
-    Ok(json(&*call.edit_map(edit).await?))
+    let map = call.edit_map(edit).await?;
+    // The new node's `cluster.json` needs these, which the map's own JSON lacks.
+    let mut answer = serde_json::json!(*map);
+    answer["milestones"] = serde_json::json!(map.milestones.only_additions());
+    Ok(json(&answer))
 }
 
 /// Add a place, and wait until it serves.

@@ -139,6 +139,10 @@ impl World {
                 self.host(node).recorded_version = map.version;
                 self.host(node).first_map = Some(map);
             }
+            Output::ForeignMap(from) => {
+                require!(self.host(from).disk.is_bad, "{node} refuses the true map of {from}");
+                self.log.count("node: refused a map from another history", 1)
+            }
             Output::Forked(map) => {
                 require!(self.host(node).disk.is_bad, "{node} takes itself to have forked");
                 self.log.count("node: found that it had forked", 1);
