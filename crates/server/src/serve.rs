@@ -96,7 +96,8 @@ async fn run(
     let name = cluster.map().node(id).map_or("", |node| &node.name);
     let path = data.path().display();
     tracing::info!(event = "starting", node = name, release, data = %path, "reading the log");
-    let watermark = WatermarkFile::new(cluster, name, data.path());
+    let mut watermark = WatermarkFile::new(cluster, name, data.path());
+    watermark.copies = data.copies();
     let may_have_grown = watermark.may_be_restored();
     let (driver, handle, api) = assemble(cluster, id, data, watermark, settings, cores, release)?;
     let (inbox, removed) = (Arc::clone(&driver.inbox), Arc::clone(&driver.removed));
