@@ -170,12 +170,21 @@ async fn remove(
         false => client.remove_node(node).await?,
     };
     // The removal stands without it, and a client's copy of the directory may be read-only.
-    if let Err(error) = cluster.record_map(client.map().await) {
+    let map = client.map().await;
+    if let Err(error) = cluster.record_map(map.clone()) {
         note(&format!("the directory still lists {node}: {error}"));
     }
     if unreplaced > 0 {
         let replicas = count(unreplaced as usize, "replica");
         note(&format!("no node is free to take {replicas}: use `waypoint node add`"));
+    }
+    let removed = map.removed();
+    let is_half_a_pair = |it: &_| map.is_stopped(*it, &removed) && !map.is_beyond_repair(*it, &removed);
+    if let stopped @ 1.. = map.place_ids().filter(is_half_a_pair).count() {
+        note(&format!(
+            "warning: {} had only two replicas, and will serve nothing until a node is added",
+            count(stopped, "place")
+        ));
     }
     if lost.is_empty() {
         return Ok(());
