@@ -281,6 +281,32 @@ def restore_without_one_machine():
         return "every place serves"
 
 
+def half_of_a_pair():
+    with Site(2, 2) as site:
+        site.load("inventory", [("depot-0", "bolts", 1)])
+        site.kill("n0")
+        site.nodes.remove("n0")
+        said = site.attempt("node", "remove", "n0", "--force", timeout_s=60).stderr
+        require("2 places had only two replicas, and will serve nothing" in said, f"it says: {said}")
+        site.add_node()
+        require(site.dump("inventory", timeout_s=60) == {("depot-0", "bolts"): 1}, "the row is gone")
+        return "it says that the places wait, and a new node ends that"
+
+
+def edit_that_only_two_disks_had():
+    """Two nodes of three confirm a new node, which never runs. Both are then destroyed."""
+    with Site(3, 1) as site:
+        site.kill("n2")
+        site.command("node", "add", "--no-start", timeout_s=60)
+        site.kill("n0", "n1")
+        site.restart("n2")
+        old = ["--cluster", site.folder / "n2.config"]
+        for removal in [site.begin("node", "remove", node, "--force", *old) for node in ("n0", "n1")]:
+            removal.result()
+        require("n3" in site.command("status", *old), "the confirmed node is not in the map")
+        return "the edit has lasted"
+
+
 def retirement_beside_a_lost_region():
     with Site(*REGIONS) as site:
         site.kill(*site.place_status()["depot-3"]["replicas"])
@@ -304,6 +330,8 @@ CASES = {
     "cancelled-batch-stays-closed": cancelled_batch_stays_closed,
     "audited-place-is-not-given-up": audited_place_is_not_given_up,
     "restore-without-one-machine": restore_without_one_machine,
+    "half-of-a-pair": half_of_a_pair,
+    "edit-that-only-two-disks-had": edit_that_only_two_disks_had,
     "retirement-beside-a-lost-region": retirement_beside_a_lost_region,
 }
 
