@@ -16,8 +16,8 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
 
-from disks import Mounted, Site, deletes, run
-from harness import main, require, wait_until
+from disks import MB, ROW_BYTES, Mounted, Site, SmallDisks, deletes, puts, run
+from harness import main, require, seeded, wait_until
 from stage import run_cases
 from store import Rows, add_rows, store_files, stored_mb, value_of
 
@@ -174,7 +174,25 @@ def restart_around_a_deletion():
         return f"{stored_mb(site)} MB are left"
 
 
+def crowded_disk(pattern):
+    """The disk has no room for the damaged data beside a new copy."""
+    rng = seeded("crowded")
+    with SmallDisks(3, 1, 400) as site:
+        for number in range(100):
+            keys = [f"k{number}/{index}" for index in range(MB // ROW_BYTES)]
+            require(site.insist("depot-0", puts(keys, rng), 60), "the rows do not fit")
+        rows = site.dump("inventory", timeout_s=60)
+        wait_until_idle(site)
+        run("fallocate", "--length", (400 - site.used_mb()[0] - 70) * MB, site.volume("n0") / "other")
+        for path in filter(os.path.getsize, site._data("n0").glob(pattern)):
+            with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as contents:
+                contents[30] ^= 1
+        return require_repair(site, rows)
+
+
 CASES = {
+    "store-on-a-crowded-disk": partial(crowded_disk, "store/tables/*"),
+    "log-on-a-crowded-disk": partial(crowded_disk, "log/*.segment"),
     "rows": partial(beneath_the_cache, "store/tables/*"),
     "manifest": partial(beneath_the_cache, "store/current"),
     "log": partial(beneath_the_cache, "log/*.segment"),

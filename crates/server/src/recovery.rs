@@ -49,7 +49,7 @@ pub fn recover(
             Err(ServeError::Node(error @ StartError::Mismatch { .. })) => error.to_string(),
             outcome => return outcome,
         };
-    data.set_log_aside(&reason)?;
+    crate::damaged_data::mark_expendable(&data.set_log_aside(&reason)?);
     start_from_log(settings, map, id, data, (watermark, bookmark), clock, release)
 }
 

@@ -104,6 +104,7 @@ async fn run(
     let address = cluster.http_listen_address(id)?;
     tracing::info!(event = "serving", node = name, %address, "the ports are open");
     tokio::spawn(scrub_identity(Arc::clone(data)));
+    tokio::spawn(crate::damaged_data::make_room(handle.clone()));
     tokio::spawn(tell_if_without_a_map(handle.clone()));
     let (stopped, has_stopped) = oneshot::channel();
     process::spawn_critical("node", move || {

@@ -179,7 +179,8 @@ async fn remove(
         note(&format!("no node is free to take {replicas}: use `waypoint node add`"));
     }
     let removed = map.removed();
-    let is_half_a_pair = |it: &_| map.is_stopped(*it, &removed) && !map.is_beyond_repair(*it, &removed);
+    let is_half_a_pair =
+        |it: &_| map.is_stopped(*it, &removed) && !map.is_beyond_repair(*it, &removed);
     if let stopped @ 1.. = map.place_ids().filter(is_half_a_pair).count() {
         note(&format!(
             "warning: {} had only two replicas, and will serve nothing until a node is added",
