@@ -177,16 +177,18 @@ def restart_around_a_deletion():
 def crowded_disk(pattern):
     """The disk has no room for the damaged data beside a new copy."""
     rng = seeded("crowded")
-    with SmallDisks(3, 1, 400) as site:
+    with SmallDisks(3, 1, 600) as site:
         for number in range(100):
             keys = [f"k{number}/{index}" for index in range(MB // ROW_BYTES)]
             require(site.insist("depot-0", puts(keys, rng), 60), "the rows do not fit")
         rows = site.dump("inventory", timeout_s=60)
         wait_until_idle(site)
-        run("fallocate", "--length", (400 - site.used_mb()[0] - 70) * MB, site.volume("n0") / "other")
+        run("fallocate", "--length", (600 - site.used_mb()[0] - 220) * MB, site.volume("n0") / "other")
+        require(site.is_healthy_within(60), "n0 is short of disk before the damage")
         for path in filter(os.path.getsize, site._data("n0").glob(pattern)):
             with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as contents:
                 contents[30] ^= 1
+        wait_until(lambda: "damaged_data_deleted" in site.log("n0"), "n0 deletes the damaged data", 90)
         return require_repair(site, rows)
 
 

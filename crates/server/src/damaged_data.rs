@@ -29,13 +29,7 @@ pub fn mark_expendable(folder: &Path) {
 pub async fn make_room(node: NodeHandle) {
     let data = node.data_path();
     let Ok(Ok((folders, bytes @ 1..))) = spawn_blocking(move || find(&data)).await else { return };
-    loop {
-        let space = node.disk_used_and_free_bytes().await;
-        if space.is_some_and(|(_, free)| free < FREE_TIMES_MIN * bytes)
-            && are_peers_sound(&node).await
-        {
-            break;
-        }
+    while !(is_in_the_way(&node, bytes).await && are_peers_sound(&node).await) {
         sleep(REVIEW_INTERVAL).await;
     }
     spawn_blocking(move || {
@@ -49,6 +43,12 @@ pub async fn make_room(node: NodeHandle) {
             );
         }
     });
+}
+
+async fn is_in_the_way(node: &NodeHandle, bytes: u64) -> bool {
+    let space = node.disk_used_and_free_bytes().await;
+    space.is_some_and(|(_, free)| free < FREE_TIMES_MIN * bytes)
+        || matches!(node.request(Request::Status).await, Response::Status(it) if it.is_disk_overdrawn)
 }
 
 /// The marked folders, and their size.
