@@ -14,7 +14,15 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
 
-from disks import FS_IOC_SHUTDOWN, WITHOUT_FLUSHING_THE_JOURNAL, WRITE_AND_WAIT, Mains, cut_under_load, libc, run
+from disks import (
+    FS_IOC_SHUTDOWN,
+    WITHOUT_FLUSHING_THE_JOURNAL,
+    WRITE_AND_WAIT,
+    Mains,
+    cut_under_load,
+    libc,
+    run,
+)
 from harness import Failed, execute, main, require, wait_until
 from stage import run_cases
 
