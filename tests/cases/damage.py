@@ -192,7 +192,28 @@ def crowded_disk(pattern):
         return require_repair(site, rows)
 
 
+def only_log_damaged_before_it_shrinks():
+    """Shrinking copies the program's source, and so meets the damage before the background check does."""
+    with Site(1, 1) as site:
+        mark = "the source of the sleeper"
+        (program := site.folder / "sleeper.py").write_text(f"from waypoint import sleep\ndef main(): sleep(3000)  # {mark}\n")
+        site.command("launch", program, "--batch", "b", stdin='{"id": "a", "place": "depot-0"}\n')
+        rng = seeded("shrinking")
+        site.load("inventory", [("depot-0", f"k{number}", rng.randbytes(4000).hex()) for number in range(600)])
+        for path in site.segments("n0"):
+            if (offset := path.read_bytes().rfind(mark.encode())) >= 0:
+                with open(path, "r+b", buffering=0) as file:
+                    os.pwrite(file.fileno(), b"T", offset)
+                    os.fsync(file.fileno())
+        wait_until(lambda: "ERROR" in site.log("n0"), "n0 notices", 60)
+        wait_until_idle(site)
+        require(not site.has_exited("n0"), "n0 has exited, and left no time for a backup")
+        site.command("backup", site.folder / "backup", timeout_s=60)
+        return "a backup was taken"
+
+
 CASES = {
+    "only-log-damaged-before-it-shrinks": only_log_damaged_before_it_shrinks,
     "store-on-a-crowded-disk": partial(crowded_disk, "store/tables/*"),
     "log-on-a-crowded-disk": partial(crowded_disk, "log/*.segment"),
     "rows": partial(beneath_the_cache, "store/tables/*"),
