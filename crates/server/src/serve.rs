@@ -96,13 +96,15 @@ async fn run(
     let name = cluster.map().node(id).map_or("", |node| &node.name);
     let path = data.path().display();
     tracing::info!(event = "starting", node = name, release, data = %path, "reading the log");
-    let watermark = WatermarkFile::new(cluster, name, data.path());
+    let mut watermark = WatermarkFile::new(cluster, name, data.path());
+    watermark.copies = data.copies();
     let may_have_grown = watermark.may_be_restored();
     let (driver, handle, api) = assemble(cluster, id, data, watermark, settings, cores, release)?;
     let (inbox, removed) = (Arc::clone(&driver.inbox), Arc::clone(&driver.removed));
     let address = cluster.http_listen_address(id)?;
     tracing::info!(event = "serving", node = name, %address, "the ports are open");
     tokio::spawn(scrub_identity(Arc::clone(data)));
+    tokio::spawn(crate::damaged_data::make_room(handle.clone()));
     tokio::spawn(tell_if_without_a_map(handle.clone()));
     let (stopped, has_stopped) = oneshot::channel();
     process::spawn_critical("node", move || {
