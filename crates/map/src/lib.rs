@@ -386,6 +386,10 @@ impl ClusterMap {
         self.tables_after(added)
     }
 
+    pub fn tables(&self) -> Vec<Name> {
+        self.tables_after(self.added_tables.len())
+    }
+
     /// The tables that there were after so many of [`ClusterMap::added_tables`].
     fn tables_after(&self, changes: usize) -> Vec<Name> {
         let mut tables = self.initial_tables.clone();

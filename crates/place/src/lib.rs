@@ -118,7 +118,7 @@ pub use command::view::{
     AgentDump, Bookmark, Cause, Example, Failed, InspectQuery, Resource, Seen, Shortfall, Tally,
     Undelivered, View, WaitGroup, Waited,
 };
-pub use command::{AuditCommand, Decided};
+pub use command::{AuditCommand, Decided, Fact, Recollection};
 pub use command::{BackupCommand, BackupReply, LOAD_BYTES_MAX, Load, PIECE_BYTES, Piece};
 pub use command::{Catalogue, CatalogueCommand};
 pub use command::{

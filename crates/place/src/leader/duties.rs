@@ -62,6 +62,7 @@ impl Leader {
             self.doubted_offers.clear();
             self.draft.change(Change::Fence(context.directory.losses().collect()));
         }
+        self.note_retirements(context);
     }
 
     pub(super) fn review_before_work(&mut self, committed: &State, context: Context<'_>) {

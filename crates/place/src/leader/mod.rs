@@ -301,7 +301,8 @@ impl Leader {
 
     pub fn handle_message(&mut self, committed: &State, context: Context<'_>, message: Message) {
         self.follow_backup_and_restore(context);
-        if self.is_halted() || self.is_audited || self.ignores_until_resumed(&message) {
+        let is_audited = self.is_audited || audit::is_from_an_audited_place(context, &message);
+        if self.is_halted() || is_audited || self.ignores_until_resumed(&message) {
             return;
         }
         if data_loss::shows_data_loss(self.draft.state(), &message) {

@@ -3,6 +3,7 @@
 //! Applying a change is deterministic and cannot fail. It also reports [`Event`]s, which only a leader
 //! uses.
 
+mod audit;
 mod backup;
 mod cancellation;
 mod capacity;
@@ -31,7 +32,6 @@ mod salvage;
 mod sent;
 pub mod session;
 mod sizes;
-mod skip;
 mod swap;
 pub mod witness;
 
@@ -412,7 +412,8 @@ impl State {
             Change::Swap { id, needed_bytes: Some(bytes) } => self.swap_out(id, bytes),
             Change::Swap { id, needed_bytes: None } => self.swap_in(id, events),
             Change::Halt => self.is_halted = true,
-            Change::Skip { to, next } => self.skip(to, next),
+            Change::NoteRetirements(count) => self.note_retirements(count),
+            Change::Skip { to, next } => *self.outbox.next.get_mut(to) = next,
             Change::LossRecovery(order) => self.take_loss_recovery(order, events),
             Change::SetCapacity { capacity, session } => {
                 (self.capacity, self.capacity_session) = (capacity, session)

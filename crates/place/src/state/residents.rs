@@ -88,10 +88,6 @@ impl Residents {
         self.active().map(|(_, resident)| resident.clone()).chain(parked)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.active.is_empty() && self.parked.is_empty()
-    }
-
     pub fn has_any_of(&self, launch: &LaunchKey) -> bool {
         self.active().any(|(_, it)| it.terms.launch == *launch)
             || self.parked.of_launch(launch).next().is_some()
