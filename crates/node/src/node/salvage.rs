@@ -16,6 +16,8 @@
 //! and the node keeps the replica, and offers them again now and then, until they fit or their batch is forgotten.
 //!
 //! Meanwhile the replica stays on the disk as it is, so its size does not matter.
+//!
+//! A place that retires with `drop_tables` needs only step 1, because nobody has seen what its last agents wrote.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -36,6 +38,8 @@ const OFFER_AGAIN_AFTER: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Salvage {
     remains: BTreeMap<PlaceId, Remains>,
+    /// The retired places whose rows are being set aside.
+    retired: BTreeSet<PlaceId>,
     /// What is being sent, and in which era that began. Another loss begins it again.
     stage: Option<(Stage, Era)>,
     /// Counts the stages, so that a reply from an earlier one can be ignored.
@@ -77,7 +81,7 @@ impl Salvage {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.remains.is_empty()
+        self.remains.is_empty() && self.retired.is_empty()
     }
 
     /// The code that the failed agents' states need.
@@ -91,6 +95,9 @@ impl Node {
     pub fn handle_set_aside(&mut self, now: Now, place: PlaceId) {
         self.note_input(now);
         self.salvage.remains.entry(place).and_modify(|remains| remains.is_set_aside = true);
+        if self.salvage.retired.remove(&place) {
+            self.delete_group(place.into());
+        }
     }
 
     pub(super) fn owes_outcomes(&self) -> bool {
@@ -111,20 +118,26 @@ impl Node {
     pub(super) fn drop_group(&mut self, group: GroupId, state: Option<VersionedState>, tail: Tail) {
         let place = group.place();
         let is_lost = matches!(self.topology.directory.standing(place), Standing::Lost { .. });
-        if let Some(state) = state.filter(|_| is_lost) {
-            let sure = state.with_records(tail.credible.iter().map(|entry| &entry.data));
+        let entry = self.topology.map.places.get(place.0 as usize);
+        let drops_tables = entry.is_some_and(|it| it.drops_tables && it.replicas.is_empty());
+        let Some(state) = state.filter(|_| is_lost || drops_tables) else {
+            return self.delete_group(group);
+        };
+        let sure = state.with_records(tail.credible.iter().map(|entry| &entry.data));
+        if is_lost {
             let later = sure.clone().with_records(tail.doubtful.iter().map(|entry| &entry.data));
             let state = sure.into_current().with_doubtful_records(later.into_current());
             let term = tail.credible.last().map_or(u64::MAX, |entry| entry.term);
             self.salvage.remains.insert(place, Remains { state, term, is_set_aside: false });
             self.salvage.stage = None;
         } else {
-            self.delete_group(group);
+            self.salvage.retired.insert(place);
+            self.outputs.push(Output::SetAside { place, state: Box::new(sure.into_current()) });
         }
     }
 
     pub(super) fn advance_salvage(&mut self) {
-        if self.salvage.is_empty() {
+        if self.salvage.remains.is_empty() {
             return;
         }
         let mut needless = Vec::new();
