@@ -206,6 +206,21 @@ impl Boundary {
 }
 
 impl Wakeup {
+    pub fn messages(&self) -> &[Bytes] {
+        match self {
+            Wakeup::Messages(messages) => messages,
+            Wakeup::Start
+            | Wakeup::Answer(_)
+            | Wakeup::Parted(_)
+            | Wakeup::Cancelled(_)
+            | Wakeup::Stranded
+            | Wakeup::Stayed
+            | Wakeup::Retry(_)
+            | Wakeup::Receipt(_)
+            | Wakeup::Ends(_) => &[],
+        }
+    }
+
     pub fn size_bytes(&self) -> usize {
         match self {
             Wakeup::Messages(all) => all.iter().map(Bytes::len).sum(),
@@ -334,10 +349,7 @@ impl Resident {
         };
         let put_off = self.spent.as_ref().and_then(|spent| spent.put_off.as_ref());
         let handed =
-            [self.held.as_deref(), put_off, next].into_iter().flat_map(|wakeup| match wakeup {
-                Some(Wakeup::Messages(messages)) => &messages[..],
-                _ => &[],
-            });
+            [self.held.as_deref(), put_off, next].into_iter().flatten().flat_map(Wakeup::messages);
         let inboxes = self
             .boundaries
             .iter()

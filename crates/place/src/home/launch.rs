@@ -178,7 +178,7 @@ pub struct Effects {
     pub clock: Timestamp,
     /// The place's version.
     pub version: u8,
-    pub wakeups: Vec<(Address, Wakeup)>,
+    pub wakeups: Vec<(Address, AgentId, Wakeup)>,
     /// The timeouts to set (`true`) or to clear (`false`).
     pub alarms: Vec<(AgentId, Timestamp, bool)>,
     pub cancellations: Vec<(Option<AgentId>, Cancellation)>,

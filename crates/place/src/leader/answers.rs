@@ -105,7 +105,9 @@ impl Leader {
         let Body::Offer { cargo: Cargo::Letter(letter), .. } = &offer.body else { return false };
         let state = self.draft.state();
         let (to, bytes) = match &**letter {
-            Letter::Wakeup { wakeup, .. } => (state.id, wakeup.size_bytes()),
+            Letter::Wakeup { wakeup, .. } | Letter::Delivery { wakeup, .. } => {
+                (state.id, wakeup.size_bytes())
+            }
             Letter::TableCall { reply_to, table, operation, .. } => match operation {
                 // Finding a row's size may mean reading it, and thousands of agents may want one large row.
                 _ if self.put_off.has_same_call(

@@ -648,6 +648,7 @@ impl Leader {
                 Some((call.launch.clone(), Growth::new(holder, call.size_bytes() as u64)))
             }
             Letter::Wakeup { resident: _, owner: _, wakeup: _ }
+            | Letter::Delivery { resident: _, launch: _, agent: _, wakeup: _ }
             | Letter::Cancellations { version: _, predecessors: _, cancellations: _ }
             | Letter::Stranded { launch: _, agent: _, report: _ }
             | Letter::Share { launch: _, news: _ }

@@ -1,6 +1,7 @@
 //! How changes apply to the launches whose home this is: each is recorded, held until there is room
 //! for it to start, and has its outcome kept until the batch is forgotten.
 
+use super::lost_mail::awaits_owner;
 use super::rouse::Sweep;
 use super::{Event, Item, Lifecycle, State};
 use crate::agent::cancellation::{Cancellation, Target};
@@ -267,6 +268,9 @@ impl State {
 
     pub(super) fn read_posts(&mut self, home: PlaceId, letter: Posts, events: &mut Vec<Event>) {
         let key = letter.launch.clone();
+        if self.may_have_lost_mail(home, &key) && awaits_owner(&letter.posts) {
+            self.cancel(home, &key, Cancellation::HomeLost, events);
+        }
         let record = self.homes.get(&home).and_then(|home| home.launch(&key));
         if record.is_some_and(|launch| !launch.has_ended()) {
             self.with_launch(home, &key, events, |launch, effects| launch.read(letter, effects));
@@ -333,8 +337,8 @@ impl State {
         effects: Effects,
         events: &mut Vec<Event>,
     ) {
-        for (address, wakeup) in effects.wakeups {
-            self.answer(address, key, wakeup, events);
+        for (address, agent, wakeup) in effects.wakeups {
+            self.deliver(address, key, agent, wakeup, events);
         }
         for (place, news) in effects.share_news {
             let letter = Letter::Share { launch: key.clone(), news };

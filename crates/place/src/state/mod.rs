@@ -17,6 +17,7 @@ mod launchers;
 mod launches;
 mod left;
 pub mod loss_recovery;
+mod lost_mail;
 mod options;
 mod outbox;
 mod outcome_copies;
@@ -477,11 +478,13 @@ impl State {
                 launches.into_iter().for_each(|launch| self.read_lost_record(launch, events))
             }
             Letter::ClosedBatches(closed) => self.close_batches(closed, events),
-            Letter::Wakeup { resident, wakeup, .. } if at == self.id => {
+            Letter::Wakeup { resident, wakeup, .. } | Letter::Delivery { resident, wakeup, .. }
+                if at == self.id =>
+            {
                 self.wake_by_letter(resident, wakeup, events)
             }
             Letter::Outside(letter) => self.take_call(at, letter, events),
-            Letter::Wakeup { .. } => {}
+            Letter::Wakeup { .. } | Letter::Delivery { .. } => {}
             // The leader makes the call, and records only its writes and its answer.
             Letter::TableCall { .. } => {}
             Letter::HandoverState(handover_state) => {

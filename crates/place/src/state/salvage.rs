@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use waypoint_machine::{Encoding, ProgramHash, SavedState};
 
-use super::State;
+use super::{Item, State};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::launch::{KnownLaunch, Terms};
 use crate::agent::leftovers::{Leftover, LeftoverKind, Origin};
@@ -19,6 +19,8 @@ use crate::agent::report::{Outcome, Report};
 use crate::agent::resident::{Form, Resident};
 use crate::command::{Command, Found, Salvaged, SalvagedLeftovers, Trust};
 use crate::common::directory::{Directory, Standing};
+use crate::common::fields::account_for_fields;
+use crate::handoff::letter::Letter;
 use crate::home::Home;
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Timestamp};
 
@@ -139,6 +141,16 @@ impl State {
         term: u64,
         has_program: impl Fn(ProgramHash) -> bool,
     ) -> Vec<(PlaceId, Command)> {
+        // Launches that wait for room or for a witness have records or claims. A source keeps what it has half handed over.
+        account_for_fields! {
+            State: self;
+            handles: id clock residents outbox homes handovers;
+            ignores: version lifecycle capacity capacity_session wall_offset_micros anchor tables
+                tally alarms appointments sweeps partial_handovers last_home_number storage queue
+                witness cancellations loss_recovery is_halted forgotten closed_bytes launch_holds
+                is_newcomer places_told sessions launchers document stamp swapped backup outside
+                options
+        }
         let mut parts = Parts { era: directory.era(), clock: self.clock, all: BTreeMap::new() };
         let is_lost = |id| matches!(directory.standing(id), Standing::Lost { .. });
         let lost_homes = || self.homes_held().filter(|(id, _)| is_lost(**id));
@@ -208,6 +220,13 @@ impl State {
                 }
             }
         }
+        for (home, _, item) in self.outbox.iter() {
+            if let Item::Letter(letter) = item
+                && let Letter::Stranded { launch, agent, report } = &**letter
+            {
+                all.push((home, launch.clone(), Report { agent: *agent, ..Report::clone(report) }));
+            }
+        }
         for (id, home) in self.homes_held().filter(|(id, _)| is_lost(**id)) {
             for (key, launch) in home.running_from(None) {
                 let launch = home.with_parts(&launch);
@@ -249,13 +268,53 @@ impl State {
                 }
             }
         }
-        for (home, letter) in self.outbox.posts() {
-            mail_in(letter.machine, &letter.posts).for_each(|it| add(home, &letter.launch, it));
+        for (home, launch, items) in
+            self.outbox.iter().filter_map(|(to, _, it)| self.mail_of(to, it))
+        {
+            items.into_iter().for_each(|it| add(home, launch, it));
         }
         for ((home, LaunchKey { batch, id }), items) in mail {
             all.push((home, batch, salvaged(id, Origin::Mail(self.id), self.clock.0, items)));
         }
         all
+    }
+
+    /// The messages and the output in an item of the outbox, with their home and their launch.
+    fn mail_of<'a>(
+        &self,
+        to: PlaceId,
+        item: &'a Item,
+    ) -> Option<(PlaceId, &'a LaunchKey, Vec<Leftover>)> {
+        let letter = match item {
+            Item::Letter(letter) => letter,
+            // These are salvaged as a resident, a claim and outcomes.
+            Item::Hop(_) | Item::Launch(_) | Item::Outcomes(_) => return None,
+        };
+        match &**letter {
+            Letter::Posts(it) => Some((to, &it.launch, mail_in(it.machine, &it.posts).collect())),
+            Letter::Delivery { resident: _, launch, agent, wakeup } => {
+                let (home, _) = self.homes_held().find(|(_, it)| it.launch(launch).is_some())?;
+                let items = wakeup.messages().iter().map(|it| message(*agent, it));
+                Some((*home, launch, items.collect()))
+            }
+            // One of format 13 may have messages, but does not say whose they are.
+            Letter::Wakeup { resident: _, owner: _, wakeup: _ }
+            // Its report is among the last states.
+            | Letter::Stranded { launch: _, agent: _, report: _ }
+            | Letter::TableCall { reply_to: _, launch: _, table: _, operation: _ }
+            | Letter::Cancellations { version: _, predecessors: _, cancellations: _ }
+            | Letter::Share { launch: _, news: _ }
+            | Letter::LiveAgents(_)
+            | Letter::Claims(_)
+            | Letter::LostRecords(_)
+            | Letter::Copies(_)
+            | Letter::ClosedBatches(_)
+            | Letter::HandoverState(_)
+            | Letter::HandoverPart(_)
+            | Letter::Outcomes(_)
+            | Letter::Launchers(_)
+            | Letter::Outside(_) => None,
+        }
     }
 
     /// Like an image, a value has no short form, so `results` shows the same whenever the replica comes.
@@ -271,7 +330,7 @@ impl State {
         let (encoding, bytes) = match &resident.form {
             Form::Image(image) if !resident.is_hollow() => (Encoding::Machine, image.clone()),
             Form::Task(task) => (Encoding::Task, task.clone()),
-            _ => return None,
+            Form::Image(_) | Form::Arguments(_) => return None,
         };
         let (kind, message) = Cancellation::PlaceLost.describe();
         let mut failure = Report::bare(kind, message, self.id).failure;
@@ -323,13 +382,33 @@ fn mail_in(machine: AgentId, posts: &[Post]) -> impl Iterator<Item = Leftover> {
     posts.iter().flat_map(move |post| match post {
         Post::Output(text) => vec![Leftover::output(machine, text)],
         Post::Send { to, message: parcel } => vec![message(*to, parcel)],
-        Post::Ended { agent, inbox, .. } => inbox.iter().map(|it| message(*agent, it)).collect(),
-        _ => Vec::new(),
+        Post::Ended { agent, inbox, answer, end: _, unreceived: _ } => {
+            let value = answer.clone().filter(|it| !it.is_empty());
+            let value = value.map(|it| Leftover::parcel(LeftoverKind::Result, *agent, it));
+            inbox.iter().map(|it| message(*agent, it)).chain(value).collect()
+        }
+        Post::Born { agent: _, is_server: _ }
+        | Post::Parted { agent: _ }
+        | Post::Reply { server: _, reply: _ }
+        | Post::Await { agent: _, awaited: _ }
+        | Post::Cancelled { reason: _, unwinding: _ }
+        | Post::OutOfRoom
+        | Post::Note(_)
+        | Post::Interrupted
+        | Post::CannotUnwind
+        | Post::Joined(_)
+        | Post::InCleanup(_) => Vec::new(),
     })
 }
 
 /// The outcomes at a home, each with its batch, in a log whose last entry has this term.
 fn outcomes_of(home: &Home, term: u64) -> impl Iterator<Item = (&Name, Found)> {
+    account_for_fields! {
+        Home: home;
+        handles: claims copies batches records parts outcome_store left witnessed salvaged era;
+        ignores: number inbound senders held timeouts clock_lead_micros untold mailboxes unshown
+            uncopied loss promised remains newest_images forgotten bytes saved_bytes owing asking
+    }
     let trust = Trust::Logged { era: home.era, term };
     let ended = home.batches.iter().flat_map(move |(name, batch)| {
         home.outcomes(name).with_states_from(0).zip(0..).map(move |(outcome, position)| {
