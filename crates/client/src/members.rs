@@ -8,7 +8,9 @@ use serde::de::IgnoredAny;
 use tokio::time::{Instant, sleep};
 use waypoint_map::{ClusterMap, Membership, NodeEntry, NodeId};
 
-use crate::api::{AtRisk, Code, Condition, NewPlace, Problem, Removal, Remove, check_name};
+use crate::api::{
+    AtRisk, Code, Condition, Halts, NewPlace, Problem, Removal, Remove, STARTS_HEADER, check_name,
+};
 use crate::request::{Request, RetryReason};
 use crate::route::Route;
 use crate::{Client, Result};
@@ -269,7 +271,10 @@ impl Client {
 
     /// Lets these go on from the best copy that is left, and returns when none of them is halted.
     pub async fn accept_loss(&self, lose: &AtRisk) -> Result<()> {
-        let (mut route, request) = (Route::anywhere(), acceptance_of(lose));
+        // The request names the halts that it means, so that a late try cannot accept a later one.
+        let (mut route, list) = (Route::anywhere(), Request::new(Method::GET, &["halts"]));
+        let header = self.call_if_known(&list).await?.map(|it: Halts| (STARTS_HEADER, it.starts));
+        let request = Request { header, ..acceptance_of(lose) };
         loop {
             let AtRisk { places, map } = self.call(&mut route, &request).await?;
             if !(map && lose.map || places.iter().any(|place| lose.places.contains(place))) {

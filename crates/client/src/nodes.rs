@@ -284,8 +284,8 @@ impl Nodes {
         let origin = &self.map_cache().origins[node.0 as usize];
         let token = request.token.as_ref().unwrap_or(&self.token);
         let mut builder = hyper::Request::builder();
-        if let Some((name, number)) = request.header {
-            builder = builder.header(name, number);
+        if let Some((name, value)) = &request.header {
+            builder = builder.header(*name, value);
         }
         let request = builder
             .method(&request.method)

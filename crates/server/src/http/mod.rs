@@ -177,6 +177,7 @@ fn routes() -> Vec<Route> {
         routes!(members::add_node),
         routes!(members::remove_node),
         routes!(members::add_place),
+        routes!(halts::list),
         routes!(halts::accept_loss),
         routes!(lost::declare),
         routes!(retire::retire),
