@@ -82,6 +82,7 @@ async fn work(sim: &Sim, ledger: &Ledger) -> Checked {
     let operators = try_join(operators, clients::inspect_throughout(sim, ledger, &orders));
     let operators = try_join(operators, clients::back_up_and_restore(sim, ledger, &orders));
     let owners = try_join(owners, crate::outside::use_outside(sim));
+    let owners = try_join(owners, clients::approve_launches(sim));
     try_join4(owners, table_clients, batches, operators).await.map(drop)
 }
 

@@ -89,7 +89,8 @@ pub async fn audit(sim: &Sim, ledger: &Ledger) -> Checked {
 
 async fn forget_batches(sim: &Sim, client: &mut Client<'_>, place: PlaceId) -> Checked {
     let of_callers = sim.scenario.kills_callers.then_some(crate::outside::BATCH);
-    for batch in [KEPT_BATCH, CANCELLED_BATCH].into_iter().chain(of_callers) {
+    let of_approvers = sim.scenario.sends_approvals.then_some(super::approver::BATCH);
+    for batch in [KEPT_BATCH, CANCELLED_BATCH].into_iter().chain(of_callers).chain(of_approvers) {
         let reply = client.command(place, Command::Forget(batch.into())).await;
         require!(reply == Reply::Done, "`{batch}` cannot be forgotten: {reply:?}");
     }

@@ -1,8 +1,9 @@
 //! The simulated clients, which launch agents, read results, use tables and operate the cluster.
 //! They talk to nodes only by requests, and record the answers in a [`Ledger`].
 
+mod approver;
 mod audit;
-mod backups;
+pub mod backups;
 mod batches;
 mod client;
 mod founder;
@@ -22,6 +23,7 @@ use std::time::Duration;
 
 use waypoint_place::{LaunchKey, Name, Outcome, PlaceId};
 
+pub use self::approver::approve_launches;
 pub use self::audit::audit;
 pub use self::backups::back_up_and_restore;
 pub use self::batches::run_batches;

@@ -1,7 +1,7 @@
 //! A place goes on from an old copy, and the coordinator audits it.
 
 use super::*;
-use crate::programs::{Source, release, source};
+use crate::programs::{release, source};
 
 /// Its replicas are at n4, n5 and n6. Only n6 has one of the metadata group.
 const FORGETFUL: PlaceId = PlaceId(4);
@@ -15,6 +15,7 @@ async fn forget(sim: &Sim, work: impl Future<Output = ()>) -> Result<bool, Strin
     sim.sleep(3 * SECOND).await;
     sim.world().stop(BEHIND, Stop::Killed)?;
     work.await;
+    write(sim, FORGETFUL).await;
     sim.sleep(3 * SECOND).await;
     for node in EMPTIED {
         sim.world().stop(node, Stop::PowerLost)?;
