@@ -17,8 +17,6 @@ The coordinator collects every *fact* that the other places and the map hold abo
 | A batch or a launch is cancelled, a batch is forgotten, or a table exists | It is told again. |
 | A launch has been sent a message | The launch stops. The second place does not count messages, so the copy may lack the last. |
 
-A place that is declared lost during another's audit puts the batches in doubt, as two losses do.
-
 ## Options
 
 | option | verdict |
@@ -33,8 +31,11 @@ A place that is declared lost during another's audit puts the batches in doubt, 
 A transcript that forgets each stretch of a round trip found a place that passed its audit and then halted: a message from the forgotten time had arrived after its destination had answered the audit.
 Places now ignore an audited place's messages, and decide its queued offers before they answer.
 
+A place that was declared lost during another's audit at first put every batch in doubt, as two losses do. Two tests of real processes then failed, because `results` exited 1 for a batch that was whole.
+The rule was dropped: the only launches that it guards are those whose loss the operator has accepted.
+
 ## What is left
 
 - A table that was dropped in the forgotten time comes back at that place. The audit could drop it, but a drop that was refused for its rows looks the same.
 - Steps that no other place saw run again, outside calls included. Nothing in the cluster remembers them.
-- If a launch's two places both forget it, as on three nodes, it is gone. That is the loss which the operator accepts.
+- If a launch's two places both forget it, as on three nodes, or one forgets it and the other is lost, it is gone. That is the loss which the operator accepts.

@@ -222,7 +222,6 @@ impl ClusterMap {
             audit.places.retain(|place| !next.replicas(*place).is_empty());
             next.audit = Some(audit).filter(|audit| !audit.places.is_empty());
         }
-        next.doubt_losses_beside_an_audit();
         if next.check_backup_may_cut().is_err() {
             next.backup.take_if(|backup| !backup.order.is_cut);
         }
@@ -450,14 +449,6 @@ impl ClusterMap {
         Ok(())
     }
 
-    /// The second place that knew of a launch may be one that has forgotten it.
-    fn doubt_losses_beside_an_audit(&mut self) {
-        let recovery = self.loss_recovery.as_ref().filter(|_| self.audit.is_some());
-        for lost in recovery.into_iter().flat_map(|it| &it.lost) {
-            self.places[lost.0 as usize].hides_launches = true;
-        }
-    }
-
     /// Ends a place, and gives a new standing to it and to every place that it answered for. Returns
     /// all those places. Updating them together keeps successors from forming a chain.
     fn replace(
@@ -513,15 +504,6 @@ mod tests {
             assert!(grown.places_with_copies_due().eq([FIRST]));
             assert!(!hides_launches(&after(&grown, Edit::CopiesDelivered(FIRST))));
         }
-    }
-
-    #[test]
-    fn a_loss_beside_the_audit_of_another_place_may_hide_launches() {
-        let audit = |place| Edit::BeginAudit([PlaceId(place)].into());
-        assert!(!hides_launches(&after(&cluster(3, 3), audit(0))));
-        assert!(hides_launches(&after(&cluster(3, 3), audit(1))));
-        let lost = after(&cluster(3, 3), Edit::DeclareLost(FIRST));
-        assert!(after(&lost, audit(1)).may_have_hidden_launches());
     }
 
     #[test]
