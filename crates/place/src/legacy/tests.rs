@@ -82,7 +82,9 @@ fn the_conversion_takes_over_none_of_the_releases_counts_of_a_home() {
             for batch in old.homes.values_mut().flat_map(|home| home.batches.values_mut()) {
                 let running = batch.running.values().map(|it| it.size_bytes());
                 let ended = batch.outcomes.with_states_from(0).map(|it| it.stored_bytes());
-                let left = batch.left.values().map(|it| v10::sizes::LEFT_STATE + it.bytes.len());
+                let mut empty = v10::home::batch::Batch::default();
+                let left =
+                    batch.left.iter().map(|((id, agent), it)| empty.keep(id, *agent, it.clone()));
                 let salvaged = batch.salvaged.values().map(|(_, it)| it.size_bytes());
                 let bytes: usize = running.chain(ended).chain(left).chain(salvaged).sum();
                 assert!(bytes == batch.counted_bytes || has_losses);

@@ -1,14 +1,11 @@
 //! Simulated owners who send a message to a launch whose home may be lost. The launch must get it, or fail.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use serde_json::json;
 use waypoint_node::Edit;
-use waypoint_place::{
-    Command, KnownLaunch, LaunchKey, Limits, NewLaunch, OwnerMessage, PlaceId, Reply, Terms,
-};
+use waypoint_place::{Command, KnownLaunch, LaunchKey, OwnerMessage, PlaceId, Reply};
 
 use super::Client;
 use crate::check::{Checked, require};
@@ -31,20 +28,8 @@ async fn approve(sim: &Sim, number: usize) -> Checked {
     let delay = client.random.millis(1..=scenario.storm.as_millis() as u64 + 10_000);
     // The agent's sleep is timed by clocks that may run fast.
     let looks_after = sim.now() + delay / 2;
-    let terms = Terms {
-        launch: launch.clone(),
-        home,
-        program: code.manifest.hash(),
-        limits: Limits::default(),
-        tables: None,
-        tracing: Default::default(),
-        on_failure: Default::default(),
-        options: waypoint_place::Options,
-    };
     let arguments = json!([scenario.place_names[0], delay.as_secs_f64()]).to_string();
-    let command = Command::Launch(NewLaunch::new(Arc::new(terms), arguments.into()));
-    let registrar = scenario.map.directory().registrar_of(&launch);
-    client.command_with_code(registrar, command, Some(&code)).await;
+    client.launch(launch.clone(), home, &code, arguments.into()).await;
     let is_in_time = send(sim, &mut client, &launch, home).await? && sim.now() < looks_after;
     let follow = Command::Follow { launch, from: u64::MAX, notes_from: u64::MAX };
     // Other owners check that a launch gets an outcome.

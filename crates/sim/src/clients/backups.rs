@@ -92,7 +92,7 @@ pub fn restore(
     let checked = restored.drive(async {
         restored.nodes().into_iter().try_for_each(|node| restored.world().start(node))?;
         let checking = async {
-            try_join(load(restored, &backup), restart_nodes(restored)).await?;
+            try_join(load(restored, backup), restart_nodes(restored)).await?;
             check_chain(sim, restored, links).await?;
             check(restored).await
         };
