@@ -15,7 +15,7 @@ A star marks what a test tries, by holding a request back or repeating it. The r
 | `send` | Nothing: the home knows its number.* |
 | `cancel`, of a batch or a launch | Nothing: it is permanent, and a kill outranks it. |
 | `forget` | Nothing: the name is never used again. |
-| `retry` | Nothing to a launch that it has retried.* **It does resume one that was first held later** ([LS2](../bugs/LS2-a-late-retry.md)).* |
+| `retry` | Nothing: each home remembers that the request has ended ([LS2](../bugs/LS2-a-late-retry.md)).* |
 | `accept-loss` | Nothing: it names the starts of the nodes ([LS1](../bugs/LS1-a-late-request-accepted-a-later-loss.md)).* |
 | `node remove` | Nothing: it is permanent, and force accepts losses only in groups that wait for it.* |
 | `retire` | Nothing: it is permanent, and a save names its revision. A late `drop_tables` can skip a save, but the nodes then keep the rows ([KN9](../bugs/KN9-rows-dropped-unseen.md)). |
