@@ -204,7 +204,26 @@ def late_retry():
         return "it has done nothing"
 
 
+def recovery_of_many_outcomes():
+    with Site(3, 3) as site:
+
+        def peak_mib():
+            texts = [Path(f"/proc/{it.pid}/status").read_text() for it in site._running.values()]
+            return [int(text.split("VmHWM:")[1].split()[0]) >> 10 for text in texts]
+
+        (program := site.folder / "job.py").write_text("def main(): return 'x' * 500_000")
+        site.launch(program, "b", [{"id": f"a{number}", "place": "depot-1"} for number in range(600)])
+        site.results("b", timeout_s=120)
+        before = peak_mib()
+        site.command("place", "declare-lost", "depot-1", "--force", timeout_s=150)
+        growth = max(after - earlier for earlier, after in zip(before, peak_mib(), strict=True))
+        figure = f"300 MB of outcomes raised a node's peak by {growth} MiB"
+        require(growth < 150, figure)
+        return figure
+
+
 CASES = {
+    "recovery-of-many-outcomes": recovery_of_many_outcomes,
     "outcome-lost-with-its-witness": outcome_lost_with_its_witness,
     "report-of-a-step-that-never-was": report_of_a_step_that_never_was,
     "batch-without-a-trace": batch_without_a_trace,

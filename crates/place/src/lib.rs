@@ -152,7 +152,7 @@ pub use leader::{Costs, PublishedTables, SteadyClock};
 pub use legacy::VersionedState;
 pub use place::Place;
 pub use record::stored::Elided;
-pub use state::{State, Summary};
+pub use state::{SalvageCursor, State, Summary};
 pub use step::{Cue, Rehearsal, Script};
 pub use store::base::{Base, MemoryBase, Visitor};
 pub use store::clauses::entity_tag;

@@ -30,6 +30,7 @@ mod retire;
 mod rouse;
 mod routine;
 mod salvage;
+mod salvage_rounds;
 mod sent;
 pub mod session;
 mod sizes;
@@ -45,6 +46,7 @@ use loss_recovery::LossRecovery;
 pub use outbox::{Item, Outbox};
 pub use queue::{Queue, Queued};
 use residents::Residents;
+pub use salvage_rounds::SalvageCursor;
 pub use session::{Recalled, Sessions};
 use witness::Witness;
 

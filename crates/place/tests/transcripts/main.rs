@@ -42,6 +42,7 @@ mod reads;
 mod reports;
 mod retirement;
 mod room;
+mod salvage_rounds;
 mod scans;
 mod sends;
 mod services;
