@@ -118,7 +118,7 @@ pub use command::view::{
     AgentDump, Bookmark, Cause, Example, Failed, InspectQuery, Resource, Seen, Shortfall, Tally,
     Undelivered, View, WaitGroup, Waited,
 };
-pub use command::{AuditCommand, Decided};
+pub use command::{AuditCommand, Decided, Fact, Recollection};
 pub use command::{BackupCommand, BackupReply, LOAD_BYTES_MAX, Load, PIECE_BYTES, Piece};
 pub use command::{Catalogue, CatalogueCommand};
 pub use command::{
@@ -152,7 +152,7 @@ pub use leader::{Costs, PublishedTables, SteadyClock};
 pub use legacy::VersionedState;
 pub use place::Place;
 pub use record::stored::Elided;
-pub use state::{State, Summary};
+pub use state::{SalvageCursor, State, Summary};
 pub use step::{Cue, Rehearsal, Script};
 pub use store::base::{Base, MemoryBase, Visitor};
 pub use store::clauses::entity_tag;

@@ -3,6 +3,7 @@
 //! Applying a change is deterministic and cannot fail. It also reports [`Event`]s, which only a leader
 //! uses.
 
+mod audit;
 mod backup;
 mod cancellation;
 mod capacity;
@@ -16,6 +17,7 @@ mod launchers;
 mod launches;
 mod left;
 pub mod loss_recovery;
+mod lost_mail;
 mod options;
 mod outbox;
 mod outcome_copies;
@@ -28,10 +30,10 @@ mod retire;
 mod rouse;
 mod routine;
 mod salvage;
+mod salvage_rounds;
 mod sent;
 pub mod session;
 mod sizes;
-mod skip;
 mod swap;
 pub mod witness;
 
@@ -44,6 +46,7 @@ use loss_recovery::LossRecovery;
 pub use outbox::{Item, Outbox};
 pub use queue::{Queue, Queued};
 use residents::Residents;
+pub use salvage_rounds::SalvageCursor;
 pub use session::{Recalled, Sessions};
 use witness::Witness;
 
@@ -412,7 +415,8 @@ impl State {
             Change::Swap { id, needed_bytes: Some(bytes) } => self.swap_out(id, bytes),
             Change::Swap { id, needed_bytes: None } => self.swap_in(id, events),
             Change::Halt => self.is_halted = true,
-            Change::Skip { to, next } => self.skip(to, next),
+            Change::NoteRetirements(count) => self.note_retirements(count),
+            Change::Skip { to, next } => *self.outbox.next.get_mut(to) = next,
             Change::LossRecovery(order) => self.take_loss_recovery(order, events),
             Change::SetCapacity { capacity, session } => {
                 (self.capacity, self.capacity_session) = (capacity, session)
@@ -476,11 +480,13 @@ impl State {
                 launches.into_iter().for_each(|launch| self.read_lost_record(launch, events))
             }
             Letter::ClosedBatches(closed) => self.close_batches(closed, events),
-            Letter::Wakeup { resident, wakeup, .. } if at == self.id => {
+            Letter::Wakeup { resident, wakeup, .. } | Letter::Delivery { resident, wakeup, .. }
+                if at == self.id =>
+            {
                 self.wake_by_letter(resident, wakeup, events)
             }
             Letter::Outside(letter) => self.take_call(at, letter, events),
-            Letter::Wakeup { .. } => {}
+            Letter::Wakeup { .. } | Letter::Delivery { .. } => {}
             // The leader makes the call, and records only its writes and its answer.
             Letter::TableCall { .. } => {}
             Letter::HandoverState(handover_state) => {
