@@ -28,6 +28,7 @@ impl Node {
         self.release_early_packets();
         self.deliver_locally();
         self.advance_reads();
+        self.ask_for_dropped_entries();
         self.run_replicas();
         self.note_if_rejoined();
         self.free_code();
@@ -57,6 +58,7 @@ impl Node {
             self.has_input || self.peers.local_len() > 0 || !self.outputs.own_responses.is_empty();
         let deadlines = [
             has_work.then_some(now),
+            self.has_room_for_dropped_entries().then_some(now),
             self.scheduler.next_deadline(now),
             self.requests.next_deadline(now),
             self.reads.next_deadline(),

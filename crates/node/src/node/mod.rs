@@ -128,6 +128,8 @@ pub struct Node {
     members: Members,
     outages: Outages,
     reach: Reach,
+    /// The groups whose appends were dropped for lack of room, and have not been asked for again.
+    awaiting_room: BTreeSet<GroupId>,
     salvage: Salvage,
     /// When to next check for a newer map, while the node is recovering or has no
     /// replicas.
@@ -226,6 +228,7 @@ impl Node {
             members: Members::default(),
             outages: Outages::default(),
             reach: Reach::default(),
+            awaiting_room: BTreeSet::new(),
             ask_at: now.moment,
             health: Health::default(),
             resigned_at: None,
