@@ -596,6 +596,12 @@ impl Item {
         matches!(self, Item::Raft { .. })
     }
 
+    /// Whether its sender can take no part in its group, or only with one peer, until it has an answer.
+    pub fn asks_to_take_part(&self) -> bool {
+        use ExclusionMessage::Propose;
+        matches!(self, Item::Question { .. } | Item::Exclusion { message: Propose(_, None), .. })
+    }
+
     /// Whether this is the answer that lets an exclusion end.
     pub fn is_refusal(&self) -> bool {
         matches!(self, Item::Exclusion { message: ExclusionMessage::Refuse(_), .. })

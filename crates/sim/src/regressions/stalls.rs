@@ -451,9 +451,7 @@ fn an_ally_that_hears_no_member_ends_an_exclusion_by_a_detour() {
     end_an_exclusion_without_the_control_lane(N1, N2);
 }
 
-/// This is K5d, which is among the known issues.
 #[test]
-#[should_panic(expected = "the write was not confirmed")]
 fn an_ally_that_no_member_reaches_is_asked_by_a_detour_to_end_an_exclusion() {
     end_an_exclusion_without_the_control_lane(N2, N1);
 }
