@@ -445,7 +445,7 @@ pub enum Notice {
     Hears(NodeId),
     /// The sender no longer misses any member.
     HearsAll,
-    /// The leader asks a replica that has resigned to show that its link works again.
+    /// Asks the receiver to show that its link to the sender works.
     WantSamples,
 }
 

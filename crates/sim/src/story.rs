@@ -55,16 +55,10 @@ pub async fn tell(sim: &Sim) -> Checked {
         }
     }
     faults::mend_links_between_replicas(sim);
-    let began_at = sim.now();
-    within(sim, 2 * AUDIT_WITHIN, "the audit", clients::audit(sim, &ledger)).await?;
-    let (took, for_leaders) = (sim.now() - began_at, ledger.waited_for_leaders.get());
-    require!(took <= AUDIT_WITHIN + for_leaders, "the audit took {took:?}");
+    within(sim, AUDIT_WITHIN, "the audit", clients::audit(sim, &ledger)).await?;
 
     // These failures come last, so that a run that has one is still held to every other promise.
-    let mut issues = Vec::from_iter(sim.world().known_issues.iter().copied());
-    if took > AUDIT_WITHIN {
-        issues.push("K4d: the audit was late, after a wait for a leader");
-    }
+    let issues = Vec::from_iter(sim.world().known_issues.iter().copied());
     require!(issues.is_empty() || scenario.allows_known_issues, "{}", issues.join("; "));
     Ok(())
 }

@@ -80,7 +80,7 @@ impl Replica {
                 }
             }
             Input::Notice { from, notice } => self.handle_notice(view, from, notice),
-            Input::Sample { from, lane } => self.transfer.handle_sample(from, lane),
+            Input::Sample { from, lane } => self.handle_sample(from, lane),
             Input::WhoLeads { from, is_redirect } => self.tell_leader(view, from, is_redirect),
 
             Input::Stored(stored) => self.handle_stored(view, stored),

@@ -18,7 +18,6 @@ mod table_client;
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use waypoint_place::{LaunchKey, Name, Outcome, PlaceId};
 
@@ -45,8 +44,6 @@ pub struct Ledger {
     at_risk: RefCell<BTreeMap<LaunchKey, (PlaceId, bool)>>,
     has_cancelled_batch: Cell<bool>,
     acknowledged: RefCell<BTreeSet<LaunchKey>>,
-    /// For how long the audit waited for idle places to be led by their first replicas.
-    pub waited_for_leaders: Cell<Duration>,
     /// The launches whose agents may be lost, each with how many children it has.
     castaways: RefCell<BTreeMap<Name, usize>>,
     /// The launches that were never acknowledged, because their registrars had been lost.
@@ -61,7 +58,6 @@ impl Ledger {
             at_risk: RefCell::default(),
             has_cancelled_batch: Cell::new(false),
             acknowledged: RefCell::default(),
-            waited_for_leaders: Cell::default(),
             castaways: RefCell::default(),
             refused: RefCell::default(),
         }
