@@ -24,7 +24,7 @@ pub struct Features {
     /// The nodes have their default settings, so recovery from the faults has a time limit.
     #[arg(long)]
     pub timed: bool,
-    // It holds relays to that time limit. It showed K4d in 1 of 200 seeds with lasting cuts
+    // It holds relays to that time limit. It found K4d in 1 of 200 seeds with lasting cuts
     // (journal/decisions/114-how-the-fault-tests-differ.md). It is off to keep plain seeds as they are. Use
     // it after a change to the overlay.
     /// A timed run uses relays, as a large cluster does. Other runs use them in half of the seeds.
