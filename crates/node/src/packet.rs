@@ -445,7 +445,7 @@ pub enum Notice {
     Hears(NodeId),
     /// The sender no longer misses any member.
     HearsAll,
-    /// The leader asks a replica that has resigned to show that its link works again.
+    /// Asks the receiver to show that its link to the sender works.
     WantSamples,
 }
 
@@ -594,6 +594,12 @@ impl Item {
 
     pub fn is_raft(&self) -> bool {
         matches!(self, Item::Raft { .. })
+    }
+
+    /// Whether its sender can take no part in its group, or only with one peer, until it has an answer.
+    pub fn asks_to_take_part(&self) -> bool {
+        use ExclusionMessage::Propose;
+        matches!(self, Item::Question { .. } | Item::Exclusion { message: Propose(_, None), .. })
     }
 
     /// Whether this is the answer that lets an exclusion end.
