@@ -64,6 +64,7 @@
 //! - `residents.rs`, `outbox.rs`: The agents that are here, and the source's end of the handoff.
 //! - `routine.rs`, `sizes.rs`: The few kinds of change that a hop makes, which apply cheaply; and the state's size.
 //! - `parked.rs`, `rouse.rs`: Keeping the agents with long waits on disk, and waking them a few at a time.
+//! - `due.rs`: The agents and outcomes that wait on disk until `leader/load.rs` finds room for them in memory.
 //! - `flush.rs`: Writing the state to its host's store, and opening it from there.
 //! - `claims.rs`, `launches.rs`, `queue.rs`: How changes apply to the launches in `home/`, and the launches that wait
 //!   to start.

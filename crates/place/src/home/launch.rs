@@ -274,6 +274,17 @@ impl Launch {
         self.own_bytes() + texts + of_agents + self.mail_bytes
     }
 
+    /// About how much memory it takes to gather the launch's parts into its outcome.
+    pub fn gathered_bytes(&self) -> u64 {
+        let texts = self.counts.argument_bytes + OUTPUT_COPIES * self.counts.output_bytes;
+        let of_values = if self.has_failures() { self.kept_bytes } else { 0 };
+        texts as u64 + self.failures_bytes.max(of_values) + self.saved_bytes
+    }
+
+    fn has_failures(&self) -> bool {
+        !matches!(self.result, Some(Ok(_))) || self.counts.failures > 0 || self.has_dropped_output
+    }
+
     fn own_bytes(&self) -> usize {
         let of_main = match &self.result {
             Some(Ok(json)) => json.len(),
@@ -420,9 +431,7 @@ impl LaunchMut<'_> {
     /// If the launch ended without a result, the home miscounted its agents. That is reported as a
     /// failure of this launch, so that the place's other launches can continue.
     pub fn take_outcome(&mut self, id: Name, home: PlaceId) -> Outcome {
-        let has_failures = !matches!(self.result, Some(Ok(_)))
-            || self.counts.failures > 0
-            || self.has_dropped_output;
+        let has_failures = self.has_failures();
         let mut failures = Vec::from_iter(self.failures());
         if has_failures {
             self.keep_values(home, &mut failures);

@@ -81,6 +81,8 @@ struct Record {
     starting_agents: OwnerCounts,
     /// What each tenant's steps have added to `bytes`, but for the first of a launch or of a visit.
     step_bytes: SmallVec<[(Tenant, usize); 1]>,
+    /// What it brings from the store into memory.
+    loaded_bytes: u64,
 }
 
 impl Record {
@@ -199,6 +201,15 @@ impl Draft {
             _ => self.open.step_bytes.push((tenant, bytes)),
         }
         *self.step_bytes.entry(tenant).or_default() += bytes;
+    }
+
+    pub fn count_load(&mut self, bytes: u64) {
+        self.open.loaded_bytes += bytes;
+    }
+
+    /// What the uncommitted records bring from the store into memory.
+    pub fn loaded_bytes(&self) -> u64 {
+        self.open.loaded_bytes + self.proposed.iter().map(|(it, _)| it.loaded_bytes).sum::<u64>()
     }
 
     /// Notes that the owner has made the open record heavy.

@@ -104,6 +104,7 @@ impl Leader {
             && state.lifecycle == Lifecycle::Open
             && !state.owes_copies()
             && !self.owes_answers()
+            && self.loader.is_empty()
             && self.backlog_paused_until().is_none()
             && !self.dispatcher.has_calls()
     }

@@ -217,8 +217,8 @@ impl Leader {
                 stalls.insert(terms.launch.clone(), (terms.home, stall));
             }
         }
-        let swapped = self.draft.state().swapped.values().map(|(_, launch)| launch);
-        for launch in swapped.take_while(|_| self.shares.has_shortage_lasted(context.now)) {
+        let swapped = self.draft.state().swapped.values().filter(|(bytes, _)| *bytes > 0);
+        for (_, launch) in swapped.take_while(|_| self.shares.has_shortage_lasted(context.now)) {
             if !stalls.contains_key(launch)
                 && let Some((_, parked)) = residents.parked.of_launch(launch).next()
             {
@@ -242,12 +242,12 @@ impl Leader {
             }
         }
         stalls.retain(|launch, (_, stall)| {
-            residents.parked.of_launch(launch).all(|(_, parked)| {
+            residents.parked.of_launch(launch).all(|(id, parked)| {
                 let machine = (parked.resident.outermost(), parked.resident.letters_sent);
                 if let Wait::Swapped(_) = parked.resident.wait {
                     stall.blocked.push(machine);
                     (stall.need, stall.has_swapped_agents) = (stall.need.min(Need::Memory), true);
-                    return true;
+                    return !self.draft.state().is_due(launch.owner(), id);
                 }
                 stall.waiting.push(machine);
                 matches!(parked.resident.wait, Wait::Home { .. })

@@ -206,6 +206,11 @@ pub enum Change {
     Retry(Box<crate::command::hold::RetryChange>),
     /// With all its rows.
     DropTable(Name),
+    /// At a home: makes the outcome of a launch that has ended. It needs version 14. See `state/due.rs`.
+    EndLaunch {
+        home: PlaceId,
+        launch: Box<LaunchKey>,
+    },
 
     /// Does nothing. It stays last, so that it changes no other variant's number.
     #[cfg(feature = "trial-version")]

@@ -220,6 +220,7 @@ impl State {
                 }
             }
         });
+        self.end_launch(at, key, events);
         let (now, elsewhere) =
             (self.time_of_day(), witness.filter(|it| self.counts_as_witness(*it)));
         let Some(home) = self.homes.get_mut(&at) else { return };

@@ -7,6 +7,7 @@ mod backup;
 mod cancellation;
 mod capacity;
 mod claims;
+mod due;
 mod fence;
 mod flush;
 mod handover;
@@ -40,6 +41,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
+pub use due::{Due, Stored};
 use loss_recovery::LossRecovery;
 pub use outbox::{Item, Outbox};
 pub use queue::{Queue, Queued};
@@ -137,6 +139,8 @@ pub struct State {
 pub enum Event {
     /// The resident's wait is over.
     Runnable(ResidentId),
+    /// Something waits to be loaded from the store.
+    Due(Box<Due>),
     /// There is something new in the outbox.
     Outbound { to: PlaceId, sequence: Sequence },
     /// These agents are to be stopped, and may be at any place.
@@ -377,6 +381,7 @@ impl State {
                 self.keep_salvaged(home, *salvaged, events)
             }
             Change::Launch(claimed) => self.launch(*claimed, events),
+            Change::EndLaunch { home, launch } => self.end_launch(home, &launch, events),
             Change::Start(position) => self.queue.remove(position),
             Change::AnswerJoin { home, launch, to } => {
                 self.with_launch(home, &launch, events, |launch, effects| {

@@ -12,4 +12,6 @@ use crate::outside::History;
 pub enum StateOption {
     /// Of each resource that has ever been unbound or out of reach.
     Histories(Arc<BTreeMap<Name, History>>),
+    /// It is never empty.
+    Endings(Arc<super::due::Endings>),
 }

@@ -69,13 +69,13 @@ impl Key for CallId {
 
 impl State {
     pub(crate) fn history(&self, name: &Name) -> Option<&History> {
-        self.options.iter().find_map(|StateOption::Histories(all)| all.get(name))
+        self.options.iter().find_map(|option| if let StateOption::Histories(all) = option { all.get(name) } else { None })
     }
 
     fn set_history(&mut self, name: Name, history: History) {
-        match self.options.iter_mut().map(|StateOption::Histories(all)| all).next() {
-            Some(all) => drop(Arc::make_mut(all).insert(name, history)),
-            None => self.options.push(StateOption::Histories(Arc::new([(name, history)].into()))),
+        match self.options.iter_mut().find(|it| matches!(it, StateOption::Histories(_))) {
+            Some(StateOption::Histories(all)) => drop(Arc::make_mut(all).insert(name, history)),
+            _ => self.options.push(StateOption::Histories(Arc::new([(name, history)].into()))),
         }
     }
 

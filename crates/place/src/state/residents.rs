@@ -10,6 +10,7 @@ use super::parked::Parked;
 use super::{Event, Item, State};
 use crate::agent::resident::{Resident, Wait, Wakeup};
 use crate::common::ledger::{Ledger, SMALL_ANSWER_BYTES_MAX};
+use crate::common::version::VERSION_14;
 use crate::home::Verdict;
 use crate::ids::{AgentId, LaunchKey, ResidentId};
 use crate::store::mirror::Mirror;
@@ -84,8 +85,7 @@ impl Residents {
 
     /// All of them, with their images. This reads every parked one.
     pub fn whole(&self) -> impl Iterator<Item = Resident> {
-        let parked = self.parked.all.starting_at(None).map(|(_, it)| Resident::clone(&it));
-        self.active().map(|(_, resident)| resident.clone()).chain(parked)
+        self.active().map(|(_, resident)| resident.clone()).chain(self.parked.whole())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -261,7 +261,9 @@ impl State {
     }
 
     pub(super) fn wake(&mut self, id: ResidentId, wakeup: Wakeup, events: &mut Vec<Event>) {
-        if let Some(mut resident) = self.take(id) {
+        if self.version >= VERSION_14 && !self.residents.active.contains_key(&id) {
+            self.wake_in_store(id, wakeup, events);
+        } else if let Some(mut resident) = self.take(id) {
             Arc::make_mut(&mut resident).wait = Wait::Over(wakeup);
             self.put(id, resident, events);
         }
