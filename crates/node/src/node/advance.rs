@@ -10,6 +10,7 @@ use super::Node;
 use crate::interface::Output;
 use crate::now::Now;
 use crate::replica::Input;
+use crate::settings::Settings;
 
 impl Node {
     /// Does one round. A hop needs only the last steps: `run_replicas` runs the replicas that have work,
@@ -108,6 +109,13 @@ impl Node {
             self.peers.announce_disk_hung(self.is_disk_hung());
             self.scheduler.wake_all();
         }
+    }
+
+    /// Lowers the settings that depend on the node's memory.
+    pub fn handle_less_memory(&mut self, lower: impl FnOnce(Settings) -> Settings) {
+        self.configured = Arc::new(lower((*self.configured).clone()));
+        self.settings = Arc::new(self.configured.slowed_by(self.peers.slowdown()));
+        self.scheduler.settings = self.configured.clone();
     }
 
     fn fire_timers(&mut self) {
