@@ -416,13 +416,18 @@ impl LaunchMut<'_> {
     /// count, and each gets a report while there is room for those.
     fn keep_values(&mut self, home: PlaceId, failures: &mut Vec<Report>) {
         let is_lost = self.main_failure().is_some_and(Report::may_be_stale);
-        for (agent, value) in self.values().collect::<Vec<_>>() {
+        for agent in
+            self.members().those_that(|it| it.value().is_some() && (is_lost || !it.is_joined()))
+        {
+            let Some(value) = self.members().get(agent).and_then(Member::value).cloned() else {
+                continue;
+            };
             let report = is_lost.then(|| self.report_on_value(agent, value.clone(), home));
             self.failures_bytes += report.as_ref().map_or(0, Report::size_bytes) as u64;
             if let Some(report) = report.filter(|_| self.failures_bytes <= WHOLE_FAILURES_BYTES_MAX)
             {
                 failures.push(report);
-            } else if is_lost || !self.members().get(agent).is_some_and(Member::is_joined) {
+            } else {
                 self.keep(LeftoverKind::Result, agent, value, usize::MAX);
             }
         }

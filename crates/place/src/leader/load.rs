@@ -1,4 +1,4 @@
-//! The one check for room that parked agents, and the parts of ended launches, pass on their way into memory.
+//! The one check for room that parked agents, the parts of ended launches, and large outcomes pass on their way into memory.
 //! `state/due.rs` lists them.
 //!
 //! Each is loaded once it fits, by the rule of `room.rs`. Other places count on the same free memory, and hear of a load
@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use super::Leader;
 use super::room::Lack;
-use crate::host::Context;
+use crate::host::{Context, Headroom};
 use crate::ids::{Moment, Name};
 use crate::record::Change;
 use crate::state::{Due, State, Stored};
@@ -24,8 +24,10 @@ const SMALL_BYTES_MAX: u64 = 64 << 10;
 /// Even with leave, a place loads no more while this much is uncommitted.
 const UNCOMMITTED_BYTES_MAX: u64 = 4 << 20;
 const PAUSE_SECONDS_PER_BYTE: f64 = 2e-6;
-/// The longest pause while the memory is not overdrawn, and the longest that a place keeps its leave.
+/// An agent's longest pause while the memory is not overdrawn, and the longest that a place keeps its leave.
 const PAUSE_MAX: Duration = Duration::from_secs(3);
+/// No agent waits for an outcome, and the next flush takes it out of memory again. So this pause does not double.
+const OUTCOME_PAUSE_MAX: Duration = Duration::from_secs(20);
 const RECHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -35,6 +37,8 @@ pub struct Loader {
     next_check: Moment,
     wants_leave: bool,
     keeps_leave_until: Option<Moment>,
+    /// The batch and the size of the outcome that it is sending meanwhile.
+    copied: Option<(Name, u64)>,
 }
 
 struct Queue {
@@ -70,6 +74,10 @@ impl Loader {
         }
     }
 
+    pub fn note_copied(&mut self, batch: &Name) {
+        self.copied.take_if(|(it, _)| it == batch);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queues.is_empty()
     }
@@ -81,21 +89,30 @@ impl Loader {
 
 /// How long something waits although it does not fit, in seconds.
 fn pause_for(context: Context<'_>, due: &Due) -> f64 {
-    let overdraft = match (due.what, context.room.memory) {
-        (Stored::Agent(_), Some(it)) => -32.0 * f64::from(it.free_mib) / f64::from(it.whole_mib.max(1)),
-        // The next flush takes an outcome out of memory again.
-        (Stored::Parts { .. }, _) | (_, None) => 0.0,
-    };
-    let seconds = (PAUSE_SECONDS_PER_BYTE * due.bytes as f64).min(PAUSE_MAX.as_secs_f64());
-    seconds * 2_u64.saturating_pow(overdraft as u32) as f64
+    let seconds = PAUSE_SECONDS_PER_BYTE * due.bytes as f64;
+    match due.what {
+        Stored::Agent(_) => {
+            let overdraft =
+                |it: Headroom| -32.0 * f64::from(it.free_mib) / f64::from(it.whole_mib.max(1));
+            let doublings = context.room.memory.map_or(0.0, overdraft) as u32;
+            seconds.min(PAUSE_MAX.as_secs_f64()) * 2_u64.saturating_pow(doublings) as f64
+        }
+        Stored::Parts { .. } | Stored::Copy => seconds.min(OUTCOME_PAUSE_MAX.as_secs_f64()),
+    }
 }
 
 impl Leader {
     /// Loads all that is due and may come now.
     pub(super) fn load_due(&mut self, context: Context<'_>) {
         self.take_events();
+        if self
+            .loader
+            .keeps_leave_until
+            .is_some_and(|it| it <= context.now || self.loading_bytes() == 0)
+        {
+            (self.loader.keeps_leave_until, self.loader.copied) = (None, None);
+        }
         let loader = &mut self.loader;
-        loader.keeps_leave_until.take_if(|it| *it <= context.now || self.draft.loaded_bytes() == 0);
         if loader.is_empty() {
             return;
         }
@@ -110,6 +127,11 @@ impl Leader {
             }
         }
         self.take_events();
+    }
+
+    /// What has been loaded, and is still on its way to other nodes.
+    pub(super) fn loading_bytes(&self) -> u64 {
+        self.draft.loaded_bytes() + self.loader.copied.as_ref().map_or(0, |(_, bytes)| *bytes)
     }
 
     /// Returns whether it has.
@@ -132,19 +154,28 @@ impl Leader {
         }
         let Some(Due { launch, what, bytes }) = queue.all.pop_front() else { return false };
         queue.lacking_since = None;
-        self.draft.count_load(bytes);
-        self.draft.change(match what {
+        let change = match what {
             Stored::Agent(id) => Change::Swap { id, needed_bytes: None },
             Stored::Parts { home } => Change::EndLaunch { home, launch: Box::new(launch) },
-        });
+            Stored::Copy => {
+                self.loader.keeps_leave_until = Some(context.now + PAUSE_MAX);
+                self.copier.give_room(&launch.batch);
+                self.loader.copied = Some((launch.batch, bytes));
+                return true;
+            }
+        };
+        self.draft.count_load(bytes);
+        self.draft.change(change);
         true
     }
 
     fn turn_of(&self, context: Context<'_>, queue: &mut Queue) -> Turn {
-        let (due, loaded_bytes) = (&queue.all[0], self.draft.loaded_bytes());
+        let (due, loaded_bytes) = (&queue.all[0], self.loading_bytes());
         let is_within_share =
             context.room.memory.is_none() || loaded_bytes + due.bytes <= context.room.share_bytes;
-        if self.lack_for(context, &queue.owner, due.bytes as usize) == Some(Lack::Memory)
+        // What the account of memory includes already is no growth.
+        let new_bytes = due.bytes.min(context.room.stored_bytes) as usize;
+        if self.lack_for(context, &queue.owner, new_bytes) == Some(Lack::Memory)
             || (context.room.is_busy && queue.is_large && !is_within_share)
         {
             let waited = context.now.since(*queue.lacking_since.get_or_insert(context.now));
@@ -164,7 +195,7 @@ impl Leader {
         if self.is_halted() || self.is_audited {
             None
         } else if let Some(until) = self.loader.keeps_leave_until
-            && self.draft.loaded_bytes() > 0
+            && self.loading_bytes() > 0
         {
             Some(until)
         } else {

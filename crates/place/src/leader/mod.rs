@@ -256,7 +256,7 @@ impl Leader {
     }
 
     pub fn uncommitted_bytes(&self) -> usize {
-        self.draft.uncommitted_bytes()
+        self.draft.uncommitted_bytes() + self.loading_bytes() as usize
     }
 
     pub fn speculative(&self) -> &State {

@@ -30,7 +30,11 @@ pub struct Due {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Stored {
     Agent(ResidentId),
-    Parts { home: PlaceId },
+    Parts {
+        home: PlaceId,
+    },
+    /// A large outcome that is to be sent to another place. Only the leader lists these.
+    Copy,
 }
 
 impl State {
@@ -71,7 +75,12 @@ impl State {
         self.list_as_due(after.resident.terms.launch.clone(), id, events);
     }
 
-    pub(super) fn list_as_due(&mut self, launch: LaunchKey, id: ResidentId, events: &mut Vec<Event>) {
+    pub(super) fn list_as_due(
+        &mut self,
+        launch: LaunchKey,
+        id: ResidentId,
+        events: &mut Vec<Event>,
+    ) {
         if !self.is_due(launch.owner(), id) {
             self.swapped.insert((Name::from(launch.owner()), id), (0, launch.clone()));
             events.push(Event::Due(Box::new(self.agent_as_due(launch, id))));
@@ -87,7 +96,8 @@ impl State {
 
     fn change_endings<T>(&mut self, change: impl FnOnce(&mut Endings) -> T) -> T {
         let listed = self.options.extract_if(.., |it| matches!(it, StateOption::Endings(_))).next();
-        let mut all = if let Some(StateOption::Endings(all)) = listed { all } else { Arc::default() };
+        let mut all =
+            if let Some(StateOption::Endings(all)) = listed { all } else { Arc::default() };
         let result = change(Arc::make_mut(&mut all));
         self.options.extend((!all.is_empty()).then_some(StateOption::Endings(all)));
         result

@@ -304,7 +304,8 @@ impl State {
         if !effects.failed_children.is_empty() {
             held.batch_mut(&key.batch).note_failed_children(&key.id, &effects.failed_children);
         }
-        let stored_bytes = has_ended.then(|| held.launch(key)).flatten().map(Launch::gathered_bytes);
+        let stored_bytes =
+            has_ended.then(|| held.launch(key)).flatten().map(Launch::gathered_bytes);
         // Nothing would remember that the cancellation must outlast the launch.
         let may_wait = self.version >= VERSION_14 && !effects.leaves_orphans;
         let mut is_over = false;

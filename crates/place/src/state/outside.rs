@@ -69,7 +69,9 @@ impl Key for CallId {
 
 impl State {
     pub(crate) fn history(&self, name: &Name) -> Option<&History> {
-        self.options.iter().find_map(|option| if let StateOption::Histories(all) = option { all.get(name) } else { None })
+        self.options.iter().find_map(|option| {
+            if let StateOption::Histories(all) = option { all.get(name) } else { None }
+        })
     }
 
     fn set_history(&mut self, name: Name, history: History) {

@@ -123,7 +123,8 @@ impl Parked {
             self.all.evict(&id);
         }
         let [before, after] = self.outlines.update(&key, |outline| {
-            let before = Some(outline.clone()).filter(|it| !matches!(it.resident.wait, Wait::Swapped(_)))?;
+            let before =
+                Some(outline.clone()).filter(|it| !matches!(it.resident.wait, Wait::Swapped(_)))?;
             let Outline { resident, size_bytes } = Arc::make_mut(outline);
             *size_bytes += wakeup.size_bytes();
             resident.wait = Wait::Swapped(Box::new(wakeup));

@@ -33,6 +33,7 @@ mod large_launches;
 mod launchers;
 mod launches;
 mod leftovers;
+mod loads;
 mod messages;
 mod outcome_copies;
 mod output;
