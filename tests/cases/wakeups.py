@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Much that is on disk comes into memory at once, on hosts of 1 GB. Arguments name the cases to run."""
 
+import contextlib
 import os
 import sys
 import time
@@ -10,7 +11,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
 os.environ["HOST_MB"] = "1074"
 
 from harness import AGENTS, Background, Failed, from_lines, main, require, to_lines, wait_until
-from runaway import Hosts, pretend_a_small_host, resident_mb
+from runaway import HOST_MB, MB, Hosts, pretend_a_small_host, resident_mb
 from stage import Stage, run_cases
 
 
@@ -73,7 +74,8 @@ def shared_limit():
     require(os.environ.get("IS_SMALL_HOST"), "this needs a false control group")
     group, sums = Path("/sys/fs/cgroup"), []
     (group / "memory.max").write_text("1600000000")
-    with Hosts() as hosts:
+    with Hosts() as hosts, contextlib.ExitStack() as undo:
+        undo.callback((group / "memory.max").write_text, f"{HOST_MB * MB}")
         pids = [it.pid for it in hosts._running.values()]
 
         def measure(stop):
@@ -94,7 +96,7 @@ def shared_limit():
 
 def full_ring():
     """Two full places each hold an agent that keeps trying to go to the other."""
-    with Stage(1, 2, "--capacity", "1") as stage:
+    with Stage(1, 2, capacity=1) as stage:
         stage.command("table", "create", "scratch")
         launch(stage, "swapper.py", "go", 2)
         wait_until(lambda: len(from_lines(stage.command("table", "dump", "scratch"))) == 2, "both have started")

@@ -43,10 +43,17 @@ pub struct Loader {
 
 struct Queue {
     owner: Name,
-    is_large: bool,
+    size: Size,
     all: VecDeque<Due>,
     /// When the first of them was first found not to fit.
     lacking_since: Option<Moment>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Size {
+    InMemory,
+    Small,
+    Large,
 }
 
 enum Turn {
@@ -64,12 +71,17 @@ impl Loader {
 
     pub fn push(&mut self, due: Due) {
         self.next_check = Moment::default();
-        let (owner, is_large) = (Name::from(due.launch.owner()), due.bytes > SMALL_BYTES_MAX);
-        match self.queues.iter_mut().find(|it| it.owner == owner && it.is_large == is_large) {
+        let owner = Name::from(due.launch.owner());
+        let size = match due.bytes {
+            0 => Size::InMemory,
+            1..=SMALL_BYTES_MAX => Size::Small,
+            _ => Size::Large,
+        };
+        match self.queues.iter_mut().find(|it| it.owner == owner && it.size == size) {
             Some(queue) => queue.all.push_back(due),
             None => {
                 let all = [due].into();
-                self.queues.push_back(Queue { owner, is_large, all, lacking_since: None })
+                self.queues.push_back(Queue { owner, size, all, lacking_since: None })
             }
         }
     }
@@ -83,7 +95,7 @@ impl Loader {
     }
 
     pub fn count_large(&self) -> usize {
-        self.queues.iter().filter(|it| it.is_large).map(|it| it.all.len()).sum()
+        self.queues.iter().filter(|it| it.size == Size::Large).map(|it| it.all.len()).sum()
     }
 }
 
@@ -146,7 +158,7 @@ impl Leader {
                 self.loader.wants_leave = true;
                 return false;
             }
-            Turn::WithLeave if queue.is_large => {
+            Turn::WithLeave if queue.size == Size::Large => {
                 self.loader.keeps_leave_until = Some(context.now + PAUSE_MAX)
             }
             Turn::WithLeave => {}
@@ -176,7 +188,7 @@ impl Leader {
         // What the account of memory includes already is no growth.
         let new_bytes = due.bytes.min(context.room.stored_bytes) as usize;
         if self.lack_for(context, &queue.owner, new_bytes) == Some(Lack::Memory)
-            || (context.room.is_busy && queue.is_large && !is_within_share)
+            || (context.room.is_busy && queue.size == Size::Large && !is_within_share)
         {
             let waited = context.now.since(*queue.lacking_since.get_or_insert(context.now));
             if waited.as_secs_f64() <= pause_for(context, due) {
@@ -184,7 +196,7 @@ impl Leader {
             }
         }
         match loaded_bytes {
-            _ if is_within_share => Turn::Now,
+            _ if is_within_share || queue.size == Size::InMemory => Turn::Now,
             ..UNCOMMITTED_BYTES_MAX => Turn::WithLeave,
             _ => Turn::Later,
         }

@@ -24,6 +24,7 @@ pub type Endings = std::collections::BTreeMap<(PlaceId, LaunchKey), u64>;
 pub struct Due {
     pub launch: LaunchKey,
     pub what: Stored,
+    /// It is zero for an agent that no flush has taken out of memory yet.
     pub bytes: u64,
 }
 
@@ -50,7 +51,8 @@ impl State {
     }
 
     fn agent_as_due(&self, launch: LaunchKey, id: ResidentId) -> Due {
-        let outline = self.residents.parked.outlines.read(&(launch.clone(), id));
+        let (parked, key) = (&self.residents.parked, (launch.clone(), id));
+        let outline = if parked.all.is_fresh(&id) { None } else { parked.outlines.read(&key) };
         Due { launch, what: Stored::Agent(id), bytes: outline.map_or(0, |it| it.size_bytes as u64) }
     }
 

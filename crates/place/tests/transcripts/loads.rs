@@ -10,7 +10,6 @@ const RECEIVERS: &str = "
 def child():
     cargo = bytes(1_000_000)
     number = receive()
-    travel('a')
     return number + len(cargo)
 def main():
     children = [spawn(child) for _ in range(20)]
@@ -23,7 +22,7 @@ def main():
 fn with_free_mib<const FREE: i32>(_: PlaceId, size_bytes: u64) -> Room {
     Room {
         memory: Some(Headroom { free_mib: FREE, whole_mib: 320 }),
-        share_bytes: 64 << 10,
+        share_bytes: 256 << 10,
         counted_bytes: size_bytes,
         stored_bytes: size_bytes,
         ..Room::default()
@@ -34,7 +33,7 @@ fn after_100_seconds(source: &str, room: fn(PlaceId, u64) -> Room) -> World {
     let mut world = World::new();
     world.launch(Limits::default(), source);
     world.pass(90.0);
-    world.flush(HOME);
+    [HOME, A].into_iter().for_each(|at| world.flush(at));
     world.room = room;
     world.pass(11.0);
     world
@@ -43,11 +42,11 @@ fn after_100_seconds(source: &str, room: fn(PlaceId, u64) -> Room) -> World {
 #[test]
 fn woken_agents_stay_in_the_store_through_restarts_and_keep_their_messages() {
     let mut world = after_100_seconds(RECEIVERS, with_free_mib::<-160>);
-    assert!(world.state(HOME).memory_bytes() < 1_000_000);
+    assert!(world.state(A).memory_bytes() < 1_000_000);
     for fault in [World::fail_over, World::flush, World::restart] {
-        fault(&mut world, HOME);
+        fault(&mut world, A);
         world.pass(20.0);
-        assert_eq!(world.summary(HOME).agents, 21);
+        assert_eq!(world.summary(A).agents, 21);
     }
     world.room = with_free_mib::<320>;
     assert_eq!(result(&world.finish()), json!(20_000_190));
@@ -55,9 +54,9 @@ fn woken_agents_stay_in_the_store_through_restarts_and_keep_their_messages() {
 
 #[test]
 fn a_node_that_stays_full_loads_its_agents_one_by_one() {
-    let mut world = after_100_seconds(&RECEIVERS.replace("travel('a')", ""), with_free_mib::<0>);
+    let mut world = after_100_seconds(RECEIVERS, with_free_mib::<0>);
     world.pass(30.0);
-    assert!((8..14).contains(&world.summary(HOME).agents), "{:?}", world.summary(HOME));
+    assert!((8..14).contains(&world.summary(A).agents), "{:?}", world.summary(A));
     world.pass(60.0);
     assert_eq!(result(&world.finish()), json!(20_000_190));
 }
@@ -67,7 +66,7 @@ fn a_cancel_reaches_agents_that_wait_to_be_loaded_and_loads_none_early() {
     let mut world = after_100_seconds(RECEIVERS, with_free_mib::<-160>);
     world.tell(HOME, Command::Cancel(the_launch()));
     world.pass(20.0);
-    assert_eq!(world.summary(HOME).agents, 20);
+    assert_eq!(world.summary(A).agents, 20);
     world.room = with_free_mib::<320>;
     assert_eq!(failures(&world.finish()), ["Cancelled"; 21]);
 }

@@ -235,7 +235,10 @@ impl<F: Files> Log<F> {
         }
         let kept = self.segments.back().map_or(0, |segment| segment.number);
         while self.segments.front().is_some_and(|oldest| oldest.number < kept) && may_go_on() {
-            self.free_oldest()?;
+            self.expected_bytes = self.index.tally.live_bytes().min(GARBAGE_BYTES_MIN / 2);
+            let freed = self.free_oldest();
+            self.expected_bytes = 0;
+            freed?;
             self.remove_spares()?;
         }
         Ok(())

@@ -38,7 +38,7 @@ const MEASURE_INTERVAL: Duration = Duration::from_millis(200);
 /// After this long without a record, the log shrinks to what is live.
 const IDLE_AFTER: Duration = Duration::from_secs(8);
 /// The checkpoints and elections that follow the last record put that off only this long.
-const SETTLED_AFTER: Duration = Duration::from_secs(2);
+const SETTLED_AFTER: Duration = Duration::from_millis(500);
 
 /// After this long without a write, the watermark is brought up to date.
 const QUIET_AFTER: Duration = Duration::from_millis(200);
@@ -331,7 +331,11 @@ impl<F: Files> Writer<F> {
         }
         unless_full(self.log.add_end_marker())?;
         self.log.deduplicator.clear();
-        [self.busy_at, self.recorded_at] = [Instant::now(); 2];
+        self.busy_at = Instant::now();
+        // One that was interrupted, as by a mere check of the disk, soon goes on.
+        if next.is_none() {
+            self.recorded_at = self.busy_at;
+        }
         Ok(next)
     }
 
