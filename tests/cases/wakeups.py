@@ -96,10 +96,12 @@ def shared_limit():
 
 def full_ring():
     """Two full places each hold an agent that keeps trying to go to the other."""
-    with Stage(1, 2, capacity=1) as stage:
+    with Stage(1, 2) as stage:
         stage.command("table", "create", "scratch")
         launch(stage, "swapper.py", "go", 2)
         wait_until(lambda: len(from_lines(stage.command("table", "dump", "scratch"))) == 2, "both have started")
+        for place in stage.places:
+            stage.set_capacity(place, 1)
         stage.load("scratch", [(place, "open", 1) for place in stage.places])
         require(stage.attempt("results", "b", "--wait", timeout_s=15).returncode == 0, "neither has moved in 15 s")
         return "both have moved"

@@ -56,7 +56,8 @@ fn woken_agents_stay_in_the_store_through_restarts_and_keep_their_messages() {
 fn a_node_that_stays_full_loads_its_agents_one_by_one() {
     let mut world = after_100_seconds(RECEIVERS, with_free_mib::<0>);
     world.pass(30.0);
-    assert!((8..14).contains(&world.summary(A).agents), "{:?}", world.summary(A));
+    // Each waits two seconds, for its megabyte.
+    assert!((5..8).contains(&world.summary(A).agents), "{:?}", world.summary(A));
     world.pass(60.0);
     assert_eq!(result(&world.finish()), json!(20_000_190));
 }
@@ -68,7 +69,7 @@ fn a_cancel_reaches_agents_that_wait_to_be_loaded_and_loads_none_early() {
     world.pass(20.0);
     assert_eq!(world.summary(A).agents, 20);
     world.room = with_free_mib::<320>;
-    assert_eq!(failures(&world.finish()), ["Cancelled"; 21]);
+    assert_eq!(failures(&world.finish()), ["Cancelled"]);
 }
 
 #[test]
