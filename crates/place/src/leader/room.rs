@@ -203,12 +203,18 @@ pub struct Bound {
 pub fn bounds(state: &State, context: Context<'_>) -> impl Iterator<Item = Bound> + use<> {
     let (room, size_bytes) = (context.room, state.size_bytes());
     let uncounted_bytes = size_bytes.saturating_sub(room.counted_bytes);
-    [(Lack::Memory, room.memory), (Lack::Disk, room.disk)].into_iter().filter_map(
-        move |(lack, headroom)| {
-            let free_bytes = headroom?.free_bytes(0) - uncounted_bytes as i64;
-            Some(Bound { lack, whole_bytes: u64::from(headroom?.whole_mib) << 20, free_bytes })
-        },
-    )
+    // An agent that has been loaded since takes memory, although the place is no larger.
+    let loaded_bytes =
+        (state.usage().working_bytes + room.stored_bytes).saturating_sub(room.counted_bytes);
+    [
+        (Lack::Memory, room.memory, uncounted_bytes.max(loaded_bytes)),
+        (Lack::Disk, room.disk, uncounted_bytes),
+    ]
+    .into_iter()
+    .filter_map(move |(lack, headroom, uncounted_bytes)| {
+        let free_bytes = headroom?.free_bytes(0) - uncounted_bytes as i64;
+        Some(Bound { lack, whole_bytes: u64::from(headroom?.whole_mib) << 20, free_bytes })
+    })
 }
 
 /// What a holder has at the place.
