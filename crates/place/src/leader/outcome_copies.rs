@@ -37,7 +37,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
 /// For this long, a place that has refused one letter is asked to take others only if the home insists.
 const SHUNNED_FOR: Duration = Duration::from_secs(30);
 const REFUSALS_BEFORE_INSISTING: usize = 4;
-/// It insists sooner once the refused letters have taken this long to send. Their refusals could otherwise be forgotten
+/// It insists sooner once refusals have cost this much time. Those of a large letter could otherwise be forgotten
 /// faster than they come.
 const WASTED_TIME_MAX: Duration = Duration::from_secs(4);
 /// A larger letter waits for room in memory (`load.rs`).
@@ -313,7 +313,7 @@ impl Leader {
                 _ => delivery.asked.insert(to, Some(context.now)),
             };
             if last == to {
-                delivery.wasted_time += sending;
+                delivery.wasted_time = context.now.since(delivery.since) + sending;
                 delivery.due = context.now + sending + ASK_AGAIN_AFTER * delivery.lacks_room.into();
             }
         }

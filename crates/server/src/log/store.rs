@@ -83,6 +83,8 @@ pub struct Log<F> {
     pub(super) must_overwrite: bool,
     /// How much the last segment is about to be given, while the log shrinks. Its file grows for all of that at once.
     pub(super) expected_bytes: usize,
+    /// What was live when the log last shrank.
+    pub(super) shrunk_bytes: usize,
     /// Whether the last frame is one whose loss would not matter.
     has_end_marker: bool,
     are_names_synced: bool,
@@ -110,6 +112,7 @@ impl<F: Files> Log<F> {
             next: Header { sequence: next, oldest_needed },
             must_overwrite: false,
             expected_bytes: 0,
+            shrunk_bytes: 0,
             has_end_marker: true,
             are_names_synced: false,
             last_number,
