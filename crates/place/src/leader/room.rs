@@ -204,8 +204,8 @@ pub fn bounds(state: &State, context: Context<'_>) -> impl Iterator<Item = Bound
     let (room, size_bytes) = (context.room, state.size_bytes());
     let uncounted_bytes = size_bytes.saturating_sub(room.counted_bytes);
     // An agent that has been loaded since takes memory, although the place is no larger.
-    let loaded_bytes =
-        (state.usage().working_bytes + room.stored_bytes).saturating_sub(room.counted_bytes);
+    let known_bytes = room.counted_bytes.saturating_sub(room.stored_bytes);
+    let loaded_bytes = state.usage().working_bytes.saturating_sub(known_bytes);
     [
         (Lack::Memory, room.memory, uncounted_bytes.max(loaded_bytes)),
         (Lack::Disk, room.disk, uncounted_bytes),

@@ -332,8 +332,8 @@ impl<F: Files> Writer<F> {
         unless_full(self.log.add_end_marker())?;
         self.log.deduplicator.clear();
         self.busy_at = Instant::now();
-        // One that was interrupted, as by a mere check of the disk, soon goes on.
-        if next.is_none() {
+        // Only one that has found no room waits the whole time again.
+        if next.is_none() && self.log.is_mostly_garbage() {
             self.recorded_at = self.busy_at;
         }
         Ok(next)
