@@ -36,7 +36,7 @@ So what does not fit is loaded after a pause, which doubles with each thirty-sec
 ## What went wrong on the way
 
 - With only the ends of launches checked, `wakeups:output` took 1,030 MB of 1,074. It took 680 once copies were checked too, loads counted as bytes on their way, and the output was gathered without doubling its buffer. We did not measure those apart.
-- An agent's step ran in the turn that loaded it, before any account had seen the load. In a transcript, agents grew to 33 MB on nodes of 16 MiB. `room::bounds` now counts what has been loaded since.
+- An agent's step ran in the turn that loaded it, before any account had seen the load. In a transcript, agents grew to 33 MB on nodes of 16 MiB. A turn now counts its own loads. Inferring them from the place's sizes alone counted some agents twice.
 - Agents that no flush had taken out of memory waited too, which saved nothing. They now go at once.
 
 ## Measured

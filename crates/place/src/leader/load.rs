@@ -36,6 +36,8 @@ pub struct Loader {
     queues: VecDeque<Queue>,
     next_check: Moment,
     wants_leave: bool,
+    /// The size of the agents that it has loaded in this turn.
+    pub turn_bytes: u64,
     keeps_leave_until: Option<Moment>,
     /// The batch and the size of the outcome that it is sending meanwhile.
     copied: Option<(Name, u64)>,
@@ -129,7 +131,7 @@ impl Leader {
             return;
         }
         (loader.wants_leave, loader.next_check) = (false, context.now + RECHECK_INTERVAL);
-        let mut position = 0;
+        let (mut position, active_bytes) = (0, self.draft.state().residents.active_bytes());
         while let Some(mut queue) = self.loader.queues.remove(position) {
             if !self.load_first(context, &mut queue) {
                 self.loader.queues.insert(position, queue);
@@ -138,7 +140,20 @@ impl Leader {
                 self.loader.queues.push_back(queue);
             }
         }
+        self.loader.turn_bytes +=
+            self.draft.state().residents.active_bytes().saturating_sub(active_bytes);
         self.take_events();
+    }
+
+    /// Takes off the free memory what this turn has loaded, which no account has seen yet.
+    pub(super) fn after_loads<'a>(&self, mut context: Context<'a>) -> Context<'a> {
+        let room = &mut context.room;
+        if let Some(memory) = room.memory.as_mut().filter(|_| self.loader.turn_bytes > 0) {
+            let known_bytes = room.counted_bytes.saturating_sub(room.stored_bytes);
+            let new_bytes = self.draft.state().usage().working_bytes.saturating_sub(known_bytes);
+            memory.free_mib -= (new_bytes.min(self.loader.turn_bytes) >> 20) as i32;
+        }
+        context
     }
 
     /// What has been loaded, and is still on its way to other nodes.

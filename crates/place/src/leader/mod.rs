@@ -389,6 +389,7 @@ impl Leader {
     /// offer or a command, running a step, and starting a launch, so that none starves the others.
     pub fn advance(&mut self, committed: &mut State, context: Context<'_>) {
         self.stir_if_due(context);
+        self.loader.turn_bytes = 0;
         if self.is_loading() {
             while self.can_work() && self.take_input(committed, context) {}
             return;

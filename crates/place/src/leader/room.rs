@@ -203,18 +203,12 @@ pub struct Bound {
 pub fn bounds(state: &State, context: Context<'_>) -> impl Iterator<Item = Bound> + use<> {
     let (room, size_bytes) = (context.room, state.size_bytes());
     let uncounted_bytes = size_bytes.saturating_sub(room.counted_bytes);
-    // An agent that has been loaded since takes memory, although the place is no larger.
-    let known_bytes = room.counted_bytes.saturating_sub(room.stored_bytes);
-    let loaded_bytes = state.usage().working_bytes.saturating_sub(known_bytes);
-    [
-        (Lack::Memory, room.memory, uncounted_bytes.max(loaded_bytes)),
-        (Lack::Disk, room.disk, uncounted_bytes),
-    ]
-    .into_iter()
-    .filter_map(move |(lack, headroom, uncounted_bytes)| {
-        let free_bytes = headroom?.free_bytes(0) - uncounted_bytes as i64;
-        Some(Bound { lack, whole_bytes: u64::from(headroom?.whole_mib) << 20, free_bytes })
-    })
+    [(Lack::Memory, room.memory), (Lack::Disk, room.disk)].into_iter().filter_map(
+        move |(lack, headroom)| {
+            let free_bytes = headroom?.free_bytes(0) - uncounted_bytes as i64;
+            Some(Bound { lack, whole_bytes: u64::from(headroom?.whole_mib) << 20, free_bytes })
+        },
+    )
 }
 
 /// What a holder has at the place.
@@ -382,7 +376,7 @@ impl Leader {
             }
             _ => Priority::Large,
         };
-        check(self.draft.state(), context, priority, held, growth.bytes)
+        check(self.draft.state(), self.after_loads(context), priority, held, growth.bytes)
     }
 
     /// The first table that has no room for these writes.
