@@ -15,8 +15,8 @@ from runaway import HOST_MB, MB, Hosts, pretend_a_small_host, resident_mb
 from stage import Stage, run_cases
 
 
-def launch(hosts, program, kind, count, *flags):
-    homes = hosts.places * count
+def launch(hosts, program, kind, count, *flags, places=None):
+    homes = (places or hosts.places) * count
     lines = to_lines({"id": f"a{it}", "place": homes[it], "args": [kind]} for it in range(count))
     hosts.command("launch", AGENTS / "wakeups" / program, "--batch", "b", *flags, stdin=lines, timeout_s=120)
 
@@ -66,6 +66,13 @@ def all_clean_up(hosts, count):
 def gather(kind, count):
     with Hosts() as hosts:
         launch(hosts, "gatherer.py", kind, count)
+        return all_are_done(hosts, count)
+
+
+def talk(kind, count):
+    with Hosts() as hosts:
+        hosts.load("scratch", [("depot-0", "manifest", "x" * 4_000_000)])
+        launch(hosts, "talker.py", kind, count, places=["depot-0"])
         return all_are_done(hosts, count)
 
 
@@ -119,6 +126,8 @@ CASES = {
     "failures": lambda: gather("failures", 20),
     "large_result": lambda: gather("result", 1),
     "many_results": lambda: gather("results", 1),
+    "remote_reads": lambda: talk("read", 300),
+    "pairs": lambda: talk("trade", 200),
     "full_ring": full_ring,
     "shared_limit": shared_limit,
 }

@@ -16,6 +16,7 @@ use super::draft_tables::DraftTables;
 use super::fair::Tenant;
 use super::recent_writes::RecentWrites;
 use super::rest::Rests;
+use super::stuck_answers::StuckAnswers;
 use crate::command::{Reply, Ticket};
 use crate::common::tenant::OwnerCounts;
 use crate::handoff::message::Message;
@@ -123,6 +124,7 @@ pub struct Draft {
     /// See [`Draft::can_answer`].
     pub roomy_bytes_max: u64,
     pub rests: Rests,
+    pub stuck_answers: StuckAnswers,
     /// The owners that take no step for now. See `schedule/cost.rs`.
     pub throttled: Vec<Tenant>,
     pub recent_writes: RecentWrites,
@@ -144,6 +146,7 @@ impl Draft {
             step_bytes_max: usize::MAX,
             roomy_bytes_max: u64::MAX,
             rests: Rests::default(),
+            stuck_answers: StuckAnswers::default(),
             throttled: Vec::new(),
             recent_writes: RecentWrites::default(),
         }

@@ -67,6 +67,7 @@ impl Leader {
     pub(super) fn review_before_work(&mut self, committed: &State, context: Context<'_>) {
         self.run_inspect(committed, context);
         self.snapshots.expire(context.now);
+        self.count_stuck_answers(context);
         self.rouse(context);
     }
 
@@ -125,6 +126,7 @@ impl Leader {
         let work = if self.has_answer_to_give() { Some(now) } else { self.deadline_of_rousing() };
         let deadlines = [
             work.filter(|_| self.can_work()),
+            self.next_count_of_answers(),
             self.credit_reviews.next_deadline(),
             self.next_dispatch(now),
             self.announcer.next_deadline(),

@@ -42,6 +42,7 @@ mod schedule;
 mod send;
 mod shares;
 mod stuck;
+mod stuck_answers;
 mod swap;
 mod time_order;
 mod transit;

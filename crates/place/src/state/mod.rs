@@ -70,7 +70,7 @@ use crate::store::mirror::Mirror;
 use crate::store::stored_tables::StoredTables;
 
 /// The limit on the large answers that wait at one place for the steps of one owner's agents.
-const UNUSED_ANSWERS_BYTES_MAX: u64 = 16 << 20;
+pub const UNUSED_ANSWERS_BYTES_MAX: u64 = 16 << 20;
 
 /// A copy takes time only for the header and the work under way. See `store/mod.rs`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
