@@ -1,9 +1,7 @@
 //! What is due to come from the store waits there for room in memory, and loses nothing by that.
 
-use std::sync::Arc;
-
 use serde_json::json;
-use waypoint_place::{Command, Headroom, LaunchKey, Limits, PlaceId, Reply, Room};
+use waypoint_place::{Command, Headroom, Limits, PlaceId, Reply, Room};
 
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
 
@@ -104,6 +102,7 @@ fn an_outcome_that_takes_long_to_send_is_insisted_on() {
 #[test]
 fn answers_that_wait_for_a_silent_home_hold_up_no_launch_of_another_home() {
     let forwarder = "
+from waypoint import resource
 def reader(parent, table):
     sleep(20)
     for _ in range(4):
@@ -121,16 +120,10 @@ def main():
     world.room = with_free_mib::<100>;
     world.launch(Limits::default(), forwarder);
     world.pass(10.0);
+    let joiner = "def main():\n    sleep(30)\n    return len(spawn(lambda: 'x' * 2000).join())";
+    assert_eq!(crate::room::launch_as(&mut world, "other", 0, joiner), Reply::Done);
     world.unreachable = Some(HOME);
-    world.pass(20.0);
-    let joiner = "def main():\n    return len(spawn(lambda: 'x' * 2000).join())";
-    let mut launch = world.new_launch(Limits::default(), joiner, "[]");
-    let key = |id: u32| LaunchKey { batch: "other".into(), id: id.to_string().into() };
-    let terms = Arc::make_mut(&mut launch.terms);
-    terms.launch = (0..99).map(key).find(|it| world.directory().registrar_of(it) == B).unwrap();
-    terms.home = A;
-    assert_eq!(world.submit(launch), Reply::Done);
-    world.pass(5.0);
+    world.pass(35.0);
     assert_eq!(world.summary(A).launches_running, 0);
     world.unreachable = None;
     assert_eq!(result(&world.finish()), json!(120_000_000));
