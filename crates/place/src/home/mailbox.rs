@@ -202,10 +202,6 @@ impl<R: Deref<Target = Launch>, P: Deref<Target = Parts>> Whole<R, P> {
         stored_bytes(self.mail_for(agent))
     }
 
-    pub fn waits_for_message(&self, agent: AgentId) -> bool {
-        matches!(self.members().get(agent).and_then(Member::wants), Some(Wants::Message { .. }))
-    }
-
     pub fn knows(&self, agent: AgentId) -> bool {
         self.members().get(agent).is_some()
     }

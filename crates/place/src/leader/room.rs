@@ -482,7 +482,8 @@ impl Leader {
             || effects.writes.iter().flat_map(|it| &it.value).map(|it| it.len()).sum::<usize>();
         let stored_bytes = context.room.is_busy.then(|| new_bytes + row_bytes());
         let bulky = stored_bytes.filter(|bytes| *bytes > bulk_bytes_max(context));
-        let waits_for_mail = bytes > SMALL_BYTES_MAX
+        // By using up its answer, a step lets as much of the mail arrive.
+        let waits_for_mail = bytes > SMALL_BYTES_MAX + before.answer_bytes() as u64
             && !self.shortage.exempt.contains(&id)
             && self.check_step(beside_mail(context), &after.terms.launch, &growth).is_err();
         let mail = waits_for_mail.then_some(Obstacle::Mail(growth));
@@ -663,32 +664,6 @@ impl Leader {
         }
     }
 
-    /// Whether a letter may overdraw the memory, because its receivers wait for its messages. It then only moves on, and
-    /// such letters may be what fills the memory. One at a time may do so however full that is.
-    fn may_pass_through(
-        &self,
-        context: Context<'_>,
-        at: PlaceId,
-        letter: &Letter,
-        growth: &Growth,
-    ) -> bool {
-        let (state, Letter::Posts(Posts { launch, posts, .. })) = (self.draft.state(), letter)
-        else {
-            return false;
-        };
-        let record = state.homes.get(&at).and_then(|home| home.whole_launch(launch));
-        let is_awaited = |to| record.is_some_and(|it| it.waits_for_message(to));
-        let (held, bytes) = (self.held_by(&growth.holder), growth.bytes);
-        let is_alone = state.outbox.bytes().of(launch.owner())
-            + state.residents.answer_bytes().of(launch.owner())
-            <= SMALL_BYTES_MAX;
-        let held = Holding { working_bytes: held.working_bytes.filter(|_| !is_alone), ..held };
-        posts.iter().filter_map(Post::receiver).any(is_awaited)
-            && !growth.is_flood
-            && !can_never_deliver(context, bytes)
-            && check(state, context, Priority::Exchange, held, bytes).is_ok()
-    }
-
     /// The verdict on a letter for the home `at`, or `None` if it may not be read now. The letter may be
     /// changed so that it stops its launch, or takes less room.
     pub(super) fn admit_letter(
@@ -717,9 +692,6 @@ impl Leader {
             && !growth.is_flood
             && check(state, context, Priority::Small, held, growth.bytes).is_ok()
         {
-            return Some(verdict);
-        }
-        if lack == Lack::Memory && self.may_pass_through(context, at, letter, &growth) {
             return Some(verdict);
         }
         let record = state.homes.get(&at).and_then(|home| home.launch(&launch));
