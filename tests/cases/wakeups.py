@@ -127,7 +127,7 @@ CASES = {
     "large_result": lambda: gather("result", 1),
     "many_results": lambda: gather("results", 1),
     "remote_reads": lambda: talk("read", 300),
-    "pairs": lambda: talk("trade", 200),
+    "pairs": lambda: talk("trade", 500),
     "full_ring": full_ring,
     "shared_limit": shared_limit,
 }

@@ -5,6 +5,7 @@
 //!   waits for it, may be what fills the memory, and can leave it only once the answer is accepted.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::Leader;
 use super::room::{self, Holding, Lack, Priority, RECHECK_INTERVAL};
@@ -62,6 +63,8 @@ impl Leader {
 
     pub(super) fn count_stuck_answers(&mut self, context: Context<'_>) {
         if self.next_count_of_answers().is_some_and(|due| due <= context.now) {
+            // Those that are about to be swapped out would otherwise hold up the others until the next count.
+            self.swap_agents(context, Duration::ZERO);
             let owners = owners_at_limit(self.draft.state());
             let by_owner =
                 owners.map(|it| (it.clone(), self.stuck_answers_of(context, it))).collect();
