@@ -208,6 +208,11 @@ pub enum Change {
     DropTable(Name),
     /// So many places have retired. See `state/audit.rs`. It needs format 14.
     NoteRetirements(u32),
+    /// At a home: makes the outcome of a launch that has ended. It needs version 14. See `state/due.rs`.
+    EndLaunch {
+        home: PlaceId,
+        launch: Box<LaunchKey>,
+    },
 
     /// Does nothing. It stays last, so that it changes no other variant's number.
     #[cfg(feature = "trial-version")]

@@ -8,6 +8,7 @@ mod backup;
 mod cancellation;
 mod capacity;
 mod claims;
+mod due;
 mod fence;
 mod flush;
 mod handover;
@@ -42,6 +43,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
+pub use due::{Due, Stored};
 use loss_recovery::LossRecovery;
 pub use outbox::{Item, Outbox};
 pub use queue::{Queue, Queued};
@@ -71,7 +73,7 @@ use crate::store::mirror::Mirror;
 use crate::store::stored_tables::StoredTables;
 
 /// The limit on the large answers that wait at one place for the steps of one owner's agents.
-const UNUSED_ANSWERS_BYTES_MAX: u64 = 16 << 20;
+pub const UNUSED_ANSWERS_BYTES_MAX: u64 = 16 << 20;
 
 /// A copy takes time only for the header and the work under way. See `store/mod.rs`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -140,6 +142,8 @@ pub struct State {
 pub enum Event {
     /// The resident's wait is over.
     Runnable(ResidentId),
+    /// Something waits to be loaded from the store.
+    Due(Box<Due>),
     /// There is something new in the outbox.
     Outbound { to: PlaceId, sequence: Sequence },
     /// These agents are to be stopped, and may be at any place.
@@ -380,6 +384,7 @@ impl State {
                 self.keep_salvaged(home, *salvaged, events)
             }
             Change::Launch(claimed) => self.launch(*claimed, events),
+            Change::EndLaunch { home, launch } => self.end_launch(home, &launch, events),
             Change::Start(position) => self.queue.remove(position),
             Change::AnswerJoin { home, launch, to } => {
                 self.with_launch(home, &launch, events, |launch, effects| {

@@ -14,4 +14,6 @@ pub enum StateOption {
     Histories(Arc<BTreeMap<Name, History>>),
     /// See `state/audit.rs`.
     Retirements(u32),
+    /// It is never empty.
+    Endings(Arc<super::due::Endings>),
 }
