@@ -3,6 +3,7 @@
 mod doubts;
 mod edits;
 mod examples;
+mod misplaced;
 mod random;
 mod state;
 

@@ -6,12 +6,14 @@
 //!
 //! - `routines` pairs the two programs' code. `candidates` and `counterparts` pair their frozen objects, with the help of
 //!   `anatomy`, `digests` and `growth`. `names` and `renamings` find what may have been renamed.
+//! - `accesses` lists where code stores things, and `past` says which of that an agent may have run.
 //! - `operands` says what each operand of a frame means, and `position` uses that to find the call that the frame waits in.
 //!   `statements` checks that nothing has moved past that call.
 //! - `variables` moves a frame's variables to their new slots.
 //! - `translate` merges the module state, and copies the objects and the frames. It leaves out the library's `caches`, and
 //!   has the `keys` of dicts hashed again.
 
+mod accesses;
 mod anatomy;
 mod caches;
 mod candidates;
@@ -21,6 +23,7 @@ mod growth;
 mod keys;
 mod names;
 mod operands;
+mod past;
 mod position;
 mod renamings;
 mod routines;
@@ -29,14 +32,17 @@ mod translate;
 mod variables;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 
+use self::accesses::{Accesses, Assignment};
 use self::counterparts::Counterparts;
-use self::names::Names;
+use self::digests::Digests;
+use self::names::{Names, own_functions};
 use self::position::Relocation;
+use self::renamings::Renamings;
 use self::routines::Routines;
 use self::translate::Translator;
 use super::ImageError;
@@ -55,6 +61,8 @@ pub struct Migration {
     routines: Routines,
     counterparts: Counterparts,
     names: Names,
+    renamings: Renamings,
+    assignments: OnceLock<Vec<Assignment>>,
     caches: HashSet<Id>,
     /// Each old frozen instance, by the dict of its attributes.
     instances: HashMap<Id, Id>,
@@ -103,6 +111,8 @@ impl Migration {
                 .collect(),
             instances: instances.collect(),
             caches: caches::frozen_caches(old),
+            renamings: Renamings::find(&programs, &routines),
+            assignments: OnceLock::new(),
             programs,
             routines,
             counterparts,
@@ -133,6 +143,18 @@ impl Migration {
         let mut translator = Translator::new(self, &source, heaps.each_ref())?;
         let value = translator.value(value)?;
         Ok(translator.finish(value)?.capture_task(value)?.bytes)
+    }
+
+    /// Those in the functions of the old program's own files.
+    fn assignments(&self) -> &[Assignment] {
+        let old = &self.programs.old;
+        let functions = own_functions(old).filter(|it| old.module_of(*it).is_own);
+        self.assignments
+            .get_or_init(|| functions.flat_map(|it| Accesses::of(old, it).assignments).collect())
+    }
+
+    fn digests<'a>(&'a self, heaps: [&'a Heap; 2]) -> [Digests<'a>; 2] {
+        Digests::both(heaps, &self.routines, &self.counterparts.tokens)
     }
 
     fn relocation(&self, at: Position) -> Result<Arc<Relocation>> {

@@ -12,7 +12,6 @@ use super::anatomy::{ancestors, attribute, is_programs, owner};
 use super::counterparts::Counterparts;
 use super::operands::meanings;
 use super::position::Outline;
-use super::renamings::{Kind, renamings};
 use super::routines::{Routines, Uses, made_by};
 use crate::bytecode::{Constant, Op};
 use crate::heap::{Heap, Id, Object};
@@ -21,8 +20,6 @@ use crate::value::{Unpacked, Value};
 
 pub struct Names {
     doubtful_globals: HashSet<u32>,
-    /// The old globals that seem to have been renamed, while their names now stand for something else.
-    pub reused_globals: HashSet<u32>,
     /// For each class of the library, or of an installed package, whose methods assign new attributes.
     pub library_fields: HashMap<Id, LibraryFields>,
     /// The old nested functions whose defaults the new code writes differently.
@@ -37,6 +34,8 @@ pub struct Names {
 pub struct Fields {
     pub lost: BTreeSet<String>,
     pub has_gained: bool,
+    /// All that the new class names.
+    pub new: BTreeSet<String>,
 }
 
 pub struct LibraryFields {
@@ -61,19 +60,13 @@ impl Names {
         let classes = classes.filter(|(id, _)| is_programs(old, owner(old, **id)));
         let functions =
             Vec::from_iter(own_functions(old).filter_map(|id| Some((id, routines.get(id)?))));
-        let renamed = renamings(programs, functions.iter().copied(), Kind::Attribute);
         let compare = |(&was, &is): (&Id, &Id)| {
             let (old, new) =
                 (fields(heaps[0], was, &assigned[0]), fields(heaps[1], is, &assigned[1]));
-            let is_renamed =
-                |name: &&String| renamed.get(name.as_str()).is_some_and(|it| new.contains(*it));
-            let reused = BTreeSet::from_iter(old.intersection(&new).filter(is_renamed).cloned());
-            let has_gained = !new.is_subset(&old) || !reused.is_empty();
-            (was, Fields { lost: &(&old - &new) | &reused, has_gained })
+            (was, Fields { lost: &old - &new, has_gained: !new.is_subset(&old), new })
         };
         Names {
             doubtful_globals: doubtful_globals(programs, routines),
-            reused_globals: reused_globals(programs, &functions),
             library_fields: of_library
                 .filter_map(|(was, is)| Some((*was, library_fields(heaps, [*was, *is])?)))
                 .collect(),
@@ -84,11 +77,11 @@ impl Names {
     }
 
     pub fn may_have_been_renamed(&self, global: u32) -> bool {
-        self.doubtful_globals.contains(&global) || self.reused_globals.contains(&global)
+        self.doubtful_globals.contains(&global)
     }
 }
 
-fn own_routines(program: &Program) -> impl Iterator<Item = RoutineId> {
+pub fn own_routines(program: &Program) -> impl Iterator<Item = RoutineId> {
     let all = (0..program.routines.len() as u32).map(RoutineId);
     all.filter(|id| is_programs(program, program.routine(*id).module))
 }
@@ -97,21 +90,9 @@ pub fn own_functions(program: &Program) -> impl Iterator<Item = RoutineId> {
     own_routines(program).filter(|id| program.module_of(*id).top_level != *id)
 }
 
-fn reused_globals(programs: &Programs, functions: &[(RoutineId, RoutineId)]) -> HashSet<u32> {
-    let Programs { old, new } = programs;
-    let renamed = renamings(programs, functions.iter().copied(), Kind::Global);
-    let is_reused = |slot: &u32| {
-        let (module, name) = old.owner_of_global(*slot);
-        let Some((other, kept)) = renamed.get(name).zip(programs.global(*slot)) else {
-            return false;
-        };
-        let other = new.module(new.owner_of_global(kept).0).globals.get(*other);
-        let value = new.globals[kept as usize];
-        let is_alias = value.as_object().is_some()
-            && other.is_some_and(|it| new.globals[*it as usize] == value);
-        is_programs(old, module) && !is_alias
-    };
-    (0..old.globals.len() as u32).filter(is_reused).collect()
+pub fn is_class_body(program: &Program, routine: RoutineId) -> bool {
+    let mut constants = program.routine(routine).code.constants.iter();
+    constants.any(|it| matches!(it, Constant::Str(name) if name == "__qualname__"))
 }
 
 fn changed_defaults(
@@ -254,9 +235,8 @@ fn fields(heap: &Heap, class: Id, assigned: &Assigned) -> BTreeSet<String> {
 
 fn changed_classes(programs: &Programs, routines: &Routines) -> HashSet<String> {
     let Programs { old, new } = programs;
-    let (marker, mut uses) =
-        (Constant::Str("__qualname__".to_owned()), [old, new].map(|it| Uses::of(it)));
-    let bodies = own_routines(old).filter(|id| old.routine(*id).code.constants.contains(&marker));
+    let mut uses = [old, new].map(|it| Uses::of(it));
+    let bodies = own_routines(old).filter(|id| is_class_body(old, *id));
     let changed = bodies.filter(|&was| {
         routines.get(was).is_none_or(|is| {
             meanings(old, was) != meanings(new, is) || uses[0].get(was) != uses[1].get(is)

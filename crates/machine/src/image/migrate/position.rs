@@ -68,6 +68,14 @@ impl<'a> Outline<'a> {
         all.split_at(all.len().saturating_sub(self.code.ops[pc].effect().pops as usize))
     }
 
+    /// The first op of the expression that made this one of the op's operands. Beyond the last, it is the op itself.
+    pub fn start_of_operand(&self, pc: usize, nth: usize) -> usize {
+        let depth = self.split(pc).0.len() + nth;
+        (0..=pc)
+            .rfind(|pc| self.operands[*pc].as_ref().is_some_and(|it| it.len() <= depth))
+            .unwrap_or(0)
+    }
+
     /// Fixed operands beneath the op do not count, so that `receive()` may become `int(receive())`. Nor does what a
     /// generator has yielded, since that is over.
     fn signature(&self, pc: usize) -> u64 {

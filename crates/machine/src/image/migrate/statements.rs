@@ -138,10 +138,7 @@ impl Statement {
             }
             _ => return None,
         };
-        let depth = outline.split(pc).0.len();
-        let is_start =
-            |pc: &usize| outline.operands[*pc].as_ref().is_some_and(|it| it.len() <= depth);
-        let start = (0..pc).rfind(is_start).unwrap_or(0);
+        let start = outline.start_of_operand(pc, 0);
         Some(Statement { start, pc, meaning: hash(&outline.meanings[start..=pc]), gist })
     }
 
@@ -167,7 +164,7 @@ impl Statement {
     }
 }
 
-fn reachable(code: &Code, start: usize, is_backwards: bool) -> Vec<bool> {
+pub fn reachable(code: &Code, start: usize, is_backwards: bool) -> Vec<bool> {
     let mut edges = vec![Vec::new(); code.ops.len()];
     for pc in 0..code.ops.len() {
         for next in successors(code, pc).filter(|next| *next < code.ops.len()) {

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use super::Programs;
 use super::operands::successors;
-use super::renamings::{Kind, renamings};
 use crate::bytecode::{Code, Op};
 use crate::heap::Position;
 use crate::program::{Program, RoutineId};
@@ -19,8 +18,8 @@ pub struct Variable {
     pub keeping: Keeping,
     /// The new code may read it before assigning it, where the old code could not.
     pub must_be_bound: bool,
-    /// The new code may read it, but has given the old variable of this name another.
-    pub is_reused: bool,
+    /// The new code may read it before assigning it.
+    pub is_live: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -36,14 +35,13 @@ impl Variables {
         let (old, new) =
             (&programs.old.routine(from.routine).code, &programs.new.routine(to.routine).code);
         let old_slots = BTreeMap::from_iter(keys(old).zip(0..));
-        let renamed = renamings(programs, [(from.routine, to.routine)], Kind::Local);
         let variable = |(slot, key): (usize, Key)| {
             let source = old_slots.get(&key).copied();
             Variable {
                 name: key.0.to_owned(),
                 source: source.map(|slot| (slot, keeping(old, slot) != Keeping::Plain)),
                 keeping: keeping(new, slot),
-                is_reused: renamed.contains_key(key.0) && may_read(&programs.new, to, slot),
+                is_live: may_read(&programs.new, to, slot),
                 must_be_bound: may_read(&programs.new, to, slot)
                     && !source.is_some_and(|slot| may_read(&programs.old, from, slot)),
             }

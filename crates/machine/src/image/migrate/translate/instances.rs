@@ -1,5 +1,6 @@
 //! Checking that a new class reads an old instance as it was meant, and that a class which the agent made is up to date.
 
+use super::super::accesses::Kind;
 use super::super::anatomy::{ancestors, attribute, class_name, member_name, tuple_fields};
 use super::super::{Mismatch, Result};
 use super::Translator;
@@ -89,10 +90,15 @@ impl Translator<'_> {
         let beside = beside.into_iter().flat_map(|it| it.keys()).map(|key| (key, true));
         for (key, is_beside) in table.keys().map(|key| (key, false)).chain(beside) {
             let Some(name) = heap.str(&key).ok().filter(|it| *it != "__dict__") else { continue };
-            if fields.lost.contains(name) {
-                if !fields.has_gained {
-                    continue;
-                }
+            // An attribute that only code outside the class assigns is not among its fields.
+            let fits = |other: &str| fields.new.contains(other) || !fields.new.contains(name);
+            let is_lost = fields.lost.contains(name);
+            if is_lost && !fields.has_gained {
+                continue;
+            }
+            if is_lost
+                || self.renamings((Kind::Attribute, name), None).iter().any(|it| fits(&it.to))
+            {
                 return Err(self.misfit(
                     instance,
                     &format!("whose attribute `{name}` the new code may have renamed"),

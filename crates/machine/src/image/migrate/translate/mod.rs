@@ -3,15 +3,20 @@
 mod calls;
 mod instances;
 mod iterators;
+mod misplaced;
 mod module_state;
+
+use std::cell::OnceCell;
 
 use foldhash::{HashMap, HashSet};
 
+use super::accesses::Kind;
 use super::caches::cache_of;
 use super::digests::Digests;
 use super::keys;
 use super::operands::meanings;
-use super::variables::{Keeping, first_captured};
+use super::past::Past;
+use super::variables::{Keeping, Variable, first_captured};
 use super::{Migration, Mismatch, NO_LIMITS, Programs, Result};
 use crate::bytecode::{Code, Op};
 use crate::heap::{
@@ -41,6 +46,9 @@ pub struct Translator<'a> {
     caches: HashSet<Id>,
     /// The target's dicts and sets.
     tables: Vec<Value>,
+    past: OnceCell<Past>,
+    /// The source's copies of frozen objects.
+    copies: HashSet<Id>,
 }
 
 impl<'a> Translator<'a> {
@@ -51,10 +59,9 @@ impl<'a> Translator<'a> {
     ) -> Result<Translator<'a>> {
         let programs = &migration.programs;
         let target = Machine::new(programs.new.clone(), NO_LIMITS);
-        let digests =
-            |heaps| Digests::both(heaps, &migration.routines, &migration.counterparts.tokens);
+        let digests = |heaps| migration.digests(heaps);
         let (built, [held, _]) = (digests(heaps), digests([&source.heap, heaps[1]]));
-        let (objects, waiting, caches, tables) = Default::default();
+        let (objects, waiting, caches, tables, past, copies) = Default::default();
         let mut translator = Translator {
             migration,
             programs,
@@ -67,6 +74,8 @@ impl<'a> Translator<'a> {
             waiting,
             caches,
             tables,
+            past,
+            copies,
         };
         translator.module_state()?;
         Ok(translator)
@@ -163,7 +172,14 @@ impl<'a> Translator<'a> {
                     "the new code could read `{name}` before it assigns it"
                 )));
             }
-            if !contents.is_unbound() && variable.is_reused {
+            let is_used = |it: &Variable| it.is_live || it.keeping == Keeping::InCell;
+            let mut successors =
+                self.renamings((Kind::Local, &variable.name), Some(at.routine)).into_iter();
+            let is_reused = is_used(variable)
+                && successors.any(|to| {
+                    relocation.variables.0.iter().any(|it| it.name == to.to && is_used(it))
+                });
+            if !contents.is_unbound() && is_reused {
                 let name = &variable.name;
                 return Err(Mismatch(format!(
                     "the new code may have renamed `{name}`, and uses that name for something else"
@@ -210,6 +226,13 @@ impl<'a> Translator<'a> {
         let heap = &self.source.heap;
         let mut object = heap.get_or_tombstone(id)?.clone();
         self.caches.extend(cache_of(heap, id));
+        if let Object::Dict(table) | Object::Set(table) | Object::FrozenSet(table) = &object
+            && !self.caches.contains(&id)
+            && !self.copies.contains(&id)
+            && id.region() != Region::Frozen
+        {
+            self.check_keys(table, table.keys())?;
+        }
         let is_id =
             |key: Value| key.as_int().is_some_and(|it| self.migration.ids.contains_key(&it));
         match &mut object {
@@ -250,6 +273,12 @@ impl<'a> Translator<'a> {
     fn function(&self, function: &mut Function) -> Result<()> {
         let was = &self.programs.old.routine(function.routine).code;
         let has_other_defaults = self.migration.names.changed_defaults.contains(&function.routine);
+        let captured = &was.locals[first_captured(was)..];
+        let exchanged = captured.iter().find(|name| {
+            self.renamings((Kind::Local, name), Some(function.routine))
+                .iter()
+                .any(|it| captured.contains(&it.to))
+        });
         function.routine = self.migration.routines.require(self.programs, function.routine)?;
         let is = &self.programs.new.routine(function.routine).code;
         let mismatch = |change: &str| {
@@ -257,6 +286,11 @@ impl<'a> Translator<'a> {
         };
         if (was.parameters, parameter_names(was)) != (is.parameters, parameter_names(is)) {
             return Err(mismatch("whose parameters have changed"));
+        }
+        if let Some(name) = exchanged {
+            return Err(mismatch(&format!(
+                "whose variable `{name}` the new code may have renamed"
+            )));
         }
         if has_other_defaults {
             return Err(mismatch("whose defaults have changed since it was defined"));
