@@ -281,10 +281,14 @@ impl Machine {
         Some(self.heap.known(Known::RecursionLimit)?.as_int()? as usize)
     }
 
-    /// A limit below CPython's default is one that the program means to reach.
+    /// Only a limit that the program has set counts. An older library shows that only if it is below the default.
     pub(super) fn read_recursion_limit(&mut self) {
-        let lowered = self.recursion_limit().filter(|it| *it < DATA_DEPTH_MAX);
-        self.frames_max = lowered.unwrap_or(FRAMES_MAX);
+        let is_set = |limit: &usize| {
+            *limit < DATA_DEPTH_MAX
+                || self.heap.known(Known::IsRecursionLimitSet) == Some(Value::TRUE)
+        };
+        self.frames_max =
+            self.recursion_limit().filter(is_set).map_or(FRAMES_MAX, |it| it.min(FRAMES_MAX));
     }
 
     /// For a stack that has `frames_max` frames. Those of the library, which CPython may not have, do not count.
