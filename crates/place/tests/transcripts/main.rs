@@ -12,6 +12,7 @@ mod bounds;
 mod capacity;
 mod catalogue;
 mod cleanup;
+mod cleanup_loops;
 mod clients;
 mod clocks;
 mod conflicts;
