@@ -82,7 +82,7 @@ fn a_value_is_not_left_under_a_renamed_key() {
 
 #[test]
 fn a_renaming_is_found_although_its_lines_are_rewritten_too() {
-    let top = "A, B = [], []\nclass Two:\n    def __init__(self): self.a, self.b = [], []\ndef put(to, it): to.append(it)";
+    let top = "A, B = [], []\nclass Two:\n    x = y = 0\n    def __init__(self): self.a, self.b = [], []\ndef put(to, it): to.append(it)";
     for (reason, before, after) in [
         ("changed `A`", "«A.append(5)¦B.extend([5])»", "«A¦list(B)»"),
         ("changed `A`", "«A.append(5)¦B.extend([5]); A.clear()»", "«A¦list(B)»"),
@@ -91,7 +91,13 @@ fn a_renaming_is_found_although_its_lines_are_rewritten_too() {
         ("changed `A`", "if put: «A¦B».append(5); else: «B¦A».append(5)", "A, B"),
         ("renamed `a`", "a = 0; b = 0; «a += 5; b += 7¦b = b + 5; a = a + 7»", "«a - b¦b - a»"),
         ("renamed `a`", "a = []; b = []; «a.append(5)¦b.append(+5)»", "a, b"),
+        (
+            "renamed",
+            "a = b = 0; def add():;   nonlocal a, b;   «a += 5¦b += int(5)»; add()",
+            "a, b",
+        ),
         ("attribute `a`", "it = Two(); it.«a.append(5)¦b.append(+5)»", "it.«a¦b»"),
+        ("`x` in `Two`", "Two.«x += 5¦y += int(5)»", "Two.x, Two.y"),
         ("attribute `c`", "it = Two(); it.«c = 5¦d = int(5)»", "vars(it)"),
     ] {
         refuses(reason, &program(top, &format!("{before}; sleep(0); return {after}")));

@@ -13,12 +13,15 @@ use crate::machine::{Machine, Stop};
 /// Where each frame stands. Of two positions, the one that a run reaches later is the greater, unless it has gone round a loop.
 type Position = Vec<u32>;
 
+/// A loop's number of frames, its first op and its last. Of nested loops, the outer has the lesser.
+type Nesting = (usize, u32, Reverse<u32>);
+
 /// Follows one step of a cancelled agent that has begun in a cleanup.
 pub struct CleanupLoop {
     start: Position,
     has_left_start: bool,
-    /// The end of a round of the outermost loop that has gone round, after a key that is least for that loop.
-    round_end: Option<((usize, u32, Reverse<u32>), Position)>,
+    /// The end of a round of the outermost loop that has gone round.
+    round_end: Option<(Nesting, Position)>,
     /// The end of the block whose cleanup is running.
     block_end: Option<Position>,
     /// Where the second run stops.

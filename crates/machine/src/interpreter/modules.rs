@@ -304,7 +304,8 @@ impl Machine {
 
     /// For when a `RecursionError` is due. CPython would not raise it yet if the program has asked for more depth.
     pub(super) fn check_recursion_limit(&self) -> Result<()> {
-        let reached = if self.frames.len() + 1 >= FRAMES_MAX { FRAMES_MAX } else { DATA_DEPTH_MAX };
+        let frames = if self.frames.len() + 1 >= self.frames_max { self.frames_max } else { 0 };
+        let reached = frames.max(DATA_DEPTH_MAX);
         match self.recursion_limit() {
             Some(asked) if asked > reached => Err(unsupported(format!(
                 "recursion as deep as `sys.setrecursionlimit({asked})` allows"

@@ -240,7 +240,6 @@ fn serve(world: &mut World) -> bool {
 #[test]
 fn an_undo_outside_runs_once_at_whichever_wait_the_cancellation_comes() {
     let rounds = "
-def work(): travel('b'); sleep(1)
 def rounds():
     travel('a')
     while True:
@@ -250,8 +249,7 @@ def rounds():
         (Kind::Http, "rebind('r').post('/free')"),
         (Kind::Postgres, "with rebind('r').transaction() as db: db.execute('free')"),
     ] {
-        let undo = format!("def undo():\n    travel('a')\n    {call}\n    stock.add('freed', 1)");
-        at_each_event(&format!("{rounds}\n{undo}\n"), Some(kind), |world, mut effects, case| {
+        let check = |world: &mut World, mut effects: u32, case: &str| {
             for _ in 0..30 {
                 effects += u32::from(serve(world));
                 world.pass(0.1);
@@ -259,7 +257,13 @@ def rounds():
             assert!(world.finish().result.is_err() && world.exchanges.is_empty(), "{case}");
             let counts = ["reserved", "freed"].map(|key| world.row(A, key).unwrap());
             assert_eq!(counts, [effects; 2], "{case}");
-        });
+        };
+        // The second loop waits only in its cleanup.
+        for (work, way_back) in [("travel('b'); sleep(1)", "travel('a')"), ("pass", "sleep(1)")] {
+            let undo =
+                format!("def undo():\n    {way_back}\n    {call}\n    stock.add('freed', 1)");
+            at_each_event(&format!("{rounds}\ndef work(): {work}\n{undo}\n"), Some(kind), check);
+        }
     }
 }
 

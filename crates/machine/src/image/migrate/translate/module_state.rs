@@ -5,6 +5,7 @@
 
 use foldhash::{HashMap, HashSet};
 
+use super::super::accesses::Kind;
 use super::super::anatomy::{has_identity, is_programs, owner, values_in};
 use super::super::caches::settings_of;
 use super::super::{Mismatch, Programs, Result};
@@ -155,11 +156,15 @@ impl Translator<'_> {
                     return Err(self.conflict(id, None));
                 }
                 // A subclass has a counter of its own only once the agent has set it.
-                let fields = self.migration.names.fields.get(&id).filter(|it| it.has_gained);
+                let fields = self.migration.names.fields.get(&id);
                 let is_lost = |key: &Value| {
-                    fields
-                        .zip(self.source.heap.str(key).ok())
-                        .is_some_and(|(it, name)| it.lost.contains(name))
+                    self.source.heap.str(key).is_ok_and(|name| {
+                        let successors = self.renamings((Kind::Attribute, name), None);
+                        fields.is_some_and(|it| {
+                            it.has_gained && it.lost.contains(name)
+                                || successors.iter().any(|other| it.new.contains(&other.to))
+                        })
+                    })
                 };
                 let is_set = |entry: &(Value, Value)| !was.attributes.entries().contains(entry);
                 if let Some((key, _)) =
