@@ -94,6 +94,9 @@ fn corrected_code_has_every_effect_once_while_a_node_is_killed() {
     launch_and_hold(&cluster, TOURER, 1000);
     assert_eq!(with_status(&cluster, "held").len(), 100);
     cluster.write("unfit.py", &TOURER.replace("range(4)", "range(5)"));
+    cluster
+        .run(&["retry", "b", "--code", "unfit.py", "--dry-run"], "")
+        .fails(1, "in `main` (job.py, line 8)");
     let refusal = cluster
         .run(&["retry", "b", "--code", "unfit.py"], "")
         .fails(1, "in `main` (job.py, line 8)");

@@ -132,3 +132,19 @@ fn the_usual_corrections_of_a_loop_are_not_taken_for_renamings() {
         gives("4", &program(top, &main));
     }
 }
+
+#[test]
+#[should_panic(expected = "Ok(")]
+fn known_issue_a_renaming_is_found_although_a_new_use_of_the_name_resembles_the_old() {
+    let main = "«¦B.extend([5]); »A.append(«5¦1»); sleep(0); return «A¦B»";
+    refuses("changed `A`", &program("A, B = [], []", main));
+}
+
+#[test]
+#[should_panic(expected = "Ok(")]
+fn known_issue_a_value_is_not_left_under_a_renumbered_key() {
+    refuses(
+        "it holds the key",
+        &program("", "sums = {«1¦2»: 5}; sleep(0); return sums.get(«1¦2», 0)"),
+    );
+}

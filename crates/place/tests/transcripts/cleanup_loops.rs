@@ -93,6 +93,14 @@ fn known_issue_a_round_with_its_own_clause_is_cancelled_although_its_block_alway
 }
 
 #[test]
+#[should_panic(expected = "an undo was missed")]
+fn known_issue_a_round_undoes_what_the_round_before_has_done() {
+    let [reserved, freed, _] =
+        counts_after_cancelling("", "work()\nwhile True:\n  with Undo(): pass\n  work()");
+    assert_eq!(reserved, freed, "an undo was missed");
+}
+
+#[test]
 fn a_loop_around_a_cleanup_skips_no_undo() {
     let parts = "
 from contextlib import ExitStack
