@@ -17,7 +17,9 @@ fn released() -> PathBuf {
 fn its_agents_take_new_code_inside_items_and_travel() {
     let cluster = Cluster::start(1, 2);
     cluster.set_capacity("depot-1", 0);
+    cluster.write("late.py", "try: print()\nfinally: QTY = 4\n");
     for (batch, body) in [
+        ("late", "import late; sleep(0); return late.QTY // 0"),
         ("local", "return sum(sleep(0) or qty // 0 for _, qty in stock.items())"),
         ("remote", "return sum(qty // 0 for _, qty in resource('inventory').items())"),
         ("unbegun", "rows = stock.items(); sleep(0); return len(list(rows)) // 0"),

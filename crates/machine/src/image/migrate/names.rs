@@ -10,7 +10,7 @@ use foldhash::{HashMap, HashSet};
 use super::Programs;
 use super::anatomy::{ancestors, attribute, is_programs, owner};
 use super::counterparts::Counterparts;
-use super::operands::meanings;
+use super::operands::routine_meaning;
 use super::position::Outline;
 use super::routines::{Routines, Uses, made_by};
 use crate::bytecode::{Constant, Op};
@@ -106,7 +106,9 @@ fn changed_defaults(
         BTreeMap::from_iter(made_by(program, maker).map(|(pc, made)| (RoutineId(made), at(pc))))
     };
     let mut changed = BTreeSet::new();
-    for &(was, is) in functions.iter().filter(|it| meanings(old, it.0) != meanings(new, it.1)) {
+    for &(was, is) in
+        functions.iter().filter(|it| routine_meaning(old, it.0) != routine_meaning(new, it.1))
+    {
         let (was, is) = (defaults(old, was), defaults(new, is));
         let differs = |id: &RoutineId| {
             routines.get(*id).and_then(|it| is.get(&it)).is_some_and(|it| *it != was[id])
@@ -239,7 +241,8 @@ fn changed_classes(programs: &Programs, routines: &Routines) -> HashSet<String> 
     let bodies = own_routines(old).filter(|id| is_class_body(old, *id));
     let changed = bodies.filter(|&was| {
         routines.get(was).is_none_or(|is| {
-            meanings(old, was) != meanings(new, is) || uses[0].get(was) != uses[1].get(is)
+            routine_meaning(old, was) != routine_meaning(new, is)
+                || uses[0].get(was) != uses[1].get(is)
         })
     });
     changed.map(|id| old.routine(id).code.qualified_name.clone()).collect()

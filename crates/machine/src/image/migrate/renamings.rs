@@ -11,7 +11,7 @@ use foldhash::{HashMap, HashSet};
 use super::Programs;
 use super::accesses::{Access, Accesses, Kind, Name, name_in};
 use super::names::{is_class_body, own_routines};
-use super::operands::meanings;
+use super::operands::routine_meaning;
 use super::past::Past;
 use super::routines::Routines;
 use crate::heap::{Object, Position};
@@ -44,7 +44,7 @@ impl Renamings {
             let code = &old.routine(was).code;
             if is.is_some_and(|is| {
                 code.locals == new.routine(is).code.locals
-                    && meanings(old, was) == meanings(new, is)
+                    && routine_meaning(old, was) == routine_meaning(new, is)
             }) {
                 let ops = code.ops.iter().filter(|_| !is_built(old, was));
                 kept.extend(ops.filter_map(|op| name_in(old, code, *op)));

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::anatomy::is_programs;
 use super::digests::unique_pairs;
-use super::operands::{hash, meanings};
+use super::operands::{hash, routine_meaning};
 use super::position::Outline;
 use super::{Mismatch, Programs, Result};
 use crate::bytecode::Op;
@@ -72,7 +72,7 @@ fn pair_namesakes(
     let [old, new] = routines;
     let in_order = || old.iter().copied().zip(new.iter().copied()).collect();
     let [old_code, new_code] = [0, 1].map(|side| {
-        Vec::from_iter(routines[side].iter().map(|id| hash(meanings(uses[side].program, *id))))
+        Vec::from_iter(routines[side].iter().map(|id| routine_meaning(uses[side].program, *id)))
     });
     if old_code == new_code {
         return in_order();

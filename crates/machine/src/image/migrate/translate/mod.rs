@@ -14,7 +14,7 @@ use super::accesses::Kind;
 use super::caches::cache_of;
 use super::digests::Digests;
 use super::keys;
-use super::operands::meanings;
+use super::operands::routine_meaning;
 use super::past::Past;
 use super::variables::{Keeping, Variable, first_captured};
 use super::{Migration, Mismatch, NO_LIMITS, Programs, Result};
@@ -120,8 +120,8 @@ impl<'a> Translator<'a> {
         for was in (0..old.modules.len() as u32).map(ModuleId).filter(is_late) {
             let is = self.module(was)?;
             if self.target.has_started(is)
-                || meanings(old, old.module(was).top_level)
-                    != meanings(new, new.module(is).top_level)
+                || routine_meaning(old, old.module(was).top_level)
+                    != routine_meaning(new, new.module(is).top_level)
             {
                 return Err(Mismatch(format!(
                     "it has imported `{}` inside a function, and the new code changes that top level, or runs it sooner",
