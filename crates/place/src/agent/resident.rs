@@ -54,6 +54,8 @@ pub enum ResidentOption {
     CancelledInCleanup(Cancellation),
     /// What `last_reading` becomes if its sleep or its timeout runs to the end.
     ReadingAtAlarm(Timestamp),
+    /// A retry has ended its hold. Until the step has run, a cancellation still treats it as held.
+    Retried,
 }
 
 /// A series of consecutive hops that were refused as full, with at most one sleep after each.
@@ -287,7 +289,9 @@ impl Resident {
     pub fn cancellation_after_cleanup(&self) -> Option<Cancellation> {
         self.options.iter().find_map(|option| match *option {
             ResidentOption::CancelledInCleanup(cancellation) => Some(cancellation),
-            ResidentOption::InCleanup | ResidentOption::ReadingAtAlarm(_) => None,
+            ResidentOption::InCleanup
+            | ResidentOption::ReadingAtAlarm(_)
+            | ResidentOption::Retried => None,
         })
     }
 

@@ -8,8 +8,9 @@ use waypoint_machine::{Answer, RefusalReason};
 
 use super::parked::Parked;
 use super::{Event, Item, State};
-use crate::agent::resident::{Resident, Wait, Wakeup};
+use crate::agent::resident::{Resident, ResidentOption, Wait, Wakeup};
 use crate::common::ledger::{Ledger, SMALL_ANSWER_BYTES_MAX};
+use crate::common::version::VERSION_14;
 use crate::home::Verdict;
 use crate::ids::{AgentId, LaunchKey, ResidentId};
 use crate::store::mirror::Mirror;
@@ -262,6 +263,9 @@ impl State {
 
     pub(super) fn wake(&mut self, id: ResidentId, wakeup: Wakeup, events: &mut Vec<Event>) {
         if let Some(mut resident) = self.take(id) {
+            if matches!(wakeup, Wakeup::Retry(_)) && self.version >= VERSION_14 {
+                Arc::make_mut(&mut resident).options.push(ResidentOption::Retried);
+            }
             Arc::make_mut(&mut resident).wait = Wait::Over(wakeup);
             self.put(id, resident, events);
         }

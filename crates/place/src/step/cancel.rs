@@ -8,7 +8,10 @@
 //! the machine knows that one is running, so the step tells whoever could interrupt its wait. A loop that waits
 //! nowhere else is ended by [`CleanupLoop`](waypoint_machine::CleanupLoop).
 
-use waypoint_machine::{Answer, Failure, Machine, Problem, Program, Request, Stop};
+use bytes::Bytes;
+use waypoint_machine::{
+    Answer, Failure, Machine, Problem, Program, Request, Stop, program_named_in,
+};
 
 use super::failure::dropped;
 use super::run::{Next, Run};
@@ -48,6 +51,20 @@ impl AgentStep {
     /// Whether the machine is in a cleanup, and the cluster's format has a way to say so.
     pub(super) fn declares_cleanup(&self, machine: &Machine) -> bool {
         self.directory.cluster_version >= VERSION_14 && machine.is_cleaning_up()
+    }
+
+    /// The cancellation that is raised in `receive`, although a client's message has ended that wait. The step may come
+    /// long after the message, as it does in a paused cluster. The messages stay in the inbox.
+    pub(super) fn cancellation_before(
+        &self,
+        messages: &[Bytes],
+        machine: &Machine,
+    ) -> Option<Cancellation> {
+        self.cancellation.filter(|it| {
+            self.resident.is_interrupted_by(*it)
+                && messages.first().is_some_and(|it| program_named_in(it).is_none())
+                && !machine.is_cleaning_up()
+        })
     }
 
     /// For a resident that sleeps, or is held, with this machine's image.

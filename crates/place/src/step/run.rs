@@ -182,6 +182,11 @@ fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Ma
         Wait::Over(Wakeup::Stayed) => machine.resume(Answer::Arrived),
         Wait::Over(Wakeup::Parted(_)) => machine.resume(Answer::Departed),
         Wait::Over(Wakeup::Cancelled(reason)) => machine.resume(raise_in(resident, reason)),
+        Wait::Over(Wakeup::Messages(messages))
+            if let Some(reason) = step.cancellation_before(&messages, &machine) =>
+        {
+            machine.resume(raise_in(resident, reason))
+        }
         Wait::Over(Wakeup::Messages(_)) => {
             let first =
                 resident.boundaries.last_mut().and_then(|boundary| boundary.inbox.pop_front());
