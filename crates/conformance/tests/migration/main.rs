@@ -4,7 +4,9 @@ mod doubts;
 mod edits;
 mod examples;
 mod misplaced;
+mod moves;
 mod random;
+mod replaced;
 mod state;
 
 use std::sync::Arc;

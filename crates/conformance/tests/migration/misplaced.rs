@@ -3,7 +3,7 @@
 use crate::examples::{gives, refuses};
 
 /// `; ` separates the lines of `main`.
-fn program(top: &str, main: &str) -> String {
+pub fn program(top: &str, main: &str) -> String {
     format!("import collections\n{top}\ndef main():\n    {}", main.replace("; ", "\n    "))
 }
 

@@ -14,7 +14,7 @@ fn released() -> PathBuf {
 
 #[test]
 #[ignore = "it needs a build of the last release: run `.ci/run upgrade-from-release`"]
-fn its_agents_take_new_code_inside_items_and_travel() {
+fn its_agents_take_new_code_inside_its_library_and_with_its_objects() {
     let cluster = Cluster::start(1, 2);
     cluster.set_capacity("depot-1", 0);
     cluster.write("late.py", "try: print()\nfinally: QTY = 4\n");
@@ -25,9 +25,52 @@ fn its_agents_take_new_code_inside_items_and_travel() {
         ("unbegun", "rows = stock.items(); sleep(0); return len(list(rows)) // 0"),
         ("method", "items = stock.items; sleep(0); return len(list(items())) // 0"),
         ("travel", "try: travel('depot-1', timeout=0.3)\n    except Refused: return 4 // 0"),
+        (
+            "context",
+            "with decimal.localcontext(prec=2): sleep(0); return len(str(decimal.Decimal(1) / 3)) // 0",
+        ),
+        ("token", "token = QTY.set(1); sleep(0); QTY.reset(token); return QTY.get() // 0"),
+        (
+            "zlib",
+            "it = zlib.compressobj(); data = it.compress(b'4'); sleep(0); return int(zlib.decompress(data + it.flush())) // 0",
+        ),
+        (
+            "gunzip",
+            "it = gzip.open(io.BytesIO(gzip.compress(b'14'))); it.read(1); sleep(0); return int(it.read()) // 0",
+        ),
+        (
+            "gzip",
+            "it = gzip.open(to := io.BytesIO(), 'wt'); it.write('4'); sleep(0); it.close(); return int(gzip.decompress(to.getvalue())) // 0",
+        ),
+        (
+            "xml",
+            "it = ET.fromstring('<a><b n=\"3\">1</b></a>'); sleep(0); return (int(it[0].get('n')) + int(it.findtext('b'))) // 0",
+        ),
+        (
+            "unwritten",
+            "it = tempfile.TemporaryFile(); it.write(b'abc'); sleep(0); it.write(b'd'); it.seek(0); return (it.read() == b'abcd') * 4 // 0",
+        ),
+        (
+            "ahead",
+            "it = tempfile.TemporaryFile(); it.write(b'014'); it.seek(0); it.read(1); sleep(0); it.write(b'0'); it.seek(0); return int(it.read()) // 0",
+        ),
+        (
+            "lines",
+            "it = io.TextIOWrapper(io.BytesIO(b'1\\n4'), 'utf-8-sig'); it.readline(); sleep(0); return int(it.read()) // 0",
+        ),
+        (
+            "text",
+            "it = tempfile.TemporaryFile('w+'); it.write('0'); sleep(0); it.write('4'); it.seek(0); return int(it.read()) // 0",
+        ),
+        (
+            "dropped",
+            "to = tempfile.NamedTemporaryFile(); it = open(to.name, 'w'); it.write('0'); sleep(0); it.write('4'); del it; return int(to.read()) // 0",
+        ),
     ] {
         let source = format!(
             "from waypoint import Refused, rebind, resource, sleep, travel
+import contextvars, decimal, gzip, io, tempfile, xml.etree.ElementTree as ET, zlib
+QTY = contextvars.ContextVar('qty', default=4)
 stock = rebind('inventory')
 def main(n):
     for key in 'abcd': stock.put(key, 1)

@@ -30,6 +30,8 @@ pub struct Access<'a> {
     pub is_write: bool,
     /// Sorted hashes of the ops around it, apart from the name, and of the function and the branch that it is in.
     pub shape: Vec<u64>,
+    /// The value of `state`, for the attribute of `state.total = 0`, if that is a global.
+    pub owner: Option<Value>,
 }
 
 /// An op that may give a global, an attribute or a key a value which does not depend on the one before.
@@ -101,6 +103,7 @@ impl<'a> Accesses<'a> {
                 at,
                 is_write: true,
                 shape: vec![nth as u64],
+                owner: None,
             });
         }
         for pc in 0..code.ops.len() {
@@ -256,6 +259,10 @@ impl<'a> Accesses<'a> {
         shape.extend(without(&|it| it == name).windows(2).map(hash));
         shape.push(hash((&code.qualified_name, self.branch)));
         shape.sort_unstable();
-        self.all.push(Access { name, at: self.at, is_write, shape });
+        let (op, operands) =
+            (code.ops[self.at.pc as usize], self.outline.split(self.at.pc as usize).1);
+        let is_set = matches!(op, Op::SetAttr(_)) && name.0 == Kind::Attribute;
+        let owner = is_set.then(|| self.path(&operands[1]).global).flatten();
+        self.all.push(Access { name, at: self.at, is_write, shape, owner });
     }
 }

@@ -24,6 +24,8 @@ pub struct Names {
     pub library_fields: HashMap<Id, LibraryFields>,
     /// The old nested functions whose defaults the new code writes differently.
     pub changed_defaults: BTreeSet<RoutineId>,
+    /// The functions that the old top levels have made of each routine, and those that the new ones have.
+    pub functions: [BTreeMap<RoutineId, Vec<Id>>; 2],
     /// For each of the program's own classes.
     pub fields: HashMap<Id, Fields>,
     /// The qualified names of the classes whose statements differ in more than the bodies of methods.
@@ -33,7 +35,7 @@ pub struct Names {
 /// How the attributes that a class names have changed.
 pub struct Fields {
     pub lost: BTreeSet<String>,
-    pub has_gained: bool,
+    pub gained: BTreeSet<String>,
     /// All that the new class names.
     pub new: BTreeSet<String>,
 }
@@ -63,15 +65,20 @@ impl Names {
         let compare = |(&was, &is): (&Id, &Id)| {
             let (old, new) =
                 (fields(heaps[0], was, &assigned[0]), fields(heaps[1], is, &assigned[1]));
-            (was, Fields { lost: &old - &new, has_gained: !new.is_subset(&old), new })
+            (was, Fields { lost: &old - &new, gained: &new - &old, new })
         };
+        let mut fields = HashMap::from_iter(classes.map(compare));
+        let gained = BTreeSet::from_iter(fields.values().flat_map(|it| it.gained.clone()));
+        // A field that one class has lost may be the one that another has gained.
+        fields.values_mut().for_each(|it| it.gained.extend(&it.lost & &gained));
         Names {
+            functions: [old, &programs.new].map(|it| frozen_functions(it)),
             doubtful_globals: doubtful_globals(programs, routines),
             library_fields: of_library
                 .filter_map(|(was, is)| Some((*was, library_fields(heaps, [*was, *is])?)))
                 .collect(),
             changed_defaults: changed_defaults(programs, routines, &functions),
-            fields: classes.map(compare).collect(),
+            fields,
             changed_classes: changed_classes(programs, routines),
         }
     }
@@ -93,6 +100,18 @@ pub fn own_functions(program: &Program) -> impl Iterator<Item = RoutineId> {
 pub fn is_class_body(program: &Program, routine: RoutineId) -> bool {
     let mut constants = program.routine(routine).code.constants.iter();
     constants.any(|it| matches!(it, Constant::Str(name) if name == "__qualname__"))
+}
+
+fn frozen_functions(program: &Program) -> BTreeMap<RoutineId, Vec<Id>> {
+    let mut all = BTreeMap::<_, Vec<_>>::new();
+    for (index, object) in program.objects.iter().enumerate() {
+        if let Object::Function(it) = object
+            && is_programs(program, program.routine(it.routine).module)
+        {
+            all.entry(it.routine).or_default().push(Id::frozen(index));
+        }
+    }
+    all
 }
 
 fn changed_defaults(
@@ -231,7 +250,12 @@ fn fields(heap: &Heap, class: Id, assigned: &Assigned) -> BTreeSet<String> {
         let names = annotated.chain(data.map(|(name, _)| name));
         fields.extend(names.filter_map(|name| heap.str(&name).ok().map(str::to_owned)));
     }
-    fields.retain(|name| !name.ends_with("__") && !name.starts_with('<'));
+    // What is assigned to a property is kept under another name.
+    let is_property = |name: &str| {
+        let found = heap.class_attribute(Value::object(class), name).ok().flatten();
+        matches!(found.and_then(|it| heap.peek(it)), Some(Property { .. }))
+    };
+    fields.retain(|name| !name.ends_with("__") && !name.starts_with('<') && !is_property(name));
     fields
 }
 

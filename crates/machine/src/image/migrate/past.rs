@@ -8,6 +8,7 @@ use foldhash::HashSet;
 
 use super::anatomy::is_programs;
 use super::position::Outline;
+use super::replacements::Route;
 use super::statements::reachable;
 use crate::bytecode::{Constant, Op};
 use crate::heap::{Object, Position};
@@ -18,7 +19,12 @@ use crate::value::{Unpacked, Value};
 pub enum Past {
     /// A child, a message or a result has what other agents did.
     Unknown,
-    Ops(BTreeMap<RoutineId, Vec<bool>>),
+    Known {
+        ops: BTreeMap<RoutineId, Vec<bool>>,
+        /// The globals that those may have read, and the frozen objects and modules that these lead to.
+        globals: HashSet<u32>,
+        reached: HashSet<Value>,
+    },
 }
 
 impl Past {
@@ -27,8 +33,13 @@ impl Past {
         if frames.first().is_none_or(|it| program.routine(it.routine).code.name != "_launch") {
             return Past::Unknown;
         }
-        let mut search =
-            Search { program, ops: BTreeMap::new(), routines: Vec::new(), values: Vec::new() };
+        let mut search = Search {
+            program,
+            ops: BTreeMap::new(),
+            globals: HashSet::default(),
+            routines: Vec::new(),
+            values: Vec::new(),
+        };
         let callees = frames.iter().skip(1).map(|it| Some(it.routine)).chain([None]);
         for (at, callee) in BTreeSet::from_iter(frames.iter().map(|it| it.position()).zip(callees))
         {
@@ -37,8 +48,17 @@ impl Past {
         search.finish()
     }
 
+    pub fn may_have_taken(&self, route: Route) -> bool {
+        let Past::Known { globals, reached, .. } = self else { return true };
+        match route {
+            Route::Global(slot) => globals.contains(&slot),
+            Route::PartOf(id) => reached.contains(&Value::object(id)),
+            Route::Op(at) => self.may_have_run(at),
+        }
+    }
+
     pub fn may_have_run(&self, at: Position) -> bool {
-        let Past::Ops(ops) = self else { return true };
+        let Past::Known { ops, .. } = self else { return true };
         ops.get(&at.routine).is_some_and(|it| it[at.pc as usize])
     }
 }
@@ -46,6 +66,7 @@ impl Past {
 struct Search<'a> {
     program: &'a Program,
     ops: BTreeMap<RoutineId, Vec<bool>>,
+    globals: HashSet<u32>,
     /// These have been reached, and have yet to be followed.
     routines: Vec<RoutineId>,
     values: Vec<Value>,
@@ -77,7 +98,10 @@ impl Search<'_> {
         for (pc, op) in code.ops.iter().enumerate().filter(|it| has_run(it.0)) {
             match *op {
                 _ if std::mem::replace(&mut known[pc], true) => {}
-                Op::LoadGlobal(slot) => self.values.push(program.globals[slot as usize]),
+                Op::LoadGlobal(slot) => {
+                    self.globals.insert(slot);
+                    self.values.push(program.globals[slot as usize]);
+                }
                 Op::MakeFunction(made) => self.routines.push(RoutineId(made)),
                 // An `import` names its module by a string.
                 Op::Const(at) if let Constant::Str(name) = &code.constants[at as usize] => {
@@ -96,7 +120,9 @@ impl Search<'_> {
                     self.add(routine, |_| true);
                 }
             }
-            let Some(value) = self.values.pop() else { return Past::Ops(self.ops) };
+            let Some(value) = self.values.pop() else {
+                return Past::Known { ops: self.ops, globals: self.globals, reached: seen };
+            };
             match value.unpack() {
                 Unpacked::Object(id) if seen.insert(value) => {
                     let object = &program.objects[id.index()];
@@ -110,6 +136,7 @@ impl Search<'_> {
                 Unpacked::Module(module) if is_programs(program, module) && seen.insert(value) => {
                     let module = program.module(module);
                     self.routines.push(module.top_level);
+                    self.globals.extend(module.globals.values());
                     self.values
                         .extend(module.globals.values().map(|it| program.globals[*it as usize]));
                 }

@@ -18,7 +18,7 @@ use crate::heap::{Object, Position};
 use crate::program::{Program, RoutineId};
 
 /// Beyond this many pairs of edited accesses, each write counts as moved, without comparing it.
-const COMPARISONS_MAX: usize = 4_000_000;
+pub const COMPARISONS_MAX: usize = 4_000_000;
 
 /// By the old name. That of a local comes with its old routine.
 #[derive(Default)]
@@ -145,7 +145,7 @@ impl Renamings {
     }
 }
 
-fn is_built(program: &Program, routine: RoutineId) -> bool {
+pub fn is_built(program: &Program, routine: RoutineId) -> bool {
     program.module_of(routine).top_level == routine || is_class_body(program, routine)
 }
 
@@ -185,10 +185,15 @@ fn edited_and_same<'a, 'b>(
 
 /// How much of their shapes the two have in common, in percent.
 fn likeness(one: &Access, other: &Access) -> usize {
-    let mut rest = other.shape.iter().peekable();
+    200 * count_common(&one.shape, &other.shape) / (one.shape.len() + other.shape.len())
+}
+
+/// Both must be sorted.
+pub fn count_common(one: &[u64], other: &[u64]) -> usize {
+    let mut rest = other.iter().peekable();
     let is_common = |part: &&u64| {
         while rest.next_if(|it| it < part).is_some() {}
         rest.next_if_eq(part).is_some()
     };
-    200 * one.shape.iter().filter(is_common).count() / (one.shape.len() + other.shape.len())
+    one.iter().filter(is_common).count()
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::Programs;
 use super::operands::successors;
+use super::routines::Routines;
 use crate::bytecode::{Code, Op};
 use crate::heap::Position;
 use crate::program::{Program, RoutineId};
@@ -31,10 +32,17 @@ pub enum Keeping {
 }
 
 impl Variables {
-    pub fn between(programs: &Programs, from: Position, to: Position) -> Variables {
+    pub fn between(
+        programs: &Programs,
+        routines: &Routines,
+        from: Position,
+        to: Position,
+    ) -> Variables {
         let (old, new) =
             (&programs.old.routine(from.routine).code, &programs.new.routine(to.routine).code);
-        let old_slots = BTreeMap::from_iter(keys(old).zip(0..));
+        let old_slots = BTreeMap::from_iter(
+            keys(old).map(|it| (routines.new_name(from.routine, it.0), it.1, it.2)).zip(0..),
+        );
         let variable = |(slot, key): (usize, Key)| {
             let source = old_slots.get(&key).copied();
             Variable {
@@ -47,6 +55,11 @@ impl Variables {
             }
         };
         Variables(keys(new).enumerate().map(variable).collect())
+    }
+
+    /// Whether the new code, or a closure, may read what the frame has in this variable.
+    pub fn uses(&self, name: &str) -> bool {
+        self.0.iter().any(|it| it.name == name && (it.is_live || it.keeping == Keeping::InCell))
     }
 }
 
@@ -83,7 +96,7 @@ fn keeping(code: &Code, slot: usize) -> Keeping {
 }
 
 /// Whether some path from this position reads the variable, or gives it to a closure, before it assigns it.
-fn may_read(program: &Program, at: Position, slot: usize) -> bool {
+pub fn may_read(program: &Program, at: Position, slot: usize) -> bool {
     let (code, slot) = (&program.routine(at.routine).code, slot as u32);
     let (mut is_seen, mut waiting) = (vec![false; code.ops.len()], vec![at.pc as usize]);
     while let Some(pc) = waiting.pop() {

@@ -14,7 +14,7 @@ use crate::value::Value;
 const PIECE_BYTES_MAX: usize = 64;
 
 impl Translator<'_> {
-    fn past(&self) -> &Past {
+    pub(super) fn past(&self) -> &Past {
         self.past.get_or_init(|| Past::of(self.source))
     }
 

@@ -108,6 +108,7 @@ impl Translator<'_> {
         if let Some(instance) = instance
             && let Object::Instance(instance) = self.source.heap.get(instance)?
         {
+            self.check_library_fields(instance)?;
             self.check_attributes(instance)?;
         }
         let global = migration.counterparts.globals.get(&id);
@@ -161,7 +162,7 @@ impl Translator<'_> {
                     self.source.heap.str(key).is_ok_and(|name| {
                         let successors = self.renamings((Kind::Attribute, name), None);
                         fields.is_some_and(|it| {
-                            it.has_gained && it.lost.contains(name)
+                            !it.gained.is_empty() && it.lost.contains(name)
                                 || successors.iter().any(|other| it.new.contains(&other.to))
                         })
                     })
