@@ -399,6 +399,28 @@ def main():
 }
 
 #[test]
+fn a_set_recursion_limit_holds_in_a_childs_first_step_and_costs_little_fuel() {
+    let world = run_text(
+        "import sys, waypoint
+def attempt(count):
+    try: return count and attempt(count - 1)
+    except RecursionError: return 'deep'
+def one(_): return 1
+def total(depth):
+    own = sum(one(n) for n in range(1000 if depth < 300 else 0))
+    return own + sum(map(total, [depth - 1] if depth else []))
+def main():
+    for limit in 200, 2000:
+        sys.setrecursionlimit(limit)
+        print(waypoint.spawn(attempt, limit + 100).join())
+    sys.setrecursionlimit(3000)
+    print(total(2200), attempt(2990), attempt(3010))
+",
+    );
+    assert_eq!(world.output, "deep\ndeep\n300000 0 deep\n");
+}
+
+#[test]
 fn a_weak_reference_ends_with_its_object() {
     let top_level = "import gc, weakref
 from waypoint import travel

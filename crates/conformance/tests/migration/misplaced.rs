@@ -134,6 +134,72 @@ fn the_usual_corrections_of_a_loop_are_not_taken_for_renamings() {
 }
 
 #[test]
+fn a_line_that_cannot_have_stored_anything_may_take_another_name() {
+    let top = "COLUMN = '«qty¦count»'\ndef book(row): return row['count']
+class Audit:\n    def __init__(self): self.n, self.bad = 0, []\n    def summary(self): return {'«qty¦count»': 1}";
+    for (fix, end) in [
+        ("sums['«qty¦bad»'].append(n)", "sums['bad']"),
+        ("«seen¦bad».append(n)", "bad + list(seen)"),
+        ("audit.«n¦bad».append(n)", "audit.bad"),
+        ("bad.append(book({'«qty¦count»': n}))", "bad"),
+        ("print('«qty¦count»', n)", "[n]"),
+        ("row = {'at': 0, 'qty': «n¦int(n)} if n else {'at': 0, 'raw': n»}", "[row['qty']]"),
+        ("pass", "[dict(count=1)[COLUMN]]"),
+        ("pass", "[audit.summary()['count']]"),
+    ] {
+        let main = format!(
+            "sums, seen, bad, audit = {{'qty': 0, 'bad': []}}, set(), [], Audit(); for n in 0, 1:;   sleep(0);   if n: {fix}; return {end}"
+        );
+        gives("[1]", &program(top, &main));
+    }
+    let top = "KEY = '«qty¦count»'\ndef empty(): return {KEY: 0}\nEMPTY = empty()";
+    refuses("the key `qty`", &program(top, "sums = dict(EMPTY); sleep(0)"));
+}
+
+#[test]
+fn a_store_in_another_object_does_not_block_a_corrected_setting() {
+    let top = "import parts\nSTATE = {'batch': «0¦5», 'n': 0}
+class Config:\n    def __init__(self): self.batch, self.n = «0¦5», 0\n    def rebatch(self, n): self.batch = n\nCONFIG = Config()";
+    for main in [
+        "it = Config(); it.limit = len('a'); sleep(0); return parts.limit",
+        "seen = {}; STATE['n'] += 1; seen[str(1)] = len('a'); sleep(0); return STATE['batch']",
+        "CONFIG.n += 1; sleep(0); return CONFIG.batch",
+    ] {
+        gives("5", &(program(top, main) + "\n# parts.py\nlimit = «0¦5»"));
+    }
+    for main in [
+        "it = STATE if STATE else {}; it['batch'] = 0",
+        "it = [STATE]; it[0]['batch'] = 0",
+        "CONFIG.rebatch(0)",
+    ] {
+        refuses("it may have assigned", &program(top, &format!("{main}; sleep(0)")));
+    }
+}
+
+#[test]
+fn a_function_counts_as_run_however_it_may_have_been_reached() {
+    let checks = "class Check: pass\nclass Short(Check):\n    def on_bolts(self): note()";
+    for (top, parameters, call) in [
+        ("", "report=note", "report()"),
+        ("", "", "globals()['no' + 'te']()"),
+        (checks, "", "Check.__subclasses__()[0]().on_bolts()"),
+        (checks, "sku='bolts'", "getattr(Short(), 'on_' + sku)()"),
+        (
+            "import logging\nclass Notes(logging.Handler):\n    def emit(self, _): note()\nlogging.root.addHandler(Notes())",
+            "",
+            "logging.error('')",
+        ),
+        ("class Tee:\n    def write(self, _): note()", "", "print(file=Tee())"),
+        ("def after(first): return lambda f: lambda: first() or f()\n@after(note)", "", "pass"),
+    ] {
+        let top = format!(
+            "«A, B¦C, A» = [], []\ndef note(): «A¦C».append(5)\n{top}\ndef tour({parameters}):\n    {call}\n    sleep(0)"
+        );
+        refuses("changed `A`", &program(&top, "tour()"));
+    }
+}
+
+#[test]
 #[should_panic(expected = "Ok(")]
 fn known_issue_a_renaming_is_found_although_a_new_use_of_the_name_resembles_the_old() {
     let main = "«¦B.extend([5]); »A.append(«5¦1»); sleep(0); return «A¦B»";

@@ -14,8 +14,9 @@ fn a_frame_never_goes_on_in_a_branch_that_it_did_not_take() {
         "kind == '«sale¦refund»'",
         "«qty and not refund¦refund or not qty»",
     ] {
-        let main =
-            format!("if {test}:;   sleep(0);   return «-5¦5»; else:;   sleep(0);   return «5¦-5»");
+        let main = format!(
+            "if {test}:;   print();   sleep(0);   print();   return «-5¦5»; else:;   print();   sleep(0);   print();   return «5¦-5»"
+        );
         refuses("not be the branch", &program(BOOKS, &main));
     }
     for main in [

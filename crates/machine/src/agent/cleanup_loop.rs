@@ -1,13 +1,13 @@
 //! Where `Cancelled` is raised in a loop that waits only in cleanups.
 //!
-//! It is raised between two rounds, so that each round runs whole or not at all. That could miss a handler around the wait:
-//! an `except` clause for it in the round, or a generator's block. Then the block before the cleanup raises it as it ends.
+//! It is raised between two rounds, so that each round runs whole or not at all. That could miss a handler around the wait,
+//! or run one for a round that is over: see `handlers.rs`. Then the block before the cleanup raises it as it ends.
 //!
 //! Only running on shows whether there is another round, and what it waits in. So a step that comes round runs twice.
 
 use std::cmp::Reverse;
 
-use crate::bytecode::{Code, Mark, Op};
+use crate::bytecode::{Mark, Op};
 use crate::machine::{Machine, Stop};
 
 /// Where each frame stands. Of two positions, the one that a run reaches later is the greater, unless it has gone round a loop.
@@ -74,7 +74,11 @@ impl CleanupLoop {
         let Some(wait) = wait.filter(|_| self.goal.is_none()) else { return false };
         let round_end = self.round_end.take().map(|it| it.1).filter(|it| it.len() <= wait.len());
         let block_end = self.block_end.take().filter(|it| it.len() == wait.len());
-        self.goal = round_end.filter(|end| !machine.misses_a_handler(end, &wait)).or(block_end);
+        let is_wrong = |end: &Position| {
+            machine.misses_a_handler(end, &wait)
+                || block_end.is_some() && machine.misleads_a_manager(end, &wait)
+        };
+        self.goal = round_end.filter(|end| !is_wrong(end)).or(block_end);
         self.has_left_start = self.goal.is_none();
         self.must_run_again()
     }
@@ -135,26 +139,4 @@ impl Machine {
         self.frames.len() == position.len()
             && self.frames.iter().map(|it| &it.pc).rev().eq(position.iter().rev())
     }
-
-    /// Whether `Cancelled` at the end of a round would miss a handler that is around the wait in the next.
-    fn misses_a_handler(&self, end: &Position, wait: &Position) -> bool {
-        let mut called = self.frames[end.len()..wait.len()].iter();
-        called.any(|it| !self.program().routine(it.routine).code.cleanups.is_empty())
-            || self.clauses_at(end) != self.clauses_at(wait)
-    }
-
-    /// How many `try` statements would have a clause for `Cancelled`, if the lowest frames stood there.
-    fn clauses_at(&self, position: &Position) -> usize {
-        let frames = self.frames.iter().zip(position);
-        frames
-            .map(|(frame, pc)| clauses_around(&self.program().routine(frame.routine).code, *pc))
-            .sum()
-    }
-}
-
-fn clauses_around(code: &Code, pc: u32) -> usize {
-    let outer = |pc: &u32| code.handler_at(*pc).map(|it| it.target).filter(|target| target > pc);
-    std::iter::successors(outer(&pc), outer)
-        .filter(|it| code.has_mark(Mark::CatchesCancelled, *it))
-        .count()
 }

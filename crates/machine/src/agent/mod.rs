@@ -10,6 +10,7 @@ mod clause;
 mod cleanup_loop;
 mod departure;
 mod exact_sum;
+mod handlers;
 mod held;
 mod help;
 mod hold;

@@ -8,6 +8,8 @@ use crate::world::{A, HOME, World, failures, the_launch};
 
 const PARTS: &str = "
 from waypoint import Cancelled
+STOP = OSError, Cancelled
+class Stop: ALIAS = Cancelled
 def work(): return stock.add('reserved', 1)
 def undo(): sleep(10); stock.add('freed', 1)
 def note(): return stock.add('noted', 1)
@@ -33,6 +35,7 @@ fn counts_after_cancelling(form: &str, body: &str) -> [u64; 3] {
 /// The first is the only one whose cleanup runs while an exception passes.
 fn forms() -> impl Iterator<Item = &'static str> {
     let others = [
+        "def guarded():\n    try: work()\n    finally:\n        try: undo()\n        except: pass",
         "def guarded():\n    work()\n    try: pass\n    finally: undo()",
         "def guarded():\n    try:\n        for _ in (it for it in 'a'): work()\n    finally: undo()",
         "def guarded():\n    try: return work()\n    except OSError: pass\n    finally: undo()",
@@ -48,7 +51,7 @@ fn forms() -> impl Iterator<Item = &'static str> {
 
 #[test]
 fn a_loop_is_cancelled_between_two_rounds() {
-    for (nth, form) in forms().enumerate() {
+    for form in forms() {
         let bodies = [
             "while True: guarded(); note()",
             "while note(): guarded()",
@@ -60,7 +63,7 @@ fn a_loop_is_cancelled_between_two_rounds() {
             "sum(guarded() and 0 or note() for _ in range(99))",
             "list(map(lambda _: (guarded(), note()), range(99)))",
         ];
-        for body in bodies.into_iter().take(if nth < 2 { usize::MAX } else { 1 }) {
+        for body in bodies {
             assert_eq!(counts_after_cancelling(form, body), [2, 2, 2], "{form}\n{body}");
         }
     }
@@ -78,10 +81,40 @@ fn a_loop_that_is_cancelled_between_rounds_closes_its_generator() {
 
 #[test]
 fn a_rounds_own_clause_gets_the_cancellation_after_the_work_that_it_undoes() {
-    let heads = ["except Cancelled", "except (OSError, BaseException) as it", "except"];
+    let heads = [
+        "except Cancelled",
+        "except (OSError, BaseException) as it",
+        "except",
+        "except STOP",
+        "except OSError: pass\n  except Stop.ALIAS",
+    ];
     for (form, head) in forms().skip(1).zip(heads.iter().cycle()) {
         let body = format!("while True:\n  print()\n  try: guarded()\n  {head}: note(); raise");
         assert_eq!(counts_after_cancelling(form, &body), [3, 3, 1], "{form}\n{body}");
+    }
+}
+
+#[test]
+fn a_manager_or_a_generator_sees_the_cancellation_in_the_round_that_it_cuts() {
+    let noting = "def noting():\n    try: yield\n    except BaseException: note(); raise";
+    let orders = format!("{noting}\ndef orders():\n    while True: yield from noting()");
+    for (top, body) in [
+        (&*format!("@contextmanager\n{noting}"), "while True:\n  with noting(): guarded()"),
+        (
+            "class Noting(Undo):\n    def __exit__(self, kind, *_): kind and note()",
+            "while True:\n  with Noting(): guarded()",
+        ),
+        (&orders, "for _ in orders(): guarded()"),
+        (
+            &orders.replace("BaseException", "(OSError, GeneratorExit)"),
+            "for _ in enumerate(orders()): guarded()",
+        ),
+    ] {
+        assert_eq!(
+            counts_after_cancelling(&format!("{}\n{top}", FORMS[3]), body),
+            [3, 3, 1],
+            "{top}\n{body}"
+        );
     }
 }
 

@@ -2,6 +2,7 @@
 
 use foldhash::{HashMap, HashSet};
 
+use super::escapes::{holds_new_objects, is_only_read};
 use super::operands::{Operand, hash};
 use super::position::Outline;
 use crate::bytecode::{BinaryOp, Code, Constant, Op};
@@ -32,6 +33,10 @@ pub struct Access<'a> {
     pub shape: Vec<u64>,
     /// The value of `state`, for the attribute of `state.total = 0`, if that is a global.
     pub owner: Option<Value>,
+    /// The method with which it changes the very object that the name leads to.
+    pub method: Option<&'a str>,
+    /// A hash of all the keys of the display, if it is a key in one.
+    pub display: Option<u64>,
 }
 
 /// An op that may give a global, an attribute or a key a value which does not depend on the one before.
@@ -77,6 +82,10 @@ struct Path<'a> {
     method: Option<&'a str>,
     /// Its first value, if it is just a global, or a method of one.
     global: Option<Value>,
+    /// Whether its last name leads to it, or to the receiver of its method, with no further step.
+    is_exact: bool,
+    /// Whether it is a variable that holds no object of a top level, or a method of one.
+    is_new: bool,
 }
 
 pub struct Accesses<'a> {
@@ -90,13 +99,25 @@ pub struct Accesses<'a> {
     paths: HashMap<u64, Path<'a>>,
     /// The ops that push a string which serves as a key at once.
     keys: HashSet<usize>,
+    new_variables: HashMap<u32, bool>,
 }
 
 impl<'a> Accesses<'a> {
     pub fn of(program: &'a Program, routine: RoutineId) -> Accesses<'a> {
         let (outline, at) = (Outline::of(program, routine), Position { routine, pc: 0 });
-        let (code, (all, assignments, paths, keys)) = (outline.code, Default::default());
-        let mut found = Accesses { all, assignments, program, outline, at, branch: 0, paths, keys };
+        let (code, (all, assignments, paths, keys, new_variables)) =
+            (outline.code, Default::default());
+        let mut found = Accesses {
+            all,
+            assignments,
+            program,
+            outline,
+            at,
+            branch: 0,
+            paths,
+            keys,
+            new_variables,
+        };
         for (nth, name) in code.locals[..code.parameters.positional as usize].iter().enumerate() {
             found.all.push(Access {
                 name: (Kind::Local, name),
@@ -104,6 +125,8 @@ impl<'a> Accesses<'a> {
                 is_write: true,
                 shape: vec![nth as u64],
                 owner: None,
+                method: None,
+                display: None,
             });
         }
         for pc in 0..code.ops.len() {
@@ -147,7 +170,7 @@ impl<'a> Accesses<'a> {
             }
             // A method whose value is dropped is called for its effect.
             Op::Pop
-                if let Path { names, method: Some(method), global } = self.path(&operands[0]) =>
+                if let Path { names, method: Some(method), global, .. } = self.path(&operands[0]) =>
             {
                 written = names;
                 target = matches!(method, "add" | "update")
@@ -155,6 +178,9 @@ impl<'a> Accesses<'a> {
             }
             Op::CallMethod(1..) if self.path(&operands[0]).method == Some("setdefault") => {
                 written = self.key(pc, operands, 2);
+            }
+            Op::Const(_) | Op::BuildDict(_) if is_only_read(self.program, &self.outline, pc) => {
+                (0..operands.len()).step_by(2).for_each(|nth| drop(self.key(pc, operands, nth)));
             }
             Op::BuildDict(_) | Op::DictSet(_) => {
                 let first = if let Op::DictSet(_) = op { operands.len() - 2 } else { 0 };
@@ -184,7 +210,12 @@ impl<'a> Accesses<'a> {
         // Amounts that add up to nothing do so from any first value.
         let last = code.ops[..pc].iter().rfind(|it| !matches!(it, Op::Swap(_)));
         let is_amount = matches!(last, Some(Op::InPlace(BinaryOp::Add | BinaryOp::Subtract)));
-        if let Some(target) = target.filter(|_| !is_amount) {
+        let is_new = match op {
+            Op::SetAttr(_) | Op::SetItem => self.path(&operands[1]).is_new,
+            Op::Pop => self.path(&operands[0]).is_new,
+            _ => false,
+        };
+        if let Some(target) = target.filter(|_| !is_amount && !is_new) {
             self.assignments.push(Assignment { at: self.at, target, value: operands[0].fixed });
         }
     }
@@ -195,8 +226,19 @@ impl<'a> Accesses<'a> {
         let (op, mut path) =
             (code.ops[pc], operands.first().map(|it| self.path(it)).unwrap_or_default());
         let name = name_in(self.program, code, op);
+        let is_same = matches!(op, Op::LoadMethod(_) if path.method.is_none())
+            || matches!(op, Op::CallMethod(_));
+        let has_named_key = op == Op::GetItem
+            && operands[1].fixed.is_some()
+            && !self.literals(&operands[1]).is_empty();
+        path.is_exact = name.is_some() || has_named_key || is_same && path.is_exact;
+        path.is_new &= is_same;
         match op {
-            Op::LoadLocal(_) | Op::LoadCell(_) | Op::Const(_) => {}
+            Op::LoadLocal(slot) => {
+                let is_new = || holds_new_objects(self.program, &self.outline, slot);
+                path.is_new = *self.new_variables.entry(slot).or_insert_with(is_new);
+            }
+            Op::LoadCell(_) | Op::Const(_) => {}
             Op::LoadGlobal(slot) => path.global = Some(self.program.globals[slot as usize]),
             Op::GetAttr(_) => (path.method, path.global) = (None, None),
             Op::LoadMethod(at) => path.method = text(code, at),
@@ -263,6 +305,12 @@ impl<'a> Accesses<'a> {
             (code.ops[self.at.pc as usize], self.outline.split(self.at.pc as usize).1);
         let is_set = matches!(op, Op::SetAttr(_)) && name.0 == Kind::Attribute;
         let owner = is_set.then(|| self.path(&operands[1]).global).flatten();
-        self.all.push(Access { name, at: self.at, is_write, shape, owner });
+        let changed = (op == Op::Pop).then(|| self.path(&operands[0]));
+        let method = changed
+            .filter(|it| it.is_exact && it.names.last() == Some(&name))
+            .and_then(|it| it.method);
+        let keys = operands.iter().step_by(2).take(REACH_OPS).map(|it| it.meaning);
+        let display = matches!(op, Op::BuildDict(_)).then(|| keys.fold(0, u64::wrapping_add));
+        self.all.push(Access { name, at: self.at, is_write, shape, owner, method, display });
     }
 }

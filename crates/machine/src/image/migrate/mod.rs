@@ -7,7 +7,7 @@
 //! - `routines` pairs the two programs' code. `candidates` and `counterparts` pair their frozen objects, with the help of
 //!   `anatomy`, `digests` and `growth`. `names` and `renamings` find what may have been renamed, and `replacements`
 //!   the code that something else stands in for.
-//! - `accesses` lists where code stores things, and `past` says which of that an agent may have run.
+//! - `accesses` lists where code stores things, less what `escapes` rules out, and `past` says which of that an agent may have run.
 //! - `operands` says what each operand of a frame means, and `position` uses that to find the call that the frame waits in.
 //!   `branches` and `statements` check that no other call could be meant, and `crossings` that nothing has moved past it.
 //! - `variables` moves a frame's variables to their new slots, and `captures` follows those of closures through a renaming.
@@ -24,6 +24,7 @@ mod captures;
 mod counterparts;
 mod crossings;
 mod digests;
+mod escapes;
 mod growth;
 mod keys;
 mod names;
@@ -48,6 +49,7 @@ use self::counterparts::Counterparts;
 use self::crossings::check_crossings;
 use self::digests::Digests;
 use self::names::{Names, own_functions};
+use self::past::Past;
 use self::position::Relocation;
 use self::renamings::Renamings;
 use self::routines::Routines;
@@ -121,7 +123,7 @@ impl Migration {
                 .collect(),
             instances: instances.collect(),
             caches: caches::frozen_caches(old),
-            renamings: Renamings::find(&programs, &routines),
+            renamings: Renamings::find(&programs, &routines, &Past::of_build(old)),
             assignments: OnceLock::new(),
             uses: OnceLock::new(),
             edited: routines.edited(&programs),

@@ -13,7 +13,9 @@ use super::accesses::{Access, Accesses, Kind, Name, name_in};
 use super::names::{is_class_body, own_routines};
 use super::operands::routine_meaning;
 use super::past::Past;
+use super::replacements::Route;
 use super::routines::Routines;
+use crate::bytecode::Op;
 use crate::heap::{Object, Position};
 use crate::program::{Program, RoutineId};
 
@@ -28,12 +30,14 @@ pub struct Renaming {
     pub to: String,
     /// Otherwise it is only a name that is read, or a string that might serve as a key.
     pub is_write: bool,
-    /// `None` if the build has run it.
-    at: Option<Position>,
+    /// See [`Access::method`].
+    pub method: Option<String>,
+    /// It matters to an agent that may have taken one of these, or to any if it is `None`.
+    routes: Option<Vec<Route>>,
 }
 
 impl Renamings {
-    pub fn find(programs: &Programs, routines: &Routines) -> Renamings {
+    pub fn find(programs: &Programs, routines: &Routines, build: &Past) -> Renamings {
         let Programs { old, new } = programs;
         let (mut found, mut shared, mut kept) =
             (Renamings::default(), [vec![], vec![]], HashSet::default());
@@ -59,9 +63,9 @@ impl Renamings {
                 shared[side].extend(all.extract_if(.., |it| it.name.0 != Kind::Local));
                 all
             });
-            found.compare(old, was, locals, HashSet::default());
+            found.compare(old, build, was, locals, HashSet::default());
         }
-        found.compare(old, None, shared, kept);
+        found.compare(old, build, None, shared, kept);
         found
     }
 
@@ -73,7 +77,10 @@ impl Renamings {
         past: impl Fn() -> &'a Past,
     ) -> Vec<&'a Renaming> {
         let all = self.0.get(&(kind, scope)).and_then(|it| it.get(name)).into_iter().flatten();
-        all.filter(|it| it.at.is_none_or(|at| past().may_have_run(at))).collect()
+        all.filter(|it| {
+            it.routes.as_ref().is_none_or(|all| all.iter().any(|it| past().may_have_taken(*it)))
+        })
+        .collect()
     }
 
     pub fn has_keys(&self) -> bool {
@@ -83,6 +90,7 @@ impl Renamings {
     fn compare<'a>(
         &mut self,
         program: &Program,
+        build: &Past,
         scope: Option<RoutineId>,
         [old, new]: [Vec<Access<'a>>; 2],
         mut kept: HashSet<Name<'a>>,
@@ -112,9 +120,14 @@ impl Renamings {
                 successors.extend(was.is_write.then_some((name, true)));
             } else {
                 let (stays, is_kept) = (best(was, &gained_by_name), kept.contains(&was.name));
-                for (is, had) in
-                    gained.iter().filter(|it| it.0.name.0 == kind && it.0.name.1 != name)
-                {
+                // A display that is still there with all its keys has not become another.
+                let mut namesakes = gained_by_name.get(&was.name).into_iter().flatten();
+                let display = was.display.filter(|_| namesakes.any(|it| it.display == was.display));
+                for (is, had) in gained.iter().filter(|it| {
+                    it.0.name.0 == kind
+                        && it.0.name.1 != name
+                        && (display.is_none() || it.0.display == display)
+                }) {
                     let (percent, is_write) = (likeness(was, is), was.is_write && is.is_write);
                     let is_replaced = stays.is_none() && percent >= 50;
                     // While a line still uses a name as before, it takes an exchange or a plain replacement to doubt it.
@@ -136,13 +149,42 @@ impl Renamings {
                     }
                 }
             }
-            let at = Some(was.at).filter(|it| !is_built(program, it.routine));
             for (to, is_write) in successors {
                 let known = self.0.entry((kind, scope)).or_default().entry(name.to_owned());
-                known.or_default().push(Renaming { to: to.to_owned(), is_write, at });
+                known.or_default().push(Renaming {
+                    to: to.to_owned(),
+                    is_write,
+                    method: was.method.map(str::to_owned),
+                    routes: routes_to(program, build, was.at),
+                });
             }
         }
     }
+}
+
+/// A string that a top level only puts in a global matters once the agent has read that, or an imported copy.
+fn routes_to(program: &Program, build: &Past, at: Position) -> Option<Vec<Route>> {
+    if !is_built(program, at.routine) {
+        return Some(vec![Route::Op(at)]);
+    }
+    let [Op::Const(_), Op::StoreGlobal(slot), ..] =
+        program.routine(at.routine).code.ops[at.pc as usize..]
+    else {
+        return None;
+    };
+    let copies = (0..).zip(&program.globals).filter(|it| *it.1 == program.globals[slot as usize]);
+    let slots = Vec::from_iter(copies.map(|it| it.0));
+    let names = HashSet::from_iter(slots.iter().map(|it| program.owner_of_global(*it).1));
+    // A function that a top level calls may have read it too.
+    let is_read = own_routines(program).any(|routine| {
+        let code = &program.routine(routine).code;
+        (0..).zip(&code.ops).any(|(pc, op)| {
+            matches!(op, Op::LoadGlobal(_) | Op::GetAttr(_))
+                && name_in(program, code, *op).is_some_and(|it| names.contains(it.1))
+                && (is_built(program, routine) || build.may_have_run(Position { routine, pc }))
+        })
+    });
+    (!is_read).then(|| slots.into_iter().map(Route::Global).collect())
 }
 
 pub fn is_built(program: &Program, routine: RoutineId) -> bool {

@@ -1,5 +1,7 @@
 //! Checking that no call which is under way has taken a default that the new code corrects.
 
+use super::super::accesses::{Kind, name_in};
+use super::super::position::Outline;
 use super::super::{Mismatch, Result};
 use super::{Translator, parameter_names};
 use crate::bytecode::Op;
@@ -9,14 +11,24 @@ use crate::value::Value;
 
 impl<'a> Translator<'a> {
     /// The parameters for which the caller has surely given arguments.
-    pub(super) fn passed(&self, caller: Option<&Frame>, frame: &Frame) -> Vec<&'a str> {
+    fn passed(&self, caller: &Frame, frame: &Frame) -> Vec<&'a str> {
         let (old, heap) = (&self.programs.old, self.heaps[0]);
-        let Some(at) = caller.map(Frame::position) else { return Vec::new() };
+        let at = caller.position();
         let (routine, called) = (old.routine(at.routine), &old.routine(frame.routine).code);
         let names = parameter_names(called);
         let has_receiver = names.first().is_some_and(|it| it == "self" || it == "cls");
+        let is_local_call = || {
+            let load =
+                routine.code.ops[Outline::of(old, at.routine).start_of_operand(at.pc as usize, 0)];
+            name_in(old, &routine.code, load) == Some((Kind::Local, &called.name))
+        };
         let (count, keywords) = match routine.code.ops[..=at.pc as usize] {
-            _ if !has_receiver && !self.is_called_by_name(caller, frame) => return Vec::new(),
+            _ if !has_receiver
+                && !is_local_call()
+                && !self.is_called_by_name(Some(caller), frame) =>
+            {
+                return Vec::new();
+            }
             [.., Op::Call(count)] => (count, &[][..]),
             [.., Op::CallMethod(count)] => (count + u32::from(has_receiver), &[][..]),
             [.., Op::Const(labels), Op::CallKeywords(count)] => {
@@ -34,7 +46,7 @@ impl<'a> Translator<'a> {
         &mut self,
         at: Position,
         slots: &[Value],
-        passed: &[&str],
+        call: Option<(&Frame, &Frame)>,
     ) -> Result<()> {
         let (migration, heaps) = (self.migration, self.heaps);
         let (relocation, [old, new]) = (migration.relocation(at)?, &migration.names.functions);
@@ -44,7 +56,7 @@ impl<'a> Translator<'a> {
             Some([was, migration.counterparts.get(was).or(only)?])
         };
         for (name, slot) in parameter_names(code).iter().zip(slots) {
-            if passed.contains(&&**name) || !relocation.variables.uses(name) {
+            if !relocation.variables.uses(name) {
                 continue;
             }
             let held = self.contents(*slot);
@@ -54,7 +66,9 @@ impl<'a> Translator<'a> {
                 let defaults = [0, 1].map(|side| default_of(heaps[side], pair[side], name));
                 matches!(defaults, [Some(was), Some(is)] if was == held && self.built[0].of(was) != self.built[1].of(is))
             });
-            if is_corrected || migration.names.changed_defaults.contains(&at.routine) {
+            if (is_corrected || migration.names.changed_defaults.contains(&at.routine))
+                && call.is_none_or(|(caller, frame)| !self.passed(caller, frame).contains(&&**name))
+            {
                 let reason =
                     format!("`{name}` may have come from the defaults, which the new code changes");
                 return Err(self.programs.in_frame(at, Mismatch(reason)));

@@ -111,12 +111,16 @@ impl Translator<'_> {
             let Some(name) = heap.str(&key).ok().filter(|it| *it != "__dict__") else { continue };
             // An attribute that only code outside the class assigns is not among its fields.
             let fits = |other: &str| fields.new.contains(other) || !fields.new.contains(name);
+            let held = heap.lookup_str(table, name)?.unwrap_or(Value::UNBOUND);
             let is_lost = fields.lost.contains(name);
             if is_lost && fields.gained.is_empty() {
                 continue;
             }
             if is_lost
-                || self.renamings((Kind::Attribute, name), None).iter().any(|it| fits(&it.to))
+                || self
+                    .renamings_of(held, (Kind::Attribute, name), None)
+                    .iter()
+                    .any(|it| fits(&it.to))
             {
                 return Err(self.misfit(
                     instance,

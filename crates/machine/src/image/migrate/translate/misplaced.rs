@@ -22,6 +22,24 @@ impl Translator<'_> {
         self.migration.renamings.of(name, scope, || self.past())
     }
 
+    /// Those that may have left something in this value. No `append` can have run on a number or a set.
+    pub(super) fn renamings_of(
+        &self,
+        held: Value,
+        name: Name,
+        scope: Option<RoutineId>,
+    ) -> Vec<&Renaming> {
+        let mut all = self.renamings(name, scope);
+        all.retain(|it| match (it.method.as_deref(), self.source.heap.peek(held)) {
+            (Some("append" | "extend" | "insert"), Some(Object::Dict(_) | Object::Set(_))) => false,
+            (Some("add"), Some(Object::Dict(_) | Object::List(_))) => false,
+            (Some("update"), Some(Object::List(_))) => false,
+            (Some(_), None) => held.is_unbound() || !held.is_immediate_data(),
+            _ => true,
+        });
+        all
+    }
+
     /// Whether the new code may keep under another name what the agent has kept under this global. Another name for
     /// `partner`, which is what the global's object has become, is as good.
     pub(super) fn is_renamed(&self, slot: u32, partner: Option<Id>) -> bool {
@@ -49,7 +67,9 @@ impl Translator<'_> {
         });
         for part in parts {
             let Ok(key) = heap.str(&part) else { continue };
-            let renamings = pieces(key).flat_map(|it| self.renamings((Kind::Key, it), None));
+            let held = heap.lookup_str(table, key).ok().flatten().unwrap_or(Value::UNBOUND);
+            let renamings =
+                pieces(key).flat_map(|it| self.renamings_of(held, (Kind::Key, it), None));
             let lacks = |name: &str| !matches!(heap.lookup_str(table, name), Ok(Some(_)));
             if let Some(Renaming { to, .. }) = { renamings }.find(|it| it.is_write || lacks(&it.to))
             {

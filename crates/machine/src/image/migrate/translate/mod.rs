@@ -162,7 +162,7 @@ impl<'a> Translator<'a> {
             self.check_defaults(
                 frame.position(),
                 &stack[frame.base as usize..end],
-                &self.passed(caller, frame),
+                caller.zip(Some(frame)),
             )?;
             self.target.stack.push(anchor);
             self.target.frames.push(Frame {
@@ -212,7 +212,9 @@ impl<'a> Translator<'a> {
             });
         }
         for (slot, name) in code.locals.iter().enumerate() {
-            let mut successors = self.renamings((Kind::Local, name), Some(at.routine)).into_iter();
+            let mut successors = self
+                .renamings_of(self.contents(slots[slot]), (Kind::Local, name), Some(at.routine))
+                .into_iter();
             if let Some(it) = successors.find(|it| relocation.variables.uses(&it.to))
                 && self.migration.routines.new_name(at.routine, name) == name
                 && !self.contents(slots[slot]).is_unbound()
@@ -357,7 +359,7 @@ impl<'a> Translator<'a> {
             let at = Position { routine: *routine, pc: *pc };
             let moved = self.frame(at, slots)?;
             self.check_generator(at)?;
-            self.check_defaults(at, slots, &[])?;
+            self.check_defaults(at, slots, None)?;
             (Position { routine: *routine, pc: *pc }, *slots) = moved;
         } else {
             *routine = self.migration.routines.require(self.programs, *routine)?;
