@@ -187,7 +187,7 @@ fn a_function_counts_as_run_however_it_may_have_been_reached() {
         (
             "import logging\nclass Notes(logging.Handler):\n    def emit(self, _): note()\nlogging.root.addHandler(Notes())",
             "",
-            "logging.error('')",
+            "logging.root.handlers[0].handle(None)",
         ),
         ("class Tee:\n    def write(self, _): note()", "", "print(file=Tee())"),
         ("def after(first): return lambda f: lambda: first() or f()\n@after(note)", "", "pass"),

@@ -83,6 +83,15 @@ fn one_fix_may_be_made_on_both_sides_of_the_wait() {
 }
 
 #[test]
+fn a_new_line_that_resembles_an_old_one_is_no_renaming() {
+    for (old, new) in [("origin", "target"), ("Trip.origin", "Trip.target")] {
+        let main =
+            format!("{old} = len('a'); sleep(0); «¦{new} = len('a'); »return {old}«¦ + {new}»");
+        gives("2", &program("class Trip: pass", &main));
+    }
+}
+
+#[test]
 fn a_total_that_moves_to_another_home_is_not_reset() {
     let homes =
         ["own", "total", "trip.total", "Trip.count", "Bill.count", "parts.total", "SUMS['total']"];

@@ -114,6 +114,13 @@ impl Machine {
                     let found = named.pop().and_then(|it| self.plain_attribute(it, name));
                     named.push(found.unwrap_or(Value::UNBOUND));
                 }
+                [Op::Const(at), ..]
+                    if let Constant::Builtin(name) = &code.constants[at as usize] =>
+                {
+                    if classes.contains(&&**name) {
+                        return true;
+                    }
+                }
                 [Op::BuildTuple(_), ..] => {}
                 [Op::MatchException, Op::JumpIfFalse(next), ..] if next > pc => pc = next - 1,
                 _ => break,

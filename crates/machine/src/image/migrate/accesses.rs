@@ -71,6 +71,16 @@ pub fn name_in<'a>(program: &'a Program, code: &'a Code, op: Op) -> Option<Name<
     }
 }
 
+/// The global, builtin, attribute or method that the op looks up.
+pub fn looked_up<'a>(program: &'a Program, code: &'a Code, op: Op) -> Option<&'a str> {
+    match op {
+        Op::LoadGlobal(slot) => Some(program.owner_of_global(slot).1),
+        Op::Const(at) if let Constant::Builtin(name) = &code.constants[at as usize] => Some(name),
+        Op::GetAttr(at) | Op::LoadMethod(at) => text(code, at),
+        _ => None,
+    }
+}
+
 fn text(code: &Code, constant: u32) -> Option<&str> {
     if let Constant::Str(text) = &code.constants[constant as usize] { Some(text) } else { None }
 }
@@ -170,7 +180,8 @@ impl<'a> Accesses<'a> {
             }
             // A method whose value is dropped is called for its effect.
             Op::Pop
-                if let Path { names, method: Some(method), global, .. } = self.path(&operands[0]) =>
+                if let Path { names, method: Some(method), global, .. } =
+                    self.path(&operands[0]) =>
             {
                 written = names;
                 target = matches!(method, "add" | "update")

@@ -8,13 +8,14 @@ use std::collections::BTreeSet;
 
 use foldhash::HashMap;
 
+use super::accesses::looked_up;
 use super::names::{is_class_body, own_functions};
 use super::position::Outline;
 use super::renamings::{COMPARISONS_MAX, count_common};
 use super::statements::{Sides, Statement, Surroundings, ops_around, without};
 use super::variables::first_captured;
 use super::{Mismatch, Programs, Result};
-use crate::bytecode::{Constant, Op};
+use crate::bytecode::Op;
 use crate::heap::Position;
 use crate::program::{Program, RoutineId};
 
@@ -130,14 +131,8 @@ fn statements(program: &Program, frames: &[Position]) -> Vec<Placed> {
         let code = &program.routine(routine).code;
         let name = match code.ops[pc] {
             _ if !program.module_of(routine).is_own => None,
-            Op::LoadGlobal(slot) => Some(program.owner_of_global(slot).1),
             Op::LoadLocal(slot) | Op::LoadCell(slot) => Some(&*code.locals[slot as usize]),
-            Op::GetAttr(at) | Op::LoadMethod(at)
-                if let Constant::Str(name) = &code.constants[at as usize] =>
-            {
-                Some(&**name)
-            }
-            _ => None,
+            op => looked_up(program, code, op),
         };
         name.and_then(|it| functions.get(it)).into_iter().flatten().copied()
     };
@@ -211,7 +206,7 @@ impl Placed {
                 Op::StoreGlobal(_) | Op::DeleteGlobal(_) => false,
                 Op::StoreCell(slot) => (slot as usize) < first_captured(code),
                 Op::SetItem | Op::DeleteItem => false,
-                Op::Pop => matches!(code.ops[statement.start], Op::LoadGlobal(_)),
+                Op::Pop => matches!(code.ops[statement.start], Op::LoadGlobal(_) | Op::Const(_)),
                 _ => true,
             });
         let has_effect = !can_be_repeated && !only_uses_builtins;

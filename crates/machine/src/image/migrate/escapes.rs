@@ -1,5 +1,6 @@
 //! Values that a function's code shows to be new, or to be kept nowhere.
 
+use super::accesses::looked_up;
 use super::position::Outline;
 use crate::bytecode::{Constant, Op};
 use crate::heap::Object;
@@ -12,7 +13,6 @@ pub fn holds_new_objects(program: &Program, outline: &Outline, slot: u32) -> boo
         Op::BuildDict(_) | Op::BuildList(_) | Op::BuildSet(_) => true,
         Op::Call(_) | Op::CallKeywords(_) => {
             let start = outline.start_of_operand(pc, 0);
-            let Op::LoadGlobal(global) = code.ops[start] else { return false };
             let called = outline.split(pc).1[0];
             let class =
                 called.fixed.and_then(|it| it.as_object()).map(|it| &program.objects[it.index()]);
@@ -26,7 +26,10 @@ pub fn holds_new_objects(program: &Program, outline: &Outline, slot: u32) -> boo
                 Some(Object::Class(it)) => it.metaclass().is_none() && !has_own_new(),
                 _ => {
                     start + 1 == pc
-                        && matches!(program.owner_of_global(global).1, "dict" | "set" | "list")
+                        && matches!(
+                            looked_up(program, code, code.ops[start]),
+                            Some("dict" | "set" | "list")
+                        )
                 }
             }
         }
@@ -75,7 +78,7 @@ pub fn is_only_read(program: &Program, outline: &Outline, made: usize) -> bool {
                     .all(only_reads)
         }
         _ => {
-            matches!(ops[outline.start_of_operand(pc, 0)], Op::LoadGlobal(it) if program.owner_of_global(it).1 == "print")
+            looked_up(program, outline.code, ops[outline.start_of_operand(pc, 0)]) == Some("print")
         }
     }
 }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashSet;
 
+use super::accesses::looked_up;
 use super::anatomy::{ancestors, is_programs, owner};
 use super::names::own_routines;
 use super::position::Outline;
@@ -180,7 +181,7 @@ impl<'a> Search<'a> {
                     let module = program.module_named(name).filter(|_| matches!(op, Op::Const(_)));
                     self.values.extend(module.map(Value::module))
                 }
-                _ => {}
+                _ => self.names.extend(looked_up(program, code, *op)),
             }
         }
     }

@@ -2,11 +2,12 @@
 
 use foldhash::HashSet;
 
+use super::accesses::looked_up;
 use super::anatomy::{is_programs, owner, values_in};
 use super::names::own_functions;
 use super::position::Outline;
 use super::statements::callee;
-use crate::bytecode::{Constant, Op};
+use crate::bytecode::Op;
 use crate::heap::{Heap, Id, Object, Position};
 use crate::program::Program;
 use crate::value::{Unpacked, Value};
@@ -46,15 +47,7 @@ pub fn fallbacks(heap: &Heap, grown: &HashSet<Value>) -> Vec<Replacement> {
     let (program, names, mut found) = (heap.program(), names_of(heap, grown), Vec::new());
     for routine in own_functions(program) {
         let code = &program.routine(routine).code;
-        let name = |op: &Op| match *op {
-            Op::LoadGlobal(slot) => Some(program.owner_of_global(slot).1),
-            Op::GetAttr(at) | Op::LoadMethod(at)
-                if let Constant::Str(name) = &code.constants[at as usize] =>
-            {
-                Some(&**name)
-            }
-            _ => None,
-        };
+        let name = |op: &Op| looked_up(program, code, *op);
         let is_table = |op: &Op| name(op).is_some_and(|it| names.contains(it));
         let next =
             Vec::from_iter(code.ops.windows(2).filter(|it| is_table(&it[0])).map(|it| it[1]));
