@@ -48,7 +48,7 @@ fn work_that_is_sent_a_message_or_retried_in_the_pause_runs_unless_it_is_cancell
             let work = format!("{wait}; stock.put('woke', 1)");
             let (body, cleanup) = if is_cleanup { ("pass", &*work) } else { (&*work, "pass") };
             let source = format!(
-                "def main():\n    began = now()\n    try: {body}\n    finally: {cleanup}; stock.add('undone', 1)"
+                "def main():\n    travel('a'); began = now()\n    try: {body}\n    finally: {cleanup}; stock.add('undone', 1)"
             );
             let is_held = wait != "receive()";
             let mut world = if is_held { held(&source) } else { holding(&source) };

@@ -30,7 +30,15 @@ impl Translator<'_> {
 
     pub(super) fn check_generator(&self, at: Position) -> Result<()> {
         let mut all = self.migration.counterparts.replacements.keys();
-        if all.any(|it| self.routine_of(*it) == Some(at.routine) && self.is_replaced(*it)) {
+        // A function also makes a generator by returning an expression, or what an inner function gives.
+        let own = self.programs.old.routine(at.routine);
+        let makes_it = |id: RoutineId| {
+            let maker = self.programs.old.routine(id);
+            let rest = own.code.qualified_name.strip_prefix(&maker.code.qualified_name);
+            id == at.routine
+                || maker.module == own.module && rest.is_some_and(|it| it.starts_with(".<locals>"))
+        };
+        if all.any(|it| self.routine_of(*it).is_some_and(makes_it) && self.is_replaced(*it)) {
             return Err(self.programs.in_frame(at, Mismatch(REPLACED.to_owned())));
         }
         Ok(())
