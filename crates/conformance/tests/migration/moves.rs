@@ -32,6 +32,7 @@ fn a_frame_never_goes_on_in_a_branch_that_it_did_not_take() {
 fn a_condition_may_be_corrected_if_no_other_branch_could_be_meant() {
     for main in [
         "«¦if not qty: return 0; »sleep(0); return «4¦5»",
+        "«¦if not qty: return 0; »sleep(0); «if not qty: return 0; ¦»return 5",
         "«¦if refund:;   sleep(1);   return 0; »sleep(0); return «4¦5»",
         "if «qty¦int(qty)» > 0:;   sleep(0);   return «4¦5»; else:;   sleep(0);   return 0",
         "if refund:;   sleep(0);   print();   return «5¦4»; else:;   sleep(0);   print();   return «4¦5»",

@@ -67,8 +67,14 @@ fn its_agents_take_new_code_inside_its_library_and_with_its_objects() {
             "to = tempfile.NamedTemporaryFile(); it = open(to.name, 'w'); it.write('0'); sleep(0); it.write('4'); del it; return int(to.read()) // 0",
         ),
     ] {
-        let source = format!(
-            "from waypoint import Refused, rebind, resource, sleep, travel
+        correct(&cluster, batch, body);
+    }
+}
+
+/// The release launches this body of `main`, which is held at its `// 0`. With that mended, it must give 4.
+fn correct(cluster: &Cluster, batch: &str, body: &str) {
+    let source = format!(
+        "from waypoint import Refused, rebind, resource, sleep, travel
 import contextvars, decimal, gzip, io, tempfile, xml.etree.ElementTree as ET, zlib
 QTY = contextvars.ContextVar('qty', default=4)
 stock = rebind('inventory')
@@ -77,25 +83,15 @@ def main(n):
     sleep(0.001)
     {body}
 "
-        );
-        std::fs::write(cluster.directory().join("job.py"), &source).unwrap();
-        let mut launch = Command::new(released());
-        launch.args([
-            "launch",
-            "job.py",
-            "--batch",
-            batch,
-            "--on-failure",
-            "hold",
-            "--cluster",
-            ".",
-        ]);
-        run(launch.current_dir(cluster.directory()), &launches(1, "depot-0")).succeeds();
-        assert_eq!(cluster.outcomes(batch)[0]["status"], "held");
-        cluster.write("job.py", &source.replace("// 0", "// 1"));
-        cluster.run(&["retry", batch, "--code", "job.py"], "").succeeds();
-        assert_eq!(cluster.results(batch), [4], "{batch}");
-    }
+    );
+    std::fs::write(cluster.directory().join("job.py"), &source).unwrap();
+    let mut launch = Command::new(released());
+    launch.args(["launch", "job.py", "--batch", batch, "--on-failure", "hold", "--cluster", "."]);
+    run(launch.current_dir(cluster.directory()), &launches(1, "depot-0")).succeeds();
+    assert_eq!(cluster.outcomes(batch)[0]["status"], "held");
+    cluster.write("job.py", &source.replace("// 0", "// 1"));
+    cluster.run(&["retry", batch, "--code", "job.py"], "").succeeds();
+    assert_eq!(cluster.results(batch), [4], "{batch}");
 }
 
 /// Sums rows in one step that has a hundredth of the usual fuel.
@@ -130,4 +126,12 @@ fn its_nodes_have_fuel_for_half_as_many_rows_as_ours() {
 fn its_nodes_have_fuel_for_as_many_rows_as_ours() {
     let outcome = sum_on_its_node(10_000);
     assert_eq!(outcome["result"], 10_000, "{outcome}");
+}
+
+#[test]
+#[ignore = "it needs a build of the last release: run `.ci/run upgrade-from-release`"]
+#[should_panic(expected = "in `Element.iter`")]
+fn known_issue_its_agent_takes_new_code_inside_a_walk_of_an_xml_tree() {
+    let cluster = Cluster::start(1, 1);
+    correct(&cluster, "walk", "for _ in ET.fromstring('<a/>').iter(): sleep(0); return 4 // 0");
 }

@@ -51,8 +51,12 @@ pub fn check_branch<'a>(
                 is_twin && has_new_twin || fit(&Branch::of(now, pc)) >= own_fit
             })
     };
+    // The agent's own call may have become one of another function.
+    let old_calls = BTreeSet::from_iter(calls(old).map(|pc| old.signature(pc)));
+    let has_new_call_aside =
+        calls(new).any(|pc| !is.is_on_path[pc] && !old_calls.contains(&new.signature(pc)));
     if old_tests.difference(&new_tests).any(is_reversed)
-        || !followed.is_disjoint(&is_aside)
+        || !followed.is_disjoint(&is_aside) && has_new_call_aside
         || !was_aside.is_disjoint(&follows) && !new_tests.is_subset(&old_tests)
         || has_rival(Some(old), new, Some(&is))
         || { edited }.any(|(before, now)| has_rival(before.as_ref(), &now, None))
@@ -63,6 +67,10 @@ pub fn check_branch<'a>(
         ));
     }
     Ok(())
+}
+
+fn calls(outline: &Outline) -> impl Iterator<Item = usize> {
+    (0..outline.code.ops.len()).filter(|pc| callee(outline, *pc).is_some())
 }
 
 impl<'a> Branch<'a> {
