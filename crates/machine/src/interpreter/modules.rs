@@ -284,10 +284,14 @@ impl Machine {
     }
 
     /// Only a limit that the program has set counts. An older library shows that only if it is below the default.
+    /// An agent that has set one there, and has then taken new code, has the limit without the flag.
     pub(crate) fn read_recursion_limit(&mut self) {
         let is_set = |limit: &usize| {
             *limit < DATA_DEPTH_MAX
-                || self.heap.known(Known::IsRecursionLimitSet) == Some(Value::TRUE)
+                || self
+                    .heap
+                    .known(Known::IsRecursionLimitSet)
+                    .is_some_and(|it| it == Value::TRUE || *limit > DATA_DEPTH_MAX)
         };
         let frames_max =
             self.recursion_limit().filter(is_set).map_or(FRAMES_MAX, |it| it.min(FRAMES_MAX));

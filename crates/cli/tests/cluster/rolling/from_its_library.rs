@@ -19,6 +19,10 @@ fn its_agents_take_new_code_inside_its_library_and_with_its_objects() {
     cluster.set_capacity("depot-1", 0);
     cluster.write("late.py", "try: print()\nfinally: QTY = 4\n");
     for (batch, body) in [
+        (
+            "limit",
+            "import sys; sys.setrecursionlimit(2000); sleep(0); f = lambda n: n and f(n - 1)\n    try: return f(3000) // 0\n    except RecursionError: return 4",
+        ),
         ("late", "import late; sleep(0); return late.QTY // 0"),
         ("local", "return sum(sleep(0) or qty // 0 for _, qty in stock.items())"),
         ("remote", "return sum(qty // 0 for _, qty in resource('inventory').items())"),
