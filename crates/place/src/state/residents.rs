@@ -8,7 +8,7 @@ use waypoint_machine::{Answer, RefusalReason};
 
 use super::parked::Parked;
 use super::{Event, Item, State};
-use crate::agent::resident::{Resident, Wait, Wakeup};
+use crate::agent::resident::{Resident, ResidentOption, Wait, Wakeup};
 use crate::common::ledger::{Ledger, SMALL_ANSWER_BYTES_MAX};
 use crate::common::version::VERSION_14;
 use crate::home::Verdict;
@@ -257,9 +257,16 @@ impl State {
     }
 
     pub(super) fn wake(&mut self, id: ResidentId, wakeup: Wakeup, events: &mut Vec<Event>) {
+<<<<<<< HEAD
         if self.version >= VERSION_14 && !self.residents.active.contains_key(&id) {
             self.wake_in_store(id, wakeup, events);
         } else if let Some(mut resident) = self.take(id) {
+=======
+        if let Some(mut resident) = self.take(id) {
+            if matches!(wakeup, Wakeup::Retry(_)) && self.version >= VERSION_14 {
+                Arc::make_mut(&mut resident).options.push(ResidentOption::Retried);
+            }
+>>>>>>> ready/retry
             Arc::make_mut(&mut resident).wait = Wait::Over(wakeup);
             self.put(id, resident, events);
         }
