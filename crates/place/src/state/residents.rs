@@ -257,16 +257,12 @@ impl State {
     }
 
     pub(super) fn wake(&mut self, id: ResidentId, wakeup: Wakeup, events: &mut Vec<Event>) {
-<<<<<<< HEAD
         if self.version >= VERSION_14 && !self.residents.active.contains_key(&id) {
             self.wake_in_store(id, wakeup, events);
         } else if let Some(mut resident) = self.take(id) {
-=======
-        if let Some(mut resident) = self.take(id) {
             if matches!(wakeup, Wakeup::Retry(_)) && self.version >= VERSION_14 {
                 Arc::make_mut(&mut resident).options.push(ResidentOption::Retried);
             }
->>>>>>> ready/retry
             Arc::make_mut(&mut resident).wait = Wait::Over(wakeup);
             self.put(id, resident, events);
         }
