@@ -16,3 +16,5 @@
 A node that says that all the others were removed is believed, once they have failed to answer. Otherwise a cluster that has shrunk to one node would shut out every client with an older file.
 
 An answer stands until a second after the latest response, because every response carries the map's version. So a busy client asks once.
+
+[Decision 623](623-a-lone-node-is-trusted-in-the-end.md) later bounded the wait.

@@ -7,6 +7,7 @@ import http.server
 import json
 import secrets
 import shutil
+import socket
 import ssl
 import subprocess
 import sys
@@ -34,7 +35,7 @@ from harness import (
 from keys import restore
 from stage import run_cases
 from waypoint.client import Client
-from waypoint.client.removed import LIFETIME_SECONDS
+from waypoint.client.removed import LIFETIME_SECONDS, LONE_WAIT_SECONDS
 
 CALLER = """
 from waypoint import rebind, receive
@@ -240,7 +241,59 @@ def removed_machine_gets_no_token():
         return "it was sent no token"
 
 
+def lone_node_is_trusted_in_the_end():
+    with Site(1, 1) as site:
+        site.add_node()
+        site.heal()
+        token = site.command("token", "create", "ann").strip()
+        shutil.copytree(site._config, narrow := site.folder / "client")
+        # This client's way to n1 takes connections, and never answers.
+        with socket.create_server(("127.0.0.1", 0)) as wall:
+            file, address = narrow / "cluster.json", f"127.0.0.1:{wall.getsockname()[1]}"
+            file.write_text(file.read_text().replace(address_of(site, 1), address))
+            commands = [
+                site.begin("--token", token, *words, narrow, timeout_s=60)
+                for words in (DUMP, ("console", "--cluster"), ("stuck", "--cluster"))
+            ]
+            client = Client(narrow, token=token, timeout=60)
+            client.table("depot-0", "inventory").get("k")
+            time.sleep(2 * LIFETIME_SECONDS)
+            started = time.monotonic()
+            client.table("depot-0", "inventory").get("k")
+            require(time.monotonic() - started < LONE_WAIT_SECONDS, "the client waited again")
+            for command in commands:
+                succeeded(command.result())
+        return "both clients were served"
+
+
+def two_answers_are_enough():
+    with Site(5, 1) as site:
+        token = site.command("token", "create", "--role", "operator").strip()
+        site.heal()
+        site.pause("n2", "n3", "n4")
+        for word in ("status", "console"):
+            site.command("--token", token, word)
+        return "`status` and `console` work beside three silent nodes"
+
+
+def rotation_goes_by_the_live_map():
+    with Site(3, 1) as site:
+        shutil.copytree(site._config, other := site.folder / "other")
+        site.add_node()
+        site.heal()
+        rotate = ("--cluster", other, "cluster", "rotate-certificates")
+        for step in ("begin", "switch"):
+            site.command(*rotate, step)
+        require((other / "credentials" / "n3.pem").exists(), "n3 has no new certificate")
+        refusal = site.attempt(*rotate, "finish").stderr
+        require("n3" in refusal, f"`finish` overlooked n3: {refusal}")
+        return "a node that was added from another directory counts"
+
+
 CASES = {
+    "lone-node-is-trusted-in-the-end": lone_node_is_trusted_in_the_end,
+    "two-answers-are-enough": two_answers_are_enough,
+    "rotation-goes-by-the-live-map": rotation_goes_by_the_live_map,
     "new-host-serves-old-clients": new_host_serves_clients_with_the_old_authority,
     "authority-vouches-for-no-other-site": authority_vouches_for_no_other_site,
     "backup-holds-no-secret": backup_holds_no_secret,

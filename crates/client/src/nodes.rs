@@ -37,7 +37,7 @@ use crate::api::{
 use crate::error::Result;
 use crate::map_cache::MapCache;
 use crate::names::Names;
-use crate::removed::{Question, Removals};
+use crate::removed::{Question, Removals, across_regions};
 use crate::request::{Request, Response, RetryReason};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -272,6 +272,18 @@ impl Nodes {
         })
     }
 
+    /// See [`Removals::outwait`].
+    pub async fn outwait_lone_node(&self) -> bool {
+        self.removals.outwait(|| self.questions()).await
+    }
+
+    fn questions(&self) -> Vec<(NodeId, Question)> {
+        // The map is read last, so that it has all of these nodes.
+        let (nodes, map_cache) = (self.shuffled(), self.map_cache());
+        let ask = |it: NodeId| (it, ask_for_removed(&self.http, &map_cache.origins[it.0 as usize]));
+        across_regions(&map_cache.map, nodes).into_iter().map(ask).collect()
+    }
+
     async fn transmit(
         &self,
         node: NodeId,
@@ -281,10 +293,7 @@ impl Nodes {
         if self.map_cache().map.membership(node) == Membership::Removed {
             return Err(RetryReason::Silent("it has been removed".to_owned()));
         }
-        let ask = |it: NodeId| {
-            (it, ask_for_removed(&self.http, &self.map_cache().origins[it.0 as usize]))
-        };
-        self.removals.check(node, || self.shuffled().map(ask).collect()).await?;
+        self.removals.check(node, || self.questions()).await?;
         let origin = &self.map_cache().origins[node.0 as usize];
         let token = request.token.as_ref().unwrap_or(&self.token);
         let mut builder = hyper::Request::builder();

@@ -3,7 +3,8 @@
 //! A removed machine keeps its certificate, and an old `cluster.json` still lists it. So the client first holds a
 //! *roll call*: it asks the nodes, with no token. A removal is final, so the word of any one is enough for that. But
 //! no node's word is enough for its own membership, and silence proves nothing: the token stays back until two nodes
-//! have answered.
+//! have answered. A node that alone answers may yet be all that this client can reach of a cluster that serves, so it
+//! gets the token after [`LONE_WAIT`].
 //!
 //! The exception is the `operator.token` of the directory that has `ca.key`. It must be able to repair a cluster of
 //! which one node is left, and `node remove` and `token rotate` keep that directory's map current.
@@ -18,8 +19,8 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
-use waypoint_map::NodeId;
+use tokio::time::{Instant, sleep, timeout};
+use waypoint_map::{ClusterMap, NodeId};
 
 use crate::api::{Code, Problem};
 use crate::request::RetryReason;
@@ -28,11 +29,13 @@ use crate::request::RetryReason;
 const FIRST_QUESTIONS: usize = 8;
 const QUESTIONS_MAX: usize = 256;
 const TICK: Duration = Duration::from_millis(200);
-/// A roll call waits for a majority, or for so many, as long as any node may still answer.
+/// A roll call ends at once when a majority has answered, or so many.
 const ANSWERS_MAX: usize = 3;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// This leaves `status` time to report on a cluster whose nodes are frozen.
-const OPERATORS_WAIT: Duration = Duration::from_secs(1);
+const MAJORITY_WAIT: Duration = Duration::from_secs(1);
+/// This outlasts a pause or a restart of the other nodes.
+const LONE_WAIT: Duration = Duration::from_secs(15);
 /// How long a roll call stands after the latest response.
 const LIFETIME: Duration = Duration::from_secs(1);
 /// How long one stands that too few have answered.
@@ -53,6 +56,11 @@ struct RollCall {
     removed: BTreeSet<String>,
     answered: Vec<NodeId>,
     failures: BTreeMap<NodeId, RetryReason>,
+    /// The nodes whose answers settled the last conclusive roll call. They are asked first, and if they all answer
+    /// again, the others get only one [`TICK`].
+    witnesses: Vec<NodeId>,
+    /// How long the client has been asking while only one node answered.
+    alone_for: Duration,
     is_conclusive: bool,
     stands_until: Option<Instant>,
 }
@@ -68,13 +76,17 @@ impl Removals {
         node: NodeId,
         questions: impl FnOnce() -> Vec<(NodeId, Question)>,
     ) -> Result<(), RetryReason> {
+        self.refresh(questions).await;
+        self.latest.lock().judge(node)
+    }
+
+    async fn refresh(&self, questions: impl FnOnce() -> Vec<(NodeId, Question)>) {
         let asked_at = Some(Instant::now());
         let has_lapsed = || self.latest.lock().stands_until < asked_at;
         if has_lapsed() {
             let turn = self.turn.clone().lock_owned().await;
             if has_lapsed() {
-                let (latest, removed) = (self.latest.clone(), self.latest.lock().removed.clone());
-                let next = RollCall { removed, ..RollCall::default() };
+                let (latest, next) = (self.latest.clone(), self.latest.lock().successor());
                 let holding = next.hold(questions(), self.trusts_one);
                 // It may take longer than this caller waits.
                 let _ = tokio::spawn(async move {
@@ -85,7 +97,22 @@ impl Removals {
                 .await;
             }
         }
-        self.latest.lock().judge(node)
+    }
+
+    /// Waits for as long as the token is kept from a node that alone answers. Returns whether it was.
+    pub async fn outwait(&self, questions: impl Fn() -> Vec<(NodeId, Question)>) -> bool {
+        if self.trusts_one {
+            return false;
+        }
+        let mut was_kept = false;
+        loop {
+            self.refresh(&questions).await;
+            if self.latest.lock().alone_for.is_zero() {
+                return was_kept;
+            }
+            was_kept = true;
+            sleep(TICK).await;
+        }
     }
 
     /// Puts off the next roll call.
@@ -97,25 +124,70 @@ impl Removals {
     }
 }
 
+/// Takes a node of each region in turn, so that a client in a cut-off region soon asks its own.
+pub fn across_regions(map: &ClusterMap, nodes: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
+    let mut counts = BTreeMap::new();
+    let mut ranked = Vec::from_iter(nodes.map(|node| {
+        let count = counts.entry(&map.nodes[node.0 as usize].region).or_insert(0);
+        *count += 1;
+        (*count, node)
+    }));
+    ranked.sort_by_key(|(rank, _)| *rank);
+    ranked.into_iter().map(|(_, node)| node).collect()
+}
+
 impl RollCall {
-    async fn hold(mut self, questions: Vec<(NodeId, Question)>, trusts_one: bool) -> RollCall {
-        let nodes = Vec::from_iter(questions.iter().map(|(node, _)| *node));
-        if nodes.len() > 1 {
-            self.gather(questions, trusts_one).await;
+    fn successor(&self) -> RollCall {
+        let mut alone_for = self.alone_for;
+        if let Some(lapsed_at) = self.stands_until.filter(|_| !alone_for.is_zero()) {
+            // The others may have been back while nobody asked.
+            alone_for += LIFETIME.min(RETRY_INTERVAL + lapsed_at.elapsed());
         }
-        let needed = self.count_members(&nodes).min(if trusts_one { 1 } else { 2 });
-        self.is_conclusive = nodes.len() == 1 || self.count_members(&self.answered) >= needed;
+        let (removed, witnesses) = (self.removed.clone(), self.witnesses.clone());
+        RollCall { removed, witnesses, alone_for, ..RollCall::default() }
+    }
+
+    async fn hold(mut self, questions: Vec<(NodeId, Question)>, trusts_one: bool) -> RollCall {
+        let started = Instant::now();
+        let nodes = Vec::from_iter(questions.iter().map(|(node, _)| *node));
+        match nodes[..] {
+            [only] => self.answered.push(only),
+            _ => self.gather(questions, trusts_one).await,
+        }
+        let (answers, waited) = (self.count_members(&self.answered), started.elapsed());
+        let needed = self.count_members(&nodes).min(self.needed(trusts_one, waited));
+        self.is_conclusive = answers >= needed || self.have_witnesses_answered();
+        let is_alone = answers == 1 && !self.is_conclusive;
+        self.alone_for = if is_alone { self.alone_for + waited } else { Duration::ZERO };
+        if self.is_conclusive {
+            self.witnesses = self.members(&self.answered).collect();
+        }
         let lifetime = if self.is_conclusive { LIFETIME } else { RETRY_INTERVAL };
         RollCall { stands_until: Some(Instant::now() + lifetime), ..self }
     }
 
-    async fn gather(&mut self, questions: Vec<(NodeId, Question)>, trusts_one: bool) {
+    fn needed(&self, trusts_one: bool, waited: Duration) -> usize {
+        if trusts_one || self.alone_for + waited >= LONE_WAIT { 1 } else { 2 }
+    }
+
+    fn have_witnesses_answered(&self) -> bool {
+        let again = self.members(&self.witnesses).filter(|node| self.answered.contains(node));
+        !self.witnesses.is_empty() && again.count() == self.witnesses.len()
+    }
+
+    fn has_heard_enough(&self, majority: usize, trusts_one: bool, waited: Duration) -> bool {
+        let answers = self.count_members(&self.answered);
+        answers >= majority
+            || (waited >= TICK && self.have_witnesses_answered())
+            || (waited >= MAJORITY_WAIT && answers >= self.needed(trusts_one, waited))
+    }
+
+    async fn gather(&mut self, mut questions: Vec<(NodeId, Question)>, trusts_one: bool) {
         let (started, majority) = (Instant::now(), ANSWERS_MAX.min(questions.len() / 2 + 1));
-        let wanted =
-            || if trusts_one && started.elapsed() >= OPERATORS_WAIT { 1 } else { majority };
+        questions.sort_by_key(|(node, _)| !self.witnesses.contains(node));
         let (mut unasked, mut asking) = (questions.into_iter(), FuturesUnordered::new());
         let mut at_once = FIRST_QUESTIONS;
-        while self.count_members(&self.answered) < wanted() {
+        while !self.has_heard_enough(majority, trusts_one, started.elapsed()) {
             for (node, question) in unasked.by_ref().take(at_once - asking.len()) {
                 asking.push(async move { (node, timeout(ANSWER_TIMEOUT, question).await) });
             }
@@ -132,8 +204,12 @@ impl RollCall {
         }
     }
 
+    fn members(&self, nodes: &[NodeId]) -> impl Iterator<Item = NodeId> {
+        nodes.iter().copied().filter(|node| !self.removed.contains(&node.to_string()))
+    }
+
     fn count_members(&self, nodes: &[NodeId]) -> usize {
-        nodes.iter().filter(|node| !self.removed.contains(&node.to_string())).count()
+        self.members(nodes).count()
     }
 
     fn judge(&self, node: NodeId) -> Result<(), RetryReason> {
@@ -144,8 +220,9 @@ impl RollCall {
             Ok(())
         } else if self.answered.contains(&node) {
             let message = format!(
-                "only {node} answers. Until another confirms that it has not been removed, it is \
-                 shown no token but the operator.token of the directory that has ca.key"
+                "only {node} answers. Until another confirms that it has not been removed, or \
+                 for {LONE_WAIT:?}, it is shown no token but the operator.token of the directory \
+                 that has ca.key"
             );
             Err(RetryReason::Refused(Problem::new(Code::Unavailable, message)))
         } else {

@@ -2,13 +2,15 @@
 
 A removed machine keeps its certificate, and an old `cluster.json` still lists it. So the client
 first holds a *roll call*: it asks the nodes, with no token, and keeps that back until two have
-answered. `crates/client/src/removed.rs` has the rules and their reasons.
+answered, or one has long been the only one. `crates/client/src/removed.rs` has the rules and their
+reasons.
 """
 
 import queue
 import random
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable
 
 from .directory import Node
@@ -20,7 +22,8 @@ QUESTIONS_MAX = 64
 TICK_SECONDS = 0.2
 ANSWERS_MAX = 3
 ANSWER_TIMEOUT_SECONDS = 5.0
-OPERATORS_WAIT_SECONDS = 1.0
+MAJORITY_WAIT_SECONDS = 1.0
+LONE_WAIT_SECONDS = 15.0
 LIFETIME_SECONDS = 1.0
 RETRY_INTERVAL_SECONDS = 0.02
 # A request waits no longer for a roll call, because its caller may have a timeout.
@@ -31,8 +34,10 @@ Ask = Callable[[Node], list[str]]
 
 
 class _RollCall:
-    def __init__(self, removed: set[str]) -> None:
+    def __init__(self, removed: set[str], witnesses: list[Node], alone_for: float) -> None:
         self.removed = set(removed)
+        self._witnesses = witnesses
+        self._alone_for = alone_for
         self.is_conclusive = False
         self.stands_until = float("inf")
         self.has_ended = threading.Event()
@@ -40,11 +45,24 @@ class _RollCall:
         self._failures: dict[Node, Problem] = {}
         self._surprise: Exception | None = None
 
+    def successor(self) -> "_RollCall":
+        alone_for = self._alone_for
+        if alone_for:
+            rest = RETRY_INTERVAL_SECONDS + time.monotonic() - self.stands_until
+            alone_for += min(LIFETIME_SECONDS, rest)
+        return _RollCall(self.removed, self._witnesses, alone_for)
+
     def hold(self, nodes: list[Node], ask: Ask, trusts_one: bool) -> None:
         try:
+            started = time.monotonic()
             self._gather(nodes, ask, trusts_one)
-            needed = min(self._count_members(nodes), 1 if trusts_one else 2)
-            self.is_conclusive = self._count_members(self._answered) >= needed
+            answered, waited = self._members(self._answered), time.monotonic() - started
+            needed = min(len(self._members(nodes)), self._needed(trusts_one, waited))
+            self.is_conclusive = len(answered) >= needed or self._have_witnesses_answered()
+            is_alone = len(answered) == 1 and not self.is_conclusive
+            self._alone_for = self._alone_for + waited if is_alone else 0.0
+            if self.is_conclusive:
+                self._witnesses = answered
         finally:
             lifetime = LIFETIME_SECONDS if self.is_conclusive else RETRY_INTERVAL_SECONDS
             self.stands_until = time.monotonic() + lifetime
@@ -64,10 +82,25 @@ class _RollCall:
             raise WrongCluster(failure.message, failure.remedy)
         raise Silent(failure.message if failure else f"{node.name} does not answer")
 
+    def _needed(self, trusts_one: bool, waited: float) -> int:
+        return 1 if trusts_one or self._alone_for + waited >= LONE_WAIT_SECONDS else 2
+
+    def _have_witnesses_answered(self) -> bool:
+        answered = self._members(self._answered)
+        return bool(self._witnesses) and all(node in answered for node in self._witnesses)
+
+    def _has_heard_enough(self, majority: int, trusts_one: bool, waited: float) -> bool:
+        answers = len(self._members(self._answered))
+        return (
+            answers >= majority
+            or (waited >= TICK_SECONDS and self._have_witnesses_answered())
+            or (waited >= MAJORITY_WAIT_SECONDS and answers >= self._needed(trusts_one, waited))
+        )
+
     def _gather(self, nodes: list[Node], ask: Ask, trusts_one: bool) -> None:
-        unasked = random.SystemRandom().sample(nodes, len(nodes))
+        unasked = sorted(_across_regions(nodes), key=lambda it: it not in self._witnesses)
         answers: queue.SimpleQueue[tuple[Node, list[str] | Exception]] = queue.SimpleQueue()
-        wanted, started = min(ANSWERS_MAX, len(nodes) // 2 + 1), time.monotonic()
+        majority, started = min(ANSWERS_MAX, len(nodes) // 2 + 1), time.monotonic()
         at_once, asking = FIRST_QUESTIONS, 0
 
         def put_answer(node: Node) -> None:
@@ -80,17 +113,17 @@ class _RollCall:
             except Exception as error:  # noqa: BLE001 (`judge` raises it in the caller.)
                 answers.put((node, error))
 
-        while self._count_members(self._answered) < wanted and (unasked or asking):
+        while unasked or asking:
             while unasked and asking < at_once:
-                threading.Thread(target=put_answer, args=(unasked.pop(),), daemon=True).start()
+                threading.Thread(target=put_answer, args=(unasked.pop(0),), daemon=True).start()
                 asking += 1
             try:
                 self._note(*answers.get(timeout=TICK_SECONDS))
                 asking -= 1
             except queue.Empty:
                 at_once = min(2 * at_once, QUESTIONS_MAX)
-            if trusts_one and time.monotonic() - started >= OPERATORS_WAIT_SECONDS:
-                wanted = 1
+            if self._has_heard_enough(majority, trusts_one, time.monotonic() - started):
+                return
 
     def _note(self, node: Node, answer: list[str] | Exception) -> None:
         if isinstance(answer, Problem):
@@ -101,13 +134,25 @@ class _RollCall:
             self.removed.update(answer)
             self._answered.append(node)
 
-    def _count_members(self, nodes: list[Node]) -> int:
-        return sum(node.name not in self.removed for node in nodes)
+    def _members(self, nodes: list[Node]) -> list[Node]:
+        return [node for node in nodes if node.name not in self.removed]
+
+
+def _across_regions(nodes: list[Node]) -> list[Node]:
+    """Takes a random node of each region in turn."""
+    counts: Counter[str | None] = Counter()
+
+    def rank(node: Node) -> int:
+        counts[node.region] += 1
+        return counts[node.region]
+
+    return sorted(random.SystemRandom().sample(nodes, len(nodes)), key=rank)
 
 
 class Removals:
     def __init__(self, trusts_one: bool) -> None:
         self._trusts_one = trusts_one
+        self._first_witnesses: list[Node] = []
         self.start_afresh()
         keep_from_children(self)
 
@@ -118,11 +163,12 @@ class Removals:
     def check(self, node: Node, nodes: list[Node], ask: Ask) -> None:
         """Raises unless this node may be shown the token."""
         if len(nodes) == 1:
+            self._first_witnesses = nodes
             return
         with self._lock:
             latest = self._latest
             if latest is None or latest.stands_until < time.monotonic():
-                latest = _RollCall(latest.removed if latest else set())
+                latest = latest.successor() if latest else _RollCall(set(), self._first_witnesses, 0.0)
                 arguments = (nodes, ask, self._trusts_one)
                 threading.Thread(target=latest.hold, args=arguments, daemon=True).start()
                 self._latest = latest

@@ -23,8 +23,9 @@ pub enum Step {
 
 impl Step {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
-        let cluster = Cluster::open(named.required_directory()?)?;
+        let mut cluster = Cluster::open(named.required_directory()?)?;
         let _turn = cluster.lock_credentials()?;
+        connection::block_on(record_live_map(&mut cluster))?;
         note(&match self {
             Step::Begin => {
                 cluster.begin_rotation()?;
@@ -46,6 +47,17 @@ impl Step {
         });
         Ok(())
     }
+}
+
+/// Nodes may have been added or removed from another directory.
+async fn record_live_map(cluster: &mut Cluster) -> Result<(), Error> {
+    // A rotation needs neither a token nor a running node.
+    let Ok(client) = connection::connect(cluster.dir()).await else { return Ok(()) };
+    let (live, known) = (client.map().await, cluster.map());
+    if live.nodes.len() != known.nodes.len() || live.removed() != known.removed() {
+        cluster.record_map(live)?;
+    }
+    Ok(())
 }
 
 /// A node with an old certificate would be cut off from every client and peer that has the next `ca.pem`.
