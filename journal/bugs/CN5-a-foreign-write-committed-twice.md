@@ -12,4 +12,4 @@ An independent tester (a model) found it.
 
 **What it cost.** One more round trip for each commit. A read of a foreign table now writes a receipt, as does every transaction in a database that has `dblink`.
 
-**What is left.** `postgres_fdw` has no two-phase commit. If the database crashes between the foreign commit and its own, the write is repeated.
+**What is left.** `postgres_fdw` has no two-phase commit. A crash between the foreign commit and the database's own is [CN5b](CN5b-a-crash-repeated-a-foreign-write.md).

@@ -10,4 +10,14 @@
 
 **Test.** `the_messages_of_a_held_agent_are_salvaged` in `crates/place/tests/transcripts/leftovers.rs`.
 
-**Cost.** None. Messages in an answer that a lost home had yet to deliver are still not salvaged, because that letter does not name its launch.
+**Cost.** None.
+
+## DS10b. A message on its way from the home was dropped too.
+
+**Cause.** The home's answer named only a resident, so salvage could not tell whose its messages were.
+
+**Fix.** Messages leave in a letter that names the launch and the agent. Salvage now lists every kind of letter, post and wakeup. That showed two more things that it dropped: the value that had ended a failed agent's last wait, and the report on an agent that an earlier loss had stranded.
+
+**Test.** `a_message_on_its_way_from_a_lost_home_is_salvaged` in `crates/place/tests/transcripts/sends.rs`, and `answers:message-on-its-way-from-a-lost-home`.
+
+**Cost.** Each such letter is longer by the launch's name and the agent's id. It needs format 14.

@@ -10,5 +10,5 @@ The rules of recovery and exclusion are as before. The seed now finishes after t
 
 **The test.** `an_ally_that_hears_no_member_ends_an_exclusion_by_a_detour` in `sim/src/regressions/stalls.rs`.
 
-**What is open (K5d).** The request still goes only directly and through the group's members. If none of those paths works, the group waits until a link is mended. The next test in that file is expected to fail for this.
-Routing the request too would change the traffic of every replica that waits for a dead ally. We did not try that.
+**K5d.** The request itself still went only directly and through the group's members. If none of those paths worked, the group waited until a link was mended. It is now routed like a recovery question.
+The test is the next one in that file. It costs a search for a detour every few seconds while a replica waits for a dead ally.

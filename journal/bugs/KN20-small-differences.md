@@ -15,8 +15,9 @@ The manual listed five, and an independent tester (a model) reproduced them.
 - The loop raises `RuntimeError` only if the new keys cannot have filled CPython's table, and is otherwise `Unsupported`.
 - `Decimal.normalize` of a zero beyond the exponent's limits now sets `Clamped`.
 
-Recursion is unchanged, since Python leaves its limit open.
+A recursion limit of 1,000 or more that a program set was ignored too, and now counts. Without one, recursion still goes to about 10,000 frames.
+Python leaves that limit open, and the manual of ca691e6b gives this one, so lowering it would break programs that follow the manual.
 
-**The tests.** `tests/agents/cycles_are_collected.py`; `orders_of_constants_and_views`, `float_keys_set_a_flag` and `normalize_clamps_a_zero` in `tests/language`; and the case `keys-renamed-in-a-loop`.
+**The tests.** `recursion_ends_at_the_limit_that_the_program_sets`; `tests/agents/cycles_are_collected.py`; `orders_of_constants_and_views`, `float_keys_set_a_flag` and `normalize_clamps_a_zero` in `tests/language`; and the case `keys-renamed-in-a-loop`.
 
 **What it cost.** In a program that reads the flags, `==` and merging of two tables whose decimal and float keys meet is `Unsupported`.

@@ -1,7 +1,5 @@
 # L7c. A buffer that grows within its budget can take more than a small host has.
 
-This bug is partly open.
-
 **How it showed.** One agent wrote 240 MB to an `io.BytesIO`, within the default budget. On hosts of 1,000 MB, nodes were killed for their size in five of six runs, up to 18 times in 30 s.
 Hosts of 2,000 MB lost none, and the same data in a list did no harm. With 450 MB and a failover to a node of 1.2 GB, an allocation failed, and the agent failed with `MachineFault`,
 without the wait for a larger node that [L7b](L7b-growing-at-a-smaller-node.md) added.
@@ -19,6 +17,8 @@ The case `places:growing-buffer-fits-a-step` has the allocator keep all freed pa
 
 **Cost.** A `bytearray` that has shrunk may keep twice its size after a collection, or three times if it shrank at both ends. On a host that is too small for its budget, an agent whose step crashes for any reason fails 30 s later than before.
 
-**What is open.** A buffer that grows until the default budget stops it takes about 850 MiB, where it took 1.5 GB. That killed no node of 1,000 MB in one run, but it is more than the 768 MiB that a step may take.
-The buffer still moves when it doubles, and leaves its old pages with the allocator. `_RJEM_MALLOC_CONF=dirty_decay_ms:0` returns them at once, but it changes every allocation of a node, and we had no time to test it
-in a cluster under load. The case `places:runaway-buffer-fits-a-step` is expected to fail.
+**The rest.** A buffer that grew until the default budget stopped it still took about 850 MiB, where a step may take 768. Its capacity doubled from wherever it began, so it could move once more just short of the budget.
+From 16 MiB on, its capacity is now a power of two, as the default budget is. `places:runaway-buffer-fits-a-step` then took 700 MiB, and `places:growing-buffer-fits-a-step` 680.
+We did not try `dirty_decay_ms:0` in a cluster, since it changes every allocation of a node.
+
+**What is open.** Such a step still cannot be refused, so a host of under 3 GB whose places are full may lack the room for it.

@@ -6,8 +6,8 @@
 
 **Cause.** Those paths load agents and outcomes without asking for room.
 
-**Fix.** Open. No fix has been tried.
+**Fix.** From format 14 on, a record only lists what is due, and the leader loads each thing through [one check for room](../decisions/630-one-check-for-loads.md).
 
-**Test.** The group `wakeups` of the cases, where each is expected to fail.
+**Test.** The group `wakeups` of the cases, and `crates/place/tests/transcripts/loads.rs`.
 
-**Cost.** None yet.
+**Cost.** Each wakeup of a parked agent adds a small change to its record, and an agent of over 4 KiB is read from the store twice. We did not time that. A cluster at format 13 still has the bug.

@@ -4,10 +4,10 @@
 
 **Found by** an independent tester (a model).
 
-**Cause.** The audit settles hops. It does not compare what the place has forgotten of its launches, arrivals and closed batches with what other places know.
+**Cause.** The audit asked only what the place had sent, and let an idle place skip those numbers. But a place that is idle in an old copy has still forgotten whatever made it send.
 
-**Fix.** Open. No fix has been tried.
+**Fix.** The audit compares both directions of every channel, and a place that has forgotten any handoff halts, so that a loss recovery reports the work. Cancellations, closed batches and new tables are told again. See [610](../decisions/610-an-audit-in-both-directions.md).
 
-**Test.** `old_disks:repeated-launches-run`, `old_disks:arrival-is-reported`, `old_disks:repeated-launches-run-once` and `old_disks:cancelled-batch-stays-closed`, which are expected to fail.
+**Test.** `crates/place/tests/transcripts/audits.rs`, `crates/sim/src/regressions/audits.rs`, `losses:forgotten-work-is-reported` and `losses:forgotten-commands-are-repeated`. Four cases in `tests/cases/old_disks.py` first showed the bugs.
 
-**Cost.** None yet.
+**Cost.** A place that had work in the forgotten time must now be declared lost, which gives up its name. Each retirement costs one more commit at every place. All but TC2's fix needs format 14.

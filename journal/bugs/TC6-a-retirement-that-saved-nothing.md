@@ -1,6 +1,6 @@
 # TC6. `place retire --drop-tables` exited 0 and saved nothing.
 
-**How it showed.** An API request with `drop_tables` had come before it, and the last agent's rows were gone. KN9 is that request by itself, which does what it says.
+**How it showed.** An API request with `drop_tables` had come before it, and the last agent's rows were gone. [KN9](KN9-rows-dropped-unseen.md) is that request by itself.
 
 **Found by** an independent tester (a model).
 

@@ -10,4 +10,4 @@
 
 **Test:** `an_instance_must_have_the_fields_that_its_updated_package_needs` in `crates/conformance/tests/migration/doubts.rs`.
 
-**Cost:** Such an instance is not converted, so its agent cannot take code that is built with the new library. A field that keeps its name and changes its meaning is not noticed.
+**Cost:** The refusal was too wide, so the library now [converts its instances](TN11-an-older-librarys-objects.md). A field that keeps its name and changes its meaning is not noticed.

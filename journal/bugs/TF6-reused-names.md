@@ -6,8 +6,10 @@
 
 **Cause:** A name counted as renamed only if it was gone, or no longer assigned.
 
-**Fix:** The lines of each function are compared apart from their names. A local, global or attribute counts as renamed if a line has another in its place, and no line that had it was simply kept. State under it is refused.
+**Fix:** The first fix compared whole lines. It missed a renaming whose lines were rewritten too, a renamed key of a dict, and a global that was set back to its first value.
+Now each edited store that the agent may have run is paired with the new store that resembles it most, and state under a name that has moved is refused.
+So is a new first value for anything that the agent may have assigned. [Entry 640](../decisions/640-what-an-agent-may-have-stored.md) has the design.
 
-**Test:** `state_is_not_left_under_a_name_that_is_used_again` and `a_use_of_the_wrong_variable_can_be_corrected` in `crates/conformance/tests/migration/doubts.rs`.
+**Test:** `misplaced.rs`, two tests in `doubts.rs`, and the last piece of `features.txt`, in `crates/conformance/tests/migration`.
 
-**Cost:** This is evidence, not proof. It misses a renaming whose lines are all edited in other ways too, and a renamed key of a dict. Tests that are expected to fail show both.
+**Cost:** A loop's whole body counts as run, so some safe corrections in it are refused. Resemblance is evidence, and no proof.

@@ -6,9 +6,10 @@
 
 **Cause.** No program expects an exception right after a cleanup.
 
-**Fix.** It now comes from the end of the next round's `try` or `with` block, where every such statement expects one. Raising it before the block would skip the undo of `reserve(); try: ...`, and at the block's start would undo what was never done.
-Two things stay open. A loop whose blocks always raise needs a kill. An `__exit__` that acts as if there were no exception still has its effect without the line after it, where ca691e6b interrupted it.
+**Fix.** The first fix raised it at the end of the next round's `try` or `with` block. That never ended a loop whose blocks always raise, and an `__exit__` that ignores exceptions had its effect without the line after it.
+Now it comes between two rounds, unless that would miss a handler ([641](../decisions/641-cancelling-a-loop-of-cleanups.md)).
+A round that has such a handler, and whose block always raises, still needs a kill.
 
-**Test.** `a_loop_around_a_cleanup_skips_no_undo`, and the tests beside it.
+**Test.** `crates/place/tests/transcripts/cleanup_loops.rs`. Its one `known_issue` test is expected to fail.
 
-**Cost.** A cancelled loop begins one more round.
+**Cost.** A cancelled agent's step that begins in a cleanup runs an instruction at a time.

@@ -6,8 +6,8 @@
 
 **Cause.** From reading: the compiler's marks of adjacent cleanups merge, so the machine sees no block end between them.
 
-**Fix.** Open. No fix has been tried. An op at the end of every such block would part them, but changes the fuel of most programs.
+**Fix.** `Cancelled` now comes between two rounds ([641](../decisions/641-cancelling-a-loop-of-cleanups.md)). Where it still comes from a block's end, the compiler marks that, and the machine no longer infers it.
 
-**Test.** `known_issue_a_loop_in_which_one_cleanup_runs_into_the_next_is_cancelled`, which is expected to fail.
+**Test.** `a_loop_is_cancelled_between_two_rounds` and `a_rounds_own_clause_gets_the_cancellation_after_the_work_that_it_undoes`, in `crates/place/tests/transcripts/cleanup_loops.rs`.
 
-**Cost.** None yet.
+**Cost.** Leaving a `with`, or a `try` that has a `finally`, takes two more instructions.

@@ -15,4 +15,4 @@ A place that has forgotten nothing goes on. An idle one skips the numbers. One w
 
 The audit waits for every place, so one that is down holds up the agents of those that are audited. Their tables do not wait.
 
-It covers only what the place has sent. If it has forgotten an agent that it accepted, that launch waits until the sender next offers something, which halts the place, as it did before.
+It covered only what the place had sent, and an idle place could still lose launches. [610](610-an-audit-in-both-directions.md) replaces both.

@@ -16,32 +16,7 @@ There are two rules.
 A table's identity is its *generation*: how often the map has created or dropped its name. The map has always kept that history. Places do not store generations. A node reads a place's edition, confirms the generation
 at the map, and sends a command that applies only in that edition. A later change is sent to every place, even one where it has nothing to do, and so shuts the earlier one out.
 
-## Each route that changes something
-
-*In doubt* means that rule 2 applies. A star marks what `python/tests/test_late_requests.py` tries, by holding a request back. The rest is from reading the code.
-
-| route | a late try after success | a refusal after an unanswered try |
-|---|---|---|
-| create or drop a table | Nothing: it names the generation.* | In doubt.* |
-| `close` | Nothing: it names the launchers.* | The try named none. |
-| `send` | Nothing: the home knows its number. | In doubt.* |
-| `cancel`, of a batch or a launch | Nothing: it is permanent, and a kill outranks it. | In doubt.* |
-| `forget` | Nothing: the name is never used again. | In doubt.* |
-| launch | Nothing: the id is claimed. A closed launcher's is refused. | `conflict` and `forgotten` are permanent, and `busy` is retried. |
-| a launcher's report, `settle` | Nothing: facts only accumulate, and `settle` names ids and beats. | None depends on the state. |
-| a table write, capacity, `resource resume` | Nothing: each has a session. | A write's refusal is recorded in its session. |
-| `retire` | Nothing: it is permanent, and a save names its revision. | In doubt.* |
-| `declare-lost` | Nothing: it is permanent. | In doubt.* |
-| `node remove` | Nothing: it is permanent, and force names what may be lost. | In doubt.* |
-| `node add`, `place add` | Nothing: names are not used again. | In doubt. |
-| grant or revoke a token | Nothing: a revoked hash is never granted again. | In doubt. |
-| `upgrade finalize` | Nothing: the format only rises. | In doubt. |
-| finishing a restore, `cluster resume` | Nothing: a resumed cluster is not paused again. | It is retried. |
-| backups | Each names its id. A late beginning starts a backup that nobody reads. | It is retried. |
-| uploads, sessions, names | They leave something that nobody uses. | The same. |
-| `accept-loss` | **It would accept a second halt of the same place,** if that came while the try was still on its way. | None depends on the state. |
-
-`bind`, `unbind` and `retry` have entries of their own.
+[611](611-every-route-and-a-late-try.md) has the result for each route.
 
 ## Options
 

@@ -77,6 +77,44 @@ def test_a_late_close_spares_a_launcher_that_began_since(cluster, relay, is_pyth
     assert len(list(cluster.client.results("b"))) == 3
 
 
+WATCHED = """
+from waypoint import rebind, sleep, spawn
+stock = rebind("inventory")
+def watch():
+    while not stock.get("counted"):
+        sleep(0.05)
+def main(has_child):
+    if has_child:
+        spawn(watch)
+    sleep(0)
+    return 10 * stock.get("price")
+"""
+
+
+@pytest.mark.parametrize("only", [[], ["refused"]])
+def test_a_late_retry_resumes_no_launch_that_was_refused_or_held_since(cluster, relay, tmp_path, only):
+    (fixed := tmp_path / "job.py").write_text(WATCHED)
+    job = Program.from_file(fixed)
+
+    def dry_run():
+        return relay.command("retry", "b", "refused", "--code", fixed, "--dry-run")
+
+    def hold(*launch):
+        cluster.client.launch(job, "b", [launch], on_failure="hold")
+        relay.command("results", "b", "--wait")
+
+    hold("refused", "depot-0", [True])
+    fixed.write_text(WATCHED.replace('"price"', '"price", 1'))
+    relay.hold("POST", "/retry")
+    assert "will stay held" in relay.command("retry", "b", *only, "--code", fixed).stderr
+    cluster.client.load("inventory", [("depot-0", "counted", 1)])
+    hold("later", "depot-1", [False])
+    while dry_run().returncode:
+        time.sleep(0.05)
+    relay.deliver()
+    assert json.loads(api(cluster, "POST", "/v1/batches/b/retry", b'{"dry_run": true}')[2])["retried"] == 2
+
+
 def test_the_python_client_takes_a_refusal_for_final_only_if_every_try_was_answered(relay):
     for part, refusal, call in [
         ("/messages", NoSuchLaunch, lambda: relay.client.send("b", "a", 1)),

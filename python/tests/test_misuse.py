@@ -78,6 +78,8 @@ import http.client
 from waypoint.client import Client
 
 def test_it(monkeypatch):
+    if {}:
+        monkeypatch.setattr("waypoint.client.removed.Removals.check", lambda *arguments: None)
     # As when Ctrl-C, or a plugin that limits a test's time, strikes during a request.
     monkeypatch.setattr(http.client.HTTPConnection, "{}", lambda *arguments: 1 / 0)
     Client().places()
@@ -85,8 +87,9 @@ def test_it(monkeypatch):
 
 
 @pytest.mark.parametrize("method", ["send", "getresponse"])
-def test_a_traceback_with_variables_does_not_show_the_token(cluster, tmp_path, method):
-    (tmp_path / "test_it.py").write_text(INTERRUPTED_TEST.format(method))
+@pytest.mark.parametrize("is_cleared", [False, True], ids=["in the roll call", "with the token"])
+def test_a_traceback_with_variables_does_not_show_the_token(cluster, tmp_path, method, is_cleared):
+    (tmp_path / "test_it.py").write_text(INTERRUPTED_TEST.format(is_cleared, method))
     line = [sys.executable, "-m", "pytest", "-vv", "--showlocals", "--full-trace", tmp_path]
     report = subprocess.run(line, capture_output=True, text=True).stdout
     token = (cluster.directory / "credentials/operator.token").read_text().strip()

@@ -76,3 +76,15 @@ def test_cluster_up_counts_the_places_that_serve_now(directory):
         waypoint("--cluster", directory, "place", "add", name)
     waypoint("--cluster", directory, "place", "retire", "depot-0")
     assert "serving 4 places" in waypoint("cluster", "up", directory)
+
+
+def test_the_earlier_authority_serves_for_a_new_loopback_host(directory, tmp_path):
+    stale = tmp_path / "stale"
+    shutil.copytree(directory / "credentials", stale / "credentials")
+    with ExitStack() as ports:
+        port = claim_ports(1, ports)
+        waypoint("--cluster", directory, "node", "add", "--host", "127.0.0.2", "--port", port)
+        shutil.copy(directory / "cluster.json", stale)
+        with Client(stale) as client:
+            nodes = client._nodes
+            assert len(nodes.ask(nodes.map_cache.nodes[4], "/v1/map", 15)["nodes"]) == 5

@@ -16,8 +16,8 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
 
-from disks import Mounted, Site, deletes, run
-from harness import main, require, wait_until
+from disks import MB, ROW_BYTES, Mounted, Site, SmallDisks, deletes, puts, run
+from harness import main, require, seeded, wait_until
 from stage import run_cases
 from store import Rows, add_rows, store_files, stored_mb, value_of
 
@@ -174,7 +174,48 @@ def restart_around_a_deletion():
         return f"{stored_mb(site)} MB are left"
 
 
+def crowded_disk(pattern):
+    """The disk has no room for the damaged data beside a new copy."""
+    rng = seeded("crowded")
+    with SmallDisks(3, 1, 600) as site:
+        for number in range(100):
+            keys = [f"k{number}/{index}" for index in range(MB // ROW_BYTES)]
+            require(site.insist("depot-0", puts(keys, rng), 60), "the rows do not fit")
+        rows = site.dump("inventory", timeout_s=60)
+        wait_until_idle(site)
+        run("fallocate", "--length", (600 - site.used_mb()[0] - 220) * MB, site.volume("n0") / "other")
+        require(site.is_healthy_within(60), "n0 is short of disk before the damage")
+        for path in filter(os.path.getsize, site._data("n0").glob(pattern)):
+            with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as contents:
+                contents[30] ^= 1
+        wait_until(lambda: "damaged_data_deleted" in site.log("n0"), "n0 deletes the damaged data", 90)
+        return require_repair(site, rows)
+
+
+def only_log_damaged_before_it_shrinks():
+    """Shrinking copies the program's source, and so meets the damage before the background check does."""
+    with Site(1, 1) as site:
+        mark = "the source of the sleeper"
+        (program := site.folder / "sleeper.py").write_text(f"from waypoint import sleep\ndef main(): sleep(3000)  # {mark}\n")
+        site.command("launch", program, "--batch", "b", stdin='{"id": "a", "place": "depot-0"}\n')
+        rng = seeded("shrinking")
+        site.load("inventory", [("depot-0", f"k{number}", rng.randbytes(4000).hex()) for number in range(600)])
+        for path in site.segments("n0"):
+            if (offset := path.read_bytes().rfind(mark.encode())) >= 0:
+                with open(path, "r+b", buffering=0) as file:
+                    os.pwrite(file.fileno(), b"T", offset)
+                    os.fsync(file.fileno())
+        wait_until(lambda: "ERROR" in site.log("n0"), "n0 notices", 60)
+        wait_until_idle(site)
+        require(not site.has_exited("n0"), "n0 has exited, and left no time for a backup")
+        site.command("backup", site.folder / "backup", timeout_s=60)
+        return "a backup was taken"
+
+
 CASES = {
+    "only-log-damaged-before-it-shrinks": only_log_damaged_before_it_shrinks,
+    "store-on-a-crowded-disk": partial(crowded_disk, "store/tables/*"),
+    "log-on-a-crowded-disk": partial(crowded_disk, "log/*.segment"),
     "rows": partial(beneath_the_cache, "store/tables/*"),
     "manifest": partial(beneath_the_cache, "store/current"),
     "log": partial(beneath_the_cache, "log/*.segment"),

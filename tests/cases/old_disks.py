@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Machines that are put back to copies, and losses that are accepted. Arguments name the cases to run."""
 
+import json
 import shutil
 import sys
 import time
@@ -25,21 +26,46 @@ def main(key, place, seconds=0):
 
 
 class Site(Stage):
+    def log(self, node):
+        return (self.folder / f"{node}.log").read_text(errors="replace")
+
     def folders_of(self, nodes):
         return [f"{node}.{part}" for node in nodes for part in ("data", "config")]
 
-    def copy(self, folders):
+    def copy(self, folders, is_image=False):
+        """Nothing shows that an image of a disk was put back. The original files stand for one, while a copy runs on."""
         self.kill(*self.nodes)
         for name in folders:
             shutil.copytree(self.folder / name, self.folder / "copies" / name)
+            if is_image and name.endswith(".data"):
+                (self.folder / name).rename(self.folder / "original")
+                (self.folder / "copies" / name).rename(self.folder / name)
+                (self.folder / "original").rename(self.folder / "copies" / name)
         self.heal()
 
-    def put_back(self):
+    def put_back(self, is_image=False):
         self.kill(*self.nodes)
-        for copy in (self.folder / "copies").iterdir():
+        for copy in list((self.folder / "copies").iterdir()):
             shutil.rmtree(self.folder / copy.name)
-            shutil.copytree(copy, self.folder / copy.name)
+            (shutil.move if is_image else shutil.copytree)(copy, self.folder / copy.name)
         self.leaving.update(self.nodes)
+
+    def move_in_place(self, *nodes):
+        """As when the files go to a larger disk, which is then mounted where the old one was."""
+        for name in self.folders_of(nodes):
+            shutil.copytree((self.folder / name).rename(self.folder / "moved"), self.folder / name)
+            shutil.rmtree(self.folder / "moved")
+
+    def forget_bookmark(self, node):
+        """As a reboot does."""
+        cluster = json.loads((self._config / "cluster.json").read_text())["id"]
+        for bookmark in Path("/dev/shm").glob(f"waypoint-*/{cluster}.{node}*"):
+            bookmark.unlink()
+
+    def go_on_from_the_copies(self):
+        for flags in ["--map"], []:
+            wait_until(lambda: self.attempt("place", "accept-loss", *flags).returncode == 1, "the halt")  # noqa: B023
+            self.command("place", "accept-loss", *flags, "--force", timeout_s=60)
 
     def require_row_or_halt(self, key):
         dump = self.attempt("table", "dump", "inventory")
@@ -108,6 +134,77 @@ def left_out_machine():
         site.restart("n3")
         time.sleep(12)
         return site.require_row_or_halt("late")
+
+
+def later_node_after_a_restore(is_added_again, is_image):
+    """Every machine is put back to a time before n3 was added, and n3 still has its data."""
+    with Site(3, 4) as site:
+        revoked = site.command("token", "create", "eve").strip()
+        first = put_back_to_before_n3(site, is_image)
+        site.command("token", "revoke", "eve")
+        site.command("place", "add", "annex")
+        site.load("inventory", [("annex", "bolts", 1)])
+        if is_added_again:
+            shutil.rmtree(site.folder / "n3.config")
+            site.add_node()
+            wait_until(lambda: "another history" in site.log("n3"), "n3 refuses its namesake's data")
+            wait_until(lambda: site._running["n3"].poll() is not None, "n3 exits")
+            site.kill("n3")
+            site.wipe("n3")
+            site.heal()
+        else:
+            site.nodes.append("n3")
+            site.restart("n3")
+            wait_until(lambda: any("foreign_map" in site.log(node) for node in first), "a node refuses the map of n3")
+        require(site.dump("inventory") == {("annex", "bolts"): 1}, "the row from after the restore is gone")
+        require(site.attempt("--token", revoked, "batches").returncode != 0, "the revoked token works")
+        return "the row and the revocation have lasted"
+
+
+def later_node_before_any_edit():
+    """The map of n3 continues that of the others, which have only written rows since they were put back."""
+    with Site(3, 4) as site:
+        first = put_back_to_before_n3(site, is_image=True)
+        rows = {(place, "bolts"): 1 for place in site.places}
+        site.load("inventory", [(*key, value) for key, value in rows.items()])
+        site.nodes.append("n3")
+        site.restart("n3")
+        wait_until(lambda: all("foreign_map" in site.log(node) for node in first), "all refuse the map of n3")
+        require(site.dump("inventory") == rows, "a row from after the restore is gone")
+        return "the rows have lasted"
+
+
+def put_back_to_before_n3(site, is_image):
+    first = list(site.nodes)
+    site.heal()
+    site.copy([site._config.name, *site.folders_of(first)], is_image)
+    site.add_node()
+    site.heal()
+    # These make the abandoned history the longer one.
+    for number in range(8):
+        site.command("token", "create", f"abandoned-{number}")
+    site.put_back(is_image)
+    site.nodes, site.named = list(first), 3
+    site.restart(*first)
+    if not is_image:
+        site.go_on_from_the_copies()
+    site.heal()
+    return first
+
+
+def moved_files_serve():
+    """One node at a time may be moved with a reboot, and all at once without one."""
+    with Site(3, 2) as site:
+        site.load("inventory", [("depot-0", "bolts", 1)])
+        for nodes in ["n0"], ["n1"], site.nodes:
+            site.heal()
+            site.kill(*nodes)
+            site.move_in_place(*nodes)
+            if len(nodes) == 1:
+                site.forget_bookmark(*nodes)
+        site.heal()
+        require(site.dump("inventory") == {("depot-0", "bolts"): 1}, "the row is gone")
+        return "nothing halted"
 
 
 def relaunch_after_a_loss(site, destination):
@@ -184,6 +281,32 @@ def restore_without_one_machine():
         return "every place serves"
 
 
+def half_of_a_pair():
+    with Site(2, 2) as site:
+        site.load("inventory", [("depot-0", "bolts", 1)])
+        site.kill("n0")
+        site.nodes.remove("n0")
+        said = site.attempt("node", "remove", "n0", "--force", timeout_s=60).stderr
+        require("2 places had only two replicas, and will serve nothing" in said, f"it says: {said}")
+        site.add_node()
+        require(site.dump("inventory", timeout_s=60) == {("depot-0", "bolts"): 1}, "the row is gone")
+        return "it says that the places wait, and a new node ends that"
+
+
+def edit_that_only_two_disks_had():
+    """Two nodes of three confirm a new node, which never runs. Both are then destroyed."""
+    with Site(3, 1) as site:
+        site.kill("n2")
+        site.command("node", "add", "--no-start", timeout_s=60)
+        site.kill("n0", "n1")
+        site.restart("n2")
+        old = ["--cluster", site.folder / "n2.config"]
+        for removal in [site.begin("node", "remove", node, "--force", *old) for node in ("n0", "n1")]:
+            removal.result()
+        require("n3" in site.command("status", *old), "the confirmed node is not in the map")
+        return "the edit has lasted"
+
+
 def retirement_beside_a_lost_region():
     with Site(*REGIONS) as site:
         site.kill(*site.place_status()["depot-3"]["replicas"])
@@ -195,6 +318,11 @@ CASES = {
     "two-copies": two_copies,
     "copy-of-a-node-that-had-a-peer": copy_of_a_node_that_had_a_peer,
     "left-out-machine": left_out_machine,
+    "later-node-after-copies": lambda: later_node_after_a_restore(is_added_again=False, is_image=False),
+    "later-node-after-images": lambda: later_node_after_a_restore(is_added_again=False, is_image=True),
+    "node-added-again-after-images": lambda: later_node_after_a_restore(is_added_again=True, is_image=True),
+    "later-node-before-any-edit": later_node_before_any_edit,
+    "moved-files-serve": moved_files_serve,
     "image-and-an-old-client": lambda: whole_first_machine_restored(False, is_image=True),
     "repeated-launches-run": repeated_launches_run,
     "repeated-launches-run-once": repeated_launches_run_once,
@@ -202,6 +330,8 @@ CASES = {
     "cancelled-batch-stays-closed": cancelled_batch_stays_closed,
     "audited-place-is-not-given-up": audited_place_is_not_given_up,
     "restore-without-one-machine": restore_without_one_machine,
+    "half-of-a-pair": half_of_a_pair,
+    "edit-that-only-two-disks-had": edit_that_only_two_disks_had,
     "retirement-beside-a-lost-region": retirement_beside_a_lost_region,
 }
 

@@ -1,71 +1,135 @@
 #!/usr/bin/env python3
 """Much that is on disk comes into memory at once, on hosts of 1 GB. Arguments name the cases to run."""
 
+import contextlib
 import os
 import sys
+import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
 os.environ["HOST_MB"] = "1074"
 
-from harness import from_lines, main, require, to_lines, wait_until
-from runaway import Hosts, pretend_a_small_host
-from stage import run_cases
-
-SOURCE = """
-from waypoint import here, places, rebind, sleep, spawn, travel
-
-stock = rebind("scratch")
-
-def until_open():
-    while not stock.get("open"):
-        sleep(1)
-
-def main(kind):
-    manifest = "x" * 4_000_000 if kind != "print" else ""
-    for _ in range(50 if kind == "print" else 0):
-        print(("." * 99 + "\\n") * 10_000, end="")
-        sleep(0)
-    stock.add("ready", 1)
-    if kind == "hold":
-        sleep(0)
-        assert stock.get("open")
-    else:
-        spawn(until_open).join()
-    travel(places()[places().index(here()) - 1])
-    return len(manifest)
-"""
+from harness import AGENTS, Background, Failed, from_lines, main, require, to_lines, wait_until
+from runaway import HOST_MB, MB, Hosts, pretend_a_small_host, resident_mb
+from stage import Stage, run_cases
 
 
-def wake_together(kind, count):
+def launch(hosts, program, kind, count, *flags, places=None):
+    homes = (places or hosts.places) * count
+    lines = to_lines({"id": f"a{it}", "place": homes[it], "args": [kind]} for it in range(count))
+    hosts.command("launch", AGENTS / "wakeups" / program, "--batch", "b", *flags, stdin=lines, timeout_s=120)
+
+
+def wait_for_total(hosts, key, count):
+    def total():
+        rows = from_lines(hosts.attempt("table", "dump", "scratch").stdout)
+        return sum(row["value"] for row in rows if row["key"] == key)
+
+    wait_until(lambda: hosts.killed or total() >= count, f"{count} of them are {key}", 180)
+
+
+def all_are_done(hosts, count):
+    def tally(name):
+        listed = from_lines(hosts.attempt("batches", "--json").stdout)
+        return sum(it[name] for one in listed for it in one["batches"] if it["name"] == "b")
+
+    began = time.monotonic()
+    wait_until(lambda: hosts.killed or tally("failed") or tally("done") == count, "all of them end", 180)
+    require(not hosts.killed, f"a node was killed for memory, at {hosts.peak_mb:.0f} MB")
+    require(not hosts.exits, f"nodes exited: {hosts.exits}")
+    if tally("failed"):
+        raise Failed(f"a launch failed: {[it['error'] for it in hosts.results('b', wait=False).values() if 'error' in it][:1]}")
+    return f"the largest node took {hosts.peak_mb:.0f} MB, and all ended in {time.monotonic() - began:.0f} s"
+
+
+def wake_together(kind, count=400, fails_over=False):
     with Hosts() as hosts:
-
-        def ready():
-            rows = from_lines(hosts.attempt("table", "dump", "scratch").stdout)
-            return sum(row["value"] for row in rows if row["key"] == "ready")
-
-        def done():
-            listed = from_lines(hosts.attempt("batches", "--json").stdout)
-            return sum(it["done"] for one in listed for it in one["batches"] if it["name"] == "b")
-
-        (program := hosts.folder / "job.py").write_text(SOURCE)
-        homes = hosts.places * count
-        lines = to_lines({"id": f"a{it}", "place": homes[it], "args": [kind]} for it in range(count))
-        flags = ["--batch", "b", "--on-failure", "hold"]
-        hosts.command("launch", program, *flags, stdin=lines, timeout_s=120)
-        wait_until(lambda: ready() == count, "all of them wait", 180)
+        launch(hosts, "waiter.py", kind, count, "--on-failure", "hold")
+        wait_for_total(hosts, "ready", count)
         hosts.load("scratch", [(place, "open", 1) for place in hosts.places])
-        if kind == "hold":
-            hosts.attempt("retry", "b")
-        wait_until(lambda: hosts.killed or done() == count, "all of them end", 180)
-        require(not hosts.killed, f"a node was killed for memory, at {hosts.peak_mb:.0f} MB")
-        return f"the largest node took {hosts.peak_mb:.0f} MB"
+        if kind in ("retry", "cancel"):
+            hosts.attempt(kind, "b")
+        if fails_over:
+            wait_for_total(hosts, "awake", 1)
+            hosts.kill("n0")
+            hosts.restart("n0")
+        return all_are_done(hosts, count) if kind != "cancel" else all_clean_up(hosts, count)
+
+
+def all_clean_up(hosts, count):
+    wait_for_total(hosts, "moved", count)
+    require(not hosts.killed, f"a node was killed for memory, at {hosts.peak_mb:.0f} MB")
+    return f"the largest node took {hosts.peak_mb:.0f} MB"
+
+
+def gather(kind, count):
+    with Hosts() as hosts:
+        launch(hosts, "gatherer.py", kind, count)
+        return all_are_done(hosts, count)
+
+
+def talk(kind, count):
+    with Hosts() as hosts:
+        hosts.load("scratch", [("depot-0", "manifest", "x" * 4_000_000)])
+        launch(hosts, "talker.py", kind, count, places=["depot-0"])
+        return all_are_done(hosts, count)
+
+
+def shared_limit():
+    """Three nodes turn out to share a control group of 1,600 MB only after each has started."""
+    require(os.environ.get("IS_SMALL_HOST"), "this needs a false control group")
+    group, sums = Path("/sys/fs/cgroup"), []
+    (group / "memory.max").write_text("1600000000")
+    with Hosts() as hosts, contextlib.ExitStack() as undo:
+        undo.callback((group / "memory.max").write_text, f"{HOST_MB * MB}")
+        pids = [it.pid for it in hosts._running.values()]
+
+        def measure(stop):
+            while not stop.wait(0.02):
+                sums.append(sum(map(resident_mb, pids)))
+
+        (group / "cgroup.procs").write_text("".join(f"{it}\n" for it in pids))
+        # A node looks for others every five seconds.
+        time.sleep(6)
+        with Background(measure):
+            launch(hosts, "waiter.py", "join", 200)
+            wait_for_total(hosts, "ready", 200)
+            hosts.load("scratch", [(place, "open", 1) for place in hosts.places])
+            story = f"{all_are_done(hosts, 200)}; together the nodes took {max(sums):.0f} MB"
+        require(max(sums) <= 1600, story)
+        return story
+
+
+def full_ring():
+    """Two full places each hold an agent that keeps trying to go to the other."""
+    with Stage(1, 2) as stage:
+        stage.command("table", "create", "scratch")
+        launch(stage, "swapper.py", "go", 2)
+        wait_until(lambda: len(from_lines(stage.command("table", "dump", "scratch"))) == 2, "both have started")
+        for place in stage.places:
+            stage.set_capacity(place, 1)
+        stage.load("scratch", [(place, "open", 1) for place in stage.places])
+        require(stage.attempt("results", "b", "--wait", timeout_s=15).returncode == 0, "neither has moved in 15 s")
+        return "both have moved"
 
 
 CASES = {
-    "joins": lambda: wake_together("join", 400),
-    "retry": lambda: wake_together("hold", 400),
+    "joins": lambda: wake_together("join"),
+    "retry": lambda: wake_together("retry"),
     "output": lambda: wake_together("print", 20),
+    "messages": lambda: wake_together("message"),
+    "timers": lambda: wake_together("timer"),
+    "cancel": lambda: wake_together("cancel"),
+    "failover": lambda: wake_together("retry", fails_over=True),
+    "servers": lambda: wake_together("call"),
+    "failures": lambda: gather("failures", 20),
+    "large_result": lambda: gather("result", 1),
+    "many_results": lambda: gather("results", 1),
+    "remote_reads": lambda: talk("read", 300),
+    "pairs": lambda: talk("trade", 500),
+    "full_ring": full_ring,
+    "shared_limit": shared_limit,
 }
 
 if __name__ == "__main__":

@@ -82,6 +82,14 @@ class ConsoleTest(unittest.TestCase):
         for request in self.requests():
             self.assertTrue(request["name"].startswith(origin) and token not in request["name"], request)
 
+    def test_the_link_in_the_history_signs_nobody_in_again(self):
+        link = self.cluster.link()
+        self.browser.open(link)
+        self.browser.wait_for("#freshness", "Live")
+        self.browser.click("#sign-out")
+        self.browser.open(link)
+        self.browser.wait_for(".sign-in .error", "the link has been used")
+
     def test_a_failed_child_is_shown_while_its_launch_runs(self):
         source = "from waypoint import receive, spawn\ndef main():\n    spawn(lambda: 1 / 0)\n    receive()\n"
         self.cluster.launch(source, "monday", {"parent": []})

@@ -58,6 +58,8 @@ def finish_restored(nodes, backup, events):
     for _ in range(2):
         dump("still")
         time.sleep(1)
+    for it in events["bound"]:  # A backup lacks their secrets.
+        run("operate", "resource", "bind", it["name"], stdin=it["lines"], parse=str.splitlines)
     run("operate", "cluster", "resume", parse=str.splitlines)
     for side in events["side batch"]:  # Their agents may wait for clients that are gone.
         if side["t"] < backup["ended"]:

@@ -48,7 +48,7 @@ pub use launcher::{
 pub use launcher_watch::{LauncherSource, LauncherWatch, SILENCE_MAX};
 pub use lines::Lines;
 pub use lost::{DeclareLost, Loss, Losses, awaited_outcomes};
-pub use members::{AtRisk, NewPlace, Removal, Remove};
+pub use members::{AtRisk, Halts, NewPlace, Removal, Remove};
 pub use names::{check_new_name, look_alike};
 pub use outcome::{
     Cursor, Ending, Fault, Frame, Holder, Leftover, LeftoverKind, Leftovers, Memory, Outcome, Page,
@@ -66,8 +66,8 @@ pub use table::{
     Transaction,
 };
 pub use token::{
-    AuditEntry, AuditLog, DEFAULT_CEILINGS, Grant, Identity, ListedToken, RevokedToken, Role,
-    Spread, Tokens, full_batch_name, owner_of_batch,
+    AuditEntry, AuditLog, Bearer, DEFAULT_CEILINGS, Grant, Identity, ListedToken, RevokedToken,
+    Role, Spread, Tokens, full_batch_name, owner_of_batch,
 };
 pub use trace::{Happening, Note, Site, Trace};
 pub use upgrade::Finalized;
@@ -78,6 +78,8 @@ pub use waypoint_place::{Cause, OnFailure, Resource, Tracing};
 pub const CLUSTER_HEADER: &str = "waypoint-cluster";
 /// In a request to create or drop a table: its [`TableGeneration`] before the first try. Optional.
 pub const GENERATION_HEADER: &str = "waypoint-generation";
+/// In a request to accept a loss: the [`Halts::starts`] before the first try. Optional.
+pub const STARTS_HEADER: &str = "waypoint-starts";
 /// How many seconds a node may wait for a place before it answers `unavailable`. Optional.
 pub const TIMEOUT_HEADER: &str = "waypoint-timeout";
 /// The session that orders a binding or an unbinding. It is a header because nodes of protocol 13 refuse an unknown parameter.

@@ -52,6 +52,14 @@ impl AtRisk {
     }
 }
 
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Halts {
+    /// What has halted, and could go on from a copy.
+    pub halted: AtRisk,
+    /// Names the latest start of each of their nodes. A node starts again before it loses more data.
+    pub starts: String,
+}
+
 /// How far a removal has got.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "stage", rename_all = "snake_case")]

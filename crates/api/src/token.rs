@@ -87,6 +87,12 @@ pub struct RevokedToken {
     pub owner: String,
 }
 
+/// What to show in `Authorization: Bearer`.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Bearer {
+    pub token: String,
+}
+
 /// How far a committed change has spread.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Spread {

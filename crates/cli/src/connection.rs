@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use waypoint_client::Client;
-use waypoint_config::Token;
+use waypoint_config::{Cluster, Token};
 
 use crate::error::Error;
 use crate::progress::Bar;
@@ -63,6 +63,19 @@ impl ClusterOption {
                 outcome = work(client.clone()) => outcome,
             }
         })
+    }
+
+    /// The same for a command that only reads what users have stored. It founds no empty cluster: that has nothing
+    /// to read, so the ticket has more likely come back with an image, and the data is gone.
+    pub fn with_reading_client(
+        &self,
+        work: impl AsyncFnOnce(Client) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let directory = self.required_directory()?;
+        if Cluster::open(directory).is_ok_and(|cluster| cluster.map().is_loading()) {
+            return self.with_client(work);
+        }
+        block_on(async { work(connect_as(directory, self.token()?).await?).await })
     }
 
     pub fn required_directory(&self) -> Result<&Path, Error> {

@@ -9,7 +9,7 @@ use waypoint_map::PlannedPlace;
 
 use crate::error::Error;
 use crate::output;
-use crate::spreadsheet::Sheet;
+use crate::spreadsheet::{Sheet, bare};
 
 const COLUMNS: [&str; 4] = ["name", "region", "host", "capacity"];
 /// What a spreadsheet's row of sums is called.
@@ -33,6 +33,13 @@ pub fn hosts_of(places: &[PlannedPlace]) -> Vec<String> {
         .collect()
 }
 
+/// Nearly any text is a name, so the other cells must fit too. In an address, a comma has a space and a word after it.
+fn is_row(cells: &[&str], columns: [Option<usize>; COLUMNS.len()]) -> bool {
+    let cell = |column: Option<usize>| Some(bare(cells.get(column?)?)).filter(|it| !it.is_empty());
+    !cells[1..].iter().any(|it| it.starts_with(' ') && !bare(it).is_empty())
+        && parse_place(columns.map(cell)).is_ok()
+}
+
 fn parse(file: File) -> Result<Vec<PlannedPlace>, String> {
     let mut sheet = Sheet::open(file, &COLUMNS[..1], &COLUMNS[1..])?;
     check_spelling(&sheet)?;
@@ -43,7 +50,7 @@ fn parse(file: File) -> Result<Vec<PlannedPlace>, String> {
         let cells =
             cells.each_ref().map(|it| Some(it.as_ref()?.trim()).filter(|it| !it.is_empty()));
         let checked =
-            sheet.check_hides_no_row(columns[0].unwrap_or(0), |it| check_new_name("", it).is_ok());
+            sheet.check_hides_no_row(columns[0].unwrap_or(0), |cells| is_row(cells, columns));
         let place = checked
             .and_then(|()| parse_place(cells))
             .map_err(|reason| format!("line {line}: {reason}"))?;

@@ -1,21 +1,25 @@
 //! Where to open the web console.
 
+use std::time::Duration;
+
 use futures_util::stream::{self, StreamExt, TryStreamExt};
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use hyper::Method;
 use serde::de::IgnoredAny;
 use waypoint_config::is_loopback;
 use waypoint_map::{NodeEntry, NodeId};
 
+use crate::api::{Bearer, Code};
+use crate::request::Request;
 use crate::{Client, Result};
 
 const REQUESTS_MAX: usize = 64;
-const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
+const PASS_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Client {
-    /// Returns a link to the console at the first node that answers, if any does. The client's
-    /// token is in the URL's fragment, which a browser does not send, so the link is as secret as
-    /// the token.
+    /// Returns a link to the console at the first node that answers, if any does. Its fragment has a
+    /// pass, which signs one browser in with the client's token.
     pub async fn console_link(&self) -> Result<Option<String>> {
+        self.nodes.outwait_lone_node().await;
         let map_cache = self.nodes.map_cache();
         let ask = async |node: NodeId| -> Result<_> {
             Ok(self.ask::<IgnoredAny>(node, "health").await?.map(|_| node))
@@ -25,13 +29,22 @@ impl Client {
         let mut answers = stream::iter(map_cache.map.node_ids()).map(ask).buffered(REQUESTS_MAX);
         while let Some(answer) = answers.try_next().await? {
             if let Some(node) = answer {
-                let token = utf8_percent_encode(self.token.expose(), ESCAPED);
+                let Some(pass) = self.pass_at(node).await else { continue };
                 let NodeEntry { host, http_address, .. } = &map_cache.map.nodes[node.0 as usize];
                 // A browser does not trust the cluster's authority unless it is told to.
                 let scheme = if is_loopback(host) { "http" } else { "https" };
-                return Ok(Some(format!("{scheme}://{http_address}/console/#token={token}")));
+                return Ok(Some(format!("{scheme}://{http_address}/console/#token={pass}")));
             }
         }
         Ok(None)
+    }
+
+    async fn pass_at(&self, node: NodeId) -> Option<String> {
+        let request = Request::new(Method::POST, &["passes"]);
+        match self.nodes.send(node, &request, PASS_TIMEOUT).await {
+            Ok(response) => response.whole().await.ok().map(|Bearer { token }| token),
+            // The page of a node that has yet to be upgraded asks for the token.
+            Err(reason) => (reason.code() == Some(Code::NoSuchRoute)).then(String::new),
+        }
     }
 }

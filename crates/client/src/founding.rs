@@ -60,7 +60,7 @@ impl Client {
         if let Some(cluster) = &*self.ticket_holder.lock().await
             && cluster.ticket()?.is_some()
             && self.try_founding(cluster).await?
-            && !cluster.map().is_loading()
+            && !(cluster.map().is_loading() && self.map().await.is_loading())
         {
             cluster.discard_ticket();
         }

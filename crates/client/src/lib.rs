@@ -16,6 +16,7 @@
 mod attempt;
 mod backup;
 mod batch;
+mod certificates;
 mod console;
 mod due_queue;
 mod dump;
@@ -52,6 +53,7 @@ use std::sync::Arc;
 
 use api::Problem;
 pub use backup::Copied;
+pub use certificates::{Handshake, shake_hands};
 pub use error::{Error, Result};
 pub use launch::Acknowledged;
 pub use launcher::Launcher;
@@ -86,7 +88,7 @@ impl Client {
     pub async fn connect_as(cluster_dir: impl AsRef<Path>, token: Option<Token>) -> Result<Client> {
         let cluster = Cluster::open(cluster_dir.as_ref())?;
         let token = token.map_or_else(|| cluster.token(), Ok)?;
-        let is_directorys = cluster.token().is_ok_and(|it| it.hash() == token.hash());
+        let is_directorys = cluster.has_token(&token);
         let names = names::Names::default();
         names.prepare(cluster.map().nodes.iter().map(|node| node.host.clone()).collect()).await;
         Ok(Client {

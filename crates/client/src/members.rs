@@ -8,7 +8,9 @@ use serde::de::IgnoredAny;
 use tokio::time::{Instant, sleep};
 use waypoint_map::{ClusterMap, Membership, NodeEntry, NodeId};
 
-use crate::api::{AtRisk, Code, Condition, NewPlace, Problem, Removal, Remove, check_name};
+use crate::api::{
+    AtRisk, Code, Condition, Halts, NewPlace, Problem, Removal, Remove, STARTS_HEADER, check_name,
+};
 use crate::request::{Request, RetryReason};
 use crate::route::Route;
 use crate::{Client, Result};
@@ -53,6 +55,21 @@ impl HoldUp {
     }
 }
 
+/// A map that has a new node, with the milestones that a node of format 14 sends beside its fields.
+#[derive(serde::Deserialize)]
+#[serde(try_from = "serde_json::Value")]
+struct Grown(ClusterMap);
+
+impl TryFrom<serde_json::Value> for Grown {
+    type Error = serde_json::Error;
+
+    fn try_from(mut answer: serde_json::Value) -> serde_json::Result<Grown> {
+        let milestones = answer.get_mut("milestones").map(|it| serde_json::from_value(it.take()));
+        let milestones = milestones.transpose()?.unwrap_or_default();
+        Ok(Grown(ClusterMap { milestones, ..serde_json::from_value(answer)? }))
+    }
+}
+
 impl Client {
     /// Returns the cluster map, refreshed from the first node to answer if any does.
     pub async fn map(&self) -> ClusterMap {
@@ -74,7 +91,8 @@ impl Client {
         let mut request = Request::new(Method::PUT, &["nodes", &node.name]).with(node);
         request.path +=
             &format!("?token_hash={}", blake3::Hash::from(self.token.halves().1.hash().0));
-        self.call(&mut Route::anywhere().for_a_change(), &request).await
+        let Grown(map) = self.call(&mut Route::anywhere().for_a_change(), &request).await?;
+        Ok(map)
     }
 
     /// Returns once a new node is up, and has its share of the replicas.
@@ -269,7 +287,10 @@ impl Client {
 
     /// Lets these go on from the best copy that is left, and returns when none of them is halted.
     pub async fn accept_loss(&self, lose: &AtRisk) -> Result<()> {
-        let (mut route, request) = (Route::anywhere(), acceptance_of(lose));
+        // The request names the halts that it means, so that a late try cannot accept a later one.
+        let (mut route, list) = (Route::anywhere(), Request::new(Method::GET, &["halts"]));
+        let header = self.call_if_known(&list).await?.map(|it: Halts| (STARTS_HEADER, it.starts));
+        let request = Request { header, ..acceptance_of(lose) };
         loop {
             let AtRisk { places, map } = self.call(&mut route, &request).await?;
             if !(map && lose.map || places.iter().any(|place| lose.places.contains(place))) {

@@ -8,14 +8,13 @@
 //! All requests may share one slow link. So each is allowed time for all the bytes that are in flight,
 //! and whenever that proves too little, every allowance doubles.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::error::Error as StdError;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::FutureExt;
 use futures_util::stream::{self, StreamExt};
 use http_body_util::Full;
 use hyper::body::Incoming;
@@ -38,7 +37,7 @@ use crate::api::{
 use crate::error::Result;
 use crate::map_cache::MapCache;
 use crate::names::Names;
-use crate::removed::find_removed;
+use crate::removed::{Question, Removals, across_regions};
 use crate::request::{Request, Response, RetryReason};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -61,16 +60,17 @@ const DOUBLINGS_MAX: u32 = 8;
 const PROBE_DOUBLINGS_MAX: u32 = 3;
 const PROBES_MAX: usize = 128;
 
+type Pool = Http<HttpsConnector<HttpConnector<Names>>, Full<Bytes>>;
+
 pub struct Nodes {
     map_cache: RwLock<Arc<MapCache>>,
     /// Held while a newer map is fetched, so that concurrent requests do not all fetch it.
     catching_up: tokio::sync::Mutex<()>,
     /// The HTTP client. It connects directly, and ignores any proxies that the environment names.
-    http: Http<HttpsConnector<HttpConnector<Names>>, Full<Bytes>>,
+    http: Pool,
     cluster: String,
     pub token: Token,
-    /// The names of the nodes that were removed before this client began, whatever its map says.
-    removed: tokio::sync::OnceCell<BTreeSet<String>>,
+    removals: Removals,
     health: Mutex<HashMap<NodeId, Health>>,
     /// Whether any node has shown that it belongs to this cluster.
     is_found: AtomicBool,
@@ -106,7 +106,7 @@ impl Nodes {
             http: connection_pool(names, cluster.http_client_tls()?),
             cluster: cluster.id().to_string(),
             token: token.clone(),
-            removed: Default::default(),
+            removals: Removals::new(cluster.has_token(token) && cluster.has_authority_key()),
             health: Mutex::default(),
             is_found: AtomicBool::new(false),
             bytes_in_flight: AtomicUsize::new(0),
@@ -272,20 +272,33 @@ impl Nodes {
         })
     }
 
+    /// See [`Removals::outwait`].
+    pub async fn outwait_lone_node(&self) -> bool {
+        self.removals.outwait(|| self.questions()).await
+    }
+
+    fn questions(&self) -> Vec<(NodeId, Question)> {
+        // The map is read last, so that it has all of these nodes.
+        let (nodes, map_cache) = (self.shuffled(), self.map_cache());
+        let ask = |it: NodeId| (it, ask_for_removed(&self.http, &map_cache.origins[it.0 as usize]));
+        across_regions(&map_cache.map, nodes).into_iter().map(ask).collect()
+    }
+
     async fn transmit(
         &self,
         node: NodeId,
         request: &Request,
         place_timeout: Duration,
     ) -> std::result::Result<hyper::Response<Incoming>, RetryReason> {
-        if self.is_removed(node).await {
+        if self.map_cache().map.membership(node) == Membership::Removed {
             return Err(RetryReason::Silent("it has been removed".to_owned()));
         }
+        self.removals.check(node, || self.questions()).await?;
         let origin = &self.map_cache().origins[node.0 as usize];
         let token = request.token.as_ref().unwrap_or(&self.token);
         let mut builder = hyper::Request::builder();
-        if let Some((name, number)) = request.header {
-            builder = builder.header(name, number);
+        if let Some((name, value)) = &request.header {
+            builder = builder.header(*name, value);
         }
         let request = builder
             .method(&request.method)
@@ -301,20 +314,10 @@ impl Nodes {
             })?;
         let response = self.http.request(request).await.map_err(|error| explain(origin, &error))?;
         check_protocol(response.headers())?;
+        if response.headers().contains_key(MAP_HEADER) {
+            self.removals.renew();
+        }
         Ok(response)
-    }
-
-    async fn is_removed(&self, node: NodeId) -> bool {
-        let find =
-            || find_removed(self.shuffled().collect(), |it| self.ask_for_removed(it)).boxed();
-        self.map_cache().map.membership(node) == Membership::Removed
-            || self.removed.get_or_init(find).await.contains(&node.to_string())
-    }
-
-    async fn ask_for_removed(&self, node: NodeId) -> Option<Vec<String>> {
-        let uri = format!("{}/removed", self.map_cache().origins[node.0 as usize]);
-        let request = hyper::Request::get(uri).body(Full::default()).ok()?;
-        Response::new(self.http.request(request).await.ok()?.into_body()).whole().await.ok()
     }
 
     /// Returns once a probe has failed, or the answer is long overdue.
@@ -352,6 +355,10 @@ impl Nodes {
     async fn probe(self: Arc<Self>, node: NodeId) {
         let request = Request::new(Method::GET, &["health"]);
         let is_crowded = self.bytes_in_flight.load(Relaxed) >= CROWDED_BYTES;
+        if is_crowded {
+            // The responses are only late, and a roll call would be too.
+            self.removals.renew();
+        }
         let doublings = if is_crowded { self.doublings.load(Relaxed) } else { 0 };
         let longest = PROBE_TIMEOUT * (1 << doublings.min(PROBE_DOUBLINGS_MAX));
         let answer = timeout(longest, self.exchange(node, &request, PROBE_TIMEOUT)).await;
@@ -371,10 +378,20 @@ impl Nodes {
     }
 }
 
-fn connection_pool(
-    names: Names,
-    tls: rustls::ClientConfig,
-) -> Http<HttpsConnector<HttpConnector<Names>>, Full<Bytes>> {
+/// It shows no token.
+pub fn ask_for_removed(http: &Pool, origin: &str) -> Question {
+    let (http, origin) = (http.clone(), origin.to_owned());
+    Box::pin(async move {
+        let stranger = || {
+            RetryReason::Silent(format!("what answers at {origin} is not a node of this release"))
+        };
+        let uri = format!("{origin}/removed").parse().map_err(|_| stranger())?;
+        let response = http.get(uri).await.map_err(|error| explain(&origin, &error))?;
+        Response::new(response.into_body()).whole().await.map_err(|_| stranger())
+    })
+}
+
+pub fn connection_pool(names: Names, tls: rustls::ClientConfig) -> Pool {
     let mut tcp = HttpConnector::new_with_resolver(names);
     tcp.enforce_http(false);
     tcp.set_nodelay(true);

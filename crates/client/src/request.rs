@@ -21,8 +21,8 @@ pub struct Request {
     pub method: Method,
     pub path: String,
     pub body: Bytes,
-    /// For a number that orders the request among others.
-    pub header: Option<(&'static str, u64)>,
+    /// For what orders the request among others.
+    pub header: Option<(&'static str, String)>,
     /// In place of the client's own.
     pub token: Option<waypoint_config::Token>,
 }

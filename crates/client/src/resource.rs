@@ -33,7 +33,7 @@ impl Client {
         let (route, session) = self.open_session_at(place).await?;
         self.tell(
             route.for_a_change(),
-            Request { header: Some((crate::api::SESSION_HEADER, session)), ..request },
+            Request { header: Some((crate::api::SESSION_HEADER, session.to_string())), ..request },
         )
         .await
     }

@@ -145,7 +145,9 @@ impl Client {
                     sleep(HEDGE_INTERVAL).await;
                 }
             };
-            if timeout(STATUS_TIMEOUT, searching).await.is_err() {
+            if timeout(STATUS_TIMEOUT, searching).await.is_err()
+                && !self.nodes.outwait_lone_node().await
+            {
                 return;
             }
         }

@@ -15,7 +15,7 @@ use webpki::EndEntityCert;
 
 use crate::credentials::{authority_params, generate_key, new_identity, read_key};
 use crate::files::{self, PUBLIC, SECRET};
-use crate::{Cluster, Error, Token};
+use crate::{Cluster, Error, Token, scope};
 
 const JOINT: &str = "~signed~";
 const CERTIFICATE_BEGINS: &str = "-----BEGIN CERTIFICATE-----";
@@ -64,7 +64,7 @@ impl Cluster {
             }
             files::replace(&next, SECRET, &generate_key()?.serialize_pem())?;
         }
-        let new = authority_params(self.id())?.self_signed(&read_key(&next)?)?.pem();
+        let new = scope::certify(self.id(), &read_key(&next)?, &scope::hosts_of(self.map()))?;
         files::replace(&self.layout.authority_certificate(), PUBLIC, &(old + &new))
     }
 
@@ -86,16 +86,22 @@ impl Cluster {
         files::sync_directory(&self.layout.credentials())
     }
 
-    /// Takes the old authority out of `ca.pem`.
-    pub fn finish_rotation(&self) -> Result<(), Error> {
+    /// The authority that [`Cluster::finish_rotation`] would leave.
+    pub fn lasting_authority(&self) -> Result<Authorities, Error> {
         if self.layout.next_authority_key().exists() {
             return Err(out_of_turn("switch"));
         }
+        Ok(Authorities(self.authorities()?.0.into_iter().take(2).next_back().into_iter().collect()))
+    }
+
+    /// Takes the old authority out of `ca.pem`.
+    pub fn finish_rotation(&self) -> Result<(), Error> {
+        self.lasting_authority()?;
         let (old, new) = self.old_and_new()?;
         files::replace(&self.layout.authority_certificate(), PUBLIC, &new.unwrap_or(old))
     }
 
-    fn old_and_new(&self) -> Result<(String, Option<String>), Error> {
+    pub(crate) fn old_and_new(&self) -> Result<(String, Option<String>), Error> {
         self.authorities()?;
         let pem = files::read(&self.layout.authority_certificate())?;
         let pem = String::from_utf8_lossy(&pem);

@@ -9,7 +9,7 @@ use std::{fmt, str};
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use waypoint_map::{ClusterMap, NodeEntry, NodeId};
+use waypoint_map::{ClusterMap, Milestones, NodeEntry, NodeId};
 
 use crate::files::{self, Layout, PUBLIC, SECRET_DIRECTORY};
 use crate::{Backup, Error, InitOptions, Token, address, credentials};
@@ -30,6 +30,9 @@ struct Description {
     /// See [`checksum`].
     checksum: u32,
     map: ClusterMap,
+    /// Those of the map that added nodes, by which a node knows the data of a namesake.
+    #[serde(default, skip_serializing_if = "Milestones::is_empty")]
+    milestones: Milestones,
 }
 
 /// What every format of `cluster.json` has.
@@ -86,7 +89,7 @@ impl Cluster {
         {
             return Err(Error::OtherFormat { path, found, wanted: FORMAT });
         }
-        let description: Description =
+        let mut description: Description =
             serde_json::from_slice(&json).map_err(|error| Error::damaged(&path, error))?;
         // The checksum covers what was written, which may lack some of this release's fields.
         if serde_json::from_slice(&json).ok().map(checksum) != Some(description.checksum) {
@@ -94,6 +97,7 @@ impl Cluster {
             return Err(Error::damaged(&path, reason));
         }
         description.check().map_err(|reason| Error::damaged(&path, reason))?;
+        description.map.milestones = description.milestones.clone();
         Ok(Cluster { layout, description })
     }
 
@@ -118,11 +122,17 @@ impl Cluster {
 
     /// Atomically replaces the map in `cluster.json`, if this one is newer. It takes a lock,
     /// because a node and a command may do this at the same time.
-    pub fn record_map(&mut self, map: ClusterMap) -> Result<(), Error> {
+    pub fn record_map(&mut self, mut map: ClusterMap) -> Result<(), Error> {
         let _lock = files::lock(self.dir())?;
         *self = Cluster::open(self.dir())?;
-        if map.version <= self.map().version {
+        // A node that is added again replaces its namesake, whose history may have got further.
+        let has_namesake = map.node_ids().any(|node| map.has_namesake_in(self.map(), node));
+        if map.version <= self.map().version && !has_namesake {
             return Ok(());
+        }
+        // Most routes send the map without them.
+        if map.milestones.is_empty() {
+            map.milestones = self.map().milestones.clone();
         }
         self.description = Description::new(self.id(), map);
         files::replace(&self.layout.description(), PUBLIC, &self.description.to_json())
@@ -156,6 +166,11 @@ impl Cluster {
         let path = self.layout.token();
         let token = str::from_utf8(&files::read(&path)?).ok().and_then(Token::parse);
         token.ok_or_else(|| Error::damaged(&path, "it holds no token"))
+    }
+
+    /// Whether this is the token in the directory.
+    pub fn has_token(&self, token: &Token) -> bool {
+        self.token().is_ok_and(|it| it.hash() == token.hash())
     }
 
     /// Call this while holding [`Cluster::lock_credentials`].
@@ -201,8 +216,9 @@ impl Cluster {
 impl Description {
     /// The tokens are left out, because every owner has a copy of the file.
     fn new(id: ClusterId, map: ClusterMap) -> Description {
-        let map = ClusterMap { access: Default::default(), ..map };
-        let description = Description { format: FORMAT, id, checksum: 0, map };
+        let milestones = map.milestones.only_additions();
+        let map = ClusterMap { access: Default::default(), milestones: milestones.clone(), ..map };
+        let description = Description { format: FORMAT, id, checksum: 0, map, milestones };
         Description { checksum: checksum(json!(description)), ..description }
     }
 

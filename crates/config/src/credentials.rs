@@ -1,5 +1,6 @@
 //! Makes a cluster's secrets: its certificate authority, a certificate for each node, and a token.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::thread;
 
@@ -10,11 +11,13 @@ use rcgen::{
 use waypoint_map::{ClusterMap, NodeEntry, NodeId};
 
 use crate::files::{self, Layout, PUBLIC, SECRET};
-use crate::{ClusterId, Error, Token, tls};
+use crate::{ClusterId, Error, Token, scope, tls};
 
 /// Each node's file is synced. Several threads write them, because a disk can combine concurrent
 /// syncs.
 const WRITER_THREADS_MAX: usize = 32;
+pub(crate) const PURPOSES: [ExtendedKeyUsagePurpose; 2] =
+    [ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
 
 pub(crate) fn random_bits() -> Result<u128, Error> {
     let mut bytes = [0; 16];
@@ -24,7 +27,7 @@ pub(crate) fn random_bits() -> Result<u128, Error> {
 
 pub(crate) fn write(layout: &Layout, id: ClusterId, map: &ClusterMap) -> Result<(), Error> {
     Token::draw(&id.to_string(), None)?.write(&layout.token())?;
-    write_nodes(layout, &write_authority(layout, id)?, map)?;
+    write_nodes(layout, &write_authority(layout, id, map)?, map)?;
     files::sync_directory(&layout.credentials())
 }
 
@@ -46,10 +49,15 @@ pub(crate) fn authority_params(id: ClusterId) -> Result<CertificateParams, Error
     Ok(params)
 }
 
-fn write_authority(layout: &Layout, id: ClusterId) -> Result<Issuer<'static, KeyPair>, Error> {
+fn write_authority(
+    layout: &Layout,
+    id: ClusterId,
+    map: &ClusterMap,
+) -> Result<Issuer<'static, KeyPair>, Error> {
     let params = authority_params(id)?;
     let key = generate_key()?;
-    files::create(&layout.authority_certificate(), PUBLIC, &params.self_signed(&key)?.pem())?;
+    let certificate = scope::certify(id, &key, &scope::hosts_of(map))?;
+    files::create(&layout.authority_certificate(), PUBLIC, &certificate)?;
     files::create(&layout.authority_key(), SECRET, &key.serialize_pem())?;
     Ok(Issuer::new(params, key))
 }
@@ -80,21 +88,24 @@ fn write_node(
 }
 
 /// A node's certificate and key. Peers check the node's own name in the certificate. The host's name is
-/// there for outside clients, such as `curl`.
+/// there for outside clients, such as `curl`. A second certificate of the same key lacks it, for a client whose
+/// `ca.pem` is older than the host.
 pub(crate) fn new_identity(
     authority: &Issuer<'_, KeyPair>,
     node: NodeId,
     host: &str,
 ) -> Result<String, Error> {
-    let mut names = vec![tls::node_name(node), host.to_owned()];
-    names.extend(["localhost", "127.0.0.1"].into_iter().filter(|n| *n != host).map(String::from));
-    let mut params = timeless_params(tls::node_name(node), names)?;
-    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-    params.extended_key_usages =
-        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-    params.use_authority_key_identifier_extension = true;
     let key = generate_key()?;
-    Ok(params.signed_by(&key, authority)?.pem() + &key.serialize_pem())
+    let certify = |host: Option<&str>| -> Result<String, Error> {
+        let hosts = BTreeSet::from_iter(host.into_iter().chain(scope::LOOPBACK_NAMES));
+        let names = [tls::node_name(node)].into_iter().chain(hosts.into_iter().map(String::from));
+        let mut params = timeless_params(tls::node_name(node), names.collect())?;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = PURPOSES.into();
+        params.use_authority_key_identifier_extension = true;
+        Ok(params.signed_by(&key, authority)?.pem())
+    };
+    Ok([certify(Some(host))?, key.serialize_pem(), certify(None)?].concat())
 }
 
 /// Uses P-256, which browsers accept. The default, P-384, makes every handshake several times
@@ -108,6 +119,8 @@ pub(crate) fn generate_key() -> Result<KeyPair, Error> {
 fn timeless_params(common_name: String, names: Vec<String>) -> Result<CertificateParams, Error> {
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name.push(DnType::CommonName, common_name);
+    // Two certificates of one issuer must differ in this, and by default it depends only on the key.
+    params.serial_number = Some(Vec::from(random_bits()?.to_be_bytes()).into());
     params.not_before = date_time_ymd(1970, 1, 1);
     params.not_after = date_time_ymd(9999, 12, 31);
     Ok(params)

@@ -26,6 +26,7 @@ mod error;
 mod files;
 mod members;
 mod options;
+mod scope;
 mod ticket;
 mod tls;
 mod token;

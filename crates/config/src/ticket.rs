@@ -95,8 +95,13 @@ impl Cluster {
     /// Deletes the ticket, and the backup that came with it. If that fails, the next command tries again.
     pub fn discard_ticket(&self) {
         let _lock = files::lock(self.dir());
-        if fs::remove_file(self.layout.ticket()).is_ok() && self.map().is_loading() {
-            let _ = fs::remove_dir_all(self.layout.restore());
+        // Only the ticket still says that the cluster was restored, so it goes last.
+        if matches!(self.read_ticket(), Ok(Some(Ticket::Used(map))) if map.is_loading())
+            && fs::remove_dir_all(self.layout.restore())
+                .is_err_and(|it| it.kind() != ErrorKind::NotFound)
+        {
+            return;
         }
+        let _ = fs::remove_file(self.layout.ticket());
     }
 }

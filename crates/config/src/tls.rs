@@ -9,12 +9,13 @@ use rustls::client::{Resumption, verify_server_name};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert, WebPkiClientVerifier};
+use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
 use waypoint_map::NodeId;
 
-use crate::{Cluster, Error, files};
+use crate::{Authorities, Cluster, Error, files};
 
 pub(crate) const NODE_NAME_SUFFIX: &str = ".node.waypoint.invalid";
 
@@ -23,6 +24,20 @@ pub(crate) const NODE_NAME_SUFFIX: &str = ".node.waypoint.invalid";
 pub struct PeerTls {
     pub server: Arc<ServerConfig>,
     pub client: Arc<ClientConfig>,
+}
+
+/// A client that asks for a node by its own name gets a certificate for which every edition of `ca.pem` vouches.
+#[derive(Debug)]
+struct Certificates {
+    with_host: Arc<CertifiedKey>,
+    without_host: Option<Arc<CertifiedKey>>,
+}
+
+impl ResolvesServerCert for Certificates {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let names_a_node = hello.server_name().is_some_and(|it| it.ends_with(NODE_NAME_SUFFIX));
+        Some(self.without_host.as_ref().filter(|_| names_a_node).unwrap_or(&self.with_host).clone())
+    }
 }
 
 pub(crate) fn node_name(node: NodeId) -> String {
@@ -43,8 +58,9 @@ pub fn certificate_names(certificate: &CertificateDer<'_>, node: NodeId) -> bool
 impl Cluster {
     pub fn peer_tls(&self, node: NodeId) -> Result<PeerTls, Error> {
         let path = self.layout.identity(node);
-        let roots = self.roots()?;
-        let (chain, key) = self.identity(node)?;
+        let roots = self.roots(self.authorities()?)?;
+        let (mut chain, key) = self.identity(node)?;
+        chain.truncate(1);
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider())
             .build()
             .map_err(|error| Error::damaged(&self.layout.authority_certificate(), error))?;
@@ -69,24 +85,35 @@ impl Cluster {
     /// The HTTP server's settings. It asks for no client certificate, because clients present a
     /// token. The caller chooses the ALPN protocols.
     pub fn http_server_tls(&self, node: NodeId) -> Result<ServerConfig, Error> {
-        let (chain, key) = self.identity(node)?;
-        server_builder()
-            .with_no_client_auth()
-            .with_single_cert(chain, key)
-            .map_err(|error| Error::damaged(&self.layout.identity(node), error))
+        let (certificates, key) = self.identity(node)?;
+        let pair = |certificate: &CertificateDer<'static>| {
+            let pair =
+                CertifiedKey::from_der(vec![certificate.clone()], key.clone_key(), &provider());
+            pair.map(Arc::new).map_err(|error| Error::damaged(&self.layout.identity(node), error))
+        };
+        let with_host = pair(&certificates[0])?;
+        let without_host = certificates.get(1).filter(|it| certificate_names(it, node));
+        let choice = Certificates { with_host, without_host: without_host.map(pair).transpose()? };
+        Ok(server_builder().with_no_client_auth().with_cert_resolver(Arc::new(choice)))
     }
 
     /// A node's certificate is good for its host as well as for its [`server_name`].
     pub fn http_client_tls(&self) -> Result<ClientConfig, Error> {
-        Ok(client_builder().with_root_certificates(self.roots()?).with_no_client_auth())
+        self.client_tls_trusting(self.authorities()?)
     }
 
-    fn roots(&self) -> Result<Arc<RootCertStore>, Error> {
+    pub fn client_tls_trusting(&self, authorities: Authorities) -> Result<ClientConfig, Error> {
+        Ok(client_builder().with_root_certificates(self.roots(authorities)?).with_no_client_auth())
+    }
+
+    fn roots(&self, authorities: Authorities) -> Result<Arc<RootCertStore>, Error> {
         let path = self.layout.authority_certificate();
         let mut roots = RootCertStore::empty();
-        for certificate in self.authorities()?.0 {
+        for certificate in authorities.0 {
             roots.add(certificate).map_err(|error| Error::damaged(&path, error))?;
         }
+        // These roots are used only for the cluster's own nodes, whose hosts may be newer than `ca.pem`.
+        roots.roots.iter_mut().for_each(|root| root.name_constraints = None);
         Ok(Arc::new(roots))
     }
 
@@ -97,14 +124,16 @@ impl Cluster {
         let path = self.layout.identity(node);
         let pem = files::read(&path)?;
         // The parser's own message could quote a line of the key.
-        let certificate = CertificateDer::from_pem_slice(&pem)
-            .map_err(|_| Error::damaged(&path, "it holds no certificate"))?;
+        let certificates =
+            Vec::from_iter(CertificateDer::pem_slice_iter(&pem).map_while(Result::ok));
+        let certificate =
+            certificates.first().ok_or_else(|| Error::damaged(&path, "it holds no certificate"))?;
         let key = PrivateKeyDer::from_pem_slice(&pem)
             .map_err(|_| Error::damaged(&path, "it holds no key"))?;
-        if !certificate_names(&certificate, node) {
+        if !certificate_names(certificate, node) {
             return Err(Error::damaged(&path, "its certificate is another node's"));
         }
-        Ok((vec![certificate], key))
+        Ok((certificates, key))
     }
 }
 

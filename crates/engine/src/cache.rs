@@ -14,7 +14,7 @@ use crate::block::Block;
 const USUAL_ITEM_BYTES: u64 = 6 << 10;
 /// What the cache's tables and the allocator take for each item.
 const OVERHEAD_BYTES: usize = 128;
-/// It is searched for the blocks of deleted files once they may take this share of it.
+/// It is searched for the blocks of deleted files once they may take this share of what it holds.
 const STALE_DIVISOR: u64 = 8;
 /// No file has this id.
 const RANGES: u64 = u64::MAX;
@@ -91,7 +91,7 @@ impl Cache {
         let (ids, bytes) = &mut *self.deleted.lock();
         ids.extend((cached_bytes > 0).then_some(file));
         *bytes += cached_bytes;
-        if *bytes > self.items.capacity() / STALE_DIVISOR {
+        if *bytes > self.items.weight() / STALE_DIVISOR {
             self.items.retain(|(file, _), _| !ids.contains(file));
             (*ids, *bytes) = Default::default();
         }

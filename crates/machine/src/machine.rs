@@ -31,6 +31,8 @@ pub struct Machine {
     pub(crate) stack: Stack,
     /// How many frames the program may have. It follows from `sys`, so it is not saved.
     pub(crate) frames_max: usize,
+    /// For each height of the stack from `frames_max` on, how many frames were the program's at the last call there.
+    pub(crate) own_frames: std::cell::RefCell<Vec<usize>>,
     /// Whether the top frame's instruction has popped its operands, and awaits the host's answer.
     pub(crate) is_waiting: bool,
     /// The answers of the instruction that is running, and how many it has used. Empty between
@@ -79,6 +81,7 @@ impl Machine {
             frames: Vec::new(),
             stack: Stack::default(),
             frames_max: FRAMES_MAX,
+            own_frames: Default::default(),
             is_waiting: false,
             answers: Vec::new(),
             answers_used: 0,

@@ -40,7 +40,7 @@ pub struct Program {
     /// For each global, the builtin of its name, if there is one. An unbound global falls back on it.
     pub(crate) fallbacks: Vec<Value>,
     /// The slot of each, if its module is there.
-    pub(crate) known: [Option<u32>; Known::NAMES.len()],
+    pub(crate) known: Vec<Option<u32>>,
     pub(crate) objects: Vec<Object>,
     /// The ids that frozen objects were given while their top levels ran.
     pub(crate) ids: HashMap<Id, u64>,
@@ -311,6 +311,7 @@ impl Program {
             globals: unit.globals.iter().cloned().zip(first_global..).collect(),
             top_level: RoutineId(first_routine),
         });
+        self.known.resize(Known::NAMES.len(), None);
         for (slot, (owner, name)) in self.known.iter_mut().zip(Known::NAMES) {
             let added = &self.modules[module.0 as usize];
             if added.name == *owner && added.origin != Origin::Program {

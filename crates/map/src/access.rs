@@ -104,7 +104,9 @@ pub enum AccessError {
     TooMany,
     #[error("this is the operator's last token, so create another first")]
     LastOperator,
-    #[error("all of that owner's tokens have been revoked, so name the reader's tables")]
+    #[error(
+        "that owner has no valid token, and its latest has been revoked, so name the reader's tables"
+    )]
     UnknownTables,
 }
 
@@ -136,11 +138,14 @@ impl Access {
         name: &str,
         now: UnixTime,
     ) -> Result<Option<Vec<Name>>, AccessError> {
-        let mut unrevoked = self.grants.iter().filter_map(|grant| grant.owner.as_ref());
-        let expired = || unrevoked.rfind(|it| *it.name == *name && it.terms.role.has_batches());
-        match self.owner_named(name, now).or_else(expired) {
-            Some(owner) => Ok(owner.tables.clone()),
-            None if self.has_revoked_any_of(name) => Err(AccessError::UnknownTables),
+        if let Some(owner) = self.owner_named(name, now) {
+            return Ok(owner.tables.clone());
+        }
+        // Only the latest counts, because an earlier one may have had more tables.
+        let mut own = self.grants.iter().filter(|it| *it.holder == *name).map(|it| &it.owner);
+        match own.rfind(|it| it.as_ref().is_none_or(|owner| owner.terms.role.has_batches())) {
+            Some(Some(expired)) => Ok(expired.tables.clone()),
+            Some(None) => Err(AccessError::UnknownTables),
             None => Ok(None),
         }
     }

@@ -124,6 +124,7 @@ impl ClusterMap {
             metadata_replicas: map.metadata_replicas,
             slot_assignments: map.slot_assignments,
             down: map.down,
+            milestones: map.milestones,
             founding: map.founding,
         })
     }

@@ -128,6 +128,7 @@ impl From<ClusterMap> for crate::ClusterMap {
             restoration: None,
             cluster_version: cluster_version(),
             audit: None,
+            milestones: Default::default(),
         }
     }
 }

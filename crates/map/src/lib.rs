@@ -11,6 +11,7 @@ mod edit;
 mod founding;
 mod ids;
 mod legacy;
+mod milestones;
 mod plan;
 mod regions;
 mod registries;
@@ -33,6 +34,7 @@ pub use configuration::{Arrival, Configuration, Stage};
 pub use edit::{Edit, EditError};
 pub use founding::{DiskId, Founding};
 pub use ids::{Incarnation, NodeId, Position};
+pub use milestones::Milestones;
 pub use plan::PlannedPlace;
 pub use slots::SlotAssignment;
 pub use spread::Work;
@@ -109,6 +111,9 @@ pub struct ClusterMap {
     pub cluster_version: u8,
     #[serde(default)]
     pub audit: Option<Audit>,
+    /// In an encoded map they follow the rest, if there are any.
+    #[serde(skip)]
+    pub milestones: Milestones,
 }
 
 /// Places that may go on from old copies, and must first learn what the others remember of them.
@@ -251,6 +256,7 @@ impl ClusterMap {
             backup: None,
             restoration: None,
             audit: None,
+            milestones: Milestones::default(),
         }
     }
 
@@ -260,12 +266,19 @@ impl ClusterMap {
     }
 
     pub fn encode(&self) -> Bytes {
-        postcard::to_extend(self, HEADER.to_vec()).expect("writing to a vector cannot fail").into()
+        let bytes = match self.milestones.is_empty() {
+            true => postcard::to_extend(self, HEADER.to_vec()),
+            false => postcard::to_extend(&(self, &self.milestones), HEADER.to_vec()),
+        };
+        bytes.expect("writing to a vector cannot fail").into()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<ClusterMap> {
         let map = match bytes.strip_prefix(&HEADER) {
-            Some(rest) => postcard::from_bytes(rest),
+            Some(rest) => postcard::take_from_bytes(rest).and_then(|(map, rest)| match rest {
+                [] => Ok(map),
+                _ => Ok(ClusterMap { milestones: postcard::from_bytes(rest)?, ..map }),
+            }),
             None if bytes.first() == HEADER.first() => return None,
             None => postcard::from_bytes::<legacy::ClusterMap>(bytes).map(Into::into),
         };
@@ -384,6 +397,10 @@ impl ClusterMap {
     pub fn first_tables(&self, place: PlaceId) -> Vec<Name> {
         let added = self.places.get(place.0 as usize).map_or(0, |place| place.added_tables);
         self.tables_after(added)
+    }
+
+    pub fn tables(&self) -> Vec<Name> {
+        self.tables_after(self.added_tables.len())
     }
 
     /// The tables that there were after so many of [`ClusterMap::added_tables`].

@@ -237,14 +237,10 @@ impl Coordinator {
         if map.loss_recovery.as_ref()?.era != loss_recovery.era || !map.place_ids().all(is_over) {
             return None;
         }
-        loss_recovery.phase = match loss_recovery.phase {
-            Phase::Fence => Phase::Watch,
-            Phase::Watch => Phase::List,
-            Phase::List => Phase::Part,
-            Phase::Part => Phase::Report,
-            Phase::Report => Phase::Judge,
-            Phase::Judge => return Some(Edit::FinishLossRecovery { era: loss_recovery.era }),
+        let Some(next) = loss_recovery.phase.next() else {
+            return Some(Edit::FinishLossRecovery { era: loss_recovery.era });
         };
+        loss_recovery.phase = next;
         loss_recovery.finished.clear();
         self.due = Moment::default();
         None

@@ -55,6 +55,8 @@ pub enum Output {
     /// map shows. It may have served alone since. The host must stop the node, save the map as for
     /// `StartFrom`, set the disk's contents aside, and start the node again.
     Forked(Arc<ClusterMap>),
+    /// This node has refused that one's map, which is from another history of the cluster.
+    ForeignMap(NodeId),
     /// Write the rows and the outcomes of this replica of a lost place where the operator can read them,
     /// unless that has been done before. Then call [`Node::handle_set_aside`](crate::Node::handle_set_aside).
     SetAside {
@@ -166,6 +168,13 @@ pub enum StartError {
          `waypoint node add` to give this machine a new node"
     )]
     Removed(NodeId),
+    /// The disk belongs to a node that was given the same name in another history of the cluster.
+    #[error(
+        "this data and `cluster.json` belong to two different nodes called {0}, one of them from \
+         another history of the cluster. If {0} was added again after the other machines were put \
+         back, move its data aside. If the file is the older of the two, copy the cluster's current one"
+    )]
+    Namesake(NodeId),
     /// The cluster's only node has less data than its watermark shows.
     #[error("the cluster's only node has lost data")]
     OnlyCopyLost,

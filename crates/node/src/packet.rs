@@ -445,7 +445,7 @@ pub enum Notice {
     Hears(NodeId),
     /// The sender no longer misses any member.
     HearsAll,
-    /// The leader asks a replica that has resigned to show that its link works again.
+    /// Asks the receiver to show that its link to the sender works.
     WantSamples,
 }
 
@@ -596,6 +596,12 @@ impl Item {
         matches!(self, Item::Raft { .. })
     }
 
+    /// Whether its sender can take no part in its group, or only with one peer, until it has an answer.
+    pub fn asks_to_take_part(&self) -> bool {
+        use ExclusionMessage::Propose;
+        matches!(self, Item::Question { .. } | Item::Exclusion { message: Propose(_, None), .. })
+    }
+
     /// Whether this is the answer that lets an exclusion end.
     pub fn is_refusal(&self) -> bool {
         matches!(self, Item::Exclusion { message: ExclusionMessage::Refuse(_), .. })
@@ -682,6 +688,9 @@ mod tests {
 
     #[test]
     fn maps_are_as_pinned() {
-        Format::default().with::<ClusterMap>().assert_pinned("maps");
+        Format::default()
+            .with::<ClusterMap>()
+            .with::<waypoint_map::Milestones>()
+            .assert_pinned("maps");
     }
 }

@@ -52,21 +52,35 @@ impl Driver {
     fn close_idle_connections(&self) -> bool {
         match self {
             Driver::Http(service) => service.pool.close_idle() | service.flaws.forget_old(),
-            Driver::Postgres(database) => database.pool.close_idle(),
+            Driver::Postgres(database) => {
+                database.pool.close_idle() | database.crashes.forget_old()
+            }
         }
     }
 }
 
 impl Drivers {
-    pub async fn attempt(&self, exchange: &Exchange, advance: &Advance) -> AttemptResult {
+    /// `had_commits` is awaited only if a fence would create the schema of a database. It says whether any place has committed
+    /// there, if that is known.
+    pub async fn attempt(
+        &self,
+        exchange: &Exchange,
+        advance: &Advance,
+        had_commits: impl Future<Output = Option<bool>>,
+    ) -> AttemptResult {
         tokio::select! {
             biased;
             () = exchange.consent.withdrawal() => AttemptResult::withdrawn(),
-            result = self.carry_out(exchange, advance) => result,
+            result = self.carry_out(exchange, advance, had_commits) => result,
         }
     }
 
-    async fn carry_out(&self, exchange: &Exchange, advance: &Advance) -> AttemptResult {
+    async fn carry_out(
+        &self,
+        exchange: &Exchange,
+        advance: &Advance,
+        had_commits: impl Future<Output = Option<bool>>,
+    ) -> AttemptResult {
         let driver = match self.find(&exchange.binding) {
             Ok(driver) => driver,
             Err(why) => return AttemptResult::Unreachable(why),
@@ -78,9 +92,14 @@ impl Drivers {
             (Driver::Http(service), Task::Http { request, idempotency_key }) => {
                 service.call(request, *idempotency_key, exchange.is_marked, &exchange.consent).await
             }
-            (Driver::Postgres(database), Task::Fence { identity, slots, may_create, baseline }) => {
+            (
+                Driver::Postgres(database),
+                Task::Fence { identity, slots, may_create, is_resumed, baseline },
+            ) => {
+                let awaits_dump =
+                    async { if *is_resumed { Some(false) } else { had_commits.await } };
                 database
-                    .fence(*identity, slots, *may_create, baseline)
+                    .fence(*identity, slots, *may_create, baseline, awaits_dump)
                     .await
                     .map(AttemptResult::Fenced)
             }
@@ -96,6 +115,7 @@ impl Drivers {
     }
 
     fn find(&self, binding: &Arc<Binding>) -> Result<Arc<Driver>, String> {
+        binding.why_blank().map_or(Ok(()), Err)?;
         let mut all = self.0.lock();
         if let Some(driver) = all.get(binding).and_then(Weak::upgrade) {
             return Ok(driver);
@@ -123,7 +143,7 @@ pub fn address_of(binding: &Binding) -> Result<String, String> {
 }
 
 /// Checks that this host can use the resource. A database that `replaces` one with commits gets its schema from that one's dump.
-pub async fn check(binding: &Binding, replaces: bool) -> Result<(), String> {
+pub async fn check(binding: &Binding, replaces: impl Future<Output = bool>) -> Result<(), String> {
     match Driver::new(binding)? {
         Driver::Http(service) => service.probe().await,
         Driver::Postgres(database) => database.check(replaces).await,

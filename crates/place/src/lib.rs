@@ -64,6 +64,7 @@
 //! - `residents.rs`, `outbox.rs`: The agents that are here, and the source's end of the handoff.
 //! - `routine.rs`, `sizes.rs`: The few kinds of change that a hop makes, which apply cheaply; and the state's size.
 //! - `parked.rs`, `rouse.rs`: Keeping the agents with long waits on disk, and waking them a few at a time.
+//! - `due.rs`: The agents and outcomes that wait on disk until `leader/load.rs` finds room for them in memory.
 //! - `flush.rs`: Writing the state to its host's store, and opening it from there.
 //! - `claims.rs`, `launches.rs`, `queue.rs`: How changes apply to the launches in `home/`, and the launches that wait
 //!   to start.
@@ -118,7 +119,7 @@ pub use command::view::{
     AgentDump, Bookmark, Cause, Example, Failed, InspectQuery, Resource, Seen, Shortfall, Tally,
     Undelivered, View, WaitGroup, Waited,
 };
-pub use command::{AuditCommand, Decided};
+pub use command::{AuditCommand, Decided, Fact, Recollection};
 pub use command::{BackupCommand, BackupReply, LOAD_BYTES_MAX, Load, PIECE_BYTES, Piece};
 pub use command::{Catalogue, CatalogueCommand};
 pub use command::{
@@ -152,7 +153,7 @@ pub use leader::{Costs, PublishedTables, SteadyClock};
 pub use legacy::VersionedState;
 pub use place::Place;
 pub use record::stored::Elided;
-pub use state::{State, Summary};
+pub use state::{SalvageCursor, State, Summary};
 pub use step::{Cue, Rehearsal, Script};
 pub use store::base::{Base, MemoryBase, Visitor};
 pub use store::clauses::entity_tag;

@@ -10,7 +10,7 @@ import { address, amend, here } from "./links.js";
 import { learnNodes, showNotices } from "./notices.js";
 import { batchPage, foreignPage, overviewPage } from "./pages.js";
 import { searchPage } from "./search.js";
-import { get, me, setToken, shareWithTabs, signOutEverywhere, token } from "./session.js";
+import { get, join, me, redeem, setToken, shareWithTabs, signOutEverywhere, token } from "./session.js";
 
 const NOTICES_EVERY_MS = 1000;
 
@@ -24,13 +24,13 @@ let feeds = [];
 let identified = null;
 
 function showPage(complaint) {
-  if (here().token) {
-    setToken(here().token);
-    amend({ token: undefined });
-  }
+  const { token: pass, half } = here();
+  if (pass || half) amend({ token: undefined, half: undefined });
+  if (half) join(half);
   feeds.forEach((feed) => feed.stop());
   feeds = [];
   showNotices(feeds);
+  if (pass) return signInWith(pass);
   search.hidden = signOut.hidden = !token();
   const fields = here();
   const subject = fields.find ?? fields.id ?? fields.batch;
@@ -40,6 +40,15 @@ function showPage(complaint) {
   main.replaceChildren(...choosePage(fields)(fields, watch));
   main.focus({ preventScroll: true });
   learnNodes();
+}
+
+function signInWith(pass) {
+  main.replaceChildren();
+  redeem(pass).then(showPage, (error) => {
+    // The tab's earlier token may be somebody else's than the link's.
+    setToken(null);
+    showPage(`That did not work: ${error.message}.`);
+  });
 }
 
 function identify() {

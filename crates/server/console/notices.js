@@ -3,7 +3,7 @@
 import { badge, fill, h } from "./dom.js";
 import { clock, duration, names } from "./format.js";
 import { headline } from "./headline.js";
-import { Silence, get, token } from "./session.js";
+import { Silence, get, split } from "./session.js";
 import { amended } from "./links.js";
 
 const OTHER_NODES_MAX = 8;
@@ -63,7 +63,7 @@ function thisNode() {
   return nodes.find(isThisNode)?.name ?? location.host;
 }
 
-/** Buttons, since a link with the token in it could be copied and shared by mistake. */
+/** Buttons, since a link could not take the token along. */
 function otherNodes() {
   const others = nodes.filter((node) => !isThisNode(node) && !down.includes(node.name));
   const button = (node) => h("button", { value: node.http_address, click: moveTo }, node.name);
@@ -71,7 +71,7 @@ function otherNodes() {
 }
 
 function moveTo({ target }) {
-  const fragment = amended({ token: token() });
+  const fragment = amended({ half: split() });
   location.assign(`${location.protocol}//${target.value}/console/${fragment}`);
 }
 

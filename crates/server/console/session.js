@@ -1,8 +1,8 @@
 // The token, and the requests that carry it.
 //
-// It is typed in, or comes in the address's fragment, which a browser never sends. It leaves the
-// address at once, so that what is copied from there is safe to share, and is kept only for as long
-// as the tab is open. A new tab asks the open ones for it.
+// It is typed in, or fetched with the pass in a link. It is never in an address, because a browser
+// keeps those in its history. It is kept only for as long as the tab is open. A new tab asks the open
+// ones for it.
 
 const KEY = "token";
 /** A node answers within seconds with what it could reach, so by now it is frozen or cut off. */
@@ -34,6 +34,31 @@ export function token() {
 export function setToken(secret) {
   if (secret) sessionStorage.setItem(KEY, secret);
   else sessionStorage.removeItem(KEY);
+}
+
+/** Exchanges a link's pass for its token. */
+export async function redeem(pass) {
+  const options = { method: "POST", headers: headersFor(pass), signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) };
+  setToken((await send(["passes", "redeem"], {}, options, (response) => response.json())).token);
+}
+
+/**
+ * Splits the token in two for this tab's move to another node, and returns the half for the address.
+ * The other is the tab's name, which a later site may see. Each half alone is random.
+ */
+export function split() {
+  const bytes = new TextEncoder().encode(token());
+  const pad = crypto.getRandomValues(new Uint8Array(bytes.length));
+  window.name = pad.join("-");
+  return bytes.map((byte, at) => byte ^ pad[at]).join("-");
+}
+
+/** Undoes `split`, unless the browser has cleared the tab's name. */
+export function join(half) {
+  const [bytes, pad] = [half.split("-"), window.name.split("-")];
+  window.name = "";
+  if (bytes.length !== pad.length) return;
+  setToken(new TextDecoder().decode(Uint8Array.from(bytes, (byte, at) => byte ^ pad[at])));
 }
 
 export function signOutEverywhere() {
@@ -78,10 +103,14 @@ export function readLines(segments, take) {
   });
 }
 
+function headersFor(secret) {
+  return { Authorization: `Bearer ${encodeURI(secret)}`, "Content-Type": "application/json" };
+}
+
 async function send(segments, query, options, read) {
   const given = Object.entries(query).filter(([, value]) => value !== undefined);
   const url = `../v1/${segments.map(encodeSegment).join("/")}?${new URLSearchParams(given)}`;
-  const headers = { Authorization: `Bearer ${encodeURI(token())}`, "Content-Type": "application/json" };
+  const headers = headersFor(token());
   let response, body;
   try {
     response = await fetch(url, { headers, cache: "no-store", ...options });

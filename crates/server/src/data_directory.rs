@@ -6,8 +6,8 @@
 //! origin          shows whether these files are copies; see `watermark.rs`
 //! log/            the shared log
 //! store/          the replicas' states, as of their last checkpoints
-//! damaged-1/      a log and a store that could not be trusted, kept until the operator deletes it
-//! lost/           what was left of places that were declared lost, kept in the same way
+//! damaged-1/      a log and a store that could not be trusted, kept unless the room is needed
+//! lost/           what was left of places that were declared lost, kept until the operator deletes it
 //! ```
 //!
 //! If two processes wrote one log, or a node ran on another node's log, committed data could be
@@ -257,7 +257,7 @@ impl DataDirectory {
 
     /// Moves the log and the store to a `damaged-N` directory and creates an empty log. Nothing is deleted,
     /// because this may be the best remaining copy if the other replicas are damaged too.
-    pub fn set_log_aside(&self, reason: &str) -> Result<(), ServeError> {
+    pub fn set_log_aside(&self, reason: &str) -> Result<PathBuf, ServeError> {
         if !self.copies.are_elsewhere() {
             let (path, reason) = (self.path.clone(), reason.to_owned());
             return Err(ServeError::OnlyCopyDamaged { path, reason });
@@ -277,7 +277,7 @@ impl DataDirectory {
              node has recovered",
             aside.display()
         );
-        create_durably(&self.log_path()).map_err(unusable)
+        create_durably(&self.log_path()).map(|()| aside).map_err(unusable)
     }
 
     pub fn has_set_a_log_aside(&self) -> bool {

@@ -30,9 +30,11 @@ use crate::inbox::{Inbox, Input};
 use crate::keepalive::{self, Keepalive};
 use crate::log::LogWriter;
 use crate::logging::{self, EventLog};
+use crate::memory_limit::MemoryShare;
 use crate::pace::Pace;
 use crate::pool::{Pool, Threads};
 use crate::process::{self, WORKER_NICENESS};
+use crate::serve::nodes_on_host;
 use crate::set_aside::set_aside;
 use crate::store::StoreThreads;
 use crate::transport::{Event, Transport};
@@ -171,6 +173,7 @@ pub struct Driver {
     pub workers: Workers,
     pub pace: Pace,
     pub cpu: CpuMeter,
+    pub memory: MemoryShare,
     pub keepalive: Keepalive<waypoint_node::Packet>,
     pub event_log: EventLog,
     pub maps: watch::Sender<Arc<ClusterMap>>,
@@ -235,6 +238,9 @@ impl Driver {
                 self.node.handle_disk_progress(began);
             }
             self.cpu.poll().into_iter().for_each(|it| self.node.handle_cpu_use(it));
+            if self.memory.has_shrunk(|| nodes_on_host(self.node.map(), self.handle.id())) {
+                self.node.handle_less_memory(|settings| self.memory.divide(settings));
+            }
             self.node.advance(began);
             self.dispatch_outputs();
             if self.node.may_stop() {
@@ -360,6 +366,11 @@ impl Driver {
                 Output::MapConfirmed => drop(self.is_map_confirmed.send_replace(true)),
                 Output::StartFrom(map) => self.start_from(&map),
                 Output::Forked(map) => self.start_afresh(&map),
+                Output::ForeignMap(from) => tracing::warn!(
+                    event = "foreign_map",
+                    "{from} has a map from another history of this cluster, so it is ignored. If \
+                     the other machines have been put back, stop {from}, and move its data aside"
+                ),
                 Output::SetAside { place, state } => self.set_aside(place, state),
                 Output::Bookmark(bookmark) => halt_if_stale(self.bookmark.keep(bookmark)),
                 Output::Restored => {

@@ -2,7 +2,8 @@
 //!
 //! The host's memory is shared, and a `ulimit` is not. A control group may be either, and the other nodes may not have
 //! started yet. So a group above this process's is taken to be shared, as a slice or a pod is. Its own group is shared if it
-//! has another process of this program: a node, or the command that starts them all.
+//! has another process of this program: a node, or the command that starts them all. The first node of a group finds
+//! the others when it measures again.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -20,6 +21,13 @@ pub struct HostMemory {
     pub own_bytes: u64,
 }
 
+/// Which processes of this program show that a control group is shared.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Sharers {
+    AnyCommand,
+    Nodes,
+}
+
 struct Limit {
     bytes: u64,
     is_shared: bool,
@@ -27,18 +35,23 @@ struct Limit {
 
 impl HostMemory {
     /// For one of this many nodes on the host.
-    pub fn measure(nodes: usize) -> HostMemory {
+    pub fn measure(nodes: usize, sharers: Sharers) -> HostMemory {
         let of_process = [Resource::As, Resource::Data].map(|it| getrlimit(it).current);
         let of_process = of_process.into_iter().flatten().min();
-        HostMemory::read(Path::new("/"), std::process::id(), of_process, nodes)
+        HostMemory::read(Path::new("/"), (std::process::id(), sharers), of_process, nodes)
     }
 
-    fn read(root: &Path, pid: u32, ulimit_bytes: Option<u64>, nodes: usize) -> HostMemory {
+    fn read(
+        root: &Path,
+        me: (u32, Sharers),
+        ulimit_bytes: Option<u64>,
+        nodes: usize,
+    ) -> HostMemory {
         let bytes = physical_bytes(root).unwrap_or(ASSUMED_HOST_BYTES);
         let mut limits = vec![Limit { bytes, is_shared: true }];
         limits.extend(ulimit_bytes.map(|bytes| Limit { bytes, is_shared: false }));
         for line in text_of(root.join("proc/self/cgroup")).lines() {
-            limits.extend(control_group_limits(root, pid, line).unwrap_or_default());
+            limits.extend(control_group_limits(root, me, line).unwrap_or_default());
         }
         let share = |it: &Limit| it.bytes / if it.is_shared { nodes.max(1) as u64 } else { 1 };
         HostMemory {
@@ -59,7 +72,7 @@ fn physical_bytes(root: &Path) -> Option<u64> {
 }
 
 /// The limits of the group that a line of `/proc/self/cgroup` names, and of those above it, in version 1 or 2.
-fn control_group_limits(root: &Path, pid: u32, line: &str) -> Option<Vec<Limit>> {
+fn control_group_limits(root: &Path, me: (u32, Sharers), line: &str) -> Option<Vec<Limit>> {
     let (controllers, group) = line.split_once(':')?.1.split_once(':')?;
     let (mount, files): (_, &[_]) = match controllers {
         "" => ("sys/fs/cgroup", &["memory.max", "memory.high"]),
@@ -71,15 +84,22 @@ fn control_group_limits(root: &Path, pid: u32, line: &str) -> Option<Vec<Limit>>
     let groups = groups.map(|it| root.join(mount).join(it)).filter(|it| it.is_dir());
     let limits = groups.enumerate().filter_map(|(height, group)| {
         let all = files.iter().filter_map(|file| text_of(group.join(file)).trim().parse().ok());
-        Some(Limit { bytes: all.min()?, is_shared: height > 0 || has_namesake(root, pid, &group) })
+        Some(Limit { bytes: all.min()?, is_shared: height > 0 || has_namesake(root, me, &group) })
     });
     Some(limits.collect())
 }
 
-fn has_namesake(root: &Path, pid: u32, group: &Path) -> bool {
+fn has_namesake(root: &Path, (pid, sharers): (u32, Sharers), group: &Path) -> bool {
     let name_of = |pid: &str| text_of(root.join("proc").join(pid).join("comm"));
     let (name, pid) = (name_of("self"), pid.to_string());
-    text_of(group.join("cgroup.procs")).lines().any(|it| it != pid && name_of(it) == name)
+    let counts = |pid: &str| {
+        sharers == Sharers::AnyCommand
+            || text_of(root.join("proc").join(pid).join("cmdline"))
+                .split('\0')
+                .any(|it| it == "serve")
+    };
+    let processes = text_of(group.join("cgroup.procs"));
+    processes.lines().any(|it| it != pid && name_of(it) == name && counts(it))
 }
 
 #[cfg(test)]
@@ -104,7 +124,7 @@ mod tests {
                 fs::write(path, text).unwrap();
             }
         }
-        let found = HostMemory::read(root.path(), 1, ulimit_bytes, 3);
+        let found = HostMemory::read(root.path(), (1, Sharers::AnyCommand), ulimit_bytes, 3);
         [found.whole_bytes, found.own_bytes]
     }
 

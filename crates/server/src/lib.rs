@@ -19,7 +19,7 @@
 //! # The files
 //!
 //! - `serve.rs`, `recovery.rs`, `data_directory.rs`: Starting and stopping, and what to do with a log that cannot be
-//!   read.
+//!   read. `damaged_data.rs` deletes that log later, if its room is needed.
 //! - `set_aside.rs`: Writes what is left of a lost place to files that the operator can read.
 //! - `configuration.rs`: Reads the operator's settings (`docs/configuration.md`), and applies them to the node's
 //!   defaults.
@@ -53,6 +53,7 @@ mod clock;
 mod configuration;
 mod cpu;
 mod damage;
+mod damaged_data;
 mod data_directory;
 mod driver;
 mod error;
@@ -73,6 +74,7 @@ mod process;
 mod recovery;
 mod serve;
 mod set_aside;
+mod shared_databases;
 mod side_thread;
 mod store;
 pub mod transport;

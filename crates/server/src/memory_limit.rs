@@ -5,18 +5,20 @@
 //! even if its budget is larger.
 
 use std::sync::LazyLock;
+use std::time::{Duration, Instant};
 
 use waypoint_machine::Budget;
 use waypoint_node::Settings;
 
-use crate::host_memory::HostMemory;
+use crate::host_memory::{HostMemory, Sharers};
 
 /// Counting garbage and unused capacity, a runaway agent takes about three times its budget.
 const HOST_BYTES_PER_BUDGET_BYTE: u64 = 3;
 const SPARE_STEPS_MAX: u64 = 2;
-/// A node counts on this much even if its share is less, or it would fail agents of a few megabytes. Nodes that
-/// crowd a host so seldom fill up together.
-const NODE_BYTES_MIN: u64 = 1 << 30;
+/// So many nodes on a host never count on more than it has, because they may well fill up together.
+const UNCROWDED_NODES_MAX: u64 = 16;
+/// More nodes seldom do, and would fail agents of a few megabytes. So each counts on as much as one of those, up to this.
+const CROWDED_NODE_BYTES_MAX: u64 = 1 << 30;
 
 /// A node's cache is this part of its memory, once the host has set aside what one step may take.
 const CACHE_FRACTION: u64 = 8;
@@ -30,6 +32,7 @@ const FLUSH_FRACTION: u64 = 24;
 const RETAINED_FRACTION: u64 = 6;
 const UNSYNCED_FRACTION: u64 = 16;
 const PART_BYTES_MIN: usize = 16 << 20;
+const MEASURE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Returns the most memory that one agent may use on this host. The result is never less than the
 /// default budget, so a program that stays within that budget behaves the same on every host.
@@ -76,9 +79,37 @@ pub fn short_steps_max() -> usize {
     (host_bytes() / 4 * 3 / Budget::default().memory_bytes / 2).max(1) as usize
 }
 
-/// Fills in the settings that depend on memory, for one of this many nodes on the host.
-pub fn divide(settings: Settings, nodes: usize, cache_bytes: Option<u64>) -> Settings {
-    divide_memory(HostMemory::measure(nodes), settings, cache_bytes)
+/// The memory of one of several nodes on a host.
+#[derive(Clone, Copy)]
+pub struct MemoryShare {
+    cache_bytes: Option<u64>,
+    memory: HostMemory,
+    measured_at: Instant,
+}
+
+impl MemoryShare {
+    pub fn measure(nodes: usize, cache_bytes: Option<u64>) -> MemoryShare {
+        let memory = HostMemory::measure(nodes, Sharers::AnyCommand);
+        MemoryShare { cache_bytes, memory, measured_at: Instant::now() }
+    }
+
+    /// Fills in the settings that depend on memory.
+    pub fn divide(&self, settings: Settings) -> Settings {
+        divide_memory(self.memory, settings, self.cache_bytes)
+    }
+
+    /// Measures again now and then, because other nodes may have started since. Returns whether the share has shrunk.
+    /// It never grows, since a node that has stopped may be about to start again.
+    pub fn has_shrunk(&mut self, count_nodes: impl FnOnce() -> usize) -> bool {
+        if self.measured_at.elapsed() < MEASURE_INTERVAL {
+            return false;
+        }
+        self.measured_at = Instant::now();
+        let nodes = count_nodes();
+        let memory = (nodes > 1).then(|| HostMemory::measure(nodes, Sharers::Nodes));
+        let less = memory.filter(|it| it.own_bytes < self.memory.own_bytes);
+        less.inspect(|it| self.memory = *it).is_some()
+    }
 }
 
 fn divide_memory(memory: HostMemory, settings: Settings, cache: Option<u64>) -> Settings {
@@ -88,7 +119,7 @@ fn divide_memory(memory: HostMemory, settings: Settings, cache: Option<u64>) -> 
     let usual_cache_bytes = (own_bytes.saturating_sub(step_bytes / sharers) / CACHE_FRACTION)
         .clamp(CACHE_BYTES_MIN, CACHE_BYTES_MAX);
     let cache_bytes = cache.unwrap_or(usual_cache_bytes);
-    let node_bytes = own_bytes.max(whole_bytes.min(NODE_BYTES_MIN));
+    let node_bytes = own_bytes.max((whole_bytes / UNCROWDED_NODES_MAX).min(CROWDED_NODE_BYTES_MAX));
     let extra_cache_bytes = cache_bytes.saturating_sub(usual_cache_bytes).min(node_bytes / 2);
     let part = |fraction, most| ((own_bytes / fraction) as usize).clamp(PART_BYTES_MIN, most);
     Settings {
@@ -103,7 +134,8 @@ fn divide_memory(memory: HostMemory, settings: Settings, cache: Option<u64>) -> 
 }
 
 fn host_bytes() -> u64 {
-    static BYTES: LazyLock<u64> = LazyLock::new(|| HostMemory::measure(1).whole_bytes);
+    static BYTES: LazyLock<u64> =
+        LazyLock::new(|| HostMemory::measure(1, Sharers::Nodes).whole_bytes);
     *BYTES
 }
 
@@ -121,6 +153,7 @@ mod tests {
     fn nodes_together_count_on_no_more_than_they_share_unless_they_are_a_crowd() {
         let mib = |(gibibytes, nodes)| shared(gibibytes, nodes, None).memory_bytes.unwrap() >> 20;
         assert_eq!([(4, 1), (4, 3), (16, 4), (16, 600)].map(mib), [4096, 1365, 4096, 1024]);
+        assert_eq!([(1, 2), (2, 3), (4, 16), (4, 100)].map(mib), [512, 682, 256, 256]);
     }
 
     #[test]

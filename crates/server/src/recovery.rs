@@ -49,7 +49,7 @@ pub fn recover(
             Err(ServeError::Node(error @ StartError::Mismatch { .. })) => error.to_string(),
             outcome => return outcome,
         };
-    data.set_log_aside(&reason)?;
+    crate::damaged_data::mark_expendable(&data.set_log_aside(&reason)?);
     start_from_log(settings, map, id, data, (watermark, bookmark), clock, release)
 }
 
@@ -91,9 +91,8 @@ fn start_from_log(
     // A log that has been set aside shows that the node has run, as well as the watermark does.
     stored.watermark = watermark.read().or(data.has_set_a_log_aside().then(Watermark::default));
     stored.bookmark = bookmark;
-    // A node that has peers asks them whether its data is old.
-    let has_peers = Watermark::of(&stored).has_peers;
-    stored.watermark.iter_mut().for_each(|it| it.is_copy &= !has_peers);
+    let is_current = stored.has_reached_its_bookmark();
+    stored.watermark.iter_mut().for_each(|it| it.is_copy &= !is_current);
     watermark.begin(stored.watermark.clone(), Watermark::of(&stored));
     match Node::new(settings.clone(), id, Arc::clone(map), stored, seed, clock.now()) {
         Err(StartError::OnlyCopyLost) => Err(ServeError::OnlyCopyLost {

@@ -26,6 +26,7 @@ use crate::inbox::{Inbox, Input};
 use crate::keepalive::Keepalive;
 use crate::log::LogWriter;
 use crate::logging::EventLog;
+use crate::memory_limit::MemoryShare;
 use crate::pace::Pace;
 use crate::process::{self, StopSignals};
 use crate::recovery::recover;
@@ -76,10 +77,11 @@ pub fn serve(
         .map_or_else(|| cores.max(machine_cores().min(BORROWED_CORES_MAX)), |_| cores);
     let (settings, nodes) =
         (Settings { step_cores, ..Settings::for_cores(cores) }, nodes_on_host(cluster.map(), id));
-    let settings = configuration.apply(crate::memory_limit::divide(settings, nodes, cache_bytes));
+    let memory = MemoryShare::measure(nodes, cache_bytes);
+    let settings = configuration.apply(memory.divide(settings));
     configuration.log(&settings, cores);
     let runtime = network_runtime(cores)?;
-    let outcome = runtime.block_on(run(&cluster, id, &data, &settings, cores, release));
+    let outcome = runtime.block_on(run(&cluster, id, &data, &settings, (cores, memory), release));
     runtime.shutdown_background();
     outcome
 }
@@ -89,20 +91,23 @@ async fn run(
     id: NodeId,
     data: &Arc<DataDirectory>,
     settings: &Settings,
-    cores: usize,
+    (cores, memory): (usize, MemoryShare),
     release: &str,
 ) -> Result<(), ServeError> {
     let stop = StopSignals::catch()?;
     let name = cluster.map().node(id).map_or("", |node| &node.name);
     let path = data.path().display();
     tracing::info!(event = "starting", node = name, release, data = %path, "reading the log");
-    let watermark = WatermarkFile::new(cluster, name, data.path());
+    let mut watermark = WatermarkFile::new(cluster, name, data.path());
+    watermark.copies = data.copies();
     let may_have_grown = watermark.may_be_restored();
-    let (driver, handle, api) = assemble(cluster, id, data, watermark, settings, cores, release)?;
+    let (driver, handle, api) =
+        assemble(cluster, id, data, watermark, settings, (cores, memory), release)?;
     let (inbox, removed) = (Arc::clone(&driver.inbox), Arc::clone(&driver.removed));
     let address = cluster.http_listen_address(id)?;
     tracing::info!(event = "serving", node = name, %address, "the ports are open");
     tokio::spawn(scrub_identity(Arc::clone(data)));
+    tokio::spawn(crate::damaged_data::make_room(handle.clone()));
     tokio::spawn(tell_if_without_a_map(handle.clone()));
     let (stopped, has_stopped) = oneshot::channel();
     process::spawn_critical("node", move || {
@@ -173,7 +178,7 @@ fn assemble(
     data: &DataDirectory,
     mut watermark: WatermarkFile,
     settings: &Settings,
-    cores: usize,
+    (cores, memory): (usize, MemoryShare),
     release: &str,
 ) -> Result<(Driver, NodeHandle, Api), ServeError> {
     let clock = Clock::start();
@@ -242,6 +247,7 @@ fn assemble(
         inbox,
         transport,
         workers,
+        memory,
         pace: Pace::new(Instant::now(), settings.replica_threads, cores),
         cpu: crate::cpu::CpuMeter::new(cores, machine_cores()),
         responders: Default::default(),
@@ -258,7 +264,7 @@ fn share_of_cores(map: &ClusterMap, id: NodeId) -> usize {
     (machine_cores() / nodes_on_host(map, id)).max(1)
 }
 
-fn nodes_on_host(map: &ClusterMap, id: NodeId) -> usize {
+pub(crate) fn nodes_on_host(map: &ClusterMap, id: NodeId) -> usize {
     let Some(me) = map.node(id) else { return 1 };
     let is_here = |node: &&NodeEntry| node.host == me.host || is_loopback(&node.host);
     map.nodes.iter().filter(is_here).count()

@@ -6,16 +6,19 @@
 //! lost/depot-3/copies/monday.jsonl      the same for the outcomes that it kept as a witness
 //! ```
 //!
+//! A place that has retired with `drop_tables` leaves only its tables, under `dropped/`.
+//!
 //! The node keeps the replica's state in its log until the files are durable, and never deletes them.
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::Value;
 use twox_hash::XxHash3_64;
-use waypoint_place::{Directory, PlaceId, State};
+use waypoint_place::{Directory, Name, Outcome, PlaceId, Standing, State};
 
 use crate::data_directory::create_durably;
 use crate::http::publish_outcome;
@@ -26,27 +29,47 @@ const FILE_NAME_BYTES_MAX: usize = 100;
 /// Returns once the files are durable, however long a full or failing disk delays that.
 pub fn set_aside(data_path: &Path, directory: &Directory, place: PlaceId, state: &State) {
     let name = directory.name(place);
-    let path = data_path.join("lost").join(file_name(name));
-    if state.summary().rows == 0
-        && state.outcomes().chain(state.witnessed_outcomes()).next().is_none()
-    {
+    let is_lost = matches!(directory.standing(place), Standing::Lost { .. });
+    let path = data_path.join(if is_lost { "lost" } else { "dropped" }).join(file_name(name));
+    if state.summary().rows == 0 && outcomes_of(state, is_lost).next().is_none() {
         return;
     }
-    while let Err(error) = write_all(&path, directory, name, state) {
+    while let Err(error) = write_all(&path, directory, name, state, is_lost) {
+        // A draft that has filled the disk must not keep the node's other places from writing.
+        fs::remove_dir_all(path.with_added_extension("new")).ok();
         let path = path.display();
         tracing::error!("what is left of {name} cannot be written to {path} yet: {error}");
         std::thread::sleep(RETRY_INTERVAL);
     }
+    let what = match is_lost {
+        true => "has been declared lost. The rows and results",
+        false => "has retired without saving its tables. The rows",
+    };
     tracing::warn!(
         event = "replica_set_aside",
-        "{name} has been declared lost. The rows and results of this node's replica are in {}, \
-         until you delete them",
+        "{name} {what} of this node's replica are in {}, until you delete them",
         path.display()
     );
 }
 
+/// Each with its folder and its batch. A retired place has given them to its successor.
+fn outcomes_of(
+    state: &State,
+    is_lost: bool,
+) -> impl Iterator<Item = (&'static str, &Name, Arc<Outcome>)> {
+    let own = state.outcomes().map(|(_, batch, it)| ("results", batch, it));
+    let copies = state.witnessed_outcomes().map(|(_, batch, it)| ("copies", batch, it));
+    own.chain(copies).take_while(move |_| is_lost)
+}
+
 /// The directory appears under its name only when it is whole.
-fn write_all(path: &Path, directory: &Directory, name: &str, state: &State) -> io::Result<()> {
+fn write_all(
+    path: &Path,
+    directory: &Directory,
+    name: &str,
+    state: &State,
+    is_lost: bool,
+) -> io::Result<()> {
     if path.exists() {
         return Ok(());
     }
@@ -59,10 +82,7 @@ fn write_all(path: &Path, directory: &Directory, name: &str, state: &State) -> i
         let (file, key) = (files.get("tables", table)?, Value::from(key));
         writeln!(file, r#"{{"place":{place},"key":{key},"value":{value}}}"#)
     })?;
-    let own = state.outcomes().map(|it| ("results", it));
-    for (kind, (_, batch, outcome)) in
-        own.chain(state.witnessed_outcomes().map(|it| ("copies", it)))
-    {
+    for (kind, batch, outcome) in outcomes_of(state, is_lost) {
         if let Ok(outcome) = publish_outcome(directory, &outcome) {
             writeln!(files.get(kind, batch)?, "{}", serde_json::to_string(&outcome)?)?;
         }

@@ -4,10 +4,11 @@
 //! The log's thread writes the file when the log falls quiet, and marks it as inexact before it reports the
 //! next sync. The file is synced only when it is lowered, so an ordinary commit never waits for a second disk.
 //! After a reboot it may therefore be behind or torn, but never ahead. It then counts as inexact, and still shows
-//! that the node has run.
+//! that the node has run. The exception is a node with a place's only copy, which has nothing else that could show
+//! it a loss. If the file is on another disk, it syncs that for every commit.
 //!
-//! A watermark says nothing if it was restored together with the data. That matters to a cluster's only node,
-//! which has no peer to ask. The file system gives such a restore away, because no program can set the time at
+//! A watermark says nothing if it was restored together with the data. Such a disk counts as one that has lost
+//! data, so a group halts if most of its disks are copies. The file system gives such a restore away, because no program can set the time at
 //! which a file was made or last changed. So the watermark holds the times of its own making and writing, and the file
 //! `origin` in the data directory holds the time of its own making. It also holds its path, because a restore puts
 //! files back where they were. Files that are somewhere else have been moved, which loses nothing.
@@ -25,6 +26,8 @@ use twox_hash::XxHash3_64;
 use waypoint_config::Cluster;
 use waypoint_node::{Watermark, Write};
 
+use crate::damage::CurrentCopies;
+use crate::data_directory::Copies;
 use crate::side_thread::SideThread;
 
 /// Unlike `/run`, every user may write here. Its files last until a reboot.
@@ -37,6 +40,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const REFRESH_INTERVAL: Duration = Duration::from_millis(10);
 /// How far the file's time of change may be from the one in it, when the node itself wrote it.
 const WRITING_MILLIS_MAX: u64 = 250;
+const NEVER_RETRACTED: u64 = 0;
 
 /// The cluster, the boot, when the file was made, the time of writing in milliseconds, and the watermark.
 type Contents = (String, Option<String>, Option<SystemTime>, i64, Watermark);
@@ -55,8 +59,16 @@ impl RunId {
     }
 }
 
+/// Tells this mount of the shared memory from that of an earlier container, which took its retractions with it.
+fn shared_memory_id() -> u64 {
+    let mount = fs::metadata(SHARED_MEMORY).ok().map(|it| (it.dev(), it.created().ok()));
+    XxHash3_64::oneshot(&postcard::to_stdvec(&mount).unwrap_or_default())
+}
+
 pub struct WatermarkFile {
     pub run: RunId,
+    /// Until the host sets this, the node counts as having the only copy.
+    pub copies: CurrentCopies,
     origin_path: PathBuf,
     usual_path: PathBuf,
     usual: Arc<Mutex<Sink>>,
@@ -79,6 +91,8 @@ struct Sink {
     cluster: String,
     boot: Option<String>,
     run: RunId,
+    /// The [`shared_memory_id`] of where a retraction would be, or [`NEVER_RETRACTED`]. It follows the run.
+    retracted_in: u64,
 }
 
 /// What must have become of a write before the log's thread goes on.
@@ -95,11 +109,12 @@ impl WatermarkFile {
         let run = RunId(RandomState::new().hash_one(node));
         let sink = |path| {
             let (cluster, boot) = (cluster.id().to_string(), crate::clock::boot_id());
-            Sink { path, file: None, cluster, boot, run }
+            Sink { path, file: None, cluster, boot, run, retracted_in: NEVER_RETRACTED }
         };
         let usual_path = cluster.dir().join(format!("{node}.started"));
         let mut file = WatermarkFile {
             run,
+            copies: Copies::OnlyHere.into(),
             origin_path: data.join("origin"),
             usual: Arc::new(sink(usual_path.clone()).into()),
             usual_path,
@@ -121,6 +136,7 @@ impl WatermarkFile {
     /// If there is no thread to be had, the log's thread does the writing.
     fn start_side_thread(&mut self) {
         let usual = self.usual.clone();
+        usual.lock().retracted_in = shared_memory_id();
         let write = move |(watermark, need)| usual.lock().write(&watermark, need);
         self.side_thread = SideThread::start("watermark", write).ok();
     }
@@ -133,8 +149,7 @@ impl WatermarkFile {
     /// Returns `None` if the node has never run with this directory.
     pub fn read(&self) -> Option<Watermark> {
         let watermark = self.read_file();
-        let is_alone = watermark.as_ref().is_none_or(|it| !it.has_peers);
-        match is_alone && self.is_data_a_copy() && !self.is_as_the_node_left_it() {
+        match self.is_data_a_copy() && !self.is_as_the_node_left_it() {
             true => Some(watermark.unwrap_or_default().into_copy()),
             false => watermark,
         }
@@ -197,10 +212,14 @@ impl WatermarkFile {
             Err(error) if error.kind() == ErrorKind::NotFound => return None,
             read => read.unwrap_or_default(),
         };
-        let Some(((cluster, .., mut watermark), _)) = decode(&bytes) else {
+        let Some(((cluster, .., mut watermark), rest)) = decode(&bytes) else {
             return Some(Watermark::default());
         };
         watermark.is_exact &= self.last_run().is_some_and(|run| !run.retraction().exists());
+        let retracted_in = rest.get(size_of::<RunId>()..).and_then(<[u8]>::first_chunk);
+        watermark.is_exact &= retracted_in.is_some_and(|it| {
+            [NEVER_RETRACTED, shared_memory_id()].contains(&u64::from_le_bytes(*it))
+        });
         if File::options().write(true).open(self.path()).is_err() {
             watermark = watermark.without_logs();
         }
@@ -228,10 +247,10 @@ impl WatermarkFile {
         if is_first || (was_alone && self.watermark.has_peers) {
             let _ = self.renew_origin();
         }
-        if is_first {
+        let is_alone = !self.copies.are_elsewhere();
+        if is_first || (has_changed && is_alone && self.side_thread.is_some()) {
             self.write(false, Need::Synced);
-        } else if has_changed && (self.watermark.is_exact || !self.watermark.has_peers) {
-            // A node without peers has nothing else that could show it a loss.
+        } else if has_changed && (self.watermark.is_exact || is_alone) {
             self.write(false, Need::Written);
         } else if has_changed && self.written_at.elapsed() >= REFRESH_INTERVAL {
             self.write(false, Need::Nothing);
@@ -323,7 +342,7 @@ impl Sink {
         let began = Instant::now();
         file.write_all_at(&self.encode(file, watermark), 0)?;
         // A write that was held up would look like somebody else's.
-        if began.elapsed() > Duration::from_millis(WRITING_MILLIS_MAX / 2) && !watermark.has_peers {
+        if began.elapsed() > Duration::from_millis(WRITING_MILLIS_MAX / 2) {
             file.write_all_at(&self.encode(file, watermark), 0)?;
         }
         if need == Need::Synced { file.sync_data() } else { Ok(()) }
@@ -336,6 +355,7 @@ impl Sink {
         let mut bytes = postcard::to_stdvec(&contents).expect("writing to a vector cannot fail");
         bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
         bytes.extend(self.run.0.to_le_bytes());
+        bytes.extend(self.retracted_in.to_le_bytes());
         bytes
     }
 }
@@ -495,6 +515,18 @@ mod tests {
         file.catch_up();
         assert_eq!(file.path(), file.usual_path);
         assert!(file.read().is_some_and(|it| it.is_exact && it != stale));
+    }
+
+    #[test]
+    fn a_file_whose_retraction_may_have_gone_with_its_container_is_not_exact() {
+        let machine = Machine::new();
+        for (retracted_in, is_exact) in [(shared_memory_id(), true), (!shared_memory_id(), false)] {
+            let mut file = machine.start();
+            file.usual.lock().retracted_in = retracted_in;
+            file.note([&entry_of(1)].into_iter());
+            file.catch_up();
+            assert_eq!(machine.start().read().unwrap().is_exact, is_exact);
+        }
     }
 
     #[test]

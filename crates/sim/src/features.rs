@@ -24,7 +24,7 @@ pub struct Features {
     /// The nodes have their default settings, so recovery from the faults has a time limit.
     #[arg(long)]
     pub timed: bool,
-    // It holds relays to that time limit. It showed K4d in 1 of 200 seeds with lasting cuts
+    // It holds relays to that time limit. It found K4d in 1 of 200 seeds with lasting cuts
     // (journal/decisions/114-how-the-fault-tests-differ.md). It is off to keep plain seeds as they are. Use
     // it after a change to the overlay.
     /// A timed run uses relays, as a large cluster does. Other runs use them in half of the seeds.
@@ -55,6 +55,11 @@ pub struct Features {
     /// A place that is about to be lost withholds its verdicts, instead of its letters.
     #[arg(long, requires = "losses")]
     pub lost_verdicts: bool,
+    // It checks that no launch runs on without its message (journal/bugs/KN8-a-message-went-with-its-home.md). It is
+    // off to keep other seeds as they are. Use it after a change to witnesses, or to how launches are judged.
+    /// Adds launches that are sent a message at a home that may be lost.
+    #[arg(long, requires = "losses")]
+    pub approvals: bool,
     // It checks moves of replicas. The entry journal/decisions/26-seats.md lists the bugs that its first
     // 7,000 seeds found. It is off to keep plain seeds as they are. Use it after a change to
     // membership.
@@ -94,7 +99,7 @@ pub struct Features {
     // It checks that a backup's copies fit together (journal/decisions/130-backups.md). It is off to keep plain
     // seeds as they are. Use it after a change to backups or to a place's state.
     /// An operator takes a backup during the storm, and restores it on other nodes.
-    #[arg(long, conflicts_with_all = ["losses", "overlapping_commands"])]
+    #[arg(long)]
     pub backups: bool,
     // It checks that nothing outside the cluster happens twice (journal/decisions/221-outside-calls.md). It is off to
     // keep plain seeds as they are. Use it after a change to messages from outside, or to calls on resources.
@@ -215,6 +220,7 @@ impl Features {
         scenario.workloads.extend(self.credits.then(|| workloads::short_of_credit(self.losses)));
         scenario.workloads.extend([workloads::STOCKTAKE; 3].iter().filter(|_| self.stocktakes));
         scenario.takes_a_backup = self.backups;
+        scenario.sends_approvals = self.approvals;
         scenario.uses_outside = self.outside;
         scenario.kills_callers = self.killed_callers;
         scenario.workloads.extend([workloads::BORROWERS; 3].iter().filter(|_| self.unwinding));

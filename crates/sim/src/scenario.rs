@@ -46,6 +46,7 @@ pub struct Scenario {
     /// Whether operators inspect the places throughout the run, and some launches are traced.
     pub is_watched: bool,
     pub takes_a_backup: bool,
+    pub sends_approvals: bool,
     pub uses_outside: bool,
     pub kills_callers: bool,
     pub allows_known_issues: bool,
@@ -83,6 +84,7 @@ impl Scenario {
             planned_stops_seed: None,
             is_watched: false,
             takes_a_backup: false,
+            sends_approvals: false,
             uses_outside: false,
             kills_callers: false,
             allows_known_issues: false,

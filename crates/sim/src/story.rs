@@ -44,7 +44,7 @@ pub async fn tell(sim: &Sim) -> Checked {
             storm?;
             let open = [sim.open_places(), scenario.retiring.clone()].concat();
             let reopen = join_all(open.into_iter().map(|at| clients::reopen(sim, at)));
-            let finish = try_join(finish(sim, work), doubt::watch(sim));
+            let finish = try_join(within(sim, FINISH_WITHIN, "the work", work), doubt::watch(sim));
             if let Either::Left((worked, _)) = select(pin!(finish), pin!(reopen)).await {
                 worked?;
             }
@@ -55,16 +55,10 @@ pub async fn tell(sim: &Sim) -> Checked {
         }
     }
     faults::mend_links_between_replicas(sim);
-    let began_at = sim.now();
-    within(sim, sim.sleep(2 * AUDIT_WITHIN), "the audit", clients::audit(sim, &ledger)).await?;
-    let (took, for_leaders) = (sim.now() - began_at, ledger.waited_for_leaders.get());
-    require!(took <= AUDIT_WITHIN + for_leaders, "the audit took {took:?}");
+    within(sim, AUDIT_WITHIN, "the audit", clients::audit(sim, &ledger)).await?;
 
     // These failures come last, so that a run that has one is still held to every other promise.
-    let mut issues = Vec::from_iter(sim.world().known_issues.iter().copied());
-    if took > AUDIT_WITHIN {
-        issues.push("K4d: the audit was late, after a wait for a leader");
-    }
+    let issues = Vec::from_iter(sim.world().known_issues.iter().copied());
     require!(issues.is_empty() || scenario.allows_known_issues, "{}", issues.join("; "));
     Ok(())
 }
@@ -82,31 +76,17 @@ async fn work(sim: &Sim, ledger: &Ledger) -> Checked {
     let operators = try_join(operators, clients::inspect_throughout(sim, ledger, &orders));
     let operators = try_join(operators, clients::back_up_and_restore(sim, ledger, &orders));
     let owners = try_join(owners, crate::outside::use_outside(sim));
+    let owners = try_join(owners, clients::approve_launches(sim));
     try_join4(owners, table_clients, batches, operators).await.map(drop)
-}
-
-/// Late work always fails the run. It is K17 only if it is late by less than the time for which nodes were swamped.
-async fn finish(sim: &Sim, work: impl Future<Output = Checked>) -> Checked {
-    let limit = async {
-        let before = sim.world().swamped_for;
-        sim.sleep(FINISH_WITHIN).await;
-        let swamped_for = sim.world().swamped_for - before;
-        if !swamped_for.is_zero() {
-            sim.tell(format_args!("the work is late, and nodes were swamped for {swamped_for:?}"));
-            sim.world().known_issues.insert("K17: the work was late, after nodes were swamped");
-            sim.sleep(swamped_for).await;
-        }
-    };
-    within(sim, limit, "the work", work).await
 }
 
 async fn within(
     sim: &Sim,
-    limit: impl Future<Output = ()>,
+    limit: Duration,
     what: &str,
     script: impl Future<Output = Checked>,
 ) -> Checked {
-    match select(pin!(script), pin!(limit)).await {
+    match select(pin!(script), pin!(sim.sleep(limit))).await {
         Either::Left((checked, _)) => checked,
         Either::Right(_) => {
             Err(format!("no progress: {what} is stuck{}", sim.world().describe_what_is_left()))

@@ -1,6 +1,5 @@
 """The cluster's directory, found as the `waypoint` command finds it, and the map that is in it."""
 
-import ipaddress
 import json
 import os
 import ssl
@@ -28,13 +27,14 @@ def checksum(description: dict[str, Any]) -> int:
 class Node:
     name: str
     address: str
+    region: str | None = None
 
 
 class MapCache:
     """One version of the cluster map. An old one costs only detours: any node reaches any place."""
 
     def __init__(self, map: dict[str, Any]) -> None:
-        nodes = [Node(each["name"], each["http_address"]) for each in map["nodes"]]
+        nodes = [Node(it["name"], it["http_address"], it.get("region")) for it in map["nodes"]]
         memberships = (each["membership"] for each in map["nodes"])
         listings = [each["listing"] for each in map["places"]]
         self.version: int = map["version"]
@@ -77,6 +77,15 @@ class Directory:
             raise NoCluster(f"{self.path}/credentials/ca.pem is damaged: {error}") from None
         return context
 
+    def is_operators_own(self) -> bool:
+        """Whether the directory has `ca.key`, and the token in use."""
+        if not os.path.exists(self.path / "credentials/ca.key"):
+            return False
+        try:
+            return self._read("credentials/operator.token").strip() == self.token
+        except (NoCluster, ValueError):
+            return False
+
     def _read_description(self) -> tuple[str, MapCache]:
         try:
             description = json.loads(self._read("cluster.json"))
@@ -107,10 +116,3 @@ class Directory:
                 f"cannot read {self.path / name} ({error.strerror}): name a directory that "
                 "`waypoint cluster init` wrote, and give an owner's token in WAYPOINT_TOKEN"
             ) from None
-
-
-def is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"

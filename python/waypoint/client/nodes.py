@@ -21,7 +21,7 @@ from typing import Any
 from .directory import MapCache, Directory, Node
 from .errors import Problem, Silent, TooLarge, WrongCluster, is_transient, parse_problem
 from .forks import keep_from_children
-from .removed import find_removed
+from .removed import ANSWER_TIMEOUT_SECONDS, Removals
 from .threads import for_each
 from .values import BODY_BYTES_MAX, parse
 from .wire import Connection, Watch
@@ -137,7 +137,7 @@ class Nodes:
         """What nodes have answered to the latest programs, by a digest of the request."""
         self._directory = directory
         self._pool = _Pool()
-        self._removed: set[str] | None = None
+        self._removals = Removals(directory.is_operators_own())
         self._suspects: set[Node] = set()
         self._probed_at: dict[Node, float] = {}
         # Whether any node has shown that it belongs to this cluster.
@@ -153,7 +153,6 @@ class Nodes:
         self._bytes_in_flight = 0
         self._lock = threading.Lock()
         self._catching_up = threading.Lock()
-        self._finding_removed = threading.Lock()
 
     def close(self) -> None:
         self._pool.clear()
@@ -249,7 +248,7 @@ class Nodes:
     def _exchange_with_anyone(
         self, node: Node, request: Request, timeout: float, watch: Watch
     ) -> Iterator[Response]:
-        if self._is_removed(node):
+        if node.name in self.map_cache.removed:
             raise Silent(f"{node.name} has been removed")
         headers = {
             "Waypoint-Cluster": self._directory.id,
@@ -257,6 +256,7 @@ class Nodes:
             "Waypoint-Timeout": f"{timeout:.3f}",
             **request.headers,
         }
+        self._removals.check(node, self.map_cache.nodes, self._ask_for_removed)
         connection = self._pool.take(node) or Connection(
             self._directory, node, self._probe_timeout()
         )
@@ -267,7 +267,9 @@ class Nodes:
             if head.status != HTTPStatus.MISDIRECTED_REQUEST:
                 self._is_found = True
             self._suspects.discard(node)
-            self._catch_up(node, head.getheader("Waypoint-Map", ""))
+            if version := head.getheader("Waypoint-Map"):
+                self._removals.renew()
+                self._catch_up(node, version)
             response = Response(node, connection)
             if head.status >= 300:
                 raise _refusal(node, head.status, response.whole())
@@ -275,24 +277,17 @@ class Nodes:
         finally:
             self._pool.give_back(node, connection)
 
-    def _is_removed(self, node: Node) -> bool:
-        with self._finding_removed:
-            if self._removed is None:
-                self._removed = find_removed(self.map_cache.nodes, self._ask_for_removed)
-        return node.name in self._removed or node.name in self.map_cache.removed
-
-    def _ask_for_removed(self, node: Node) -> list[str] | None:
-        with suppress(Problem):
-            connection = Connection(self._directory, node, PROBE_TIMEOUT_SECONDS)
-            try:
-                connection.watch(_silence_limit(node, PROBE_TIMEOUT_SECONDS))
-                status = connection.get_without_token("/removed").status
-                names = Response(node, connection).whole()
-            finally:
-                connection.close()
-            if status == HTTPStatus.OK and isinstance(names, list):
-                return [str(name) for name in names]
-        return None
+    def _ask_for_removed(self, node: Node) -> list[str]:
+        connection = Connection(self._directory, node, ANSWER_TIMEOUT_SECONDS)
+        try:
+            connection.watch(_silence_limit(node, ANSWER_TIMEOUT_SECONDS))
+            status = connection.get_without_token("/removed").status
+            names = Response(node, connection).whole()
+        finally:
+            connection.close()
+        if status != HTTPStatus.OK or not isinstance(names, list):
+            raise Silent(f"something at {node.address} says {status}")
+        return [str(name) for name in names]
 
     def _catch_up(self, node: Node, version: str) -> None:
         is_newer = version.isdecimal() and int(version) > self.map_cache.version
@@ -324,6 +319,9 @@ class Nodes:
         threading.Thread(target=self._probe, args=(node,), daemon=True).start()
 
     def _probe(self, node: Node) -> None:
+        if self._bytes_in_flight >= CROWDED_BYTES:
+            # The responses are only late, and a roll call would be too.
+            self._removals.renew()
         with suppress(Problem):
             self.ask(node, "/v1/health", self._probe_timeout())
         with self._lock:

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any, TypeVar
 
-from .directory import Directory, Node, is_loopback
+from .directory import Directory, Node
 from .errors import Silent, WrongCluster
 from .names import connect
 
@@ -70,9 +70,11 @@ class Connection:
     def __init__(self, directory: Directory, node: Node, timeout: float) -> None:
         """`timeout` is for the handshake."""
         self._http = http.client.HTTPConnection(node.address, timeout=CONNECT_TIMEOUT_SECONDS)
-        # Even on loopback, any user may listen on the port of a node that is down. Every node's
-        # certificate names `localhost`, which stands for all the loopback addresses.
-        tls, name = directory.tls, "localhost" if is_loopback(self._http.host) else self._http.host
+        # Even on loopback, any user may listen on the port of a node that is down. A node is
+        # known by its own name, because its host may be newer than `ca.pem`. But a local
+        # forwarder may lead to any node, and every node's certificate names `localhost`.
+        is_local = self._http.host in ("localhost", "127.0.0.1")
+        tls, name = directory.tls, "localhost" if is_local else f"{node.name}.node.waypoint.invalid"
         with _as_silence(node):
             self._http.sock = connect(self._http.host, self._http.port, CONNECT_TIMEOUT_SECONDS)
             self._http.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

@@ -56,6 +56,7 @@ def keep_running(clerks, stop):
         binding = {"http": f"{url}/{service}/", "idempotent": service == "quotes"}
         lines = to_lines(binding | {"place": each, "headers": {"Pass": each}} for each in places)
         nodes.run("extra table", "resource", "bind", service, stdin=lines, parse=str.splitlines)
+        nodes.history.write("bound", name=service, lines=lines)
     for batch in (f"o{number}" for number in itertools.count()):
         if stop.wait(0.2):
             return

@@ -30,7 +30,7 @@ impl Backup {
             note(&format!("{path} is a whole backup of {places}, {size}, from {time}"));
             return Ok(());
         }
-        named.with_client(async |client| {
+        named.with_reading_client(async |client| {
             let mut interrupts = Interrupts::catch()?;
             let (writer, bar) = (BackupWriter::create(&self.destination)?, Bar::new("backing up"));
             let (client, report) = (client.on_waiting(bar.notes()), |it| bar.show_places(it));

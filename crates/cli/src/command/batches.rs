@@ -27,7 +27,7 @@ pub struct Batches {
 impl Batches {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
         let rows_max = if self.all { usize::MAX } else { ROWS_MAX };
-        named.with_client(async |client| {
+        named.with_reading_client(async |client| {
             let (json, text, error) = match &self.failures {
                 None => {
                     let all = client.batches().await?;

@@ -97,7 +97,11 @@ impl Cluster {
             Cluster::Down { directory } => down(&waypoint_config::Cluster::open(&directory)?),
             Cluster::Restore { machines, from } => machines.restore(&from),
             Cluster::RotateCertificates { step } => step.run(named),
-            Cluster::Resume => named.with_client(async |client| Ok(client.resume().await?)),
+            Cluster::Resume => named.with_client(async |client| {
+                client.resume().await?;
+                super::resource::name_blanks(&client).await;
+                Ok(())
+            }),
         }
     }
 }

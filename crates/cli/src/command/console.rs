@@ -10,7 +10,7 @@ pub fn run(named: &ClusterOption) -> Result<(), Error> {
         let link = client.console_link().await?.ok_or_else(|| Error::Work(none.to_owned()))?;
         output::write(&format!("{link}\n"))?;
         output::note(
-            "This link holds your token. To share a page, copy its address once it is open.",
+            "This link signs you in once, within ten minutes. To share a page, copy its address once it is open.",
         );
         if link.starts_with("https:") {
             output::note("The browser must trust the cluster's credentials/ca.pem.");

@@ -42,7 +42,7 @@ pub struct Inspect {
 
 impl Inspect {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
-        named.with_client(async |client| {
+        named.with_reading_client(async |client| {
             let agent = self.agent.as_deref();
             let launch = match self.full {
                 true => client.inspect_in_full(&self.batch, &self.id, agent).await?,

@@ -97,18 +97,25 @@ async fn add(
     if !had_certificate {
         cluster.issue_certificate(id, &node.host)?;
     }
+    let is_new_host = cluster.vouch_for(&node.host)?;
     let added = if id == NodeId(1) {
         grow(cluster, &node).await
     } else {
         client.add_node(&node).await.map_err(Error::from)
     };
-    match added {
-        Ok(_) if had_certificate => cluster.issue_certificate(id, &node.host)?,
-        Err(_) if !had_certificate => cluster.discard_certificate(id),
-        _ => {}
+    // The certificate stays after an error, because an earlier try may have added the node.
+    let added = added?;
+    if had_certificate {
+        cluster.issue_certificate(id, &node.host)?;
     }
-    cluster.record_map(added?)?;
+    cluster.record_map(added)?;
     finish_growing(cluster)?;
+    if is_new_host {
+        note(&format!(
+            "credentials/ca.pem now vouches for {} too: browsers, curl and Prometheus need the new file to reach it",
+            node.host
+        ));
+    }
     Ok(node)
 }
 
@@ -170,12 +177,22 @@ async fn remove(
         false => client.remove_node(node).await?,
     };
     // The removal stands without it, and a client's copy of the directory may be read-only.
-    if let Err(error) = cluster.record_map(client.map().await) {
+    let map = client.map().await;
+    if let Err(error) = cluster.record_map(map.clone()) {
         note(&format!("the directory still lists {node}: {error}"));
     }
     if unreplaced > 0 {
         let replicas = count(unreplaced as usize, "replica");
         note(&format!("no node is free to take {replicas}: use `waypoint node add`"));
+    }
+    let removed = map.removed();
+    let is_half_a_pair =
+        |it: &_| map.is_stopped(*it, &removed) && !map.is_beyond_repair(*it, &removed);
+    if let stopped @ 1.. = map.place_ids().filter(is_half_a_pair).count() {
+        note(&format!(
+            "warning: {} had only two replicas, and will serve nothing until a node is added",
+            count(stopped, "place")
+        ));
     }
     if lost.is_empty() {
         return Ok(());

@@ -131,8 +131,8 @@ async fn accept_loss(client: &Client, named: AtRisk, force: bool) -> Result<(), 
     }
     let places = (!lose.places.is_empty()).then(|| {
         format!(
-            "the last writes, launches and hops at {} may be lost, and an agent that had just left \
-             may run again",
+            "the last writes, launches and hops at {} may be lost, and a place that turns out to lack \
+             a launch or a hop halts again, and must be declared lost",
             lose.places.join(", ")
         )
     });

@@ -1,6 +1,7 @@
 //! `waypoint resource`: the names by which agents reach what is outside the cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use waypoint_client::Client;
@@ -12,6 +13,7 @@ use crate::input::Input;
 use crate::output;
 
 const PLACES_AT_ONCE_MAX: usize = 16;
+const BLANKS_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Subcommand)]
 pub enum Resource {
@@ -66,6 +68,18 @@ impl Resource {
             }
             Resource::Unbind { name, place: None } => unbind_everywhere(&client, &name).await,
         })
+    }
+}
+
+/// Says which resources a restored cluster lacks the secrets of, if its places answer soon.
+pub async fn name_blanks(client: &Client) {
+    let why = waypoint_place::outside::Binding::WHY_BLANK;
+    let Ok(Ok(all)) = tokio::time::timeout(BLANKS_TIMEOUT, client.resources()).await else {
+        return;
+    };
+    let blanks = all.resources.iter().filter(|it| it.trouble.as_deref() == Some(why));
+    for name in BTreeSet::from_iter(blanks.map(|it| &it.name)) {
+        output::note(&format!("calls on `{name}` wait: {why}"));
     }
 }
 

@@ -51,7 +51,7 @@ struct Counts {
 
 impl Results {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
-        named.with_client(async |client| {
+        named.with_reading_client(async |client| {
             let mut counts = Counts::default();
             let outcomes = client.results(&self.batch, self.wait).inspect_ok(|it| counts.add(it));
             let printing = self.print(outcomes.err_into());

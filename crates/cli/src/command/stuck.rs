@@ -24,7 +24,7 @@ pub struct Stuck {
 
 impl Stuck {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
-        named.with_client(async |client| {
+        named.with_reading_client(async |client| {
             let stuck = client.stuck(self.older_than).await?;
             match self.json {
                 true => output::write(&output::json_line(&stuck)?)?,

@@ -84,7 +84,8 @@ pub struct Dump {
 
 impl Table {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
-        named.with_client(async |client| match self {
+        let reads = matches!(self, Table::List { .. } | Table::Get { .. } | Table::Dump(_));
+        let work = async |client: Client| match self {
             Table::Create { name } => Ok(client.create_table(&name).await?),
             Table::List { json } => list(&client.tables().await?, json),
             Table::Get { name, key, place } => match client.get(&place, &name, &key).await? {
@@ -94,7 +95,8 @@ impl Table {
             Table::Load(load) => load.run(&client).await,
             Table::Dump(dump) => dump.run(&client).await,
             Table::Drop { name, force } => Ok(client.drop_table(&name, force).await?),
-        })
+        };
+        if reads { named.with_reading_client(work) } else { named.with_client(work) }
     }
 }
 

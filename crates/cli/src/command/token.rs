@@ -94,7 +94,7 @@ fn name_for(role: Role, given: Option<String>) -> Result<String, Error> {
 
 /// Wherever this is interrupted, the directory has a token that is as good as before.
 async fn rotate(named: &ClusterOption, keeps_old: bool) -> Result<(), Error> {
-    let cluster = Cluster::open(named.required_directory()?)?;
+    let mut cluster = Cluster::open(named.required_directory()?)?;
     let _turn = cluster.lock_credentials()?;
     if cluster.ticket()?.is_some() {
         connection::connect(cluster.dir()).await?.found().await?;
@@ -107,7 +107,13 @@ async fn rotate(named: &ClusterOption, keeps_old: bool) -> Result<(), Error> {
     };
     let (role, label) = (Role::Operator, Some(waypoint_map::DIRECTORY_LABEL.to_owned()));
     let grant = Grant { owner: name_for(role, None)?, role, label, ..Grant::default() };
-    connection::connect_as(cluster.dir(), authority).await?.grant_token(&new, &grant).await?;
+    let granting = connection::connect_as(cluster.dir(), authority).await?;
+    granting.grant_token(&new, &grant).await?;
+    // The directory's token may be shown to any node that its map lists.
+    let map = granting.map().await;
+    if map.removed() != cluster.map().removed() {
+        cluster.record_map(map)?;
+    }
     cluster.replace_token(&new)?;
     output::note("the operator's new token is in credentials/operator.token");
     let client = connection::connect(cluster.dir()).await?;

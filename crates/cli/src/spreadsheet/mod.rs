@@ -7,7 +7,7 @@ mod records;
 pub mod rows;
 mod write;
 
-pub use read::Sheet;
+pub use read::{Sheet, bare};
 pub use write::print_records;
 
 /// Those that a file may have.

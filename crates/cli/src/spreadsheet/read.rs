@@ -8,11 +8,13 @@ use std::io::{self, BufReader, Read};
 
 use super::SEPARATORS;
 use super::formulas::unguard;
-use super::records::{Record, Records, is_line_end};
+use super::records::{Record, Records};
 use crate::decoding::decoded;
 
 /// The header must be within this much of the start.
 const HEAD_BYTES: u64 = 256 << 10;
+const LINE_ENDS: [char; 2] = ['\r', '\n'];
+const QUOTED_SEPARATORS_MAX: usize = 64;
 
 pub struct Sheet {
     records: Records<BufReader<Box<dyn Read + Send>>>,
@@ -37,7 +39,14 @@ impl Sheet {
         let mut sheet = Sheet { records: Records::new(file, separator), header, row, text };
         while sheet.row.line < line {
             // A title need not be well-formed, and the header is known to be.
-            let _ = sheet.records.read(&mut sheet.row);
+            if let Err(fault) = sheet.records.read(&mut sheet.row) {
+                let raw = String::from_utf8_lossy(&sheet.row.raw).replace('"', "");
+                let line = raw.lines().next().unwrap_or_default();
+                // But the rows below a faulty header would be lost.
+                if needed.iter().all(|name| sheet.split(line).any(|it| is_named(it, name))) {
+                    return Err(fault);
+                }
+            }
         }
         sheet.decode()?;
         sheet.header =
@@ -87,27 +96,48 @@ impl Sheet {
     }
 
     /// Two stray quotes, such as ditto marks, make well-formed CSV that hides the rows between them. So this refuses a row if
-    /// one of its later lines would be a row by itself, with a place in this column, unless all its cells are in quotes.
+    /// one of its later lines would be a row by itself, unless all its cells are in quotes. `is_row` judges the cells of a line,
+    /// of which the one in this column must name a place.
     pub fn check_hides_no_row(
         &self,
         column: usize,
-        is_place: impl Fn(&str) -> bool,
+        is_row: impl Fn(&[&str]) -> bool,
     ) -> Result<(), String> {
         let quoted = self.row.cells.iter().filter(|it| it.is_quoted).count();
-        let is_row = |line: &&[u8]| {
-            let cells = Vec::from_iter(line.split(|byte| *byte == self.records.separator));
-            cells.len() >= self.header.len()
-                && is_place(String::from_utf8_lossy(cells[column]).trim().trim_matches('"'))
+        if !(1..self.row.cells.len()).contains(&quoted) {
+            return Ok(());
+        }
+        let raw = String::from_utf8_lossy(&self.row.raw);
+        let lines = Vec::from_iter(raw.split(LINE_ENDS).filter(|it| !it.is_empty()));
+        let [first, middle @ .., last] = &lines[..] else { return Ok(()) };
+        let has_ditto = |line| self.split(line).any(|it| it.trim() == "\"");
+        let width = match has_ditto(first) && has_ditto(last) {
+            true => column + 1,
+            false => self.header.len().min(self.row.cells.len()).max(column + 1),
         };
-        if (1..self.row.cells.len()).contains(&quoted)
-            && let Some(line) = self.row.raw.split(is_line_end).skip(1).find(is_row)
-        {
+        let is_row_after = |line, skipped| {
+            let cells = Vec::from_iter(self.split(line).skip(skipped));
+            cells.len() >= width && is_row(&cells)
+        };
+        // The place on the last line may be this row's own. It is another's only if the first line is a row too, which may
+        // begin with quoted separators.
+        let owns_last = self.cells().take(column).any(|it| it.contains(LINE_ENDS))
+            && !(0..self.split(first).count().min(QUOTED_SEPARATORS_MAX))
+                .any(|it| is_row_after(first, it));
+        let mut later = middle.iter().chain((!owns_last).then_some(last));
+        if let Some(line) = later.find(|line| is_row_after(line, 0)) {
             return Err(format!(
-                "a quote here hides the row `{:.80}`: remove it, or if that is all one cell, put each cell of this row in quotes",
-                String::from_utf8_lossy(line)
+                "a quote here hides the row `{line:.80}`: remove it, or if that is all one cell, put each cell of this row in quotes"
             ));
         }
         Ok(())
+    }
+
+    /// The cells that a line would have if its quotes were ordinary characters.
+    fn split<'a>(&self, line: &'a str) -> impl Iterator<Item = &'a str> + use<'a> {
+        let is_padded = self.records.is_padded;
+        line.split(char::from(self.records.separator))
+            .map(move |it| if is_padded { it.trim() } else { it })
     }
 
     /// Returns `None` if the row ends before this column.
@@ -127,6 +157,11 @@ impl Sheet {
         text.clone_into(&mut self.text);
         Ok(())
     }
+}
+
+/// A cell of [`Sheet::check_hides_no_row`], without its spaces and quotes.
+pub fn bare(cell: &str) -> &str {
+    cell.trim().trim_matches('"')
 }
 
 fn is_named(cell: &str, name: &str) -> bool {

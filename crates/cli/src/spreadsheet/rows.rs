@@ -80,7 +80,9 @@ impl RowReader {
                 .cell(column)
                 .ok_or_else(|| format!("it ends before the column `{}`", name(column)))
         };
-        sheet.check_hides_no_row(self.place, |name| self.places.contains(name))?;
+        sheet.check_hides_no_row(self.place, |cells| {
+            self.places.contains(super::bare(cells[self.place]))
+        })?;
         let push = |json: &mut String, Field { column, is_number, .. }: &Field| {
             let text = cell(*column)?;
             if *is_number {

@@ -7,6 +7,7 @@ mod fuzz;
 mod greedy;
 mod owners;
 mod raw;
+mod rights;
 
 use std::path::Path;
 

@@ -25,11 +25,15 @@ impl Caller {
     }
 
     fn call_in(&self, version: &str, method: &str, path: &str, body: &str) -> (u16, String) {
+        self.call_at(version, method, &format!("/v1/{path}"), body)
+    }
+
+    pub fn call_at(&self, version: &str, method: &str, path: &str, body: &str) -> (u16, String) {
         let mut socket = TcpStream::connect(&self.address).unwrap();
         let head =
             format!("Authorization: Bearer {}\r\nContent-Length: {}", self.token, body.len());
         let request =
-            format!("{method} /v1/{path} {version}\r\nConnection: close\r\n{head}\r\n\r\n{body}");
+            format!("{method} {path} {version}\r\nConnection: close\r\n{head}\r\n\r\n{body}");
         socket.write_all(request.as_bytes()).unwrap();
         let mut response = String::new();
         socket.read_to_string(&mut response).unwrap();

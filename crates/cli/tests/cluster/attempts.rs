@@ -162,18 +162,23 @@ fn nothing_is_written_to_a_database_whose_dump_is_still_to_be_loaded() {
 }
 
 #[test]
-#[should_panic(expected = "the known issue TG10")]
 fn a_place_that_has_not_used_a_shared_database_waits_for_its_dump_too() {
     let (cluster, postgres) = start(1);
     bind(&cluster, "depot-1", &postgres.url());
     write(&cluster, "saved", 1);
+    postgres.run("pg_dump", &["-Fc", "-fdump"]).unwrap();
     sql(&postgres, "drop schema waypoint cascade; drop table ledger");
     cluster.launch(WRITER, "other", &launches(1, "depot-1"));
     let has_schema = || sql(&postgres, "select count(to_regnamespace('waypoint'))") == 1;
     wait_until("it has tried the database", || {
         has_schema() || cluster.run(&["resource", "list"], "").stdout.contains("resource resume")
     });
-    assert!(!has_schema(), "the known issue TG10: the schema is in the way of the dump");
+    assert!(!has_schema(), "the schema is in the way of the dump");
+    bind(&cluster, "depot-1", &format!("{}?connect_timeout=9", postgres.url()));
+    assert!(!has_schema(), "binding it again has made the schema");
+    sql(&postgres, "drop table stock");
+    postgres.run("pg_restore", &["-dpostgres", "dump"]).unwrap();
+    assert_eq!((cluster.results("other").len(), lines(&postgres)), (1, 2));
 }
 
 #[test]
@@ -262,15 +267,49 @@ fn a_database_in_which_nothing_has_committed_needs_no_resume() {
     assert_eq!(cluster.results("another").len(), 1);
 }
 
-#[test]
-fn blocks_that_hold_much_memory_take_turns() {
-    let (cluster, postgres) = (Cluster::stopped(1, 2), Postgres::start().unwrap());
+/// Starts the cluster's one node with 2 GiB of memory.
+fn start_small_node(cluster: &Cluster) -> (tempfile::TempDir, Running) {
     let data = tempfile::tempdir().unwrap();
     let mut serve = Command::new("sh");
     serve.args(["-c", "ulimit -d 2097152 && exec \"$@\"", "sh", BINARY, "serve"]);
     let node =
         Running::start(serve.arg(cluster.directory()).args(["n0", "--data", text(data.path())]));
     cluster.wait_until_serving();
+    (data, node)
+}
+
+#[test]
+#[should_panic(expected = "known issue: large blocks")]
+fn a_slow_database_delays_no_large_block_on_another() {
+    let cluster = Cluster::stopped(1, 2);
+    let (_data, _node) = start_small_node(&cluster);
+    let [slow, quick] = ["depot-0", "depot-1"].map(|place| {
+        let postgres = Postgres::start().unwrap();
+        sql(&postgres, "create table stock (); create table ledger (agent int)");
+        let line = json!({"place": place, "postgres": postgres.url(), "timeout": 600});
+        cluster.run(&["resource", "bind", "db"], &line.to_string()).succeeds();
+        postgres
+    });
+    sql(&slow, "insert into stock default values");
+    let large = SLOW_WRITER.replace("as db:", "as db:\n        document = b'x' * 150_000_000")
+        + "        document = len(document)\n";
+    cluster.launch(&large, "slow", &launches(16, "depot-0"));
+    wait_until("one holds its memory", || sessions_that(&slow, "query like 'do %'") != 0);
+    // Each has its chance to get in before the others have taken all turns.
+    for count in 1..=20 {
+        cluster.launch(&large, &format!("quick{count}"), &launches(1, "depot-1"));
+        let wait = format!(
+            "do 'begin for i in 1..200 loop exit when (select count(*) from ledger) = {count}; perform pg_sleep(0.05); end loop; end'"
+        );
+        sql(&quick, &wait);
+        assert_eq!(lines(&quick), count, "known issue: large blocks share their turns");
+    }
+}
+
+#[test]
+fn blocks_that_hold_much_memory_take_turns() {
+    let (cluster, postgres) = (Cluster::stopped(1, 2), Postgres::start().unwrap());
+    let (_data, node) = start_small_node(&cluster);
     bind(&cluster, "depot-0", &postgres.url());
     let program = "
 from waypoint import rebind

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, launches, wait_until};
+use crate::harness::{Cluster, launches, text, wait_until};
 use crate::tokens::Owner;
 
 const ROW: &str = r#"{"place": "depot-0", "key": "k", "value": 1}"#;
@@ -118,6 +118,64 @@ fn certificates_are_replaced_while_agents_run() {
 }
 
 #[test]
+fn a_rotation_or_an_upgrade_does_not_end_without_every_node() {
+    let mut cluster = Cluster::start(3, 1);
+    let finish = words("cluster rotate-certificates finish");
+    for step in ["begin", "switch"] {
+        cluster.run(&["cluster", "rotate-certificates", step], "").succeeds();
+    }
+    let both = read(&cluster, "ca.pem");
+    cluster.run(&finish, "").fails(1, "restart it: n0, n1, n2");
+    cluster.kill_nodes(0..3);
+    cluster.start_nodes(0..2);
+    let is_up = |node: usize| cluster.status()["nodes"][node]["up"] == true;
+    wait_until("both have started", || is_up(0) && is_up(1));
+    cluster.run(&finish, "").fails(1, "remove them: n2");
+    assert_eq!(read(&cluster, "ca.pem"), both);
+    cluster.start_nodes([2]);
+    cluster.run(&words("status --wait-healthy"), "").succeeds();
+    cluster.run(&finish, "").succeeds();
+    cluster.kill_nodes([2]);
+    cluster.run(&words("upgrade finalize"), "").fails(2, "n2");
+}
+
+#[test]
+fn a_reader_does_not_get_the_tables_of_an_earlier_token() {
+    let cluster = Cluster::start(1, 1);
+    let wide = Owner::admit(&cluster, &words("ann --expires 1s"));
+    wait_until("it has expired", || wide.run(&["batches"], "").stderr.contains("expired"));
+    Owner::admit(&cluster, &words("ann --tables inventory"));
+    cluster.run(&words("token revoke ann"), "").succeeds();
+    cluster.run(&words("token create ann --role reader"), "").fails(2, "name the reader's tables");
+}
+
+#[test]
+fn a_refused_node_keeps_its_certificate() {
+    let cluster = Cluster::start(2, 1);
+    let ann = cluster.run(&words("token create ann"), "").succeeds().stdout;
+    cluster.run(&["node", "add", "--no-start", "--token", ann.trim()], "").fails(2, "operator");
+    let kept = read(&cluster, "n2.pem");
+    cluster.run(&words("node add --no-start"), "").succeeds();
+    assert_ne!(read(&cluster, "n2.pem"), kept);
+}
+
+#[test]
+fn a_node_that_alone_answers_is_shown_only_the_token_beside_the_authoritys_key() {
+    let mut cluster = Cluster::start(3, 1);
+    let shift = cluster.run(&words("token create --role operator"), "").succeeds().stdout;
+    cluster.kill_nodes([1, 2]);
+    cluster.run(&["status"], "").succeeds();
+    let is_kept_back = |arguments: &[&str]| {
+        let status = cluster.run(arguments, "");
+        assert_eq!(status.status, Some(1));
+        status.stderr.contains("only n0 answers")
+    };
+    wait_until("it says why", || is_kept_back(&["status", "--token", shift.trim()]));
+    remove(&cluster, "ca.key");
+    wait_until("it says why", || is_kept_back(&["status"]));
+}
+
+#[test]
 fn revoking_the_operators_tokens_by_name_spares_the_callers() {
     let cluster = Cluster::start(1, 1);
     let shift = Owner::admit(&cluster, &words("--role operator"));
@@ -138,4 +196,19 @@ fn an_expired_token_counts_for_nothing() {
     reader.run(&words("table dump manifests"), "").fails(2, "may not use");
     cluster.run(&words("token revoke ann"), "").succeeds();
     Owner::admit(&cluster, &words("ann --tables manifests"));
+}
+
+#[test]
+fn a_loaded_backup_is_deleted_whatever_the_recorded_map_says() {
+    let backup = tempfile::tempdir().unwrap();
+    Cluster::start(1, 1).run(&["backup", text(backup.path())], "").succeeds();
+    let restored = Cluster::restored(1, backup.path());
+    let mut directory = waypoint_config::Cluster::open(&restored.directory()).unwrap();
+    let mut map = directory.map().clone();
+    directory.use_ticket(map.clone()).unwrap();
+    // A node that shares the directory records this once the backup has been loaded.
+    (map.version, map.restoration) = (map.version + 1, None);
+    directory.record_map(map).unwrap();
+    directory.discard_ticket();
+    assert!(!restored.directory().join("restore").exists());
 }

@@ -230,6 +230,8 @@ fn a_restore_of_either_side_stops_all_transactions_until_the_operator_accepts_it
     restored.start_nodes([0]);
     restored.wait_until_serving();
     restored.run(&["cluster", "resume"], "").succeeds();
+    assert!(restored.run(&["resource", "list"], "").succeeds().stdout.contains("bound again"));
+    bind(&restored, "depot-0", &postgres.url());
     assert_eq!(resume(&restored, "c", "cluster was restored"), json!({"lost": 0, "repeated": 1}));
 }
 

@@ -100,10 +100,16 @@ fn a_place_that_has_forgotten_the_hop_of_one_of_its_agents_halts_before_it_makes
 }
 
 #[test]
-fn an_idle_place_that_has_forgotten_a_hop_goes_on() {
+fn an_idle_place_that_has_forgotten_a_launch_halts_and_loses_neither_that_nor_its_rows() {
     let cluster = forget_a_hop(false);
+    wait_until_halted(&cluster, "declare-lost depot-0");
+    cluster.run(&["place", "declare-lost", "depot-0"], "").succeeds();
     cluster.run(&["status", "--wait-healthy"], "").succeeds();
-    assert_eq!(cluster.stock("depot-0", "bolts"), 40);
+    cluster.open_gate("depot-3", "end");
+    assert_eq!(cluster.outcomes("b").len(), 1);
+    let saved = cluster.directory().join("n2/lost/depot-0/tables/inventory.jsonl");
+    let has_row = |rows: String| rows.contains(r#""key":"bolts","value":40"#);
+    wait_until("the row is set aside", || fs::read_to_string(&saved).is_ok_and(has_row));
 }
 
 #[test]

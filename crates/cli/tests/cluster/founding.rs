@@ -60,3 +60,48 @@ fn a_place_whose_nodes_are_late_is_founded_when_they_come() {
     cluster.run(&["status", "--wait-healthy"], "").succeeds();
     assert_eq!(cluster.stock("depot-3", "bolts"), 40);
 }
+
+#[test]
+fn two_nodes_of_three_found_a_cluster_that_serves() {
+    let mut cluster = Cluster::stopped(3, 1);
+    cluster.start_nodes(0..2);
+    cluster.run(&["table", "load", "inventory"], ROW).succeeds();
+    cluster.start_nodes([2]);
+    cluster.run(&["status", "--wait-healthy"], "").succeeds();
+    assert_eq!(cluster.stock("depot-0", "bolts"), 40);
+}
+
+/// Stores a row, and then empties the nodes and brings the unused ticket back, as an image of its machine would.
+fn emptied_with_its_ticket_back(keeps_watermarks: bool) -> Cluster {
+    let mut cluster = Cluster::stopped(3, 1);
+    let directory = cluster.directory();
+    let (ticket, image) = (directory.join("credentials/founding.ticket"), directory.join("image"));
+    fs::hard_link(&ticket, &image).unwrap();
+    cluster.start_nodes(0..3);
+    cluster.run(&["table", "load", "inventory"], ROW).succeeds();
+    cluster.run(&["status", "--wait-healthy"], "").succeeds();
+    // A start writes the watermark at once.
+    cluster.kill_nodes(0..3);
+    cluster.start_nodes(0..3);
+    cluster.run(&["status", "--wait-healthy"], "").succeeds();
+    cluster.kill_nodes(0..3);
+    for node in ["n0", "n1", "n2"] {
+        fs::remove_dir_all(directory.join(node)).unwrap();
+        if !keeps_watermarks {
+            fs::remove_file(directory.join(node).with_extension("started")).unwrap();
+        }
+    }
+    fs::rename(image, ticket).unwrap();
+    cluster.start_nodes(0..3);
+    cluster
+}
+
+#[test]
+fn a_dump_from_an_old_image_of_the_operators_machine_founds_nothing() {
+    wait_until_none_has_a_map(&emptied_with_its_ticket_back(false));
+}
+
+#[test]
+fn nodes_whose_watermarks_show_that_they_had_replicas_are_not_founded_again() {
+    waits_for_a_map(&mut emptied_with_its_ticket_back(true).command(&["table", "create", "more"]));
+}

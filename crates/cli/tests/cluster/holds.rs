@@ -17,6 +17,12 @@ def main(n):
         raise ValueError(n)
     if n == 2:
         for _ in range(200_000): pass
+    if n == 6:
+        try:
+            raise LookupError
+        finally:
+            travel("depot-0")
+            stock.add("freed", 1)
     return -n
 "#;
 
@@ -40,7 +46,12 @@ fn held_launches_are_listed_grouped_and_retried_by_their_error() {
     let failures = cluster.run(&["batches", "--failures", "b", "--json"], "").succeeds().lines();
     let groups = failures[0]["groups"].as_array().unwrap().iter();
     let groups = Vec::from_iter(groups.map(|it| json!([it["type"], it["line"], it["count"]])));
-    let expected = json!([["ValueError", 11, 300], ["BudgetExceeded", 13, 1], ["OSError", 9, 1]]);
+    let expected = json!([
+        ["ValueError", 11, 300],
+        ["BudgetExceeded", 13, 1],
+        ["LookupError", 16, 1],
+        ["OSError", 9, 1]
+    ]);
     assert_eq!(json!(groups), expected);
     let seen = cluster.run(&["inspect", "b", "a1", "--full", "--json"], "").succeeds().lines();
     assert_eq!(seen[0]["status"], "held");
@@ -57,7 +68,8 @@ fn held_launches_are_listed_grouped_and_retried_by_their_error() {
     cluster.run(&["retry", "b", "a1"], "").fails(1, "is not held");
     cluster.run(&["retry", "b", "a2", "--fuel", "10000000"], "").succeeds();
     cluster.run(&["cancel", "b", "a0"], "").succeeds();
-    assert_eq!(with_status(&cluster, "done").len(), 599);
+    assert_eq!(with_status(&cluster, "done").len(), 598);
+    assert_eq!(cluster.stock("depot-0", "freed"), 1);
     assert_eq!([cluster.stock("depot-0", "left"), cluster.stock("depot-1", "booked")], [600, 600]);
     cluster.run(&["forget", "b"], "").succeeds();
 }
@@ -82,6 +94,9 @@ fn corrected_code_has_every_effect_once_while_a_node_is_killed() {
     launch_and_hold(&cluster, TOURER, 1000);
     assert_eq!(with_status(&cluster, "held").len(), 100);
     cluster.write("unfit.py", &TOURER.replace("range(4)", "range(5)"));
+    cluster
+        .run(&["retry", "b", "--code", "unfit.py", "--dry-run"], "")
+        .fails(1, "in `main` (job.py, line 8)");
     let refusal = cluster
         .run(&["retry", "b", "--code", "unfit.py"], "")
         .fails(1, "in `main` (job.py, line 8)");

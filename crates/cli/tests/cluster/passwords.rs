@@ -48,3 +48,44 @@ fn a_password_goes_in_clear_only_to_a_verified_server_unless_tls_is_disabled() {
     bind("clear", "?sslmode=verify-full", None).fails(1, "certificate");
     bind("clear", "?sslmode=verify-full", Some(&ca)).succeeds();
 }
+
+#[test]
+fn the_certificates_that_postgresqls_manual_makes_are_checked_as_psql_does() {
+    let (cluster, mut postgres) = (Cluster::start(1, 1), Postgres::start().unwrap());
+    let make = "cd data; for it in own root; do \
+            openssl req -new -x509 -nodes -out $it.crt -keyout $it.key -subj /CN=localhost; done; \
+        openssl req -new -nodes -out request -keyout signed.key -subj /CN=db; \
+        sign='openssl x509 -req -in request -CA root.crt -CAkey root.key -CAcreateserial'; \
+        echo subjectAltName=DNS:db > names; $sign -out plain.crt; $sign -extfile names -out named.crt; chmod 600 *.key";
+    postgres.run("sh", &["-ec", make]).unwrap();
+    let [own, root] =
+        ["data/own.crt", "data/root.crt"].map(|it| postgres.run("cat", &[it]).unwrap());
+    let url = postgres.url();
+    let bind = |host: &str, query: &str, ca: Option<&str>| {
+        let url = format!("{}?{query}", url.replace("127.0.0.1", host));
+        let line = json!({"place": "depot-0", "postgres": url, "ca": ca});
+        cluster.run(&["resource", "bind", "db"], &line.to_string())
+    };
+    let mut serve = |certificate: &str, key: &str, version: &str| {
+        let settings = format!(
+            "ssl = on\nssl_cert_file = ''{certificate}.crt''\nssl_key_file = ''{key}.key''\nssl_max_protocol_version = ''{version}''"
+        );
+        write_file(&postgres, "postgresql.auto.conf", &settings);
+        postgres.restart().unwrap();
+    };
+    serve("own", "own", "TLSv1.3");
+    bind("localhost", "sslmode=verify-full", Some(&own)).succeeds();
+    bind("127.0.0.1", "sslmode=verify-ca", Some(&own)).succeeds();
+    bind("localhost", "channel_binding=require", None).succeeds();
+    bind("127.0.0.1", "sslmode=verify-full", Some(&own)).fails(1, "certificate");
+    bind("localhost", "sslmode=verify-full", Some(&root)).fails(1, "certificate");
+    for version in ["TLSv1.2", "TLSv1.3"] {
+        serve("plain", "signed", version);
+        bind("localhost", "sslmode=require", None).succeeds();
+    }
+    serve("named", "signed", "TLSv1.3");
+    bind("localhost", "sslmode=verify-ca", Some(&root)).succeeds();
+    bind("localhost", "sslmode=verify-full", Some(&root)).fails(1, "certificate");
+    bind("localhost", "sslmode=verify-ca", Some(&own)).fails(1, "certificate");
+    bind("localhost", "sslmode=verify-ca", None).fails(1, "certificate");
+}

@@ -269,6 +269,24 @@ fn nodes_may_be_killed_at_any_point_of_an_upgrade() {
 }
 
 #[test]
+fn the_token_that_every_node_held_gives_nothing_once_it_is_rotated() {
+    let Saved { mut cluster, _ports, .. } = Saved::unpack(FIRST, "alone", 1);
+    let file = cluster.directory().join("credentials/operator.token");
+    let old = fs::read_to_string(&file).unwrap();
+    cluster.start_nodes([0]);
+    wait_until("`status` warns", || cluster.run(&["status"], "").stdout.contains("token rotate"));
+    cluster.run(&["token", "rotate"], "").succeeds();
+    // The operator has forgotten to delete the node's copy.
+    fs::write(&file, old).unwrap();
+    cluster.cut_power();
+    wait_until("it is refused", || {
+        let listed = cluster.run(&["token", "list"], "");
+        assert_ne!(listed.status, Some(0));
+        listed.stderr.contains("revoked")
+    });
+}
+
+#[test]
 fn a_node_may_lose_its_disk_in_an_upgrade() {
     let saved = Saved::unpack(FIRST, "retiring", 5);
     saved.cluster.empty_disks([1]);

@@ -188,3 +188,17 @@ fn an_early_response_that_a_reset_ends_does_not_pass_for_a_whole_one() {
     let posts = "list({text(service.post, '0', data=bytes(6 << 20)) for _ in range(10)})";
     assert_eq!(results(&cluster, 1, posts), [json!(["InDoubt"])]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: it is tried for ever")]
+fn a_call_ends_although_its_service_always_states_too_great_a_length() {
+    let requests = Arc::new(AtomicUsize::new(0));
+    let counted = requests.clone();
+    let cluster = cluster_of(serve(move |mut stream| {
+        number_asked(&stream)?;
+        let length = if counted.fetch_add(1, SeqCst) < 16 { 9 } else { 2 };
+        write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: {length}\r\n\r\nok").ok()
+    }));
+    results(&cluster, 1, "text(service.get, '/1')");
+    assert!(requests.load(SeqCst) <= 16, "known issue: it is tried for ever");
+}

@@ -39,6 +39,22 @@ fn what_the_last_agent_writes_is_saved_and_can_be_loaded_elsewhere() {
 }
 
 #[test]
+fn the_nodes_keep_what_is_written_after_a_request_to_drop_the_tables_unsaved() {
+    let cluster = Cluster::start(3, 2);
+    let source =
+        "from gates import stock, wait_at\ndef main(_):\n wait_at('door')\n stock.put('late', 7)";
+    cluster.launch(source, "last", &launches(1, "depot-0"));
+    cluster.wait_for_agents_at("depot-0", "door", 1);
+    let retire = || post(&cluster, "places/depot-0/retire", r#"{"drop_tables": true}"#);
+    assert!(retire().contains("occupied"));
+    cluster.open_gate("depot-0", "door");
+    wait_until("it has retired", || retire().contains(r#""retired""#));
+    let file = cluster.directory().join("n0/dropped/depot-0/tables/inventory.jsonl");
+    let has_row = |rows: String| rows.contains(r#""key":"late","value":7"#);
+    wait_until("the row is set aside", || std::fs::read_to_string(&file).is_ok_and(has_row));
+}
+
+#[test]
 fn what_another_retirement_has_saved_in_the_same_folder_is_kept() {
     let folder = tempfile::tempdir().unwrap();
     let rows = ["old", "new"]

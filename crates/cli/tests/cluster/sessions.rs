@@ -455,7 +455,75 @@ fn a_conflict_after_a_foreign_server_has_committed_does_not_repeat_its_write() {
     assert_eq!(outcome["error"]["type"], "InDoubt");
 }
 
-/// A known issue: `None` stands for both.
+#[test]
+fn a_foreign_write_is_not_repeated_if_the_database_fails_before_its_own_commit() {
+    let (mut site, other) = (Site::new(1, ""), Postgres::start().unwrap());
+    make_foreign_ledger(&site.postgres);
+    let setup = "create role clerk login superuser password 'a'; create table entries (amount int); create sequence gate; \
+        create function slow() returns trigger language plpgsql as \
+            'begin while (select last_value from public.gate) < new.amount loop perform pg_sleep(0.05); end loop; return null; end'; \
+        create constraint trigger slow after insert on entries initially deferred for each row execute function slow()";
+    sql(&other, setup);
+    let port = other.port();
+    let moving = format!(
+        "alter server other options (set port '{port}', dbname 'postgres'); \
+        alter user mapping for postgres server other options (set user 'clerk', set password 'a')"
+    );
+    sql(&site.postgres, &moving);
+    const COMMITTER: &str =
+        "select pid from pg_stat_activity where query = 'commit' and state = 'active'";
+    let faults: [fn(&mut Postgres); 3] = [
+        |it| it.restart().unwrap(),
+        |it| _ = sql(it, &format!("select pg_terminate_backend(({COMMITTER}))")),
+        |it| _ = it.run("sh", &["-c", &format!("kill -9 {}", sql(it, COMMITTER))]).unwrap(),
+    ];
+    for (fault, amount) in faults.into_iter().zip(2..) {
+        let (batch, call) =
+            (format!("b{amount}"), if amount == 2 { "block" } else { "db.execute" });
+        site.launch(&batch, &format!("{call}('insert into ledger values ({amount})')"));
+        wait_until("the other server is committing", || sleepers(&other) == 1);
+        fault(&mut site.postgres);
+        sql(&other, &format!("select setval('gate', {amount})"));
+        let outcome = site.cluster.outcomes(&batch).remove(0);
+        let written = sql(&other, &format!("select count(*) from entries where amount = {amount}"));
+        assert!(written.as_u64() <= Some(1), "{amount} was written {written} times");
+        assert_eq!(outcome["error"]["type"], "InDoubt", "{outcome}");
+        wait_until("the other server has finished", || sleepers(&other) == 0);
+    }
+    site.postgres.restart().unwrap();
+    assert_eq!(site.result("return db.execute('insert into ledger values (1)')"), 1);
+}
+
+#[test]
+fn a_foreign_write_whose_commit_never_arrives_is_not_in_doubt() {
+    let site = Site::new(1, "");
+    make_foreign_ledger(&site.postgres);
+    let proxy = Proxy::new(&site.postgres, b"case when pg_catalog.byteaeq");
+    proxy.result(&site, "db.execute('insert into ledger values (1)')");
+    site.postgres.run("psql", &["-c", "select pg_stat_reset_shared('bgwriter')"]).unwrap();
+    site.bind(&site.postgres.url(), 600);
+    assert_eq!(site.result("return value('(select count(*) from entries)')"), 1);
+}
+
+#[test]
+fn an_agent_remembers_a_json_null_across_blocks_hops_and_inner_agents() {
+    let site = Site::new(1, "create table docs (doc jsonb)");
+    crate::databases::bind(&site.cluster, "depot-1", &site.postgres.url());
+    let program = r#"
+    from waypoint import agent, travel
+    def copy():
+        with db.transaction():
+            read = value("jsonb 'null'")
+        travel('depot-1')
+        try:
+            return db.execute('insert into docs values ($1)', read)
+        except TypeError:
+            return 'refused'
+    return db.execute('insert into docs values ($1)', None), agent(copy).join(), copy()"#;
+    assert_eq!(site.result(program), json!([1, "refused", "refused"]));
+}
+
+/// A known issue: in a transaction that only reads, `None` stands for both.
 #[test]
 #[should_panic(expected = "it has become NULL")]
 fn a_json_null_that_is_written_back_is_unchanged() {
@@ -463,20 +531,24 @@ fn a_json_null_that_is_written_back_is_unchanged() {
     assert_eq!(Site::new(1, "").result(program), "null", "it has become NULL");
 }
 
-/// The SQLSTATE of a block whose deferred trigger runs this statement.
-fn deferring(statement: &str) -> Value {
-    let setup = "create table notes (sql text); \
+const DEFERRING: &str = "create table notes (sql text); \
         create function later() returns trigger language plpgsql as 'begin execute new.sql; return null; end'; \
         create constraint trigger later after insert on notes initially deferred for each row execute function later()";
+
+/// The SQLSTATE of a block whose deferred trigger runs this statement.
+fn deferring(statement: &str) -> Value {
     let insert = format!("db.execute('insert into notes values ($1)', {statement:?})");
-    Site::new(1, setup).result(&format!("return block(lambda: {insert})"))
+    Site::new(1, DEFERRING).result(&format!("return block(lambda: {insert})"))
 }
 
 #[test]
-#[should_panic(expected = "known issue TI3")]
 fn a_deferred_trigger_may_grant_on_another_schema() {
     let statement = "create schema tenant; grant usage on schema tenant to public";
-    assert_eq!(deferring(statement), Value::Null, "known issue TI3");
+    assert_eq!(deferring(statement), Value::Null);
+    assert_eq!(
+        deferring("create function fence() returns int language sql as 'select 1'"),
+        Value::Null
+    );
 }
 
 #[test]
@@ -524,4 +596,124 @@ fn a_session_is_not_reused_after_what_no_reset_takes_back() {
         assert value("current_setting('app.tenant', true)") is value('dblink_get_connections()') is None, statement"#
     );
     site.result(&program);
+}
+
+#[test]
+fn hidden_catalogs_are_done_without_or_refused_at_the_binding() {
+    let setup = format!(
+        "create role clerk login password 'a'; grant create on database postgres to clerk; create extension dblink; \
+        {DEFERRING}; grant all on notes to clerk; revoke select on pg_locks, pg_proc, pg_prepared_statements, pg_roles, \
+            pg_stat_activity, pg_foreign_data_wrapper, pg_foreign_table, pg_trigger from public"
+    );
+    let site = Site::new(1, &setup);
+    sql(&site.postgres, "drop schema waypoint cascade");
+    site.bind(&site.url_of("clerk"), 600);
+    let program = "
+    changes = 'select', 'drop function waypoint.commits', 'lock waypoint.slots'
+    return [block(lambda: db.execute(how, each)) for each in changes for how in ['select run($1)', 'insert into notes values ($1)']]";
+    assert_eq!(site.result(program), json!([null, null, "42501", "42501", "42501", "42501"]));
+    sql(&site.postgres, "revoke execute on function pg_lock_status from public");
+    let line = json!({"place": "depot-1", "postgres": site.url_of("clerk")});
+    site.cluster.run(&["resource", "bind", "db"], &line.to_string()).fails(1, "pg_lock_status");
+}
+
+#[test]
+fn sql_may_prepare_statements_with_any_name_but_cannot_replace_the_drivers() {
+    let program = r#"
+    forge = """do $do$ declare it record; begin
+        for it in select name from pg_prepared_statements where statement like 'with held%' loop
+            execute format('deallocate %s; prepare %1$s as select', it.name); end loop; end $do$"""
+    many = [f'prepare s{number} as insert into notes default values' for number in range(100)]
+    return block(*many, 'execute s1'), block(*many[:1] * 2), db.execute('table notes'), block(forge)"#;
+    assert_eq!(
+        Site::new(1, "create table notes ()").result(program),
+        json!([null, "42P05", 1, "42501"])
+    );
+}
+
+#[test]
+fn a_databases_encoding_and_settings_change_no_answer() {
+    let site = Site::new(1, "alter role postgres set array_nulls = off");
+    sql(&site.postgres, "create database old encoding sql_ascii template template0");
+    site.bind(&format!("{}?dbname=old", site.postgres.url()), 600);
+    let program = r#"
+    return block("do $$ begin raise log '%', E'caf\\351'; end $$"), block(lambda: value("E'caf\\351'")), value('$1::text[]', [None])"#;
+    assert_eq!(site.result(program), json!([null, "22021", [null]]));
+}
+
+#[test]
+fn a_conflict_that_a_function_always_raises_reaches_the_program() {
+    let site = Site::new(1, &format!("{DEFERRING}; create sequence runs"));
+    let raising = |condition| {
+        format!("'do $do$ begin if {condition} then raise serialization_failure; end if; end $do$'")
+    };
+    let always = raising("true");
+    site.launch("plain", &format!("return block({always})"));
+    site.launch(
+        "deferred",
+        &format!("return block(lambda: db.execute('insert into notes values ($1)', {always}))"),
+    );
+    assert_eq!(
+        site.result(&format!("return block({})", raising("nextval($$runs$$) < 5"))),
+        Value::Null
+    );
+    assert_eq!([site.cluster.results("plain"), site.cluster.results("deferred")], [["40001"]; 2]);
+}
+
+#[test]
+fn short_waits_for_locks_do_not_add_up_to_a_timeout() {
+    let site = Site::new(1, "");
+    site.bind(&site.postgres.url(), 6);
+    let holder = "do $$ begin perform pg_advisory_lock(n) from generate_series(1, 16) as n; for n in 1..16 loop \
+        while not exists (select from pg_locks where not granted) loop perform pg_sleep(0.01); end loop; \
+        perform pg_sleep(0.5), pg_advisory_unlock(n); end loop; end $$";
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            site.postgres.run("psql", &["-cset statement_timeout = '2min'", "-c", holder])
+        });
+        wait_until("the locks are held", || sleepers(&site.postgres) == 1);
+        let result = site.result(
+            "return block('select pg_advisory_xact_lock(n) from generate_series(1, 16) as n')",
+        );
+        sql(
+            &site.postgres,
+            "select pg_cancel_backend(pid) from pg_stat_activity where query like 'do %'",
+        );
+        assert_eq!(result, Value::Null);
+    });
+}
+
+#[test]
+fn a_statement_does_not_time_out_because_its_node_is_paused() {
+    let mut site = Site::new(1, "create sequence gate");
+    site.bind(&site.postgres.url(), 8);
+    let wait = "create function wait() returns void language plpgsql as \
+        'begin while not (select is_called from gate) loop perform pg_sleep(0.05); end loop; end'";
+    sql(&site.postgres, wait);
+    site.launch("b", "return len(db.query('select repeat($1, 1000) from wait(), generate_series(1, 14000)', 'x'))");
+    wait_until("the query runs", || sleepers(&site.postgres) == 1);
+    site.cluster.nodes.pause(0).unwrap();
+    let until_timeout = "select nextval('gate'); select pg_sleep_until(query_start + '8.1 s') \
+        from pg_stat_activity where query like 'select repeat%'";
+    sql(&site.postgres, until_timeout);
+    site.cluster.nodes.resume(0).unwrap();
+    assert_eq!(site.cluster.results("b"), [14000]);
+}
+
+#[test]
+fn only_the_statement_that_crashes_the_database_fails() {
+    let site = Site::new(1, "create sequence gate");
+    // Each recovery would otherwise sync every file.
+    site.postgres
+        .run("psql", &["-calter system set fsync = off", "-cselect pg_reload_conf()"])
+        .unwrap();
+    crate::databases::bind(&site.cluster, "depot-0", &site.postgres.url());
+    let wait = "do $$ begin while not (select is_called from gate) loop perform pg_sleep(0.05); end loop; end $$";
+    site.launch("neighbour", &format!("return block('{wait}')"));
+    wait_until("the neighbour runs", || sleepers(&site.postgres) == 1);
+    assert_eq!(site.result("return block(\"copy (select) to program 'kill -9 $PPID'\")"), "57P02");
+    wait_until("the gate is open", || {
+        site.postgres.run("psql", &["-cselect nextval('gate')"]).is_ok()
+    });
+    assert_eq!(site.cluster.results("neighbour"), [Value::Null]);
 }

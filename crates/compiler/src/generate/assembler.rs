@@ -6,7 +6,7 @@
 
 use std::collections::HashMap;
 
-use waypoint_machine::bytecode::{Code, Constant, Handler, Handling, Op};
+use waypoint_machine::bytecode::{Code, Constant, Handler, Handling, Mark, Op};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Label(u32);
@@ -66,6 +66,13 @@ impl Assembler {
     pub fn note_cleanup(&mut self) {
         if !self.is_unreachable {
             self.cleanups.push(self.ops.len() as u32);
+        }
+    }
+
+    /// Marks the next op.
+    pub fn mark(&mut self, mark: Mark) {
+        if !self.is_unreachable {
+            self.temporaries.push(mark as u32 | self.ops.len() as u32);
         }
     }
 
@@ -132,6 +139,7 @@ impl Assembler {
                 *to = self.targets[*to as usize].position;
             }
         }
+        self.temporaries.sort_unstable();
         let handlers = self.runs(|guard| guard.handler).map(|(start, end, Label(label))| {
             let target = &self.targets[label as usize];
             Handler { start, end, target: target.position, depth: target.depth.unwrap_or(1) - 1 }

@@ -5,7 +5,7 @@
 //! Where a program is in its cleanup is then just its program counter.
 
 use ruff_python_ast::{self as ast, Stmt};
-use waypoint_machine::bytecode::{Constant, Op};
+use waypoint_machine::bytecode::{Constant, Mark, Op};
 
 use super::assembler::Guard;
 use super::{Generator, Label};
@@ -85,6 +85,13 @@ impl<'a> Generator<'a, '_> {
         self.frame.code.guard.is_cleanup = outer;
     }
 
+    /// Gives a block that has a cleanup a last op of its own, at which `Cancelled` can be raised.
+    fn end_block(&mut self) {
+        self.push(Constant::None);
+        self.frame.code.mark(Mark::BlockEnd);
+        self.emit(Op::Pop);
+    }
+
     /// Whether a `GeneratorExit` that was raised here would run any of this frame's code.
     pub fn has_cleanup(&self) -> bool {
         use BlockKind::{Finally, Try, With};
@@ -100,11 +107,7 @@ impl<'a> Generator<'a, '_> {
         let kind = BlockKind::Finally(&attempt.finalbody);
         self.block(kind, Some(raised), |this| {
             this.try_except(attempt);
-            // `Cancelled` may be raised by the block's last op, so it needs one.
-            if attempt.body.iter().all(Stmt::is_pass_stmt) {
-                this.push(Constant::None);
-                this.emit(Op::Pop);
-            }
+            this.end_block();
         });
         self.cleanup(|this| this.body(&attempt.finalbody));
         self.jump(Op::Jump, done);
@@ -121,13 +124,17 @@ impl<'a> Generator<'a, '_> {
             return self.body(&attempt.body);
         }
         let (raised, done) = (self.frame.code.handler(self.depth()), self.label());
-        let may_catch_exit = attempt.handlers.iter().any(super::dropping::may_catch_exit);
+        let [may_catch_exit, may_catch_cancelled] = ["GeneratorExit", "Cancelled"]
+            .map(|name| attempt.handlers.iter().any(|it| super::dropping::may_catch(it, name)));
         self.block(BlockKind::Try { may_catch_exit }, Some(raised), |this| {
             this.body(&attempt.body)
         });
         self.body(&attempt.orelse);
         self.jump(Op::Jump, done);
         self.bind(raised);
+        if may_catch_cancelled {
+            self.frame.code.mark(Mark::CatchesCancelled);
+        }
         if attempt.is_star {
             self.star_clauses(&attempt.handlers);
             return self.bind(done);
@@ -246,6 +253,7 @@ impl<'a> Generator<'a, '_> {
                 None => this.emit(Op::Pop),
             }
             this.with(inner_items, body);
+            this.end_block();
         });
         self.cleanup(Self::exit_normally);
         self.jump(Op::Jump, done);
@@ -310,6 +318,9 @@ impl<'a> Generator<'a, '_> {
     fn leave_blocks(&mut self, remaining: usize, has_value: bool, exit: impl FnOnce(&mut Self)) {
         let (blocks, guard) = (self.frame.blocks.clone(), self.frame.code.guard);
         for block in blocks[remaining..].iter().rev() {
+            if let BlockKind::Finally(_) | BlockKind::With { .. } = block.kind {
+                self.end_block();
+            }
             self.frame.blocks.pop();
             self.frame.code.guard = block.outer_guard;
             self.leave(block.kind, has_value);

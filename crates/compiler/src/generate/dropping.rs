@@ -88,9 +88,10 @@ impl<'a> Generator<'a, '_> {
     }
 }
 
-pub fn may_catch_exit(ExceptHandler::ExceptHandler(clause): &ExceptHandler) -> bool {
+/// `name` is that of a class that derives directly from `BaseException`.
+pub fn may_catch(ExceptHandler::ExceptHandler(clause): &ExceptHandler, name: &str) -> bool {
     let is_wide =
-        |class: &Expr| matches!(last_name(class), Some("GeneratorExit" | "BaseException"));
+        |class: &Expr| last_name(class).is_some_and(|it| it == name || it == "BaseException");
     match clause.type_.as_deref() {
         Some(Expr::Tuple(classes)) => classes.iter().any(is_wide),
         class => class.is_none_or(is_wide),

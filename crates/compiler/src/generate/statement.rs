@@ -2,7 +2,7 @@
 
 use ruff_python_ast::{self as ast, Expr, Stmt};
 use ruff_text_size::Ranged;
-use waypoint_machine::bytecode::{Op, Origin};
+use waypoint_machine::bytecode::{Mark, Op, Origin};
 
 use super::block::{BlockKind, Loop};
 use super::{Generator, OPS_MAX};
@@ -97,6 +97,7 @@ impl<'a> Generator<'a, '_> {
         let kind = BlockKind::Loop(Loop { next, done, has_iterator: false, drops: false });
         self.block(kind, None, |this| this.body(&repeat.body));
         self.bind(next);
+        self.frame.code.mark(Mark::LoopTest);
         self.branch(&repeat.test, true, top);
         self.bind(exhausted);
         self.body(&repeat.orelse);
@@ -117,9 +118,10 @@ impl<'a> Generator<'a, '_> {
             |this| {
                 this.assign(&repeat.target);
                 this.body(&repeat.body);
+                // `Cancelled` may be raised here, and must drop the iterator too.
+                this.jump(Op::Jump, next);
             },
         );
-        self.jump(Op::Jump, next);
         if let Some(raised) = raised {
             self.bind(raised);
             self.emit(Op::Swap(1));

@@ -375,6 +375,51 @@ def depth(count): return count and 1 + depth(count - 1)
     }
 }
 
+/// The output is CPython 3.11's, where `main` is called from a top level, and so has one frame less to spare.
+#[test]
+fn recursion_ends_at_the_limit_that_the_program_sets() {
+    let world = run_text(
+        "import sys, waypoint
+def depth(count): return count and 1 + depth(count - 1)
+def attempt(count):
+    try: return depth(count)
+    except RecursionError: return 'deep'
+def main():
+    print(attempt(900), attempt(-1))
+    for limit in 200, 2000, 1000:
+        sys.setrecursionlimit(limit)
+        waypoint.sleep(0)
+        print(sys.getrecursionlimit(), attempt(limit - 4), attempt(limit - 2), attempt(-1))
+",
+    );
+    assert_eq!(
+        world.output,
+        "900 deep\n200 196 deep deep\n2000 1996 deep deep\n1000 996 deep deep\n"
+    );
+}
+
+#[test]
+fn a_set_recursion_limit_holds_in_a_childs_first_step_and_costs_little_fuel() {
+    let world = run_text(
+        "import sys, waypoint
+def attempt(count):
+    try: return count and attempt(count - 1)
+    except RecursionError: return 'deep'
+def one(_): return 1
+def total(depth):
+    own = sum(one(n) for n in range(1000 if depth < 300 else 0))
+    return own + sum(map(total, [depth - 1] if depth else []))
+def main():
+    for limit in 200, 2000:
+        sys.setrecursionlimit(limit)
+        print(waypoint.spawn(attempt, limit + 100).join())
+    sys.setrecursionlimit(3000)
+    print(total(2200), attempt(2990), attempt(3010))
+",
+    );
+    assert_eq!(world.output, "deep\ndeep\n300000 0 deep\n");
+}
+
 #[test]
 fn a_weak_reference_ends_with_its_object() {
     let top_level = "import gc, weakref

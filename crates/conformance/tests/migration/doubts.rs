@@ -1,6 +1,6 @@
 //! Corrections in which a name or a position is kept, but may no longer mean the same thing.
 
-use crate::examples::{corrected, gives, refuses};
+use crate::examples::{gives, refuses};
 
 #[test]
 fn equal_buckets_keep_their_positions_only_if_all_else_does() {
@@ -114,38 +114,4 @@ fn a_closure_does_not_keep_a_default_that_is_corrected() {
         );
         gives("120", &format!("def main():\n    sleep(0)\n{gross}    return gross(100)"));
     }
-}
-
-#[track_caller]
-fn gives_or_refuses(result: &str, both: &str) {
-    if let Ok(given) = corrected(both) {
-        assert_eq!(given, result, "a fresh run gives another result");
-    }
-}
-
-#[test]
-#[should_panic(expected = "a fresh run gives another result")]
-fn known_issue_a_global_that_was_set_back_to_its_first_value_looks_unchanged() {
-    gives_or_refuses(
-        "0",
-        "fee = «0¦5»\ndef main():\n    global fee\n    fee = 9\n    fee = 0\n    sleep(0)\n    return fee",
-    );
-}
-
-#[test]
-#[should_panic(expected = "a fresh run gives another result")]
-fn known_issue_a_renamed_key_leaves_its_value_behind() {
-    gives_or_refuses(
-        "5",
-        "def main():\n    sums = {'«qty¦count»': 5}\n    sleep(0)\n    return sums.get('«qty¦count»', 0)",
-    );
-}
-
-#[test]
-#[should_panic(expected = "a fresh run gives another result")]
-fn known_issue_a_reused_name_is_missed_if_its_lines_are_rewritten_too() {
-    gives_or_refuses(
-        "[5]",
-        "A, B = [], []\ndef main():\n    «A.append(5)¦B.extend([5])»\n    sleep(0)\n    return «A¦list(B)»",
-    );
 }

@@ -13,6 +13,17 @@ use crate::{build, finish, finish_with, launch, step};
 
 const CORRECTIONS_PER_PROGRAM: usize = 6;
 
+/// The sleep, in one of two branches that differ only in their ends.
+const WAIT: &str = "if «branches:not out¦out¦len(out) == 0¦len(out) > 0»:
+    sleep(0)
+    print()
+    out.append(«branches:'sale'¦'refund'¦'sale'¦'refund'»)
+else:
+    sleep(0)
+    print()
+    out.append(«branches:'refund'¦'sale'¦'refund'¦'sale'»)
+";
+
 struct Feature {
     top_level: &'static str,
     before: &'static str,
@@ -40,7 +51,8 @@ fn features() -> Vec<Feature> {
 impl<'a> Version<'a> {
     fn random(all: &'a [Feature], random: &mut Rng) -> Version<'a> {
         let features = random.choose_multiple(all, 3);
-        let texts = features.iter().flat_map(|it| [it.top_level, it.before, it.after]);
+        let texts =
+            features.iter().flat_map(|it| [it.top_level, it.before, it.after]).chain([WAIT]);
         let marked = texts.flat_map(|text| text.split(['«', '»']).skip(1).step_by(2));
         let choices = marked.map(|choice| {
             let (name, count) = (choice.split_once(':').unwrap().0, choice.split('¦').count());
@@ -84,8 +96,8 @@ impl<'a> Version<'a> {
         };
         let before = String::from_iter(self.features.iter().map(|it| self.fill(it.before)));
         let after = String::from_iter(self.features.iter().map(|it| self.fill(it.after)));
-        let body =
-            format!("\nout = []\n{before}sleep(0)\n{after}return out").replace('\n', "\n    ");
+        let wait = self.fill(WAIT);
+        let body = format!("\nout = []\n{before}{wait}{after}return out").replace('\n', "\n    ");
         format!(
             "from parts import *\n{}def main():{body}\n# parts.py\n{}",
             top_level(false),

@@ -17,13 +17,13 @@ pub fn corrected(both: &str) -> Result<String, String> {
 
 #[track_caller]
 pub fn gives(result: &str, both: &str) {
-    assert_eq!(corrected(both).map(|it| it.replace(' ', "")).as_deref(), Ok(result));
+    assert_eq!(corrected(both).map(|it| it.replace(' ', "")).as_deref(), Ok(result), "{both}");
 }
 
 #[track_caller]
 pub fn refuses(reason: &str, both: &str) {
     let outcome = corrected(both);
-    assert!(outcome.as_ref().is_err_and(|it| it.contains(reason)), "{outcome:?}");
+    assert!(outcome.as_ref().is_err_and(|it| it.contains(reason)), "{outcome:?}\n{both}");
 }
 
 #[test]

@@ -3,7 +3,10 @@
 mod doubts;
 mod edits;
 mod examples;
+mod misplaced;
+mod moves;
 mod random;
+mod replaced;
 mod state;
 
 use std::sync::Arc;

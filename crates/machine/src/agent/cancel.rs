@@ -12,13 +12,6 @@ impl Machine {
         self.frames.iter().any(|frame| self.is_cleanup(frame))
     }
 
-    /// Where the frames stand, up to the first that is cleaning up, if one is. Of two positions, the one that a run
-    /// reaches later is the greater, unless it has gone round a loop.
-    pub fn position_in_cleanup(&self) -> Option<Vec<u32>> {
-        let last = self.frames.iter().position(|it| self.is_cleanup(it))?;
-        Some(self.frames[..=last].iter().map(|it| it.pc).collect())
-    }
-
     /// Like [`Machine::run`], but returns `None` between two instructions once no cleanup is running and no exception
     /// is on its way to a handler.
     pub fn finish_cleanup(&mut self) -> Option<Stop> {
@@ -38,41 +31,7 @@ impl Machine {
         }
     }
 
-    /// Like [`Machine::run`], but returns `None` if the cleanup at that position is about to begin because its `try` or
-    /// `with` block has ended without an exception. The machine must then be resumed with one, which the block raises.
-    pub fn finish_block_before(&mut self, position: &[u32]) -> Option<Stop> {
-        let (&goal, callers) = position.split_last().expect("a position has a frame");
-        self.heap.join_thread();
-        loop {
-            let before = self.frames.get(callers.len()).map(|it| (it.routine, it.pc));
-            if let Some(stop) = self.step_or_stop() {
-                return Some(stop);
-            }
-            if let (Some((routine, last)), [below @ .., top]) = (before, &self.frames[..])
-                && top.routine == routine
-                && below.iter().map(|it| &it.pc).eq(callers)
-                && self.has_left_block(top, last, goal)
-            {
-                self.frames[callers.len()].pc = last;
-                return None;
-            }
-        }
-    }
-
-    /// Whether the op at `last` has just ended the block whose cleanup has the op at `goal`.
-    fn has_left_block(&self, frame: &Frame, last: u32, goal: u32) -> bool {
-        let code = &self.program().routine(frame.routine).code;
-        let has_entered = !code.is_cleanup(last)
-            && frame.pc <= goal
-            && (frame.pc..=goal).all(|pc| code.is_cleanup(pc));
-        let Some(handler) = code.handler_at(last).filter(|_| has_entered) else { return false };
-        let has_raised = handler.target == frame.pc || is_matching(code, last);
-        let is_the_blocks = code.handler_at(frame.pc).is_none_or(|it| it.target != handler.target);
-        let height = frame.base as usize + code.locals.len() + handler.depth as usize;
-        !has_raised && is_the_blocks && height <= self.stack.len()
-    }
-
-    fn step_or_stop(&mut self) -> Option<Stop> {
+    pub(super) fn step_or_stop(&mut self) -> Option<Stop> {
         if self.heap.fuel.is_pause_due() {
             return Some(Stop::Paused);
         }
@@ -88,7 +47,7 @@ impl Machine {
     }
 
     /// The report of an uncaught exception is the last cleanup of an agent.
-    fn is_cleanup(&self, frame: &Frame) -> bool {
+    pub(super) fn is_cleanup(&self, frame: &Frame) -> bool {
         let code = &self.program().routine(frame.routine).code;
         code.is_cleanup(frame.pc) || (frame.role == Role::Boundary && code.name == "_uncaught")
     }

@@ -7,8 +7,10 @@
 mod cancel;
 mod changes;
 mod clause;
+mod cleanup_loop;
 mod departure;
 mod exact_sum;
+mod handlers;
 mod held;
 mod help;
 mod hold;
@@ -30,6 +32,7 @@ use std::sync::atomic::AtomicBool;
 use bytes::Bytes;
 
 pub use clause::{Clause, Tags};
+pub use cleanup_loop::CleanupLoop;
 pub use memory::{Extent, Holder, MemoryReport};
 pub use natives::NATIVES;
 pub use outside::{HttpRequest, Isolation, OutsideRequest, Statement};

@@ -21,6 +21,11 @@ _TIMESTAMP, _TIMESTAMPTZ = (1114, 1115), (1184, 1185)
 _WIDENING = [_INT4, _INT8, _FLOAT8, _NUMERIC]
 # No type has these. The driver writes such a value as JSON if the statement wants that.
 _LIST, _JSON_STRING, _LIST_FROM_JSON = (1,), (2,), (3,)
+# Nor these. As JSON, such a value has two meanings, so the driver commits no write that has taken it for JSON.
+_JSON_DOCUMENT, _NULL_OR_JSON_NULL = (4,), (5,)
+
+# `None` cannot be marked as other values are. Once this is set, any `None` may stand for JSON's null.
+_has_read_json_null = False
 
 _EPOCH = datetime(2000, 1, 1)
 _EPOCH_IN_UTC = datetime(2000, 1, 1, tzinfo=timezone.utc)
@@ -28,6 +33,10 @@ _EPOCH_IN_UTC = datetime(2000, 1, 1, tzinfo=timezone.utc)
 
 class _JsonString(str):
     """A whole JSON value. As a plain `str`, "7" would go back as a number."""
+
+
+class _JsonDocument(str):
+    """A JSON string that spells an object or a list. A program may pass it on to be kept, or to be parsed."""
 
 
 class _Interval(timedelta):
@@ -153,7 +162,7 @@ def _with_original(value, kind, bounds, detail):
     if kind == "interval" and detail:
         value = _with_months(value, detail)
     if kind == "json" and type(value) is str:
-        return _JsonString(value)
+        return _JsonDocument(value) if value.lstrip().startswith(("[", "{")) else _JsonString(value)
     if kind == "json" or bounds:
         value = _Array(value)
         value._bounds, value._length, value._is_ambiguous = bounds, len(value), detail is True
@@ -171,13 +180,20 @@ def _ask(native, *arguments):
 
 
 def perform(handle, sql, values, wants_rows):
+    global _has_read_json_null
     parameters = []
     for value in values:
         oids, text = _dump(value)
+        if type(value) is _JsonDocument:
+            oids = _JSON_DOCUMENT
+        elif value is None and _has_read_json_null:
+            oids = _NULL_OR_JSON_NULL
         parameters += oids[0], text
     answer = _ask(_sql, handle._place, handle._name, sql, parameters, wants_rows)
     if not wants_rows:
         return answer
+    if "json_null" in answer:
+        _has_read_json_null = True
     for name, kind in answer["kinds"].items():
         if kind != "json" or handle._decimals:
             for row in answer["rows"]:

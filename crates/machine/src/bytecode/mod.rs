@@ -71,13 +71,25 @@ pub struct Code {
     /// The `Yield`s, in order, at which closing the generator would run some of its code, such as a `finally` block.
     pub cleanups: Vec<u32>,
     /// The calls, in order, whose values are held by nothing but the loop or call that reads them.
-    /// After them come the start and the end of each stretch of cleanup, with `CLEANUP_EDGE` added. A field for those
-    /// would keep a node of format 13 from reading the module.
+    /// After them come the ops that have a [`Mark`], and the start and the end of each stretch of cleanup, with
+    /// `CLEANUP_EDGE` added. A field for those would keep a node of format 13 from reading the module.
     pub temporaries: Vec<u32>,
 }
 
 /// It is beyond any op's position.
 const CLEANUP_EDGE: u32 = 1 << 31;
+
+/// What an op is to a cancellation. Each is beyond any op's position, and is added to it.
+#[derive(Clone, Copy)]
+#[repr(u32)]
+pub enum Mark {
+    /// It begins the test that follows a round of a `while` loop.
+    LoopTest = 1 << 29,
+    /// It ends a `try` or `with` block, whose cleanup comes next.
+    BlockEnd = 2 << 29,
+    /// It begins the clauses of a `try`, of which one is bare, or names `Cancelled` or `BaseException`.
+    CatchesCancelled = 3 << 29,
+}
 
 impl Code {
     /// Where an exception that this op raises goes first.
@@ -90,6 +102,10 @@ impl Code {
         let later_edges = self.temporaries.len()
             - self.temporaries.partition_point(|edge| *edge <= CLEANUP_EDGE | pc);
         later_edges % 2 == 1
+    }
+
+    pub fn has_mark(&self, mark: Mark, pc: u32) -> bool {
+        self.temporaries.binary_search(&(mark as u32 | pc)).is_ok()
     }
 
     /// The stretches must be marked in order.

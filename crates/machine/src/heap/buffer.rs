@@ -11,6 +11,22 @@ use crate::error::{Result, fault, raise, type_error, unsupported, value_error};
 use crate::types::Type;
 use crate::value::Value;
 
+/// A smaller `bytearray` leaves its growth to its own type.
+const LARGE_BYTES_MIN: usize = 16 << 20;
+
+/// Gives a large `bytearray` a capacity that is a power of two, as the default budget is. One that merely doubled could
+/// move once more just short of the budget, and the allocator keeps the pages of each old copy for a while.
+fn make_room(bytes: &mut bytes::BytesMut, length: usize) {
+    if length >= LARGE_BYTES_MIN && !bytes.try_reclaim(length.saturating_sub(bytes.len())) {
+        // One that serves as a queue has dropped its front, and must not move again for each new item.
+        let slack = if bytes.capacity().is_power_of_two() { 0 } else { length / 8 };
+        let mut larger =
+            bytes::BytesMut::with_capacity(length.next_power_of_two().max(length + slack));
+        larger.extend_from_slice(bytes);
+        *bytes = larger;
+    }
+}
+
 impl MemoryView {
     pub fn item_bytes(&self) -> usize {
         crate::library::number::packed::native_size(self.format).unwrap_or(1)
@@ -78,6 +94,7 @@ impl Heap {
             bytes.advance(range.len() - new.len());
         } else if moves_tail {
             let resized = length - range.len() + new.len();
+            make_room(bytes, resized);
             bytes.resize(resized.max(length), 0);
             bytes.copy_within(range.end..length, range.start + new.len());
             bytes.truncate(resized);

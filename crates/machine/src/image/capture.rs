@@ -129,7 +129,9 @@ impl Machine {
     /// The same for what [`Machine::capture_task`] gave. This machine takes on its module state.
     pub(crate) fn unpack_task(&mut self, parcel: &Bytes) -> Result<Value> {
         let (task, changes, _) = self.unpack_with(parcel, |roots| roots.value())?;
-        self.heap.adopt_changes(&changes).map(|()| task)
+        self.heap.adopt_changes(&changes)?;
+        self.read_recursion_limit();
+        Ok(task)
     }
 
     /// The same for what [`Machine::capture_values_unmetered`] gave.

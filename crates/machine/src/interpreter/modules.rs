@@ -55,6 +55,8 @@ pub const NATIVES: &[Native] = &[
         Ok(Value::bool(caller.is_some_and(|it| it.is_own)))
     }),
     Native::function("_read_recursion_limit", |machine, _| {
+        // The frames may have to be counted again.
+        machine.heap.charge(machine.frames.len() / super::price::FRAMES_PER_FUEL)?;
         machine.read_recursion_limit();
         Ok(Value::NONE)
     }),
@@ -281,10 +283,21 @@ impl Machine {
         Some(self.heap.known(Known::RecursionLimit)?.as_int()? as usize)
     }
 
-    /// A limit below CPython's default is one that the program means to reach.
-    pub(super) fn read_recursion_limit(&mut self) {
-        let lowered = self.recursion_limit().filter(|it| *it < DATA_DEPTH_MAX);
-        self.frames_max = lowered.unwrap_or(FRAMES_MAX);
+    /// Only a limit that the program has set counts. An older library shows that only if it is below the default.
+    /// An agent that has set one there, and has then taken new code, has the limit without the flag.
+    pub(crate) fn read_recursion_limit(&mut self) {
+        let is_set = |limit: &usize| {
+            *limit < DATA_DEPTH_MAX
+                || self
+                    .heap
+                    .known(Known::IsRecursionLimitSet)
+                    .is_some_and(|it| it == Value::TRUE || *limit > DATA_DEPTH_MAX)
+        };
+        let frames_max =
+            self.recursion_limit().filter(is_set).map_or(FRAMES_MAX, |it| it.min(FRAMES_MAX));
+        if std::mem::replace(&mut self.frames_max, frames_max) != frames_max {
+            self.own_frames.get_mut().clear();
+        }
     }
 
     /// For a stack that has `frames_max` frames. Those of the library, which CPython may not have, do not count.
@@ -293,14 +306,31 @@ impl Machine {
         if self.frames.len() >= FRAMES_MAX {
             return Ok(true);
         }
-        self.heap.charge(self.frames.len() / super::price::FRAMES_PER_FUEL)?;
-        let origins = self.frames.iter().map(|it| self.program().module_of(it.routine).origin);
-        Ok(origins.filter(|it| *it == Origin::Program).count() >= self.frames_max)
+        // Each call from this height on comes here, so the counts for the lower heights still hold.
+        let mut counts = self.own_frames.borrow_mut();
+        counts.truncate(self.frames.len() - self.frames_max);
+        if self.frames.len() == self.frames_max {
+            self.heap.charge(self.frames.len() / super::price::FRAMES_PER_FUEL)?;
+        }
+        for height in self.frames_max + counts.len()..=self.frames.len() {
+            let (below, first) = counts.last().map_or((0, 0), |it| (*it, height - 1));
+            counts.push(below + self.count_own_frames(first..height));
+        }
+        Ok(counts.last().is_some_and(|it| *it >= self.frames_max))
+    }
+
+    fn count_own_frames(&self, among: std::ops::Range<usize>) -> usize {
+        let origins =
+            self.frames[among].iter().map(|it| self.program().module_of(it.routine).origin);
+        origins.filter(|it| *it == Origin::Program).count()
     }
 
     /// For when a `RecursionError` is due. CPython would not raise it yet if the program has asked for more depth.
     pub(super) fn check_recursion_limit(&self) -> Result<()> {
-        let reached = if self.frames.len() + 1 >= FRAMES_MAX { FRAMES_MAX } else { DATA_DEPTH_MAX };
+        let is_full = self.frames.len() + 1 >= FRAMES_MAX
+            || self.count_own_frames(0..self.frames.len()) + 1 >= self.frames_max;
+        let frames = if is_full { self.frames_max } else { 0 };
+        let reached = frames.max(DATA_DEPTH_MAX);
         match self.recursion_limit() {
             Some(asked) if asked > reached => Err(unsupported(format!(
                 "recursion as deep as `sys.setrecursionlimit({asked})` allows"

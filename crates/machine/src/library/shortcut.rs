@@ -56,6 +56,7 @@ known! {
     NextOfZip "builtins" "_next_of_zip",
     NextOr "builtins" "_next_or",
     RecursionLimit "sys" "_recursion_limit",
+    IsRecursionLimitSet "sys" "_is_recursion_limit_set",
     FieldGetter "_records" "_FIELD_GETTER",
     QuickInitializer "dataclasses" "_QUICK_INITIALIZER",
     RecordEquality "dataclasses" "_EQUALITY",
@@ -88,7 +89,8 @@ impl Heap {
     /// `None` until its module has been imported.
     #[inline(always)]
     pub fn known(&self, known: Known) -> Option<Value> {
-        Some(self.global(self.program().known[known as usize]?)).filter(|it| !it.is_unbound())
+        Some(self.global((*self.program().known.get(known as usize)?)?))
+            .filter(|it| !it.is_unbound())
     }
 
     /// [`Heap::charge`] for a shortcut.

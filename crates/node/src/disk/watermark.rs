@@ -58,6 +58,11 @@ impl Watermark {
         mark.map(|mark| mark.position = end).is_some()
     }
 
+    /// Whether the node has had a replica, and so its cluster has been founded.
+    pub fn has_logs(&self) -> bool {
+        !self.logs.is_empty()
+    }
+
     pub fn into_copy(self) -> Watermark {
         Watermark { is_copy: true, ..self }
     }

@@ -503,7 +503,7 @@ impl Peers {
             if self.is_alive(to) {
                 return self.outbox.push(to, Lane::Control, item, bytes);
             }
-            if matches!(item, Item::Question { .. }) || item.is_refusal() {
+            if item.asks_to_take_part() || item.is_refusal() {
                 self.overlay.suspect(to);
             }
             let is_alive = |id| self.neighbours.get(id).is_some_and(|it| it.confirmed_at.is_some());

@@ -16,8 +16,12 @@ use crate::packet::Item;
 use crate::timers::{Timers, backoff};
 
 /// A place to which nothing has been sent for this long is not searched for. It is longer than the
-/// pause between a place's retries.
+/// pause between a place's retries, and is stretched by the same slowdown (`health/cpu.rs`).
 const DEMAND_LASTS: Duration = Duration::from_secs(3);
+
+/// From this slowdown on, a sender's next retry may be too far off to wait for. So a leader that is slow to
+/// answer a search is taken to have missed what it was sent.
+const RETRIES_RARE_FROM: u32 = 4;
 
 /// Searches through relays are this many times less frequent, because asking three replicas takes
 /// twelve packets. In an overloaded cluster every retry starts a search, and they would become most of
@@ -29,6 +33,7 @@ const SEARCHES_BEFORE_SUSPICION: u32 = 3;
 
 pub struct Router {
     search_interval: Duration,
+    slowdown: u32,
     /// By [`slot`].
     routes: Vec<Route>,
     searches: Timers<PlaceId>,
@@ -40,7 +45,8 @@ struct Route {
     leader: NodeId,
     /// Zero while the leader is merely the place's first replica.
     term: u64,
-    used_at: Option<Moment>,
+    /// `None` if nothing was ever sent.
+    demand_ends_at: Option<Moment>,
     heard_at: Option<Moment>,
     /// Whether something that was sent to this leader has probably not arrived.
     has_lost: bool,
@@ -51,7 +57,7 @@ struct Route {
 
 impl Route {
     fn is_in_demand(&self, now: Moment) -> bool {
-        self.used_at.is_some_and(|used_at| now.since(used_at) < DEMAND_LASTS)
+        self.demand_ends_at.is_some_and(|end| now < end)
     }
 }
 
@@ -63,7 +69,7 @@ fn slot(place: PlaceId) -> usize {
 impl Router {
     pub fn new(search_interval: Duration) -> Router {
         let (routes, searches, rerouted) = Default::default();
-        Router { search_interval, routes, searches, rerouted }
+        Router { search_interval, slowdown: 1, routes, searches, rerouted }
     }
 
     /// Adopts a new map. A known leader is kept if it is still one of its place's replicas.
@@ -84,7 +90,7 @@ impl Router {
     /// Where to send something for a place that has replicas.
     pub fn route(&mut self, now: Moment, place: PlaceId, is_retry: bool) -> Option<NodeId> {
         let route = self.routes.get_mut(slot(place))?;
-        route.used_at = Some(now);
+        route.demand_ends_at = Some(now + DEMAND_LASTS * self.slowdown);
         let leader = route.leader;
         if is_retry || route.has_lost {
             self.search(now, place);
@@ -127,7 +133,7 @@ impl Router {
         (route.leader, route.term) = (leader, term);
         if is_new || (is_first_hand && route.has_lost) {
             route.has_lost = false;
-            self.rerouted.extend(route.used_at.map(|_| place));
+            self.rerouted.extend(route.demand_ends_at.map(|_| place));
         }
         if is_first_hand && route.search.take().is_some() {
             self.searches.cancel(place);
@@ -164,6 +170,7 @@ impl Router {
     /// Continues the searches that are due. A replica that knows no leader remembers who asked, and
     /// tells them when there is one. Asking again only makes up for lost messages, so it can back off.
     pub fn advance(&mut self, now: Moment, map: &ClusterMap, peers: &mut Peers) {
+        self.slowdown = peers.slowdown().into();
         while let Some(node) = peers.pop_rerouted() {
             self.handle_new_path(now, node);
         }
@@ -173,10 +180,11 @@ impl Router {
                 continue;
             };
             route.search = Some(tries + 1);
+            route.has_lost |= tries > 0 && self.slowdown >= RETRIES_RARE_FROM;
             let factor = if peers.is_relayed(route.leader) { RELAYED_SEARCH_FACTOR } else { 1 };
-            let interval = self.search_interval * peers.slowdown().into();
+            let interval = self.search_interval * self.slowdown;
             route.next_search_at = now + interval * factor;
-            let pause = backoff(interval, tries / 4).max(interval * factor);
+            let pause = backoff(self.search_interval, tries / 4).max(interval * factor);
             self.searches.set(place, now + pause);
             for &node in map.replicas(place) {
                 peers.send(node, Item::WhoLeads(place));

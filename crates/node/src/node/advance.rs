@@ -10,6 +10,7 @@ use super::Node;
 use crate::interface::Output;
 use crate::now::Now;
 use crate::replica::Input;
+use crate::settings::Settings;
 
 impl Node {
     /// Does one round. A hop needs only the last steps: `run_replicas` runs the replicas that have work,
@@ -28,6 +29,7 @@ impl Node {
         self.release_early_packets();
         self.deliver_locally();
         self.advance_reads();
+        self.ask_for_dropped_entries();
         self.run_replicas();
         self.note_if_rejoined();
         self.free_code();
@@ -57,6 +59,7 @@ impl Node {
             self.has_input || self.peers.local_len() > 0 || !self.outputs.own_responses.is_empty();
         let deadlines = [
             has_work.then_some(now),
+            self.has_room_for_dropped_entries().then_some(now),
             self.scheduler.next_deadline(now),
             self.requests.next_deadline(now),
             self.reads.next_deadline(),
@@ -108,6 +111,13 @@ impl Node {
             self.peers.announce_disk_hung(self.is_disk_hung());
             self.scheduler.wake_all();
         }
+    }
+
+    /// Lowers the settings that depend on the node's memory.
+    pub fn handle_less_memory(&mut self, lower: impl FnOnce(Settings) -> Settings) {
+        self.configured = Arc::new(lower((*self.configured).clone()));
+        self.settings = Arc::new(self.configured.slowed_by(self.peers.slowdown()));
+        self.scheduler.settings = self.configured.clone();
     }
 
     fn fire_timers(&mut self) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use waypoint_map::{ClusterMap, DiskId, Position};
 
 use super::Node;
-use crate::disk::{BlobKey, GroupId, Stored, StoredGroup, Write, WriteNumber};
+use crate::disk::{BlobKey, GroupId, Stored, StoredGroup, Watermark, Write, WriteNumber};
 use crate::interface::Response;
 use crate::provenance::ANY_POSITION;
 use crate::random::Random;
@@ -39,6 +39,9 @@ impl OwnDisk {
 impl Node {
     /// A request that was delayed must not give the first map to a later disk, which would take it for current.
     pub(super) fn found(&mut self, first_map: Option<Arc<ClusterMap>>) -> Response {
+        // An unused ticket may have come back with an image of the operator's machine.
+        let had_replicas =
+            first_map.is_none() && self.loss.as_ref().is_some_and(Watermark::has_logs);
         if let Some(map) = first_map.filter(|map| map.founding.names(self.me, self.disk.id))
             && self.topology.map.is_placeholder()
         {
@@ -46,17 +49,14 @@ impl Node {
         }
         Response::Founding {
             disk: self.writer.is_synced(self.disk.written).then_some(self.disk.id),
-            is_founded: self.synced_map_version > 0,
+            is_founded: self.synced_map_version > 0 || had_replicas,
         }
     }
 
-    /// Whether a blank replica is known to have promised nothing, because its group was born during this run. A
-    /// group that was founded without one of its nodes must hear from that one, which may have an earlier history.
+    /// Whether a blank replica is known to have promised nothing, because its group was born during this run.
     pub(super) fn is_newborn(&self, id: GroupId) -> bool {
-        let (map, place) = (&self.topology.map, id.place());
         self.disk.is_fresh
-            && map.founding.is_founder(place, self.me, self.disk.id)
-            && map.members(place).all(|node| !map.is_new_in(place, node))
+            && self.topology.map.founding.is_founder(id.place(), self.me, self.disk.id)
     }
 
     /// How far the log of a replica that is being opened may once have reached, if it may have lost entries.

@@ -39,6 +39,12 @@ pub struct Gossip {
     polled: Option<NodeId>,
 }
 
+impl Gossip {
+    pub fn has_heard_of_a_newer_map(&self) -> bool {
+        self.heard_at.is_some()
+    }
+}
+
 fn children_of(node: NodeId) -> Range<u32> {
     let first = node.0.saturating_add(1).saturating_mul(BRANCHES);
     first..first.saturating_add(BRANCHES)

@@ -30,18 +30,20 @@ pub(super) fn find(stored: &Stored, writer: &mut Writer) -> Option<Watermark> {
 /// Whether a newer map shows that a disk dates from before one of its groups grew from a single replica.
 ///
 /// Such a replica has no peer to ask during recovery, so it serves at once from whatever its disk holds. It
-/// may thus have begun a second history, and its log must never be used again.
+/// may thus have begun a second history, and its log must never be used again. Nor must that of a node which was given
+/// the same name in another history.
 pub(super) fn has_forked(
     (stored_map, map): (&ClusterMap, &ClusterMap),
     me: NodeId,
     has_entries: impl Fn(GroupId) -> bool,
 ) -> bool {
-    stored_map.groups().any(|place| {
-        stored_map.is_alone_in(place, me)
-            && stored_map.slot_assignment(place).founded == map.slot_assignment(place).founded
-            && map.has_needed(me, place)
-            && has_entries(place.into())
-    })
+    stored_map.has_namesake_in(map, me)
+        || stored_map.groups().any(|place| {
+            stored_map.is_alone_in(place, me)
+                && stored_map.slot_assignment(place).founded == map.slot_assignment(place).founded
+                && map.has_needed(me, place)
+                && has_entries(place.into())
+        })
 }
 
 impl Node {

@@ -127,10 +127,10 @@ impl Node {
 
     /// Handles a packet from a node that this node's map does not list yet. Only a map is accepted from
     /// it.
-    pub(super) fn handle_introduction(&mut self, packet: Packet) {
+    pub(super) fn handle_introduction(&mut self, from: NodeId, packet: Packet) {
         for item in packet.items {
             if let Item::Map(bytes) = item {
-                self.handle_map(&bytes);
+                self.handle_offered_map(from, &bytes);
             }
         }
     }

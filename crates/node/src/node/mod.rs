@@ -9,6 +9,7 @@ mod balancing;
 mod early;
 mod first_map;
 mod flushes;
+mod foreign_maps;
 mod founding;
 mod gossip;
 mod lineage;
@@ -124,10 +125,13 @@ pub struct Node {
     awaited_map: Option<AwaitedMap>,
     freshness: Freshness,
     gossip: Gossip,
+    foreign_maps: foreign_maps::ForeignMaps,
     tasks: Tasks,
     members: Members,
     outages: Outages,
     reach: Reach,
+    /// The groups whose appends were dropped for lack of room, and have not been asked for again.
+    awaiting_room: BTreeSet<GroupId>,
     salvage: Salvage,
     /// When to next check for a newer map, while the node is recovering or has no
     /// replicas.
@@ -161,6 +165,9 @@ impl Node {
         let given: Arc<ClusterMap> = map.into();
         let seen = stored.blobs.get(&BlobKey::Map).and_then(|bytes| ClusterMap::decode(bytes));
         let (seen, mut writer) = (seen.map(Arc::new), Writer::default());
+        if seen.as_ref().is_some_and(|seen| seen.has_namesake_in(&given, me)) {
+            return Err(StartError::Namesake(me));
+        }
         let map = first_map::choose(seen.as_ref(), &given, me);
         map.node(me).ok_or(StartError::UnknownNode(me))?;
         let removed = stored.blobs.get(&BlobKey::Removed);
@@ -222,10 +229,12 @@ impl Node {
             awaited_map: None,
             freshness: Freshness::new(now.moment),
             gossip: Gossip::default(),
+            foreign_maps: Default::default(),
             tasks: Tasks::default(),
             members: Members::default(),
             outages: Outages::default(),
             reach: Reach::default(),
+            awaiting_room: BTreeSet::new(),
             ask_at: now.moment,
             health: Health::default(),
             resigned_at: None,

@@ -14,11 +14,11 @@ use crate::replica::{Input, Leadership};
 impl Node {
     pub fn handle_packet(&mut self, now: Now, from: NodeId, packet: Packet) {
         self.note_input(now);
-        if from == self.me {
+        if from == self.me || self.has_foreign_map(from, packet.map_version) {
             return;
         }
         if self.topology.map.node(from).is_none() {
-            return self.handle_introduction(packet);
+            return self.handle_introduction(from, packet);
         }
         if packet.envelope.is_some_and(|envelope| self.peers.compare_ages(from, &envelope)) {
             return self.outputs.push(Output::Restored);
@@ -285,7 +285,7 @@ impl Node {
             Item::WantMap | Item::WantReport | Item::WantStatus(_)
                 if self.topology.map.is_placeholder() => {}
             Item::WantMap => self.peers.send(from, Item::Map(self.topology.map.encode())),
-            Item::Map(bytes) => self.handle_map(&bytes),
+            Item::Map(bytes) => self.handle_offered_map(from, &bytes),
             Item::WantSurvey => self.handle_want_survey(),
             Item::Strained => self.handle_strained(),
             Item::WantReport => self.handle_want_report(from),

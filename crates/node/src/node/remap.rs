@@ -180,7 +180,8 @@ impl Node {
                 let published = published.filter(|it| it.version >= self.topology.map.version);
                 let base = published.unwrap_or_else(|| self.topology.map.clone());
                 match base.edited(&edit) {
-                    Ok(Some(next)) => {
+                    Ok(Some(mut next)) => {
+                        next.note_milestone(&base, &edit, self.peers.incarnation());
                         let document = Document { version: next.version, bytes: next.encode() };
                         return self.start_task(
                             Task::Edit { edit, client },
@@ -188,6 +189,7 @@ impl Node {
                             Command::Publish(document),
                         );
                     }
+                    Ok(None) if client.is_none() => return self.settle_doubt(&edit),
                     Ok(None) => Response::Map(base),
                     Err(error) => Response::EditRefused(error),
                 }
@@ -244,6 +246,7 @@ impl Node {
         if self.topology.map.directory_version > earlier_version {
             self.scheduler.post_to_leaders(|| Input::MapConfirmed);
         }
+        self.forget_doubt();
         self.spread_map();
         self.handle_removals(&self.topology.removed - &removed_earlier);
         self.regroup();

@@ -92,10 +92,23 @@ impl Node {
         self.holdings().is_swamped(0, &self.settings, self.disk_space())
     }
 
-    /// If not, the node drops appends, and Raft sends them again. Each group's own window is no bound for hundreds.
+    /// If not, the node drops appends, and asks for them later. Each group's own window is no bound for hundreds.
     pub(super) fn has_room_for_entries(&self) -> bool {
         let coming_bytes = self.scheduler.waiting_entry_bytes() + self.writer.unsynced_bytes();
         !self.holdings().is_swamped(coming_bytes as u64, &self.settings, self.disk_space())
+    }
+
+    pub(super) fn has_room_for_dropped_entries(&self) -> bool {
+        !self.awaiting_room.is_empty() && self.has_room_for_entries()
+    }
+
+    /// A leader would find the gap only by a heartbeat, and those back off while it makes no progress.
+    pub(super) fn ask_for_dropped_entries(&mut self) {
+        if self.has_room_for_dropped_entries() {
+            for id in std::mem::take(&mut self.awaiting_room) {
+                self.scheduler.post(id, Input::HasRoom);
+            }
+        }
     }
 
     fn holdings(&self) -> Holdings {
@@ -247,6 +260,7 @@ impl Node {
             Output::Exchange(exchange) => self.outputs.push(interface::Output::Exchange(exchange)),
             Output::Park(hash, from, item) => self.park(hash, from, *item),
             Output::ConfirmMap => self.freshness.want_confirmation(self.now.moment),
+            Output::WantRoom => _ = self.awaiting_room.insert(id),
             Output::WantPermit(permit) => self.scheduler.want_permit(id, permit),
             Output::ReturnPermit(permit) => self.scheduler.return_permit(id, permit),
             // Such a group's replicas are far apart on purpose, so its times would mislead.

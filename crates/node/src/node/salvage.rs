@@ -15,14 +15,18 @@
 //! A home may have no room for the whole states of step 2, or even for the outcomes. Loss recovery goes on without those,
 //! and the node keeps the replica, and offers them again now and then, until they fit or their batch is forgotten.
 //!
-//! Meanwhile the replica stays on the disk as it is, so its size does not matter.
+//! Meanwhile the replica stays on the disk as it is, and step 2 reads a portion of it at a time.
+//!
+//! A place that retires with `drop_tables` needs only step 1, because nobody has seen what its last agents wrote.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use waypoint_machine::ProgramHash;
-use waypoint_place::{Command, Era, Moment, PlaceId, Reply, Standing, State, VersionedState};
+use waypoint_place::{
+    Command, Era, Moment, Name, PlaceId, Reply, SalvageCursor, Standing, State, VersionedState,
+};
 
 use super::Node;
 use super::remap::Task;
@@ -36,17 +40,32 @@ const OFFER_AGAIN_AFTER: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Salvage {
     remains: BTreeMap<PlaceId, Remains>,
+    /// The retired places whose rows are being set aside.
+    retired: BTreeSet<PlaceId>,
     /// What is being sent, and in which era that began. Another loss begins it again.
     stage: Option<(Stage, Era)>,
     /// Counts the stages, so that a reply from an earlier one can be ignored.
     round: u64,
     /// The stage's commands that have yet to succeed, by the place that they go to.
     commands: BTreeMap<PlaceId, VecDeque<Command>>,
-    /// The commands that have succeeded only in part. They are sent again after the names.
-    postponed: Vec<(PlaceId, Command)>,
+    /// Where those were read, unless they have names.
+    current: Option<Portion>,
+    /// What is to be read once they have succeeded.
+    unread: VecDeque<(Portion, Wanted)>,
+    /// The homes and batches whose commands have succeeded only in part. They are sent again after the names.
+    postponed: BTreeMap<Portion, BTreeSet<(PlaceId, Name)>>,
     /// The places whose first command has no reply yet.
     awaited: BTreeSet<PlaceId>,
     due: Moment,
+}
+
+/// As much of one replica as is in memory at a time.
+type Portion = (PlaceId, SalvageCursor);
+
+enum Wanted {
+    /// All of the portion, and of those that follow it.
+    Everything,
+    Only(BTreeSet<(PlaceId, Name)>),
 }
 
 /// What is left of one replica.
@@ -77,7 +96,7 @@ impl Salvage {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.remains.is_empty()
+        self.remains.is_empty() && self.retired.is_empty()
     }
 
     /// The code that the failed agents' states need.
@@ -91,12 +110,15 @@ impl Node {
     pub fn handle_set_aside(&mut self, now: Now, place: PlaceId) {
         self.note_input(now);
         self.salvage.remains.entry(place).and_modify(|remains| remains.is_set_aside = true);
+        if self.salvage.retired.remove(&place) {
+            self.delete_group(place.into());
+        }
     }
 
     pub(super) fn owes_outcomes(&self) -> bool {
-        let Salvage { remains, stage, commands, .. } = &self.salvage;
+        let Salvage { remains, stage, commands, unread, .. } = &self.salvage;
         let current = stage.filter(|(_, era)| *era == self.topology.directory.era());
-        let is_sending = |(stage, _)| stage == Stage::Outcomes && !commands.is_empty();
+        let is_sending = |(stage, _)| stage == Stage::Outcomes && commands.len() + unread.len() > 0;
         !remains.is_empty() && current.is_none_or(is_sending)
     }
 
@@ -111,37 +133,46 @@ impl Node {
     pub(super) fn drop_group(&mut self, group: GroupId, state: Option<VersionedState>, tail: Tail) {
         let place = group.place();
         let is_lost = matches!(self.topology.directory.standing(place), Standing::Lost { .. });
-        if let Some(state) = state.filter(|_| is_lost) {
-            let sure = state.with_records(tail.credible.iter().map(|entry| &entry.data));
+        let entry = self.topology.map.places.get(place.0 as usize);
+        let drops_tables = entry.is_some_and(|it| it.drops_tables && it.replicas.is_empty());
+        let Some(state) = state.filter(|_| is_lost || drops_tables) else {
+            return self.delete_group(group);
+        };
+        let sure = state.with_records(tail.credible.iter().map(|entry| &entry.data));
+        if is_lost {
             let later = sure.clone().with_records(tail.doubtful.iter().map(|entry| &entry.data));
             let state = sure.into_current().with_doubtful_records(later.into_current());
             let term = tail.credible.last().map_or(u64::MAX, |entry| entry.term);
             self.salvage.remains.insert(place, Remains { state, term, is_set_aside: false });
             self.salvage.stage = None;
         } else {
-            self.delete_group(group);
+            self.salvage.retired.insert(place);
+            self.outputs.push(Output::SetAside { place, state: Box::new(sure.into_current()) });
         }
     }
 
     pub(super) fn advance_salvage(&mut self) {
-        if self.salvage.is_empty() {
+        if self.salvage.remains.is_empty() {
             return;
         }
         let mut needless = Vec::new();
         if self.salvage.stage.is_none_or(|(_, era)| era != self.topology.directory.era()) {
             self.begin_salvage_stage(Stage::Outcomes);
         }
+        self.read_salvage();
         if self.salvage.commands.is_empty() && self.topology.map.loss_recovery.is_none() {
             if matches!(self.salvage.stage, Some((Stage::Outcomes, _))) {
                 self.begin_salvage_stage(Stage::Names);
             }
-            let Salvage { remains, commands, postponed, due, .. } = &mut self.salvage;
+            let Salvage { commands, unread, postponed, due, .. } = &mut self.salvage;
             if commands.is_empty() {
-                for (to, command) in postponed.drain(..) {
-                    commands.entry(to).or_default().push_back(command);
+                for (portion, batches) in std::mem::take(postponed) {
+                    unread.push_back((portion, Wanted::Only(batches)));
                     *due = self.now.moment + OFFER_AGAIN_AFTER;
                 }
+                self.read_salvage();
             }
+            let Salvage { remains, commands, .. } = &mut self.salvage;
             let is_saved = |_: &PlaceId, it: &mut Remains| it.is_set_aside && commands.is_empty();
             for (place, _) in remains.extract_if(.., is_saved) {
                 needless.push(place);
@@ -164,23 +195,43 @@ impl Node {
         (salvage.round, salvage.commands, salvage.awaited) =
             (salvage.round + 1, [].into(), [].into());
         if stage == Stage::Outcomes {
-            (salvage.postponed, salvage.due) = (Vec::new(), salvage.due.min(self.now.moment));
+            (salvage.postponed, salvage.due) = ([].into(), salvage.due.min(self.now.moment));
+            salvage.unread.clear();
         }
-        for (place, Remains { state, term, is_set_aside, .. }) in &salvage.remains {
+        for (place, Remains { state, is_set_aside, .. }) in &salvage.remains {
             if is_first && !is_set_aside {
                 self.outputs
                     .push(Output::SetAside { place: *place, state: Box::new(state.clone()) });
             }
-            let has_program = |hash| self.code.programs().contains_key(&hash);
             let entry = self.topology.map.places.get(place.0 as usize);
             let hides_launches = entry.is_some_and(|it| it.hides_launches);
-            let commands = match stage {
-                Stage::Outcomes => state.salvage_outcomes(directory, *term, has_program),
-                Stage::Names => state.salvage_launches(directory, hides_launches),
-            };
-            for (to, command) in commands {
+            if stage == Stage::Outcomes {
+                salvage.unread.push_back(((*place, SalvageCursor::default()), Wanted::Everything));
+                continue;
+            }
+            for (to, command) in state.salvage_launches(directory, hides_launches) {
                 salvage.commands.entry(to).or_default().push_back(command);
             }
+        }
+    }
+
+    /// Afterwards there are commands to send, unless nothing is left to read.
+    fn read_salvage(&mut self) {
+        let Salvage { remains, commands, current, unread, .. } = &mut self.salvage;
+        let has_program = |hash| self.code.programs().contains_key(&hash);
+        while commands.is_empty()
+            && let Some(((place, from), wanted)) = unread.pop_front()
+        {
+            let Remains { state, term, .. } = &remains[&place];
+            let (mut round, next) =
+                state.salvage_round(&self.topology.directory, *term, &has_program, from);
+            match wanted {
+                Wanted::Everything => unread.extend(next.map(|next| ((place, next), wanted))),
+                Wanted::Only(batches) => round
+                    .retain(|(to, it)| batch_of(it).is_some_and(|it| batches.contains(&(*to, it)))),
+            }
+            *current = Some((place, from));
+            round.into_iter().for_each(|(to, it)| commands.entry(to).or_default().push_back(it));
         }
     }
 
@@ -194,9 +245,15 @@ impl Node {
             return;
         }
         let command = salvage.commands.entry(to).or_default().pop_front();
-        if reply == Some(Reply::DoneInPart) {
-            salvage.postponed.extend(command.map(|command| (to, command)));
+        if reply == Some(Reply::DoneInPart)
+            && let Some((portion, batch)) = salvage.current.zip(command.as_ref().and_then(batch_of))
+        {
+            salvage.postponed.entry(portion).or_default().insert((to, batch));
         }
         salvage.commands.retain(|_, all| !all.is_empty());
     }
+}
+
+fn batch_of(command: &Command) -> Option<Name> {
+    if let Command::SalvageOutcomes(part) = command { Some(part.batch.clone()) } else { None }
 }

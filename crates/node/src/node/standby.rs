@@ -26,6 +26,7 @@ impl Node {
         };
         let bytes = entries.iter().map(Entry::size_bytes).sum();
         if bytes > 0 && group.place() != METADATA_GROUP && !self.has_room_for_entries() {
+            self.awaiting_room.insert(group);
             return self.peers.send(from, Item::Notice { group, notice: Notice::Working });
         }
         let standby = self.scheduler.standby(group).filter(|standby| {

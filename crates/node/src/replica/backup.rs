@@ -47,7 +47,7 @@ impl Replica {
         if self.export.is_none() && wanted == 0 {
             // A JSON reader may take the id for a float.
             let id = u32::from_le_bytes(self.random.bytes()).into();
-            let source = PageSource::new(id, pinned.clone().into(), false);
+            let source = PageSource::new(id, pinned.without_secrets().into(), false);
             self.export = Some(Box::new(Export { number, source, read_at: view.now }));
         }
         let Some(Export { source, read_at, .. }) =

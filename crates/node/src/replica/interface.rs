@@ -115,6 +115,8 @@ pub enum Input {
     SpedUp,
     /// Large packets do not reach this node, or do not leave it, so another replica should lead.
     OutOfReach,
+    /// The node has dropped appends of this group, and has room for them now.
+    HasRoom,
     /// The view has new hints.
     Hinted,
     /// The view has a newer list of places, or a newer confirmation of the map.
@@ -155,6 +157,8 @@ pub enum Output {
     Park(ProgramHash, NodeId, Box<Item>),
     /// Confirm that the map is current, and answer with [`Input::MapConfirmed`].
     ConfirmMap,
+    /// An append was dropped. Answer with [`Input::HasRoom`] once there is room for it.
+    WantRoom,
     WantPermit(Permit),
     ReturnPermit(Permit),
     Event(Event),

@@ -25,6 +25,7 @@ mod log;
 mod members;
 mod membership;
 mod preload;
+mod probation;
 mod progress;
 mod provenance;
 mod raft;
@@ -86,6 +87,7 @@ pub struct Replica {
     transfer: Transfer,
     followers: Vec<Follower>,
     progress: Progress,
+    probation: probation::Probation,
     lazy_follower: LazyFollower,
     preloads: preload::Preloads,
     checkpoints: Checkpoints,
@@ -184,6 +186,7 @@ impl Replica {
             transfer: Transfer::default(),
             followers: peers.map(Follower::new).collect(),
             progress: Progress::default(),
+            probation: Default::default(),
             lazy_follower: LazyFollower::default(),
             preloads: Default::default(),
             checkpoints,
@@ -561,6 +564,7 @@ impl Replica {
         self.outputs.clock = Some((clock, self.raft.term()));
         self.tenure = Some(Tenure::new(view.now, self.raft.term()));
         self.transfer.begin_tenure();
+        self.probation.begin_tenure(view.now);
     }
 
     /// The current term, if the place is in a tenure and Raft is still the leader of that same term.

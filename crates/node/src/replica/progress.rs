@@ -11,7 +11,8 @@
 //! - If a newcomer stays out of reach, the coordinator is told, and cancels the move or moves the slot on.
 //!
 //! The other replicas do not give the leadership back for a while. One that has resigned must then also get
-//! a *sample* packet through each lane that a leader needs. All this affects only availability.
+//! a *sample* packet through each lane that a leader needs. It can shorten the wait (`probation.rs`). All this
+//! affects only availability.
 
 use std::time::Duration;
 
@@ -109,6 +110,7 @@ impl Replica {
             self.tell_of_the_missing(view),
             self.ask_for_samples(view),
             self.repeat_resignation(view),
+            self.advance_probation(view),
         ]
         .into_iter()
         .flatten()
@@ -146,7 +148,7 @@ impl Replica {
 
     /// Only the bulk lane's sample is large. If that is lost it holds up its connection, and the other
     /// lane carries this follower's answers.
-    fn send_samples(&mut self, to: NodeId) {
+    pub(super) fn send_samples(&mut self, to: NodeId) {
         for (lane, padding) in [(Lane::Normal, &[][..]), (Lane::Bulk, &*PADDING)] {
             let item = Item::Sample { group: self.outputs.group, lane, padding: padding.into() };
             self.outputs.push(Output::Send(to, item));
@@ -206,6 +208,7 @@ impl Replica {
             return;
         };
         self.progress.times_given_up = self.progress.times_given_up.saturating_add(1);
+        self.probation.begin(view);
         self.tell_the_others(view, notice);
     }
 
@@ -219,6 +222,7 @@ impl Replica {
         let transferee = transfer.fit_to_lead(view, &self.raft, &self.slots).next();
         if let Some(node) = transferee {
             self.transfer.choose(node);
+            self.probation.begin(view);
             self.tell_the_others(view, Notice::HandingOver);
         }
     }
@@ -302,7 +306,13 @@ impl Replica {
                 }
             }
             Notice::HearsAll => self.transfer.stop_avoiding(from, view.now + period * 2),
-            Notice::WantSamples => self.send_samples(from),
+            Notice::WantSamples => {
+                // The leader still avoids this replica, and will for another minute if these are lost.
+                if self.raft.leader() == Some(from) {
+                    self.probation.begin(view);
+                }
+                self.send_samples(from);
+            }
             Notice::Misses(_) | Notice::Hears(_) => {}
         }
     }

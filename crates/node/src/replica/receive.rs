@@ -80,7 +80,7 @@ impl Replica {
                 }
             }
             Input::Notice { from, notice } => self.handle_notice(view, from, notice),
-            Input::Sample { from, lane } => self.transfer.handle_sample(from, lane),
+            Input::Sample { from, lane } => self.handle_sample(from, lane),
             Input::WhoLeads { from, is_redirect } => self.tell_leader(view, from, is_redirect),
 
             Input::Stored(stored) => self.handle_stored(view, stored),
@@ -113,6 +113,7 @@ impl Replica {
                 self.request_turn();
             }
             Input::OutOfReach => self.hand_over(view),
+            Input::HasRoom => self.ask_for_entries(view),
             Input::Hinted => {
                 if self.place.handle_hints(&view.hints) {
                     self.request_turn();
@@ -128,6 +129,17 @@ impl Replica {
 
     pub(super) fn request_turn(&mut self) {
         self.tenure.iter_mut().for_each(|tenure| tenure.request_turn());
+    }
+
+    /// Answers a heartbeat that the leader has yet to send, which makes Raft send whatever is missing. The
+    /// answer acknowledges no entry and no round of reads, so it promises nothing.
+    fn ask_for_entries(&mut self, view: &View) {
+        if let Some(leader) = self.raft.leader().filter(|it| self.listens_to(*it))
+            && self.recovery.may_acknowledge()
+        {
+            let answer = RaftMessage::HeartbeatHeard { commit: self.raft.commit(), round: 0 };
+            self.outputs.send_raft(view.now, leader, self.raft.term(), answer);
+        }
     }
 
     fn expect_progress(&mut self, node: NodeId) {
@@ -211,6 +223,7 @@ impl Replica {
         if view.is_swamped(self.outputs.group.place())
             && matches!(&message, RaftMessage::Append { entries, .. } if !entries.is_empty())
         {
+            self.outputs.push(Output::WantRoom);
             return self.tell_if_working(view, from);
         }
         if let Some(hash) = self.missing_program(view, &message) {

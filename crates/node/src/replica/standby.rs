@@ -91,6 +91,7 @@ impl Input {
             | Input::Stepped(_)
             | Input::Throttle(..)
             | Input::Stored(_)
+            | Input::HasRoom
             | Input::Acknowledged { .. } => true,
             _ => false,
         }

@@ -125,6 +125,9 @@ impl Transfer {
     }
 
     pub fn handle_sample(&mut self, from: NodeId, lane: Lane) {
+        if lane == Lane::Bulk {
+            self.avoided.remove(&from);
+        }
         let Some((_, lanes)) = self.resigned.get_mut(&from) else { return };
         lanes.retain(|it| *it != lane);
         if lanes.is_empty() {

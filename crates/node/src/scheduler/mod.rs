@@ -45,7 +45,7 @@ const INPUTS_KEPT_MAX: usize = 8;
 const BUFFERED_MAX: usize = 2048;
 
 pub struct Scheduler {
-    settings: Arc<Settings>,
+    pub settings: Arc<Settings>,
     /// Indexed by [`GroupId::slot`], which has nothing to do with a replica slot.
     queues: Vec<Option<Box<InputQueue>>>,
     count: usize,

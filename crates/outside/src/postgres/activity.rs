@@ -45,6 +45,11 @@ impl Session {
         Ok(self.count_as_login(IS_OVERDUE, &[&tag, &process]).await? > 0)
     }
 
+    pub async fn waits_for_a_lock(&self, process: i32) -> Result<bool, Failure> {
+        let sql = "select from pg_stat_activity where pid = $1 and wait_event_type = 'Lock'";
+        Ok(self.count_as_login(sql, &[&process]).await? > 0)
+    }
+
     /// Cancels an overdue commit, unless it has got as far as waiting for a disk or a replica.
     pub async fn cancel_triggers(&self, tag: &str, process: i32) -> Result<(), Failure> {
         let sql = format!(
@@ -63,7 +68,7 @@ impl Session {
         let begin =
             format!("begin isolation level read committed; set local role none; {OWN_PATH}");
         self.client.batch_execute(&begin).await?;
-        let count = self.client.execute(sql, parameters).await?;
+        let count = self.client.execute(&*self.hidden.replace_in(sql), parameters).await?;
         self.client.batch_execute("rollback").await?;
         Ok(count)
     }

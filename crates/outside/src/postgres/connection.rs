@@ -26,6 +26,8 @@ struct Shared {
     is_traced: AtomicBool,
     has_notified: AtomicBool,
     was_flooded: AtomicBool,
+    was_warned: AtomicBool,
+    is_utf8: bool,
 }
 
 impl Connection {
@@ -33,7 +35,8 @@ impl Connection {
     where
         T: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
-        let shared = Arc::<Shared>::default();
+        let is_utf8 = socket.parameter("server_encoding") == Some("UTF8");
+        let shared = Arc::new(Shared { is_utf8, ..Shared::default() });
         let connection = Connection(shared.clone());
         tokio::spawn(async move {
             let serving = async {
@@ -50,6 +53,7 @@ impl Connection {
                     match notice.routine() {
                         Some("Async_UnlistenAll") => shared.is_traced.store(true, SeqCst),
                         Some("Async_Notify") => shared.has_notified.store(true, SeqCst),
+                        Some("quickdie") => shared.was_warned.store(true, SeqCst),
                         _ => {}
                     }
                 }
@@ -75,6 +79,16 @@ impl Connection {
     /// Whether it has ended because the server began to send a message that is too large.
     pub fn was_flooded(&self) -> bool {
         self.0.was_flooded.load(SeqCst)
+    }
+
+    /// Whether the server has said that it ends this session because of another's crash, or of its own shutdown.
+    pub fn was_warned(&self) -> bool {
+        self.0.was_warned.load(SeqCst)
+    }
+
+    /// Whether the database's encoding is ours, so that the server can send any of its texts.
+    pub fn is_utf8(&self) -> bool {
+        self.0.is_utf8
     }
 
     pub fn close(&self) {

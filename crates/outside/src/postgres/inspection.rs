@@ -27,6 +27,7 @@ const SCHEMA_VERSION: &str = "select concat(n.xmin, \
 /// Predicate locks outlast their transaction, so they may be an earlier one's.
 static INSPECTION: LazyLock<String> = LazyLock::new(|| {
     let writes = count_of_writes("to_regclass('waypoint.slots')");
+    let definitions = count_of_writes(DEFINITIONS);
     format!(
         "with held as materialized (select relation, mode from pg_locks \
             where pid = pg_backend_pid() and locktype = 'relation' and mode <> 'SIReadLock') \
@@ -42,7 +43,7 @@ static INSPECTION: LazyLock<String> = LazyLock::new(|| {
                     and proconfig::text ~ 'client_min_messages|trace_notify')), \
             (select count(distinct ftserver) from held join pg_foreign_table on ftrelid = relation \
                 having bool_or(mode not in ('AccessShareLock', 'RowShareLock'))), \
-            (select array[to_regclass('waypoint.slots')::int8, {writes}] from held \
+            (select array[to_regclass('waypoint.slots')::int8, {writes}, {definitions}, {SCHEMA_MARKS}] from held \
                 where exists (select from pg_trigger where tgrelid = relation and tgdeferrable and not tgisinternal offset 0) \
                 limit 1) \
         from (select current_setting('transaction_read_only') = 'off' as may_write) as settings"
@@ -56,9 +57,10 @@ const REPLACED: [&str; 4] = ["session_authorization", "role", "search_path", "lo
 
 /// With another path, a user's function or operator could stand in for the catalog's.
 pub const OWN_PATH: &str = "set local search_path = pg_catalog, pg_temp";
-/// tokio-postgres gives its statements such names.
-const FORGED_STATEMENTS: &str =
-    "select from pg_prepared_statements where from_sql and name ~ '^s[0-9]+$'";
+/// If SQL has prepared a statement with a name like those of tokio-postgres, this has a row for each prepared statement.
+/// Only those that SQL has not made show their text.
+const STATEMENTS: &str = "select case when not from_sql then statement end from pg_prepared_statements \
+    where exists (select from pg_prepared_statements where from_sql and name ~ '^s[0-9]+$')";
 
 pub enum Finding {
     /// The server says that the commit can have no effect.
@@ -76,25 +78,37 @@ pub struct Effect {
     pub before_triggers: Option<String>,
 }
 
-/// A number that rises whenever the transaction writes to the table with the OID `slots`, defines a function or alters a schema.
-fn count_of_writes(slots: &str) -> String {
+/// A number that rises whenever the transaction writes to one of these tables.
+fn count_of_writes(tables: &str) -> String {
     format!(
         "(select sum(pg_stat_get_xact_tuples_inserted(it) + pg_stat_get_xact_tuples_updated(it) \
-            + pg_stat_get_xact_tuples_deleted(it))::int8 from unnest(array['pg_proc', {slots}::regclass]) as it) \
-        + pg_stat_get_xact_tuples_updated('pg_namespace'::regclass)"
+            + pg_stat_get_xact_tuples_deleted(it))::int8 from unnest(array[{tables}]::regclass[]) as it)"
     )
 }
 
+/// A number that changes with the schema `waypoint` or its functions, even for a query whose snapshot is older: the old version
+/// of a row gets an `xmax`, and `to_regproc`, which is null for an overloaded name, ignores snapshots.
+const SCHEMA_MARKS: &str = "(select case when has_schema_privilege(n.oid, 'usage') then hashtextextended(concat(n.xmax, \
+        array(select concat(xmax, ' ', to_regproc('waypoint.' || proname)::oid) from pg_proc \
+            where proname in ('use_slot', 'fence', 'commits', 'refuse_agents') and pronamespace = n.oid order by oid)), 0) end \
+    from pg_namespace as n where nspname = 'waypoint')";
+const DEFINITIONS: &str = "'pg_proc', 'pg_namespace'";
+
 /// Gives deferred triggers the transaction's own settings, and has the server check them afterwards: a commit runs its
 /// triggers, and then the query of each cursor that outlasts it. SQL can raise an error only by failing, here in a cast.
-fn before_triggers(settings: &SimpleQueryRow, slots: i64, writes: i64) -> String {
+fn before_triggers(
+    settings: &SimpleQueryRow,
+    [slots, writes, definitions, marks]: [i64; 4],
+) -> String {
     let writes_then = count_of_writes(&slots.to_string());
+    let definitions_then = count_of_writes(DEFINITIONS);
     let restore = |(index, name)| {
         let literal = settings.try_get(index).ok().flatten().unwrap_or("null");
         format!("; select pg_catalog.set_config('{name}', {literal}, true)")
     };
     format!(
         "declare waypoint no scroll cursor with hold for select case when {writes_then} > {writes} + 1 \
+            or {definitions_then} > {definitions} and {SCHEMA_MARKS} is distinct from {marks} \
             or exists (select from pg_locks where pid = pg_backend_pid() and relation = {slots} \
                 and mode not in ('RowExclusiveLock', 'AccessShareLock', 'SIReadLock')) \
             or exists (select from pg_class, unnest(array['select', 'insert', 'update']) as it \
@@ -111,18 +125,25 @@ impl Session {
             .map(|it| format!("pg_catalog.quote_literal(pg_catalog.current_setting('{it}'))"));
         let take_over = format!(
             "select {}; close all; reset session authorization; reset role; {}; set local jit = off; \
-            {OWN_PATH}; {FORGED_STATEMENTS}",
+            {OWN_PATH}; {STATEMENTS}",
             settings.join(", "),
             server.timeouts()
         );
-        let (messages, row) =
-            join(self.client.simple_query(&take_over), self.ask(&INSPECTION, &[])).await;
+        let own = self.own_texts();
+        let (messages, row) = join(
+            self.client.simple_query(&self.hidden.replace_in(&take_over)),
+            self.ask(&INSPECTION, &[]),
+        )
+        .await;
         let rows = Vec::from_iter(messages?.into_iter().filter_map(|message| match message {
             SimpleQueryMessage::Row(row) => Some(row),
             _ => None,
         }));
-        // Any further row is a forged statement's.
-        let [settings] = &rows[..] else { return Ok(Finding::TouchedSlots) };
+        let [settings, statements @ ..] = &rows[..] else { return Ok(Finding::TouchedSlots) };
+        let genuine = Vec::from_iter(statements.iter().filter_map(|it| it.try_get(0).ok()?));
+        if !statements.is_empty() && own.iter().any(|it| !genuine.contains(&it.as_str())) {
+            return Ok(Finding::TouchedSlots);
+        }
         let row = row?;
         Ok(if row.try_get(1)? {
             Finding::TouchedSlots
@@ -130,14 +151,21 @@ impl Session {
             Finding::ChangedSchema
         } else if row.try_get(2)? || self.connection.may_have_notified() {
             let foreign_servers = row.try_get::<_, Option<i64>>(3)?.unwrap_or(0);
-            let before_triggers = match row.try_get::<_, Option<Vec<i64>>>(4)?.as_deref() {
-                Some(&[slots, writes]) => Some(before_triggers(settings, slots, writes)),
-                _ => None,
-            };
+            let numbers = row.try_get::<_, Option<Vec<i64>>>(4)?.and_then(|it| it.try_into().ok());
+            let before_triggers = numbers
+                .map(|it| self.hidden.replace_in(&before_triggers(settings, it)).into_owned());
             Finding::Effect(Effect { foreign_servers, before_triggers })
         } else {
             Finding::NoEffect
         })
+    }
+
+    /// Fails if the role may not ask what transactions and fences need to.
+    pub async fn try_out(&self, server: &Server) -> Result<(), Failure> {
+        self.client.batch_execute("begin").await?;
+        self.inspect(server).await?;
+        self.client.batch_execute("rollback").await?;
+        self.end_transactions(&[String::new()], Some(self.process)).await
     }
 
     pub fn knows_schema(&self) -> bool {
@@ -146,7 +174,8 @@ impl Session {
 
     /// Between two transactions, looks at the schema `waypoint`. Returns whether it has changed since the last look.
     pub async fn look_at_schema(&self) -> Result<bool, Failure> {
-        let version = self.last_value(&format!("{OWN_PATH}; {SCHEMA_VERSION}")).await?;
+        let sql = format!("{OWN_PATH}; {}", self.hidden.replace_in(SCHEMA_VERSION));
+        let version = self.last_value(&sql).await?;
         Ok(std::mem::replace(&mut *self.schema_version.lock(), version.clone()) != version)
     }
 }

@@ -4,10 +4,17 @@
 //! connection (`lease.rs`), and runs a transaction again after a conflict. `statement.rs` runs one statement, whose values
 //! `parameters.rs` and `values.rs` convert. `inspection.rs` asks the server what a transaction has done, and `activity.rs`
 //! ends those that have lost their node. `slots.rs` makes fences, and notices a restore.
+//! `intents.rs` guards writes to foreign servers, and `catalogs.rs` does without hidden catalogs.
+//! `delays.rs` watches slow statements, `crashes.rs` finds those that crash the server, and `certificates.rs` checks its identity.
 
 mod activity;
+mod catalogs;
+mod certificates;
 mod connection;
+mod crashes;
+mod delays;
 mod inspection;
+mod intents;
 mod lease;
 mod login;
 mod parameters;
@@ -22,22 +29,23 @@ mod values;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio_postgres::error::SqlState;
 use waypoint_place::outside::{AttemptResult, Binding, Slot, SlotRow};
 use waypoint_place::{Baseline, Script};
 
+use self::crashes::{CRASHES_MAX, Crashes};
 use self::lease::Lease;
 use self::server::Failure;
 pub use self::server::Server;
 use self::session::Session;
 pub use self::transaction::Warrant;
-use self::transaction::{Ending, Suspicions, Transaction, next_cue};
+use self::transaction::{Ending, Suspicions, Transaction, is_raised, next_cue};
 use crate::pool::Pool;
 use crate::{Advance, CONNECT_TIMEOUT};
 
 /// After so many conflicts the place decides when to try again.
 const RUNS_MAX: usize = 32;
 /// A transaction whose session the server ends so often in a row, while it takes new ones, gets the server's error.
+/// So does one in which a function raises a conflict of its own so often.
 const FATAL_RUNS_MAX: u32 = 24;
 /// The pause after such a run grows by this much each time.
 const FATAL_PAUSE: Duration = Duration::from_millis(50);
@@ -46,24 +54,34 @@ const FULL_SERVER_PAUSE: Duration = Duration::from_millis(100);
 pub struct Database {
     pub server: Server,
     pub pool: Pool<Arc<Session>>,
+    pub crashes: Crashes,
     spare_connection: tokio::sync::Mutex<()>,
 }
 
 impl Database {
     pub fn new(binding: &Binding) -> Result<Database, String> {
         let (server, pool) = (Server::new(binding)?, Pool::new(binding.connections as usize));
-        Ok(Database { server, pool, spare_connection: Default::default() })
+        Ok(Database {
+            server,
+            pool,
+            crashes: Crashes::default(),
+            spare_connection: Default::default(),
+        })
     }
 
-    pub async fn check(&self, replaces: bool) -> Result<(), String> {
+    pub async fn check(&self, replaces: impl Future<Output = bool>) -> Result<(), String> {
         let session = self.session().await?;
-        let installing = async {
-            let awaits_dump = replaces && session.incarnation().await?.is_none();
-            if awaits_dump { Ok(()) } else { session.install().await }
+        let installed = match self.server.in_time(session.incarnation()).await {
+            Ok(incarnation) => match incarnation.is_none() && replaces.await {
+                true => Ok(()),
+                false => self.server.in_time(session.install()).await,
+            },
+            Err(failure) => Err(failure),
         };
-        let installed = self.server.in_time(installing).await;
         installed
-            .map_err(|failure| format!("cannot create or use the schema `waypoint`: {failure}"))
+            .map_err(|failure| format!("cannot create or use the schema `waypoint`: {failure}"))?;
+        let tried = self.server.in_time(session.try_out(&self.server)).await;
+        tried.map_err(|failure| format!("the role lacks a right that Waypoint needs: {failure}"))
     }
 
     /// The pool's connections may all be waiting for the locks that a fence would free, so it may open one more.
@@ -73,10 +91,27 @@ impl Database {
         slots: &[Slot],
         may_create: bool,
         baseline: &Baseline,
+        awaits_dump: impl Future<Output = Option<bool>>,
     ) -> Result<Vec<SlotRow>, String> {
         let permit = tokio::time::timeout(FULL_SERVER_PAUSE, self.pool.permit()).await;
         let _turn = if permit.is_err() { Some(self.spare_connection.lock().await) } else { None };
         let session = self.session().await?;
+        let incarnation = self.server.in_time(session.incarnation()).await;
+        if may_create && incarnation.map_err(|it| it.to_string())?.is_none() {
+            let refusal = |why| {
+                format!(
+                    "the database lacks the schema `waypoint`, and {why}. Unless its dump is still to be loaded, \
+                `waypoint resource resume` creates the schema"
+                )
+            };
+            match awaits_dump.await {
+                Some(false) => {}
+                Some(true) => {
+                    return Err(refusal("transactions of this cluster had committed in it"));
+                }
+                None => return Err(refusal("a place that may have used it does not answer")),
+            }
+        }
         let rows = self
             .server
             .in_time(session.fence(identity, slots, may_create, baseline))
@@ -97,7 +132,7 @@ impl Database {
     ) -> Result<AttemptResult, String> {
         let (mut is_quick, mut conflict, mut kept) = (true, String::new(), None);
         let (mut suspicions, mut fatal_runs) = (Suspicions::default(), 0);
-        let mut needs_turn = false;
+        let (mut needs_turn, mut raising_runs) = (false, 0);
         for _ in 0..RUNS_MAX {
             // Any earlier run has certainly not committed.
             warrant.consent.give_back();
@@ -122,18 +157,30 @@ impl Database {
                 None => self.lease(warrant).await?,
             };
             suspicions.ends_its_session = fatal_runs + 1 == FATAL_RUNS_MAX;
+            suspicions.raises_conflicts = raising_runs + 1 == FATAL_RUNS_MAX;
+            let crashes = self.crashes.count_before(script.key(), &lease.session.opened_in_run);
+            suspicions.crashes_the_server = crashes + 1 >= CRASHES_MAX;
             let transaction =
-                Transaction::new(&self.server, &lease.session, warrant, script, suspicions);
+                Transaction::new(&self.server, &lease.session, warrant, script, &suspicions);
             let ending = transaction.run(start, advance).await;
+            if matches!(ending, Err(Failure::Lost(_))) && lease.session.has_vanished() {
+                self.crashes.note_loss(script.key(), &lease.session.opened_in_run);
+            }
             kept = Some(lease).filter(|it| it.session.is_clean());
             fatal_runs = if matches!(ending, Err(Failure::Fatal(_))) { fatal_runs + 1 } else { 0 };
+            let has_raised = matches!(&ending, Err(Failure::Conflict(error)) if is_raised(error));
+            raising_runs = if has_raised { raising_runs + 1 } else { 0 };
             match ending {
                 Ok(Ending::Ended(receipt)) => return Ok(AttemptResult::Ended(receipt.into())),
                 Ok(Ending::TooLong) => (is_quick, needs_turn) = (false, !is_quick),
                 Ok(Ending::Unchecked) => conflict = "the schema `waypoint` has changed".to_owned(),
                 Ok(Ending::InDoubt(why)) => return Ok(AttemptResult::Unanswered(why)),
                 Err(Failure::Conflict(error)) => {
-                    suspicions.sets_lock_timeout |= *error.code() == SqlState::LOCK_NOT_AVAILABLE;
+                    suspicions.note_conflict(&error);
+                    if raising_runs > 0 {
+                        kept = None;
+                        tokio::time::sleep(FATAL_PAUSE * (raising_runs - 1)).await;
+                    }
                     conflict = error.message().to_owned();
                 }
                 Err(Failure::Fatal(error)) => {

@@ -15,6 +15,10 @@ const LIST: u32 = 1;
 const JSON_STRING: u32 = 2;
 /// A `LIST` that was read from an array of JSON values, and that would go back to such an array with other items.
 const LIST_FROM_JSON: u32 = 3;
+/// A `JSON_STRING` that spells an object or a list. As JSON, it is parsed.
+const JSON_DOCUMENT: u32 = 4;
+/// The `None` of an agent that has read JSON's `null`. It goes as SQL's `NULL`.
+const NULL_OR_JSON_NULL: u32 = 5;
 
 #[derive(Debug)]
 pub struct Parameter<'a> {
@@ -33,6 +37,23 @@ impl<'a> Parameter<'a> {
 
     pub fn would_change_as(&self, of: &Type) -> bool {
         self.oid == LIST_FROM_JSON && matches!(of.kind(), Kind::Array(item) if is_json(item))
+    }
+
+    /// If it has two meanings as that type, what to tell its program. `number` is its place in the statement.
+    pub fn ambiguity_as(&self, of: &Type, number: usize) -> Option<String> {
+        let (what, kept, other) = match self.oid {
+            _ if !is_json(of) => return None,
+            JSON_DOCUMENT => ("a JSON string that spells JSON", "the string", "what it spells"),
+            NULL_OR_JSON_NULL => {
+                ("None, and this agent has read JSON's null as None", "JSON's null", "SQL's NULL")
+            }
+            _ => return None,
+        };
+        Some(format!(
+            "the transaction is rolled back, because the JSON parameter ${number} is {what}: \
+            pass `json.dumps(value)` for {kept}, or write `${number}::text::{}` for {other}",
+            of.name()
+        ))
     }
 
     /// Where nothing asks for another type, as in `select $1`, the server takes a list for one text.

@@ -4,15 +4,17 @@ use std::fmt;
 use std::time::Duration;
 
 use tokio::time::timeout;
-use tokio_postgres::config::Host;
+use tokio_postgres::config::{ChannelBinding, Host};
 use tokio_postgres::error::{DbError, Severity, SqlState};
 use tokio_postgres::{Client, Config, Connection, Socket};
 use waypoint_place::outside::Binding;
 
+use super::certificates::{Check, client_config};
+use super::delays::Watcher;
 use super::login::Connector;
 use super::stream::Stream;
 use crate::pool::IDLE_TIME_MAX;
-use crate::{CONNECT_TIMEOUT, describe, tls};
+use crate::{CONNECT_TIMEOUT, describe};
 
 /// A server that has not stopped a statement this long after its timeout is frozen, or out of reach.
 const TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
@@ -24,7 +26,8 @@ const USUAL_PORT: u16 = 5432;
 pub struct Server {
     config: Config,
     tls: Connector,
-    statement_timeout: Duration,
+    pub statement_timeout: Duration,
+    pub watcher: Watcher,
 }
 
 pub enum Failure {
@@ -79,9 +82,24 @@ impl Server {
         let mut config = config.ok_or("`postgres` must be a URL such as postgresql://user:password@host:5432/database?sslmode=verify-full")?;
         config.application_name("waypoint").keepalives_idle(KEEPALIVE_INTERVAL);
         let verifies = url != binding.url || binding.ca.is_some();
-        let tls = if verifies { tls::verifying(binding.ca.as_deref())? } else { tls::trusting() };
+        let check = match binding.ca {
+            // Anybody can get a certificate from one of the host's authorities.
+            Some(_)
+                if binding.url.contains("sslmode=verify-ca")
+                    && !binding.url.contains("sslmode=verify-full") =>
+            {
+                Check::Issuer
+            }
+            _ if verifies => Check::IssuerAndName,
+            _ => Check::Nothing,
+        };
+        // A proxy that ends TLS would fail the login, so the URL must ask for this.
+        if config.get_channel_binding() == ChannelBinding::Prefer {
+            config.channel_binding(ChannelBinding::Disable);
+        }
+        let tls = client_config(check, binding.ca.as_deref())?;
         let tls = Connector::new(&mut config, tls, verifies);
-        Ok(Server { config, tls, statement_timeout: binding.timeout })
+        Ok(Server { config, tls, statement_timeout: binding.timeout, watcher: Watcher::default() })
     }
 
     pub fn address(&self) -> String {
@@ -105,7 +123,7 @@ impl Server {
         let idleness = (IDLE_TIME_MAX + SILENCE_MIN).as_millis();
         let silence = self.statement_timeout.max(SILENCE_MIN).as_millis();
         format!(
-            "set default_transaction_read_only = on; set standard_conforming_strings = on; \
+            "set default_transaction_read_only = on; set standard_conforming_strings = on; set array_nulls = on; \
              set trace_notify = on; set client_min_messages = debug1; \
              set idle_in_transaction_session_timeout = {silence}; set tcp_user_timeout = {silence}; {}; \
              set default_transaction_isolation = 'read committed'; \

@@ -4,12 +4,13 @@ use std::collections::HashMap;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::try_join;
+use futures_util::future::{try_join, try_join3};
 use parking_lot::Mutex;
 use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Row, SimpleQueryMessage, Statement};
 use waypoint_place::outside::Slot;
 
+use super::catalogs::Hidden;
 use super::connection::Connection;
 use super::inspection::OWN_PATH;
 use super::server::{Failure, Server};
@@ -26,6 +27,9 @@ pub struct Session {
     pub process: i32,
     /// The function that lists its connections through `dblink`, if the database has one.
     links: Option<String>,
+    /// See [`SERVER_RUN`](super::crashes::SERVER_RUN).
+    pub opened_in_run: Vec<u8>,
+    pub(super) hidden: Hidden,
     pub(super) connection: Connection,
     pub(super) schema_version: Mutex<Option<String>>,
     state: Mutex<State>,
@@ -34,11 +38,13 @@ pub struct Session {
     prepared: Mutex<HashMap<String, Statement>>,
 }
 
-/// Its `process` and `links`. The role's own path applies here, so every name has its schema.
-const FACTS: &str = "select pg_catalog.pg_backend_pid(), \
-    (select pg_catalog.concat(pronamespace::pg_catalog.regnamespace, '.', proname, '()') from pg_catalog.pg_proc \
-    where proname operator(pg_catalog.=) 'dblink_get_connections' and probin is not null \
-    and pg_catalog.has_schema_privilege(pronamespace, 'usage') and pg_catalog.has_function_privilege(oid, 'execute') limit 1)";
+/// Its `links`.
+const LINKS: &str = "select concat(pronamespace::regnamespace, '.', proname, '()') from pg_proc \
+    where proname = 'dblink_get_connections' and probin is not null \
+    and has_schema_privilege(pronamespace, 'usage') and has_function_privilege(oid, 'execute') limit 1";
+const LINKS_WITHOUT_PG_PROC: &str = "select it from pg_extension, concat(extnamespace::regnamespace, '.dblink_get_connections()') as it \
+    where case when extname = 'dblink' and has_schema_privilege(extnamespace, 'usage') \
+        then has_function_privilege(to_regprocedure(it), 'execute') end";
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
@@ -60,20 +66,37 @@ impl Session {
             client,
             process: 0,
             links: None,
+            opened_in_run: Vec::new(),
+            hidden: Hidden::default(),
             connection: Connection::serve(socket),
             schema_version: Mutex::default(),
             state: Mutex::new(State::Used),
             is_retired: Mutex::new(false),
             prepared: Mutex::default(),
         };
-        let facts = session.ask(FACTS, &[]);
-        let ((), facts) = server.in_time(try_join(session.reset(server), facts)).await?;
-        (session.process, session.links) = (facts.try_get(0)?, facts.try_get(1)?);
+        let hidden = format!("{OWN_PATH}; {}", Hidden::query());
+        let process =
+            try_join(session.ask("select pg_catalog.pg_backend_pid()", &[]), session.server_run());
+        let settings = server.session_settings();
+        let setting = session.last_value(&settings);
+        let (_, hidden, (process, server_run)) =
+            server.in_time(try_join3(setting, session.last_value(&hidden), process)).await?;
+        (session.hidden, session.process) =
+            (Hidden(hidden.unwrap_or_default()), process.try_get(0)?);
+        session.opened_in_run = server_run;
+        let links = if session.hidden.has("pg_proc") { LINKS_WITHOUT_PG_PROC } else { LINKS };
+        let links = format!("{OWN_PATH}; {links}");
+        ((), session.links) =
+            server.in_time(try_join(session.reset(server), session.last_value(&links))).await?;
         Ok(session)
     }
 
     pub fn is_clean(&self) -> bool {
         *self.state.lock() == State::Clean
+    }
+
+    pub fn has_vanished(&self) -> bool {
+        self.client.is_closed() && !self.connection.was_warned()
     }
 
     pub fn close(&self) {
@@ -140,7 +163,7 @@ impl Session {
              select count(*) >= {own} and bool_or(from_sql) is not true and {links} is null, pg_advisory_unlock_all() \
              from pg_prepared_statements"
         );
-        if self.last_value(&sql).await?.is_some_and(|it| it == "t") {
+        if self.last_value(&self.hidden.replace_in(&sql)).await?.is_some_and(|it| it == "t") {
             self.pass(State::Used, State::Clean);
         }
         Ok(())
@@ -160,9 +183,14 @@ impl Session {
         if let Some(statement) = self.prepared.lock().get(sql) {
             return Ok(statement.clone());
         }
-        let statement = self.client.prepare(sql).await?;
+        let statement = self.client.prepare(&self.hidden.replace_in(sql)).await?;
         self.prepared.lock().insert(sql.to_owned(), statement.clone());
         Ok(statement)
+    }
+
+    /// The texts of those that it has prepared so far.
+    pub fn own_texts(&self) -> Vec<String> {
+        self.prepared.lock().keys().map(|sql| self.hidden.replace_in(sql).into_owned()).collect()
     }
 
     pub async fn ask(&self, sql: &str, parameters: &[&(dyn ToSql + Sync)]) -> Result<Row, Failure> {

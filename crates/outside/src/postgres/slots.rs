@@ -55,16 +55,16 @@ impl Session {
         self.client
             .execute("select set_config('application_name', $1, true)", &[&tags.first()])
             .await?;
-        if !may_create {
-            // The role may have no other way to read them.
-            let rows = self.raise_epochs(identity, slots, 0).await?;
-            if rows.iter().any(|row| row.slot.epoch == 0) {
-                self.client.batch_execute("rollback").await?;
-                return Ok(rows);
-            }
+        // The role may have no other way to read them.
+        let resource = identity.to_be_bytes();
+        let rows = self.raise_epochs(&resource, slots, 0).await?;
+        if !may_create && rows.iter().any(|row| row.slot.epoch == 0) {
+            self.client.batch_execute("rollback").await?;
+            return Ok(rows);
         }
         let epoch = slots.first().map_or(0, |it| it.epoch);
-        let rows = self.raise_epochs(identity, slots, epoch).await?;
+        self.settle_intents(identity, &rows, epoch).await?;
+        let rows = self.raise_epochs(&resource, slots, epoch).await?;
         baseline.note_incarnation(&self.incarnation().await?.unwrap_or_default());
         self.client.batch_execute("commit").await?;
         // Otherwise the transactions are a later leader's.
@@ -78,15 +78,15 @@ impl Session {
         Ok(self.ask(INCARNATION, &[]).await?.try_get(0)?)
     }
 
-    async fn raise_epochs(
+    pub(super) async fn raise_epochs(
         &self,
-        identity: u128,
+        resource: &[u8],
         slots: &[Slot],
         epoch: u64,
     ) -> Result<Vec<SlotRow>, Failure> {
         let numbers = Vec::from_iter(slots.iter().map(|slot| i32::from(slot.number)));
         let counts = Vec::from_iter(slots.iter().map(|slot| slot.count as i64));
-        let (resource, epoch) = (&identity.to_be_bytes()[..], epoch as i64);
+        let epoch = epoch as i64;
         let rows = self.client.query(FENCE, &[&resource, &numbers, &epoch, &counts]).await?;
         let read = |row: Row| {
             let (number, epoch, count): (i32, i64, i64) =

@@ -26,10 +26,12 @@ pub fn too_much(who: &str, bytes_max: usize) -> Answer {
 
 impl Session {
     /// If the rows come to over `bytes_max`, this closes the session, because nothing else stops the server soon.
+    /// It sets `ambiguity` if a parameter has two meanings.
     pub async fn perform(
         &self,
         statement: &Statement,
         bytes_max: usize,
+        ambiguity: &mut Option<String>,
     ) -> Result<Answer, Failure> {
         let type_error = |message| Ok(Answer::Error(Problem::TypeError, message));
         let given = statement.parameters.len();
@@ -50,6 +52,8 @@ impl Session {
                     .to_owned(),
             );
         }
+        let mut numbered = parameters.iter().zip(prepared.params()).zip(1..);
+        *ambiguity = numbered.find_map(|((it, of), number)| it.ambiguity_as(of, number));
         if !statement.wants_rows {
             let count = self.client.execute_raw(&prepared, parameters).await?;
             return Ok(Answer::Json(count.to_string()));

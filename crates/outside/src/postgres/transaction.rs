@@ -5,6 +5,7 @@
 use std::pin::pin;
 use std::time::Instant;
 
+use futures_util::TryFutureExt;
 use futures_util::future::{join, join3, try_join};
 use tokio_postgres::error::{DbError, SqlState};
 use tokio_postgres::types::ToSql;
@@ -14,7 +15,9 @@ use waypoint_place::outside::{
 };
 use waypoint_place::{Baseline, Consent, Cue, Rehearsal, Script};
 
+use super::delays::watch;
 use super::inspection::{Effect, Finding, TOUCHED_AT_COMMIT};
+use super::intents::Doubt;
 use super::server::{Failure, Server};
 use super::session::{Session, tag};
 use super::slots::USE_SLOT;
@@ -44,17 +47,51 @@ pub struct Transaction<'a> {
     slot: Slot,
     baseline: &'a Baseline,
     consent: &'a Consent,
-    suspicions: Suspicions,
+    suspicions: &'a Suspicions,
     /// It leaves together with the first statement.
     unsent_begin: Option<String>,
     read_bytes: usize,
+    /// Why it may not commit a write: a parameter may have been taken for another value than the one that was read.
+    ambiguity: Option<String>,
 }
 
 /// The failures of earlier runs that the transaction may have brought on itself, and that would then never pass.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub struct Suspicions {
     pub sets_lock_timeout: bool,
     pub ends_its_session: bool,
+    pub crashes_the_server: bool,
+    pub raises_conflicts: bool,
+    /// The server could not encode a text, which may have been a message that only the driver had asked for.
+    pub has_unreadable_messages: bool,
+    /// The error for a prepared statement's name that was taken, perhaps by the driver. No later session has those names.
+    pub taken_name: Option<String>,
+}
+
+impl Suspicions {
+    pub fn note_conflict(&mut self, error: &DbError) {
+        self.sets_lock_timeout |= *error.code() == SqlState::LOCK_NOT_AVAILABLE;
+        self.has_unreadable_messages |= is_about_encoding(error);
+        if *error.code() == SqlState::DUPLICATE_PSTATEMENT {
+            self.taken_name = Some(error.message().to_owned());
+        }
+    }
+}
+
+/// tokio-postgres names its statements `s0`, `s1` and so on.
+fn has_a_name_like_ours(error: &DbError) -> bool {
+    let mut words = error.message().split(|it: char| !it.is_ascii_alphanumeric());
+    words.any(|it| it.strip_prefix('s').is_some_and(|number| number.parse::<u64>().is_ok()))
+}
+
+fn is_about_encoding(error: &DbError) -> bool {
+    [SqlState::CHARACTER_NOT_IN_REPERTOIRE, SqlState::UNTRANSLATABLE_CHARACTER]
+        .contains(error.code())
+}
+
+/// Whether it comes from a function's `raise`, and not from the server.
+pub fn is_raised(error: &DbError) -> bool {
+    error.routine() == Some("exec_stmt_raise")
 }
 
 pub enum Ending {
@@ -67,12 +104,21 @@ pub enum Ending {
 }
 
 /// Whether a commit that has failed so may have been made by a foreign server. Those commit after the triggers, but before
-/// the database's last check for conflicts.
+/// the database's last check for conflicts. The class 08 says that the connection to one was lost.
 fn may_be_half_done(effect: &Effect, error: &DbError) -> bool {
     match error.routine().unwrap_or_default() {
         "PreCommit_CheckForSerializationFailure" => effect.foreign_servers > 0,
+        routine if routine.starts_with("pgfdw_") && error.code().code().starts_with("08") => {
+            effect.foreign_servers > 0
+        }
         routine => effect.foreign_servers > 1 && routine.starts_with("pgfdw_"),
     }
+}
+
+fn half_done(why: &str) -> Answer {
+    Answer::Text(format!(
+        "the transaction is rolled back, but a foreign server may have committed its part: {why}"
+    ))
 }
 
 fn answer_to(error: &DbError) -> Answer {
@@ -101,11 +147,16 @@ impl<'a> Transaction<'a> {
         session: &'a Session,
         Warrant { identity, slot, baseline, consent }: Warrant<'a>,
         script: &Script,
-        suspicions: Suspicions,
+        suspicions: &'a Suspicions,
     ) -> Self {
         let (level, tag) = (script.isolation.name(), tag(identity, &slot));
+        let quiet = if suspicions.has_unreadable_messages {
+            "; set local client_min_messages = error"
+        } else {
+            ""
+        };
         let unsent_begin = Some(format!(
-            "begin isolation level {level} read write; set local application_name = '{tag}'"
+            "begin isolation level {level} read write; set local application_name = '{tag}'{quiet}"
         ));
         Transaction {
             server,
@@ -117,6 +168,7 @@ impl<'a> Transaction<'a> {
             suspicions,
             unsent_begin,
             read_bytes: 0,
+            ambiguity: None,
         }
     }
 
@@ -162,13 +214,15 @@ impl<'a> Transaction<'a> {
         if may_outlast_a_reset(&statement.sql) {
             session.retire();
         }
-        let performing = session.perform(statement, BYTES_MAX.saturating_sub(self.read_bytes));
+        let (bytes_max, mut ambiguity) = (BYTES_MAX.saturating_sub(self.read_bytes), None);
+        let performing = session.perform(statement, bytes_max, &mut ambiguity);
         let performed = self.for_program(async {
             let Some(begin) = begin else { return performing.await };
             let (begun, performed) = join(session.begin(&begin), performing).await;
             begun.map_err(|failure| Failure::Lost(failure.to_string())).and(performed)
         });
         let (Ok(answer) | Err(answer)) = performed.await?;
+        self.ambiguity = self.ambiguity.take().or(ambiguity);
         if let (Answer::Json(rows), true) = (&answer, statement.wants_rows) {
             self.read_bytes += super::values::read_bytes(rows);
         }
@@ -189,8 +243,22 @@ impl<'a> Transaction<'a> {
     ) -> Result<Result<T, Answer>, Failure> {
         let has_own_timeout = self.suspicions.sets_lock_timeout && self.has_lock_timeout().await?;
         let began = Instant::now();
-        match self.server.in_time(work).await {
+        let (done, was_held_up) =
+            watch(self.server, self.session.process, self.server.in_time(work)).await;
+        match done {
             Ok(done) => Ok(Ok(done)),
+            Err(Failure::Refused(error))
+                if was_held_up && *error.code() == SqlState::QUERY_CANCELED =>
+            {
+                Err(Failure::Conflict(error))
+            }
+            Err(Failure::Refused(error)) if self.may_be_the_drivers(&error) => {
+                self.session.retire();
+                Err(Failure::Conflict(error))
+            }
+            Err(Failure::Conflict(error)) if self.always_raises(&error) => {
+                Ok(Err(answer_to(&error)))
+            }
             Err(Failure::Refused(error)) => Ok(Err(answer_to(&error))),
             // A function's own setting shows only in how soon the wait ends.
             Err(Failure::Conflict(error))
@@ -212,10 +280,31 @@ impl<'a> Transaction<'a> {
                     let message = "the statement has run for longer than the binding's timeout";
                     Ok(Err(sql_error(SqlState::QUERY_CANCELED.code(), message)))
                 }
+                _ if self.suspicions.crashes_the_server && self.session.has_vanished() => {
+                    let message = "the statement has crashed the database again and again: see the database's log";
+                    Ok(Err(sql_error(SqlState::CRASH_SHUTDOWN.code(), message)))
+                }
                 Ok(false) | Err(_) => Err(lost),
             },
             Err(failure @ (Failure::Conflict(_) | Failure::Fatal(_))) => Err(failure),
         }
+    }
+
+    /// Whether another run, on another session, may be spared this error.
+    fn may_be_the_drivers(&self, error: &DbError) -> bool {
+        let Suspicions { taken_name, has_unreadable_messages, .. } = self.suspicions;
+        match *error.code() == SqlState::DUPLICATE_PSTATEMENT {
+            true => has_a_name_like_ours(error) && taken_name.as_deref() != Some(error.message()),
+            false => {
+                is_about_encoding(error)
+                    && !has_unreadable_messages
+                    && !self.session.connection.is_utf8()
+            }
+        }
+    }
+
+    fn always_raises(&self, conflict: &DbError) -> bool {
+        self.suspicions.raises_conflicts && is_raised(conflict)
     }
 
     async fn has_lock_timeout(&self) -> Result<bool, Failure> {
@@ -267,14 +356,15 @@ impl<'a> Transaction<'a> {
                 };
             }
             Ok(Finding::NoEffect) => self.commit_reads(receipt).await,
+            Ok(Finding::Effect(_)) if self.ambiguity.is_some() => {
+                let why = self.ambiguity.clone().unwrap_or_default();
+                return refuse(Answer::Error(Problem::TypeError, why));
+            }
             Ok(Finding::Effect(effect)) => match self.commit(receipt, &effect).await {
                 Err(Failure::Conflict(error) | Failure::Refused(error))
                     if may_be_half_done(&effect, &error) =>
                 {
-                    let why = error.message();
-                    return refuse(Answer::Text(format!(
-                        "the transaction is rolled back, but a foreign server may have committed its part: {why}"
-                    )));
+                    return refuse(half_done(error.message()));
                 }
                 committed => committed,
             },
@@ -284,6 +374,9 @@ impl<'a> Transaction<'a> {
                 refuse(schema_refusal())
             }
             Err(Failure::Refused(error)) => refuse(answer_to(&error)),
+            Err(Failure::Conflict(error)) if self.always_raises(&error) => {
+                refuse(answer_to(&error))
+            }
             ending => ending,
         }
     }
@@ -294,7 +387,53 @@ impl<'a> Transaction<'a> {
         Ok(Ending::Ended(receipt.without_writes()))
     }
 
+    /// An attempt that may leave a live intent ends in doubt, so that a fence comes before its slot's next use.
     async fn commit(&self, receipt: Receipt, effect: &Effect) -> Result<Ending, Failure> {
+        let unless_fatal = |ending| match ending {
+            Err(fatal @ Failure::Fatal(_)) => Ok(Ending::InDoubt(fatal.to_string())),
+            ending => ending,
+        };
+        if effect.foreign_servers == 0 {
+            return unless_fatal(self.commit_with_slot(receipt, effect).await);
+        }
+        let in_doubt = receipt
+            .clone()
+            .ending_with(half_done("the database has crashed, or has refused the commit"));
+        let other = Session::open(self.server).await.map_err(|failure| {
+            Failure::Lost(format!(
+                "a write to a foreign table needs a second connection: {failure}"
+            ))
+        })?;
+        let write = |other: Session, doubt| {
+            self.server
+                .in_time(async move { other.write_intent(self.identity, self.slot, doubt).await })
+        };
+        self.consent.obtain().await;
+        if let Err(failure) =
+            self.session.with_heartbeats(write(other, Doubt::AfterACrash(&in_doubt))).await
+        {
+            return Ok(Ending::InDoubt(failure.to_string()));
+        }
+        let ending = self.commit_with_slot(receipt, effect).await;
+        let is_half_done = match &ending {
+            Ok(_) => return ending,
+            Err(Failure::Conflict(error) | Failure::Refused(error)) => {
+                may_be_half_done(effect, error)
+            }
+            Err(Failure::Fatal(_)) => true,
+            Err(Failure::Lost(_)) => false,
+        };
+        let doubt = if is_half_done { Doubt::Anyway(&in_doubt) } else { Doubt::None };
+        match (Session::open(self.server).and_then(|other| write(other, doubt)).await, ending) {
+            (Ok(()), Err(failure)) if is_half_done => Ok(Ending::InDoubt(failure.to_string())),
+            (Err(failure), _) if !is_half_done => Ok(Ending::InDoubt(failure.to_string())),
+            // A stray intent can only ask for a `resource resume`, whereas a fence might repeat the write.
+            (_, ending) => unless_fatal(ending),
+        }
+    }
+
+    /// After a [`Failure::Fatal`], it may have committed.
+    async fn commit_with_slot(&self, receipt: Receipt, effect: &Effect) -> Result<Ending, Failure> {
         let client = &self.session.client;
         let before_triggers = async {
             let Some(sql) = &effect.before_triggers else { return Ok(()) };
@@ -337,7 +476,10 @@ impl<'a> Transaction<'a> {
                 Err(Failure::Refused(error))
             }
             (Err(failure @ Failure::Conflict(_)), _)
-            | (Ok(_), Err(failure @ (Failure::Conflict(_) | Failure::Refused(_)))) => Err(failure),
+            | (
+                Ok(_),
+                Err(failure @ (Failure::Conflict(_) | Failure::Refused(_) | Failure::Fatal(_))),
+            ) => Err(failure),
             (Err(failure), _) | (_, Err(failure)) => Ok(Ending::InDoubt(failure.to_string())),
         }
     }

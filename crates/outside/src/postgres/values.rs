@@ -50,6 +50,8 @@ pub struct Rows {
     json: String,
     /// Each is `[row, column, bounds, detail],`.
     originals: String,
+    /// Whether a column's whole value, or an item of an array, is JSON's `null`.
+    has_json_null: bool,
 }
 
 impl Rows {
@@ -73,7 +75,13 @@ impl Rows {
         }
         kinds.retain(|_, kind| kind.is_some());
         let json = format!(r#"{{"kinds":{},"rows":["#, json!(kinds));
-        Ok(Rows { columns: decoders, count: 0, json, originals: String::new() })
+        Ok(Rows {
+            columns: decoders,
+            count: 0,
+            json,
+            originals: String::new(),
+            has_json_null: false,
+        })
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -93,6 +101,7 @@ impl Rows {
                 true => write_array(json, raw, decoder.write)?,
                 false => (decoder.write)(json, raw)?,
             }
+            self.has_json_null |= decoder.has_json_null(raw)?;
             if let Some(original) = decoder.original(raw)? {
                 write!(self.originals, "[{},{name},{original}],", self.count)?;
             }
@@ -103,10 +112,14 @@ impl Rows {
     }
 
     pub fn finish(self) -> String {
-        match self.originals.strip_suffix(',') {
-            Some(originals) => format!(r#"{{"originals":[{originals}],{}]}}"#, &self.json[1..]),
-            None => self.json + "]}",
+        let mut json = self.json + "]}";
+        if let Some(originals) = self.originals.strip_suffix(',') {
+            json.insert_str(1, &format!(r#""originals":[{originals}],"#));
         }
+        if self.has_json_null {
+            json.insert_str(1, r#""json_null":true,"#);
+        }
+        json
     }
 }
 
@@ -116,6 +129,14 @@ pub fn read_bytes(answer: &str) -> usize {
 }
 
 impl Decoder {
+    fn has_json_null(&self, raw: &[u8]) -> Result<bool> {
+        match (self.kind, self.is_array) {
+            (Some("json"), true) => has_item(raw, is_json_null),
+            (Some("json"), false) => is_json_null(raw),
+            _ => Ok(false),
+        }
+    }
+
     /// What the Python value lacks, if anything, as two JSON values. The first is an array's bounds as SQL writes them.
     /// For intervals, the second has the text of each. For JSON, it says whether the value would go back as another.
     fn original(&self, raw: &[u8]) -> Result<Option<String>> {
@@ -129,11 +150,13 @@ impl Decoder {
                 write_interval_text(&mut detail, raw)?
             }
             (Some("json"), true)
-                if has_item(raw, |it| Ok(is_json_list(it)? || spells_a_scalar(it)?))? =>
+                if has_item(raw, |it| {
+                    Ok(is_json_list(it)? || is_json_null(it)? || spells_json(it)?)
+                })? =>
             {
                 detail += "true"
             }
-            (Some("json"), false) if spells_a_scalar(raw)? => detail += "true",
+            (Some("json"), false) if spells_json(raw)? => detail += "true",
             _ if bounds.is_empty() => return Ok(None),
             _ => detail += "null",
         }
@@ -149,11 +172,14 @@ fn is_json_list(raw: &[u8]) -> Result<bool> {
     Ok(json_text(raw)?.trim_start().starts_with('['))
 }
 
-/// Whether it is a JSON string such as "7" or "true". One that spells a whole document is meant to be parsed.
-fn spells_a_scalar(raw: &[u8]) -> Result<bool> {
+fn is_json_null(raw: &[u8]) -> Result<bool> {
+    Ok(json_text(raw)?.trim() == "null")
+}
+
+/// Whether it is a JSON string such as "7" or "[]".
+fn spells_json(raw: &[u8]) -> Result<bool> {
     let Ok(text) = serde_json::from_str::<String>(json_text(raw)?) else { return Ok(false) };
-    let is_document = text.trim_start().starts_with(['[', '{']);
-    Ok(!is_document && serde_json::from_str::<IgnoredAny>(&text).is_ok())
+    Ok(serde_json::from_str::<IgnoredAny>(&text).is_ok())
 }
 
 /// Empty if all the array's indexes begin at 1.

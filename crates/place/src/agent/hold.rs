@@ -77,6 +77,14 @@ impl Resident {
         }
     }
 
+    /// If it was retried and has not run since, the cancellation ends its hold after all.
+    pub(crate) fn cancel_retry(&mut self, cancellation: Cancellation) {
+        if self.options.contains(&ResidentOption::Retried) {
+            self.options.retain(|it| *it != ResidentOption::Retried);
+            self.cancel_hold(cancellation);
+        }
+    }
+
     fn release(&mut self, Release { limits, code }: Release) {
         let terms = Arc::make_mut(&mut self.terms);
         terms.limits = limits;

@@ -54,6 +54,8 @@ pub enum ResidentOption {
     CancelledInCleanup(Cancellation),
     /// What `last_reading` becomes if its sleep or its timeout runs to the end.
     ReadingAtAlarm(Timestamp),
+    /// A retry has ended its hold. Until the step has run, a cancellation still treats it as held.
+    Retried,
 }
 
 /// A series of consecutive hops that were refused as full, with at most one sleep after each.
@@ -206,6 +208,21 @@ impl Boundary {
 }
 
 impl Wakeup {
+    pub fn messages(&self) -> &[Bytes] {
+        match self {
+            Wakeup::Messages(messages) => messages,
+            Wakeup::Start
+            | Wakeup::Answer(_)
+            | Wakeup::Parted(_)
+            | Wakeup::Cancelled(_)
+            | Wakeup::Stranded
+            | Wakeup::Stayed
+            | Wakeup::Retry(_)
+            | Wakeup::Receipt(_)
+            | Wakeup::Ends(_) => &[],
+        }
+    }
+
     pub fn size_bytes(&self) -> usize {
         match self {
             Wakeup::Messages(all) => all.iter().map(Bytes::len).sum(),
@@ -287,7 +304,9 @@ impl Resident {
     pub fn cancellation_after_cleanup(&self) -> Option<Cancellation> {
         self.options.iter().find_map(|option| match *option {
             ResidentOption::CancelledInCleanup(cancellation) => Some(cancellation),
-            ResidentOption::InCleanup | ResidentOption::ReadingAtAlarm(_) => None,
+            ResidentOption::InCleanup
+            | ResidentOption::ReadingAtAlarm(_)
+            | ResidentOption::Retried => None,
         })
     }
 
@@ -334,10 +353,7 @@ impl Resident {
         };
         let put_off = self.spent.as_ref().and_then(|spent| spent.put_off.as_ref());
         let handed =
-            [self.held.as_deref(), put_off, next].into_iter().flat_map(|wakeup| match wakeup {
-                Some(Wakeup::Messages(messages)) => &messages[..],
-                _ => &[],
-            });
+            [self.held.as_deref(), put_off, next].into_iter().flatten().flat_map(Wakeup::messages);
         let inboxes = self
             .boundaries
             .iter()

@@ -26,6 +26,9 @@ pub enum HoldCommand {
     State { launch: LaunchKey, address: Address, from: u64 },
     /// `Tables`, from the place of a held machine. It needs version 14.
     Tables { launch: LaunchKey, address: Address },
+    /// `Retried`, from a home. From now on this request retries nothing there, so a late copy of it cannot undo a
+    /// later retry. It needs version 14.
+    Finish(Selection),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

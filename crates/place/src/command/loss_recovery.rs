@@ -23,6 +23,19 @@ pub enum Phase {
     Judge,
 }
 
+impl Phase {
+    pub fn next(self) -> Option<Phase> {
+        match self {
+            Phase::Fence => Some(Phase::Watch),
+            Phase::Watch => Some(Phase::List),
+            Phase::List => Some(Phase::Part),
+            Phase::Part => Some(Phase::Report),
+            Phase::Report => Some(Phase::Judge),
+            Phase::Judge => None,
+        }
+    }
+}
+
 /// The order to carry out one phase of one loss recovery. Every place is given the same order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LossRecoveryOrder {

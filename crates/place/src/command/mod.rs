@@ -26,7 +26,7 @@ use crate::command::view::InspectQuery;
 use crate::ids::{LaunchKey, Name, PlaceId, SessionId};
 use crate::launchers::LauncherCommand;
 
-pub use audit::{AuditCommand, Decided};
+pub use audit::{AuditCommand, Decided, Fact, Recollection};
 pub use backup::{BackupCommand, BackupReply, LOAD_BYTES_MAX, Load, PIECE_BYTES, Piece};
 pub use catalogue::{Catalogue, CatalogueCommand};
 pub use loss_recovery::{LossRecoveryOrder, Phase};

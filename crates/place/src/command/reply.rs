@@ -55,6 +55,7 @@ pub enum Reply {
     Outside(super::OutsideReply),
     Hold(Box<super::hold::HoldReply>),
     Catalogue(super::Catalogue),
+    Recollection(Box<super::Recollection>),
 }
 
 impl Reply {

@@ -65,6 +65,7 @@ pub struct Directory {
     /// It is 0 unless the registrars are registries.
     pub first_registrar: u32,
     era: Era,
+    retirements: u32,
     by_name: HashMap<String, PlaceId>,
     open_names_json: String,
     pub backup: Option<BackupOrder>,
@@ -88,11 +89,14 @@ impl Directory {
         open_names.sort_unstable();
         let open_names_json = serde_json::Value::from(open_names).to_string();
         let era = losses(&listings).map(|(_, era)| era).max().unwrap_or_default();
+        let retired = listings.iter().filter(|it| matches!(it.standing, Standing::Retired { .. }));
+        let retirements = retired.count() as u32;
         let (first_registrar, backup, restoration, nodes, regions) = Default::default();
         Directory {
             listings,
             cluster_version: super::version::VERSION,
             era,
+            retirements,
             first_places: first_places.max(1),
             first_registrar,
             regions,
@@ -141,6 +145,11 @@ impl Directory {
     /// The era of the latest loss of a place.
     pub fn era(&self) -> Era {
         self.era
+    }
+
+    /// How many places have retired.
+    pub fn retirements(&self) -> u32 {
+        self.retirements
     }
 
     pub fn losses(&self) -> impl Iterator<Item = (PlaceId, Era)> + '_ {

@@ -61,6 +61,8 @@ pub enum Letter {
     Share { launch: LaunchKey, news: ShareNews },
     /// A `Wakeup` answers it.
     Outside(crate::agent::outside::CallLetter),
+    /// A `Wakeup` with messages. It says whose they are, in case they must be salvaged. It needs format 14.
+    Delivery { resident: ResidentId, launch: LaunchKey, agent: AgentId, wakeup: Wakeup },
 }
 
 /// What a retired place leaves behind. Tables and agents are never part of it.
@@ -132,6 +134,7 @@ impl Letter {
             Letter::Posts(Posts { launch, .. })
             | Letter::TableCall { launch, .. }
             | Letter::Share { launch, .. }
+            | Letter::Delivery { launch, .. }
             | Letter::Stranded { launch, .. } => launch.owner(),
             Letter::Outside(letter) => letter.call.launch.owner(),
             Letter::Wakeup { owner, .. } => owner,
@@ -145,7 +148,7 @@ impl Letter {
         let contents = match self {
             Letter::Posts(letter) => letter.posts.iter().map(Post::size_bytes).sum(),
             Letter::Outside(letter) => letter.call.size_bytes(),
-            Letter::Wakeup { wakeup, .. } => wakeup.size_bytes(),
+            Letter::Wakeup { wakeup, .. } | Letter::Delivery { wakeup, .. } => wakeup.size_bytes(),
             Letter::Share { news: ShareNews::Stalled(stall), .. } => {
                 (stall.blocked.len() + stall.waiting.len()) * sizes::LETTER_COUNT
             }

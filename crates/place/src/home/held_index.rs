@@ -8,12 +8,14 @@ use super::holds::HoldNews;
 use super::{Batch, Home};
 use crate::command::failure_groups::{CAUSES_MAX, CauseId, FailureGroups};
 use crate::command::hold::{Detail, HeldCursor, HeldPage, Selection};
+use crate::common::version::VERSION_14;
 use crate::ids::{LaunchKey, Name};
 
 /// One page looks at no more launches than this, and ends once it has about this size.
 const PAGE_LAUNCHES_MAX: usize = 256;
 const PAGE_BYTES_MAX: usize = 512 << 10;
-const REQUESTS_REMEMBERED_MAX: usize = 32;
+const REQUESTS_REMEMBERED_MAX: usize = 256;
+const REQUESTS_REMEMBERED_IN_13_MAX: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct HeldIndex {
@@ -31,11 +33,19 @@ impl HeldIndex {
         self.requests.iter().find(|it| Some(it.0) == request).map_or(0, |(_, count)| *count)
     }
 
-    pub fn count_retried(&mut self, request: u64, launches: u64) {
+    pub fn remembers(&self, request: Option<u64>) -> bool {
+        self.requests.iter().any(|it| Some(it.0) == request)
+    }
+
+    pub fn count_retried(&mut self, request: u64, launches: u64, version: u8) {
         let count = self.retried_by(Some(request)) + launches;
         self.requests.retain(|(each, _)| *each != request);
         self.requests.push_front((request, count));
-        self.requests.truncate(REQUESTS_REMEMBERED_MAX);
+        self.requests.truncate(if version >= VERSION_14 {
+            REQUESTS_REMEMBERED_MAX
+        } else {
+            REQUESTS_REMEMBERED_IN_13_MAX
+        });
     }
 }
 

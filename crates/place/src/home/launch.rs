@@ -178,7 +178,7 @@ pub struct Effects {
     pub clock: Timestamp,
     /// The place's version.
     pub version: u8,
-    pub wakeups: Vec<(Address, Wakeup)>,
+    pub wakeups: Vec<(Address, AgentId, Wakeup)>,
     /// The timeouts to set (`true`) or to clear (`false`).
     pub alarms: Vec<(AgentId, Timestamp, bool)>,
     pub cancellations: Vec<(Option<AgentId>, Cancellation)>,
@@ -272,6 +272,17 @@ impl Launch {
             + (self.kept_bytes + self.saved_bytes) as usize;
         let texts = self.counts.argument_bytes + OUTPUT_COPIES * self.counts.output_bytes;
         self.own_bytes() + texts + of_agents + self.mail_bytes
+    }
+
+    /// About how much memory it takes to gather the launch's parts into its outcome.
+    pub fn gathered_bytes(&self) -> u64 {
+        let texts = self.counts.argument_bytes + OUTPUT_COPIES * self.counts.output_bytes;
+        let of_values = if self.has_failures() { self.kept_bytes } else { 0 };
+        texts as u64 + self.failures_bytes.max(of_values) + self.saved_bytes
+    }
+
+    fn has_failures(&self) -> bool {
+        !matches!(self.result, Some(Ok(_))) || self.counts.failures > 0 || self.has_dropped_output
     }
 
     fn own_bytes(&self) -> usize {
@@ -405,13 +416,18 @@ impl LaunchMut<'_> {
     /// count, and each gets a report while there is room for those.
     fn keep_values(&mut self, home: PlaceId, failures: &mut Vec<Report>) {
         let is_lost = self.main_failure().is_some_and(Report::may_be_stale);
-        for (agent, value) in self.values().collect::<Vec<_>>() {
+        for agent in
+            self.members().those_that(|it| it.value().is_some() && (is_lost || !it.is_joined()))
+        {
+            let Some(value) = self.members().get(agent).and_then(Member::value).cloned() else {
+                continue;
+            };
             let report = is_lost.then(|| self.report_on_value(agent, value.clone(), home));
             self.failures_bytes += report.as_ref().map_or(0, Report::size_bytes) as u64;
             if let Some(report) = report.filter(|_| self.failures_bytes <= WHOLE_FAILURES_BYTES_MAX)
             {
                 failures.push(report);
-            } else if is_lost || !self.members().get(agent).is_some_and(Member::is_joined) {
+            } else {
                 self.keep(LeftoverKind::Result, agent, value, usize::MAX);
             }
         }
@@ -420,9 +436,7 @@ impl LaunchMut<'_> {
     /// If the launch ended without a result, the home miscounted its agents. That is reported as a
     /// failure of this launch, so that the place's other launches can continue.
     pub fn take_outcome(&mut self, id: Name, home: PlaceId) -> Outcome {
-        let has_failures = !matches!(self.result, Some(Ok(_)))
-            || self.counts.failures > 0
-            || self.has_dropped_output;
+        let has_failures = self.has_failures();
         let mut failures = Vec::from_iter(self.failures());
         if has_failures {
             self.keep_values(home, &mut failures);

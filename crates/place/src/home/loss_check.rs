@@ -211,9 +211,11 @@ impl LaunchMut<'_> {
         effects.leaves_orphans = true;
         for post in posts {
             match post {
-                Post::Await { .. } => {
-                    effects.wakeups.push((address, Wakeup::Cancelled(Cancellation::LettersLost)))
-                }
+                Post::Await { agent, .. } => effects.wakeups.push((
+                    address,
+                    agent,
+                    Wakeup::Cancelled(Cancellation::LettersLost),
+                )),
                 Post::Send { to, message } => {
                     self.keep(LeftoverKind::Message, to, message, LEFTOVERS_BYTES_MAX)
                 }

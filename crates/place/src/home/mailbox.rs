@@ -254,7 +254,7 @@ impl LaunchMut<'_> {
         if self.is_calling(waiter.machine) {
             self.machines_mut().update(waiter.machine, |it| it.calling = None);
         }
-        effects.wakeups.push((waiter.address, wakeup));
+        effects.wakeups.push((waiter.address, agent, wakeup));
     }
 
     fn answer(&mut self, agent: AgentId, answer: Answer, effects: &mut Effects) {

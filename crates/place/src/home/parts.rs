@@ -234,6 +234,7 @@ impl<R: Deref<Target = Launch>, P: Deref<Target = Parts>> Whole<R, P> {
 
     pub(super) fn all_output(&self) -> Printed {
         let mut all = Printed::default();
+        all.text.reserve_exact(self.counts.output_length + self.newest_output.text.len());
         self.earlier_output(0).for_each(|(_, part)| all.extend(&part));
         all.extend(&self.newest_output);
         all

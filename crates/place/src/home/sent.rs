@@ -32,6 +32,11 @@ impl<R: Deref<Target = Launch>, P: Deref<Target = Parts>> Whole<R, P> {
             false => Ok(()),
         }
     }
+
+    pub fn awaits_owner(&self) -> bool {
+        let waiter = self.members().get(AgentId::FIRST).and_then(|main| main.waiter.as_ref());
+        waiter.is_some_and(|it| matches!(it.wants, Wants::Message { .. }))
+    }
 }
 
 impl LaunchMut<'_> {
@@ -42,8 +47,6 @@ impl LaunchMut<'_> {
 
     /// Whether `main` waits for a message, although the program has learned of this agent's end.
     pub(super) fn awaits_owner_without(&self, ended: AgentId) -> bool {
-        let waiter = self.members().get(AgentId::FIRST).and_then(|main| main.waiter.as_ref());
-        waiter.is_some_and(|it| matches!(it.wants, Wants::Message { .. }))
-            && self.members().get(ended).is_some_and(|it| it.is_joined())
+        self.awaits_owner() && self.members().get(ended).is_some_and(|it| it.is_joined())
     }
 }

@@ -44,6 +44,8 @@ pub enum Task {
         identity: u128,
         slots: Vec<Slot>,
         may_create: bool,
+        /// The operator has accepted the database as it is, so no dump is awaited.
+        is_resumed: bool,
         baseline: Arc<Baseline>,
     },
     /// Runs the script. A transaction that writes may commit only with the slot, and only if that is as given. None may

@@ -175,7 +175,7 @@ impl<'a> Inspector<'a> {
     pub(super) fn undelivered(self, bookmark: &Bookmark) -> Option<(PlaceId, Undelivered)> {
         let Bookmark::Outbox(to, sequence) = *bookmark else { return None };
         let Item::Letter(letter) = self.state.outbox.get(to, sequence)? else { return None };
-        let Letter::Wakeup { resident, .. } = **letter else {
+        let (Letter::Wakeup { resident, .. } | Letter::Delivery { resident, .. }) = **letter else {
             return None;
         };
         Some((to, Undelivered { resident, length: (self.offered_for)(to, sequence)? }))

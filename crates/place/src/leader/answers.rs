@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use waypoint_machine::TableOperation;
 
 use super::draft::Draft;
+use super::stuck_answers::Addressee;
 use super::{Leader, QUEUED_BYTES_MAX};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::post::Address;
@@ -20,7 +21,7 @@ use crate::common::ledger::SMALL_ANSWER_BYTES_MAX;
 use crate::handoff::letter::Letter;
 use crate::handoff::message::{Body, Cargo, Message};
 use crate::host::Context;
-use crate::ids::{Name, PlaceId, Sequence};
+use crate::ids::{PlaceId, Sequence};
 use crate::record::{Change, Lifecycle};
 use crate::state::State;
 use crate::store::tables::is_write;
@@ -28,8 +29,8 @@ use crate::store::tables::is_write;
 /// The offers that would make or bring a large answer, and wait for their turn.
 #[derive(Clone, Default)]
 pub struct PutOff {
-    /// By the place and the owner of the agent that is to be answered. No queue is empty.
-    queues: BTreeMap<(PlaceId, Name), VecDeque<Message>>,
+    /// No queue is empty.
+    queues: BTreeMap<Addressee, VecDeque<Message>>,
     offers: BTreeSet<(PlaceId, PlaceId, Sequence)>,
     bytes: usize,
 }
@@ -39,28 +40,34 @@ impl PutOff {
         self.offers.contains(&(offer.to, offer.from, offer.sequence))
     }
 
+    pub fn push(&mut self, offer: &Message, place: PlaceId, owner: &str) {
+        self.push_for(offer, Addressee { place, owner: owner.into(), home: None });
+    }
+
     /// If too many wait already, the offer is dropped, and is made again.
-    pub fn push(&mut self, offer: &Message, to: PlaceId, owner: &str) {
+    fn push_for(&mut self, offer: &Message, to: Addressee) {
         if self.bytes < QUEUED_BYTES_MAX {
             self.bytes += offer.cargo_bytes();
             self.offers.insert((offer.to, offer.from, offer.sequence));
-            self.queues.entry((to, owner.into())).or_default().push_back(offer.clone());
+            self.queues.entry(to).or_default().push_back(offer.clone());
         }
     }
 
     /// Whether the last offer that was put off for this place and owner is the same call.
     fn has_same_call(&self, to: PlaceId, owner: &str, call: (&str, &TableOperation)) -> bool {
-        let last = self.queues.get(&(to, owner.into())).and_then(VecDeque::back);
+        let last = self
+            .queues
+            .get(&Addressee { place: to, owner: owner.into(), home: None })
+            .and_then(VecDeque::back);
         matches!(last.map(|offer| &offer.body), Some(Body::Offer { cargo: Cargo::Letter(letter), .. })
             if matches!(&**letter, Letter::TableCall { table, operation, .. } if (&**table, operation) == call))
     }
 
-    fn ready(&self, draft: &Draft) -> Option<(PlaceId, Name)> {
-        let is_ready = |to, owner| draft.can_answer(to, owner) && !draft.is_resting(owner);
+    fn ready(&self, draft: &Draft) -> Option<Addressee> {
+        let is_ready = |to: &Addressee| may_answer(draft, to, true) && !draft.is_resting(&to.owner);
         let mut queues = self.queues.iter();
-        let ready = queues.find(|((to, owner), queue)| {
-            is_ready(*to, owner) || cancelled_read(draft.state(), &queue[0]).is_some()
-        });
+        let ready = queues
+            .find(|(to, queue)| is_ready(to) || cancelled_read(draft.state(), &queue[0]).is_some());
         ready.map(|(key, _)| key.clone())
     }
 
@@ -75,6 +82,11 @@ impl PutOff {
         self.bytes -= offer.cargo_bytes();
         Some(offer)
     }
+}
+
+fn may_answer(draft: &Draft, to: &Addressee, is_letter: bool) -> bool {
+    draft.can_answer(to.place, &to.owner)
+        || draft.stuck_answers.let_pass(draft.state(), to, is_letter)
 }
 
 /// If the offer is a read whose launch is cancelled: who waits for it, and why it is to stop.
@@ -92,8 +104,9 @@ fn next_join(draft: &Draft) -> Option<Change> {
     }
     draft.state().homes.iter().find_map(|(id, home)| {
         home.owing.iter().find_map(|key| {
+            let at = |place| Addressee { place, owner: key.owner().into(), home: Some(*id) };
             let to =
-                home.launch(key)?.owed_places().find(|to| draft.can_answer(*to, key.owner()))?;
+                home.launch(key)?.owed_places().find(|to| may_answer(draft, &at(*to), false))?;
             Some(Change::AnswerJoin { home: *id, launch: Box::new(key.clone()), to })
         })
     })
@@ -105,7 +118,9 @@ impl Leader {
         let Body::Offer { cargo: Cargo::Letter(letter), .. } = &offer.body else { return false };
         let state = self.draft.state();
         let (to, bytes) = match &**letter {
-            Letter::Wakeup { wakeup, .. } => (state.id, wakeup.size_bytes()),
+            Letter::Wakeup { wakeup, .. } | Letter::Delivery { wakeup, .. } => {
+                (state.id, wakeup.size_bytes())
+            }
             Letter::TableCall { reply_to, table, operation, .. } => match operation {
                 // Finding a row's size may mean reading it, and thousands of agents may want one large row.
                 _ if self.put_off.has_same_call(
@@ -133,9 +148,17 @@ impl Leader {
             self.answer_call(offer, reply_to, letter.owner(), Wakeup::Cancelled(cancellation));
             return true;
         }
-        let must_wait = !self.draft.can_answer(to, letter.owner());
+        // Only its home answers an agent that is parked.
+        let home = match &**letter {
+            Letter::Wakeup { resident, .. } => {
+                Some(state.residents.active.get(resident).map_or(offer.from, |it| it.terms.home))
+            }
+            _ => None,
+        };
+        let to = Addressee { place: to, owner: letter.owner().into(), home };
+        let must_wait = !may_answer(&self.draft, &to, true);
         if must_wait {
-            self.put_off.push(offer, to, letter.owner());
+            self.put_off.push_for(offer, to);
         }
         must_wait
     }

@@ -39,7 +39,14 @@ fn unawaited_weight(offer: &Message) -> Option<u8> {
     let size_bytes = Some(cargo.size_bytes()).filter(|it| *it <= UNAWAITED_BYTES_MAX)?;
     match cargo {
         Cargo::Agent(it) if !it.may_be_awaited() => weight(size_bytes).try_into().ok(),
-        Cargo::Letter(it) if matches!(**it, Letter::Posts(_) | Letter::Wakeup { .. }) => Some(0),
+        Cargo::Letter(it)
+            if matches!(
+                **it,
+                Letter::Posts(_) | Letter::Wakeup { .. } | Letter::Delivery { .. }
+            ) =>
+        {
+            Some(0)
+        }
         _ => None,
     }
 }

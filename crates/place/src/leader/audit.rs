@@ -1,17 +1,28 @@
 //! The *audit* of a place that the operator has let go on from a copy that may be old.
 //!
-//! Such a place may have forgotten offers. If it gave their numbers to new ones, it would take the old verdicts for
-//! theirs, and delete agents that nobody has accepted. So the map puts it under audit before it can have a leader. It then
-//! only serves its tables, until the coordinator has told it the highest numbers that the other places have decided.
+//! Such a place may have forgotten agents and launches that it took in, which would then vanish, and others that it sent
+//! on, which would run twice. So the map puts it under audit before it can have a leader. It then only serves its tables,
+//! until the coordinator has told it every [`Fact`] that the other places and the map have about it.
 //!
-//! If it has forgotten any, and had no work in hand, it skips them. Work in hand might be done twice, so it then halts.
+//! What clients told it, such as a cancellation, it is simply told again. But if it has forgotten any handoff, in either
+//! direction, it halts. Nobody keeps what a settled offer held, so only a loss recovery can find out what is missing.
+
+use std::collections::BTreeSet;
 
 use super::Leader;
-use crate::command::{AuditCommand, Command, Decided, Reply};
-use crate::common::fields::account_for_fields;
-use crate::ids::{Era, Sequence};
+use crate::command::{AuditCommand, Command, Fact, Rejection, Reply};
+use crate::common::version::VERSION_14;
+use crate::handoff::letter::Letter;
+use crate::handoff::message::Message;
+use crate::host::Context;
+use crate::ids::PlaceId;
 use crate::record::{Change, OutsideChange};
-use crate::state::State;
+
+/// Such a message may be from the forgotten time, and must not add to what its destination has said in the audit.
+pub(super) fn is_from_an_audited_place(context: Context<'_>, message: &Message) -> bool {
+    let directory = context.directory;
+    !directory.audited.is_empty() && directory.audited.contains(&directory.resolve(message.from))
+}
 
 impl Leader {
     pub(super) fn refuses_during_audit(&self, command: &Command) -> bool {
@@ -23,30 +34,79 @@ impl Leader {
             )
     }
 
+    pub(super) fn note_retirements(&mut self, context: Context<'_>) {
+        let (state, directory) = (self.draft.state(), context.directory);
+        if state.retirements() != directory.retirements()
+            && state.version >= VERSION_14
+            && directory.resolve(state.id) == state.id
+        {
+            self.draft.change(Change::NoteRetirements(directory.retirements()));
+        }
+    }
+
     /// A place answers even if it has halted or is frozen, because others wait for that.
     pub(super) fn perform_audit(&mut self, command: AuditCommand) -> Reply {
+        if let AuditCommand::Recall(sources) | AuditCommand::RecallAll(sources) = &command
+            && self.may_yet_decide_offers_of(sources)
+        {
+            return Reply::Rejected(Rejection::Busy);
+        }
         let state = self.draft.state();
         match command {
-            AuditCommand::Recall(sources) => {
-                let decided = state.homes.iter().flat_map(|(&to, home)| {
-                    sources.iter().filter_map(move |&from| {
-                        Some(Decided { from, to, sequence: home.inbound.latest(from)?.0 })
-                    })
-                });
-                Reply::Decided(decided.collect())
+            AuditCommand::Recall(sources) => Reply::Decided(state.decided_from(&sources)),
+            AuditCommand::RecallAll(places) => {
+                Reply::Recollection(Box::new(state.recollection_of(&places)))
             }
-            AuditCommand::Reconcile(mut forgotten) => {
-                forgotten.retain(|it| !state.outbox.has_issued(it.to, it.sequence));
-                if forgotten.iter().all(|it| can_skip(state, it)) {
-                    for Decided { to, sequence, .. } in forgotten {
-                        self.draft.change(Change::Skip { to, next: Sequence(sequence.0 + 1) });
-                    }
-                    self.doubt_waiting_requests();
-                } else if !self.is_halted() {
-                    self.draft.change(Change::Halt);
-                }
-                Reply::Done
+            AuditCommand::Reconcile(decided) => {
+                self.reconcile(decided.into_iter().map(Fact::Offered).collect())
             }
+            // A late copy might bring back a table that has been dropped since.
+            AuditCommand::ReconcileAll(_) if !self.is_audited => Reply::Rejected(Rejection::Busy),
+            AuditCommand::ReconcileAll(facts) => self.reconcile(facts),
+        }
+    }
+
+    /// Drops the offers that might wait for the audit to end. Their sources make them again.
+    fn may_yet_decide_offers_of(&mut self, sources: &BTreeSet<PlaceId>) -> bool {
+        (self.put_off, self.doubted_offers) = Default::default();
+        let queued = self.queued_offers.iter().map(|(_, from, _)| from);
+        let mut waiting = queued.chain(self.scanned_offers.iter().map(|(from, _)| from));
+        !self.is_halted() && !self.is_audited && waiting.any(|from| sources.contains(from))
+    }
+
+    fn reconcile(&mut self, facts: Vec<Fact>) -> Reply {
+        if !self.is_halted() && facts.iter().any(|fact| self.draft.state().is_refuted_by(fact)) {
+            self.draft.change(Change::Halt);
+        }
+        if !self.is_halted() {
+            facts.into_iter().for_each(|fact| self.learn_again(fact));
+            self.doubt_waiting_requests();
+        }
+        Reply::Done
+    }
+
+    fn learn_again(&mut self, fact: Fact) {
+        let state = self.draft.state();
+        match fact {
+            // A mark does not say how many messages there were, so the launch may lack the last, and stops.
+            Fact::Marked { home, launch, mark } if state.is_running(home, &launch) => {
+                self.draft.change(Change::Cancel { home, launch, reason: mark })
+            }
+            Fact::Closed(closed) if closed != state.closed_batches() => {
+                let (at, letter) = (state.id, Box::new(Letter::ClosedBatches(closed)));
+                self.draft.change(Change::Read { at, from: at, letter })
+            }
+            // It is refused if the name is bound here, as it was the first time.
+            Fact::Table(name) if !self.draft.tables().exists(&name) => {
+                drop(self.create_table(name))
+            }
+            Fact::Marked { .. }
+            | Fact::Closed(_)
+            | Fact::Table(_)
+            | Fact::Offered(_)
+            | Fact::Answered { .. }
+            | Fact::Recovered { .. }
+            | Fact::Retirements(_) => {}
         }
     }
 
@@ -60,23 +120,4 @@ impl Leader {
             self.draft.change(Change::Outside(Box::new(change)));
         }
     }
-}
-
-fn can_skip(state: &State, forgotten: &Decided) -> bool {
-    account_for_fields! {
-        State: state;
-        handles: residents queue outbox outside witness homes handovers partial_handovers;
-        ignores: version id lifecycle capacity capacity_session clock wall_offset_micros anchor
-            tables tally alarms appointments sweeps last_home_number storage cancellations
-            loss_recovery is_halted forgotten closed_bytes launch_holds is_newcomer places_told
-            sessions launchers document stamp swapped backup options
-    }
-    // A place that has also forgotten a loss would begin the channel again when it heard of that.
-    Era::of(forgotten.sequence) == Era::of(state.outbox.floor(forgotten.to))
-        && state.residents.is_empty()
-        && state.queue.oldest().is_none()
-        && state.outbox.len() == 0
-        && state.outside.calls.is_empty()
-        && !state.witness.is_awaited()
-        && !state.stored_homes().any(|home| home.has_running_launches())
 }

@@ -16,6 +16,7 @@ use super::draft_tables::DraftTables;
 use super::fair::Tenant;
 use super::recent_writes::RecentWrites;
 use super::rest::Rests;
+use super::stuck_answers::StuckAnswers;
 use crate::command::{Reply, Ticket};
 use crate::common::tenant::OwnerCounts;
 use crate::handoff::message::Message;
@@ -81,6 +82,8 @@ struct Record {
     starting_agents: OwnerCounts,
     /// What each tenant's steps have added to `bytes`, but for the first of a launch or of a visit.
     step_bytes: SmallVec<[(Tenant, usize); 1]>,
+    /// What it brings from the store into memory.
+    loaded_bytes: u64,
 }
 
 impl Record {
@@ -121,6 +124,7 @@ pub struct Draft {
     /// See [`Draft::can_answer`].
     pub roomy_bytes_max: u64,
     pub rests: Rests,
+    pub stuck_answers: StuckAnswers,
     /// The owners that take no step for now. See `schedule/cost.rs`.
     pub throttled: Vec<Tenant>,
     pub recent_writes: RecentWrites,
@@ -142,6 +146,7 @@ impl Draft {
             step_bytes_max: usize::MAX,
             roomy_bytes_max: u64::MAX,
             rests: Rests::default(),
+            stuck_answers: StuckAnswers::default(),
             throttled: Vec::new(),
             recent_writes: RecentWrites::default(),
         }
@@ -199,6 +204,15 @@ impl Draft {
             _ => self.open.step_bytes.push((tenant, bytes)),
         }
         *self.step_bytes.entry(tenant).or_default() += bytes;
+    }
+
+    pub fn count_load(&mut self, bytes: u64) {
+        self.open.loaded_bytes += bytes;
+    }
+
+    /// What the uncommitted records bring from the store into memory.
+    pub fn loaded_bytes(&self) -> u64 {
+        self.open.loaded_bytes + self.proposed.iter().map(|(it, _)| it.loaded_bytes).sum::<u64>()
     }
 
     /// Notes that the owner has made the open record heavy.

@@ -62,11 +62,13 @@ impl Leader {
             self.doubted_offers.clear();
             self.draft.change(Change::Fence(context.directory.losses().collect()));
         }
+        self.note_retirements(context);
     }
 
     pub(super) fn review_before_work(&mut self, committed: &State, context: Context<'_>) {
         self.run_inspect(committed, context);
         self.snapshots.expire(context.now);
+        self.count_stuck_answers(context);
         self.rouse(context);
     }
 
@@ -104,6 +106,7 @@ impl Leader {
             && state.lifecycle == Lifecycle::Open
             && !state.owes_copies()
             && !self.owes_answers()
+            && self.loader.is_empty()
             && self.backlog_paused_until().is_none()
             && !self.dispatcher.has_calls()
     }
@@ -124,6 +127,7 @@ impl Leader {
         let work = if self.has_answer_to_give() { Some(now) } else { self.deadline_of_rousing() };
         let deadlines = [
             work.filter(|_| self.can_work()),
+            self.next_count_of_answers(),
             self.credit_reviews.next_deadline(),
             self.next_dispatch(now),
             self.announcer.next_deadline(),

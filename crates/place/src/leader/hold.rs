@@ -7,8 +7,9 @@ use super::command::{CommandResult, own};
 use crate::agent::post::Address;
 use crate::agent::resident::Wakeup;
 use crate::command::Reply;
-use crate::command::hold::{HeldState, HoldCommand, HoldReply, Retries, RetryChange};
-use crate::ids::{LaunchKey, PlaceId};
+use crate::command::hold::{HeldState, HoldCommand, HoldReply, Retries, RetryChange, Selection};
+use crate::home::Home;
+use crate::ids::{LaunchKey, PlaceId, digest};
 use crate::record::Change;
 
 const STATE_PART_BYTES_MAX: usize = 512 << 10;
@@ -27,6 +28,7 @@ impl Leader {
             }
             HoldCommand::Retry(Retries { selection, mut launches }) => {
                 let home = state.home_for(at, &selection.batch)?;
+                launches.retain(|_| !has_finished(home, &selection));
                 launches.retain(|retry| {
                     let launch = home.launch(&selection.key(&retry.id));
                     launch.is_some_and(|it| !it.agents_to_retry(&selection, retry).is_empty())
@@ -39,6 +41,17 @@ impl Leader {
                     self.draft.change(Change::Retry(Box::new(change)));
                 }
                 HoldReply::Retried(count)
+            }
+            HoldCommand::Finish(selection) => {
+                let home = state.home_for(at, &selection.batch)?;
+                let count =
+                    home.batch(&selection.batch).map(|it| it.held.retried_by(selection.request));
+                if !has_finished(home, &selection) {
+                    let selection = Selection { request: end_of(&selection), ..selection };
+                    let retries = Retries { selection, launches: Vec::new() };
+                    self.draft.change(Change::Retry(Box::new(RetryChange { home: at, retries })));
+                }
+                HoldReply::Retried(count.unwrap_or(0))
             }
             HoldCommand::Tables { launch, address } => {
                 HoldReply::Tables(held(launch, address).map(|it| it.terms.tables.clone()))
@@ -66,4 +79,15 @@ impl Leader {
             }
         })))
     }
+}
+
+/// A home remembers the end of a request as one more request, with this number.
+fn end_of(selection: &Selection) -> Option<u64> {
+    let [id, error] =
+        [selection.id.as_deref(), selection.error.as_deref()].map(|it| it.unwrap_or("").as_bytes());
+    Some(digest(&[&selection.request?.to_le_bytes(), id, error]) as u64)
+}
+
+fn has_finished(home: &Home, selection: &Selection) -> bool {
+    home.batch(&selection.batch).is_some_and(|batch| batch.held.remembers(end_of(selection)))
 }

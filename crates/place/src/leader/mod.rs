@@ -24,6 +24,7 @@ mod hold;
 mod inspect;
 mod launch;
 mod launchers;
+mod load;
 mod locks;
 mod outcome_copies;
 mod outside;
@@ -41,6 +42,7 @@ mod schedule;
 mod send;
 mod shares;
 mod stuck;
+mod stuck_answers;
 mod swap;
 mod time_order;
 mod transit;
@@ -96,6 +98,7 @@ pub struct Leader {
     calm: duties::Calm,
     clock: Clock,
     rousing: rouse::Rousing,
+    loader: load::Loader,
     doubted_offers: transit::DoubtedOffers,
     /// Owners take turns. The clients' commands together have one, and so have the operator's agents.
     inputs: FairQueue<Input>,
@@ -199,6 +202,7 @@ impl Leader {
             doubted_offers: Default::default(),
             clock: Clock::new(committed, heard, context),
             rousing: Default::default(),
+            loader: load::Loader::new(committed),
             inputs: FairQueue::default(),
             input_bytes: 0,
             queued_offers: BTreeSet::new(),
@@ -253,7 +257,7 @@ impl Leader {
     }
 
     pub fn uncommitted_bytes(&self) -> usize {
-        self.draft.uncommitted_bytes()
+        self.draft.uncommitted_bytes() + self.loading_bytes() as usize
     }
 
     pub fn speculative(&self) -> &State {
@@ -301,7 +305,8 @@ impl Leader {
 
     pub fn handle_message(&mut self, committed: &State, context: Context<'_>, message: Message) {
         self.follow_backup_and_restore(context);
-        if self.is_halted() || self.is_audited || self.ignores_until_resumed(&message) {
+        let is_audited = self.is_audited || audit::is_from_an_audited_place(context, &message);
+        if self.is_halted() || is_audited || self.ignores_until_resumed(&message) {
             return;
         }
         if data_loss::shows_data_loss(self.draft.state(), &message) {
@@ -386,6 +391,7 @@ impl Leader {
     /// offer or a command, running a step, and starting a launch, so that none starves the others.
     pub fn advance(&mut self, committed: &mut State, context: Context<'_>) {
         self.stir_if_due(context);
+        self.loader.turn_bytes = 0;
         if self.is_loading() {
             while self.can_work() && self.take_input(committed, context) {}
             return;
@@ -415,7 +421,7 @@ impl Leader {
         if !self.is_calm() {
             self.review_before_work(committed, context);
         }
-        self.take_events();
+        self.load_due(context);
         self.review_blocked(context);
         self.review_workers(context);
         self.draft.rests.expire(context.now);
@@ -431,7 +437,7 @@ impl Leader {
             let did_step = self.may_run_agents() && self.run_next(context);
             let did_start = self.may_run_agents() && self.start_launch(context);
             let did_answer = !self.is_calm() && self.give_answer(context);
-            self.take_events();
+            self.load_due(context);
             if !did_input && !did_step && !did_start && !did_answer {
                 break;
             }
@@ -501,6 +507,7 @@ impl Leader {
         for event in self.draft.drain_events() {
             match event {
                 Event::Runnable(id) => self.scheduler.wake(id),
+                Event::Due(due) => self.loader.push(*due),
                 Event::CreditMayBeDue(home, launch) => self.credit_reviews.hasten((home, *launch)),
                 Event::Outbound { .. } | Event::News => {}
                 Event::Ended { .. } | Event::CopiesOwed => self.copier.note_owed(),
@@ -594,6 +601,7 @@ impl Leader {
             self.scheduler.arrivals.next_deadline().filter(|_| self.can_work()),
             self.shortage.next_deadline(&self.blocked),
             self.next_survey().map(|due| due.max(now)),
+            self.deadline_of_loads(now),
             self.locks.next_deadline(),
             self.draft.rests.next_deadline(),
             start.filter(|_| self.can_work() && self.may_run_agents()),

@@ -26,6 +26,7 @@ use crate::home::{ListId, Verdict};
 use crate::host::Context;
 use crate::ids::{Era, LaunchKey, Moment, Name, PlaceId, owner_of};
 use crate::record::Change;
+use crate::state::{Due, Stored};
 
 /// So many lists are repaired or returned at once. Outcomes that wait to be shown never wait for those.
 const BACKLOG_LISTS_MAX: usize = 8;
@@ -36,6 +37,11 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
 /// For this long, a place that has refused one letter is asked to take others only if the home insists.
 const SHUNNED_FOR: Duration = Duration::from_secs(30);
 const REFUSALS_BEFORE_INSISTING: usize = 4;
+/// It insists sooner once refusals have cost this much time. Those of a large letter could otherwise be forgotten
+/// faster than they come.
+const WASTED_TIME_MAX: Duration = Duration::from_secs(4);
+/// A larger letter waits for room in memory (`load.rs`).
+const UNCHECKED_BYTES_MAX: usize = 2 << 20;
 /// While this many have not answered a letter, it goes to no further place that is known to be silent.
 const SILENT_WITNESSES_MAX: usize = 3;
 
@@ -82,12 +88,33 @@ struct Delivery {
     count: u64,
     /// Every place that answers has refused.
     lacks_room: bool,
+    wasted_time: Duration,
+    memory: Memory,
+}
+
+/// Whether there is room for a delivery's next letter.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Memory {
+    #[default]
+    Unasked,
+    Awaited,
+    Given,
 }
 
 impl Delivery {
     fn new(start: u64, now: Moment) -> Delivery {
-        let (asked, last, count, lacks_room) = Default::default();
-        Delivery { start, since: now, due: now, asked, last, count, lacks_room }
+        let (asked, last, count, lacks_room, wasted_time, memory) = Default::default();
+        Delivery {
+            start,
+            since: now,
+            due: now,
+            asked,
+            last,
+            count,
+            lacks_room,
+            wasted_time,
+            memory,
+        }
     }
 }
 
@@ -98,6 +125,16 @@ impl Copier {
 
     pub fn note_owed(&mut self) {
         self.due = Some(Moment::default());
+    }
+
+    pub fn give_room(&mut self, batch: &Name) {
+        let mut all = self.deliveries.iter_mut();
+        if let Some((_, it)) =
+            all.find(|((list, _), it)| list.batch == *batch && it.memory == Memory::Awaited)
+        {
+            (it.memory, it.due) = (Memory::Given, Moment::default());
+            self.note_owed();
+        }
     }
 
     /// The other open places, with the best witness first.
@@ -178,6 +215,9 @@ impl Leader {
 
     fn deliver(&mut self, context: Context<'_>, delivery: &mut Delivery, mut owed: Consignment) {
         delivery.due = context.now + WITNESS_TIMEOUT * context.slowdown;
+        if delivery.memory == Memory::Awaited {
+            return;
+        }
         self.copier.shunned.retain(|_, (at, _)| context.now.since(*at) < SHUNNED_FOR);
         let places = match owed.purpose {
             Purpose::Return { .. } => [owed.list.home].into(),
@@ -187,7 +227,9 @@ impl Leader {
         let answering = || unasked().filter(|it| self.answers(context, *it));
         let shunned = &self.copier.shunned;
         let roomy = answering().find(|it| !shunned.contains_key(it));
-        let roomy = roomy.filter(|_| shunned.len() < REFUSALS_BEFORE_INSISTING);
+        let roomy = roomy.filter(|_| {
+            shunned.len() < REFUSALS_BEFORE_INSISTING && delivery.wasted_time < WASTED_TIME_MAX
+        });
         let roomiest = || answering().min_by_key(|it| Reverse(shunned.get(it).map(|(_, mib)| mib)));
         let promising = roomy.or_else(roomiest);
         owed.urgency = match owed.purpose {
@@ -211,6 +253,11 @@ impl Leader {
         delivery.lacks_room |= promising.is_none() && refusals().next().is_some();
         let Some(to) = chosen else { return };
         let Some((first, bytes)) = self.draft.state().fit_to_a_letter(&mut owed) else { return };
+        if std::mem::take(&mut delivery.memory) == Memory::Unasked && bytes > UNCHECKED_BYTES_MAX {
+            delivery.memory = Memory::Awaited;
+            let launch = LaunchKey { batch: owed.list.batch, id: first };
+            return self.loader.push(Due { launch, what: Stored::Copy, bytes: bytes as u64 });
+        }
         let sending = Duration::from_micros((bytes / BYTES_PER_MICROSECOND) as u64);
         delivery.asked.insert(to, None);
         let unanswered = delivery.asked.values().filter(|it| it.is_none()).count();
@@ -247,6 +294,7 @@ impl Leader {
         free_mib: i32,
     ) {
         self.copier.note_owed();
+        self.loader.note_copied(&consignment.list.batch);
         if verdict == Verdict::Accepted {
             self.copier.shunned.entry(to).and_modify(|it| it.1 = free_mib);
             if self.draft.state().counts_as_witness(to) {
@@ -265,6 +313,7 @@ impl Leader {
                 _ => delivery.asked.insert(to, Some(context.now)),
             };
             if last == to {
+                delivery.wasted_time = context.now.since(delivery.since) + sending;
                 delivery.due = context.now + sending + ASK_AGAIN_AFTER * delivery.lacks_room.into();
             }
         }

@@ -376,7 +376,7 @@ impl Leader {
             }
             _ => Priority::Large,
         };
-        check(self.draft.state(), context, priority, held, growth.bytes)
+        check(self.draft.state(), self.after_loads(context), priority, held, growth.bytes)
     }
 
     /// The first table that has no room for these writes.
@@ -482,7 +482,8 @@ impl Leader {
             || effects.writes.iter().flat_map(|it| &it.value).map(|it| it.len()).sum::<usize>();
         let stored_bytes = context.room.is_busy.then(|| new_bytes + row_bytes());
         let bulky = stored_bytes.filter(|bytes| *bytes > bulk_bytes_max(context));
-        let waits_for_mail = bytes > SMALL_BYTES_MAX
+        // By using up its answer, a step lets as much of the mail arrive.
+        let waits_for_mail = bytes > SMALL_BYTES_MAX + before.answer_bytes() as u64
             && !self.shortage.exempt.contains(&id)
             && self.check_step(beside_mail(context), &after.terms.launch, &growth).is_err();
         let mail = waits_for_mail.then_some(Obstacle::Mail(growth));
@@ -648,6 +649,7 @@ impl Leader {
                 Some((call.launch.clone(), Growth::new(holder, call.size_bytes() as u64)))
             }
             Letter::Wakeup { resident: _, owner: _, wakeup: _ }
+            | Letter::Delivery { resident: _, launch: _, agent: _, wakeup: _ }
             | Letter::Cancellations { version: _, predecessors: _, cancellations: _ }
             | Letter::Stranded { launch: _, agent: _, report: _ }
             | Letter::Share { launch: _, news: _ }

@@ -1,4 +1,4 @@
-//! Choosing how fast overdue agents are woken. `state/rouse.rs` wakes them.
+//! Choosing how fast overdue agents are woken. `state/rouse.rs` wakes them, and `load.rs` checks that they fit.
 //!
 //! To wake an agent that is in the store costs each replica some reads, and then its memory. A place wakes a few of those
 //! at once. If more are overdue it has a *backlog*, and hundreds of places may have one together. So it then goes on only
@@ -37,6 +37,12 @@ pub struct Rousing {
     paused_until: Moment,
 }
 
+impl Rousing {
+    pub fn backlog_paused_until(&self) -> Option<Moment> {
+        self.has_backlog.then_some(self.paused_until)
+    }
+}
+
 /// The part of the memory that counts as in use, at the place's fullest node.
 fn fullness(room: Room) -> f64 {
     let free = |it: Headroom| f64::from(it.free_mib) / f64::from(it.whole_mib.max(1));
@@ -61,7 +67,7 @@ impl Leader {
         if !is_any_overdue || *lacks_leave || !self.can_work() {
             return;
         }
-        let bytes = self.rouse_up_to(bytes_max);
+        let bytes = self.rouse_up_to(context, bytes_max);
         let has_backlog = (bytes >= FEW_BYTES && self.is_any_overdue()) || (bytes > 0 && is_scarce);
         self.rousing = Rousing { has_backlog, has_read: bytes > 0, ..Rousing::default() };
         if has_backlog {
@@ -72,21 +78,21 @@ impl Leader {
     }
 
     /// Returns how much it has read from the store.
-    fn rouse_up_to(&mut self, bytes_max: u64) -> u64 {
+    fn rouse_up_to(&mut self, context: Context<'_>, bytes_max: u64) -> u64 {
         self.draft.change(Change::Clock(self.clock.now()));
         let (memory_bytes, mut count, mut bytes) = (self.draft.state().memory_bytes(), 0, 0);
         while count < ROUSED_PER_TURN_MAX && bytes < bytes_max && self.is_any_overdue() {
+            let waiting = self.loader.count_large();
             self.draft.change(Change::Rouse);
+            self.load_due(context);
             count += 1;
             bytes = self.draft.state().memory_bytes().saturating_sub(memory_bytes);
+            // It takes no memory yet, but it has been read.
+            if self.loader.count_large() > waiting {
+                bytes = bytes.max(bytes_max);
+            }
         }
         bytes
-    }
-
-    /// See [`Place::backlog_paused_until`](crate::Place::backlog_paused_until).
-    pub fn backlog_paused_until(&self) -> Option<Moment> {
-        let is_at_work = || !self.is_halted() && !self.is_audited && self.can_work();
-        (self.rousing.has_backlog && is_at_work()).then_some(self.rousing.paused_until)
     }
 
     /// No wait ends in a paused cluster, so that a cancellation there finds each agent where the backup has it.

@@ -39,6 +39,8 @@ const SURVEY_PAUSE_PER_AGENT: Duration = Duration::from_micros(10);
 /// How often a stall is reported again. One for memory is reported only once no step has got any for this long.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 const REPORTS_AT_ONCE_MAX: usize = 1024;
+/// The outline of a swapped agent may hold a large answer, so one survey looks only at agents of about this size.
+const SURVEYED_BYTES_MAX: u64 = 16 << 20;
 const HELD_BACK_MAX: usize = 16;
 
 /// What a launch would add. Each value is its share for that, in thirty-seconds.
@@ -62,6 +64,8 @@ pub struct Shares {
     /// The largest of the launches that waited for their share at the last survey.
     held_back: Vec<LaunchKey>,
     next_survey: Moment,
+    /// How many of the swapped agents the surveys have got through.
+    surveyed: usize,
 }
 
 impl Shares {
@@ -173,13 +177,14 @@ impl Leader {
             Some(_) => {}
         }
         self.swap_agents(context, context.now.since(self.shares.last_progress));
+        let swapped = self.next_swapped_launches(context.now);
         let state = self.draft.state();
         let pause = SURVEY_INTERVAL + SURVEY_PAUSE_PER_AGENT * state.agents() as u32;
         self.shares.next_survey = context.now + pause;
         self.shares.passes.retain(|id, _| state.residents.get(*id).is_some());
         self.shares.held_back = self.held_back_launches();
 
-        let stalls = self.stalls(context);
+        let stalls = self.stalls(context, &swapped);
         self.shares.reported.retain(|launch, (then, stall)| {
             context.now.since(*then) < REPORT_INTERVAL
                 && stalls.get(launch).is_some_and(|it| it.1 == *stall)
@@ -196,6 +201,24 @@ impl Leader {
         }
     }
 
+    /// The launches of the swapped agents that this survey looks at.
+    fn next_swapped_launches(&mut self, now: Moment) -> Vec<LaunchKey> {
+        if !self.shares.has_shortage_lasted(now) {
+            return Vec::new();
+        }
+        let (swapped, mut launches, mut bytes) = (&self.draft.state().swapped, Vec::new(), 0);
+        let first = std::mem::take(&mut self.shares.surveyed);
+        for (needed_bytes, launch) in swapped.values().filter(|(it, _)| *it > 0).skip(first) {
+            if bytes >= SURVEYED_BYTES_MAX {
+                self.shares.surveyed = first + launches.len();
+                break;
+            }
+            bytes += needed_bytes;
+            launches.push(launch.clone());
+        }
+        launches
+    }
+
     fn held_back_launches(&self) -> Vec<LaunchKey> {
         let residents = &self.draft.state().residents;
         let steps = self.blocked.lacking_room(ResidentId(0));
@@ -206,7 +229,11 @@ impl Leader {
     }
 
     /// The launches whose machines here all wait, for their home or for memory. Each comes with its home.
-    fn stalls(&self, context: Context<'_>) -> BTreeMap<LaunchKey, (PlaceId, Stall)> {
+    fn stalls(
+        &self,
+        context: Context<'_>,
+        swapped: &[LaunchKey],
+    ) -> BTreeMap<LaunchKey, (PlaceId, Stall)> {
         let (residents, mut stalls) = (&self.draft.state().residents, BTreeMap::new());
         for (id, obstacle) in self.blocked.lacking_room(ResidentId(0)) {
             if let Some(resident @ Resident { terms, .. }) = residents.get(id)
@@ -217,8 +244,7 @@ impl Leader {
                 stalls.insert(terms.launch.clone(), (terms.home, stall));
             }
         }
-        let swapped = self.draft.state().swapped.values().map(|(_, launch)| launch);
-        for launch in swapped.take_while(|_| self.shares.has_shortage_lasted(context.now)) {
+        for launch in swapped {
             if !stalls.contains_key(launch)
                 && let Some((_, parked)) = residents.parked.of_launch(launch).next()
             {
@@ -242,12 +268,12 @@ impl Leader {
             }
         }
         stalls.retain(|launch, (_, stall)| {
-            residents.parked.of_launch(launch).all(|(_, parked)| {
+            residents.parked.of_launch(launch).all(|(id, parked)| {
                 let machine = (parked.resident.outermost(), parked.resident.letters_sent);
                 if let Wait::Swapped(_) = parked.resident.wait {
                     stall.blocked.push(machine);
                     (stall.need, stall.has_swapped_agents) = (stall.need.min(Need::Memory), true);
-                    return true;
+                    return !self.draft.state().is_due(launch.owner(), id);
                 }
                 stall.waiting.push(machine);
                 matches!(parked.resident.wait, Wait::Home { .. })

@@ -70,7 +70,9 @@ impl Leader {
         let mut next = swapped.keys().next();
         while let Some(first @ (owner, _)) = next {
             let (last, mut taken_bytes) = ((owner.clone(), ResidentId(u64::MAX)), 0);
-            for (&(_, id), &(bytes, _)) in swapped.range(first..&last).take(SWAPPED_AT_ONCE_MAX) {
+            // `load.rs` brings back those that are only due, and younger ones must not take their room.
+            let lacking = swapped.range(first..&last).take_while(|(_, (bytes, _))| *bytes > 0);
+            for (&(_, id), &(bytes, _)) in lacking.take(SWAPPED_AT_ONCE_MAX) {
                 let lack = self.lack_for(context, owner, (taken_bytes + bytes) as usize);
                 // One that can no longer fit at all must come back to fail.
                 if lack == Some(Lack::Memory)

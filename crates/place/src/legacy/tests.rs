@@ -68,3 +68,31 @@ fn an_initial_state_converts_to_a_new_one() {
         );
     }
 }
+
+/// The release did not count what a loss recovery adds to the launch records.
+#[test]
+fn the_conversion_takes_over_none_of_the_releases_counts_of_a_home() {
+    let mut miscounts = 0;
+    for (first, records, _) in released_logs() {
+        let mut state = VersionedState::decode(&first).unwrap();
+        for record in &records {
+            state.apply_record(record).unwrap();
+            let Version::V10(mut old) = state.0.clone() else { panic!("the record is new") };
+            let has_losses = !old.loss_recovery.lost.is_empty();
+            for batch in old.homes.values_mut().flat_map(|home| home.batches.values_mut()) {
+                let running = batch.running.values().map(|it| it.size_bytes());
+                let ended = batch.outcomes.with_states_from(0).map(|it| it.stored_bytes());
+                let mut empty = v10::home::batch::Batch::default();
+                let left =
+                    batch.left.iter().map(|((id, agent), it)| empty.keep(id, *agent, it.clone()));
+                let salvaged = batch.salvaged.values().map(|(_, it)| it.size_bytes());
+                let bytes: usize = running.chain(ended).chain(left).chain(salvaged).sum();
+                assert!(bytes == batch.counted_bytes || has_losses);
+                miscounts +=
+                    usize::from(bytes != std::mem::replace(&mut batch.counted_bytes, bytes));
+            }
+            assert!(VersionedState(Version::V10(old)).into_current() == *state.to_current());
+        }
+    }
+    assert!(miscounts > 0);
+}

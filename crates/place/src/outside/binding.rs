@@ -86,7 +86,10 @@ impl Binding {
     }
 
     /// A hash of the parts of the URL that choose the database. The user's name does so only if nothing else names one.
-    pub(crate) fn location(&self) -> u128 {
+    pub fn location(&self) -> u128 {
+        if let Some(location) = self.location_before_blank() {
+            return location;
+        }
         let url = self.url.split_once("://").map_or(&*self.url, |(_, rest)| rest);
         let (login, url) = url.split_once('@').unwrap_or(("", url));
         let (address, options) = url.split_once('?').unwrap_or((url, ""));

@@ -5,6 +5,7 @@ mod binding;
 mod history;
 mod http;
 mod receipt;
+mod secrets;
 mod sql;
 
 use serde::{Deserialize, Serialize};

@@ -193,7 +193,7 @@ pub enum Change {
     Outcomes(Box<CopyChange>),
     /// Facts about launchers, each with its batch.
     Launchers(Vec<(Name, Launcher)>),
-    /// The place once issued the numbers before `next`, and has lost its record of that.
+    /// The place once issued the numbers before `next`, and has lost its record of that. Only ca691e6b wrote this.
     Skip {
         to: PlaceId,
         next: Sequence,
@@ -206,6 +206,13 @@ pub enum Change {
     Retry(Box<crate::command::hold::RetryChange>),
     /// With all its rows.
     DropTable(Name),
+    /// So many places have retired. See `state/audit.rs`. It needs format 14.
+    NoteRetirements(u32),
+    /// At a home: makes the outcome of a launch that has ended. It needs version 14. See `state/due.rs`.
+    EndLaunch {
+        home: PlaceId,
+        launch: Box<LaunchKey>,
+    },
 
     /// Does nothing. It stays last, so that it changes no other variant's number.
     #[cfg(feature = "trial-version")]

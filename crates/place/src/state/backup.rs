@@ -50,6 +50,13 @@ impl State {
         Some((self.backup.reached.0, self.backup.pinned.0.as_deref()?))
     }
 
+    /// What a backup holds of this state.
+    pub fn without_secrets(&self) -> State {
+        let mut state = self.clone();
+        state.outside.bindings.blank_secrets();
+        state
+    }
+
     pub fn is_past_cut(&self, number: u64) -> bool {
         self.backup.reached >= (number, CutStage::Cut)
     }

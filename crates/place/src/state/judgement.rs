@@ -200,8 +200,10 @@ impl State {
         let mail = (key.id.clone(), Origin::Mail(at));
         let had_mail = self.version >= VERSION_14
             && home.batch(&key.batch).is_some_and(|batch| batch.salvaged.contains_key(&mail));
+        let lacks_mail =
+            had_mail || (self.may_have_lost_mail(at, key) && self.is_awaiting_owner(at, key));
         self.with_launch(at, key, events, |launch, effects| {
-            if had_mail && launch.was_seen_alive() {
+            if lacks_mail && launch.was_seen_alive() {
                 launch.hear_of_lost_mail();
             }
             let is_known_to_have_ended = is_awaited || may_have_been_shown;
@@ -220,6 +222,7 @@ impl State {
                 }
             }
         });
+        self.end_launch(at, key, events);
         let (now, elsewhere) =
             (self.time_of_day(), witness.filter(|it| self.counts_as_witness(*it)));
         let Some(home) = self.homes.get_mut(&at) else { return };

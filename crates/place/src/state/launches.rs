@@ -1,6 +1,8 @@
 //! How changes apply to the launches whose home this is: each is recorded, held until there is room
 //! for it to start, and has its outcome kept until the batch is forgotten.
 
+use super::due::PROMPT_OUTCOME_BYTES_MAX;
+use super::lost_mail::awaits_owner;
 use super::rouse::Sweep;
 use super::{Event, Item, Lifecycle, State};
 use crate::agent::cancellation::{Cancellation, Target};
@@ -11,6 +13,7 @@ use crate::agent::resident::Wakeup;
 use crate::command::{ClosedBatches, Rejection};
 use crate::common::fields::account_for_fields;
 use crate::common::ledger::name_bytes;
+use crate::common::version::VERSION_14;
 use crate::handoff::letter::Letter;
 use crate::home::{Batch, Effects, Home, Launch, LaunchMut, Loss};
 use crate::ids::{LaunchKey, Name, PlaceId, Timestamp, owner_of};
@@ -267,6 +270,9 @@ impl State {
 
     pub(super) fn read_posts(&mut self, home: PlaceId, letter: Posts, events: &mut Vec<Event>) {
         let key = letter.launch.clone();
+        if self.may_have_lost_mail(home, &key) && awaits_owner(&letter.posts) {
+            self.cancel(home, &key, Cancellation::HomeLost, events);
+        }
         let record = self.homes.get(&home).and_then(|home| home.launch(&key));
         if record.is_some_and(|launch| !launch.has_ended()) {
             self.with_launch(home, &key, events, |launch, effects| launch.read(letter, effects));
@@ -302,10 +308,37 @@ impl State {
         if !effects.failed_children.is_empty() {
             held.batch_mut(&key.batch).note_failed_children(&key.id, &effects.failed_children);
         }
+        let stored_bytes =
+            has_ended.then(|| held.launch(key)).flatten().map(Launch::gathered_bytes);
+        // Nothing would remember that the cancellation must outlast the launch.
+        let may_wait = self.version >= VERSION_14 && !effects.leaves_orphans;
+        let mut is_over = false;
+        match stored_bytes {
+            Some(bytes) if may_wait && bytes > PROMPT_OUTCOME_BYTES_MAX => {
+                self.list_ending(home, key.clone(), bytes, events)
+            }
+            Some(_) => {
+                self.file_outcome(home, key, events);
+                is_over = !effects.leaves_orphans;
+            }
+            None => {}
+        }
+        if effects.has_news {
+            events.push(Event::News);
+        }
+        self.carry_out(home, key, effects, events);
+        if is_over {
+            self.cancellations.withdraw(key);
+        }
+    }
+
+    /// Replaces the record of a launch that has ended by its outcome.
+    pub(super) fn file_outcome(&mut self, home: PlaceId, key: &LaunchKey, events: &mut Vec<Event>) {
         let take = |launch: &mut LaunchMut<'_>| {
             (launch.arguments(), launch.fingerprint, launch.take_outcome(key.id.clone(), self.id))
         };
-        if has_ended && let Some((arguments, fingerprint, outcome)) = held.remove_record(key, take)
+        if let Some(held) = self.homes.get_mut(&home)
+            && let Some((arguments, fingerprint, outcome)) = held.remove_record(key, take)
         {
             // Until the outcome has a second copy, the arguments must outlast the loss of the registrar.
             held.copies.learn(&KnownLaunch {
@@ -313,16 +346,8 @@ impl State {
                 fingerprint,
                 ..KnownLaunch::new(key.clone(), home)
             });
-            events.push(Event::Ended { has_failed: outcome.result.is_err() });
+            events.extend([Event::Ended { has_failed: outcome.result.is_err() }, Event::News]);
             held.file(&key.batch, outcome);
-        }
-        if has_ended || effects.has_news {
-            events.push(Event::News);
-        }
-        let leaves_orphans = effects.leaves_orphans;
-        self.carry_out(home, key, effects, events);
-        if has_ended && !leaves_orphans {
-            self.cancellations.withdraw(key);
         }
     }
 
@@ -333,8 +358,8 @@ impl State {
         effects: Effects,
         events: &mut Vec<Event>,
     ) {
-        for (address, wakeup) in effects.wakeups {
-            self.answer(address, key, wakeup, events);
+        for (address, agent, wakeup) in effects.wakeups {
+            self.deliver(address, key, agent, wakeup, events);
         }
         for (place, news) in effects.share_news {
             let letter = Letter::Share { launch: key.clone(), news };

@@ -3,10 +3,12 @@
 //! Applying a change is deterministic and cannot fail. It also reports [`Event`]s, which only a leader
 //! uses.
 
+mod audit;
 mod backup;
 mod cancellation;
 mod capacity;
 mod claims;
+mod due;
 mod fence;
 mod flush;
 mod handover;
@@ -16,6 +18,7 @@ mod launchers;
 mod launches;
 mod left;
 pub mod loss_recovery;
+mod lost_mail;
 mod options;
 mod outbox;
 mod outcome_copies;
@@ -28,10 +31,10 @@ mod retire;
 mod rouse;
 mod routine;
 mod salvage;
+mod salvage_rounds;
 mod sent;
 pub mod session;
 mod sizes;
-mod skip;
 mod swap;
 pub mod witness;
 
@@ -40,10 +43,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
+pub use due::{Due, Stored};
 use loss_recovery::LossRecovery;
 pub use outbox::{Item, Outbox};
 pub use queue::{Queue, Queued};
 use residents::Residents;
+pub use salvage_rounds::SalvageCursor;
 pub use session::{Recalled, Sessions};
 use witness::Witness;
 
@@ -68,7 +73,7 @@ use crate::store::mirror::Mirror;
 use crate::store::stored_tables::StoredTables;
 
 /// The limit on the large answers that wait at one place for the steps of one owner's agents.
-const UNUSED_ANSWERS_BYTES_MAX: u64 = 16 << 20;
+pub const UNUSED_ANSWERS_BYTES_MAX: u64 = 16 << 20;
 
 /// A copy takes time only for the header and the work under way. See `store/mod.rs`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -137,6 +142,8 @@ pub struct State {
 pub enum Event {
     /// The resident's wait is over.
     Runnable(ResidentId),
+    /// Something waits to be loaded from the store.
+    Due(Box<Due>),
     /// There is something new in the outbox.
     Outbound { to: PlaceId, sequence: Sequence },
     /// These agents are to be stopped, and may be at any place.
@@ -377,6 +384,7 @@ impl State {
                 self.keep_salvaged(home, *salvaged, events)
             }
             Change::Launch(claimed) => self.launch(*claimed, events),
+            Change::EndLaunch { home, launch } => self.end_launch(home, &launch, events),
             Change::Start(position) => self.queue.remove(position),
             Change::AnswerJoin { home, launch, to } => {
                 self.with_launch(home, &launch, events, |launch, effects| {
@@ -412,7 +420,8 @@ impl State {
             Change::Swap { id, needed_bytes: Some(bytes) } => self.swap_out(id, bytes),
             Change::Swap { id, needed_bytes: None } => self.swap_in(id, events),
             Change::Halt => self.is_halted = true,
-            Change::Skip { to, next } => self.skip(to, next),
+            Change::NoteRetirements(count) => self.note_retirements(count),
+            Change::Skip { to, next } => *self.outbox.next.get_mut(to) = next,
             Change::LossRecovery(order) => self.take_loss_recovery(order, events),
             Change::SetCapacity { capacity, session } => {
                 (self.capacity, self.capacity_session) = (capacity, session)
@@ -476,11 +485,13 @@ impl State {
                 launches.into_iter().for_each(|launch| self.read_lost_record(launch, events))
             }
             Letter::ClosedBatches(closed) => self.close_batches(closed, events),
-            Letter::Wakeup { resident, wakeup, .. } if at == self.id => {
+            Letter::Wakeup { resident, wakeup, .. } | Letter::Delivery { resident, wakeup, .. }
+                if at == self.id =>
+            {
                 self.wake_by_letter(resident, wakeup, events)
             }
             Letter::Outside(letter) => self.take_call(at, letter, events),
-            Letter::Wakeup { .. } => {}
+            Letter::Wakeup { .. } | Letter::Delivery { .. } => {}
             // The leader makes the call, and records only its writes and its answer.
             Letter::TableCall { .. } => {}
             Letter::HandoverState(handover_state) => {

@@ -12,4 +12,8 @@ use crate::outside::History;
 pub enum StateOption {
     /// Of each resource that has ever been unbound or out of reach.
     Histories(Arc<BTreeMap<Name, History>>),
+    /// See `state/audit.rs`.
+    Retirements(u32),
+    /// It is never empty.
+    Endings(Arc<super::due::Endings>),
 }

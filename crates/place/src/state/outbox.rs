@@ -80,7 +80,7 @@ impl Outbox {
             }
             Item::Letter(it) => {
                 let kind = match &**it {
-                    Letter::Wakeup { .. } => Backlog::Answers,
+                    Letter::Wakeup { .. } | Letter::Delivery { .. } => Backlog::Answers,
                     Letter::Posts(it) if it.posts.iter().any(|post| post.receiver().is_some()) => {
                         Backlog::Messages
                     }

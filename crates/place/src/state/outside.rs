@@ -69,11 +69,16 @@ impl Key for CallId {
 
 impl State {
     pub(crate) fn history(&self, name: &Name) -> Option<&History> {
-        self.options.iter().find_map(|StateOption::Histories(all)| all.get(name))
+        self.options
+            .iter()
+            .find_map(|it| if let StateOption::Histories(all) = it { all.get(name) } else { None })
     }
 
     fn set_history(&mut self, name: Name, history: History) {
-        match self.options.iter_mut().map(|StateOption::Histories(all)| all).next() {
+        let mut options = self.options.iter_mut();
+        match options
+            .find_map(|it| if let StateOption::Histories(all) = it { Some(all) } else { None })
+        {
             Some(all) => drop(Arc::make_mut(all).insert(name, history)),
             None => self.options.push(StateOption::Histories(Arc::new([(name, history)].into()))),
         }

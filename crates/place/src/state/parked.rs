@@ -1,7 +1,7 @@
 //! The residents whose waits may be long. There may be millions, so a flush takes them out of memory.
 //!
 //! Each also has an *outline*, which is listed by its launch. Whatever looks for the parked agents of a launch or a
-//! batch reads only those.
+//! batch reads only those. If a resident has been woken and not loaded yet (`due.rs`), only its outline shows that.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,10 +11,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
-use crate::agent::resident::Resident;
+use crate::agent::resident::{Resident, Wait, Wakeup};
 use crate::common::ledger::Ledger;
 use crate::ids::{LaunchKey, ResidentId};
 use crate::store::map::{Map, Value};
+
+/// A smaller resident that has been read to be woken stays in memory until the next flush, since it is soon loaded.
+const KEPT_BYTES_MAX: usize = 4 << 10;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Parked {
@@ -46,6 +49,24 @@ impl Value for Outline {
     }
 }
 
+/// Its own, and the one that a retry is about to give it.
+fn programs_of(resident: &Resident) -> impl Iterator<Item = ProgramHash> + use<> {
+    let next = match &resident.wait {
+        Wait::Swapped(wakeup) if let Wakeup::Retry(release) = &**wakeup => release.program(),
+        _ => None,
+    };
+    [resident.terms.program].into_iter().chain(next)
+}
+
+impl Outline {
+    /// Gives the resident the wakeup that has come since it was stored, if any has.
+    fn complete(&self, resident: &mut Arc<Resident>) {
+        if let Wait::Swapped(_) = self.resident.wait {
+            Arc::make_mut(resident).wait = self.resident.wait.clone();
+        }
+    }
+}
+
 impl Parked {
     pub fn is_empty(&self) -> bool {
         self.programs.is_empty()
@@ -56,8 +77,7 @@ impl Parked {
     }
 
     pub(super) fn insert(&mut self, id: ResidentId, resident: Arc<Resident>) {
-        *self.programs.entry(resident.terms.program).or_default() += 1;
-        self.bytes.add(resident.terms.launch.owner(), resident.size_bytes());
+        self.add_to_counts(&resident);
         self.hollow.extend(resident.is_hollow().then_some(id));
         let mut outline =
             Outline { resident: Resident::clone(&resident), size_bytes: resident.size_bytes() };
@@ -68,15 +88,60 @@ impl Parked {
     }
 
     pub(super) fn remove(&mut self, id: ResidentId) -> Option<Arc<Resident>> {
-        let resident = if self.is_empty() { None } else { self.all.remove(&id) }?;
-        self.outlines.remove(&(resident.terms.launch.clone(), id));
-        self.bytes.subtract(resident.terms.launch.owner(), resident.size_bytes());
+        let mut resident = if self.is_empty() { None } else { self.all.remove(&id) }?;
+        let outline = self.outlines.remove(&(resident.terms.launch.clone(), id));
+        outline.inspect(|it| it.complete(&mut resident));
         self.hollow.remove(&id);
-        match self.programs.get_mut(&resident.terms.program) {
-            Some(count @ 2..) => *count -= 1,
-            _ => _ = self.programs.remove(&resident.terms.program),
-        }
+        self.take_from_counts(&resident);
         Some(resident)
+    }
+
+    fn add_to_counts(&mut self, resident: &Resident) {
+        self.bytes.add(resident.terms.launch.owner(), resident.size_bytes());
+        programs_of(resident).for_each(|it| *self.programs.entry(it).or_default() += 1);
+    }
+
+    fn take_from_counts(&mut self, resident: &Resident) {
+        self.bytes.subtract(resident.terms.launch.owner(), resident.size_bytes());
+        for program in programs_of(resident) {
+            match self.programs.get_mut(&program) {
+                Some(count @ 2..) => *count -= 1,
+                _ => _ = self.programs.remove(&program),
+            }
+        }
+    }
+
+    /// Puts the wakeup in the resident's outline, unless that has one. Returns the outline before and after.
+    pub(super) fn keep_wakeup(
+        &mut self,
+        id: ResidentId,
+        wakeup: Wakeup,
+    ) -> Option<[Arc<Outline>; 2]> {
+        let resident = self.get(id)?;
+        let key = (resident.terms.launch.clone(), id);
+        if resident.size_bytes() > KEPT_BYTES_MAX {
+            self.all.evict(&id);
+        }
+        let [before, after] = self.outlines.update(&key, |outline| {
+            let before =
+                Some(outline.clone()).filter(|it| !matches!(it.resident.wait, Wait::Swapped(_)))?;
+            let Outline { resident, size_bytes } = Arc::make_mut(outline);
+            *size_bytes += wakeup.size_bytes();
+            resident.wait = Wait::Swapped(Box::new(wakeup));
+            Some([before, outline.clone()])
+        })??;
+        self.add_to_counts(&after.resident);
+        self.take_from_counts(&before.resident);
+        Some([before, after])
+    }
+
+    /// All of them, with their images.
+    pub(super) fn whole(&self) -> impl Iterator<Item = Resident> {
+        self.starting_at(None).filter_map(|(id, outline)| {
+            let mut resident = self.all.read(&id)?;
+            outline.complete(&mut resident);
+            Some(Arc::unwrap_or_clone(resident))
+        })
     }
 
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {

@@ -31,10 +31,6 @@ impl Queue {
         &self.bytes
     }
 
-    pub fn oldest(&self) -> Option<&NewLaunch> {
-        self.waiting.values().next().map(|queued| &queued.launch)
-    }
-
     pub fn starting_at(&self, first: u64) -> impl Iterator<Item = (&u64, &Queued)> {
         self.waiting.range(first..)
     }

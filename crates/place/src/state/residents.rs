@@ -8,8 +8,9 @@ use waypoint_machine::{Answer, RefusalReason};
 
 use super::parked::Parked;
 use super::{Event, Item, State};
-use crate::agent::resident::{Resident, Wait, Wakeup};
+use crate::agent::resident::{Resident, ResidentOption, Wait, Wakeup};
 use crate::common::ledger::{Ledger, SMALL_ANSWER_BYTES_MAX};
+use crate::common::version::VERSION_14;
 use crate::home::Verdict;
 use crate::ids::{AgentId, LaunchKey, ResidentId};
 use crate::store::mirror::Mirror;
@@ -84,12 +85,7 @@ impl Residents {
 
     /// All of them, with their images. This reads every parked one.
     pub fn whole(&self) -> impl Iterator<Item = Resident> {
-        let parked = self.parked.all.starting_at(None).map(|(_, it)| Resident::clone(&it));
-        self.active().map(|(_, resident)| resident.clone()).chain(parked)
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.active.is_empty() && self.parked.is_empty()
+        self.active().map(|(_, resident)| resident.clone()).chain(self.parked.whole())
     }
 
     pub fn has_any_of(&self, launch: &LaunchKey) -> bool {
@@ -261,7 +257,12 @@ impl State {
     }
 
     pub(super) fn wake(&mut self, id: ResidentId, wakeup: Wakeup, events: &mut Vec<Event>) {
-        if let Some(mut resident) = self.take(id) {
+        if self.version >= VERSION_14 && !self.residents.active.contains_key(&id) {
+            self.wake_in_store(id, wakeup, events);
+        } else if let Some(mut resident) = self.take(id) {
+            if matches!(wakeup, Wakeup::Retry(_)) && self.version >= VERSION_14 {
+                Arc::make_mut(&mut resident).options.push(ResidentOption::Retried);
+            }
             Arc::make_mut(&mut resident).wait = Wait::Over(wakeup);
             self.put(id, resident, events);
         }

@@ -34,6 +34,7 @@ impl State {
     pub(crate) fn is_ready_to_hand_over(&self) -> bool {
         matches!(self.lifecycle, Lifecycle::Frozen { .. })
             && self.outbox.len() == 0
+            && self.endings().is_none()
             && !self.witness.is_awaited()
     }
 

@@ -12,6 +12,7 @@ use waypoint_machine::Answer;
 
 use super::{Event, State};
 use crate::agent::resident::{Wait, Wakeup};
+use crate::common::version::VERSION_14;
 use crate::home::Home;
 use crate::ids::{LaunchKey, Name, ResidentId, Timestamp};
 use crate::record::Lifecycle;
@@ -98,7 +99,12 @@ impl State {
         }?;
         self.sweeps.insert(sweep, (outline.resident.terms.launch.clone(), ResidentId(id.0 + 1)));
         if let Wait::Swapped(_) = outline.resident.wait {
-            return self.cancellation_of(&outline.resident).map(|_| self.swap_in(id, events));
+            self.cancellation_of(&outline.resident)?;
+            match self.version >= VERSION_14 {
+                true => self.list_as_due(outline.resident.terms.launch.clone(), id, events),
+                false => self.swap_in(id, events),
+            }
+            return Some(());
         }
         self.wake(id, self.interruption_of(&outline.resident)?, events);
         Some(())

@@ -8,51 +8,22 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use waypoint_machine::{Encoding, ProgramHash, SavedState};
+use waypoint_machine::{Encoding, SavedState};
 
-use super::State;
+use super::salvage_rounds::Parts;
+use super::{Item, State};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::launch::{KnownLaunch, Terms};
 use crate::agent::leftovers::{Leftover, LeftoverKind, Origin};
 use crate::agent::post::{End, Post};
 use crate::agent::report::{Outcome, Report};
 use crate::agent::resident::{Form, Resident};
-use crate::command::{Command, Found, Salvaged, SalvagedLeftovers, Trust};
+use crate::command::{Command, Found, SalvagedLeftovers, Trust};
 use crate::common::directory::{Directory, Standing};
+use crate::common::fields::account_for_fields;
+use crate::handoff::letter::Letter;
 use crate::home::Home;
-use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Timestamp};
-
-/// One command carries outcomes up to about this size, and at least one.
-const PART_BYTES_MAX: usize = 1 << 20;
-
-/// Divides what is salvaged among commands, each for one home, one batch and one program.
-struct Parts {
-    era: Era,
-    clock: Timestamp,
-    /// With the size of the last part.
-    all: BTreeMap<Address, (Vec<Salvaged>, usize)>,
-}
-
-type Address = (PlaceId, Name, Option<ProgramHash>);
-
-impl Parts {
-    fn with_room(
-        &mut self,
-        home: PlaceId,
-        batch: &Name,
-        program: Option<ProgramHash>,
-        bytes: usize,
-    ) -> &mut Salvaged {
-        let (parts, last_bytes) = self.all.entry((home, batch.clone(), program)).or_default();
-        if parts.is_empty() || *last_bytes + bytes > PART_BYTES_MAX {
-            let (era, clock, batch) = (self.era, self.clock, batch.clone());
-            parts.push(Salvaged { era, clock, batch, program, ..Salvaged::default() });
-            *last_bytes = 0;
-        }
-        *last_bytes += bytes;
-        parts.last_mut().expect("there is a part with room")
-    }
-}
+use crate::ids::{AgentId, LaunchKey, Name, PlaceId};
 
 impl State {
     /// Every row, as its table, its key and its JSON.
@@ -66,27 +37,19 @@ impl State {
     /// Every outcome, with its home and its batch.
     pub fn outcomes(&self) -> impl Iterator<Item = (PlaceId, &Name, Arc<Outcome>)> {
         self.homes_held().flat_map(|(id, home)| {
-            outcomes_of(home, 0).map(|(batch, found)| (*id, batch, found.outcome))
+            let list = move |name| {
+                home.outcomes(Name::as_str(name)).with_states_from(0).map(move |it| (*id, name, it))
+            };
+            home.batches.keys().flat_map(list)
         })
     }
 
     /// The same for the copies that the place keeps as a witness.
     pub fn witnessed_outcomes(&self) -> impl Iterator<Item = (PlaceId, &Name, Arc<Outcome>)> {
-        self.copies_for(|_| true).map(|(home, batch, found)| (home, batch, found.outcome))
-    }
-
-    fn copies_for(
-        &self,
-        is_wanted: impl Fn(PlaceId) -> bool,
-    ) -> impl Iterator<Item = (PlaceId, &Name, Found)> {
         let lists = self.homes_held().flat_map(|(_, home)| {
             home.witnessed.iter().map(|(id, list)| (id, home.outcome_store.read(list.outcomes)))
         });
-        lists.filter(move |(id, _)| is_wanted(id.home)).flat_map(|(id, outcomes)| {
-            // A home sends only what it has committed.
-            let found = |outcome| Found { outcome, trust: Trust::committed(id.era) };
-            outcomes.with_states_from(0).map(move |it| (id.home, &id.batch, found(it)))
-        })
+        lists.flat_map(|(id, all)| all.with_states_from(0).map(move |it| (id.home, &id.batch, it)))
     }
 
     /// The state `later`, whose further records may never have been committed. A launch that ends in one of them is
@@ -131,74 +94,72 @@ impl State {
         state
     }
 
-    /// The commands that give this replica's outcomes and agents to their homes. `term` is that of the
-    /// replica's last entry. `has_program` says whether its node can supply a program.
-    pub fn salvage_outcomes(
+    /// All but the lists of outcomes and the parked agents, which `salvage_rounds.rs` has added.
+    pub(super) fn salvage_work_under_way(
         &self,
-        directory: &Directory,
+        parts: &mut Parts<'_>,
+        is_lost: &impl Fn(PlaceId) -> bool,
         term: u64,
-        has_program: impl Fn(ProgramHash) -> bool,
-    ) -> Vec<(PlaceId, Command)> {
-        let mut parts = Parts { era: directory.era(), clock: self.clock, all: BTreeMap::new() };
-        let is_lost = |id| matches!(directory.standing(id), Standing::Lost { .. });
-        let lost_homes = || self.homes_held().filter(|(id, _)| is_lost(**id));
-        let own = lost_homes().flat_map(|(id, home)| {
-            outcomes_of(home, term).map(|(batch, found)| (*id, batch, found))
-        });
-        for (home, batch, mut found) in own.chain(self.copies_for(is_lost)) {
-            let mut program = found.outcome.program();
-            if program.take_if(|program| !has_program(*program)).is_some() {
-                Arc::make_mut(&mut found.outcome).drop_states();
-            }
-            parts.with_room(home, batch, program, found.outcome.size_bytes()).outcomes.push(found);
+    ) {
+        // Launches that wait for room or for a witness have records or claims. A source keeps what it has half handed over.
+        account_for_fields! {
+            State: self;
+            handles: id clock residents outbox homes handovers;
+            ignores: version lifecycle capacity capacity_session wall_offset_micros anchor tables
+                tally alarms appointments sweeps partial_handovers last_home_number storage queue
+                witness cancellations loss_recovery is_halted forgotten closed_bytes launch_holds
+                is_newcomer places_told sessions launchers document stamp swapped backup outside
+                options
         }
-        for (id, home) in lost_homes() {
-            let printed = home
-                .running_from(None)
-                .map(|(key, launch)| (key, home.with_parts(&launch).printed()));
-            for (key, printed) in printed.filter(|(_, it)| !it.is_blank()) {
-                let part = parts.with_room(
-                    *id,
-                    &key.batch,
-                    None,
-                    crate::common::sizes::PRINTED + printed.size_bytes(),
-                );
-                part.printed.push((key.id, printed));
+        for (&id, home) in self.homes_held().filter(|(id, _)| is_lost(**id)) {
+            account_for_fields! {
+                Home: home;
+                handles: claims copies batches records parts outcome_store left witnessed salvaged
+                    era;
+                ignores: number inbound senders held timeouts clock_lead_micros untold mailboxes
+                    unshown uncopied loss promised remains newest_images forgotten bytes saved_bytes
+                    owing asking
+            }
+            for (key, Found { outcome, trust }) in &home.salvaged {
+                // Its witness may have been lost since.
+                let trust = Trust::Logged { era: home.era, term }.min(*trust);
+                parts.add_outcome(id, &key.batch, Found { outcome: outcome.clone(), trust });
+            }
+            for (key, launch) in home.running_from(None) {
+                let printed = home.with_parts(&launch).printed();
+                let bytes = crate::common::sizes::PRINTED + printed.size_bytes();
+                if !printed.is_blank()
+                    && let Some(part) = parts.with_room(id, &key.batch, None, bytes)
+                {
+                    part.printed.push((key.id, printed));
+                }
             }
         }
         for (home, launch, report) in self.last_states(is_lost) {
-            if report.program().is_none_or(&has_program) {
-                let bytes = report.size_bytes() + report.saved_bytes();
-                let part = parts.with_room(home, &launch.batch, report.program(), bytes);
-                part.agents.push((launch.id, report));
-            }
+            parts.add_report(home, launch, report);
         }
-        for (at, launch, agent, saved) in self.left_states() {
-            let program = saved.needed_program();
-            if is_lost(at) && program.is_none_or(&has_program) {
-                let part = parts.with_room(at, &launch.batch, program, saved.bytes.len());
+        for (at, launch, agent, saved) in self.left_states().into_iter().filter(|it| is_lost(it.0))
+        {
+            let (program, bytes) = (saved.needed_program(), saved.bytes.len());
+            if let Some(part) = parts.with_room(at, &launch.batch, program, bytes) {
                 part.left.push((launch.id, agent, saved));
             }
         }
         for (home, batch, salvaged) in self.leftovers(is_lost) {
             let (program, bytes) = (salvaged.leftovers.program(), salvaged.leftovers.size_bytes());
-            if program.is_none_or(&has_program) {
-                parts.with_room(home, &batch, program, bytes).leftovers.push(salvaged);
+            if let Some(part) = parts.with_room(home, &batch, program, bytes) {
+                part.leftovers.push(salvaged);
             }
         }
-        let all = parts.all.into_iter();
-        let parts =
-            all.flat_map(|((home, ..), (parts, _))| parts.into_iter().map(move |it| (home, it)));
-        parts.map(|(home, part)| (home, Command::SalvageOutcomes(Box::new(part)))).collect()
     }
 
     /// A report on each agent whose last state may be nowhere else, with its home and its launch: those that
-    /// live here, those whose ends have yet to be delivered, and those whose ends only a lost home has.
+    /// are active here, those whose ends have yet to be delivered, and those whose ends only a lost home has.
     fn last_states(&self, is_lost: impl Fn(PlaceId) -> bool) -> Vec<(PlaceId, LaunchKey, Report)> {
         let mut all = Vec::new();
-        for resident in self.residents.whole() {
+        for (_, resident) in self.residents.active() {
             let Terms { launch, home, .. } = &*resident.terms;
-            all.extend(self.report_as_lost(&resident).map(|it| (*home, launch.clone(), it)));
+            all.extend(self.report_as_lost(resident).map(|it| (*home, launch.clone(), it)));
         }
         for (home, letter) in self.outbox.posts() {
             for post in &letter.posts {
@@ -206,6 +167,13 @@ impl State {
                     let report = self.report_on_end(*agent, end.clone());
                     all.extend(report.map(|it| (home, letter.launch.clone(), it)));
                 }
+            }
+        }
+        for (home, _, item) in self.outbox.iter() {
+            if let Item::Letter(letter) = item
+                && let Letter::Stranded { launch, agent, report } = &**letter
+            {
+                all.push((home, launch.clone(), Report { agent: *agent, ..Report::clone(report) }));
             }
         }
         for (id, home) in self.homes_held().filter(|(id, _)| is_lost(**id)) {
@@ -249,13 +217,53 @@ impl State {
                 }
             }
         }
-        for (home, letter) in self.outbox.posts() {
-            mail_in(letter.machine, &letter.posts).for_each(|it| add(home, &letter.launch, it));
+        for (home, launch, items) in
+            self.outbox.iter().filter_map(|(to, _, it)| self.mail_of(to, it))
+        {
+            items.into_iter().for_each(|it| add(home, launch, it));
         }
         for ((home, LaunchKey { batch, id }), items) in mail {
             all.push((home, batch, salvaged(id, Origin::Mail(self.id), self.clock.0, items)));
         }
         all
+    }
+
+    /// The messages and the output in an item of the outbox, with their home and their launch.
+    fn mail_of<'a>(
+        &self,
+        to: PlaceId,
+        item: &'a Item,
+    ) -> Option<(PlaceId, &'a LaunchKey, Vec<Leftover>)> {
+        let letter = match item {
+            Item::Letter(letter) => letter,
+            // These are salvaged as a resident, a claim and outcomes.
+            Item::Hop(_) | Item::Launch(_) | Item::Outcomes(_) => return None,
+        };
+        match &**letter {
+            Letter::Posts(it) => Some((to, &it.launch, mail_in(it.machine, &it.posts).collect())),
+            Letter::Delivery { resident: _, launch, agent, wakeup } => {
+                let (home, _) = self.homes_held().find(|(_, it)| it.launch(launch).is_some())?;
+                let items = wakeup.messages().iter().map(|it| message(*agent, it));
+                Some((*home, launch, items.collect()))
+            }
+            // One of format 13 may have messages, but does not say whose they are.
+            Letter::Wakeup { resident: _, owner: _, wakeup: _ }
+            // Its report is among the last states.
+            | Letter::Stranded { launch: _, agent: _, report: _ }
+            | Letter::TableCall { reply_to: _, launch: _, table: _, operation: _ }
+            | Letter::Cancellations { version: _, predecessors: _, cancellations: _ }
+            | Letter::Share { launch: _, news: _ }
+            | Letter::LiveAgents(_)
+            | Letter::Claims(_)
+            | Letter::LostRecords(_)
+            | Letter::Copies(_)
+            | Letter::ClosedBatches(_)
+            | Letter::HandoverState(_)
+            | Letter::HandoverPart(_)
+            | Letter::Outcomes(_)
+            | Letter::Launchers(_)
+            | Letter::Outside(_) => None,
+        }
     }
 
     /// Like an image, a value has no short form, so `results` shows the same whenever the replica comes.
@@ -267,11 +275,11 @@ impl State {
     }
 
     /// The report on a machine's outermost agent. It has no short form, because no agent may run here.
-    fn report_as_lost(&self, resident: &Resident) -> Option<Report> {
+    pub(super) fn report_as_lost(&self, resident: &Resident) -> Option<Report> {
         let (encoding, bytes) = match &resident.form {
             Form::Image(image) if !resident.is_hollow() => (Encoding::Machine, image.clone()),
             Form::Task(task) => (Encoding::Task, task.clone()),
-            _ => return None,
+            Form::Image(_) | Form::Arguments(_) => return None,
         };
         let (kind, message) = Cancellation::PlaceLost.describe();
         let mut failure = Report::bare(kind, message, self.id).failure;
@@ -323,26 +331,21 @@ fn mail_in(machine: AgentId, posts: &[Post]) -> impl Iterator<Item = Leftover> {
     posts.iter().flat_map(move |post| match post {
         Post::Output(text) => vec![Leftover::output(machine, text)],
         Post::Send { to, message: parcel } => vec![message(*to, parcel)],
-        Post::Ended { agent, inbox, .. } => inbox.iter().map(|it| message(*agent, it)).collect(),
-        _ => Vec::new(),
+        Post::Ended { agent, inbox, answer, end: _, unreceived: _ } => {
+            let value = answer.clone().filter(|it| !it.is_empty());
+            let value = value.map(|it| Leftover::parcel(LeftoverKind::Result, *agent, it));
+            inbox.iter().map(|it| message(*agent, it)).chain(value).collect()
+        }
+        Post::Born { agent: _, is_server: _ }
+        | Post::Parted { agent: _ }
+        | Post::Reply { server: _, reply: _ }
+        | Post::Await { agent: _, awaited: _ }
+        | Post::Cancelled { reason: _, unwinding: _ }
+        | Post::OutOfRoom
+        | Post::Note(_)
+        | Post::Interrupted
+        | Post::CannotUnwind
+        | Post::Joined(_)
+        | Post::InCleanup(_) => Vec::new(),
     })
-}
-
-/// The outcomes at a home, each with its batch, in a log whose last entry has this term.
-fn outcomes_of(home: &Home, term: u64) -> impl Iterator<Item = (&Name, Found)> {
-    let trust = Trust::Logged { era: home.era, term };
-    let ended = home.batches.iter().flat_map(move |(name, batch)| {
-        home.outcomes(name).with_states_from(0).zip(0..).map(move |(outcome, position)| {
-            let was_sent = batch.coverage.first_gap(position..position + 1).is_none();
-            (
-                name,
-                Found { outcome, trust: if was_sent { Trust::committed(home.era) } else { trust } },
-            )
-        })
-    });
-    // The witness of one of these may have been lost since.
-    let unjudged = home.salvaged.iter().map(move |(key, found)| {
-        (&key.batch, Found { outcome: found.outcome.clone(), trust: found.trust.min(trust) })
-    });
-    ended.chain(unjudged)
 }

@@ -26,7 +26,11 @@ impl State {
         let mut resident = Arc::unwrap_or_clone(self.take(id).expect("only a resident is swapped"));
         let Wait::Swapped(wakeup) = resident.wait else { panic!("an agent is swapped in twice") };
         resident.wait = Wait::Over(*wakeup);
-        self.swapped.remove(&(resident.terms.launch.owner().into(), id));
+        let listed = self.swapped.remove(&(resident.terms.launch.owner().into(), id));
+        // The wait of one that was woken in the store has yet to be ended, and may be a hold.
+        if let Some((0, _)) = listed {
+            return self.put(id, resident.into(), events);
+        }
         self.residents.insert(id, resident.into());
         events.push(Event::Runnable(id));
     }

@@ -128,6 +128,7 @@ impl State {
         let records = homes().flat_map(|(id, home)| home.known_launches(*id));
         let cancelled = records.filter(|launch| launch.cancellation.is_some());
         let known = claims.flatten().chain(cancelled).filter(is_recorded_here);
+        let known = known.chain(self.launches_with_mail());
         known.map(|launch| self.loss_recovery.with_doubt(launch)).collect()
     }
 

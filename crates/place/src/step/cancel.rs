@@ -5,9 +5,13 @@
 //! agent goes on as usual, and gets it as the answer to its next request to wait.
 //!
 //! It is never raised inside a *cleanup*, such as a `finally` block, because that would skip the rest of an undo. Only
-//! the machine knows that one is running, so the step tells whoever could interrupt its wait.
+//! the machine knows that one is running, so the step tells whoever could interrupt its wait. A loop that waits
+//! nowhere else is ended by [`CleanupLoop`](waypoint_machine::CleanupLoop).
 
-use waypoint_machine::{Answer, Failure, Machine, Problem, Program, Request, Stop};
+use bytes::Bytes;
+use waypoint_machine::{
+    Answer, Failure, Machine, Problem, Program, Request, Stop, program_named_in,
+};
 
 use super::failure::dropped;
 use super::run::{Next, Run};
@@ -20,25 +24,6 @@ use crate::common::version::VERSION_14;
 
 /// The library enters a boundary within this many instructions of getting its handle.
 const ENTRY_INSTRUCTIONS_MAX: usize = 1000;
-
-/// Finds out that a cancelled agent is in a loop whose only waits are in cleanups, where `Cancelled` cannot be raised.
-/// The step then runs again, and it is raised as the block before such a cleanup ends.
-pub(super) enum CleanupLoop {
-    No,
-    /// The step has begun in a cleanup, at this [position](Machine::position_in_cleanup).
-    InFirst(Vec<u32>),
-    AfterFirst(Vec<u32>),
-    /// It has come round to wait at this position, and must run again.
-    Found(Vec<u32>),
-    Cutting(Vec<u32>),
-}
-
-impl CleanupLoop {
-    pub fn at_start(step: &AgentStep, machine: &Machine) -> CleanupLoop {
-        let position = step.cancellation.and_then(|_| machine.position_in_cleanup());
-        position.map_or(CleanupLoop::No, CleanupLoop::InFirst)
-    }
-}
 
 /// Whether this cancellation ends the resident's agents without running them.
 pub fn ends_unrun(cancellation: Cancellation, resident: &Resident, program: &Program) -> bool {
@@ -66,6 +51,20 @@ impl AgentStep {
     /// Whether the machine is in a cleanup, and the cluster's format has a way to say so.
     pub(super) fn declares_cleanup(&self, machine: &Machine) -> bool {
         self.directory.cluster_version >= VERSION_14 && machine.is_cleaning_up()
+    }
+
+    /// The cancellation that is raised in `receive`, although a client's message has ended that wait. The step may come
+    /// long after the message, as it does in a paused cluster. The messages stay in the inbox.
+    pub(super) fn cancellation_before(
+        &self,
+        messages: &[Bytes],
+        machine: &Machine,
+    ) -> Option<Cancellation> {
+        self.cancellation.filter(|it| {
+            self.resident.is_interrupted_by(*it)
+                && messages.first().is_some_and(|it| program_named_in(it).is_none())
+                && !machine.is_cleaning_up()
+        })
     }
 
     /// For a resident that sleeps, or is held, with this machine's image.
@@ -112,16 +111,9 @@ impl Run<'_> {
             return self.machine.finish_cleanup();
         }
         match &mut self.meters.cleanup_loop {
-            CleanupLoop::Cutting(position) => return self.machine.finish_block_before(position),
-            CleanupLoop::InFirst(position) => {
-                if let Some(stop) = self.machine.finish_cleanup() {
-                    return Some(stop);
-                }
-                self.meters.cleanup_loop = CleanupLoop::AfterFirst(std::mem::take(position));
-            }
-            CleanupLoop::No | CleanupLoop::AfterFirst(_) | CleanupLoop::Found(_) => {}
+            Some(cleanup_loop) => cleanup_loop.run(&mut self.machine),
+            None => Some(self.machine.run()),
         }
-        Some(self.machine.run())
     }
 
     /// Raises `Cancelled` in place of this request if it is due there, and returns whether it did.
@@ -129,10 +121,9 @@ impl Run<'_> {
         // The caller of `agent(f)` waits for `f`, and must not go on as if that had run.
         let is_wait = |_: &_| request.is_wait() || *request == Request::NewHandle;
         let Some(cancellation) = self.due_cancellation().filter(is_wait) else { return Ok(false) };
-        if let Some(position) = self.machine.position_in_cleanup() {
-            if matches!(&self.meters.cleanup_loop, CleanupLoop::AfterFirst(first) if position <= *first)
+        if self.machine.is_cleaning_up() {
+            if self.meters.cleanup_loop.as_mut().is_some_and(|it| it.has_come_round(&self.machine))
             {
-                self.meters.cleanup_loop = CleanupLoop::Found(position);
                 return Err(Dropped::Unfinished);
             }
             return Ok(false);

@@ -170,6 +170,9 @@ impl AgentStep {
         if self.resident.wait == Wait::Over(Wakeup::Stranded) {
             return Some(Effects { only_stops: true, ..self.stranded() });
         }
+        if let Some(cancellation) = self.cancellation.filter(|_| self.paused.is_none()) {
+            self.resident.cancel_retry(cancellation);
+        }
         if let Some(cancellation) = self.cancellation
             && ends_unrun(cancellation, &self.resident, &self.program)
         {

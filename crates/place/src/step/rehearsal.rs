@@ -74,6 +74,11 @@ impl fmt::Debug for Script {
 }
 
 impl Script {
+    /// That of its call.
+    pub fn key(&self) -> u128 {
+        self.receipt.key
+    }
+
     pub(crate) fn of_statement(key: u128, statement: Statement) -> Script {
         let receipt = Arc::new(Receipt { key, ..Receipt::default() });
         Script {

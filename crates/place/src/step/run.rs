@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use waypoint_machine::{
-    Answer, BUDGET_EXCEEDED, Budget, Ending, Failure, ImageError, Machine, Output, Problem,
-    RefusalReason, Request, SavedState, Stop, TableOperation,
+    Answer, BUDGET_EXCEEDED, Budget, CleanupLoop, Ending, Failure, ImageError, Machine, Output,
+    Problem, RefusalReason, Request, SavedState, Stop, TableOperation,
 };
 
 use super::block::{self, Block};
-use super::cancel::{CleanupLoop, raise_in};
+use super::cancel::raise_in;
 use super::clock::AgentClock;
 use super::failure::{SAVED_BYTES_MAX, dropped};
 use super::join::Joins;
@@ -61,7 +61,7 @@ pub(super) struct Meters {
     saved_bytes: usize,
     pub random: Option<blake3::OutputReader>,
     pub block: Option<Box<Block>>,
-    pub cleanup_loop: CleanupLoop,
+    pub cleanup_loop: Option<CleanupLoop>,
 }
 
 pub(super) enum Next {
@@ -107,7 +107,7 @@ pub(super) fn run(
         }
         Ok(Some(pending)) => Err(run.pause(pending)),
         Err(_) if step.is_stopped() => Err(Dropped::Unfinished),
-        Err(_) if matches!(run.meters.cleanup_loop, CleanupLoop::Found(_)) => {
+        Err(_) if run.meters.cleanup_loop.as_ref().is_some_and(CleanupLoop::must_run_again) => {
             run_again(run, fuel_spent)
         }
         Err(_) if run.machine.fuel_left() == 0 && run.meters.fuel_withheld > 0 => {
@@ -127,8 +127,8 @@ fn run_again(earlier: Run<'_>, fuel_spent: &mut u64) -> Result<Effects, Dropped>
     let Run { step, tier, reads, meters, .. } = { earlier };
     let mut again = Box::new(begin(step)?);
     again.meters.joins.passed_max = meters.joins.passed_max;
-    if let CleanupLoop::Found(position) | CleanupLoop::Cutting(position) = meters.cleanup_loop {
-        again.meters.cleanup_loop = CleanupLoop::Cutting(position);
+    if let Some(restarted) = meters.cleanup_loop.and_then(CleanupLoop::restarted) {
+        again.meters.cleanup_loop = Some(restarted);
     }
     run(step, Some(again), tier, reads, fuel_spent)
 }
@@ -146,7 +146,7 @@ pub(super) fn begin(step: &AgentStep) -> Result<Paused, Dropped> {
         saved_bytes: 0,
         random: None,
         block: None,
-        cleanup_loop: CleanupLoop::at_start(step, &machine),
+        cleanup_loop: step.cancellation.and_then(|_| CleanupLoop::follow(&machine)),
     };
     if let Wait::Over(Wakeup::Receipt(receipt)) = &step.resident.wait {
         block::resume(&mut machine, &mut meters, receipt);
@@ -182,6 +182,11 @@ fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Ma
         Wait::Over(Wakeup::Stayed) => machine.resume(Answer::Arrived),
         Wait::Over(Wakeup::Parted(_)) => machine.resume(Answer::Departed),
         Wait::Over(Wakeup::Cancelled(reason)) => machine.resume(raise_in(resident, reason)),
+        Wait::Over(Wakeup::Messages(messages))
+            if let Some(reason) = step.cancellation_before(&messages, &machine) =>
+        {
+            machine.resume(raise_in(resident, reason))
+        }
         Wait::Over(Wakeup::Messages(_)) => {
             let first =
                 resident.boundaries.last_mut().and_then(|boundary| boundary.inbox.pop_front());

@@ -1,9 +1,13 @@
-//! A place that goes on from an old copy must not take an old verdict for a new offer's.
+//! A place goes on from an old copy only if it has forgotten no handoff, and is told again what clients told it.
 
 use serde_json::json;
-use waypoint_place::{AuditCommand, Command, Decided, Limits, Reply};
+use waypoint_place::{
+    AuditCommand, Cancellation, Command, Decided, Era, Fact, KnownLaunch, LaunchKey, Limits,
+    OwnerMessage, Phase, PlaceId, Rejection, Reply,
+};
 
-use crate::world::{A, B, HOME, World, result};
+use crate::launches::{launch, lose, outcomes};
+use crate::world::{A, B, HOME, World, failures, result, the_launch};
 
 const VISIT: &str = "
 def main():
@@ -11,29 +15,57 @@ def main():
     return stock.add('visits', 1)
 ";
 
-fn after_a_hop() -> World {
-    let mut world = World::new();
-    world.launch(Limits::default(), VISIT);
-    world.finish();
-    world
+impl World {
+    /// Puts the place back to where it was before the work, and audits it as the coordinator would. Returns whether it
+    /// goes on.
+    fn forget(&mut self, at: PlaceId, of_map: &[Fact], work: impl FnOnce(&mut World)) -> bool {
+        let own = self.records.iter().filter(|(place, _)| *place == at);
+        let copy = Vec::from_iter(own.map(|(_, record)| record.clone()));
+        work(self);
+        self.set_audited(&[at]);
+        self.replace_by_replica_of(at, &copy);
+        let mut facts = of_map.to_vec();
+        for place in Vec::from_iter(self.directory().living()) {
+            let reply = self.ask(place, Command::Audit(AuditCommand::RecallAll([at].into())));
+            let Reply::Recollection(recollection) = reply else { panic!("{reply:?}") };
+            facts.extend(recollection.facts.into_iter().map(|(_, fact)| fact));
+            facts.push(Fact::Closed(recollection.closed));
+        }
+        std::mem::take(&mut self.wire).iter().for_each(|late| self.deliver(late));
+        for _ in 0..2 {
+            let reconcile = Command::Audit(AuditCommand::ReconcileAll(facts.clone()));
+            assert_eq!(self.ask(at, reconcile), Reply::Done);
+        }
+        self.set_audited(&[]);
+        self.fail_over(at);
+        self.work(at);
+        !self.summary(at).is_halted
+    }
+}
+
+fn launch_a() -> LaunchKey {
+    LaunchKey { id: "a".into(), ..the_launch() }
 }
 
 fn decided_after_a_hop() -> Vec<Decided> {
-    match after_a_hop().ask(B, Command::Audit(AuditCommand::Recall([A].into()))) {
+    let mut world = World::new();
+    world.launch(Limits::default(), VISIT);
+    world.finish();
+    match world.ask(B, Command::Audit(AuditCommand::Recall([A].into()))) {
         Reply::Decided(decided) => decided,
         other => panic!("{other:?}"),
     }
 }
 
 #[test]
-fn an_idle_place_skips_the_numbers_that_it_has_forgotten() {
+fn an_idle_place_never_issues_a_number_that_it_has_forgotten() {
     let mut world = World::new();
     world.ask(A, Command::Audit(AuditCommand::Reconcile(decided_after_a_hop())));
     world.fail_over(A);
-    world.launch(Limits::default(), VISIT);
-    let (offer, mut remembering) = (world.intercept(A, B), after_a_hop());
-    remembering.deliver(&offer);
-    assert_eq!(remembering.row(B, "visits"), Some(json!(2)));
+    launch(&mut world, B, "a", "def main(_): travel('a'); travel('b'); stock.put('visits', 1)");
+    world.pass(30.0);
+    assert!(world.summary(A).is_halted);
+    assert_eq!((world.summary(A).unsettled, world.summary(B).in_doubt), (0, 1));
 }
 
 #[test]
@@ -60,4 +92,132 @@ fn a_place_serves_only_its_tables_until_its_audit_is_over() {
     world.set_audited(&[]);
     world.deliver(&hop);
     assert_eq!(result(&world.finish()), json!(1));
+}
+
+#[test]
+fn an_agent_or_a_launch_whose_arrival_is_forgotten_is_reported() {
+    for home in [HOME, A] {
+        let mut world = World::new();
+        let goes_on = world.forget(A, &[], |world| {
+            launch(world, home, "a", "def main(_): travel('a'); sleep(100)");
+            world.pass(5.0);
+        });
+        assert!(!goes_on);
+        lose(&mut world, &[A]);
+        assert_eq!(failures(&outcomes(&mut world, home)[0]), ["PlaceLost"]);
+    }
+}
+
+/// Each place forgets each stretch of a round trip, which may be empty.
+#[test]
+fn whatever_is_forgotten_an_agent_runs_once_or_its_place_halts() {
+    let source = "
+def main(_):
+    for place in ['b', 'home', 'a']:
+        travel(place)
+        stock.add('visits', 1)
+";
+    let mut seed = World::new();
+    let new = crate::launches::starting_at(&mut seed, A, "a", source);
+    let deliver = |world: &mut World, count| {
+        for _ in 0..count {
+            world.wire.pop_front().inspect(|message| world.deliver(message));
+        }
+    };
+    for at in [HOME, A, B] {
+        for (kept, forgotten) in (0..14).flat_map(|kept| [0, 1, 2, 5].map(|it| (kept, it))) {
+            let mut world = seed.with_same_programs();
+            world.tell(HOME, Command::Launch(new.clone()));
+            world.work(HOME);
+            deliver(&mut world, kept);
+            if !world.forget(at, &[], |world| deliver(world, forgotten)) {
+                assert!(forgotten > 0, "{at:?} halts after {kept} with nothing forgotten");
+                continue;
+            }
+            assert_eq!(outcomes(&mut world, A).len(), 1, "{at:?} {kept} {forgotten}");
+            for place in [HOME, A, B] {
+                assert_eq!(world.row(place, "visits"), Some(json!(1)), "{at:?} {kept} {forgotten}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_arrival_that_was_overtaken_is_missed_too() {
+    let mut world = World::new();
+    let source = "
+def visit(seconds):
+    sleep(seconds); travel('a'); sleep(100)
+def main(_):
+    spawn(visit, 1); visit(1)
+";
+    launch(&mut world, B, "a", source);
+    let [first, second] = [(); 2].map(|()| world.intercept(B, A));
+    assert!(first.sequence < second.sequence);
+    world.deliver(&second);
+    assert!(!world.forget(A, &[], |world| world.pass(30.0)));
+}
+
+#[test]
+fn a_forgotten_closing_of_a_batch_is_learned_again() {
+    let mut world = World::new();
+    let tell_all = |command: Command| {
+        move |world: &mut World| drop([HOME, A, B].map(|at| world.ask(at, command.clone())))
+    };
+    assert!(world.forget(HOME, &[], tell_all(Command::CancelBatch("batch".into()))));
+    launch(&mut world, HOME, "a", "def main(_): pass");
+    assert_eq!(failures(&outcomes(&mut world, HOME)[0]), ["Cancelled"]);
+    assert!(world.forget(HOME, &[], tell_all(Command::Forget("batch".into()))));
+    let refusal = Reply::Rejected(Rejection::Forgotten("batch".into()));
+    assert_eq!(launch(&mut world, HOME, "b", "def main(_): pass"), refusal);
+}
+
+#[test]
+fn a_launch_does_not_run_on_without_its_cancellation_or_its_message() {
+    let cancelled = KnownLaunch {
+        cancellation: Some(Cancellation::Requested),
+        ..KnownLaunch::new(launch_a(), A)
+    };
+    let message =
+        OwnerMessage { launch: launch_a(), sender: "".into(), number: 1, json: "1".into() };
+    for (command, known, kind) in [
+        (Command::Cancel(launch_a()), cancelled, "Cancelled"),
+        (Command::Send(message.into()), KnownLaunch::with_mail(launch_a(), A), "PlaceLost"),
+    ] {
+        let mut world = World::new();
+        world.loses_hints = true;
+        launch(&mut world, A, "a", "def main(_): sleep(20); receive(0)");
+        world.pass(1.0);
+        assert!(world.forget(A, &[], |world| {
+            world.ask(A, command);
+            world.ask(B, Command::Witness(known));
+        }));
+        assert_eq!(failures(&outcomes(&mut world, A)[0]), [kind]);
+    }
+}
+
+#[test]
+fn a_forgotten_table_is_made_again_but_not_by_a_late_command() {
+    let mut world = World::new();
+    let has = |world: &mut World, name: &str| {
+        let read = Command::Table { name: name.into(), operations: Vec::new(), once: None };
+        matches!(world.ask(A, read), Reply::Answers(_))
+    };
+    assert!(world.forget(A, &[Fact::Table("prices".into())], |_| {}));
+    world.ask(A, Command::Audit(AuditCommand::ReconcileAll(vec![Fact::Table("late".into())])));
+    assert!(has(&mut world, "prices") && !has(&mut world, "late"));
+}
+
+#[test]
+fn a_copy_from_before_another_place_ended_cannot_be_checked_and_halts() {
+    let recovered = Fact::Recovered { reached: (Era(1), Phase::Judge), is_added: false };
+    let ends: [(_, fn(&mut World)); 2] =
+        [(Fact::Retirements(1), |it| it.retire(HOME, B)), (recovered, |it| lose(it, &[HOME]))];
+    for (fact, end) in ends {
+        let (facts, mut world) = ([fact], World::new());
+        end(&mut world);
+        world.work(A);
+        assert!(world.forget(A, &facts, |_| {}));
+        assert!(!World::new().forget(A, &facts, end));
+    }
 }

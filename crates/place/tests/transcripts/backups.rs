@@ -1,7 +1,10 @@
 //! What a backup's cut records, and what a paused cluster leaves as it is.
 
-use waypoint_place::{BackupCommand, BackupOrder, Command, Limits, Restoration};
+use waypoint_place::{
+    BackupCommand, BackupOrder, Command, Limits, OwnerMessage, Reply, Restoration,
+};
 
+use crate::holds::{held, holding, retry};
 use crate::world::{A, B, HOME, World, failures, the_launch};
 
 fn waiting(wait: &str) -> World {
@@ -29,6 +32,57 @@ fn a_wait_that_falls_due_in_the_pause_is_still_interrupted_by_a_cancel() {
             [HOME, A, B].into_iter().for_each(|place| world.work(place));
             assert_eq!(failures(&world.finish()), ["Cancelled"], "{wait}");
             assert_eq!(world.row(A, "woke"), None, "{wait}");
+        }
+    }
+}
+
+#[test]
+fn work_that_is_sent_a_message_or_retried_in_the_pause_runs_unless_it_is_cancelled() {
+    let cancels = [Command::Cancel(the_launch()), Command::CancelBatch("batch".into())];
+    for cancel in cancels.map(Some).into_iter().chain([None]) {
+        for (wait, is_cleanup) in [
+            ("receive()", false),
+            ("sleep(1); assert now() > began + 9", false),
+            ("receive()", true),
+        ] {
+            let work = format!("{wait}; stock.put('woke', 1)");
+            let (body, cleanup) = if is_cleanup { ("pass", &*work) } else { (&*work, "pass") };
+            let source = format!(
+                "def main():\n    travel('a'); began = now()\n    try: {body}\n    finally: {cleanup}; stock.add('undone', 1)"
+            );
+            let is_held = wait != "receive()";
+            let mut world = if is_held { held(&source) } else { holding(&source) };
+            world.pass(1.0);
+            world.edit_directory(|it| it.restoration = Some(Restoration::Paused));
+            [HOME, A, B].into_iter().for_each(|place| world.fail_over(place));
+            if is_held {
+                retry(&mut world, 1);
+            } else {
+                let message = OwnerMessage {
+                    launch: the_launch(),
+                    sender: "clerk".into(),
+                    number: 1,
+                    json: "1".into(),
+                };
+                assert_eq!(world.ask(HOME, Command::Send(Box::new(message))), Reply::Done);
+            }
+            world.pass(7.0);
+            if let Some(cancel) = &cancel {
+                let told =
+                    if let Command::Cancel(_) = cancel { &[HOME][..] } else { &[HOME, A, B] };
+                told.iter().for_each(|place| drop(world.ask(*place, cancel.clone())));
+            }
+            world.pass(1.0);
+            world.edit_directory(|it| it.restoration = None);
+            [HOME, A, B].into_iter().for_each(|place| world.fail_over(place));
+            let has_run = cancel.is_none() || is_cleanup;
+            assert_eq!(
+                failures(&world.finish()),
+                ["Cancelled"][..usize::from(!has_run)],
+                "{source}"
+            );
+            assert_eq!(world.row(A, "woke").is_some(), has_run, "{source}");
+            assert_eq!(world.row(A, "undone"), Some(1.into()), "{source}");
         }
     }
 }

@@ -11,7 +11,7 @@ use crate::holds::holding;
 use crate::world::{A, B, HOME, World, failures, the_launch};
 
 /// Each defines `guarded`, which calls `work` and then `undo`.
-const FORMS: [&str; 8] = [
+pub const FORMS: [&str; 8] = [
     "def guarded():\n    try: work()\n    finally: undo()",
     "def guarded():\n    try: return work()\n    finally: undo()",
     "def guarded():\n    for _ in 'a':\n        try: work(); break\n        finally: undo()",
@@ -22,7 +22,7 @@ const FORMS: [&str; 8] = [
     "def guarded():\n    with suppress(OSError):\n        try: work(); raise OSError\n        except BaseException: undo(); raise",
 ];
 
-const MANAGERS: &str = "
+pub const MANAGERS: &str = "
 from contextlib import ExitStack, contextmanager, suppress
 from waypoint import resource
 class Undo:
@@ -66,20 +66,27 @@ fn assert_undone(world: &mut World, case: &str) {
     assert_eq!((&calls, &freed), (&reserved, &reserved), "{case}");
 }
 
-#[test]
-fn the_undo_runs_once_at_whichever_wait_the_cancellation_comes() {
+/// Cancels `rounds()` after each event of its first two rounds. `check` is told how many effects outside it has had by then.
+fn at_each_event(rounds: &str, resource: Option<Kind>, check: impl Fn(&mut World, u32, &str)) {
     for form in FORMS {
         for start in ["rounds()", "spawn(rounds).join()"] {
-            let source = format!("{MANAGERS}{ROUNDS}{form}\ndef main(): {start}");
+            let source = format!("{MANAGERS}{rounds}{form}\ndef main(): {start}");
             let mut builder = World::new();
             let launch = builder.new_launch(Limits::default(), &source, "[]");
             for number in 0.. {
                 let (mut world, mut launch) = (builder.with_same_programs(), launch.clone());
                 Arc::make_mut(&mut launch.terms).on_failure =
                     [OnFailure::Fail, OnFailure::Hold][number % 2];
+                if let Some(kind) = resource {
+                    world.bind(Some(Binding::new(kind, String::new())));
+                }
                 assert_eq!(world.submit(launch), Reply::Done);
                 world.pass(0.5);
-                world.pass_events(number / 2);
+                let mut effects = 0;
+                for _ in 0..number / 2 {
+                    effects += u32::from(serve(&mut world));
+                    world.pass_events(1);
+                }
                 world.loses_hints = number % 3 == 0;
                 if number % 3 == 2 {
                     for place in [HOME, A, B] {
@@ -88,13 +95,18 @@ fn the_undo_runs_once_at_whichever_wait_the_cancellation_comes() {
                 } else {
                     world.tell(HOME, Command::Cancel(the_launch()));
                 }
-                assert_undone(&mut world, &format!("{form}, {start}, event {number}"));
+                check(&mut world, effects, &format!("{form}, {start}, event {number}"));
                 if world.row(A, "reserved") == Some(json!(3)) {
                     break;
                 }
             }
         }
     }
+}
+
+#[test]
+fn the_undo_runs_once_at_whichever_wait_the_cancellation_comes() {
+    at_each_event(ROUNDS, None, |world, _, case| assert_undone(world, case));
 }
 
 #[test]
@@ -205,45 +217,54 @@ fn an_undo_by_a_transaction_outlasts_a_cancellation_while_its_database_is_down()
     assert!(world.exchanges.is_empty());
 }
 
-fn cancel_a_loop_whose_only_wait_is_in_a_cleanup(form: &str) {
-    for rounds in ["while True: guarded()", "[guarded() for _ in range(10**6)]"] {
-        let parts =
-            "def work(): stock.add('reserved', 1)\ndef undo(): sleep(10); stock.add('freed', 1)";
-        let mut world = World::new();
-        world.launch(
-            Limits::default(),
-            &format!("{MANAGERS}{parts}\n{form}\ndef main():\n    {rounds}"),
-        );
-        world.pass(15.0);
-        world.ask(HOME, Command::Cancel(the_launch()));
-        world.pass(40.0);
-        let counts = ["reserved", "freed"].map(|key| world.row(A, key).unwrap());
-        assert_eq!(counts, [3, 3], "the third round is not the last: {form}");
-        assert_eq!(failures(&world.finish()), ["Cancelled"], "{form}");
+/// Answers the attempt that is waiting, if there is one, and returns whether it has had an effect.
+fn serve(world: &mut World) -> bool {
+    let Some(waiting) = world.exchanges.front() else { return false };
+    let (exchange, result) = match waiting.task {
+        Task::Fence { .. } => {
+            world.answer_fence(&[]);
+            return false;
+        }
+        Task::Http { .. } => {
+            (world.next_exchange(), AttemptResult::Answered(Answer::Bytes("[201,[]]\n".into())))
+        }
+        _ => {
+            let (exchange, receipt, _) = world.transact(1);
+            (exchange, AttemptResult::Ended(receipt.into()))
+        }
+    };
+    world.report(&exchange, result);
+    true
+}
+
+#[test]
+fn an_undo_outside_runs_once_at_whichever_wait_the_cancellation_comes() {
+    let rounds = "
+def rounds():
+    travel('a')
+    while True:
+        stock.add('reserved', 1)
+        guarded()";
+    for (kind, call) in [
+        (Kind::Http, "rebind('r').post('/free')"),
+        (Kind::Postgres, "with rebind('r').transaction() as db: db.execute('free')"),
+    ] {
+        let check = |world: &mut World, mut effects: u32, case: &str| {
+            for _ in 0..30 {
+                effects += u32::from(serve(world));
+                world.pass(0.1);
+            }
+            assert!(world.finish().result.is_err() && world.exchanges.is_empty(), "{case}");
+            let counts = ["reserved", "freed"].map(|key| world.row(A, key).unwrap());
+            assert_eq!(counts, [effects; 2], "{case}");
+        };
+        // The second loop waits only in its cleanup.
+        for (work, way_back) in [("travel('b'); sleep(1)", "travel('a')"), ("pass", "sleep(1)")] {
+            let undo =
+                format!("def undo():\n    {way_back}\n    {call}\n    stock.add('freed', 1)");
+            at_each_event(&format!("{rounds}\ndef work(): {work}\n{undo}\n"), Some(kind), check);
+        }
     }
-}
-
-#[test]
-fn a_loop_whose_only_wait_is_in_a_cleanup_is_cancelled_in_its_next_round() {
-    let [without_exceptions @ .., _] = FORMS;
-    let others = [
-        "def guarded():\n    work()\n    try: pass\n    finally: undo()",
-        "def guarded():\n    try:\n        for _ in (it for it in 'a'): work()\n    finally: undo()",
-        "def guarded():\n    try: return work()\n    except OSError: pass\n    finally: undo()",
-        "def guarded():\n    try: raise OSError\n    except OSError as it: return work()\n    finally: undo()",
-        "def guarded():\n    with Undo(), suppress(OSError): return work()",
-    ];
-    without_exceptions
-        .into_iter()
-        .chain(others)
-        .for_each(cancel_a_loop_whose_only_wait_is_in_a_cleanup);
-}
-
-#[test]
-#[should_panic(expected = "the third round is not the last")]
-fn known_issue_a_loop_that_waits_only_while_an_exception_passes_is_cancelled() {
-    let [.., with_an_exception] = FORMS;
-    cancel_a_loop_whose_only_wait_is_in_a_cleanup(with_an_exception);
 }
 
 #[test]
@@ -282,33 +303,6 @@ def main():
 }
 
 #[test]
-fn a_loop_around_a_cleanup_skips_no_undo() {
-    let parts = "
-from contextlib import ExitStack
-from waypoint import Cancelled
-def free(): stock.add('freed', 1)
-def poll():
-    try: return True
-    finally: sleep(10)
-def main():";
-    for body in [
-        "done = False\n    while not done: done = poll()\n    try: sleep(99)\n    finally: free()",
-        "for _ in 'a': poll()\n    try: pass\n    finally: sleep(1); free()",
-        "while True:\n        try: poll()\n        except Cancelled: free(); raise",
-        "for it in 0, 1:\n        try:\n            try: 1 / it\n            finally: sleep(10)\n        except ZeroDivisionError: free()",
-        "for it in free, int: poll(); it()",
-        "stack = ExitStack()\n    for it in free, poll, poll: stack.callback(it)\n    stack.close()",
-    ] {
-        let mut world = World::new();
-        world.launch(Limits::default(), &format!("{parts}\n    {body}\n    receive()"));
-        world.pass(5.0);
-        world.ask(HOME, Command::Cancel(the_launch()));
-        assert_eq!(failures(&world.finish()), ["Cancelled"], "{body}");
-        assert_eq!(world.row(A, "freed"), Some(json!(1)), "{body}");
-    }
-}
-
-#[test]
 fn cancelling_a_hold_runs_no_more_of_a_plain_except_clause() {
     for head in ["except KeyError", "except"] {
         let mut world = holding(&format!(
@@ -329,31 +323,4 @@ def main():
         world.finish();
         assert_eq!(["billed", "freed"].map(|key| world.row(HOME, key)), [None, Some(json!(1))]);
     }
-}
-
-#[test]
-#[should_panic(expected = "an effect was not noted")]
-fn known_issue_a_cancelled_loop_notes_each_effect_of_an_exit() {
-    let source = "
-class Order:
-    def __enter__(self): pass
-    def __exit__(self, *_): sleep(10); stock.add('reserved', 1)
-def main():
-    while True:
-        with Order(): pass
-        stock.add('noted', 1)";
-    let mut world = World::new();
-    world.launch(Limits::default(), source);
-    world.pass(15.0);
-    world.ask(HOME, Command::Cancel(the_launch()));
-    assert_eq!(failures(&world.finish()), ["Cancelled"]);
-    assert_eq!(world.row(A, "reserved"), world.row(A, "noted"), "an effect was not noted");
-}
-
-#[test]
-#[should_panic(expected = "the third round is not the last")]
-fn known_issue_a_loop_in_which_one_cleanup_runs_into_the_next_is_cancelled() {
-    cancel_a_loop_whose_only_wait_is_in_a_cleanup(
-        "def guarded():\n    try:\n        with suppress(ValueError): work(); int('')\n    finally: undo()",
-    );
 }

@@ -28,7 +28,7 @@ pub fn holding(source: &str) -> World {
     world
 }
 
-fn held(source: &str) -> World {
+pub fn held(source: &str) -> World {
     let mut world = holding(source);
     world.pass(10.0);
     assert!(listed(&mut world, None).is_some(), "{source}");
@@ -60,7 +60,7 @@ fn retry_command(world: &mut World, request: u64) -> HoldCommand {
     HoldCommand::Retry(Retries { selection: selection(Some(request)), launches })
 }
 
-fn retry(world: &mut World, request: u64) {
+pub fn retry(world: &mut World, request: u64) {
     let command = retry_command(world, request);
     assert_eq!(ask(world, command), HoldReply::Retried(1));
     world.pass(10.0);

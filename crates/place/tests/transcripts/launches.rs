@@ -783,7 +783,7 @@ fn outcomes_on_a_surviving_replica_do_not_change() {
 
 /// Sends what a replica of a lost place has, given the last term in its log.
 pub fn salvage(world: &mut World, replica: &State, term: u64) {
-    for (to, command) in replica.salvage_outcomes(world.directory(), term, |_| true) {
+    for (to, command) in world.salvage_from(replica, term) {
         assert_eq!(world.ask(to, command), Reply::Done);
     }
 }

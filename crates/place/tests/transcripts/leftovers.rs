@@ -284,7 +284,7 @@ fn a_stand_in_takes_whole_states_only_once_it_has_room() {
     world.room = |at, size_bytes| little_memory(at, size_bytes + (16 << 20));
     lose_with(&mut world, &[A], |world, phase| {
         if phase == Phase::List {
-            for (to, command) in replica.salvage_outcomes(world.directory(), 1, |_| true) {
+            for (to, command) in world.salvage_from(&replica, 1) {
                 assert_eq!(world.ask(to, command), Reply::DoneInPart);
             }
         }

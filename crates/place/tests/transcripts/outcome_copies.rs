@@ -227,7 +227,7 @@ fn an_outcome_that_the_stand_in_has_no_room_for_is_awaited_from_a_witness_or_a_r
         world.room = no_room;
         lose_with(&mut world, lost, |world, phase| {
             for replica in replica.iter().filter(|_| phase > Phase::Watch) {
-                for (to, command) in replica.salvage_outcomes(world.directory(), 1, |_| true) {
+                for (to, command) in world.salvage_from(replica, 1) {
                     world.ask(to, command);
                 }
             }

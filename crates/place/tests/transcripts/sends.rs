@@ -113,3 +113,48 @@ fn a_launch_whose_message_went_with_its_home_is_stopped() {
         assert_eq!(world.row(B, "unsent"), None, "{source}");
     }
 }
+
+/// `main` is at `b`, and does this after so many seconds. Its message is at `A`, and only `HOME` knows of that.
+fn sent_a_message(seconds: u32, action: &str) -> World {
+    let source = format!("def main(_):\n travel('b')\n sleep({seconds})\n {action}");
+    let (mut world, key) = (World::new(), LaunchKey { id: "a".into(), ..the_launch() });
+    launch(&mut world, A, "a", &source);
+    world.pass(1.0);
+    world.severed = Some((A, B)).filter(|_| seconds == 0);
+    let Command::Send(mut approval) = message(1, "17") else { panic!() };
+    approval.launch = key.clone();
+    assert_eq!(world.ask(A, Command::Send(approval)), Reply::Done);
+    assert_eq!(world.ask(HOME, Command::Witness(KnownLaunch::with_mail(key, A))), Reply::Done);
+    world
+}
+
+#[test]
+fn after_two_losses_a_launch_is_stopped_only_if_it_asks_for_a_message() {
+    for seconds in (2..24).step_by(3) {
+        for (action, kinds) in
+            [("receive(0)", &["PlaceLost"][..]), ("receive()", &["PlaceLost"]), ("pass", &[])]
+        {
+            let mut world = sent_a_message(seconds, action);
+            lose(&mut world, &[HOME, A]);
+            assert_eq!(failures(&outcomes(&mut world, A)[0]), kinds, "{action} after {seconds} s");
+        }
+    }
+}
+
+#[test]
+fn another_place_learns_of_a_message_when_the_one_that_knew_is_lost() {
+    let mut world = sent_a_message(1000, "receive(0)");
+    lose(&mut world, &[HOME]);
+    assert!(
+        world.state(B).known_launches().any(|it| it.cancellation == Some(KnownLaunch::HAS_MAIL))
+    );
+}
+
+#[test]
+fn a_message_on_its_way_from_a_lost_home_is_salvaged() {
+    let mut world = sent_a_message(0, "receive()");
+    let replica = world.state(A).clone();
+    lose(&mut world, &[A]);
+    crate::launches::salvage(&mut world, &replica, 1);
+    assert_eq!(crate::leftovers::leftovers_of(&mut world, A, "a"), ["Message 17"]);
+}

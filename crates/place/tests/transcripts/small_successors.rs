@@ -52,7 +52,7 @@ fn lose_beside(world: &mut World, replica: &State) {
         if phase != Phase::List {
             return;
         }
-        for (to, command) in replica.salvage_outcomes(world.directory(), 1, |_| true) {
+        for (to, command) in world.salvage_from(replica, 1) {
             let is_answered = (0..10).any(|_| {
                 world.pass(1.0);
                 world.ask(to, command.clone()) != Reply::Rejected(Rejection::Busy)
@@ -115,7 +115,7 @@ fn offers_of_outcomes_that_do_not_fit_take_no_room_themselves() {
     lose_beside(&mut world, &replica);
     world.pass(30.0);
     let stored_bytes = world.stored_bytes();
-    for (to, command) in replica.salvage_outcomes(world.directory(), 1, |_| true) {
+    for (to, command) in world.salvage_from(&replica, 1) {
         assert_eq!(world.ask(to, command), Reply::DoneInPart);
     }
     assert_eq!(world.stored_bytes(), stored_bytes);

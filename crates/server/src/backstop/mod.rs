@@ -21,6 +21,7 @@
 #[cfg(target_os = "linux")]
 mod isolate;
 mod slow;
+mod suspects;
 #[cfg(target_os = "linux")]
 mod watch;
 
@@ -36,20 +37,16 @@ use waypoint_place::{Backstop, Fault, LaunchKey};
 
 #[cfg(target_os = "linux")]
 pub use self::isolate::{isolate, isolate_within};
+use self::suspects::Suspects;
 use crate::{memory_limit, process};
 
 /// The environment variable that carries the suspects through a restart, as a JSON list.
 const SUSPECTS_VARIABLE: &str = "WAYPOINT_SUSPECTS";
-/// Beyond this many, the oldest suspects are forgotten, because the environment's size is limited.
-const SUSPECTS_MAX: usize = 64;
-/// How long a suspect's steps are isolated, from the restart or from the last step that was blamed.
-const SUSPECTED_FOR: Duration = Duration::from_secs(600);
 /// How long to wait after a child process could not be started, or was killed from outside.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Supervisor {
-    /// Each suspect, with the time until which it is suspected. The newest is last.
-    suspects: Mutex<Vec<(String, Instant)>>,
+    suspects: Mutex<Suspects>,
     /// Lets a step skip the lock in the usual case, in which there are no suspects.
     has_suspects: AtomicBool,
     memory_bytes_max: u64,
@@ -60,15 +57,15 @@ impl Supervisor {
     /// Starts the backstop. Call this only once in a process, because it installs signal handlers.
     pub fn start() -> io::Result<&'static Supervisor> {
         let inherited = env::var(SUSPECTS_VARIABLE).ok();
-        let inherited = inherited.and_then(|text| serde_json::from_str::<Vec<String>>(&text).ok());
+        let inherited = inherited.and_then(|text| Suspects::decode(&text, Instant::now()));
+        let has_restarted = inherited.is_some();
         let supervisor: &Supervisor = Box::leak(Box::new(Supervisor {
-            suspects: Mutex::default(),
-            has_suspects: AtomicBool::new(false),
+            suspects: Mutex::new(inherited.unwrap_or_default()),
+            has_suspects: AtomicBool::new(has_restarted),
             memory_bytes_max: memory_limit::agent_bytes_max(),
             slow_steps: Default::default(),
         }));
-        if let Some(suspects) = inherited {
-            suspects.iter().for_each(|suspect| supervisor.suspect(suspect));
+        if has_restarted {
             tidy_after_restart();
         }
         #[cfg(target_os = "linux")]
@@ -76,13 +73,9 @@ impl Supervisor {
         Ok(supervisor)
     }
 
-    fn suspect(&self, name: &str) {
+    fn suspect(&self, tenant: &str, causes_restart: bool) {
         let mut suspects = self.suspects.lock();
-        suspects.retain(|(other, _)| other != name);
-        suspects.push((name.to_owned(), Instant::now() + SUSPECTED_FOR));
-        if suspects.len() > SUSPECTS_MAX {
-            suspects.remove(0);
-        }
+        suspects.suspect(tenant, causes_restart, Instant::now());
         self.has_suspects.store(true, Relaxed);
     }
 
@@ -97,9 +90,9 @@ impl Supervisor {
             "a step of this launch {fault}, so this node restarts itself. It will then try such \
              steps in a separate process first, and fail only an agent that does it again there"
         );
-        self.suspect(launch.tenant());
-        let names: Vec<String> = self.suspects.lock().iter().map(|it| it.0.clone()).collect();
-        process::restart([(SUSPECTS_VARIABLE, serde_json::json!(names).to_string())])
+        self.suspect(launch.tenant(), true);
+        let suspects = self.suspects.lock().encode(Instant::now());
+        process::restart([(SUSPECTS_VARIABLE, suspects)])
     }
 
     pub fn run_watched(&self, job: Job) -> JobDone {
@@ -129,7 +122,7 @@ impl Supervisor {
                          a bug in Waypoint: please report it. If the owner keeps causing it, cancel \
                          the batch and revoke the owner's tokens"
                     );
-                    self.suspect(launch.tenant());
+                    self.suspect(launch.tenant(), false);
                     job.blame(fault);
                 }
                 Err(error) => {
@@ -158,10 +151,9 @@ impl Backstop for Supervisor {
         if !self.has_suspects.load(Relaxed) {
             return false;
         }
-        let (mut suspects, now) = (self.suspects.lock(), Instant::now());
-        suspects.retain(|(_, until)| now < *until);
-        self.has_suspects.store(!suspects.is_empty(), Relaxed);
-        suspects.iter().any(|(name, _)| name == launch.tenant())
+        let (suspects, now) = (self.suspects.lock(), Instant::now());
+        self.has_suspects.store(suspects.current(now).next().is_some(), Relaxed);
+        suspects.current(now).any(|tenant| tenant == launch.tenant())
     }
 
     fn memory_bytes_max(&self) -> u64 {

@@ -28,6 +28,8 @@ const OWNERS_ROUTES: &[&str] = &[
     "/v1/openapi.json",
     "/v1/health",
     "/v1/me",
+    "/v1/passes",
+    "/v1/passes/redeem",
     "/v1/condition",
     "/v1/map",
     "/v1/ready",
@@ -64,6 +66,8 @@ const SEAL_BITS: u32 = 53;
 
 /// Requests that are not `GET`, and that a reader may make all the same. A transaction's own operations decide.
 const READING_ROUTES: &[&str] = &[
+    "/v1/passes",
+    "/v1/passes/redeem",
     "/v1/batches/{batch}/pages",
     "/v1/batches/{batch}/settle",
     "/v1/places/{place}/tables/{table}",
@@ -79,10 +83,33 @@ pub struct Caller {
     pub version: u64,
 }
 
+/// What a role may do.
+struct Rights {
+    routes: Routes,
+    may_change: bool,
+}
+
+#[derive(PartialEq)]
+enum Routes {
+    All,
+    Owners,
+    Metrics,
+}
+
 impl Caller {
+    /// Nothing else looks at a caller's role to decide what it may do.
+    fn rights(&self) -> Rights {
+        match self.holder.terms.role {
+            Role::Operator => Rights { routes: Routes::All, may_change: true },
+            Role::Owner => Rights { routes: Routes::Owners, may_change: true },
+            Role::Reader => Rights { routes: Routes::Owners, may_change: false },
+            Role::Metrics => Rights { routes: Routes::Metrics, may_change: false },
+        }
+    }
+
     /// `None` for an operator.
     pub fn owner(&self) -> Option<&Owner> {
-        (self.holder.terms.role != Role::Operator).then_some(&self.holder)
+        (self.rights().routes != Routes::All).then_some(&self.holder)
     }
 
     /// Fails if the caller's token has been revoked, or has expired. A stream can last for days, so this is
@@ -99,21 +126,21 @@ impl Caller {
     }
 
     pub fn check_route(&self, method: &Method, route: &str) -> Result<(), Problem> {
-        let refusal = match self.holder.terms.role {
-            Role::Operator => return Ok(()),
-            Role::Metrics if METRICS_ROUTES.contains(&route) => return Ok(()),
-            Role::Metrics => "this token may only read the metrics",
-            _ if !is_for_owners(route) => "only the operator may do this",
-            _ if only_reads(method, route) => return Ok(()),
-            _ => return self.check_may_change(),
+        let refusal = match self.rights().routes {
+            Routes::All => return Ok(()),
+            Routes::Metrics if METRICS_ROUTES.contains(&route) => return Ok(()),
+            Routes::Metrics => "this token may only read the metrics",
+            Routes::Owners if !is_for_owners(route) => "only the operator may do this",
+            Routes::Owners if only_reads(method, route) => return Ok(()),
+            Routes::Owners => return self.check_may_change(),
         };
         Err(Problem::new(Code::Forbidden, refusal))
     }
 
     pub fn check_may_change(&self) -> Result<(), Problem> {
-        match self.holder.terms.role {
-            Role::Operator | Role::Owner => Ok(()),
-            _ => Err(Problem::new(Code::Forbidden, "a reader's token may change nothing")),
+        match self.rights().may_change {
+            true => Ok(()),
+            false => Err(Problem::new(Code::Forbidden, "a reader's token may change nothing")),
         }
     }
 

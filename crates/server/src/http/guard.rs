@@ -139,7 +139,7 @@ async fn admit(gateway: &Gateway, headers: &HeaderMap, path: &str) -> Result<Cal
     Ok(caller)
 }
 
-fn bearer_token(headers: &HeaderMap) -> Result<&str, Problem> {
+pub fn bearer_token(headers: &HeaderMap) -> Result<&str, Problem> {
     let credentials = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     match credentials.and_then(|text| text.split_once(' ')) {
         Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(token.trim()),

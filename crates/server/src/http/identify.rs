@@ -10,6 +10,7 @@ use waypoint_node::{AccessEdit, Edit, Owner, Request, SealKey, TokenHash};
 use super::caller::{Caller, revoked};
 use super::founding::{self, WITHOUT_A_MAP};
 use super::gateway::Gateway;
+use super::passes::Passes;
 
 const ADOPTION_INTERVAL: Duration = Duration::from_millis(200);
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -19,12 +20,13 @@ pub struct Trust {
     authorities: Authorities,
     /// Of `operator.token`, if the directory still has it. It counts only while the map has no operator.
     old_token: Option<TokenHash>,
+    pub passes: Passes,
 }
 
 impl Trust {
     pub fn read(cluster: &Cluster) -> Result<Trust, waypoint_config::Error> {
         let old_token = cluster.token().ok().map(|token| token.hash());
-        Ok(Trust { authorities: cluster.authorities()?, old_token })
+        Ok(Trust { authorities: cluster.authorities()?, old_token, passes: Passes::default() })
     }
 }
 
@@ -33,7 +35,7 @@ impl Trust {
 pub async fn identify(gateway: &Gateway, offered: &str, path: &str) -> Result<Caller, Problem> {
     let wrong = || Problem::new(Code::Unauthorized, "the token is wrong");
     let not_yet = |what| Problem::new(Code::Unavailable, format!("{} {what}", gateway.me));
-    let token = Token::parse(offered).ok_or_else(wrong)?;
+    let token = gateway.trust.passes.resolve(offered)?;
     let known = look_up(gateway, &token)?.or_else(|| admit_signed(gateway, &token, path));
     if let Some(operator) = known.filter(|caller| caller.owner().is_none()) {
         return Ok(operator);

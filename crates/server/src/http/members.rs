@@ -74,7 +74,11 @@ pub async fn add_node(
             return Err(Problem::new(Code::Invalid, message).into());
         }
     };
-    Ok(json(&*call.edit_map(edit).await?))
+    let map = call.edit_map(edit).await?;
+    // The new node's `cluster.json` needs these, which the map's own JSON lacks.
+    let mut answer = serde_json::json!(*map);
+    answer["milestones"] = serde_json::json!(map.milestones.only_additions());
+    Ok(json(&answer))
 }
 
 /// Add a place, and wait until it serves.
@@ -145,7 +149,10 @@ pub async fn remove_node(call: Call, Path(name): Path<String>, mut body: Payload
             return Ok(json(&would_lose));
         }
         // The groups that the operator has agreed to lose go on from what is left, if anything is.
-        accept(&call, &map, &views, &lose).await;
+        // One that no longer waits for this removal has halted over some later loss.
+        let is_meant =
+            |it: &PlaceId| map.depends_on(*it, node) && lose.covers(&name_groups(&map, [*it]));
+        accept(&call, &map, &views, &name_groups(&map, map.groups().filter(is_meant))).await;
         force_removal(&call, node, is_up, at_risk).await?;
         return Ok(json(&progress(&map, &views, node)));
     }

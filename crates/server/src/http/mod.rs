@@ -38,6 +38,7 @@ mod metrics;
 mod openapi;
 mod outcomes;
 mod overview;
+mod passes;
 mod pauses;
 mod preconditions;
 mod probes;
@@ -138,6 +139,8 @@ fn routes() -> Vec<Route> {
         routes!(tokens::list),
         routes!(tokens::grant),
         routes!(tokens::revoke),
+        routes!(passes::issue),
+        routes!(passes::redeem),
         routes!(programs::upload),
         routes!(programs::compile),
         routes!(programs::compile_files),
@@ -177,6 +180,7 @@ fn routes() -> Vec<Route> {
         routes!(members::add_node),
         routes!(members::remove_node),
         routes!(members::add_place),
+        routes!(halts::list),
         routes!(halts::accept_loss),
         routes!(lost::declare),
         routes!(retire::retire),

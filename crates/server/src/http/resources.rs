@@ -16,6 +16,7 @@ use super::body::{Done, Payload, done, json, on_a_thread};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 use super::tables::new_session;
+use crate::shared_databases::is_replacement;
 
 type ResourcePath = Path<(String, String)>;
 
@@ -82,8 +83,10 @@ pub async fn bind(
         let unusable =
             |why| Problem::new(Code::ResourceUnusable, format!("`{name}` at {place}: {why}"));
         let question = OutsideCommand::HasCommits(name.as_str().into()).into();
-        let replaces = call.gateway.node.map().cluster_version >= waypoint_place::VERSION_14
+        let has_commits = call.gateway.node.map().cluster_version >= waypoint_place::VERSION_14
             && call.ask(id, question).await? == Reply::Outside(OutsideReply::HasCommits(true));
+        let node = &call.gateway.node;
+        let replaces = async { has_commits || is_replacement(node, id, &name, &binding).await };
         waypoint_outside::check(&binding, replaces).await.map_err(unusable)?;
     }
     set(&call, id, &name, Some(binding), session).await?;

@@ -38,7 +38,8 @@ pub async fn retire(call: Call, Path(name): Path<String>, mut body: Payload) -> 
         && drops_tables(&*call.edit_map(Edit::KeepTables(place)).await?)
     {
         let message = format!(
-            "an earlier request with `drop_tables` has dropped the tables of {name} unsaved"
+            "an earlier request with `drop_tables` has dropped the tables of {name}; its nodes keep \
+             the rows under dropped/ in their data directories"
         );
         return Err(Problem::new(Code::PlaceRetired, message).into());
     }

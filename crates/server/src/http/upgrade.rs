@@ -19,7 +19,7 @@ pub async fn finalize(call: Call) -> Answered {
     let format = supported(&map, &views).filter_map(|it| it.1).fold(map.cluster_version, u8::max);
     let behind = supported(&map, &views).filter(|it| it.1 != Some(format));
     let behind: Vec<String> = behind.map(|it| it.0.to_string()).collect();
-    if format > map.cluster_version && !behind.is_empty() {
+    if !behind.is_empty() {
         let names = name_some(&behind);
         let message = format!("these nodes are down, or do not support format {format}: {names}");
         return Err(call

@@ -37,6 +37,8 @@ const BUDGET_PER_SETTLED_BYTE: usize = 5;
 
 /// Less garbage than this is not worth waking an idle node for.
 const GARBAGE_BYTES_MIN: usize = 1 << 20;
+/// Unless it is entries that the last shrinking had to keep.
+const LATE_BYTES_MIN: usize = 16 << 10;
 
 /// With less free space than this, the node accepts no new work, and keeps the rest for recording
 /// refusals and departures. It is enough for two of the largest agents.
@@ -222,10 +224,13 @@ impl<F: Files> Log<F> {
         Ok(is_due)
     }
 
-    /// Whether [`Log::shrink`] would free more than it copies.
+    /// Whether [`Log::shrink`] would free more than it copies, or has little to copy and last ran before a checkpoint.
     pub fn is_mostly_garbage(&self) -> bool {
         let own_bytes = self.used_bytes() + self.spare_bytes();
-        own_bytes > 2 * self.index.tally.live_bytes() + GARBAGE_BYTES_MIN
+        let live_bytes = self.index.tally.live_bytes();
+        let shrank_too_soon =
+            live_bytes + LATE_BYTES_MIN < self.shrunk_bytes.min(GARBAGE_BYTES_MIN);
+        own_bytes > 2 * live_bytes + GARBAGE_BYTES_MIN || shrank_too_soon
     }
 
     /// Copies the live items to new files and removes the old files. Stops early if `may_go_on`
@@ -238,8 +243,14 @@ impl<F: Files> Log<F> {
         }
         let kept = self.segments.back().map_or(0, |segment| segment.number);
         while self.segments.front().is_some_and(|oldest| oldest.number < kept) && may_go_on() {
-            self.free_oldest()?;
+            self.expected_bytes = self.index.tally.live_bytes().min(GARBAGE_BYTES_MIN / 2);
+            let freed = self.free_oldest();
+            self.expected_bytes = 0;
+            freed?;
             self.remove_spares()?;
+        }
+        if self.segments.front().is_none_or(|oldest| oldest.number >= kept) {
+            self.shrunk_bytes = self.index.tally.live_bytes();
         }
         Ok(())
     }

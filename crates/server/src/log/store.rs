@@ -81,6 +81,10 @@ pub struct Log<F> {
     /// Whether a write failed for lack of space. That write may still have left a complete frame,
     /// so the next frame must overwrite it instead of going to another segment.
     pub(super) must_overwrite: bool,
+    /// How much the last segment is about to be given, while the log shrinks. Its file grows for all of that at once.
+    pub(super) expected_bytes: usize,
+    /// What was live when the log last shrank.
+    pub(super) shrunk_bytes: usize,
     /// Whether the last frame is one whose loss would not matter.
     has_end_marker: bool,
     are_names_synced: bool,
@@ -107,6 +111,8 @@ impl<F: Files> Log<F> {
             space,
             next: Header { sequence: next, oldest_needed },
             must_overwrite: false,
+            expected_bytes: 0,
+            shrunk_bytes: 0,
             has_end_marker: true,
             are_names_synced: false,
             last_number,
@@ -182,7 +188,8 @@ impl<F: Files> Log<F> {
         let segment = self.segments.back_mut().expect("one has just been prepared");
         let (offset, end) = (segment.used_bytes, segment.used_bytes + frame_bytes);
         let grows = end > segment.size_bytes && frame_bytes <= SMALL_FRAME_BYTES_MAX;
-        let ahead_bytes = if grows && !self.space.is_short { GROWTH_BYTES } else { 0 };
+        let growth_bytes = GROWTH_BYTES + self.expected_bytes.saturating_sub(end);
+        let ahead_bytes = if grows && !self.space.is_short { growth_bytes } else { 0 };
         // The zeros stay in the slab in which the next frame will begin.
         let ahead_bytes = ahead_bytes.min(end.next_multiple_of(SLAB_BYTES) - end);
 

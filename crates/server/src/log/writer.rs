@@ -46,8 +46,10 @@ const FULL_AFTER: Duration = Duration::from_millis(600);
 const FLUSH_PATIENCE: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
-/// After this long without a write, the log shrinks to what is live.
+/// After this long without a record, the log shrinks to what is live.
 const IDLE_AFTER: Duration = Duration::from_secs(8);
+/// The checkpoints and elections that follow the last record put that off only this long.
+const SETTLED_AFTER: Duration = Duration::from_millis(500);
 
 /// After this long without a write, the watermark is brought up to date.
 const QUIET_AFTER: Duration = Duration::from_millis(200);
@@ -135,6 +137,7 @@ pub(super) fn write_or_halt(
         store_bytes: 0,
         measured_at,
         busy_at,
+        recorded_at: busy_at,
     };
     let Err(error) = writer.run() else { return };
     if let (LogError::Damaged(_), Some(copies)) = (&error, copies) {
@@ -162,6 +165,11 @@ struct Writer<F> {
     busy_at: Instant,
     /// Whether large writes wait for flushes. After a wait in vain they do not, until there has been enough space again.
     spares_space: bool,
+    recorded_at: Instant,
+}
+
+fn has_record(write: &Write) -> bool {
+    matches!(write, Write::Entries { entries, .. } if entries.iter().any(|it| !it.data.is_empty()))
 }
 
 impl<F: Files> Writer<F> {
@@ -216,9 +224,18 @@ impl<F: Files> Writer<F> {
         } else if self.room != Room::Plenty {
             MEASURE_INTERVAL
         } else if self.log.is_mostly_garbage() || !self.log.has_end_marker() {
-            IDLE_AFTER
+            self.idle_after()
         } else {
             Duration::MAX
+        }
+    }
+
+    /// How long after its last write the log is tidied.
+    fn idle_after(&self) -> Duration {
+        let since_record = self.busy_at.saturating_duration_since(self.recorded_at);
+        match self.log.is_mostly_garbage() {
+            true => IDLE_AFTER.saturating_sub(since_record).max(SETTLED_AFTER),
+            false => IDLE_AFTER,
         }
     }
 
@@ -325,6 +342,9 @@ impl<F: Files> Writer<F> {
         self.inbox.push(Input::Synced(batches.last().expect("a commit has a batch").number));
         self.meters.count_sync(self.log.take_written_bytes());
         self.busy_at = Instant::now();
+        if batches.iter().flat_map(|batch| &batch.writes).any(has_record) {
+            self.recorded_at = self.busy_at;
+        }
     }
 
     fn reclaim(&mut self) -> Result<(), LogError> {
@@ -351,7 +371,7 @@ impl<F: Files> Writer<F> {
     /// Shrinks an idle log and adds the end marker. Returns the batch that interrupted this, if
     /// any.
     fn tidy(&mut self) -> Result<Option<Arc<Batch>>, LogError> {
-        if self.busy_at.elapsed() < IDLE_AFTER {
+        if self.busy_at.elapsed() < self.idle_after() {
             // Another program may have taken space, and so lowered the budget.
             if self.room != Room::Plenty && self.log.is_mostly_garbage() {
                 self.reclaim()?;
@@ -368,6 +388,10 @@ impl<F: Files> Writer<F> {
         unless_full(self.log.add_end_marker())?;
         self.log.deduplicator.clear();
         self.busy_at = Instant::now();
+        // Only one that has found no room waits the whole time again.
+        if next.is_none() && self.log.is_mostly_garbage() {
+            self.recorded_at = self.busy_at;
+        }
         Ok(next)
     }
 

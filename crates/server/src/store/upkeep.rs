@@ -23,6 +23,10 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 const PAUSE_PER_PURGE: u32 = 4;
 const RETRY_INTERVAL: Duration = Duration::from_secs(3);
 const GARBAGE_BYTES_MIN: u64 = 1 << 20;
+/// The last deletions of some work come in the flushes after its purge. If that has left the store smaller than this,
+/// each flush is followed by another for this long, which costs next to nothing.
+const SMALL_BYTES_MAX: u64 = 2 << 20;
+const AFTERMATH: Duration = Duration::from_secs(15);
 /// With less free space than this, the store is trimmed.
 const FREE_PER_STORED_BYTE_MIN: u64 = 2;
 /// With more free space than this, mere growth is not worth a purge.
@@ -50,6 +54,7 @@ pub struct Upkeep {
     has_garbage: bool,
     flushed_at: Instant,
     next_purge: Instant,
+    aftermath_until: Instant,
     next_scrub: Instant,
     scrub_round: Range<u64>,
 }
@@ -65,6 +70,7 @@ impl Upkeep {
             has_garbage: false,
             flushed_at: now,
             next_purge: now,
+            aftermath_until: now,
             next_scrub: now + SCRUB_INTERVAL,
             scrub_round: 0..0,
         }
@@ -116,7 +122,9 @@ impl Upkeep {
 
     fn needs_purge(&self) -> bool {
         let is_wasteful = self.has_shrunk_by(2) || self.is_mostly_garbage();
-        self.needs_room() || (is_wasteful && self.next_purge <= Instant::now())
+        let is_aftermath =
+            Instant::now() < self.aftermath_until && self.store.disk_bytes() <= SMALL_BYTES_MAX;
+        self.needs_room() || is_aftermath || (is_wasteful && self.next_purge <= Instant::now())
     }
 
     /// Whether the disk is tight, and a purge may free a good part of what is left.
@@ -146,7 +154,7 @@ impl Upkeep {
             let _ = fs::remove_file(store.path.join(RESERVE_FILE));
         }
         // Flushes go on making garbage, so this must end by itself. If one file has no room, the next may free some.
-        let mut had_room = true;
+        let (mut had_room, earlier_bytes) = (true, store.disk_bytes());
         let shards = store.engine.snapshot().shard_count();
         for _ in 0..2 * shards {
             let purged = store.unless_full(store.engine.purge());
@@ -155,6 +163,9 @@ impl Upkeep {
             if let Ok(false) = purged {
                 break;
             }
+        }
+        if earlier_bytes > store.disk_bytes() + GARBAGE_BYTES_MIN {
+            self.aftermath_until = Instant::now() + AFTERMATH;
         }
         if had_room {
             (self.peak_live_bytes, self.purged_bytes) = (self.live_bytes, store.disk_bytes());

@@ -3,6 +3,7 @@
 
 pub mod doubt;
 pub mod elision;
+pub mod exclusions;
 pub mod failover;
 pub mod launch;
 pub mod losses;

@@ -1,7 +1,6 @@
 //! The final audit, which runs after all work has ended. The tables must hold exactly the marks
 //! that were printed, and no agent, code or unused replica may be left anywhere.
 
-use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -38,19 +37,7 @@ pub async fn audit(sim: &Sim, ledger: &Ledger) -> Checked {
     }
     wait_until(sim, |_| sim.map().down.is_empty() && !sim.map().needs_arranging()).await;
     sim.tell(format_args!("the audit waits for the places to empty"));
-    let busy_at = Cell::new(sim.now());
-    wait_until(sim, |statuses| {
-        if statuses
-            .iter()
-            .flat_map(|it| &it.led)
-            .any(|led| led.place != METADATA_GROUP && !is_empty(led.summary))
-        {
-            busy_at.set(sim.now());
-        }
-        is_at_rest(sim, statuses)
-    })
-    .await;
-    ledger.waited_for_leaders.set(sim.now() - busy_at.get());
+    wait_until(sim, |statuses| is_at_rest(sim, statuses)).await;
     if sim.scenario.is_watched {
         wait_until(sim, |statuses| is_at_rest(sim, statuses) && has_committed_its_rest(sim)).await;
         inspect_at_rest(sim, ledger).await?;
@@ -89,7 +76,8 @@ pub async fn audit(sim: &Sim, ledger: &Ledger) -> Checked {
 
 async fn forget_batches(sim: &Sim, client: &mut Client<'_>, place: PlaceId) -> Checked {
     let of_callers = sim.scenario.kills_callers.then_some(crate::outside::BATCH);
-    for batch in [KEPT_BATCH, CANCELLED_BATCH].into_iter().chain(of_callers) {
+    let of_approvers = sim.scenario.sends_approvals.then_some(super::approver::BATCH);
+    for batch in [KEPT_BATCH, CANCELLED_BATCH].into_iter().chain(of_callers).chain(of_approvers) {
         let reply = client.command(place, Command::Forget(batch.into())).await;
         require!(reply == Reply::Done, "`{batch}` cannot be forgotten: {reply:?}");
     }

@@ -16,11 +16,12 @@ use waypoint_machine::{Manifest, Module, ProgramHash};
 use waypoint_node::{BackupEdit, ClusterMap, Edit, METADATA_GROUP, NodeId, Request, Response};
 use waypoint_place::{BackupCommand, BackupReply, Command, Load, Name, PlaceId, Rejection, Reply};
 
-use super::owner::{Order, judge};
+use super::owner::{Order, is_record_lost, judge};
 use super::{Client, Ledger};
 use crate::Detail;
 use crate::check::{Checked, require};
 use crate::programs::Release;
+use crate::random::Random;
 use crate::scenario::{ROOMY, Scenario, node_entry};
 use crate::sim::Sim;
 use crate::world::Stop;
@@ -28,7 +29,7 @@ use crate::world::Stop;
 const SECOND: Duration = Duration::from_secs(1);
 const RESTORE_WITHIN: Duration = Duration::from_secs(300);
 
-struct Backup {
+pub struct Backup {
     map: Arc<ClusterMap>,
     places: BTreeMap<PlaceId, PlaceCopy>,
 }
@@ -47,19 +48,43 @@ pub async fn back_up_and_restore(sim: &Sim, ledger: &Ledger, orders: &[Order]) -
     let mut random = sim.random();
     let dues = Vec::from_iter(orders.iter().map(|order| order.due).chain([Duration::ZERO]));
     sim.sleep(random.pick(&dues) + random.millis(0..=300)).await;
-    let (backup, acknowledged, links) = {
-        let links = Cell::new(0);
-        loop {
-            let acknowledged = ledger.acknowledged.borrow().clone();
-            match try_backup(sim, random.number(0..=u32::MAX.into()) as u32, &links).await {
-                Some(backup) => break (backup, acknowledged, links.get()),
-                None => sim.reach("backup: begun again"),
-            }
-            sim.sleep(random.millis(1..=500)).await;
-        }
-    };
-    sim.tell(format_args!("a backup has been taken at map {}", backup.map.version));
+    let links = Cell::new(0);
+    let note = || ledger.acknowledged.borrow().clone();
+    let (backup, acknowledged) = take_backup(sim, &mut random, &links, note).await;
+    restore(sim, &mut random, &backup, links.get(), async |restored| {
+        let orders = orders.iter().filter(|order| acknowledged.contains(&order.key));
+        check_launches(sim, restored, orders).await
+    })
+}
 
+/// Also returns what `note` gave just before the try that succeeded.
+pub async fn take_backup<T>(
+    sim: &Sim,
+    random: &mut Random,
+    links: &Cell<usize>,
+    note: impl Fn() -> T,
+) -> (Backup, T) {
+    loop {
+        let noted = note();
+        if let Some(backup) =
+            try_backup(sim, random.number(0..=u32::MAX.into()) as u32, links).await
+        {
+            sim.tell(format_args!("a backup has been taken at map {}", backup.map.version));
+            return (backup, noted);
+        }
+        sim.reach("backup: begun again");
+        sim.sleep(random.millis(1..=500)).await;
+    }
+}
+
+/// `check` is given the restored cluster while that is still paused.
+pub fn restore(
+    sim: &Sim,
+    random: &mut Random,
+    backup: &Backup,
+    links: usize,
+    check: impl AsyncFnOnce(&Sim) -> Checked,
+) -> Checked {
     let nodes = (0..random.pick(&[1, 3, 4])).map(node_entry).collect();
     let map = Arc::new(backup.map.restored_on(nodes).map_err(|error| error.to_string())?);
     let scenario = Scenario { map, ..Scenario::calm(1) };
@@ -67,10 +92,9 @@ pub async fn back_up_and_restore(sim: &Sim, ledger: &Ledger, orders: &[Order]) -
     let checked = restored.drive(async {
         restored.nodes().into_iter().try_for_each(|node| restored.world().start(node))?;
         let checking = async {
-            try_join(load(restored, &backup), restart_nodes(restored)).await?;
+            try_join(load(restored, backup), restart_nodes(restored)).await?;
             check_chain(sim, restored, links).await?;
-            let orders = orders.iter().filter(|order| acknowledged.contains(&order.key));
-            check_launches(sim, restored, orders).await
+            check(restored).await
         };
         let stuck = || format!("it is stuck{}", restored.world().describe_what_is_left());
         restored.at_most(RESTORE_WITHIN, checking).await.ok_or_else(stuck)?
@@ -254,6 +278,8 @@ async fn check_launches(
             match client.command(order.home, follow.clone()).await {
                 Reply::Progress { outcome: Some(it), .. } => break judge(sim, order, &it, true),
                 Reply::Progress { .. } => {}
+                // Only a replica of a lost place knew of it, and had yet to name it.
+                reply if is_record_lost(sim, order, &reply) => break Ok(()),
                 reply => break Err(format!("its home answers {reply:?}")),
             }
         };

@@ -4,9 +4,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::future::join_all;
 use waypoint_node::{ClusterMap, Edit, EditError, NodeId, Request, Response, Status};
-use waypoint_place::{Command, PlaceId, Rejection, Reply};
+use waypoint_place::{Command, LaunchKey, NewLaunch, PlaceId, Rejection, Reply, Terms};
 
 use crate::programs::Release;
 use crate::random::Random;
@@ -55,6 +56,29 @@ impl<'a> Client<'a> {
         if let Reply::Session(session) = self.command(place, Command::OpenSession).await {
             self.command(place, Command::SetCapacity { capacity, session }).await;
         }
+    }
+
+    /// Launches with the default terms.
+    pub async fn launch(
+        &mut self,
+        launch: LaunchKey,
+        home: PlaceId,
+        code: &Release,
+        arguments: Bytes,
+    ) -> Reply {
+        let registrar = self.sim.map().directory().registrar_of(&launch);
+        let terms = Terms {
+            launch,
+            home,
+            program: code.manifest.hash(),
+            limits: Default::default(),
+            tables: None,
+            tracing: Default::default(),
+            on_failure: Default::default(),
+            options: waypoint_place::Options,
+        };
+        let command = Command::Launch(NewLaunch::new(Arc::new(terms), arguments));
+        self.command_with_code(registrar, command, Some(code)).await
     }
 
     /// Sends a command until it is answered, and uploads `code` to any node that lacks the program.

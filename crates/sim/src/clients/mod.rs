@@ -1,8 +1,9 @@
 //! The simulated clients, which launch agents, read results, use tables and operate the cluster.
 //! They talk to nodes only by requests, and record the answers in a [`Ledger`].
 
+mod approver;
 mod audit;
-mod backups;
+pub mod backups;
 mod batches;
 mod client;
 mod founder;
@@ -18,10 +19,10 @@ mod table_client;
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use waypoint_place::{LaunchKey, Name, Outcome, PlaceId};
 
+pub use self::approver::approve_launches;
 pub use self::audit::audit;
 pub use self::backups::back_up_and_restore;
 pub use self::batches::run_batches;
@@ -45,8 +46,6 @@ pub struct Ledger {
     at_risk: RefCell<BTreeMap<LaunchKey, (PlaceId, bool)>>,
     has_cancelled_batch: Cell<bool>,
     acknowledged: RefCell<BTreeSet<LaunchKey>>,
-    /// For how long the audit waited for idle places to be led by their first replicas.
-    pub waited_for_leaders: Cell<Duration>,
     /// The launches whose agents may be lost, each with how many children it has.
     castaways: RefCell<BTreeMap<Name, usize>>,
     /// The launches that were never acknowledged, because their registrars had been lost.
@@ -61,7 +60,6 @@ impl Ledger {
             at_risk: RefCell::default(),
             has_cancelled_batch: Cell::new(false),
             acknowledged: RefCell::default(),
-            waited_for_leaders: Cell::default(),
             castaways: RefCell::default(),
             refused: RefCell::default(),
         }

@@ -4,15 +4,16 @@
 //! Unless a node is really dead, nobody forces anything, so no disk may be given up that is needed.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::{try_join, try_join_all};
+use futures_util::future::{select, try_join, try_join_all};
 use waypoint_node::{Edit, EditError, NodeId, Request};
 use waypoint_place::Standing;
 
 use super::Client;
 use super::membership_operator::{add_node, check_table, is_replaced};
-use crate::check::Checked;
+use crate::check::{Checked, exclusions};
 use crate::faults::restart;
 use crate::sim::Sim;
 use crate::world::Stop;
@@ -38,7 +39,7 @@ pub async fn operate(sim: &Sim) -> Checked {
             5 | 6 => remove_with_an_outage(sim, node).await?,
             7 => remove_two_that_share_a_group(sim, &mut client).await?,
             _ if sim.may_lose_a_disk() => remove_one_that_dies(sim, node).await?,
-            _ => drop(remove(sim, node).await),
+            _ => drop(remove(sim, node).await?),
         }
     }
     Ok(())
@@ -80,8 +81,7 @@ async fn remove_with_an_outage(sim: &Sim, node: NodeId) -> Checked {
     let (delay, outage) = (random.millis(1..=2000), random.millis(500..=7000));
     let command = async {
         sim.sleep(Duration::from_millis(100)).await;
-        remove(sim, node).await;
-        Ok(())
+        remove(sim, node).await.map(drop)
     };
     let fault = async {
         sim.sleep(delay).await;
@@ -109,7 +109,8 @@ async fn remove_one_that_dies(sim: &Sim, node: NodeId) -> Checked {
         sim.world().host(node).disk.is_bad = true;
         sim.world().host(node).disk.was_spoiled = true;
         sim.world().host(node).is_written_off = true;
-        if remove(sim, node).await {
+        let watch = async { exclusions::watch(sim, node).await.map(|()| false) };
+        if select(pin!(remove(sim, node)), pin!(watch)).await.factor_first().0? {
             sim.world().host(node).disk.is_bad = false;
         } else {
             // Other removals have left too few nodes, so this one is repaired after all.
@@ -121,7 +122,7 @@ async fn remove_one_that_dies(sim: &Sim, node: NodeId) -> Checked {
 }
 
 /// Does as `waypoint node remove` does, and says whether it was allowed.
-async fn remove(sim: &Sim, node: NodeId) -> bool {
+async fn remove(sim: &Sim, node: NodeId) -> Result<bool, String> {
     let mut client = Client::new(sim);
     sim.tell(format_args!("{node} is to be removed"));
     let (mut is_first_request, mut calm_at) = (true, sim.now());
@@ -141,9 +142,9 @@ async fn remove(sim: &Sim, node: NodeId) -> bool {
         if let Some(Err(error)) = result.as_ref().filter(|_| !sim.world().host(node).is_forced_out)
         {
             sim.tell(format_args!("{node} is not removed: {error}"));
-            return false;
+            return Ok(false);
         }
-        force_if_told_to(sim, &mut client, node, &mut calm_at).await;
+        force_if_told_to(sim, &mut client, node, &mut calm_at).await?;
         // Another operator's forced removal can leave this node's replicas with nowhere to go.
         let map = sim.map();
         let was_forced = sim.world().hosts.iter().any(|host| host.is_forced_out);
@@ -154,7 +155,7 @@ async fn remove(sim: &Sim, node: NodeId) -> bool {
         is_first_request = (is_first_request && result.is_none()) || client.random.percent(25);
         sim.sleep(POLL_EVERY).await;
     }
-    true
+    Ok(true)
 }
 
 /// A replica keeps waiting for a dead node that it had no time to exclude, or that was its ally. The command
@@ -165,21 +166,20 @@ async fn force_if_told_to(
     client: &mut Client<'_>,
     node: NodeId,
     calm_at: &mut Duration,
-) {
+) -> Checked {
     let waiting = sim.groups_that_await(node);
     if waiting.is_empty() || sim.is_stormy() {
         *calm_at = sim.now();
     } else if *calm_at + 2 * sim.scenario.settings.presumed_dead_after <= sim.now() {
         sim.tell(format_args!("{node} is to be removed by force, for the sake of {waiting:?}"));
         sim.reach("operators: told to force the removal of a dead node");
-        let is_recovering = |it| sim.world().host(it).status().is_some_and(|it| it.recovering > 0);
-        let issue = match sim.nodes().into_iter().any(is_recovering) {
-            true => "K2: a removal had to be forced, because a replica could not recover",
-            false => "K2c: a removal had to be forced, because an exclusion could not end",
-        };
-        sim.world().known_issues.insert(issue);
+        for group in waiting {
+            let issue = exclusions::cause_of_wait(sim, group, node)?;
+            sim.world().known_issues.insert(issue);
+        }
         sim.world().host(node).is_forced_out = true;
         let request = Request::ForceRemoval { node, may_lose: BTreeSet::new() };
         sim.ask(client.random.pick(&sim.nodes()), request, POLL_EVERY).await;
     }
+    Ok(())
 }

@@ -204,7 +204,7 @@ async fn launch_as(
 
 /// If a launch's home and its registrar are both lost, the stand-in knows nothing of it until one of
 /// their old replicas has named it.
-fn is_record_lost(sim: &Sim, order: &Order, reply: &Reply) -> bool {
+pub fn is_record_lost(sim: &Sim, order: &Order, reply: &Reply) -> bool {
     order.may_lose_both_places(sim)
         && order.may_be_hidden(sim)
         && matches!(reply, Reply::Rejected(Rejection::Lost | Rejection::NoSuchLaunch))

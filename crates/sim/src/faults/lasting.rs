@@ -113,13 +113,18 @@ fn cut_off_replica(slots: &[NodeId], broken: &BTreeSet<Pair>) -> Option<NodeId> 
     slots.iter().copied().find(|node| cuts_of(*node) == 2)
 }
 
-/// Whether slots have yet to move, and a replica cannot recover because it is cut off from both others.
+/// Whether a group has a slot to move or fill, and a replica that cannot recover because it is cut off from both others.
 fn holds_up_a_move(sim: &Sim, broken: &BTreeSet<Pair>) -> bool {
     let map = sim.map();
     let is_held_up = |place| {
         cut_off_replica(map.replicas(place), broken).is_some_and(|it| is_unsettled(sim, place, it))
     };
-    map.needs_arranging() && map.groups().any(is_held_up)
+    let must_move = |place: &PlaceId| {
+        let slots = map.slot_assignment(*place);
+        let must_leave = |node| !map.membership(node).stays() || map.down.contains(&node);
+        slots.arrival.is_some() || slots.unfilled.is_some() || map.members(*place).any(must_leave)
+    };
+    map.groups().filter(must_move).any(is_held_up)
 }
 
 fn is_bearable(sim: &Sim, broken: &BTreeSet<Pair>) -> bool {

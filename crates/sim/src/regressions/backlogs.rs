@@ -11,9 +11,21 @@ def main():
         bytes(32_000)
 ";
 
+const LAUNCHES: u64 = 3000;
+
 #[test]
 fn most_launches_stay_at_their_home_while_another_node_is_slow_to_run_their_steps() {
-    const LAUNCHES: u64 = 3000;
+    launch_towards_a_slow_place(500, SECOND / 2, LAUNCHES / 2);
+}
+
+/// This is K18, which is among the known issues.
+#[test]
+#[should_panic(expected = "agents were at the slow place")]
+fn most_of_one_burst_of_launches_stays_at_its_home_too() {
+    launch_towards_a_slow_place(LAUNCHES as usize, Duration::ZERO, LAUNCHES / 3);
+}
+
+fn launch_towards_a_slow_place(per_wave: usize, pause: Duration, too_many: u64) {
     let scenario = || {
         let mut scenario = cluster(3, 2);
         scenario.settings.agents_under_way_max = 200;
@@ -24,10 +36,12 @@ fn most_launches_stay_at_their_home_while_another_node_is_slow_to_run_their_step
         launch_as(sim, "batch", "first", home, &code, "[]").await;
         sim.world().host(N0).job_slowness = SECOND;
         let ids = Vec::from_iter((0..LAUNCHES).map(|id| id.to_string()));
-        for wave in ids.chunks(500) {
+        for wave in ids.chunks(per_wave) {
             let launches = wave.iter().map(|id| launch_as(sim, "batch", id, home, &code, "[]"));
-            futures_util::future::join_all(launches).await;
-            sim.sleep(SECOND / 2).await;
+            sim.at_most(5 * SECOND, futures_util::future::join_all(launches))
+                .await
+                .ok_or("the launches were not acknowledged")?;
+            sim.sleep(pause).await;
         }
         let mut most = 0;
         for _ in 0..50 {
@@ -35,7 +49,7 @@ fn most_launches_stay_at_their_home_while_another_node_is_slow_to_run_their_step
             most = led.ok_or("the place has moved")?.summary.agents.max(most);
             sim.sleep(SECOND / 10).await;
         }
-        require!((200..LAUNCHES / 2).contains(&most), "{most} agents were at the slow place");
+        require!((200..too_many).contains(&most), "{most} agents were at the slow place");
         Ok(())
     });
 }

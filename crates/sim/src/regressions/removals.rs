@@ -100,12 +100,13 @@ fn a_new_metadata_group_is_founded_without_a_drained_node_that_the_lost_one_told
                 sim.nodes().into_iter().filter(|it| !informed.contains(it)).collect();
             isolate(sim, &survivors);
             let leaving = sim.map().edited(&Edit::DrainNode(drained)).ok().flatten();
-            let leaving = leaving.ok_or("n8 cannot leave")?.encode();
+            let leaving = leaving.ok_or("n8 cannot leave")?.version;
             sim.ask(lost[0], Request::EditMap(Edit::DrainNode(drained)), 5 * SECOND).await;
             wait_until(sim, "the node exits", || sim.world().host(drained).life().is_none())
                 .await?;
 
             // The others get only the map in which it is leaving, and then the metadata group is lost.
+            let leaving = sim.world().maps[&leaving].encode();
             lost.iter().try_for_each(|node| sim.world().stop(*node, Stop::PowerLost))?;
             heal(sim);
             for node in &survivors {

@@ -1,6 +1,6 @@
 //! The whole metadata group goes back to old disks, and another node still has a later map.
 
-use waypoint_node::{AccessEdit, Owner, SealKey, TokenHash};
+use waypoint_node::{AccessEdit, Owner, Response, SealKey, TokenHash};
 
 use super::*;
 use crate::world::Stop;
@@ -47,6 +47,95 @@ async fn restore_to_before(sim: &Sim, abandoned: impl Future<Output = Checked>) 
     }
     write(sim, PLACE).await;
     Ok(())
+}
+
+async fn restore_to_before_n3(sim: &Sim) -> Checked {
+    restore_to_before(sim, grow_by(sim, 1)).await?;
+    sim.world().host(N3).disk.is_bad = true;
+    Ok(())
+}
+
+async fn check_that_n3_changes_nothing(sim: &Sim) -> Checked {
+    sim.sleep(SECOND).await;
+    let (map, before) = (sim.map(), write(sim, PLACE).await);
+    sim.world().start(N3)?;
+    require!(status(sim, N3).map_version > map.version, "the abandoned history is too short");
+    sim.sleep(20 * SECOND).await;
+    for node in [N0, N1, N2] {
+        require!(status(sim, node).map_version == map.version, "{node} has the abandoned map");
+    }
+    require!(write(sim, PLACE).await > before, "a write was lost");
+    grant_token(sim, 3).await.map(drop)
+}
+
+#[test]
+fn a_restored_cluster_that_has_changed_its_map_refuses_that_of_a_later_machine() {
+    run(
+        || cluster(3, 4),
+        async |sim| {
+            restore_to_before_n3(sim).await?;
+            grant_token(sim, 2).await?;
+            check_that_n3_changes_nothing(sim).await
+        },
+    );
+}
+
+#[test]
+fn a_restored_cluster_that_has_not_changed_its_map_refuses_that_of_a_later_machine() {
+    run(
+        || cluster(3, 4),
+        async |sim| {
+            restore_to_before_n3(sim).await?;
+            // The first meeting makes an edit, by which the two histories part.
+            let before = write(sim, PLACE).await;
+            sim.world().start(N3)?;
+            sim.sleep(20 * SECOND).await;
+            require!(write(sim, PLACE).await > before, "a write was lost");
+            sim.world().stop(N3, Stop::Killed)?;
+            check_that_n3_changes_nothing(sim).await
+        },
+    );
+}
+
+#[test]
+fn a_node_that_is_added_again_after_a_restore_starts_only_without_its_namesakes_data() {
+    run(
+        || cluster(3, 4),
+        async |sim| {
+            restore_to_before_n3(sim).await?;
+            add_node(sim).await?;
+            let started = sim.world().start(N3);
+            let is_refused = started.is_err_and(|error| error.contains("another history"));
+            require!(is_refused, "n3 has started with the abandoned data");
+            sim.world().host(N3).disk = Default::default();
+            sim.world().start(N3)?;
+            wait_until_arranged(sim).await
+        },
+    );
+}
+
+#[test]
+fn a_namesake_that_is_already_running_sets_its_data_aside_when_the_true_map_overtakes_its_own() {
+    run(
+        || cluster(3, 4),
+        async |sim| {
+            restore_to_before_n3(sim).await?;
+            grant_token(sim, 2).await?;
+            sim.sleep(SECOND).await;
+            sim.world().start(N3)?;
+            let abandoned = status(sim, N3);
+            // These go through n0. An edit that n3 made would publish its own map.
+            let grants = (0..abandoned.map_version as u8).map(|number| grant(3 + number));
+            for edit in [Edit::AddNode(node_entry(N3.0))].into_iter().chain(grants) {
+                let answer = sim.ask(N0, Request::EditMap(edit), 20 * SECOND).await;
+                require!(matches!(answer, Some(Response::Map(_))), "an edit got {answer:?}");
+            }
+            sim.sleep(20 * SECOND).await;
+            let has_restarted = status(sim, N3).incarnation != abandoned.incarnation;
+            require!(has_restarted, "n3 has joined with the abandoned data");
+            wait_until_arranged(sim).await
+        },
+    );
 }
 
 /// An accepted loss of the metadata group leaves a node in the same position.

@@ -378,3 +378,29 @@ fn a_replica_is_kept_until_the_stand_in_has_room_for_its_states() {
         Ok(())
     });
 }
+
+/// In the seeds of `--approvals`, a replica of the home nearly always survives to show its mail.
+#[test]
+fn a_launch_does_not_run_on_without_its_message_if_no_replica_survives() {
+    const SECOND_PLACE: PlaceId = PlaceId(3);
+    let script = async |sim: &Sim| {
+        let (mut client, code) = (Client::new(sim), release(source!("approval"), 0));
+        let launch = LaunchKey { batch: "batch".into(), id: "a".into() };
+        launch_agent(sim, DOOMED, &code, r#"["depot-0", 60]"#).await;
+        let known = waypoint_place::KnownLaunch::with_mail(launch.clone(), DOOMED);
+        let (sender, json) = ("owner".into(), "true".into());
+        let message = waypoint_place::OwnerMessage { launch, sender, number: 1, json };
+        client.command(DOOMED, Command::Send(Box::new(message))).await;
+        client.command(SECOND_PLACE, Command::Witness(known)).await;
+        lose(sim, SECOND_PLACE).await?;
+        for node in [LEADER, NodeId(5), NodeId(6)] {
+            sim.world().host(node).is_written_off = true;
+            sim.world().stop(node, Stop::PowerLost)?;
+        }
+        lose(sim, DOOMED).await?;
+        let outcome = run_agent(sim, DOOMED, &code, r#"["depot-0", 60]"#).await;
+        require!(outcome.result.is_err(), "it has returned {:?}", outcome.result);
+        Ok(())
+    };
+    run(|| cluster(9, 5), script);
+}

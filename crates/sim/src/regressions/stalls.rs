@@ -451,9 +451,7 @@ fn an_ally_that_hears_no_member_ends_an_exclusion_by_a_detour() {
     end_an_exclusion_without_the_control_lane(N1, N2);
 }
 
-/// This is K5d, which is among the known issues.
 #[test]
-#[should_panic(expected = "the write was not confirmed")]
 fn an_ally_that_no_member_reaches_is_asked_by_a_detour_to_end_an_exclusion() {
     end_an_exclusion_without_the_control_lane(N2, N1);
 }
@@ -800,6 +798,19 @@ fn a_cluster_of_one_that_cannot_reach_its_first_newcomer_serves_after_a_restart(
     );
 }
 
+#[test]
+fn a_leader_that_has_handed_over_leads_again_soon_after_its_links_are_mended() {
+    run(
+        || with_default_settings(4, 1),
+        async |sim| {
+            sim.world().network.narrow.extend([N1, N2, N3].map(|node| (node, N0)));
+            write_within(sim, N3, 4000, 15 * SECOND).await?;
+            sim.world().network.narrow.clear();
+            wait_until(sim, "it leads again", || leads(sim, N0, PLACE)).await
+        },
+    );
+}
+
 // The tests from here on show known issues, and are expected to fail.
 
 #[test]
@@ -824,20 +835,6 @@ fn a_place_serves_when_a_disk_hangs_at_the_end_of_a_long_pause_of_another_node()
             sim.sleep(3 * SECOND).await;
             sim.world().hang_disk(N1);
             write_within(sim, N2, 1, 30 * SECOND).await
-        },
-    );
-}
-
-#[test]
-#[should_panic(expected = "waited in vain until it leads again")]
-fn a_leader_that_has_handed_over_leads_again_soon_after_its_links_are_mended() {
-    run(
-        || with_default_settings(4, 1),
-        async |sim| {
-            sim.world().network.narrow.extend([N1, N2, N3].map(|node| (node, N0)));
-            write_within(sim, N3, 4000, 15 * SECOND).await?;
-            sim.world().network.narrow.clear();
-            wait_until(sim, "it leads again", || leads(sim, N0, PLACE)).await
         },
     );
 }

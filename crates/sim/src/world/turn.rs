@@ -106,8 +106,6 @@ impl World {
             }
         }
         node.advance(now);
-        self.swamped.remove(&id);
-        self.swamped.extend(node.is_swamped().then_some(id));
         let outputs: Vec<Output> = std::iter::from_fn(|| node.poll_output()).collect();
         let wait = node.next_deadline().map(|due| host.clock.time_until(self.event_queue.now, due));
         let is_idle = !had_inputs && outputs.is_empty() && wait == Some(Duration::ZERO);
@@ -138,6 +136,10 @@ impl World {
             Output::StartFrom(map) => {
                 self.host(node).recorded_version = map.version;
                 self.host(node).first_map = Some(map);
+            }
+            Output::ForeignMap(from) => {
+                require!(self.host(from).disk.is_bad, "{node} refuses the true map of {from}");
+                self.log.count("node: refused a map from another history", 1)
             }
             Output::Forked(map) => {
                 require!(self.host(node).disk.is_bad, "{node} takes itself to have forked");

@@ -38,6 +38,10 @@ REFUSED = [
     ("jsonb", ["7", "true", "[1]"], "42804"),
     ("jsonb[]", ['{"[1, 2]","[3]"}'], "42804"),
     ("jsonb[]", ['{"[]"}', r'{"\"7\"",NULL}', '{"[{}]"}'], "TypeError"),
+    ("jsonb[]", ['{"null"}', r'{"\"{}\""}'], "TypeError"),
+    ("jsonb", ['"[1]"', '" {}"', "null"], "TypeError"),
+    ("document", ['"{}"', "null"], "TypeError"),
+    ("json", [" null "], "TypeError"),
     ("time", ["24:00"], "OverflowError"),
     ("timetz", ["24:00+01"], "OverflowError"),
     ("time[]", ["{24:00}"], "OverflowError"),
@@ -73,6 +77,12 @@ def main() -> object:
                 assert getattr(refusal, "sqlstate", type(refusal).__name__) == expected, text
                 continue
             raise AssertionError(text)
+    db.execute("create table told (kept jsonb, other jsonb, note text)")
+    for text, other in ("null", None), ('"[1]"', "[1]"):
+        read = value("$1::jsonb", text)
+        insert = "insert into told values ($1, $2::text::jsonb, $3) returning kept::text, other::text, note"
+        assert db.query(insert, json.dumps(read), read, read) == [{"kept": text, "other": other, "note": read}]
+    assert json.loads(read) == [1]
     assert value("$1", ["a", None]) == ["a", None] and value("$1", []) == []
     assert value("$1", [2**53 + 1, 0.5]) == [2**53 + 1, Decimal("0.5")] and repr(value("$1", [1, 0.5])) == "[1.0, 0.5]"
     assert value("$1::jsonb", "7") == 7

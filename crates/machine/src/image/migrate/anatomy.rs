@@ -74,10 +74,15 @@ pub fn values_in(object: &Object) -> Vec<Value> {
     values
 }
 
+pub fn named_role(role: &str, name: &str) -> u64 {
+    hash((role, name))
+}
+
 /// The parts of an object that is no container, each with a hash of its role.
 pub fn roles(heap: &Heap, object: &Object) -> Vec<(u64, Value)> {
-    let named =
-        |role: &'static str| move |(name, value): (&String, &Value)| (hash((role, name)), *value);
+    let named = |role: &'static str| {
+        move |(name, value): (&String, &Value)| (named_role(role, name), *value)
+    };
     let numbered = |values: &[Value]| Vec::from_iter((0..).zip(values.iter().copied()));
     match object {
         Object::Function(it) => {

@@ -9,19 +9,26 @@ use foldhash::{HashMap, HashSet};
 
 use super::Programs;
 use super::anatomy::{
-    ClassName, ancestors, class_name, has_identity, is_programs, member_name, owner, roles,
-    tuple_fields, values_in,
+    ClassName, ancestors, class_name, has_identity, is_programs, member_name, named_role, owner,
+    roles, tuple_fields, values_in,
 };
 use super::digests::{Digests, Tokens, unique_pairs};
 use super::growth::only_appends;
+use super::replacements::{Replacement, Route, fallbacks, is_code};
 use super::routines::Routines;
 use crate::bytecode::OTHER_GLOBALS;
 use crate::heap::{Class, Dict, Heap, Id, Object};
-use crate::program::RoutineId;
-use crate::value::Value;
+use crate::value::{Unpacked, Value};
 
 /// An old object, and a new one.
 pub type Pair = (Id, Id);
+
+pub struct Candidates {
+    pub pairs: Vec<Pair>,
+    pub replacements: Vec<Replacement>,
+    /// How the walk came to each pair whose old object is a tuple. Equal tuples of a file are one object.
+    pub routes: HashMap<Pair, Vec<Route>>,
+}
 
 /// For each old object its candidates, and for each new one those whose candidate it is.
 pub fn rivals(pairs: &[Pair]) -> [HashMap<Id, Vec<Id>>; 2] {
@@ -34,13 +41,12 @@ pub fn rivals(pairs: &[Pair]) -> [HashMap<Id, Vec<Id>>; 2] {
 }
 
 /// The walk does not enter the pairs that are `ruled_out`. The two objects of a pair may be of different kinds.
-/// Also returns the functions in whose place it met something else.
 pub fn find(
     programs: &Programs,
     routines: &Routines,
     heaps: [&Heap; 2],
     ruled_out: &HashSet<Pair>,
-) -> (Vec<Pair>, Vec<(RoutineId, Value)>) {
+) -> Candidates {
     let classes = heaps.map(|heap| {
         let name = |it: &Object| {
             if let Object::Class(it) = it { Some(class_name(heap, it)) } else { None }
@@ -53,7 +59,10 @@ pub fn find(
         classes,
         seen: ruled_out.clone(),
         pairs: Vec::new(),
-        replaced: Vec::new(),
+        route: None,
+        routes: HashMap::default(),
+        replacements: Vec::new(),
+        grown: HashSet::default(),
         only_appends: false,
     };
     let mut arrivals: HashMap<&str, Vec<u32>> = HashMap::default();
@@ -65,6 +74,7 @@ pub fn find(
         let can_move = is_programs(&programs.old, module) && name != OTHER_GLOBALS;
         let in_other_files =
             || arrivals.get(name).filter(|_| can_move).cloned().unwrap_or_default();
+        walk.route = Some(Route::Global(slot));
         for slot in programs.global(slot).map_or_else(in_other_files, |slot| vec![slot]) {
             walk.meet(*value, programs.new.globals[slot as usize]);
         }
@@ -85,7 +95,8 @@ pub fn find(
         walk.follow_contents(pair, &mut exact, &mut loose);
         (named, compared) = (walk.follow_names(named), compared + 1);
     }
-    (walk.pairs, walk.replaced)
+    walk.replacements.extend(fallbacks(heaps[0], &walk.grown));
+    Candidates { pairs: walk.pairs, replacements: walk.replacements, routes: walk.routes }
 }
 
 struct Walk<'a> {
@@ -94,16 +105,24 @@ struct Walk<'a> {
     classes: [HashSet<ClassName>; 2],
     seen: HashSet<Pair>,
     pairs: Vec<Pair>,
-    replaced: Vec<(RoutineId, Value)>,
+    /// How it has come to the values that it meets. `None` if they need not be in each other's place.
+    route: Option<Route>,
+    routes: HashMap<Pair, Vec<Route>>,
+    replacements: Vec<Replacement>,
+    /// The old dicts that have gained a key for a function, a class or a module.
+    grown: HashSet<Value>,
     only_appends: bool,
 }
 
 impl<'a> Walk<'a> {
-    fn meet(&mut self, was: Value, is: Value) {
-        let ([old, new], Some(pair)) = (self.heaps, was.as_object().zip(is.as_object())) else {
-            return;
-        };
-        let could_be = match (old.peek(was), new.peek(is)) {
+    fn could_be(&self, was: Value, is: Value) -> bool {
+        let [old, new] = self.heaps;
+        if let (Unpacked::Module(was), Unpacked::Module(is)) = (was.unpack(), is.unpack()) {
+            let (old, new) = (old.program(), new.program());
+            return (was, is) == (old.main, new.main)
+                || old.module(was).name == new.module(is).name;
+        }
+        match (old.peek(was), new.peek(is)) {
             (Some(Object::Class(was)), Some(Object::Class(is))) => {
                 let (was, is) = (class_name(old, was), class_name(new, is));
                 let has_moved =
@@ -115,15 +134,44 @@ impl<'a> Walk<'a> {
             }
             (Some(Object::Class(_) | Object::Function(_)), _) => false,
             _ => member_name(old, was) == member_name(new, is),
-        };
-        if !could_be
-            && let Some(Object::Function(function)) = old.peek(was)
-            && is_programs(old.program(), owner(old.program(), pair.0))
-        {
-            self.replaced.push((function.routine, was));
         }
-        if could_be && self.seen.insert(pair) {
-            self.pairs.push(pair);
+    }
+
+    fn meet(&mut self, was: Value, is: Value) {
+        if !self.could_be(was, is) {
+            self.note_replaced(was, true);
+            self.compare_modules(was, is);
+        } else if let Some(pair) = was.as_object().zip(is.as_object()) {
+            if let Some(Object::Tuple(_)) = self.heaps[0].peek(was) {
+                self.routes.entry(pair).or_default().extend(self.route);
+            }
+            if self.seen.insert(pair) {
+                self.pairs.push(pair);
+            }
+        }
+    }
+
+    fn note_replaced(&mut self, was: Value, is_direct: bool) {
+        let route = self.route.filter(|_| is_code(self.heaps[0].program(), was));
+        self.replacements.extend(route.map(|route| Replacement { was, route, is_direct }));
+    }
+
+    /// What was found through a module is replaced with it, unless the other module has imported that.
+    fn compare_modules(&mut self, was: Value, is: Value) {
+        let ([old, new], Unpacked::Module(module)) = (self.heaps.map(Heap::program), was.unpack())
+        else {
+            return;
+        };
+        for (name, slot) in &old.module(module).globals {
+            let other = if let Unpacked::Module(it) = is.unpack() {
+                new.module(it).globals.get(name)
+            } else {
+                None
+            };
+            let member = old.globals[*slot as usize];
+            if other.is_none_or(|it| !self.could_be(member, new.globals[*it as usize])) {
+                self.note_replaced(member, false);
+            }
         }
     }
 
@@ -143,6 +191,9 @@ impl<'a> Walk<'a> {
     fn follow_names(&mut self, mut next: usize) -> usize {
         while let Some(&pair) = self.pairs.get(next) {
             next += 1;
+            // An instance that gets another class says nothing of the old class's other instances.
+            let is_instance = matches!(self.objects(pair), Some([Object::Instance(_), _]));
+            self.route = (!is_instance).then_some(Route::PartOf(pair.0));
             match self.objects(pair) {
                 Some([Object::Class(was), Object::Class(is)]) => {
                     self.meet_by_name(&was.attributes, &is.attributes);
@@ -151,6 +202,7 @@ impl<'a> Walk<'a> {
                             ancestors(heap, Value::object(id)).skip(1).chain(class.metaclass()),
                         )
                     };
+                    self.route = None;
                     let others = related(self.heaps[1], pair.1, is);
                     for was in related(self.heaps[0], pair.0, was) {
                         others.iter().for_each(|is| self.meet(was, *is));
@@ -180,7 +232,13 @@ impl<'a> Walk<'a> {
     }
 
     fn meet_by_role(&mut self, [was, is]: [&Object; 2]) {
-        let others = HashMap::from_iter(roles(self.heaps[1], is));
+        let mut others = HashMap::from_iter(roles(self.heaps[1], is));
+        if let Object::Function(function) = was {
+            for (from, to) in self.routines.new_names(function.routine) {
+                let cell = others.remove(&named_role("cell", to));
+                others.extend(cell.map(|it| (named_role("cell", from), it)));
+            }
+        }
         for (role, value) in roles(self.heaps[0], was) {
             others.get(&role).into_iter().for_each(|other| self.meet(value, *other));
         }
@@ -191,11 +249,21 @@ impl<'a> Walk<'a> {
         let program = self.heaps[0].program();
         let is_librarys = !is_programs(program, owner(program, pair.0));
         let only_appends = self.only_appends || is_librarys;
+        self.route = Some(Route::PartOf(pair.0));
         match self.objects(pair) {
             Some([Dict(was) | Set(was) | FrozenSet(was), Dict(is) | Set(is) | FrozenSet(is)]) => {
                 let [was, is] = [was, is].map(|table| Vec::from_iter(table.iter()));
                 let keys = [&was, &is].map(|entries| Vec::from_iter(entries.iter().map(|it| it.0)));
-                for (old, new) in recognise(&keys, exact, None, only_appends) {
+                let kept = recognise(&keys, exact, None, only_appends);
+                let (in_old, in_new): (HashSet<_>, HashSet<_>) = kept.iter().copied().unzip();
+                for at in (0..was.len()).filter(|at| !is_librarys && !in_old.contains(at)) {
+                    self.note_replaced(was[at].1, false);
+                }
+                let mut added = (0..is.len()).filter(|at| !is_librarys && !in_new.contains(at));
+                if added.any(|at| is_code(self.heaps[1].program(), is[at].1)) {
+                    self.grown.insert(Value::object(pair.0));
+                }
+                for (old, new) in kept {
                     self.meet(was[old].0, is[new].0);
                     self.meet(was[old].1, is[new].1);
                 }
@@ -207,6 +275,16 @@ impl<'a> Walk<'a> {
                     && is_librarys
                 {
                     self.meet(was, is);
+                }
+                let now = exact[1].of_each(items[1].iter().copied());
+                let present = HashSet::from_iter(&now);
+                for (at, item) in items[0].iter().enumerate().filter(|_| !is_librarys) {
+                    let digest = exact[0].of(*item);
+                    if !present.contains(&digest)
+                        || now.len() == items[0].len() && now[at] != digest
+                    {
+                        self.note_replaced(*item, false);
+                    }
                 }
                 for (old, new) in recognise(&items, exact, Some(loose), only_appends) {
                     self.meet(items[0][old], items[1][new]);

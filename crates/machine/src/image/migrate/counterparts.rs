@@ -9,12 +9,12 @@ use std::mem::discriminant;
 use foldhash::{HashMap, HashSet};
 
 use super::anatomy::{has_identity, is_programs, member_name, owner, tuple_fields, values_in};
-use super::candidates::{self, Pair, rivals};
+use super::candidates::{self, Candidates, Pair, rivals};
 use super::digests::{Digests, Tokens};
+use super::replacements::{Replacement, Route};
 use super::routines::Routines;
 use super::{Mismatch, Programs, Result};
 use crate::heap::{Heap, Id, Object};
-use crate::program::RoutineId;
 use crate::value::Value;
 
 #[derive(Default)]
@@ -28,8 +28,9 @@ pub struct Counterparts {
     doubts: HashMap<Id, &'static str>,
     /// A global of the program's own that leads to each object.
     pub globals: HashMap<Id, u32>,
-    /// The program's old functions of which some name now leads to something else.
-    pub replaced_functions: Vec<(RoutineId, Value)>,
+    /// By the old function, class or module.
+    pub replacements: HashMap<Value, Vec<Replacement>>,
+    pub routes: HashMap<Pair, Vec<Route>>,
 }
 
 const UNCLEAR: &str = "and it is not clear which of the new code's objects that is";
@@ -41,12 +42,12 @@ impl Counterparts {
     pub fn find(programs: &Programs, routines: &Routines, heaps: [&Heap; 2]) -> Counterparts {
         let (no_tokens, mut ruled_out) = (Default::default(), HashSet::default());
         let mut contents = Digests::both(heaps, routines, &no_tokens);
-        let (mut pairs, mut replaced_functions) =
-            candidates::find(programs, routines, heaps, &ruled_out);
-        ruled_out.extend(redirections(programs, heaps[0], &pairs, &mut contents));
+        let mut all = candidates::find(programs, routines, heaps, &ruled_out);
+        ruled_out.extend(redirections(programs, heaps[0], &all.pairs, &mut contents));
         if !ruled_out.is_empty() {
-            (pairs, replaced_functions) = candidates::find(programs, routines, heaps, &ruled_out);
+            all = candidates::find(programs, routines, heaps, &ruled_out);
         }
+        let Candidates { pairs, replacements, routes } = all;
         let (objects, values): (Vec<_>, Vec<_>) =
             pairs.iter().partition(|it| has_identity(heaps[0], it.0));
         let (mut found, [old_data, new_data]) = (Counterparts::default(), heaps.map(Data::of));
@@ -63,7 +64,10 @@ impl Counterparts {
                 found.doubts.entry(id).or_insert(UNCLEAR);
             }
         }
-        Counterparts { globals: old_data.globals, replaced_functions, ..found }
+        replacements
+            .into_iter()
+            .for_each(|it| found.replacements.entry(it.was).or_default().push(it));
+        Counterparts { globals: old_data.globals, routes, ..found }
     }
 
     pub fn get(&self, old: Id) -> Option<Id> {

@@ -1,19 +1,13 @@
 //! Hashing keys again. A dict remembers what each key's `__hash__` gave, and the new code may give something else.
 
-use std::mem::take;
-
 use foldhash::HashMap;
 
+use super::aside::{beside_agent, call};
 use super::{Mismatch, Result};
-use crate::bytecode::Op;
-use crate::heap::{Dict, Fuel, Object};
+use crate::heap::{Dict, Object};
 use crate::machine::{Machine, Stop};
-use crate::stack::Role;
 use crate::value::Value;
 
-/// What the program's `__hash__` and `__eq__` may spend: so much in all, and so much more for each key.
-const FUEL_AT_FIRST: u64 = 1_000_000;
-const FUEL_PER_KEY: u64 = 1_000;
 const FROZENSET_NESTING_MAX: usize = 100;
 
 /// `kept` is a value that the machine's stack does not hold, and that must survive.
@@ -23,28 +17,19 @@ pub fn rehash(machine: &mut Machine, mut tables: Vec<Value>, kept: Value) -> Res
         return Ok(());
     }
     let keys: usize = tables.iter().map(|table| unusual_keys(machine, *table).len()).sum();
-    // The agent's frames are set aside, so that no exception reaches them. A list keeps their values from the collector.
-    let agent =
-        (take(&mut machine.frames), take(&mut machine.stack), take(&mut machine.is_waiting));
-    let roots =
-        machine.heap.allocate(Object::List([&tables[..], &agent.1[..], &[kept]].concat()))?;
-    machine.stack.push(roots);
-    let allowance = Fuel::new(FUEL_AT_FIRST + FUEL_PER_KEY * keys as u64);
-    let fuel = std::mem::replace(&mut machine.heap.fuel, allowance);
     // A frozenset's hash comes from those that it remembers, so frozensets are first.
     let (frozen, others): (Vec<Value>, Vec<Value>) = tables
         .iter()
         .rev()
         .partition(|it| matches!(machine.heap.peek(**it), Some(Object::FrozenSet(_))));
-    for _ in 0..FROZENSET_NESTING_MAX {
-        if !rehash_each(machine, &frozen)? {
-            break;
+    beside_agent(machine, &[&tables[..], &[kept]].concat(), keys, |machine| {
+        for _ in 0..FROZENSET_NESTING_MAX {
+            if !rehash_each(machine, &frozen)? {
+                break;
+            }
         }
-    }
-    rehash_each(machine, &others)?;
-    (machine.frames, machine.stack, machine.is_waiting) = agent;
-    machine.heap.fuel = fuel;
-    Ok(())
+        rehash_each(machine, &others).map(drop)
+    })
 }
 
 fn unusual_keys(Machine { heap, .. }: &Machine, table: Value) -> Vec<Value> {
@@ -100,25 +85,17 @@ fn set_of(machine: &mut Machine, keys: Vec<Value>) -> Result<Value> {
         let class = class.as_deref().unwrap_or_default();
         Err(Mismatch(format!("it holds a dict or set with keys of the type `{class}`, {reason}")))
     };
-    let (keys, slots) = (machine.heap.allocate(Object::List(keys))?, machine.stack.len());
-    machine.enter(machine.helper("_set_of")?, &[keys], &[], Role::Boundary, Value::NONE)?;
-    let is_returning = |machine: &Machine| matches!(machine.frames[..], [it] if machine.program().routine(it.routine).code.ops[it.pc as usize] == Op::Return);
-    while !is_returning(machine) {
-        machine.heap.fuel.top_up();
-        match machine.step() {
-            Stop::Paused => {}
-            Stop::Failed(it) => {
-                return refuse(&format!(
-                    "which the new code cannot hash ({}: {:.200})",
-                    it.kind, it.message
-                ));
-            }
-            _ => return refuse("whose `__hash__` or `__eq__` needs a place"),
+    let (keys, helper) = (machine.heap.allocate(Object::List(keys))?, machine.helper("_set_of")?);
+    let set = match call(machine, helper, keys)? {
+        Ok(set) => set,
+        Err(Stop::Failed(it)) => {
+            return refuse(&format!(
+                "which the new code cannot hash ({}: {:.200})",
+                it.kind, it.message
+            ));
         }
-    }
-    let set = machine.stack.last().copied().unwrap_or(Value::NONE);
-    machine.stack.truncate(slots);
-    machine.frames.clear();
+        Err(_) => return refuse("whose `__hash__` or `__eq__` needs a place"),
+    };
     if machine.heap.dict(set)?.len() == count {
         Ok(set)
     } else {

@@ -5,45 +5,60 @@
 //! for certain is a [`Mismatch`].
 //!
 //! - `routines` pairs the two programs' code. `candidates` and `counterparts` pair their frozen objects, with the help of
-//!   `anatomy`, `digests` and `growth`. `names` and `renamings` find what may have been renamed.
+//!   `anatomy`, `digests` and `growth`. `names` and `renamings` find what may have been renamed, and `replacements`
+//!   the code that something else stands in for.
+//! - `accesses` lists where code stores things, less what `escapes` rules out, and `past` says which of that an agent may have run.
 //! - `operands` says what each operand of a frame means, and `position` uses that to find the call that the frame waits in.
-//!   `statements` checks that nothing has moved past that call.
-//! - `variables` moves a frame's variables to their new slots.
+//!   `branches` and `statements` check that no other call could be meant, and `crossings` that nothing has moved past it.
+//! - `variables` moves a frame's variables to their new slots, and `captures` follows those of closures through a renaming.
 //! - `translate` merges the module state, and copies the objects and the frames. It leaves out the library's `caches`, and
-//!   has the `keys` of dicts hashed again.
+//!   has the `keys` of dicts hashed again, and the instances of an older library converted, by code that runs `aside`.
 
+mod accesses;
 mod anatomy;
+mod aside;
+mod branches;
 mod caches;
 mod candidates;
+mod captures;
 mod counterparts;
+mod crossings;
 mod digests;
+mod escapes;
 mod growth;
 mod keys;
 mod names;
 mod operands;
+mod past;
 mod position;
 mod renamings;
+mod replacements;
 mod routines;
 mod statements;
 mod translate;
 mod variables;
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 
+use self::accesses::{Accesses, Assignment};
 use self::counterparts::Counterparts;
-use self::names::Names;
+use self::crossings::check_crossings;
+use self::digests::Digests;
+use self::names::{Names, own_functions};
+use self::past::Past;
 use self::position::Relocation;
+use self::renamings::Renamings;
 use self::routines::Routines;
-use self::translate::Translator;
+use self::translate::{Translator, Use};
 use super::ImageError;
 use crate::error::Interrupt;
 use crate::heap::{Heap, Id, Object, Position};
 use crate::machine::{Budget, Machine};
-use crate::program::{ModuleId, Program};
+use crate::program::{ModuleId, Program, RoutineId};
 use crate::value::Value;
 
 /// What is translated was within its agent's budget, and the next step checks that again.
@@ -53,8 +68,12 @@ const NO_LIMITS: Budget = Budget { fuel: u64::MAX, memory_bytes: 1 << 40 };
 pub struct Migration {
     programs: Programs,
     routines: Routines,
+    edited: Vec<(Option<RoutineId>, RoutineId)>,
     counterparts: Counterparts,
     names: Names,
+    renamings: Renamings,
+    assignments: OnceLock<Vec<Assignment>>,
+    uses: OnceLock<[Vec<Use>; 2]>,
     caches: HashSet<Id>,
     /// Each old frozen instance, by the dict of its attributes.
     instances: HashMap<Id, Id>,
@@ -62,6 +81,7 @@ pub struct Migration {
     /// are 57 bits of a digest or more, so no other integer is taken for one.
     ids: HashMap<i64, i64>,
     relocations: Mutex<BTreeMap<Position, Result<Arc<Relocation>>>>,
+    crossings: Mutex<BTreeMap<BTreeSet<Position>, Result<()>>>,
 }
 
 struct Programs {
@@ -103,6 +123,11 @@ impl Migration {
                 .collect(),
             instances: instances.collect(),
             caches: caches::frozen_caches(old),
+            renamings: Renamings::find(&programs, &routines, &Past::of_build(old)),
+            assignments: OnceLock::new(),
+            uses: OnceLock::new(),
+            edited: routines.edited(&programs),
+            crossings: Mutex::default(),
             programs,
             routines,
             counterparts,
@@ -133,6 +158,36 @@ impl Migration {
         let mut translator = Translator::new(self, &source, heaps.each_ref())?;
         let value = translator.value(value)?;
         Ok(translator.finish(value)?.capture_task(value)?.bytes)
+    }
+
+    /// Those in the functions of the old program's own files.
+    fn assignments(&self) -> &[Assignment] {
+        let old = &self.programs.old;
+        let functions = own_functions(old).filter(|it| old.module_of(*it).is_own);
+        self.assignments
+            .get_or_init(|| functions.flat_map(|it| Accesses::of(old, it).assignments).collect())
+    }
+
+    fn digests<'a>(&'a self, heaps: [&'a Heap; 2]) -> [Digests<'a>; 2] {
+        Digests::both(heaps, &self.routines, &self.counterparts.tokens)
+    }
+
+    /// For an agent whose frames, and whose generators' frames, stand at these positions.
+    fn check_crossings(&self, frames: &BTreeSet<Position>) -> Result<()> {
+        let check = || {
+            let mut own = Vec::new();
+            for &at in frames {
+                let wait = self.relocation(at).map(|it| ([at, it.to], it.surroundings))?;
+                if self.programs.old.module_of(at.routine).is_own {
+                    own.push(wait);
+                } else {
+                    check_crossings(&self.programs, &[wait])?;
+                }
+            }
+            check_crossings(&self.programs, &own)
+        };
+        let mut known = self.crossings.lock().unwrap_or_else(PoisonError::into_inner);
+        known.entry(frames.clone()).or_insert_with(check).clone()
     }
 
     fn relocation(&self, at: Position) -> Result<Arc<Relocation>> {

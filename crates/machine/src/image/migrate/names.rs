@@ -10,9 +10,8 @@ use foldhash::{HashMap, HashSet};
 use super::Programs;
 use super::anatomy::{ancestors, attribute, is_programs, owner};
 use super::counterparts::Counterparts;
-use super::operands::meanings;
+use super::operands::routine_meaning;
 use super::position::Outline;
-use super::renamings::{Kind, renamings};
 use super::routines::{Routines, Uses, made_by};
 use crate::bytecode::{Constant, Op};
 use crate::heap::{Heap, Id, Object};
@@ -21,12 +20,12 @@ use crate::value::{Unpacked, Value};
 
 pub struct Names {
     doubtful_globals: HashSet<u32>,
-    /// The old globals that seem to have been renamed, while their names now stand for something else.
-    pub reused_globals: HashSet<u32>,
     /// For each class of the library, or of an installed package, whose methods assign new attributes.
     pub library_fields: HashMap<Id, LibraryFields>,
     /// The old nested functions whose defaults the new code writes differently.
     pub changed_defaults: BTreeSet<RoutineId>,
+    /// The functions that the old top levels have made of each routine, and those that the new ones have.
+    pub functions: [BTreeMap<RoutineId, Vec<Id>>; 2],
     /// For each of the program's own classes.
     pub fields: HashMap<Id, Fields>,
     /// The qualified names of the classes whose statements differ in more than the bodies of methods.
@@ -36,7 +35,9 @@ pub struct Names {
 /// How the attributes that a class names have changed.
 pub struct Fields {
     pub lost: BTreeSet<String>,
-    pub has_gained: bool,
+    pub gained: BTreeSet<String>,
+    /// All that the new class names.
+    pub new: BTreeSet<String>,
 }
 
 pub struct LibraryFields {
@@ -61,34 +62,33 @@ impl Names {
         let classes = classes.filter(|(id, _)| is_programs(old, owner(old, **id)));
         let functions =
             Vec::from_iter(own_functions(old).filter_map(|id| Some((id, routines.get(id)?))));
-        let renamed = renamings(programs, functions.iter().copied(), Kind::Attribute);
         let compare = |(&was, &is): (&Id, &Id)| {
             let (old, new) =
                 (fields(heaps[0], was, &assigned[0]), fields(heaps[1], is, &assigned[1]));
-            let is_renamed =
-                |name: &&String| renamed.get(name.as_str()).is_some_and(|it| new.contains(*it));
-            let reused = BTreeSet::from_iter(old.intersection(&new).filter(is_renamed).cloned());
-            let has_gained = !new.is_subset(&old) || !reused.is_empty();
-            (was, Fields { lost: &(&old - &new) | &reused, has_gained })
+            (was, Fields { lost: &old - &new, gained: &new - &old, new })
         };
+        let mut fields = HashMap::from_iter(classes.map(compare));
+        let gained = BTreeSet::from_iter(fields.values().flat_map(|it| it.gained.clone()));
+        // A field that one class has lost may be the one that another has gained.
+        fields.values_mut().for_each(|it| it.gained.extend(&it.lost & &gained));
         Names {
+            functions: [old, &programs.new].map(|it| frozen_functions(it)),
             doubtful_globals: doubtful_globals(programs, routines),
-            reused_globals: reused_globals(programs, &functions),
             library_fields: of_library
                 .filter_map(|(was, is)| Some((*was, library_fields(heaps, [*was, *is])?)))
                 .collect(),
             changed_defaults: changed_defaults(programs, routines, &functions),
-            fields: classes.map(compare).collect(),
+            fields,
             changed_classes: changed_classes(programs, routines),
         }
     }
 
     pub fn may_have_been_renamed(&self, global: u32) -> bool {
-        self.doubtful_globals.contains(&global) || self.reused_globals.contains(&global)
+        self.doubtful_globals.contains(&global)
     }
 }
 
-fn own_routines(program: &Program) -> impl Iterator<Item = RoutineId> {
+pub fn own_routines(program: &Program) -> impl Iterator<Item = RoutineId> {
     let all = (0..program.routines.len() as u32).map(RoutineId);
     all.filter(|id| is_programs(program, program.routine(*id).module))
 }
@@ -97,21 +97,21 @@ pub fn own_functions(program: &Program) -> impl Iterator<Item = RoutineId> {
     own_routines(program).filter(|id| program.module_of(*id).top_level != *id)
 }
 
-fn reused_globals(programs: &Programs, functions: &[(RoutineId, RoutineId)]) -> HashSet<u32> {
-    let Programs { old, new } = programs;
-    let renamed = renamings(programs, functions.iter().copied(), Kind::Global);
-    let is_reused = |slot: &u32| {
-        let (module, name) = old.owner_of_global(*slot);
-        let Some((other, kept)) = renamed.get(name).zip(programs.global(*slot)) else {
-            return false;
-        };
-        let other = new.module(new.owner_of_global(kept).0).globals.get(*other);
-        let value = new.globals[kept as usize];
-        let is_alias = value.as_object().is_some()
-            && other.is_some_and(|it| new.globals[*it as usize] == value);
-        is_programs(old, module) && !is_alias
-    };
-    (0..old.globals.len() as u32).filter(is_reused).collect()
+pub fn is_class_body(program: &Program, routine: RoutineId) -> bool {
+    let mut constants = program.routine(routine).code.constants.iter();
+    constants.any(|it| matches!(it, Constant::Str(name) if name == "__qualname__"))
+}
+
+fn frozen_functions(program: &Program) -> BTreeMap<RoutineId, Vec<Id>> {
+    let mut all = BTreeMap::<_, Vec<_>>::new();
+    for (index, object) in program.objects.iter().enumerate() {
+        if let Object::Function(it) = object
+            && is_programs(program, program.routine(it.routine).module)
+        {
+            all.entry(it.routine).or_default().push(Id::frozen(index));
+        }
+    }
+    all
 }
 
 fn changed_defaults(
@@ -125,7 +125,9 @@ fn changed_defaults(
         BTreeMap::from_iter(made_by(program, maker).map(|(pc, made)| (RoutineId(made), at(pc))))
     };
     let mut changed = BTreeSet::new();
-    for &(was, is) in functions.iter().filter(|it| meanings(old, it.0) != meanings(new, it.1)) {
+    for &(was, is) in
+        functions.iter().filter(|it| routine_meaning(old, it.0) != routine_meaning(new, it.1))
+    {
         let (was, is) = (defaults(old, was), defaults(new, is));
         let differs = |id: &RoutineId| {
             routines.get(*id).and_then(|it| is.get(&it)).is_some_and(|it| *it != was[id])
@@ -248,18 +250,23 @@ fn fields(heap: &Heap, class: Id, assigned: &Assigned) -> BTreeSet<String> {
         let names = annotated.chain(data.map(|(name, _)| name));
         fields.extend(names.filter_map(|name| heap.str(&name).ok().map(str::to_owned)));
     }
-    fields.retain(|name| !name.ends_with("__") && !name.starts_with('<'));
+    // What is assigned to a property is kept under another name.
+    let is_property = |name: &str| {
+        let found = heap.class_attribute(Value::object(class), name).ok().flatten();
+        matches!(found.and_then(|it| heap.peek(it)), Some(Property { .. }))
+    };
+    fields.retain(|name| !name.ends_with("__") && !name.starts_with('<') && !is_property(name));
     fields
 }
 
 fn changed_classes(programs: &Programs, routines: &Routines) -> HashSet<String> {
     let Programs { old, new } = programs;
-    let (marker, mut uses) =
-        (Constant::Str("__qualname__".to_owned()), [old, new].map(|it| Uses::of(it)));
-    let bodies = own_routines(old).filter(|id| old.routine(*id).code.constants.contains(&marker));
+    let mut uses = [old, new].map(|it| Uses::of(it));
+    let bodies = own_routines(old).filter(|id| is_class_body(old, *id));
     let changed = bodies.filter(|&was| {
         routines.get(was).is_none_or(|is| {
-            meanings(old, was) != meanings(new, is) || uses[0].get(was) != uses[1].get(is)
+            routine_meaning(old, was) != routine_meaning(new, is)
+                || uses[0].get(was) != uses[1].get(is)
         })
     });
     changed.map(|id| old.routine(id).code.qualified_name.clone()).collect()

@@ -8,7 +8,7 @@ use std::hash::{BuildHasher, Hash};
 
 use foldhash::quality::FixedState;
 
-use crate::bytecode::{Code, Constant, Op};
+use crate::bytecode::{Code, Constant, Mark, Op};
 use crate::heap::Object;
 use crate::program::{Program, RoutineId};
 use crate::value::{Unpacked, Value};
@@ -63,6 +63,15 @@ pub fn meanings(program: &Program, routine: RoutineId) -> Vec<u64> {
         }
     };
     code.ops.iter().map(meaning).collect()
+}
+
+/// The meaning of a whole routine. It leaves out the two ops that end a block, which the released compilers did not emit.
+pub fn routine_meaning(program: &Program, routine: RoutineId) -> u64 {
+    let code = &program.routine(routine).code;
+    let ends_block =
+        |pc: u32| code.has_mark(Mark::BlockEnd, pc) || code.has_mark(Mark::BlockEnd, pc + 1);
+    let kept = (0..).zip(meanings(program, routine)).filter(|it| !ends_block(it.0));
+    hash(Vec::from_iter(kept.map(|it| it.1)))
 }
 
 /// The ops that can run next.

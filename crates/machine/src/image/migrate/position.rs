@@ -3,8 +3,9 @@
 //! It must be the same call with the same arguments, amid the same unfinished expressions, loops and `with` blocks. If a
 //! function has several such calls, their order and the lines around them must agree on which one it is.
 
+use super::branches::check_branch;
 use super::operands::{Operand, hash, meanings, operands};
-use super::statements::check_order;
+use super::statements::{Surroundings, surroundings};
 use super::variables::Variables;
 use super::{Migration, Mismatch, Programs, Result};
 use crate::bytecode::{Code, Op};
@@ -18,6 +19,7 @@ const SEVERAL_CALLS: &str = "several calls look like the one that it waits in, a
 /// How a frame that stands at one position goes on in the new code.
 pub struct Relocation {
     pub to: Position,
+    pub surroundings: Surroundings,
     pub variables: Variables,
     /// What the new op calls, if that is fixed.
     pub callee: Option<Value>,
@@ -43,11 +45,17 @@ impl Relocation {
             return Err(Mismatch("only one version of the function is a generator".to_owned()));
         }
         let pc = was.find_in(&is, from).map_err(|reason| Mismatch(reason.to_owned()))?;
-        check_order(&was, from, &is, pc).map_err(Mismatch)?;
+        let edited =
+            migration.edited.iter().filter(|it| it.1 != routine && new.module_of(routine).is_own);
+        let edited =
+            edited.map(|(was, is)| (was.map(|it| Outline::of(old, it)), Outline::of(new, *is)));
+        check_branch((&was, from), (&is, pc), edited).map_err(Mismatch)?;
+        let surroundings = surroundings(&was, from, &is, pc);
         let to = Position { routine, pc: pc as u32 };
         Ok(Relocation {
             to,
-            variables: Variables::between(programs, at, to),
+            surroundings,
+            variables: Variables::between(programs, &migration.routines, at, to),
             callee: is.split(pc).1.first().and_then(|operand| operand.fixed),
             is_kept: was.split(from).0.iter().map(|operand| operand.fixed.is_none()).collect(),
             operands: is.split(pc).0.iter().map(|operand| operand.fixed).collect(),
@@ -68,9 +76,17 @@ impl<'a> Outline<'a> {
         all.split_at(all.len().saturating_sub(self.code.ops[pc].effect().pops as usize))
     }
 
+    /// The first op of the expression that made this one of the op's operands. Beyond the last, it is the op itself.
+    pub fn start_of_operand(&self, pc: usize, nth: usize) -> usize {
+        let depth = self.split(pc).0.len() + nth;
+        (0..=pc)
+            .rfind(|pc| self.operands[*pc].as_ref().is_some_and(|it| it.len() <= depth))
+            .unwrap_or(0)
+    }
+
     /// Fixed operands beneath the op do not count, so that `receive()` may become `int(receive())`. Nor does what a
     /// generator has yielded, since that is over.
-    fn signature(&self, pc: usize) -> u64 {
+    pub fn signature(&self, pc: usize) -> u64 {
         let (beneath, own) = self.split(pc);
         let own = own.iter().filter(|_| self.code.ops[pc] != Op::Yield);
         let counted = beneath.iter().filter(|operand| operand.fixed.is_none()).chain(own);

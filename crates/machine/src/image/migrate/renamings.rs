@@ -1,88 +1,241 @@
-//! Finding the names that a correction has replaced throughout, even if it uses them again for something else.
+//! Finding the variables, attributes and keys that a correction may have renamed, even if it uses their names again.
 //!
-//! A name counts as replaced if some line now has another in its place, and no line that had it was simply kept. So the
-//! correction of one use of a wrong variable is no renaming.
+//! Accesses that both versions have are set aside. An edited one has moved to another name if a new access of that name
+//! resembles it more than any new one of its own name does, and more than it resembles any old one of that name.
+//! The agent's state is in the wrong place only if it may have run the old access.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::{HashMap, HashSet};
 
 use super::Programs;
-use super::operands::{hash, meanings};
-use crate::bytecode::{Constant, Op};
+use super::accesses::{Access, Accesses, Kind, Name, name_in};
+use super::names::{is_class_body, own_routines};
+use super::operands::routine_meaning;
+use super::past::Past;
+use super::replacements::Route;
+use super::routines::Routines;
+use crate::bytecode::Op;
+use crate::heap::{Object, Position};
 use crate::program::{Program, RoutineId};
 
-#[derive(Clone, Copy)]
-pub enum Kind {
-    Local,
-    Global,
-    Attribute,
+/// Beyond this many pairs of edited accesses, each write counts as moved, without comparing it.
+pub const COMPARISONS_MAX: usize = 4_000_000;
+
+/// By the old name. That of a local comes with its old routine.
+#[derive(Default)]
+pub struct Renamings(BTreeMap<(Kind, Option<RoutineId>), HashMap<String, Vec<Renaming>>>);
+
+pub struct Renaming {
+    pub to: String,
+    /// Otherwise it is only a name that is read, or a string that might serve as a key.
+    pub is_write: bool,
+    /// See [`Access::method`].
+    pub method: Option<String>,
+    /// It matters to an agent that may have taken one of these, or to any if it is `None`.
+    routes: Option<Vec<Route>>,
 }
 
-struct Line<'a> {
-    meaning: u64,
-    /// Its meaning apart from the names.
-    shape: u64,
-    /// Each with whether the line may change what it names.
-    names: Vec<(&'a str, bool)>,
-}
-
-/// Each name that is replaced in these pairs of routines, with a name that has taken its place.
-pub fn renamings(
-    programs: &Programs,
-    routines: impl IntoIterator<Item = (RoutineId, RoutineId)>,
-    kind: Kind,
-) -> BTreeMap<&str, &str> {
-    let (mut replaced, mut kept) = (BTreeMap::new(), HashSet::default());
-    for (was, is) in routines {
-        let (old, new) = (lines(&programs.old, was, kind), lines(&programs.new, is, kind));
-        let [in_old, in_new] =
-            [&old, &new].map(|lines| HashSet::from_iter(lines.iter().map(|it| it.meaning)));
-        let mut gained: HashMap<u64, Vec<&Line>> = HashMap::default();
-        for line in new.iter().filter(|it| !in_old.contains(&it.meaning)) {
-            gained.entry(line.shape).or_default().push(line);
+impl Renamings {
+    pub fn find(programs: &Programs, routines: &Routines, build: &Past) -> Renamings {
+        let Programs { old, new } = programs;
+        let (mut found, mut shared, mut kept) =
+            (Renamings::default(), [vec![], vec![]], HashSet::default());
+        let mut added = BTreeSet::from_iter(own_routines(new));
+        let mut pairs = Vec::new();
+        for was in own_routines(old) {
+            let is = routines.get(was).inspect(|it| _ = added.remove(it));
+            let code = &old.routine(was).code;
+            if is.is_some_and(|is| {
+                code.locals == new.routine(is).code.locals
+                    && routine_meaning(old, was) == routine_meaning(new, is)
+            }) {
+                let ops = code.ops.iter().filter(|_| !is_built(old, was));
+                kept.extend(ops.filter_map(|op| name_in(old, code, *op)));
+            } else {
+                pairs.push([Some(was), is]);
+            }
         }
-        for line in &old {
-            for (at, &(name, may_change)) in line.names.iter().enumerate() {
-                let twins = gained.get(&line.shape).into_iter().flatten();
-                match twins.filter_map(|it| it.names.get(at)).find(|it| it.0 != name) {
-                    Some(other) if may_change => _ = replaced.insert(name, other.0),
-                    None if in_new.contains(&line.meaning) => _ = kept.insert(name),
-                    _ => {}
+        let added = added.into_iter().filter(|it| new.module_of(*it).is_own);
+        for [was, is] in pairs.into_iter().chain(added.map(|it| [None, Some(it)])) {
+            let locals = [(0, old, was), (1, new, is)].map(|(side, program, routine)| {
+                let mut all = routine.map(|it| accesses(program, it)).unwrap_or_default();
+                shared[side].extend(all.extract_if(.., |it| it.name.0 != Kind::Local));
+                all
+            });
+            found.compare(old, build, was, locals, HashSet::default());
+        }
+        found.compare(old, build, None, shared, kept);
+        found
+    }
+
+    /// Those that matter to an agent with this past.
+    pub fn of<'a>(
+        &'a self,
+        (kind, name): Name,
+        scope: Option<RoutineId>,
+        past: impl Fn() -> &'a Past,
+    ) -> Vec<&'a Renaming> {
+        let all = self.0.get(&(kind, scope)).and_then(|it| it.get(name)).into_iter().flatten();
+        all.filter(|it| {
+            it.routes.as_ref().is_none_or(|all| all.iter().any(|it| past().may_have_taken(*it)))
+        })
+        .collect()
+    }
+
+    pub fn has_keys(&self) -> bool {
+        self.0.contains_key(&(Kind::Key, None))
+    }
+
+    fn compare<'a>(
+        &mut self,
+        program: &Program,
+        build: &Past,
+        scope: Option<RoutineId>,
+        [old, new]: [Vec<Access<'a>>; 2],
+        mut kept: HashSet<Name<'a>>,
+    ) {
+        let ([lost, same], [gained, _]) =
+            (edited_and_same(&old, &new), edited_and_same(&new, &old));
+        kept.extend(same.iter().map(|it| it.name));
+        let [lost_by_name, gained_by_name] = [&lost, &gained].map(|all| {
+            let mut by_name = HashMap::<Name, Vec<&Access>>::default();
+            all.iter().for_each(|it| by_name.entry(it.name).or_default().push(it));
+            by_name
+        });
+        let best = |access: &Access, among: &HashMap<Name, Vec<&Access>>| {
+            let namesakes = among.get(&access.name).into_iter().flatten();
+            namesakes
+                .filter(|it| it.is_write || !access.is_write)
+                .map(|it| likeness(access, it))
+                .max()
+        };
+        let is_too_many = lost.len() * gained.len() > COMPARISONS_MAX;
+        let gained = gained.iter().filter(|_| !is_too_many);
+        let gained = Vec::from_iter(gained.map(|it| (*it, best(it, &lost_by_name))));
+        for was in lost {
+            let (kind, name) = was.name;
+            let mut successors = BTreeSet::new();
+            if is_too_many {
+                successors.extend(was.is_write.then_some((name, true)));
+            } else {
+                let (stays, is_kept) = (best(was, &gained_by_name), kept.contains(&was.name));
+                // A display that is still there with all its keys has not become another.
+                let mut namesakes = gained_by_name.get(&was.name).into_iter().flatten();
+                let display = was.display.filter(|_| namesakes.any(|it| it.display == was.display));
+                for (is, had) in gained.iter().filter(|it| {
+                    it.0.name.0 == kind
+                        && it.0.name.1 != name
+                        && (display.is_none() || it.0.display == display)
+                }) {
+                    let (percent, is_write) = (likeness(was, is), was.is_write && is.is_write);
+                    let is_replaced = stays.is_none() && percent >= 50;
+                    // While a line still uses a name as before, it takes an exchange or a plain replacement to doubt it.
+                    let is_evidence = match (kind, is_write) {
+                        (Kind::Key, true) => true,
+                        (_, true) => !is_kept || had.is_some() || is_replaced,
+                        _ if gained_by_name.contains_key(&was.name)
+                            && had.is_none()
+                            && percent < 100 =>
+                        {
+                            false
+                        }
+                        (Kind::Key, false) => is_replaced,
+                        (Kind::Global, false) => !is_kept,
+                        (Kind::Local | Kind::Attribute, false) => false,
+                    };
+                    if is_evidence && Some(percent) > stays.max(*had) {
+                        successors.insert((is.name.1, is_write));
+                    }
                 }
             }
+            for (to, is_write) in successors {
+                let known = self.0.entry((kind, scope)).or_default().entry(name.to_owned());
+                known.or_default().push(Renaming {
+                    to: to.to_owned(),
+                    is_write,
+                    method: was.method.map(str::to_owned),
+                    routes: routes_to(program, build, was.at),
+                });
+            }
         }
     }
-    replaced.retain(|name, _| !kept.contains(name));
-    replaced
 }
 
-fn lines(program: &Program, routine: RoutineId, kind: Kind) -> Vec<Line<'_>> {
-    let (code, meanings) = (&program.routine(routine).code, meanings(program, routine));
-    let name = |op: Op| -> Option<&str> {
-        match (kind, op) {
-            (
-                Kind::Local,
-                Op::LoadLocal(at) | Op::LoadCell(at) | Op::StoreLocal(at) | Op::StoreCell(at),
-            ) => Some(code.locals[at as usize].as_str()).filter(|it| !it.starts_with('.')),
-            (Kind::Global, Op::LoadGlobal(at) | Op::StoreGlobal(at)) => {
-                Some(program.owner_of_global(at).1)
-            }
-            (Kind::Attribute, Op::GetAttr(at) | Op::SetAttr(at)) => {
-                let Constant::Str(name) = &code.constants[at as usize] else { return None };
-                Some(name)
-            }
-            _ => None,
+/// A string that a top level only puts in a global matters once the agent has read that, or an imported copy.
+fn routes_to(program: &Program, build: &Past, at: Position) -> Option<Vec<Route>> {
+    if !is_built(program, at.routine) {
+        return Some(vec![Route::Op(at)]);
+    }
+    let [Op::Const(_), Op::StoreGlobal(slot), ..] =
+        program.routine(at.routine).code.ops[at.pc as usize..]
+    else {
+        return None;
+    };
+    let copies = (0..).zip(&program.globals).filter(|it| *it.1 == program.globals[slot as usize]);
+    let slots = Vec::from_iter(copies.map(|it| it.0));
+    let names = HashSet::from_iter(slots.iter().map(|it| program.owner_of_global(*it).1));
+    // A function that a top level calls may have read it too.
+    let is_read = own_routines(program).any(|routine| {
+        let code = &program.routine(routine).code;
+        (0..).zip(&code.ops).any(|(pc, op)| {
+            matches!(op, Op::LoadGlobal(_) | Op::GetAttr(_))
+                && name_in(program, code, *op).is_some_and(|it| names.contains(it.1))
+                && (is_built(program, routine) || build.may_have_run(Position { routine, pc }))
+        })
+    });
+    (!is_read).then(|| slots.into_iter().map(Route::Global).collect())
+}
+
+pub fn is_built(program: &Program, routine: RoutineId) -> bool {
+    program.module_of(routine).top_level == routine || is_class_body(program, routine)
+}
+
+/// What a top level stores is paired by its value, and functions, classes and modules by their names. So these are left out.
+fn accesses(program: &Program, routine: RoutineId) -> Vec<Access<'_>> {
+    let (mut all, globals) =
+        (Accesses::of(program, routine).all, &program.module_of(routine).globals);
+    if is_built(program, routine) {
+        all.retain(|it| it.name.0 == Kind::Key);
+        all.iter_mut().for_each(|it| it.is_write = false);
+    }
+    let is_data = |slot: &u32| {
+        let value = program.globals[*slot as usize];
+        match value.as_object().map(|it| &program.objects[it.index()]) {
+            Some(object) => !matches!(object, Object::Function(_) | Object::Class(_)),
+            None if value.is_unbound() => program.fallbacks[*slot as usize].is_unbound(),
+            None => value.is_immediate_data(),
         }
     };
-    let mut lines = BTreeMap::new();
-    for ((&op, number), meaning) in code.ops.iter().zip(code.lines.iter()).zip(meanings) {
-        let line = lines.entry(number).or_insert(Line { meaning: 0, shape: 0, names: Vec::new() });
-        let only_reads = matches!(op, Op::LoadLocal(_) | Op::LoadCell(_) | Op::GetAttr(_));
-        let name = name(op);
-        line.meaning = hash((line.meaning, meaning));
-        line.shape = hash((line.shape, name.map_or(meaning, |_| only_reads.into())));
-        line.names.extend(name.map(|name| (name, !only_reads)));
-    }
-    lines.into_values().collect()
+    all.retain(|it| it.name.0 != Kind::Global || globals.get(it.name.1).is_none_or(is_data));
+    all
+}
+
+fn edited_and_same<'a, 'b>(
+    own: &'b [Access<'a>],
+    other: &[Access<'a>],
+) -> [Vec<&'b Access<'a>>; 2] {
+    let mut counts = HashMap::<_, isize>::default();
+    other.iter().for_each(|it| *counts.entry((it.name, it.is_write, &it.shape)).or_default() += 1);
+    let (edited, same) = own.iter().partition(|it| {
+        let count = counts.entry((it.name, it.is_write, &it.shape)).or_default();
+        *count -= 1;
+        *count < 0
+    });
+    [edited, same]
+}
+
+/// How much of their shapes the two have in common, in percent.
+fn likeness(one: &Access, other: &Access) -> usize {
+    200 * count_common(&one.shape, &other.shape) / (one.shape.len() + other.shape.len())
+}
+
+/// Both must be sorted.
+pub fn count_common(one: &[u64], other: &[u64]) -> usize {
+    let mut rest = other.iter().peekable();
+    let is_common = |part: &&u64| {
+        while rest.next_if(|it| it < part).is_some() {}
+        rest.next_if_eq(part).is_some()
+    };
+    one.iter().filter(is_common).count()
 }

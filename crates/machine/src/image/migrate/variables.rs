@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::Programs;
 use super::operands::successors;
-use super::renamings::{Kind, renamings};
+use super::routines::Routines;
 use crate::bytecode::{Code, Op};
 use crate::heap::Position;
 use crate::program::{Program, RoutineId};
@@ -19,8 +19,8 @@ pub struct Variable {
     pub keeping: Keeping,
     /// The new code may read it before assigning it, where the old code could not.
     pub must_be_bound: bool,
-    /// The new code may read it, but has given the old variable of this name another.
-    pub is_reused: bool,
+    /// The new code may read it before assigning it.
+    pub is_live: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -32,23 +32,34 @@ pub enum Keeping {
 }
 
 impl Variables {
-    pub fn between(programs: &Programs, from: Position, to: Position) -> Variables {
+    pub fn between(
+        programs: &Programs,
+        routines: &Routines,
+        from: Position,
+        to: Position,
+    ) -> Variables {
         let (old, new) =
             (&programs.old.routine(from.routine).code, &programs.new.routine(to.routine).code);
-        let old_slots = BTreeMap::from_iter(keys(old).zip(0..));
-        let renamed = renamings(programs, [(from.routine, to.routine)], Kind::Local);
+        let old_slots = BTreeMap::from_iter(
+            keys(old).map(|it| (routines.new_name(from.routine, it.0), it.1, it.2)).zip(0..),
+        );
         let variable = |(slot, key): (usize, Key)| {
             let source = old_slots.get(&key).copied();
             Variable {
                 name: key.0.to_owned(),
                 source: source.map(|slot| (slot, keeping(old, slot) != Keeping::Plain)),
                 keeping: keeping(new, slot),
-                is_reused: renamed.contains_key(key.0) && may_read(&programs.new, to, slot),
+                is_live: may_read(&programs.new, to, slot),
                 must_be_bound: may_read(&programs.new, to, slot)
                     && !source.is_some_and(|slot| may_read(&programs.old, from, slot)),
             }
         };
         Variables(keys(new).enumerate().map(variable).collect())
+    }
+
+    /// Whether the new code, or a closure, may read what the frame has in this variable.
+    pub fn uses(&self, name: &str) -> bool {
+        self.0.iter().any(|it| it.name == name && (it.is_live || it.keeping == Keeping::InCell))
     }
 }
 
@@ -85,7 +96,7 @@ fn keeping(code: &Code, slot: usize) -> Keeping {
 }
 
 /// Whether some path from this position reads the variable, or gives it to a closure, before it assigns it.
-fn may_read(program: &Program, at: Position, slot: usize) -> bool {
+pub fn may_read(program: &Program, at: Position, slot: usize) -> bool {
     let (code, slot) = (&program.routine(at.routine).code, slot as u32);
     let (mut is_seen, mut waiting) = (vec![false; code.ops.len()], vec![at.pc as usize]);
     while let Some(pc) = waiting.pop() {

@@ -99,7 +99,7 @@ fn role(item: &Item) -> Option<Role> {
             Body::Want { .. } | Body::Clocks { .. } | Body::Verdict { .. } => Role::Answer,
         },
         Item::Command { .. } | Item::CommandProbe { .. } => Role::Request,
-        Item::Question { .. } => Role::Request,
+        _ if item.asks_to_take_part() => Role::Request,
         Item::WantCommand { .. } | Item::Answer { .. } | Item::Superseded { .. } => Role::Answer,
         Item::WhoLeads(_) | Item::WantStatus(_) | Item::WantMetrics { .. } => Role::Question,
         Item::WantReport | Item::WantManifest(_) | Item::WantModules(_) => Role::Question,
@@ -300,11 +300,9 @@ impl Overlay {
         None
     }
 
-    /// Notes an item that came without a path. A refusal says nothing about paths, since it is not awaited here.
+    /// Notes an item that came without a path.
     pub fn hear_directly(&mut self, now: Moment, from: NodeId, item: &Item) {
-        if let Some(role) = role(item).filter(|_| self.destinations.get(from).is_some())
-            && !item.is_refusal()
-        {
+        if let Some(role) = role(item).filter(|_| self.destinations.get(from).is_some()) {
             self.hear(now, from, role, None);
         }
     }

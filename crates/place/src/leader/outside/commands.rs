@@ -90,7 +90,7 @@ impl Leader {
             name: name.clone(),
             binding: Binding::clone(&bound.binding),
             calls: self.dispatcher.lanes.get(&bound.identity).map_or(0, |lane| lane.calls),
-            trouble: self.trouble_with(name),
+            trouble: bound.binding.why_blank().or_else(|| self.trouble_with(name)),
         };
         self.draft.state().outside.bindings.0.iter().map(status).collect()
     }

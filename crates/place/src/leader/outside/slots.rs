@@ -150,6 +150,7 @@ impl Leader {
             identity,
             slots: idle.map(slot).collect(),
             may_create: is_unused || slots.is_being_resumed(),
+            is_resumed: slots.is_being_resumed(),
             baseline: slots.baseline.clone(),
         };
         self.change_outside(OutsideChange::Epoch { identity, epoch });

@@ -121,13 +121,17 @@ impl<K: Key, V: Value> Beneath<K, V> {
 
     /// Reads a value that is about to be changed or removed.
     pub(super) fn take(&mut self, key: &K) -> Option<V> {
-        let cached = self.may_have(key).then(|| self.cache.values.as_mut().remove(key))?;
+        self.may_have(key).then(|| self.take_cached(key))?.or_else(|| self.fetch(key))
+    }
+
+    pub(super) fn take_cached(&mut self, key: &K) -> Option<V> {
+        let cached = self.cache.values.as_mut().remove(key);
         if let Some(value) = &cached {
             let weight = weigh(value.memory_bytes(), self.excused_bytes(key));
             *self.cache.memory_bytes.get_mut() -= weight.memory_bytes;
             *self.cache.unflushed_bytes.get_mut() -= weight.unflushed_bytes;
         }
-        cached.map(|value| *value).or_else(|| self.fetch(key))
+        cached.map(|value| *value)
     }
 
     pub fn excused_bytes(&self, key: &K) -> usize {

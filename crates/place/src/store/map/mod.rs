@@ -115,6 +115,11 @@ impl<K: Key, V: Value> Map<K, V> {
         changed.or_else(|| self.beneath.as_ref().filter(|it| it.may_have(key))?.fetch(key))
     }
 
+    /// Frees the copy of a value that `get` has kept.
+    pub fn evict(&mut self, key: &K) {
+        self.beneath.iter_mut().for_each(|it| drop(it.take_cached(key)));
+    }
+
     /// Whether the key has been given a value since the last flush. Use it only to choose the quicker way to read.
     pub fn is_fresh(&self, key: &K) -> bool {
         self.changed.contains_key(key)

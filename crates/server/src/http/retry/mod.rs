@@ -26,6 +26,8 @@ struct Retrier {
     selection: Selection,
     limits: api::Limits,
     is_dry_run: bool,
+    /// A copy of the request may come later, and find launches that this one has not met.
+    is_repeatable: bool,
     translator: Option<Translator>,
     answer: Mutex<Retried>,
 }
@@ -58,12 +60,20 @@ pub async fn retry(call: Call, Path(batch): Path<String>, mut payload: Payload) 
         None => call.check_batch_exists(&selection.batch).await.map(|()| None)?,
     };
     let (limits, is_dry_run) = (request.limits, request.dry_run);
+    let is_repeatable = request.once.is_some() && !is_dry_run;
     let translator = match &request.program {
         Some(name) => Some(Translator::new(&call, programs::parse_name(&call, name)?).await?),
         None => None,
     };
-    let retrier =
-        Retrier { call, selection, limits, is_dry_run, translator, answer: Mutex::default() };
+    let retrier = Retrier {
+        call,
+        selection,
+        limits,
+        is_dry_run,
+        is_repeatable,
+        translator,
+        answer: Mutex::default(),
+    };
     Ok(lines(stream::once(async move { line(&retrier.run(home).await) })))
 }
 
@@ -115,6 +125,11 @@ impl Retrier {
                 }
             }
             next = page.next;
+        }
+        if self.is_repeatable
+            && self.call.gateway.node.map().cluster_version >= waypoint_place::VERSION_14
+        {
+            self.call.ask_about_holds(place, HoldCommand::Finish(self.selection.clone())).await?;
         }
         Ok(())
     }

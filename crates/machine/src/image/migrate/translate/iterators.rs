@@ -21,13 +21,18 @@ impl Translator<'_> {
                 "it is in a loop over {name}, and it is not clear where that goes on among the new items"
             ))
         };
-        let partner =
-            match (counterparts.get(id), counterparts.corrected_values.get(&id).map(Vec::as_slice))
-            {
-                (None, None) => return Ok(None),
-                (Some(only), None) | (None, Some(&[only])) => only,
-                _ => return Err(unclear()),
-            };
+        let corrected = counterparts.corrected_values.get(&id).into_iter().flatten().copied();
+        let mut partners = Vec::from_iter(corrected.chain(counterparts.get(id)));
+        // Equal tuples are one object, so it matters by which name the agent has come to it.
+        if partners.len() > 1 {
+            partners.retain(|it| {
+                let routes = counterparts.routes.get(&(id, *it));
+                routes.is_none_or(|all| all.iter().any(|it| self.past().may_have_taken(*it)))
+            });
+        } else if partners.is_empty() {
+            return Ok(None);
+        }
+        let [partner] = partners[..] else { return Err(unclear()) };
         let items = |object: &Object| match object {
             Object::Dict(it) | Object::Set(it) | Object::FrozenSet(it) => {
                 Some(Vec::from_iter(it.entries().iter().map(|entry| entry.0)))

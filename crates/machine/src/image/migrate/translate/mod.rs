@@ -1,18 +1,27 @@
 //! Copying a machine's objects, module state and frames into a machine of the new program.
 
 mod calls;
+mod defaults;
+mod homes;
 mod instances;
 mod iterators;
+mod misplaced;
 mod module_state;
+
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
 
 use foldhash::{HashMap, HashSet};
 
+pub use self::homes::Use;
+use super::accesses::Kind;
 use super::caches::cache_of;
 use super::digests::Digests;
-use super::keys;
-use super::operands::meanings;
-use super::variables::{Keeping, first_captured};
+use super::operands::routine_meaning;
+use super::past::Past;
+use super::variables::{Keeping, first_captured, may_read};
 use super::{Migration, Mismatch, NO_LIMITS, Programs, Result};
+use super::{aside, keys};
 use crate::bytecode::{Code, Op};
 use crate::heap::{
     Dict, Function, Generator, GeneratorState, Heap, Id, Maker, Object, Position, Region,
@@ -41,6 +50,13 @@ pub struct Translator<'a> {
     caches: HashSet<Id>,
     /// The target's dicts and sets.
     tables: Vec<Value>,
+    /// The target's instances that still have the fields of an older library.
+    outdated: Vec<Value>,
+    past: OnceCell<Past>,
+    /// The source's copies of frozen objects.
+    copies: HashSet<Id>,
+    /// Where the source's frames stand, with those of its generators.
+    positions: BTreeSet<Position>,
 }
 
 impl<'a> Translator<'a> {
@@ -51,10 +67,10 @@ impl<'a> Translator<'a> {
     ) -> Result<Translator<'a>> {
         let programs = &migration.programs;
         let target = Machine::new(programs.new.clone(), NO_LIMITS);
-        let digests =
-            |heaps| Digests::both(heaps, &migration.routines, &migration.counterparts.tokens);
+        let digests = |heaps| migration.digests(heaps);
         let (built, [held, _]) = (digests(heaps), digests([&source.heap, heaps[1]]));
-        let (objects, waiting, caches, tables) = Default::default();
+        let (objects, waiting, caches, tables, past, copies, positions, outdated) =
+            Default::default();
         let mut translator = Translator {
             migration,
             programs,
@@ -67,12 +83,22 @@ impl<'a> Translator<'a> {
             waiting,
             caches,
             tables,
+            past,
+            copies,
+            positions,
+            outdated,
         };
         translator.module_state()?;
         Ok(translator)
     }
 
     pub fn value(&mut self, value: Value) -> Result<Value> {
+        self.check_not_replaced(value)?;
+        self.spent_value(value)
+    }
+
+    /// For one that the agent will not call again.
+    fn spent_value(&mut self, value: Value) -> Result<Value> {
         let id = match value.unpack() {
             Unpacked::Object(id) => id,
             Unpacked::Module(module) => return self.module(module).map(Value::module),
@@ -111,8 +137,8 @@ impl<'a> Translator<'a> {
         for was in (0..old.modules.len() as u32).map(ModuleId).filter(is_late) {
             let is = self.module(was)?;
             if self.target.has_started(is)
-                || meanings(old, old.module(was).top_level)
-                    != meanings(new, new.module(is).top_level)
+                || routine_meaning(old, old.module(was).top_level)
+                    != routine_meaning(new, new.module(is).top_level)
             {
                 return Err(Mismatch(format!(
                     "it has imported `{}` inside a function, and the new code changes that top level, or runs it sooner",
@@ -128,10 +154,16 @@ impl<'a> Translator<'a> {
         self.target.is_waiting = *is_waiting;
         for (index, frame) in frames.iter().enumerate() {
             let end = frames.get(index + 1).map_or(stack.len(), |next| next.base as usize - 1);
-            let anchor = self.value(stack[frame.base as usize - 1])?;
+            let anchor = self.spent_value(stack[frame.base as usize - 1])?;
             let (Position { routine, pc }, slots) =
                 self.frame(frame.position(), &stack[frame.base as usize..end])?;
-            self.check_call(frames[..index].last(), frame)?;
+            let caller = frames[..index].last();
+            self.check_call(caller, frame)?;
+            self.check_defaults(
+                frame.position(),
+                &stack[frame.base as usize..end],
+                caller.zip(Some(frame)),
+            )?;
             self.target.stack.push(anchor);
             self.target.frames.push(Frame {
                 routine,
@@ -150,6 +182,11 @@ impl<'a> Translator<'a> {
 
     fn relocate(&mut self, at: Position, slots: &[Value]) -> Result<(Position, Vec<Value>)> {
         let (relocation, mut new) = (self.migration.relocation(at)?, Vec::new());
+        let code = &self.programs.old.routine(at.routine).code;
+        self.positions.insert(at);
+        if code.parameters.positional > 0 {
+            self.check_method(Some(at.routine), self.contents(slots[0]))?;
+        }
         for variable in &relocation.variables.0 {
             let (held, may_be_cell) =
                 variable.source.map_or((Value::UNBOUND, false), |it| (slots[it.0], it.1));
@@ -163,13 +200,8 @@ impl<'a> Translator<'a> {
                     "the new code could read `{name}` before it assigns it"
                 )));
             }
-            if !contents.is_unbound() && variable.is_reused {
-                let name = &variable.name;
-                return Err(Mismatch(format!(
-                    "the new code may have renamed `{name}`, and uses that name for something else"
-                )));
-            }
             new.push(match variable.keeping {
+                Keeping::Plain if !variable.is_live => self.spent_value(contents)?,
                 Keeping::Plain => self.value(contents)?,
                 _ if is_cell => self.value(held)?,
                 Keeping::InCellIfBound if held.is_unbound() => held,
@@ -179,7 +211,26 @@ impl<'a> Translator<'a> {
                 }
             });
         }
-        let operands = &slots[self.programs.old.routine(at.routine).code.locals.len()..];
+        for (slot, name) in code.locals.iter().enumerate() {
+            let mut successors = self
+                .renamings_of(self.contents(slots[slot]), (Kind::Local, name), Some(at.routine))
+                .into_iter();
+            if let Some(it) = successors.find(|it| relocation.variables.uses(&it.to))
+                && self.migration.routines.new_name(at.routine, name) == name
+                && !self.contents(slots[slot]).is_unbound()
+                && (relocation.variables.uses(name) || may_read(&self.programs.old, at, slot))
+            {
+                return Err(Mismatch(format!(
+                    "the new code may have renamed `{name}` to `{}`",
+                    it.to
+                )));
+            }
+        }
+        let operands = &slots[code.locals.len()..];
+        // A method that is yet to be called lies beneath its receiver.
+        for pair in operands.windows(2) {
+            self.check_method(self.routine_of(pair[0]), pair[1])?;
+        }
         let mut kept = operands.iter().zip(&relocation.is_kept).filter(|(_, is_kept)| **is_kept);
         for fixed in &relocation.operands {
             let copied = || kept.next().map(|(operand, _)| self.value(*operand));
@@ -191,6 +242,11 @@ impl<'a> Translator<'a> {
         Ok((relocation.to, new))
     }
 
+    /// The value of the variable whose slot holds this.
+    fn contents(&self, slot: Value) -> Value {
+        if let Some(Object::Cell(it)) = self.source.heap.peek(slot) { *it } else { slot }
+    }
+
     /// `kept` is a translated value that no frame holds.
     pub fn finish(mut self, kept: Value) -> Result<Machine> {
         while let Some((id, copy)) = self.waiting.pop() {
@@ -200,8 +256,11 @@ impl<'a> Translator<'a> {
             }
             *self.target.heap.get_mut(copy)? = object;
         }
+        self.migration.check_crossings(&self.positions)?;
+        self.check_homes()?;
         self.identities();
         self.target.heap.forget_classes();
+        aside::convert(&mut self.target, &self.outdated, kept)?;
         keys::rehash(&mut self.target, self.tables, kept)?;
         Ok(self.target)
     }
@@ -210,6 +269,13 @@ impl<'a> Translator<'a> {
         let heap = &self.source.heap;
         let mut object = heap.get_or_tombstone(id)?.clone();
         self.caches.extend(cache_of(heap, id));
+        if let Object::Dict(table) | Object::Set(table) | Object::FrozenSet(table) = &object
+            && !self.caches.contains(&id)
+            && !self.copies.contains(&id)
+            && id.region() != Region::Frozen
+        {
+            self.check_keys(table, table.keys())?;
+        }
         let is_id =
             |key: Value| key.as_int().is_some_and(|it| self.migration.ids.contains_key(&it));
         match &mut object {
@@ -226,6 +292,9 @@ impl<'a> Translator<'a> {
             }
             Object::Generator(generator) => return self.generator(generator).map(|()| object),
             Object::Function(function) => self.function(function)?,
+            Object::Method { function, receiver } => {
+                self.check_method(self.routine_of(*function), *receiver)?
+            }
             Object::Exception(exception) => {
                 exception.traceback =
                     exception.traceback.iter().filter_map(|at| self.line(*at)).collect();
@@ -250,6 +319,13 @@ impl<'a> Translator<'a> {
     fn function(&self, function: &mut Function) -> Result<()> {
         let was = &self.programs.old.routine(function.routine).code;
         let has_other_defaults = self.migration.names.changed_defaults.contains(&function.routine);
+        let captured = &was.locals[first_captured(was)..];
+        let exchanged = captured.iter().find(|name| {
+            self.renamings((Kind::Local, name), Some(function.routine))
+                .iter()
+                .any(|it| captured.contains(&it.to))
+        });
+        let routine = function.routine;
         function.routine = self.migration.routines.require(self.programs, function.routine)?;
         let is = &self.programs.new.routine(function.routine).code;
         let mismatch = |change: &str| {
@@ -258,11 +334,18 @@ impl<'a> Translator<'a> {
         if (was.parameters, parameter_names(was)) != (is.parameters, parameter_names(is)) {
             return Err(mismatch("whose parameters have changed"));
         }
+        if let Some(name) = exchanged {
+            return Err(mismatch(&format!(
+                "whose variable `{name}` the new code may have renamed"
+            )));
+        }
         if has_other_defaults {
             return Err(mismatch("whose defaults have changed since it was defined"));
         }
         let cell = |name: &String| {
-            let position = was.locals[first_captured(was)..].iter().position(|it| it == name);
+            let position = was.locals[first_captured(was)..]
+                .iter()
+                .position(|it| self.migration.routines.new_name(routine, it) == name);
             let cell = position.and_then(|position| function.cells.get(position).copied());
             cell.ok_or_else(|| mismatch(&format!("which was made without the variable `{name}`")))
         };
@@ -273,8 +356,11 @@ impl<'a> Translator<'a> {
     fn generator(&mut self, generator: &mut Generator) -> Result<()> {
         let Generator { routine, pc, slots, state } = generator;
         if matches!(state, GeneratorState::Created | GeneratorState::Suspended) {
-            (Position { routine: *routine, pc: *pc }, *slots) =
-                self.frame(Position { routine: *routine, pc: *pc }, slots)?;
+            let at = Position { routine: *routine, pc: *pc };
+            let moved = self.frame(at, slots)?;
+            self.check_generator(at)?;
+            self.check_defaults(at, slots, None)?;
+            (Position { routine: *routine, pc: *pc }, *slots) = moved;
         } else {
             *routine = self.migration.routines.require(self.programs, *routine)?;
             let ops = &self.programs.new.routine(*routine).code.ops;

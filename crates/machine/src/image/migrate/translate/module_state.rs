@@ -3,8 +3,9 @@
 //! There are three versions of each: what the old top levels left, what the agent has made of that, and what the new top
 //! levels leave. Globals, attributes and keys are merged one by one. No change of either side is dropped in silence.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
+use super::super::accesses::Kind;
 use super::super::anatomy::{has_identity, is_programs, owner, values_in};
 use super::super::caches::settings_of;
 use super::super::{Mismatch, Programs, Result};
@@ -45,11 +46,13 @@ impl Translator<'_> {
                 }
                 Changed::Object(id) => {
                     if let Some(new) = self.changed_object(id)? {
+                        self.copies.extend(value.as_object());
                         objects.push((new, value, self.merge(id, new)?));
                     }
                 }
             }
         }
+        self.check_first_values()?;
         let mut changes = Vec::new();
         for (slot, value) in globals {
             changes.extend([Value::int(slot.into()), self.value(value)?]);
@@ -70,7 +73,7 @@ impl Translator<'_> {
                 old.module(module).file
             )))
         };
-        if self.migration.names.may_have_been_renamed(slot) {
+        if self.migration.names.may_have_been_renamed(slot) || self.is_renamed(slot, None) {
             return refuse(name, "which the new code may have renamed, or moved to another file");
         }
         let Some(new_slot) = programs.global(slot) else { return Ok(None) };
@@ -105,10 +108,16 @@ impl Translator<'_> {
         if let Some(instance) = instance
             && let Object::Instance(instance) = self.source.heap.get(instance)?
         {
+            self.check_library_fields(instance)?;
             self.check_attributes(instance)?;
         }
         let global = migration.counterparts.globals.get(&id);
-        let is_reused = global.is_some_and(|it| migration.names.reused_globals.contains(it));
+        let is_reused = global.is_some_and(|it| {
+            self.is_renamed(
+                *it,
+                old.globals[*it as usize].as_object().and_then(|id| migration.counterparts.get(id)),
+            )
+        });
         partner.filter(|_| !is_reused || !is_programs(old, module)).map(Some).ok_or_else(|| {
             let name = migration.counterparts.describe(self.programs, id);
             Mismatch(format!("it has changed {name}, and the new code has nothing that is clearly the same object"))
@@ -116,10 +125,14 @@ impl Translator<'_> {
     }
 
     fn conflict(&self, id: Id, key: Option<Value>) -> Mismatch {
+        Mismatch(format!("both it and the new code have changed {}", self.describe_entry(id, key)))
+    }
+
+    pub(super) fn describe_entry(&self, id: Id, key: Option<Value>) -> String {
         let name = self.migration.counterparts.describe(self.programs, id);
         let key = key.as_ref().and_then(|key| self.source.heap.str(key).ok());
         let key = key.map(|key| format!("`{key:.100}` in ")).unwrap_or_default();
-        Mismatch(format!("both it and the new code have changed {key}{name}"))
+        key + &name
     }
 
     fn merge(&mut self, id: Id, partner: Id) -> Result<Merged> {
@@ -129,6 +142,13 @@ impl Translator<'_> {
             self.source.heap.get_or_tombstone(id)?,
             &new.objects[partner.index()],
         );
+        if let (Object::Dict(was) | Object::Set(was), Object::Dict(own) | Object::Set(own), _) =
+            versions
+            && is_programs(old, owner(old, id))
+        {
+            let first = HashSet::from_iter(was.iter());
+            self.check_keys(own, own.iter().filter(|it| !first.contains(it)).map(|it| it.0))?;
+        }
         match versions {
             (Object::Class(was), Object::Class(own), Object::Class(is)) => {
                 if (was.name, was.qualified_name, was.base)
@@ -137,11 +157,15 @@ impl Translator<'_> {
                     return Err(self.conflict(id, None));
                 }
                 // A subclass has a counter of its own only once the agent has set it.
-                let fields = self.migration.names.fields.get(&id).filter(|it| it.has_gained);
+                let fields = self.migration.names.fields.get(&id);
                 let is_lost = |key: &Value| {
-                    fields
-                        .zip(self.source.heap.str(key).ok())
-                        .is_some_and(|(it, name)| it.lost.contains(name))
+                    self.source.heap.str(key).is_ok_and(|name| {
+                        let successors = self.renamings((Kind::Attribute, name), None);
+                        fields.is_some_and(|it| {
+                            !it.gained.is_empty() && it.lost.contains(name)
+                                || successors.iter().any(|other| it.new.contains(&other.to))
+                        })
+                    })
                 };
                 let is_set = |entry: &(Value, Value)| !was.attributes.entries().contains(entry);
                 if let Some((key, _)) =
@@ -193,11 +217,13 @@ impl Translator<'_> {
             [&was, &own, &is].map(|it| HashMap::from_iter(it.iter().copied()));
         for (digest, (key, value)) in &was {
             let (own, new) = (in_own.get(digest).map(|it| it.1), in_new.get(digest).map(|it| it.1));
-            if own != Some(*value)
-                && own.or(new).is_some()
+            if own.or(new).is_some()
                 && new.map(|it| self.built[1].of(it)) != Some(self.built[0].of(*value))
             {
-                return Err(self.conflict(id, Some(*key)));
+                if own != Some(*value) {
+                    return Err(self.conflict(id, Some(*key)));
+                }
+                self.check_first_entry(id, (*key, *value))?;
             }
         }
         let mut entries = Vec::new();

@@ -112,6 +112,7 @@ _stdout_assignments = _stderr_assignments = 0
 stdin = __stdin__ = _stub_getattr("sys")("stdin")
 
 _recursion_limit = 1000
+_is_recursion_limit_set = False
 
 
 def getrecursionlimit():
@@ -120,10 +121,10 @@ def getrecursionlimit():
 
 def setrecursionlimit(limit, /):
     """It can lower the machine's own limit, but not raise it."""
-    global _recursion_limit
+    global _recursion_limit, _is_recursion_limit_set
     if range(limit).stop < 1:
         raise ValueError("recursion limit must be greater or equal than 1")
-    _recursion_limit = limit
+    _recursion_limit, _is_recursion_limit_set = limit, True
     _read_recursion_limit()
 
 

@@ -1,0 +1,76 @@
+//! An agent never runs on in code, or with a default, that the correction has replaced.
+
+use crate::examples::{gives, refuses};
+use crate::misplaced::program;
+
+const CARRIERS: &str = "def road(): return sleep(0) or 10\ndef rail(): return sleep(0) or 20
+class Road:\n    def charge(self): return sleep(0) or 10
+class Rail:\n    def charge(self): return sleep(0) or 20";
+
+#[test]
+fn what_a_name_or_a_key_led_to_is_not_used_once_it_leads_elsewhere() {
+    for (top, main) in [
+        ("IT = «Road¦Rail»()", "IT.charge()"),
+        ("class Cold(«Road¦Rail»): pass", "Cold().charge()"),
+        ("ALL = {'rail': «Road¦Rail»}", "ALL['rail']().charge()"),
+        ("ALL = {'rail': «Road¦Rail»}", "it = ALL['rail'](); sleep(0); it.charge()"),
+        ("ALL = [«road¦rail»]", "ALL[0]()"),
+        ("ALL = {'road': road«¦, 'rail': rail»}", "ALL.get('rail', road)()"),
+        ("ALL = {'road': road«¦, 'rail': rail»}", "(ALL.get('rail') or ALL['road'])()"),
+        ("ALL = {«'rail': road¦»}", "ALL.get('rail', rail)()"),
+        ("usual = «road¦rail»", "it = [usual]; sleep(0); it[0]()"),
+        ("«¦@lambda f: rail»\ndef price(): return 1", "it = price; sleep(0); it()"),
+        ("«¦@lambda f: lambda: [2]»\ndef prices(): yield 1", "for _ in prices(): sleep(0)"),
+        ("import parts, installed\ntariff = «parts¦installed»", "tariff.charge()"),
+    ] {
+        let files = "\n# parts.py\ndef charge(): sleep(0)\n# installed.py\ndef charge(): sleep(0)";
+        refuses("", &(program(&format!("{CARRIERS}\n{top}"), main) + files));
+    }
+}
+
+#[test]
+fn a_name_or_a_key_that_the_agent_has_not_used_may_lead_elsewhere() {
+    for (top, main) in [
+        ("IT = «Road¦Rail»()", "print(IT); return Road().charge()"),
+        ("Usual = «Road¦Rail»", "return Road().charge()"),
+        ("usual = «road¦rail»", "it = road; sleep(0); return it()"),
+        ("ALL = {'road': road«¦, 'rail': rail»}", "return ALL['road']()"),
+        ("ALL = [road«¦, rail»]", "return ALL[0]()"),
+    ] {
+        gives("10", &program(&format!("{CARRIERS}\n{top}"), main));
+    }
+}
+
+#[test]
+fn a_method_that_has_been_looked_up_does_not_miss_a_new_override() {
+    for (method, main) in [
+        ("price", "it = Cold().price; sleep(0); it()"),
+        ("price", "Cold().price(sleep(0))"),
+        ("__exit__", "with Cold(): sleep(0)"),
+    ] {
+        let top = format!(
+            "class Base:\n    def price(*_): pass\n    def __enter__(_): pass\n    def __exit__(*_): pass
+class Cold(Base):\n    «pass¦def {method}(*_): return 2»"
+        );
+        refuses("overrides this method in `Cold`", &program(&top, main));
+        gives("null", &program(&top, &main.replace("Cold", "Base")));
+    }
+}
+
+#[test]
+fn a_call_under_way_does_not_keep_a_default_that_is_corrected() {
+    let gross = "def gross(net, vat=«2¦20»): return sleep(0) or net + vat";
+    let till = "class Till:\n    def gross(self, *, vat=«2¦20»): return sleep(0) or 100 + vat";
+    for (top, main) in [
+        (gross, "gross(100)"),
+        ("", &format!("{gross}; gross(100)")),
+        (till, "Till().gross()"),
+        ("VAT = «2¦20»\ndef rates(vat=VAT): yield vat", "it = rates(); sleep(0); next(it)"),
+    ] {
+        refuses("`vat` may have come from the defaults", &program(top, main));
+    }
+    refuses("from the defaults", "def main(vat=«2¦20»): return sleep(0) or vat");
+    for call in ["gross(100, 2)", "gross(100, vat=2)", "gross(*[99, 3])", "Till().gross(vat=2)"] {
+        gives("102", &program(&format!("{gross}\n{till}"), &format!("return {call}")));
+    }
+}

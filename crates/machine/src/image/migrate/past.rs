@@ -1,0 +1,292 @@
+//! The code that an agent may already have run.
+//!
+//! No image records that. So it is every op that leads to where a frame stands, and every function that those can reach,
+//! also by way of the library's state. A method counts once something that may have run has named it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use foldhash::HashSet;
+
+use super::accesses::looked_up;
+use super::anatomy::{ancestors, is_programs, owner};
+use super::names::own_routines;
+use super::position::Outline;
+use super::renamings::is_built;
+use super::replacements::Route;
+use super::statements::reachable;
+use super::variables::first_captured;
+use crate::bytecode::{Constant, Op};
+use crate::heap::{Class, Heap, Id, Object, Position, Region};
+use crate::machine::Machine;
+use crate::program::{ModuleId, Program, RoutineId};
+use crate::value::{Unpacked, Value};
+
+/// With one of these, code can find any function of the program.
+const FINDERS_OF_CODE: [&str; 6] =
+    ["__subclasses__", "__globals__", "f_globals", "modules", "import_module", "__import__"];
+/// With one of these, it can find a method without naming it.
+const FINDERS_OF_METHODS: [&str; 7] =
+    ["getattr", "vars", "__dict__", "__getattribute__", "getmembers", "methodcaller", "attrgetter"];
+
+pub enum Past {
+    /// A child, a message or a result has what other agents did.
+    Unknown,
+    Known {
+        ops: BTreeMap<RoutineId, Vec<bool>>,
+        /// The globals that those may have read, and the frozen objects and modules that these lead to.
+        globals: HashSet<u32>,
+        reached: HashSet<Value>,
+    },
+}
+
+impl Past {
+    pub fn of(machine: &Machine) -> Past {
+        let (program, frames) = (machine.program(), &machine.frames);
+        if frames.first().is_none_or(|it| program.routine(it.routine).code.name != "_launch") {
+            return Past::Unknown;
+        }
+        let (heap, mut search) = (&machine.heap, Search::new(&machine.heap));
+        let callees = frames.iter().skip(1).map(|it| Some(it.routine)).chain([None]);
+        let mut only_called = BTreeMap::new();
+        for (frame, callee) in frames.iter().zip(callees) {
+            let (at, code) = (frame.position(), &program.routine(frame.routine).code);
+            let called =
+                *only_called.entry((at, callee)).or_insert_with(|| search.frame(at, callee));
+            for slot in first_captured(code)..code.locals.len() {
+                let cell = machine.stack[frame.base as usize + slot];
+                let is_callee = matches!(heap.peek(cell), Some(Object::Cell(it)) if search.is_function(*it, callee));
+                search.values.extend((called != Some(slot as u32) || !is_callee).then_some(cell));
+            }
+        }
+        let running = BTreeSet::from_iter(frames.iter().map(|it| it.routine));
+        for object in &program.objects {
+            if let Object::Function(it) = object
+                && running.contains(&it.routine)
+            {
+                search.values.extend([it.defaults, it.keyword_defaults]);
+            }
+        }
+        // `print` calls whatever a top level has put there.
+        search.values.extend(program.module_named("sys").map(Value::module));
+        search.finish()
+    }
+
+    /// What the program's top levels may have called.
+    pub fn of_build(heap: &Heap) -> Past {
+        let (program, mut search) = (heap.program(), Search::new(heap));
+        for routine in own_routines(program)
+            .filter(|it| program.module_of(*it).is_own && is_built(program, *it))
+        {
+            let ops = &program.routine(routine).code.ops;
+            search.add(routine, |pc| {
+                matches!(ops[pc], Op::LoadGlobal(_) | Op::GetAttr(_) | Op::LoadMethod(_))
+            });
+        }
+        search.finish()
+    }
+
+    pub fn may_have_taken(&self, route: Route) -> bool {
+        let Past::Known { globals, reached, .. } = self else { return true };
+        match route {
+            Route::Global(slot) => globals.contains(&slot),
+            Route::PartOf(id) => reached.contains(&Value::object(id)),
+            Route::Op(at) => self.may_have_run(at),
+        }
+    }
+
+    pub fn may_have_run(&self, at: Position) -> bool {
+        let Past::Known { ops, .. } = self else { return true };
+        ops.get(&at.routine).is_some_and(|it| it[at.pc as usize])
+    }
+}
+
+struct Search<'a> {
+    program: &'a Program,
+    heap: &'a Heap,
+    ops: BTreeMap<RoutineId, Vec<bool>>,
+    globals: HashSet<u32>,
+    reached: HashSet<Value>,
+    /// The attributes, globals and strings of those ops.
+    names: HashSet<&'a str>,
+    /// The methods of the classes that have been reached, which nothing has named yet.
+    methods: Vec<(String, Value)>,
+    /// These have been reached, and have yet to be followed.
+    routines: Vec<RoutineId>,
+    values: Vec<Value>,
+}
+
+impl<'a> Search<'a> {
+    fn new(heap: &'a Heap) -> Search<'a> {
+        let (ops, globals, reached, names, methods, routines, values) = Default::default();
+        Search {
+            program: heap.program(),
+            heap,
+            ops,
+            globals,
+            reached,
+            names,
+            methods,
+            routines,
+            values,
+        }
+    }
+
+    /// Returns the cell that has only been read for the call which is under way, if there is one.
+    fn frame(&mut self, at: Position, callee: Option<RoutineId>) -> Option<u32> {
+        let (program, pc) = (self.program, at.pc as usize);
+        is_programs(program, program.routine(at.routine).module).then_some(())?;
+        let outline = Outline::of(program, at.routine);
+        let [mut before, after] = [true, false].map(|back| reachable(outline.code, pc, back));
+        let is_in_loop = (0..before.len()).any(|it| it != pc && before[it] && after[it]);
+        let (called, load) =
+            (outline.split(pc).1.first().and_then(|it| it.fixed), outline.start_of_operand(pc, 0));
+        // Of a call that is made only once, the next frame shows how far it has come.
+        if called.is_some_and(|it| self.is_function(it, callee)) && !is_in_loop {
+            before[load] = false;
+        }
+        self.add(at.routine, |pc| before[pc]);
+        let ops = &outline.code.ops;
+        let Op::LoadCell(slot) = ops[load] else { return None };
+        let may_read = |pc: &usize| {
+            before[*pc] && (ops[*pc] == ops[load] || matches!(ops[*pc], Op::MakeFunction(_)))
+        };
+        (!is_in_loop && (0..ops.len()).filter(may_read).count() == 1).then_some(slot)
+    }
+
+    /// Whether the value is a function of the program's, with this routine.
+    fn is_function(&self, value: Value, routine: Option<RoutineId>) -> bool {
+        matches!(self.heap.peek(value), Some(Object::Function(it))
+            if Some(it.routine) == routine && is_programs(self.program, self.program.routine(it.routine).module))
+    }
+
+    fn add(&mut self, routine: RoutineId, has_run: impl Fn(usize) -> bool) {
+        let (program, code) = (self.program, &self.program.routine(routine).code);
+        let known = self.ops.entry(routine).or_insert_with(|| vec![false; code.ops.len()]);
+        for (pc, op) in code.ops.iter().enumerate().filter(|it| has_run(it.0)) {
+            match *op {
+                _ if std::mem::replace(&mut known[pc], true) => {}
+                Op::LoadGlobal(slot) => {
+                    let (module, name) = program.owner_of_global(slot);
+                    self.globals.insert(slot);
+                    self.names.insert(name);
+                    self.values.push(program.globals[slot as usize]);
+                    self.values.extend((name == "globals").then(|| Value::module(module)));
+                }
+                Op::MakeFunction(made) => self.routines.push(RoutineId(made)),
+                Op::Const(at) | Op::GetAttr(at) | Op::LoadMethod(at)
+                    if let Constant::Str(name) = &code.constants[at as usize] =>
+                {
+                    self.names.insert(name);
+                    // An `import` names its module by a string.
+                    let module = program.module_named(name).filter(|_| matches!(op, Op::Const(_)));
+                    self.values.extend(module.map(Value::module))
+                }
+                _ => self.names.extend(looked_up(program, code, *op)),
+            }
+        }
+    }
+
+    fn finish(mut self) -> Past {
+        loop {
+            if let Some(routine) = self.routines.pop() {
+                match self.program.routine(routine).module {
+                    own if is_programs(self.program, own) => self.add(routine, |_| true),
+                    library => self.values.push(Value::module(library)),
+                }
+            } else if let Some(value) = self.values.pop() {
+                match value.unpack() {
+                    Unpacked::Object(id)
+                        if id.region() == Region::Frozen && self.reached.insert(value) =>
+                    {
+                        self.object(id)
+                    }
+                    Unpacked::Module(it)
+                        if it != ModuleId::PRELUDE && self.reached.insert(value) =>
+                    {
+                        self.module(it)
+                    }
+                    _ => {}
+                }
+            } else if !self.follow_named_methods() {
+                break;
+            }
+        }
+        if FINDERS_OF_CODE.iter().any(|it| self.names.contains(it)) {
+            return Past::Unknown;
+        }
+        Past::Known { ops: self.ops, globals: self.globals, reached: self.reached }
+    }
+
+    fn object(&mut self, id: Id) {
+        let (program, module) = (self.program, owner(self.program, id));
+        let (object, mut methods) = (&program.objects[id.index()], HashSet::default());
+        match object {
+            Object::Function(function) => self.routines.push(function.routine),
+            Object::Generator(generator) => self.routines.push(generator.routine),
+            Object::Class(class) => methods = self.put_off_methods(id, class),
+            _ => {}
+        }
+        object.for_each_value(|it| {
+            if !methods.contains(&it) {
+                self.follow(module, it)
+            }
+        });
+    }
+
+    fn module(&mut self, id: ModuleId) {
+        let (program, module) = (self.program, self.program.module(id));
+        self.routines.push(module.top_level);
+        self.globals.extend(module.globals.values());
+        module.globals.values().for_each(|it| self.follow(id, program.globals[*it as usize]));
+    }
+
+    /// The library lists the program's modules, but does not call into them.
+    fn follow(&mut self, holder: ModuleId, value: Value) {
+        let is_own_module =
+            matches!(value.unpack(), Unpacked::Module(it) if is_programs(self.program, it));
+        if is_programs(self.program, holder) || !is_own_module {
+            self.values.push(value);
+        }
+    }
+
+    /// A base in the library may compute the names of the methods that it calls.
+    fn put_off_methods(&mut self, id: Id, class: &Class) -> HashSet<Value> {
+        let (program, heap, known) = (self.program, self.heap, self.methods.len());
+        let mut classes = ancestors(heap, Value::object(id)).filter_map(|it| it.as_object());
+        if classes.all(|it| is_programs(program, owner(program, it))) {
+            let functions = class
+                .attributes
+                .iter()
+                .filter(|it| matches!(heap.peek(it.1), Some(Object::Function(_))));
+            let named =
+                functions.filter_map(|(name, it)| Some((heap.str(&name).ok()?.to_owned(), it)));
+            self.methods.extend(named.filter(|it| !it.0.ends_with("__")));
+        }
+        self.methods[known..].iter().map(|it| it.1).collect()
+    }
+
+    /// Returns whether there were any. The library calls some by their names, as `print` does `write`.
+    fn follow_named_methods(&mut self) -> bool {
+        let program = self.program;
+        let mut unnamed = HashSet::from_iter(self.methods.iter().map(|it| it.0.clone()));
+        let is_any = FINDERS_OF_METHODS.iter().any(|it| self.names.contains(it));
+        unnamed.retain(|it| !is_any && !self.names.contains(&**it));
+        let is_reached =
+            |module| module == ModuleId::PRELUDE || self.reached.contains(&Value::module(module));
+        for routine in &program.routines {
+            if !unnamed.is_empty()
+                && !is_programs(program, routine.module)
+                && is_reached(routine.module)
+            {
+                for constant in &routine.code.constants {
+                    if let Constant::Str(name) = constant {
+                        unnamed.remove(name);
+                    }
+                }
+            }
+        }
+        self.values
+            .extend(self.methods.extract_if(.., |it| !unnamed.contains(&it.0)).map(|it| it.1));
+        !self.values.is_empty()
+    }
+}

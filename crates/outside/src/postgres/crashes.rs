@@ -1,0 +1,53 @@
+//! Telling a statement that crashes the database from one that only runs while it crashes.
+//!
+//! When one of its processes dies, the server warns the clients of all others, and recovers under the same postmaster. So a
+//! transaction is to blame if it loses its connection without a warning, in one such run of the server after another.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+pub const CRASHES_MAX: u32 = 12;
+/// Longer than most recoveries.
+const LIFETIME: Duration = Duration::from_secs(600);
+
+/// When the postmaster started, and then when the statistics were last reset, which each recovery does.
+pub const SERVER_RUN: &str = "select waypoint.* from pg_catalog.byteacat(pg_catalog.timestamptz_send(pg_catalog.pg_postmaster_start_time()), \
+    pg_catalog.timestamptz_send(pg_catalog.pg_stat_get_bgwriter_stat_reset_time())) as waypoint";
+const TIMESTAMP_BYTES: usize = 8;
+
+/// By a call's key, the connections that it has lost in a row without a warning.
+#[derive(Default)]
+pub struct Crashes(Mutex<HashMap<u128, Losses>>);
+
+struct Losses {
+    count: u32,
+    server_run: Vec<u8>,
+    latest: Instant,
+}
+
+impl Crashes {
+    pub fn note_loss(&self, key: u128, server_run: &[u8]) {
+        let count = self.count_before(key, server_run) + 1;
+        self.0
+            .lock()
+            .insert(key, Losses { count, server_run: server_run.to_vec(), latest: Instant::now() });
+    }
+
+    /// How many crashes in a row the call has caused before this run of the server.
+    pub fn count_before(&self, key: u128, server_run: &[u8]) -> u32 {
+        let has_recovered = |earlier: &[u8]| {
+            earlier != server_run
+                && earlier.get(..TIMESTAMP_BYTES) == server_run.get(..TIMESTAMP_BYTES)
+        };
+        self.0.lock().get(&key).filter(|it| has_recovered(&it.server_run)).map_or(0, |it| it.count)
+    }
+
+    /// Returns whether any is left.
+    pub fn forget_old(&self) -> bool {
+        let mut all = self.0.lock();
+        all.retain(|_, it| it.latest.elapsed() < LIFETIME);
+        !all.is_empty()
+    }
+}

@@ -1,0 +1,110 @@
+//! Keeping a write to a foreign server from being repeated.
+//!
+//! A foreign server commits just before the database does, with no two-phase commit. If the database crashes between the two,
+//! its slot says that nothing has committed. So such a commit is preceded by an *intent*, which another connection commits.
+//! A fence that finds an intent, an unused slot and a crash since then uses the slot itself, with a receipt that raises `InDoubt`.
+//!
+//! Intents are the receipts of a second set of rows in `waypoint.slots`, so they need no further rights. Each names its slot's
+//! epoch and count, and so lapses once that slot is used or fenced.
+
+use serde::{Deserialize, Serialize};
+use waypoint_place::outside::{Receipt, Slot, SlotRow};
+
+use super::crashes::SERVER_RUN;
+use super::server::Failure;
+use super::session::{BEGIN_OWN, Session};
+
+/// It fails if a later epoch has had an intent.
+const WRITE: &str = "select waypoint.use_slot($1, $2, $3, count, $4, true) \
+    from waypoint.fence($1, array[$2::integer], $3, '{}')";
+const SETTLE: &str = "select waypoint.use_slot($1, $2, $3, $4, $5, true)";
+// These begin as all statements of a session that holds slots must, so that `activity.rs` finds it if its node freezes.
+const BEGIN_READING: &str = "select waypoint.* from (select) as waypoint; savepoint reading";
+const UNDO_READING: &str = "select waypoint.* from (select) as waypoint; rollback to reading";
+
+/// It is stored as a line of JSON, which the encoded receipt follows.
+#[derive(Serialize, Deserialize)]
+struct Intent {
+    epoch: u64,
+    count: u64,
+    /// While the server is in this run, an unused slot means that no foreign server has committed.
+    server_run: Option<Vec<u8>>,
+}
+
+/// What a slot's intent is to say. The receipt is the one that raises `InDoubt`.
+#[derive(Clone, Copy)]
+pub enum Doubt<'a> {
+    AfterACrash(&'a Receipt),
+    /// The server has ended the session in the middle of its commit.
+    Anyway(&'a Receipt),
+    None,
+}
+
+fn resource_of_intents(identity: u128) -> Vec<u8> {
+    [&identity.to_be_bytes()[..], b"intents"].concat()
+}
+
+impl Session {
+    pub async fn write_intent(
+        &self,
+        identity: u128,
+        slot: Slot,
+        doubt: Doubt<'_>,
+    ) -> Result<(), Failure> {
+        let encode = |server_run, receipt: &Receipt| {
+            let intent = Intent { epoch: slot.epoch, count: slot.count, server_run };
+            [serde_json::to_vec(&intent).expect("it is plain data"), receipt.encode()].join(&b'\n')
+        };
+        let encoded = match doubt {
+            Doubt::AfterACrash(receipt) => encode(Some(self.server_run().await?), receipt),
+            Doubt::Anyway(receipt) => encode(None, receipt),
+            Doubt::None => Vec::new(),
+        };
+        let (resource, number) = (resource_of_intents(identity), i32::from(slot.number));
+        self.client.batch_execute(BEGIN_OWN).await?;
+        self.client.execute(WRITE, &[&resource, &number, &(slot.epoch as i64), &encoded]).await?;
+        Ok(self.client.batch_execute("commit").await?)
+    }
+
+    /// A fence to `epoch` calls this once it has locked these rows, and before it raises their epochs.
+    pub async fn settle_intents(
+        &self,
+        identity: u128,
+        rows: &[SlotRow],
+        epoch: u64,
+    ) -> Result<(), Failure> {
+        let slots = rows.iter().map(|row| row.slot).filter(|it| (1..epoch).contains(&it.epoch));
+        let slots = Vec::from_iter(slots);
+        if slots.is_empty() {
+            return Ok(());
+        }
+        // Reading creates the rows that are missing.
+        let unwritten = Vec::from_iter(slots.iter().map(|it| Slot { count: 0, ..*it }));
+        self.client.batch_execute(BEGIN_READING).await?;
+        let stored = self.raise_epochs(&resource_of_intents(identity), &unwritten, 0).await?;
+        self.client.batch_execute(UNDO_READING).await?;
+        for row in stored {
+            let mut parts = row.receipt.splitn(2, |byte| *byte == b'\n');
+            let intent = parts.next().and_then(|it| serde_json::from_slice(it).ok());
+            let Some((Intent { epoch, count, server_run }, receipt)) = intent.zip(parts.next())
+            else {
+                continue;
+            };
+            let number = row.slot.number;
+            if slots.contains(&Slot { number, epoch, count })
+                && server_run != Some(self.server_run().await?)
+            {
+                let (resource, number) = (&identity.to_be_bytes()[..], i32::from(number));
+                let (epoch, count) = (epoch as i64, count as i64);
+                self.client
+                    .execute(SETTLE, &[&resource, &number, &epoch, &count, &receipt])
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn server_run(&self) -> Result<Vec<u8>, Failure> {
+        Ok(self.ask(SERVER_RUN, &[]).await?.try_get(0)?)
+    }
+}

@@ -1,0 +1,238 @@
+//! The one check for room that parked agents, the parts of ended launches, and large outcomes pass on their way into memory.
+//! `state/due.rs` lists them.
+//!
+//! Each is loaded once it fits, by the rule of `room.rs`. Other places count on the same free memory, and hear of a load
+//! only after its commit. So a place loads only its small share at a time. For more it needs its host's *leave*, which
+//! few places have at once, and it keeps that until the commit.
+//!
+//! What does not fit is loaded too, after a pause, because the agents that hold the memory may be waiting for it. The
+//! pause doubles with each thirty-second by which the memory is overdrawn. So a full node always makes progress, and yet
+//! an outage of a day overdraws it by only about a half.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::Leader;
+use super::room::Lack;
+use crate::host::{Context, Headroom};
+use crate::ids::{Moment, Name};
+use crate::record::Change;
+use crate::state::{Due, State, Stored};
+
+/// Smaller things have a queue of their own, so that they do not wait behind large ones. Nor do they wait for flushes.
+const SMALL_BYTES_MAX: u64 = 64 << 10;
+/// Even with leave, a place loads no more while this much is uncommitted.
+const UNCOMMITTED_BYTES_MAX: u64 = 4 << 20;
+const PAUSE_SECONDS_PER_BYTE: f64 = 2e-6;
+/// An agent's longest pause while the memory is not overdrawn, and the longest that a place keeps its leave.
+const PAUSE_MAX: Duration = Duration::from_secs(3);
+/// No agent waits for an outcome, and the next flush takes it out of memory again. So this pause does not double.
+const OUTCOME_PAUSE_MAX: Duration = Duration::from_secs(20);
+const RECHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub struct Loader {
+    /// They take turns, and none is empty.
+    queues: VecDeque<Queue>,
+    next_check: Moment,
+    wants_leave: bool,
+    /// The size of the agents that it has loaded in this turn.
+    pub turn_bytes: u64,
+    keeps_leave_until: Option<Moment>,
+    /// The batch and the size of the outcome that it is sending meanwhile.
+    copied: Option<(Name, u64)>,
+}
+
+struct Queue {
+    owner: Name,
+    size: Size,
+    all: VecDeque<Due>,
+    /// When the first of them was first found not to fit.
+    lacking_since: Option<Moment>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Size {
+    InMemory,
+    Small,
+    Large,
+}
+
+enum Turn {
+    Now,
+    WithLeave,
+    Later,
+}
+
+impl Loader {
+    pub fn new(committed: &State) -> Loader {
+        let mut loader = Loader::default();
+        committed.all_due().for_each(|due| loader.push(due));
+        loader
+    }
+
+    pub fn push(&mut self, due: Due) {
+        self.next_check = Moment::default();
+        let owner = Name::from(due.launch.owner());
+        let size = match due.bytes {
+            0 => Size::InMemory,
+            1..=SMALL_BYTES_MAX => Size::Small,
+            _ => Size::Large,
+        };
+        match self.queues.iter_mut().find(|it| it.owner == owner && it.size == size) {
+            Some(queue) => queue.all.push_back(due),
+            None => {
+                let all = [due].into();
+                self.queues.push_back(Queue { owner, size, all, lacking_since: None })
+            }
+        }
+    }
+
+    pub fn note_copied(&mut self, batch: &Name) {
+        self.copied.take_if(|(it, _)| it == batch);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    pub fn count_large(&self) -> usize {
+        self.queues.iter().filter(|it| it.size == Size::Large).map(|it| it.all.len()).sum()
+    }
+}
+
+/// How long something waits although it does not fit, in seconds.
+fn pause_for(context: Context<'_>, due: &Due) -> f64 {
+    let seconds = PAUSE_SECONDS_PER_BYTE * due.bytes as f64;
+    match due.what {
+        Stored::Agent(_) => {
+            let overdraft =
+                |it: Headroom| -32.0 * f64::from(it.free_mib) / f64::from(it.whole_mib.max(1));
+            let doublings = context.room.memory.map_or(0.0, overdraft) as u32;
+            seconds.min(PAUSE_MAX.as_secs_f64()) * 2_u64.saturating_pow(doublings) as f64
+        }
+        Stored::Parts { .. } | Stored::Copy => seconds.min(OUTCOME_PAUSE_MAX.as_secs_f64()),
+    }
+}
+
+impl Leader {
+    /// Loads all that is due and may come now.
+    pub(super) fn load_due(&mut self, context: Context<'_>) {
+        self.take_events();
+        if self
+            .loader
+            .keeps_leave_until
+            .is_some_and(|it| it <= context.now || self.loading_bytes() == 0)
+        {
+            (self.loader.keeps_leave_until, self.loader.copied) = (None, None);
+        }
+        let loader = &mut self.loader;
+        if loader.is_empty() {
+            return;
+        }
+        (loader.wants_leave, loader.next_check) = (false, context.now + RECHECK_INTERVAL);
+        let (mut position, active_bytes) = (0, self.draft.state().residents.active_bytes());
+        while let Some(mut queue) = self.loader.queues.remove(position) {
+            if !self.load_first(context, &mut queue) {
+                self.loader.queues.insert(position, queue);
+                position += 1;
+            } else if !queue.all.is_empty() {
+                self.loader.queues.push_back(queue);
+            }
+        }
+        self.loader.turn_bytes +=
+            self.draft.state().residents.active_bytes().saturating_sub(active_bytes);
+        self.take_events();
+    }
+
+    /// Takes off the free memory what this turn has loaded, which no account has seen yet.
+    pub(super) fn after_loads<'a>(&self, mut context: Context<'a>) -> Context<'a> {
+        let room = &mut context.room;
+        if let Some(memory) = room.memory.as_mut().filter(|_| self.loader.turn_bytes > 0) {
+            let known_bytes = room.counted_bytes.saturating_sub(room.stored_bytes);
+            let new_bytes = self.draft.state().usage().working_bytes.saturating_sub(known_bytes);
+            memory.free_mib -= (new_bytes.min(self.loader.turn_bytes) >> 20) as i32;
+        }
+        context
+    }
+
+    /// What has been loaded, and is still on its way to other nodes.
+    pub(super) fn loading_bytes(&self) -> u64 {
+        self.draft.loaded_bytes() + self.loader.copied.as_ref().map_or(0, |(_, bytes)| *bytes)
+    }
+
+    /// Returns whether it has.
+    fn load_first(&mut self, context: Context<'_>, queue: &mut Queue) -> bool {
+        if !self.can_work() {
+            self.loader.next_check = context.now;
+            return false;
+        }
+        match self.turn_of(context, queue) {
+            Turn::Now => {}
+            Turn::WithLeave if context.room.holds_backlog => {
+                self.loader.wants_leave = true;
+                return false;
+            }
+            Turn::WithLeave if queue.size == Size::Large => {
+                self.loader.keeps_leave_until = Some(context.now + PAUSE_MAX)
+            }
+            Turn::WithLeave => {}
+            Turn::Later => return false,
+        }
+        let Some(Due { launch, what, bytes }) = queue.all.pop_front() else { return false };
+        queue.lacking_since = None;
+        let change = match what {
+            Stored::Agent(id) => Change::Swap { id, needed_bytes: None },
+            Stored::Parts { home } => Change::EndLaunch { home, launch: Box::new(launch) },
+            Stored::Copy => {
+                self.loader.keeps_leave_until = Some(context.now + PAUSE_MAX);
+                self.copier.give_room(&launch.batch);
+                self.loader.copied = Some((launch.batch, bytes));
+                return true;
+            }
+        };
+        self.draft.count_load(bytes);
+        self.draft.change(change);
+        true
+    }
+
+    fn turn_of(&self, context: Context<'_>, queue: &mut Queue) -> Turn {
+        let (due, loaded_bytes) = (&queue.all[0], self.loading_bytes());
+        let is_within_share =
+            context.room.memory.is_none() || loaded_bytes + due.bytes <= context.room.share_bytes;
+        // What the account of memory includes already is no growth.
+        let new_bytes = due.bytes.min(context.room.stored_bytes) as usize;
+        if self.lack_for(context, &queue.owner, new_bytes) == Some(Lack::Memory)
+            || (context.room.is_busy && queue.size == Size::Large && !is_within_share)
+        {
+            let waited = context.now.since(*queue.lacking_since.get_or_insert(context.now));
+            if waited.as_secs_f64() <= pause_for(context, due) {
+                return Turn::Later;
+            }
+        }
+        match loaded_bytes {
+            _ if is_within_share || queue.size == Size::InMemory => Turn::Now,
+            ..UNCOMMITTED_BYTES_MAX => Turn::WithLeave,
+            _ => Turn::Later,
+        }
+    }
+
+    /// See [`Place::backlog_paused_until`](crate::Place::backlog_paused_until).
+    pub fn backlog_paused_until(&self) -> Option<Moment> {
+        if self.is_halted() || self.is_audited {
+            None
+        } else if let Some(until) = self.loader.keeps_leave_until
+            && self.loading_bytes() > 0
+        {
+            Some(until)
+        } else {
+            let for_loads = self.loader.wants_leave.then(Moment::default);
+            for_loads.or(self.rousing.backlog_paused_until()).filter(|_| self.can_work())
+        }
+    }
+
+    pub(super) fn deadline_of_loads(&self, now: Moment) -> Option<Moment> {
+        let check = (!self.loader.is_empty() && self.can_work()).then_some(self.loader.next_check);
+        check.into_iter().chain(self.loader.keeps_leave_until).min().map(|due| due.max(now))
+    }
+}

@@ -1,0 +1,130 @@
+//! What is due to come from the store waits there for room in memory, and loses nothing by that.
+
+use serde_json::json;
+use waypoint_place::{Command, Headroom, Limits, PlaceId, Reply, Room};
+
+use crate::world::{A, B, HOME, World, failures, result, the_launch};
+
+/// Twenty children of 1 MB are each sent a number at 100 s.
+const RECEIVERS: &str = "
+def child():
+    cargo = bytes(1_000_000)
+    number = receive()
+    return number + len(cargo)
+def main():
+    children = [spawn(child) for _ in range(20)]
+    sleep(100)
+    for number, each in enumerate(children):
+        send(each, number)
+    return sum(each.join() for each in children)
+";
+
+fn with_free_mib<const FREE: i32>(_: PlaceId, size_bytes: u64) -> Room {
+    Room {
+        memory: Some(Headroom { free_mib: FREE, whole_mib: 320 }),
+        share_bytes: 256 << 10,
+        counted_bytes: size_bytes,
+        stored_bytes: size_bytes,
+        ..Room::default()
+    }
+}
+
+fn after_100_seconds(source: &str, room: fn(PlaceId, u64) -> Room) -> World {
+    let mut world = World::new();
+    world.launch(Limits::default(), source);
+    world.pass(90.0);
+    [HOME, A].into_iter().for_each(|at| world.flush(at));
+    world.room = room;
+    world.pass(11.0);
+    world
+}
+
+#[test]
+fn woken_agents_stay_in_the_store_through_restarts_and_keep_their_messages() {
+    let mut world = after_100_seconds(RECEIVERS, with_free_mib::<-160>);
+    assert!(world.state(A).memory_bytes() < 1_000_000);
+    for fault in [World::fail_over, World::flush, World::restart] {
+        fault(&mut world, A);
+        world.pass(20.0);
+        assert_eq!(world.summary(A).agents, 21);
+    }
+    world.room = with_free_mib::<320>;
+    assert_eq!(result(&world.finish()), json!(20_000_190));
+}
+
+#[test]
+fn a_node_that_stays_full_loads_its_agents_one_by_one() {
+    let mut world = after_100_seconds(RECEIVERS, with_free_mib::<0>);
+    world.pass(30.0);
+    // Each waits two seconds, for its megabyte.
+    assert!((5..8).contains(&world.summary(A).agents), "{:?}", world.summary(A));
+    world.pass(60.0);
+    assert_eq!(result(&world.finish()), json!(20_000_190));
+}
+
+#[test]
+fn a_cancel_reaches_agents_that_wait_to_be_loaded_and_loads_none_early() {
+    let mut world = after_100_seconds(RECEIVERS, with_free_mib::<-160>);
+    world.tell(HOME, Command::Cancel(the_launch()));
+    world.pass(20.0);
+    assert_eq!(world.summary(A).agents, 20);
+    world.room = with_free_mib::<320>;
+    assert_eq!(failures(&world.finish()), ["Cancelled"]);
+}
+
+#[test]
+fn a_launch_that_has_ended_keeps_its_output_in_the_store_until_there_is_room() {
+    let source = "def main():\n    print('x' * 5_000_000)\n    sleep(100)\n    return 7";
+    let mut world = after_100_seconds(source, with_free_mib::<0>);
+    for fault in [World::fail_over, World::flush, World::restart] {
+        let summary = world.summary(HOME);
+        assert_eq!((summary.agents, summary.launches_running), (0, 1));
+        fault(&mut world, HOME);
+        world.tell(HOME, Command::Cancel(the_launch()));
+        world.pass(2.0);
+    }
+    assert!(world.state(HOME).memory_bytes() < 1_000_000);
+    world.room = with_free_mib::<320>;
+    let outcome = world.finish();
+    assert_eq!((result(&outcome), outcome.output.len()), (json!(7), 5_000_001));
+}
+
+#[test]
+fn an_outcome_that_takes_long_to_send_is_insisted_on() {
+    let mut world = World::new();
+    world.room = with_free_mib::<190>;
+    world.launch(Limits::default(), "def main():\n    return 'x' * 40_000_000");
+    world.pass(8.0);
+    let copies = [A, B].map(|at| world.state(at).witnessed_outcomes().count());
+    assert_eq!(copies.iter().sum::<usize>(), 1);
+}
+
+#[test]
+fn answers_that_wait_for_a_silent_home_hold_up_no_launch_of_another_home() {
+    let forwarder = "
+from waypoint import resource
+def reader(parent, table):
+    sleep(20)
+    for _ in range(4):
+        send(parent, table.get('manifest'))
+def main():
+    travel('b')
+    table = resource('stock')
+    table.put('manifest', 'x' * 200_000)
+    travel('a')
+    for _ in range(150):
+        spawn(reader, me(), table)
+    return sum(len(receive()) for _ in range(600))
+";
+    let mut world = World::new();
+    world.room = with_free_mib::<100>;
+    world.launch(Limits::default(), forwarder);
+    world.pass(10.0);
+    let joiner = "def main():\n    sleep(30)\n    return len(spawn(lambda: 'x' * 2000).join())";
+    assert_eq!(crate::room::launch_as(&mut world, "other", 0, joiner), Reply::Done);
+    world.unreachable = Some(HOME);
+    world.pass(35.0);
+    assert_eq!(world.summary(A).launches_running, 0);
+    world.unreachable = None;
+    assert_eq!(result(&world.finish()), json!(120_000_000));
+}

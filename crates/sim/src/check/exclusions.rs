@@ -1,0 +1,72 @@
+//! A group may wait for a dead node only if a second fault came before it could exclude that node (K2), or if
+//! that node was its ally in an earlier exclusion (K2c).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use waypoint_node::NodeId;
+use waypoint_place::PlaceId;
+
+use super::{Checked, require};
+use crate::sim::Sim;
+
+const POLL_EVERY: Duration = Duration::from_millis(20);
+/// For the messages and syncs of an exclusion, once it is due.
+const AGREED_WITHIN: Duration = Duration::from_secs(2);
+
+/// Fails if a group that no second fault disturbs does not exclude the dead node in time. Otherwise it never returns.
+pub async fn watch(sim: &Sim, dead: NodeId) -> Checked {
+    let mut free_since = BTreeMap::new();
+    loop {
+        let map = sim.map();
+        let free = map.groups_at(dead).filter(|group| is_free_to_exclude(sim, *group, dead));
+        let since = |group| (group, free_since.get(&group).copied().unwrap_or(sim.now()));
+        free_since = free.map(since).collect::<BTreeMap<PlaceId, Duration>>();
+        for (group, since) in &free_since {
+            let is_due = sim.now() > *since + sim.scenario.settings.exclude_after + AGREED_WITHIN;
+            require!(!is_due, "{group:?} has not excluded {dead}, and could since {since:?}");
+        }
+        sim.sleep(POLL_EVERY).await;
+    }
+}
+
+fn is_free_to_exclude(sim: &Sim, group: PlaceId, dead: NodeId) -> bool {
+    let map = sim.map();
+    let others = Vec::from_iter(map.members(group).filter(|node| *node != dead));
+    let is_undisturbed = |node: &NodeId| {
+        let status = sim.world().host(*node).status();
+        status.is_some_and(|it| {
+            !(sim.world().is_paused(*node) || it.is_disk_hung || it.is_disk_full)
+                && it.map_version == map.version
+                && !it.unsettled.contains(&group)
+                && it.unreachable.contains(&dead)
+                && others.iter().all(|other| !it.unreachable.contains(other))
+        })
+    };
+    others.len() == 2
+        && map.founding.is_born(group)
+        && !sim.world().network.cut_off_places.contains(&group)
+        && map.configuration(group).arrival.is_none()
+        && !map.directory().is_registry(group)
+        && !sim.is_excluded(group, dead)
+        && others.iter().all(is_undisturbed)
+}
+
+/// The known issue through which this very group waits for the dead node.
+pub fn cause_of_wait(sim: &Sim, group: PlaceId, dead: NodeId) -> Result<&'static str, String> {
+    let others = Vec::from_iter(sim.map().members(group).filter(|node| *node != dead));
+    let is_bound = |node: &NodeId| {
+        let mut world = sim.world();
+        let stored = world.host(*node).disk.durable.groups.get(&group.into());
+        stored.is_some_and(|it| it.exclusion.pacts.iter().any(|pact| pact.ally == dead))
+    };
+    let is_recovering = |node: &NodeId| {
+        let status = sim.world().host(*node).status();
+        status.is_some_and(|it| it.recovering > 0 && it.unsettled.contains(&group))
+    };
+    if others.iter().any(is_bound) {
+        return Ok("K2c: a removal had to be forced, because an exclusion could not end");
+    }
+    require!(others.iter().any(is_recovering), "{group:?} waits for {dead} for no known reason");
+    Ok("K2: a removal had to be forced, because a replica could not recover")
+}

@@ -1,0 +1,13 @@
+# TN12. A lone node that meets damage while it shrinks its log exits at once
+
+**How it showed.** One byte of a live item in the only node's log was changed. The node exited when it next shrank the log, and did not start again, so no backup could be taken.
+
+**Found by** an independent tester (a model).
+
+**Cause.** Freeing a segment copies its live items. The log's thread treats damage there like a failed write, although nothing has been written yet.
+
+**Fix.** Open. No fix has been tried.
+
+**Test.** `damage:only-log-damaged-before-it-shrinks` is expected to fail.
+
+**Cost.** None yet.
