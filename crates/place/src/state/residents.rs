@@ -260,12 +260,22 @@ impl State {
         if self.version >= VERSION_14 && !self.residents.active.contains_key(&id) {
             self.wake_in_store(id, wakeup, events);
         } else if let Some(mut resident) = self.take(id) {
-            if matches!(wakeup, Wakeup::Retry(_)) && self.version >= VERSION_14 {
-                Arc::make_mut(&mut resident).options.push(ResidentOption::Retried);
-            }
             Arc::make_mut(&mut resident).wait = Wait::Over(wakeup);
-            self.put(id, resident, events);
+            self.put_woken(id, resident, events);
         }
+    }
+
+    /// Puts back a resident whose wait has just been given its wakeup.
+    pub(super) fn put_woken(
+        &mut self,
+        id: ResidentId,
+        mut resident: Arc<Resident>,
+        events: &mut Vec<Event>,
+    ) {
+        if matches!(resident.wait, Wait::Over(Wakeup::Retry(_))) && self.version >= VERSION_14 {
+            Arc::make_mut(&mut resident).options.push(ResidentOption::Retried);
+        }
+        self.put(id, resident, events);
     }
 
     pub(super) fn wake_by_letter(

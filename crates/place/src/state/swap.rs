@@ -29,7 +29,7 @@ impl State {
         let listed = self.swapped.remove(&(resident.terms.launch.owner().into(), id));
         // The wait of one that was woken in the store has yet to be ended, and may be a hold.
         if let Some((0, _)) = listed {
-            return self.put(id, resident.into(), events);
+            return self.put_woken(id, resident.into(), events);
         }
         self.residents.insert(id, resident.into());
         events.push(Event::Runnable(id));
