@@ -15,6 +15,9 @@ const COLUMNS: [&str; 4] = ["name", "region", "host", "capacity"];
 /// What a spreadsheet's row of sums is called.
 const TOTALS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "sum"];
 
+/// Where the file has each of [`COLUMNS`].
+type Columns = [Option<usize>; COLUMNS.len()];
+
 pub fn read(path: &Path) -> Result<Vec<PlannedPlace>, Error> {
     let places = File::open(path).map_err(|error| error.to_string()).and_then(parse);
     places.map_err(|reason| Error::Input(format!("{}: {reason}", path.display())))
@@ -33,27 +36,38 @@ pub fn hosts_of(places: &[PlannedPlace]) -> Vec<String> {
         .collect()
 }
 
-/// Nearly any text is a name, so the other cells must fit too. In an address, a comma has a space and a word after it.
-fn is_row(cells: &[&str], columns: [Option<usize>; COLUMNS.len()]) -> bool {
+/// The place that a line would give if its quotes were ordinary characters.
+fn read_literally(cells: &[&str], columns: Columns) -> Option<PlannedPlace> {
     let cell = |column: Option<usize>| Some(bare(cells.get(column?)?)).filter(|it| !it.is_empty());
-    !cells[1..].iter().any(|it| it.starts_with(' ') && !bare(it).is_empty())
-        && parse_place(columns.map(cell)).is_ok()
+    parse_place(columns.map(cell)).ok()
+}
+
+fn check_quotes(sheet: &Sheet, columns: Columns) -> Result<(), String> {
+    let is_name = |name: &str| parse_place([Some(name), None, None, None]).is_ok();
+    // Nearly any text is a name, so the other cells must tell. In an address, a comma has a space and a word after it.
+    let fit = |cells: &[&str]| {
+        !cells[1..].iter().any(|it| it.starts_with(' ') && !bare(it).is_empty())
+            && read_literally(cells, columns).is_some()
+    };
+    let checked = sheet.check_hides_no_row(columns[0].unwrap_or(0), is_name, fit);
+    checked.map_err(|reason| format!("line {}: {reason}", sheet.line()))
 }
 
 fn parse(file: File) -> Result<Vec<PlannedPlace>, String> {
     let mut sheet = Sheet::open(file, &COLUMNS[..1], &COLUMNS[1..])?;
     check_spelling(&sheet)?;
     let columns = COLUMNS.map(|name| sheet.column(name));
+    sheet.check_title_is_no_row(|cells| {
+        read_literally(cells, columns).is_some_and(|it| it.capacity.is_some() || it.host.is_some())
+    })?;
+    check_quotes(&sheet, columns)?;
     let (mut places, mut lines) = (Vec::new(), HashMap::new());
     while let Some(line) = sheet.next_row()? {
         let cells = columns.map(|column| sheet.cell(column?));
         let cells =
             cells.each_ref().map(|it| Some(it.as_ref()?.trim()).filter(|it| !it.is_empty()));
-        let checked =
-            sheet.check_hides_no_row(columns[0].unwrap_or(0), |cells| is_row(cells, columns));
-        let place = checked
-            .and_then(|()| parse_place(cells))
-            .map_err(|reason| format!("line {line}: {reason}"))?;
+        check_quotes(&sheet, columns)?;
+        let place = parse_place(cells).map_err(|reason| format!("line {line}: {reason}"))?;
         if let Some(earlier) = lines.insert(place.name.clone(), line) {
             return Err(format!("line {line}: `{}` is on line {earlier} too", place.name));
         }

@@ -1,14 +1,20 @@
 //! CSV, as spreadsheets save and open it.
 
 mod formulas;
+mod hidden;
 mod number;
 mod read;
 mod records;
 pub mod rows;
 mod write;
 
-pub use read::{Sheet, bare};
+pub use hidden::bare;
+pub use read::Sheet;
 pub use write::print_records;
 
 /// Those that a file may have.
 const SEPARATORS: [u8; 4] = *b",;\t|";
+
+fn is_named(cell: &str, name: &str) -> bool {
+    cell.trim().to_lowercase() == name.trim().to_lowercase()
+}

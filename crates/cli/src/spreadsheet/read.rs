@@ -6,20 +6,21 @@ use std::cmp::Reverse;
 use std::collections::HashSet;
 use std::io::{self, BufReader, Read};
 
-use super::SEPARATORS;
 use super::formulas::unguard;
+use super::hidden::check_title_is_no_table;
 use super::records::{Record, Records};
+use super::{SEPARATORS, is_named};
 use crate::decoding::decoded;
 
 /// The header must be within this much of the start.
 const HEAD_BYTES: u64 = 256 << 10;
-const LINE_ENDS: [char; 2] = ['\r', '\n'];
-const QUOTED_SEPARATORS_MAX: usize = 64;
 
 pub struct Sheet {
-    records: Records<BufReader<Box<dyn Read + Send>>>,
+    pub(super) records: Records<BufReader<Box<dyn Read + Send>>>,
+    /// The lines above the header.
+    pub(super) title: Vec<String>,
     header: Vec<String>,
-    row: Record,
+    pub(super) row: Record,
     /// The row's text, once each cell is known to be UTF-8.
     text: String,
 }
@@ -33,20 +34,17 @@ impl Sheet {
         let (mut file, mut head) = (decoded(file), Vec::new());
         file.by_ref().take(HEAD_BYTES).read_to_end(&mut head).map_err(|it| it.to_string())?;
         let (separator, line) = find_header(&head, needed, optional)?;
+        let lines = String::from_utf8_lossy(&head).replace("\r\n", "\n");
+        let title =
+            Vec::from_iter(lines.split(['\r', '\n']).take(line as usize - 1).map(str::to_owned));
+        check_title_is_no_table(&title, &[needed, optional].concat())?;
         let file =
             BufReader::with_capacity(1 << 16, Box::new(io::Cursor::new(head).chain(file)) as _);
         let (header, row, text) = Default::default();
-        let mut sheet = Sheet { records: Records::new(file, separator), header, row, text };
+        let mut sheet = Sheet { records: Records::new(file, separator), title, header, row, text };
         while sheet.row.line < line {
             // A title need not be well-formed, and the header is known to be.
-            if let Err(fault) = sheet.records.read(&mut sheet.row) {
-                let raw = String::from_utf8_lossy(&sheet.row.raw).replace('"', "");
-                let line = raw.lines().next().unwrap_or_default();
-                // But the rows below a faulty header would be lost.
-                if needed.iter().all(|name| sheet.split(line).any(|it| is_named(it, name))) {
-                    return Err(fault);
-                }
-            }
+            let _ = sheet.records.read(&mut sheet.row);
         }
         sheet.decode()?;
         sheet.header =
@@ -66,6 +64,11 @@ impl Sheet {
 
     pub fn header(&self) -> &[String] {
         &self.header
+    }
+
+    /// The line on which the current row, or at first the header, begins.
+    pub fn line(&self) -> u64 {
+        self.row.line
     }
 
     /// The column of this name, or else one whose name differs only in its letters' case.
@@ -95,51 +98,6 @@ impl Sheet {
         Ok(None)
     }
 
-    /// Two stray quotes, such as ditto marks, make well-formed CSV that hides the rows between them. So this refuses a row if
-    /// one of its later lines would be a row by itself, unless all its cells are in quotes. `is_row` judges the cells of a line,
-    /// of which the one in this column must name a place.
-    pub fn check_hides_no_row(
-        &self,
-        column: usize,
-        is_row: impl Fn(&[&str]) -> bool,
-    ) -> Result<(), String> {
-        let quoted = self.row.cells.iter().filter(|it| it.is_quoted).count();
-        if !(1..self.row.cells.len()).contains(&quoted) {
-            return Ok(());
-        }
-        let raw = String::from_utf8_lossy(&self.row.raw);
-        let lines = Vec::from_iter(raw.split(LINE_ENDS).filter(|it| !it.is_empty()));
-        let [first, middle @ .., last] = &lines[..] else { return Ok(()) };
-        let has_ditto = |line| self.split(line).any(|it| it.trim() == "\"");
-        let width = match has_ditto(first) && has_ditto(last) {
-            true => column + 1,
-            false => self.header.len().min(self.row.cells.len()).max(column + 1),
-        };
-        let is_row_after = |line, skipped| {
-            let cells = Vec::from_iter(self.split(line).skip(skipped));
-            cells.len() >= width && is_row(&cells)
-        };
-        // The place on the last line may be this row's own. It is another's only if the first line is a row too, which may
-        // begin with quoted separators.
-        let owns_last = self.cells().take(column).any(|it| it.contains(LINE_ENDS))
-            && !(0..self.split(first).count().min(QUOTED_SEPARATORS_MAX))
-                .any(|it| is_row_after(first, it));
-        let mut later = middle.iter().chain((!owns_last).then_some(last));
-        if let Some(line) = later.find(|line| is_row_after(line, 0)) {
-            return Err(format!(
-                "a quote here hides the row `{line:.80}`: remove it, or if that is all one cell, put each cell of this row in quotes"
-            ));
-        }
-        Ok(())
-    }
-
-    /// The cells that a line would have if its quotes were ordinary characters.
-    fn split<'a>(&self, line: &'a str) -> impl Iterator<Item = &'a str> + use<'a> {
-        let is_padded = self.records.is_padded;
-        line.split(char::from(self.records.separator))
-            .map(move |it| if is_padded { it.trim() } else { it })
-    }
-
     /// Returns `None` if the row ends before this column.
     pub fn cell(&self, column: usize) -> Option<Cow<'_, str>> {
         Some(unguard(&self.text[self.row.cells.get(column)?.extent.clone()]))
@@ -157,15 +115,6 @@ impl Sheet {
         text.clone_into(&mut self.text);
         Ok(())
     }
-}
-
-/// A cell of [`Sheet::check_hides_no_row`], without its spaces and quotes.
-pub fn bare(cell: &str) -> &str {
-    cell.trim().trim_matches('"')
-}
-
-fn is_named(cell: &str, name: &str) -> bool {
-    cell.trim().to_lowercase() == name.trim().to_lowercase()
 }
 
 /// Returns the separator, and the header's line.

@@ -10,7 +10,7 @@ use serde_json::value::RawValue;
 use waypoint_client::api::{Json, Row};
 
 use super::number::push_number;
-use super::{Sheet, print_records};
+use super::{Sheet, bare, print_records};
 use crate::error::Error;
 use crate::input::Source;
 
@@ -60,6 +60,12 @@ impl RowReader {
         let find =
             |name: &str| sheet.column(name).ok_or(format!("the header has no column `{name}`"));
         let (place, key) = (find(needed[0])?, find(needed[1])?);
+        sheet.check_title_is_no_row(|cells| {
+            let cell = |column: usize| cells.get(column).map_or("", |it| bare(it));
+            places.contains(cell(place)) && !cell(key).is_empty()
+        })?;
+        let checked = sheet.check_hides_no_row(place, |name| places.contains(name), |_| true);
+        checked.map_err(|reason| format!("line {}: {reason}", sheet.line()))?;
         let field = |(column, name): (usize, &String)| {
             let is_number = numbers.iter().any(|number| sheet.column(number) == Some(column));
             let label = format!("{}:", serde_json::json!(name));
@@ -80,9 +86,7 @@ impl RowReader {
                 .cell(column)
                 .ok_or_else(|| format!("it ends before the column `{}`", name(column)))
         };
-        sheet.check_hides_no_row(self.place, |cells| {
-            self.places.contains(super::bare(cells[self.place]))
-        })?;
+        sheet.check_hides_no_row(self.place, |name| self.places.contains(name), |_| true)?;
         let push = |json: &mut String, Field { column, is_number, .. }: &Field| {
             let text = cell(*column)?;
             if *is_number {

@@ -55,6 +55,50 @@ fn cells_and_the_names_of_columns_are_kept_as_written() {
     }
 }
 
+#[test]
+fn a_cell_of_several_lines_loads_from_any_column_but_ditto_marks_do_not() {
+    let cluster = Cluster::start(1, 2);
+    for column in 0..=3 {
+        let line = |cells: [&str; 3], note: &str| {
+            let mut cells = cells.to_vec();
+            cells.insert(column, note);
+            cells.join(",") + "\r\n"
+        };
+        let header = line(["key", "place", "qty"], "note");
+        for note in
+            ["one\ntwo", "dented\nre-packed, resealed", "a,b\nc,d,e,f\ng,h,i", "\n", "\nx\n"]
+        {
+            let file = header.clone() + &line(["a", "depot-0", "4"], &format!("\"{note}\""));
+            cluster.run(&LOAD, &file).succeeds();
+            let rows = cluster.run(&DUMP[..3], "").succeeds().lines();
+            assert_eq!(rows[0]["value"], json!({"note": note, "qty": "4"}));
+        }
+        for (opening, closing) in [("\"", "\""), ("\"new", "pipe 3\"")] {
+            let rows = line(["a", "depot-0", "4"], opening) + &line(["b", "depot-1", "5"], closing);
+            cluster.run(&LOAD, &(header.clone() + &rows)).fails(2, "line 2: a quote here hides");
+        }
+    }
+}
+
+#[test]
+fn no_row_passes_for_a_title_or_for_part_of_the_header() {
+    let cluster = Cluster::start(1, 1);
+    let rest = "place,key,note\ndepot-0,b,ok\n";
+    for (top, saying) in [
+        ("place,key,\"note\"s\ndepot-0,a,ok\n\n", "line 1: this header has a stray quote"),
+        ("place;key;\"note\"s\ndepot-0;a;ok\n", "line 1: this header has a stray quote"),
+        ("plcae,key,note\ndepot-0,a,ok\n", "line 2: this row is above the header"),
+        ("depot-0,a,ok\n", "line 1: this row is above the header, which is on line 2"),
+        ("place,key,\"note\ndepot-0,a,pipe 3\"\n", "line 1: a quote here hides"),
+    ] {
+        cluster.run(&LOAD, &format!("{top}{rest}")).fails(2, saying);
+    }
+    assert!(cluster.run(&DUMP[..3], "").succeeds().lines().is_empty());
+    for title in ["depot-0,,\n", "depot-0,Monday\n,,\n", "Place,depot-0\nDay,Monday\n"] {
+        cluster.run(&LOAD, &format!("{title}{rest}")).succeeds();
+    }
+}
+
 fn awkward_text(random: &mut Rng) -> String {
     let pieces = Vec::from_iter(
         "a/é/ /\u{a0}/\"/'/,/;/|/\t/\r/\n/=/-/+/@/7/null/\\/{}/\0/\ndepot-0,k,1,2,3,4,5".split('/'),
@@ -113,4 +157,34 @@ fn a_file_of_places_is_refused_if_a_cell_would_be_dropped_or_misread() {
     let description = std::fs::read(cluster.join("cluster.json")).unwrap();
     let map = &serde_json::from_slice::<Value>(&description).unwrap()["map"];
     assert_eq!(map["initial_capacities"], json!([20]));
+}
+
+#[test]
+fn a_file_of_places_may_have_addresses_but_hides_no_place() {
+    let init = |csv: &str| {
+        let directory = tempfile::tempdir().unwrap();
+        let (file, cluster) = (directory.path().join("depots.csv"), directory.path().join("c"));
+        std::fs::write(&file, csv).unwrap();
+        run(&mut waypoint(&["cluster", "init", text(&cluster), "--places-file", text(&file)]), "")
+    };
+    for address in
+        ["Unit 4\nDock Road, Hunslet, Leeds", "Nave 4\nCalle Mayor, 12, Vigo", "\nQuay\n"]
+    {
+        init(&format!("name,capacity,address\nLeeds,500,\"{address}\"\n")).succeeds();
+        init(&format!("name,address\nLeeds,\"{address}\"\n")).succeeds();
+        init(&format!("address,name,capacity\n\"{address}\",Leeds,500\n")).succeeds();
+    }
+    init("name,\"opening\nhours\",capacity\nLeeds,9 to 5,500\n").succeeds();
+    for rows in [
+        "Bath,300,\"\nDerby,200\nYork,400,\"\n",
+        "Bath,300,new,\"\nYork, 400,\"\n",
+        "Bath,300,\"new\nDerby\nYork,400,pipe 3\"\n",
+    ] {
+        init(&format!("name,capacity,notes,phone\n{rows}")).fails(2, "line 2: a quote here hides");
+    }
+    init("name,notes,phone,capacity\nBath,\",\",300\n").fails(2, "line 2: two ditto marks");
+    init("Leeds,500\nname,capacity\nYork,300\n").fails(2, "line 1: this row is above the header");
+    init("name,region\nLeeds,north\nname,region,capacity\nYork,north,3\n")
+        .fails(2, "line 1: this header");
+    init("name,\"note\"s\nLeeds,new\nname,notes\nYork,old\n").fails(2, "line 1: this header");
 }
