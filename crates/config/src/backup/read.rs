@@ -1,10 +1,12 @@
 //! Reading and checking a backup's directory.
+//!
+//! Every read goes to the disk, because the page cache may have a sound copy of a file that the disk has spoilt.
 
 use std::fs::{self, File};
-use std::io::ErrorKind;
-use std::os::unix::fs::FileExt;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+use waypoint_engine::disk::{Trouble, read_all_uncached, read_uncached};
 use waypoint_map::ClusterMap;
 use waypoint_place::PIECE_BYTES;
 
@@ -24,7 +26,6 @@ pub struct Backup {
 
 pub struct BackupFile {
     path: PathBuf,
-    file: File,
     checksums: Vec<String>,
     pub size_bytes: u64,
     /// For a place, the programs that it needs.
@@ -35,10 +36,20 @@ fn damaged(path: &Path, reason: impl ToString) -> Error {
     Error::DamagedBackup { path: path.to_owned(), reason: reason.to_string() }
 }
 
+/// A copy that has just been made may not have reached the disk yet.
+fn sync(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_data().or_else(|error| match Trouble::of(&error) {
+        Trouble::Damage | Trouble::NoRoom => Err(error),
+        // Read-only media refuse it.
+        Trouble::OutOfFiles | Trouble::Other => Ok(()),
+    })
+}
+
 impl Backup {
     pub fn open(root: &Path) -> Result<Backup, Error> {
         let path = root.join(MANIFEST);
-        let bytes = fs::read(&path).map_err(|cause| match cause.kind() {
+        let bytes = sync(&path).and_then(|()| read_all_uncached(&path));
+        let bytes = bytes.map_err(|cause| match cause.kind() {
             ErrorKind::NotFound | ErrorKind::NotADirectory => Error::NoBackup(path.clone()),
             _ => Error::io("read", &path, cause),
         })?;
@@ -120,10 +131,10 @@ impl BackupFile {
         let listed = manifest.files.get(name);
         let listed = listed.ok_or_else(|| damaged(&path, "the manifest does not list it"))?;
         let opened = fs::metadata(&path).and_then(|it| match it.is_file() {
-            true => Ok((it.len(), File::open(&path)?)),
+            true => sync(&path).map(|()| it.len()),
             false => Err(ErrorKind::NotFound.into()),
         });
-        let (size_bytes, file) = opened.map_err(|cause| match cause.kind() {
+        let size_bytes = opened.map_err(|cause| match cause.kind() {
             ErrorKind::NotFound => damaged(&path, "it is missing"),
             _ => Error::io("read", &path, cause),
         })?;
@@ -131,7 +142,7 @@ impl BackupFile {
             return Err(damaged(&path, format!("it has {size_bytes} bytes, not {}", listed.bytes)));
         }
         let (checksums, programs) = (listed.pieces.clone(), listed.programs.clone());
-        Ok(BackupFile { path, file, checksums, size_bytes, programs })
+        Ok(BackupFile { path, checksums, size_bytes, programs })
     }
 
     fn offsets(&self) -> impl Iterator<Item = u64> + use<> {
@@ -142,7 +153,7 @@ impl BackupFile {
     pub fn read_piece(&self, offset: u64) -> Result<(Vec<u8>, String), Error> {
         let size = self.size_bytes.saturating_sub(offset).min(PIECE_BYTES as u64);
         let mut piece = vec![0; size as usize];
-        let read = self.file.read_exact_at(&mut piece, offset);
+        let read = read_uncached(&self.path, offset, &mut piece);
         read.map_err(|cause| Error::io("read", &self.path, cause))?;
         let checksum = blake3::hash(&piece).to_string();
         if size > 0 && self.checksums.get(offset as usize / PIECE_BYTES) != Some(&checksum) {
