@@ -23,6 +23,28 @@ def main(what, children=0):
     if what == "sleep":
         sleep(3600)
 """
+FAMILY = """\
+from waypoint import rebind, sleep, spawn
+
+def child():
+    try:
+        1 / 0
+    finally:
+        sleep(0)
+
+def main(what):
+    if what == "idle":
+        spawn(sleep, 3600)
+        return rebind("inventory").put("returned", 1)
+    handle = spawn(child)
+    if what == "fail":
+        try:
+            handle.join()
+        except ZeroDivisionError:
+            pass
+        sleep(0)
+        raise KeyError("price")
+"""
 HOLD = ("--on-failure", "hold")
 
 
@@ -111,6 +133,58 @@ class MisleadingTest(unittest.TestCase):
         browser.click("[data-action=retry]")
         browser.click("[data-action=confirm]")
         browser.wait_for(".launches .badge", "done")
+
+    def test_a_held_main_hides_no_failed_child(self):
+        self.cluster.launch(FAMILY, "monday", {"a": ["fail"]}, *HOLD)
+        self.cluster.run("results", "monday", "--wait")
+        self.browser.open(self.cluster.link(batch="monday", id="a"))
+        self.browser.wait_for(".failure h2", "KeyError")
+        assert "ZeroDivisionError at depot-0" in self.browser.texts(".failure h2")
+
+    def require_a_failed_child(self, error):
+        browser = self.browser
+        check = self.cluster.command("results", "monday", "--wait", "--check")
+        assert subprocess.run(check, capture_output=True, check=False).returncode == 1
+        browser.open(self.cluster.link(batch="monday"))
+        browser.wait_for(".progress .facts", "Done1")
+        assert browser.texts(".progress .badge") == ["ended with failures"]
+        browser.click(".launches input")
+        browser.press(error + ENTER)
+        assert browser.wait_for(".launches .badge") == "done, but a child failed"
+        browser.wait_for(".launches td", error)
+        browser.click(".launches td a")
+        assert browser.wait_for(".heading .badge") == "done, but a child failed"
+
+    def test_a_batch_is_not_done_if_a_child_has_failed(self):
+        self.cluster.launch(FAMILY, "monday", {"a": ["end"]})
+        self.require_a_failed_child("ZeroDivisionError")
+
+    def test_a_batch_is_not_done_if_a_child_was_cancelled_after_main_had_returned(self):
+        self.cluster.launch(FAMILY, "monday", {"a": ["idle"]})
+        wait_until(lambda: self.cluster.run("table", "dump", "inventory"), lambda: "main to return")
+        self.cluster.run("cancel", "monday")
+        self.require_a_failed_child("Cancelled")
+
+    def test_an_error_is_replaced_although_no_count_changes(self):
+        browser = self.browser
+        source = "from waypoint import rebind\ndef main(): 1 / rebind('inventory').get('price')"
+        self.cluster.launch(source, "monday", {"a": []}, *HOLD)
+        browser.open(self.cluster.link(batch="monday"))
+        browser.wait_for(".failures td", "TypeError")
+        # With this clock stopped, nothing is read again merely because it is old.
+        browser.evaluate("(at => performance.now = () => at)(performance.now()), 0")
+        browser.click(".launches button")
+        browser.wait_for(".launches td", "TypeError")
+        hidden = "{get: () => self.idle = 1, configurable: true}"
+        browser.evaluate(f"Object.defineProperty(document, 'hidden', {hidden}), 0")
+        wait_until(lambda: browser.evaluate("self.idle"), lambda: "the polls to stop")
+        self.cluster.put("depot-0", "price", 0)
+        self.cluster.run("retry", "monday")
+        self.cluster.run("results", "monday", "--wait")
+        browser.evaluate("delete document.hidden")
+        browser.evaluate("document.dispatchEvent(new Event('visibilitychange'))")
+        browser.wait_for(".failures td", "ZeroDivisionError")
+        browser.wait_for(".launches td", "ZeroDivisionError")
 
     def test_a_forgotten_launch_has_no_buttons(self):
         browser = self.browser

@@ -8,6 +8,8 @@ const REFUSALS_SHOWN_MAX = 5;
 
 export class Actions {
   element = h("div.actions");
+  /** How many actions have been carried out, or tried. */
+  performed = 0;
   #batch;
   #id;
   #state = { isHeld: false, isRunning: false };
@@ -73,6 +75,7 @@ export class Actions {
     [this.#proposed, this.#isBusy] = [null, true];
     this.#draw();
     this.#report = await (action === "retry" ? this.#retry(error) : this.#cancel()).catch(complaint);
+    this.performed += 1;
     this.#isBusy = false;
     this.#draw();
   }

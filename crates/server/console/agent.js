@@ -4,7 +4,7 @@
 import { Actions } from "./actions.js";
 import { badge, card, empty, facts, fill, h, table } from "./dom.js";
 import { UNKNOWN, bytes, count, jsonAt, plural } from "./format.js";
-import { STATUS_TONES } from "./launches.js";
+import { statusBadge } from "./launches.js";
 import { address, batchLink } from "./links.js";
 import { silentPlaces } from "./notices.js";
 import { get } from "./session.js";
@@ -87,13 +87,15 @@ function parseLaunch(text) {
 
 function statusBadges({ status, home, stopping, outcome }) {
   if (status === "unknown") return badge("warn", home ? "its home does not answer" : "unknown");
-  return [badge(STATUS_TONES[status], status), stopping && !outcome && badge("warn", "stopping")];
+  return [statusBadge(status, outcome?.failures), stopping && !outcome && badge("warn", "stopping")];
 }
 
 function launchPanels(launch, agentId, frameIndex) {
   const held = launch.status === "held" && launch.outcome ? heldReports(launch) : [];
   const isOnlyMain = held[0]?.agent === "main" && launch.agents.length === 1;
-  if (hasEnded(launch) || isOnlyMain) return outcomePanels(launch, frameIndex);
+  if (hasEnded(launch)) return outcomePanels(launch, frameIndex);
+  // A held launch's outcome has only the agents that are held.
+  if (isOnlyMain) return [outcomePanels(launch, frameIndex), failedAgents(launch.failures, launch.unlisted_failures)];
   if (!exists(launch)) {
     return h("section.card", empty("No place that answered knows of such a launch."));
   }

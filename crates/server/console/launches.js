@@ -6,13 +6,18 @@ import { count } from "./format.js";
 import { launchLink } from "./links.js";
 import { readLines } from "./session.js";
 
-export const STATUS_TONES = { running: "plain", held: "warn", done: "good", failed: "bad" };
+const STATUS_TONES = { running: "plain", held: "warn", done: "good", failed: "bad" };
 const LISTED_MAX = 200;
 const READ_MAX = 200_000;
 /** A list is not read again unasked until this many times as long as it took has passed. */
 const PAUSE_PER_READ = 10;
-/** A retried launch may be held again for another error, which changes no count. */
+/** A retried launch may be held again with another message, which changes no count. */
 const HELD_EVERY_MS = 30_000;
+
+/** As for `results --check`, a launch has succeeded only if none of its agents has failed. */
+export function statusBadge(status, failures = []) {
+  return status === "done" && failures.length > 0 ? badge("warn", "done, but a child failed") : badge(STATUS_TONES[status], status);
+}
 
 export class Launches {
   #batch;
@@ -38,9 +43,9 @@ export class Launches {
     this.element = card(".launches", "Launches", form, this.#note, this.#body);
   }
 
-  /** Takes the batch's newest progress, if it has any, and reads a list again that may be out of date. */
-  follow(progress) {
-    this.#counts = JSON.stringify([progress?.held, progress?.done, progress?.failed]);
+  /** Takes the batch's newest progress, if it has any, and reads a list again if that or any of the other `signs` has changed. */
+  follow(progress, ...signs) {
+    this.#counts = JSON.stringify([progress?.held, progress?.done, progress?.failed, signs]);
     if (!this.#reading) return;
     const { filter, counts, atMs, nextAtMs } = this.#reading;
     const hasChanged = counts !== this.#counts;
@@ -64,12 +69,9 @@ export class Launches {
 async function list(batch, wanted, words) {
   const rows = [];
   let [read, problem] = [0, null];
-  const isWhole = await readLines(["batches", batch, "results"], ({ id, status, error, place = "" }) => {
-    const cause = error ? `${error.type}: ${error.message}` : "";
-    if (id === undefined) problem = error;
-    else if ([status, "any"].includes(wanted) && [id, cause, place].some((text) => text.includes(words))) {
-      rows.push([launchLink(batch, id), badge(STATUS_TONES[status], status), h("span.clipped", { title: cause }, cause), place]);
-    }
+  const isWhole = await readLines(["batches", batch, "results"], (line) => {
+    if (line.id === undefined) problem = line.error;
+    else if ([line.status, "any"].includes(wanted)) rows.push(...matching(batch, line, words));
     return ++read < READ_MAX && rows.length < LISTED_MAX;
   });
   return [
@@ -77,4 +79,13 @@ async function list(batch, wanted, words) {
     !isWhole && h("p.soft", `Only the first ${count(read)} were looked at. \`waypoint results\` gives them all.`),
     rows.length > 0 ? table(["Launch", "Status", "Error", "Place"], rows) : empty("None matches."),
   ];
+}
+
+/** A launch's row, with the first of its agents' errors that has these words, or no row. */
+function matching(batch, { id, status, error, place, failures }, words) {
+  const reports = [{ error, place }, ...failures].filter((report) => report.error);
+  const causes = reports.map((report) => [`${report.error.type}: ${report.error.message}`, report.place ?? ""]);
+  const found = [...causes, ["", ""]].filter((texts) => [id, ...texts].some((text) => text.includes(words)));
+  const row = ([cause, where]) => [launchLink(batch, id), statusBadge(status, failures), h("span.clipped", { title: cause }, cause), where];
+  return found.slice(0, 1).map(row);
 }

@@ -69,7 +69,7 @@ export function batchPage({ batch }, watch) {
     if (found || isPartial) progress.show(found, isPartial);
     else fill(progress.element, empty("No launch has been recorded in this batch, or it has been forgotten."));
     actions.show({ isHeld: found?.held > 0, isRunning: found?.running > 0, isOver: !found && !isPartial });
-    launches.follow(found);
+    launches.follow(found, answer.groups, actions.performed);
     fill(failures, failuresPanel(answer, me.may_change));
   });
   return [
@@ -106,7 +106,7 @@ function waitsCard(watch) {
   return element;
 }
 
-/** Gives one batch or all, with the causes of their failures, which are seldom fetched unless a batch's counts change. */
+/** Gives one batch or all, with the causes of their failures, which are seldom fetched unless they may have changed. */
 function watchBatches(watch, batch, draw) {
   let listed = { counts: null, atMs: 0, groups: [], unreachable: [] };
   const ask = async () => {
@@ -116,7 +116,9 @@ function watchBatches(watch, batch, draw) {
     const chosen = failing.slice(0, FAILING_BATCHES_MAX);
     const counts = JSON.stringify(chosen.map((each) => [each.name, each.held, each.failed, each.failed_children]));
     const isOld = performance.now() - listed.atMs > FAILURES_EVERY_MS;
-    if (counts !== listed.counts || isOld || listed.unreachable.length > 0) {
+    // A retried launch may be held again for another error, which changes no count.
+    const isAnyHeld = chosen.some(({ held }) => held > 0);
+    if (counts !== listed.counts || isAnyHeld || isOld || listed.unreachable.length > 0) {
       listed = { counts, atMs: performance.now(), ...(await fetchFailures(chosen)) };
     }
     const unreachable = [...new Set([...answer.unreachable, ...listed.unreachable])];

@@ -156,7 +156,7 @@ function state(batch, isPartial, isLaunching) {
   if (isLaunching) return badge("plain", "launching");
   if (batch.held > 0) return badge("warn", "held");
   if (batch.acknowledged < givenSize(batch)) return badge("warn", "fewer than expected");
-  return batch.failed > 0 ? badge("warn", "ended with failures") : badge("good", "done");
+  return batch.failed + batch.failed_children > 0 ? badge("warn", "ended with failures") : badge("good", "done");
 }
 
 function bar(batch, isPartial, isLaunching) {

@@ -51,7 +51,7 @@ pub struct Batch {
     pub(crate) last_ended: Option<Timestamp>,
     pub(crate) failed: u64,
     pub(crate) first_failures: Vec<Arc<Failed>>,
-    /// How many agents other than `main` have failed, not counting those that were cancelled.
+    /// How many agents other than `main` have failed. A cancelled one counts only if its launch is done.
     pub(crate) failed_children: u64,
     /// The first few failed children of each launch that is still running.
     pub(crate) children_of_running: BTreeMap<Name, Vec<Arc<Failed>>>,
@@ -151,6 +151,14 @@ impl Batch {
                 listed.push(Arc::new(child));
             }
         }
+    }
+
+    /// If `main` has returned, nothing else in the batch's counts shows that some of the launch's work was not done.
+    pub fn note_cancelled_children(&mut self, outcome: &Outcome, clock: Timestamp) {
+        let cancelled =
+            outcome.failures.iter().filter(|it| outcome.result.is_ok() && it.is_cancellation());
+        let children = cancelled.map(|report| Failed::new(outcome.id.clone(), report, clock));
+        self.note_failed_children(&outcome.id, &Vec::from_iter(children));
     }
 
     /// Some of the failed children of the launches that still run.

@@ -347,6 +347,10 @@ impl State {
                 ..KnownLaunch::new(key.clone(), home)
             });
             events.extend([Event::Ended { has_failed: outcome.result.is_err() }, Event::News]);
+            if self.version >= VERSION_14 && !outcome.failures.is_empty() {
+                let clock = held.clock(self.clock);
+                held.batch_mut(&key.batch).note_cancelled_children(&outcome, clock);
+            }
             held.file(&key.batch, outcome);
         }
     }
