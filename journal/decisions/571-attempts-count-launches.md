@@ -25,5 +25,5 @@ Only the chosen design was built.
 
 ## What remains
 
-An input with the same first id, and at least as many launches but other ones, still passes for a repeat. Counts stop at 16,777,215. A launcher that has been replaced 255 times while it lived can only be closed.
+An input with the same first id, and at least as many launches but other ones, passed for a repeat until [entry 720](720-fingerprints-of-inputs.md). Counts stop at 16,777,215. A launcher that has been replaced 255 times while it lived can only be closed.
 A launcher of ca691e6b replaces a newer one only if the keepers had heard its last count.

@@ -77,6 +77,40 @@ def test_a_shorter_input_repeats_a_launcher_only_by_a_given_name(cluster, tmp_pa
     assert len(list(cluster.client.results("b"))) == 10
 
 
+@pytest.mark.parametrize("is_python", [True, False], ids=["python", "command"])
+def test_another_input_with_the_same_first_id_repeats_no_launcher(cluster, tmp_path, is_python):
+    job = tmp_path / "job.py"
+    job.write_text("def main(): pass")
+    first, north, south, last = ((id, "depot-0") for id in ("first", "nörth", "south", "last"))
+    assert not launch(cluster, is_python, job, [first, north, last, ("bad", "nowhere")])
+    for repeats_in_python in True, False:
+        assert launch(cluster, repeats_in_python, job, [first, south, last])
+    with pytest.raises(LeaseExpired):
+        list(cluster.client.results("b"))
+    assert launch(cluster, not is_python, job, [first, last, north, ("bad", "depot-0")])
+    assert len(list(cluster.client.results("b"))) == 5
+
+
+@pytest.mark.parametrize("is_python", [True, False], ids=["python", "command"])
+def test_a_killed_launcher_is_compared_by_all_that_it_has_launched(cluster, tmp_path, is_python):
+    job = tmp_path / "job.py"
+    job.write_text("def main(): pass")
+    line = [cluster.binary, "--cluster", cluster.directory, "launch", job, "--batch", "b"]
+    with subprocess.Popen(line, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as dying:
+        for id in "first", "north":
+            print(json.dumps({"id": id, "place": "depot-0"}), file=dying.stdin, flush=True)
+            assert id in dying.stdout.readline()
+        dying.kill()
+
+    def replaces_it(*ids):
+        assert launch(cluster, is_python, job, [(id, "depot-0") for id in ids])
+        settled = json.loads(api(cluster, "POST", "/v1/batches/b/settle", b"{}")[2])
+        return all(it["is_replaced"] for it in settled["launchers"]["unfinished"])
+
+    assert not replaces_it("first", "south", "west")
+    assert replaces_it("first", "north", "east")
+
+
 def test_a_failed_child_fails_the_check_and_shows_in_the_csv(cluster):
     source = "from waypoint import spawn\ndef main():\n    spawn(int, 'five')\n    return 1"
     cluster.client.launch(Program.from_source(source), "b", [("a", "depot-1")])

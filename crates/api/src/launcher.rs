@@ -5,7 +5,7 @@
 //! finished or has been closed, so silence can cause a false alarm, but never a false success.
 //! `waypoint_place::launchers` describes the protocol.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -26,6 +26,10 @@ pub struct LauncherTag {
     /// It begins at 0, and rises each time that the launcher hears that it has been replaced.
     #[serde(default)]
     pub attempt: u32,
+    /// Of the launches that it has read. Give it only with a `name`, and after an answer that has `fingerprints`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(pattern = "^[0-9a-f]{26}$")]
+    pub fingerprint: Option<String>,
 }
 
 /// One attempt of one launcher.
@@ -73,6 +77,9 @@ pub struct LauncherStanding {
     pub is_alone: bool,
     /// The other unfinished launchers of its name.
     pub namesakes: Vec<Attempt>,
+    /// The latest that those have given, by id. It is absent until the cluster uses format 14.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fingerprints: Option<BTreeMap<String, String>>,
 }
 
 /// A launcher that has neither finished nor been closed.
@@ -81,6 +88,9 @@ pub struct UnfinishedLauncher {
     pub id: String,
     pub name: Option<String>,
     pub attempt: u32,
+    /// The latest that it has given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fingerprint: Option<String>,
     /// It rises for as long as the launcher lives. It may fall when a place gets a new leader.
     pub beat: u64,
     pub state: UnfinishedState,

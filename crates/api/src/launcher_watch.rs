@@ -224,8 +224,15 @@ mod tests {
                 }
                 let state =
                     if is_silent { UnfinishedState::Silent } else { UnfinishedState::Sending };
-                let it =
-                    UnfinishedLauncher { id, name: None, attempt: 0, beat, state, is_replaced };
+                let it = UnfinishedLauncher {
+                    id,
+                    name: None,
+                    attempt: 0,
+                    fingerprint: None,
+                    beat,
+                    state,
+                    is_replaced,
+                };
                 launchers.unfinished.push(it);
             }
             Settlement { launchers, mark }

@@ -259,7 +259,7 @@ impl Window {
         let (client, number) = (&self.launch_sender.client, self.read);
         let home = launch.check().and(client.find_place(&launch.place).await);
         let home = home.map_err(|problem| Error::BadLine { number, problem })?;
-        self.launch_sender.reporter.iter().for_each(|reporter| reporter.note_read(number));
+        self.launch_sender.reporter.iter().for_each(|reporter| reporter.note_read(&launch.id));
         let registrar = client.registrar_of(&self.launch_sender.batch, &launch.id);
         let pending =
             Pending { number, registrar, home, queue: Role::Registrar(registrar), launch };

@@ -1,12 +1,14 @@
 //! Reporting as a launcher, so that readers know whether a batch is whole, and asking after other
 //! launchers. `waypoint_place::launchers` describes the protocol.
 
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::stream::{self, BoxStream, Stream, StreamExt};
 use hyper::Method;
+use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -17,6 +19,7 @@ use crate::api::{
     UnfinishedLauncher, check_name,
 };
 use crate::attempt::{FIRST_ROUND, having_read, next_round, replaced_by};
+use crate::fingerprint::Fingerprints;
 use crate::request::Request;
 use crate::route::Route;
 use crate::{Acknowledged, Client, Program, Result};
@@ -31,6 +34,8 @@ const LIST_HEDGE_INTERVAL: Duration = Duration::from_millis(200);
 const NAME_TIMEOUT: Duration = Duration::from_millis(20);
 /// A launcher that cannot report its failure in this time is left to fall silent.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a repeat waits for every place to say how far its namesakes had got. After that it goes by the keepers.
+const COMPARISON_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Sends one input to a batch. Readers that wait for the batch succeed only once it has finished, or a
 /// later launcher of its name has, or it has been closed.
@@ -47,10 +52,11 @@ pub(crate) struct LauncherReporter {
     name: OnceLock<String>,
     is_named_by_caller: bool,
     attempt: AtomicU32,
-    launches_read: AtomicU64,
+    read: Mutex<Fingerprints>,
     beats: AtomicU64,
     /// The attempts that this launcher replaces if it finishes.
     namesakes: OnceLock<Vec<Attempt>>,
+    takes_fingerprints: AtomicBool,
     is_closed: watch::Sender<bool>,
     /// How many of its requests may have launched something.
     pub effective_requests: AtomicU64,
@@ -77,7 +83,8 @@ impl Client {
             id: format!("{:016x}", fastrand::u64(..)),
             name: name.map(|name| name.to_owned().into()).unwrap_or_default(),
             attempt: AtomicU32::new(FIRST_ROUND),
-            launches_read: AtomicU64::new(0),
+            read: Mutex::default(),
+            takes_fingerprints: AtomicBool::new(false),
             is_named_by_caller: name.is_some(),
             beats: AtomicU64::new(1),
             namesakes: OnceLock::new(),
@@ -126,8 +133,9 @@ impl Launcher {
 
     /// Says that every launch of the input has had its last verdict.
     pub async fn finish(mut self) -> Result<()> {
+        let replaces = self.reporter.replaces().await?;
         self.beating.shutdown().await;
-        self.reporter.report(ReportedState::Finished).await.map(drop)
+        self.reporter.report_replacing(ReportedState::Finished, replaces).await.map(drop)
     }
 
     /// Says that the rest of the input will not come, so that readers need not wait to find that out.
@@ -151,18 +159,24 @@ impl Launcher {
 
 impl LauncherReporter {
     pub fn tag(&self) -> LauncherTag {
+        let read = self.read.lock();
+        let name = self.name.get().cloned();
+        let has_fingerprint = name.is_some() && self.takes_fingerprints.load(Ordering::SeqCst);
         LauncherTag {
             id: self.id.clone(),
-            name: self.name.get().cloned(),
-            attempt: having_read(
-                self.attempt.load(Ordering::SeqCst),
-                self.launches_read.load(Ordering::SeqCst),
-            ),
+            name,
+            attempt: having_read(self.attempt.load(Ordering::SeqCst), read.count()),
+            fingerprint: has_fingerprint.then(|| read.latest()),
         }
     }
 
-    pub fn note_read(&self, launches: u64) {
-        self.launches_read.store(launches, Ordering::SeqCst);
+    pub fn note_read(&self, id: &str) {
+        self.read.lock().add(id, self.must_compare());
+    }
+
+    /// A name that the caller gave is trusted. One from the first id says nothing about the rest of the input.
+    fn must_compare(&self) -> bool {
+        !self.is_named_by_caller && self.namesakes.get().is_none_or(|it| !it.is_empty())
     }
 
     pub async fn until_closed(&self) {
@@ -196,20 +210,42 @@ impl LauncherReporter {
         tokio::join!(naming, beating);
     }
 
-    /// A name that the caller gave is trusted. One from the first id says nothing about the rest of the input.
-    fn replaces(&self) -> Vec<Attempt> {
-        let read = self.launches_read.load(Ordering::SeqCst);
-        let launches = if self.is_named_by_caller { u64::MAX } else { read };
-        let replace =
-            |it: &Attempt| Attempt { attempt: replaced_by(it.attempt, launches), ..it.clone() };
-        self.namesakes.get().into_iter().flatten().map(replace).collect()
+    async fn replaces(&self) -> Result<Vec<Attempt>> {
+        let mut namesakes = self.namesakes.get().cloned().unwrap_or_default();
+        if !namesakes.is_empty() && self.must_compare() {
+            let theirs = self.fingerprints_of_namesakes().await?;
+            let read = self.read.lock();
+            namesakes.retain(|it| theirs.get(&it.id).is_none_or(|it| read.includes(it)));
+        }
+        let launches = if self.is_named_by_caller { u64::MAX } else { self.read.lock().count() };
+        let replace = |it: Attempt| Attempt { attempt: replaced_by(it.attempt, launches), ..it };
+        Ok(namesakes.into_iter().map(replace).collect())
+    }
+
+    /// A launcher that was killed has sent launches since its last report, of which only other places know.
+    async fn fingerprints_of_namesakes(&self) -> Result<BTreeMap<String, String>> {
+        let Some(mut theirs) = self.report(ReportedState::Sending).await?.fingerprints else {
+            return Ok(BTreeMap::new());
+        };
+        let settling = self.launchers.settle(Settle { silent: Vec::new() });
+        if let Ok(Ok(settlement)) = timeout(COMPARISON_TIMEOUT, settling).await {
+            let all = settlement.launchers.unfinished.into_iter();
+            theirs.extend(all.filter_map(|it| Some((it.id, it.fingerprint?))));
+        }
+        Ok(theirs)
     }
 
     async fn report(&self, state: ReportedState) -> Result<LauncherStanding> {
+        self.report_replacing(state, Vec::new()).await
+    }
+
+    async fn report_replacing(
+        &self,
+        state: ReportedState,
+        replaces: Vec<Attempt>,
+    ) -> Result<LauncherStanding> {
         loop {
             let launcher @ LauncherTag { attempt, .. } = self.tag();
-            let replaces =
-                if state == ReportedState::Finished { self.replaces() } else { Vec::new() };
             // Each try has a new beat, so that readers see progress even if no answer gets back.
             let request = || {
                 self.launchers.request(Method::POST, "launchers").with(&LauncherReport {
@@ -225,6 +261,7 @@ impl LauncherReporter {
                 self.is_closed.send_replace(true);
                 return Err(Problem::launcher_closed().into());
             }
+            self.takes_fingerprints.fetch_or(standing.fingerprints.is_some(), Ordering::SeqCst);
             if launcher.name.is_some() {
                 self.namesakes.get_or_init(|| standing.namesakes.clone());
             }

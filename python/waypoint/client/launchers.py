@@ -20,6 +20,7 @@ from typing import Any, Self
 
 from .directory import Node
 from .errors import LeaseExpired, Problem, Silent, is_transient
+from .fingerprints import Fingerprints
 from .nodes import Nodes, Request
 from .route import Route, chance
 from .values import batch_path, dump
@@ -31,6 +32,8 @@ FIRST_HEDGE_SECONDS = 0.05
 TIMEOUT_SECONDS = 2.0
 # A launcher that cannot report its failure in this time is left to fall silent.
 FAILURE_SECONDS_MAX = 2.0
+# How long a repeat waits for every place to say how far its namesakes had got.
+COMPARISON_SECONDS_MAX = 5.0
 ROUND = 1 << 24
 # Nothing replaces this one.
 ATTEMPT_MAX = (1 << 32) - 1
@@ -43,17 +46,20 @@ class Reporter:
 
     def __init__(self, nodes: Nodes, batch: str, name: str | None, first_id: str | None) -> None:
         self._nodes = nodes
+        self._batch = batch
         self._path = batch_path(batch, "launchers")
         self._id = secrets.token_hex(8)
         self._name = name or first_id
         self._is_named_by_caller = name is not None
-        self.launches_read = 0
+        self._read = Fingerprints()
+        self._takes_fingerprints = False
+        self._replaces: list[dict[str, Any]] = []
         self._beats = itertools.count(1)
         self._ended = threading.Event()
         # It guards all that follows.
         self._lock = threading.Lock()
         self._attempt = ROUND
-        # The attempts that this launcher replaces if it finishes.
+        # The attempts that this launcher may replace if it finishes.
         self._namesakes: list[dict[str, Any]] | None = None
         # How many of its requests may have launched something.
         self._effective_requests = 0
@@ -75,10 +81,16 @@ class Reporter:
         self._name = self._name or id
         self._report("sending")
 
+    def note_read(self, id: str) -> None:
+        self._read.add(id, self._must_compare())
+
     def tag(self) -> dict[str, Any]:
         attempt = self._attempt
-        attempt = max(attempt, _with_count(attempt, self.launches_read))
-        return {"id": self._id, "name": self._name, "attempt": attempt}
+        attempt = max(attempt, _with_count(attempt, self._read.count()))
+        tag = {"id": self._id, "name": self._name, "attempt": attempt}
+        if self._takes_fingerprints and tag["name"] is not None:
+            tag["fingerprint"] = self._read.latest()
+        return tag
 
     @contextlib.contextmanager
     def launching(self) -> Iterator[None]:
@@ -96,9 +108,33 @@ class Reporter:
         try:
             if self._name is not None and self._namesakes is None:
                 self._report("sending")
+            self._replaces = self._find_replaced()
             self._report("finished")
         finally:
             self._ended.set()
+
+    def _must_compare(self) -> bool:
+        return bool(self._namesakes) and not self._is_named_by_caller
+
+    def _find_replaced(self) -> list[dict[str, Any]]:
+        theirs = self._fingerprints_of_namesakes() if self._must_compare() else {}
+        return [
+            it | {"attempt": self._replaced(it["attempt"])}
+            for it in self._namesakes or []
+            if it["id"] not in theirs or self._read.includes(theirs[it["id"]])
+        ]
+
+    def _fingerprints_of_namesakes(self) -> dict[str, str]:
+        """One that was killed has sent launches since its last report, of which only other places know."""
+        theirs: dict[str, str] | None = self._report("sending").get("fingerprints")
+        if theirs is None:
+            return {}
+        route = Route(self._nodes, deadline=time.monotonic() + COMPARISON_SECONDS_MAX)
+        with contextlib.suppress(Problem, TimeoutError):
+            settlement = route.call(Request("POST", batch_path(self._batch, "settle"), b"{}"))
+            unfinished = settlement["launchers"]["unfinished"]
+            theirs |= {it["id"]: it["fingerprint"] for it in unfinished if "fingerprint" in it}
+        return theirs
 
     def _fail(self) -> None:
         deadline = time.monotonic() + FAILURE_SECONDS_MAX
@@ -114,7 +150,7 @@ class Reporter:
             if not (standing and standing["is_replaced"]):
                 self._ended.wait(BEAT_SECONDS)
 
-    def _report(self, state: str) -> None:
+    def _report(self, state: str) -> Standing:
         """Like any other call, it waits out failures and raises what no retry would mend."""
         tag = self.tag()
         standing = Route(self._nodes).call(self._request(tag, state))
@@ -125,6 +161,7 @@ class Reporter:
                 "a repeat of it had finished or its batch was cancelled",
                 "repeat the launch, and then read the results again",
             )
+        return standing
 
     def _hedge(self, state: str, deadline: float | None = None) -> Standing | None:
         """Asks ever more nodes until one answers, or until the deadline or else the block's end."""
@@ -166,8 +203,7 @@ class Reporter:
         answers.put(standing)
 
     def _request(self, tag: dict[str, Any], state: str) -> Request:
-        namesakes = self._namesakes if state == "finished" else None
-        replaces = [it | {"attempt": self._replaced(it["attempt"])} for it in namesakes or []]
+        replaces = self._replaces if state == "finished" else []
         # Each try has a new beat, so that readers see progress even if no answer gets back.
         report = {"launcher": tag, "beat": next(self._beats), "state": state}
         return Request("POST", self._path, dump(report | {"replaces": replaces}))
@@ -183,6 +219,7 @@ class Reporter:
 
     def _note(self, tag: dict[str, Any], standing: Standing) -> None:
         with self._lock:
+            self._takes_fingerprints |= "fingerprints" in standing
             if tag["name"] is not None and self._namesakes is None:
                 self._namesakes = standing["namesakes"]
             if standing["is_replaced"]:

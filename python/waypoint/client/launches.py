@@ -128,9 +128,9 @@ class Launcher:
             try:
                 for count, launch in enumerate(launches, 1):
                     pending = self._check(count, launch)
-                    self._reporter.launches_read = count
                     if count == 1:
                         self._reporter.begin_with(pending.id)
+                    self._reporter.note_read(pending.id)
                     self._admit(pending)
             except Exception:
                 # Those that came before a bad one stand.

@@ -19,11 +19,13 @@
 //! Success needs evidence, so a lost or late report causes at worst a false alarm. A launcher also reports
 //! every second. That *pulse* stays in the leader's memory, and only tells readers how long to wait.
 
+mod names;
 mod roll;
 mod store;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::names::join_name;
 pub use self::roll::{Pulse, Roll, Sighting};
 pub(crate) use self::store::Launchers;
 use crate::common::sizes;
@@ -34,7 +36,7 @@ use crate::ids::Name;
 pub struct LauncherTag {
     /// The launcher draws it at random.
     pub id: Name,
-    /// It is `None` until the launcher knows its name.
+    /// It is `None` until the launcher knows its name. It may end in a fingerprint: see `names.rs`.
     pub name: Option<Name>,
     pub attempt: u32,
 }

@@ -35,19 +35,24 @@ impl Pulses {
         match command {
             LauncherCommand::Report { batch, launcher, beat, replaces } => {
                 let replaced = replaces.into_iter().map(|(id, attempt)| {
-                    let tag = LauncherTag { id, name: launcher.tag.name.clone(), attempt };
+                    let tag = LauncherTag {
+                        id,
+                        name: launcher.tag.given_name().map(Name::from),
+                        attempt,
+                    };
                     Launcher { replaced_attempt: Some(attempt), ..Launcher::begun(tag) }
                 });
                 let copies = Vec::from_iter(replaced.chain([launcher.clone()]));
                 check_room(draft.state(), context, &batch, &copies)?;
                 record(draft, &batch, copies);
                 self.hear(&batch, &launcher, Pulse { beat, is_given_up: false }, context.now);
-                let (state, LauncherTag { id, name, .. }) = (draft.state(), &launcher.tag);
+                let (state, id, name) =
+                    (draft.state(), &launcher.tag.id, launcher.tag.given_name());
                 let unfinished = state.launchers.unfinished_of(&batch);
-                let as_lease =
-                    name.as_ref().map(|it| name_of_lease(crc32fast::hash(it.as_bytes())));
-                let namesakes = unfinished
-                    .filter(|it| name.is_some() && [name, &as_lease].contains(&&it.tag.name));
+                let as_lease = name.map(|it| name_of_lease(crc32fast::hash(it.as_bytes())));
+                let namesakes = unfinished.filter(|it| {
+                    name.is_some() && [name, as_lease.as_deref()].contains(&it.tag.given_name())
+                });
                 let listed = namesakes.chain(state.launchers.get(&batch, id));
                 let shows_batch =
                     launcher.state == LauncherState::Failed && state.knows_batch(&batch, Some(id));

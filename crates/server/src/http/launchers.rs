@@ -15,9 +15,9 @@ use waypoint_api::{
     UnfinishedState, check_name,
 };
 use waypoint_place::launchers::{
-    Launcher, LauncherCommand, LauncherState, LauncherTag, Pulse, Roll, Sighting, Wanted,
+    Launcher, LauncherCommand, LauncherState, LauncherTag, Pulse, Roll, Sighting, Wanted, join_name,
 };
-use waypoint_place::{Command, Name, PlaceId, Reply};
+use waypoint_place::{Command, Name, PlaceId, Reply, VERSION_14};
 
 use super::body::{Payload, check_count, json};
 use super::gateway::{Call, unexpected};
@@ -53,19 +53,26 @@ pub async fn report(call: Call, Path(batch): Path<String>, mut payload: Payload)
         ReportedState::Withdrawn => LauncherState::Withdrawn,
         ReportedState::Finished => LauncherState::Finished,
     };
-    let launcher = Launcher { state, ..Launcher::begun(parse_tag(launcher)?) };
+    let launcher = Launcher { state, ..Launcher::begun(parse_tag(&call, launcher)?) };
     let (id, batch) = (launcher.tag.id.clone(), call.batch_name(&batch)?);
     let replaces = replaces.into_iter().map(|it| (it.id.into(), it.attempt)).collect();
     let report = LauncherCommand::Report { batch: batch.clone(), launcher, beat, replaces };
+    let takes_fingerprints = takes_fingerprints(&call);
     let roll = BatchLaunchers { call, batch }.tell_any_keeper(report.into()).await?;
     let own = roll.launchers.get(&id).map(|it| &it.launcher);
-    let others = roll.unfinished().map(|it| &it.launcher).filter(|it| it.tag.id != id);
-    let namesakes = others.map(|it| Attempt { id: it.tag.id.to_string(), attempt: it.tag.attempt });
+    let others = || {
+        roll.unfinished().map(|it| &it.launcher).filter(|it| it.tag.id != id).take(api::ITEMS_MAX)
+    };
+    let fingerprints =
+        others().filter_map(|it| Some((it.tag.id.to_string(), it.tag.fingerprint()?.to_owned())));
+    let namesakes =
+        others().map(|it| Attempt { id: it.tag.id.to_string(), attempt: it.tag.attempt });
     Ok(json(&LauncherStanding {
         is_closed: own.is_some_and(|it| it.state == LauncherState::Closed),
         is_replaced: own.is_some_and(|it| it.is_unfinished() && it.is_replaced()),
         is_alone: state == LauncherState::Failed && !roll.shows_batch,
-        namesakes: namesakes.take(api::ITEMS_MAX).collect(),
+        namesakes: namesakes.collect(),
+        fingerprints: takes_fingerprints.then(|| fingerprints.collect()),
     }))
 }
 
@@ -285,9 +292,24 @@ impl SeenBeats {
     }
 }
 
-pub fn parse_tag(tag: api::LauncherTag) -> Result<LauncherTag, Problem> {
+/// A node of format 13 would take a fingerprint for part of the name.
+fn takes_fingerprints(call: &Call) -> bool {
+    call.gateway.node.map().cluster_version >= VERSION_14
+}
+
+pub fn parse_tag(call: &Call, tag: api::LauncherTag) -> Result<LauncherTag, Problem> {
     tag.check()?;
-    Ok(LauncherTag { id: tag.id.into(), name: tag.name.map(Name::from), attempt: tag.attempt })
+    let fingerprint = tag.fingerprint.filter(|_| takes_fingerprints(call));
+    let message =
+        "a launcher's fingerprint must be 26 hexadecimal digits, and its name must not end in one";
+    let join = |name: String| {
+        join_name(&name, fingerprint.as_deref()).ok_or_else(|| Problem::new(Code::Invalid, message))
+    };
+    Ok(LauncherTag {
+        id: tag.id.into(),
+        name: tag.name.map(join).transpose()?,
+        attempt: tag.attempt,
+    })
 }
 
 fn rolls_in(reply: Reply) -> Result<Vec<Roll>, Problem> {
@@ -300,7 +322,8 @@ fn rolls_in(reply: Reply) -> Result<Vec<Roll>, Problem> {
 fn publish(roll: &Roll) -> Launchers {
     let publish = |Sighting { launcher, pulse, .. }: &Sighting| UnfinishedLauncher {
         id: launcher.tag.id.to_string(),
-        name: launcher.tag.name.as_ref().map(Name::to_string),
+        name: launcher.tag.given_name().map(str::to_owned),
+        fingerprint: launcher.tag.fingerprint().map(str::to_owned),
         attempt: launcher.tag.attempt,
         beat: pulse.beat,
         state: match (launcher.state, pulse) {
