@@ -13,6 +13,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
 
 from damage import Devices
+from disks import Site
 from harness import main, require
 from stage import run_cases
 
@@ -28,7 +29,18 @@ def backup_damaged_beneath_the_cache(pattern):
         return "`--verify` finds the damage"
 
 
+def status_of_a_lone_node(stop):
+    with Site(3, 1) as site:
+        token = site.command("token", "create", "--role", "operator").strip()
+        stop(site, "n1", "n2")
+        status = json.loads(site.command("--token", token, "status", "--json"))
+        require([it["up"] for it in status["nodes"]] == [True, False, False], f"it says {status}")
+        return "`status` exits 0, and shows n0 as up"
+
+
 CASES = {
+    "status-beside-dead-nodes": partial(status_of_a_lone_node, Site.kill),
+    "status-beside-paused-nodes": partial(status_of_a_lone_node, Site.pause),
     "backup-of-a-place": partial(backup_damaged_beneath_the_cache, "places/*"),
     "manifest-of-a-backup": partial(backup_damaged_beneath_the_cache, "manifest*"),
 }

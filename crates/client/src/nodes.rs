@@ -277,6 +277,10 @@ impl Nodes {
         self.removals.outwait(|| self.questions()).await
     }
 
+    pub fn lone_node(&self) -> Option<NodeId> {
+        self.removals.lone_node()
+    }
+
     fn questions(&self) -> Vec<(NodeId, Question)> {
         // The map is read last, so that it has all of these nodes.
         let (nodes, map_cache) = (self.shuffled(), self.map_cache());

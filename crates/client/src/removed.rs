@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, FutureExt, TryFutureExt};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -47,6 +47,8 @@ pub type Question = BoxFuture<'static, Result<Vec<String>, RetryReason>>;
 pub struct Removals {
     trusts_one: bool,
     latest: Arc<Mutex<RollCall>>,
+    /// The member that last answered, even in a roll call that still waits for others.
+    heard: Arc<Mutex<Option<NodeId>>>,
     /// Held during a roll call.
     turn: Arc<tokio::sync::Mutex<()>>,
 }
@@ -67,7 +69,7 @@ struct RollCall {
 
 impl Removals {
     pub fn new(trusts_one: bool) -> Removals {
-        Removals { trusts_one, latest: Arc::default(), turn: Arc::default() }
+        Removals { trusts_one, latest: Arc::default(), heard: Arc::default(), turn: Arc::default() }
     }
 
     /// Fails unless this node may be shown the token.
@@ -87,7 +89,7 @@ impl Removals {
             let turn = self.turn.clone().lock_owned().await;
             if has_lapsed() {
                 let (latest, next) = (self.latest.clone(), self.latest.lock().successor());
-                let holding = next.hold(questions(), self.trusts_one);
+                let holding = next.hold(self.overhear(questions()), self.trusts_one);
                 // It may take longer than this caller waits.
                 let _ = tokio::spawn(async move {
                     let held = holding.await;
@@ -97,6 +99,27 @@ impl Removals {
                 .await;
             }
         }
+    }
+
+    fn overhear(&self, questions: Vec<(NodeId, Question)>) -> Vec<(NodeId, Question)> {
+        let overhear = |(node, question): (NodeId, Question)| {
+            let heard = self.heard.clone();
+            let note = move |removed: &Vec<String>| {
+                if !removed.contains(&node.to_string()) {
+                    *heard.lock() = Some(node);
+                }
+            };
+            (node, question.inspect_ok(note).boxed())
+        };
+        questions.into_iter().map(overhear).collect()
+    }
+
+    /// A node that has answered, and from which the token is kept for want of a second.
+    pub fn lone_node(&self) -> Option<NodeId> {
+        let (heard, latest) = (*self.heard.lock(), self.latest.lock());
+        heard.filter(|node| {
+            !self.trusts_one && !latest.is_conclusive && latest.count_members(&[*node]) == 1
+        })
     }
 
     /// Waits for as long as the token is kept from a node that alone answers. Returns whether it was.

@@ -55,6 +55,11 @@ impl Client {
         refusal.filter(|_| count_up(&best) == 0).map_or(Ok(best), Err)
     }
 
+    /// The node that alone has answered, if it has not been shown the token and so has given no status.
+    pub fn lone_node(&self) -> Option<String> {
+        self.nodes.lone_node().map(|node| node.to_string())
+    }
+
     /// Why a node that runs cannot give a status, if any says so at once.
     pub async fn find_refusal(&self) -> Option<Problem> {
         let request = Request::new(Method::GET, &["health"]);
