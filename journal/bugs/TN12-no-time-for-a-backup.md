@@ -6,8 +6,8 @@
 
 **Cause.** Freeing a segment copies its live items. The log's thread treats damage there like a failed write, although nothing has been written yet.
 
-**Fix.** Open. No fix has been tried.
+**Fix.** The node logs `log_damaged` and runs on. It frees no segment while the damaged item is live.
 
-**Test.** `damage:only-log-damaged-before-it-shrinks` is expected to fail.
+**Test.** `damage:only-log-damaged-before-it-shrinks`.
 
-**Cost.** None yet.
+**Cost.** Meanwhile its log grows.

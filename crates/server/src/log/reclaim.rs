@@ -17,6 +17,7 @@ use waypoint_node::{DiskSpace, GroupId, Room};
 use super::deduplicate::read_value;
 use super::files::Files;
 use super::frame::Draft;
+use super::index::Location;
 use super::{Log, LogError};
 
 /// The budget must be large enough that a busy node takes seconds to fill it. Checkpoints contain
@@ -63,6 +64,8 @@ pub struct Space {
     asked_through: u64,
     /// The last segment whose live items have been prefetched.
     prefetched_through: u64,
+    /// A live item that is damaged, and so cannot be copied. Nothing is freed until it has been replaced.
+    obstacle: Option<Location>,
 }
 
 impl Space {
@@ -80,6 +83,7 @@ impl Space {
             has_reserve: false,
             asked_through: 0,
             prefetched_through: 0,
+            obstacle: None,
         }
     }
 
@@ -187,7 +191,7 @@ impl<F: Files> Log<F> {
         self.segments.iter().rev().skip(1).rev().map_while(move |segment| {
             let awaits_checkpoints = self.index.tally.has_entries_in(segment.number);
             let bound = if awaits_checkpoints { self.limit_bytes() } else { self.budget_bytes() };
-            let is_due = used_bytes > bound;
+            let is_due = used_bytes > bound && self.space.obstacle.is_none();
             used_bytes -= segment.size_bytes;
             is_due.then_some(segment.number)
         })
@@ -230,7 +234,8 @@ impl<F: Files> Log<F> {
         let live_bytes = self.index.tally.live_bytes();
         let shrank_too_soon =
             live_bytes + LATE_BYTES_MIN < self.shrunk_bytes.min(GARBAGE_BYTES_MIN);
-        own_bytes > 2 * live_bytes + GARBAGE_BYTES_MIN || shrank_too_soon
+        self.space.obstacle.is_none()
+            && (own_bytes > 2 * live_bytes + GARBAGE_BYTES_MIN || shrank_too_soon)
     }
 
     /// Copies the live items to new files and removes the old files. Stops early if `may_go_on`
@@ -285,6 +290,14 @@ impl<F: Files> Log<F> {
         Ok(if self.space.is_short { Room::Short } else { Room::Plenty })
     }
 
+    /// Lets segments be freed again if the damaged item that stopped that is no longer needed.
+    pub fn pass_obstacle(&mut self) {
+        self.space.obstacle.take_if(|damaged| {
+            let mut live = self.index.items_through(damaged.segment).into_iter();
+            !live.any(|(_, it)| (it.segment, it.offset) == (damaged.segment, damaged.offset))
+        });
+    }
+
     pub(super) fn find_reserve(&mut self) -> Result<(), LogError> {
         self.space.has_reserve = self.files.list()?.iter().any(|name| name == RESERVE_FILE);
         Ok(())
@@ -302,7 +315,8 @@ impl<F: Files> Log<F> {
         }
         let mut draft = Draft::default();
         for (key, location) in items {
-            let (value, bytes) = read_value(&mut self.files, self.segments.iter(), location)?;
+            let read = read_value(&mut self.files, self.segments.iter(), location);
+            let (value, bytes) = read.inspect_err(|_| self.space.obstacle = Some(location))?;
             draft.put_again(key, value, &bytes);
         }
         self.append(&[&draft], oldest_needed)?;

@@ -65,7 +65,7 @@ impl LogError {
     }
 }
 
-/// An open log. After any error other than [`LogError::Full`], it must not be used again.
+/// An open log. After any error other than [`LogError::Full`], or damage that freeing a segment meets, it must not be used again.
 pub struct Log<F> {
     pub(super) files: F,
     /// Oldest first. Frames are added to the last.

@@ -270,7 +270,8 @@ impl<F: Files> Writer<F> {
             if unless_full(self.write_checkpoints(&mut batches))? {
                 freed_at = Instant::now();
             }
-            unless_full(self.log.make_room())?;
+            let freed = self.log.make_room();
+            self.survive(freed)?;
             self.spares_space &= freed_at.elapsed() < FLUSH_PATIENCE;
             let mut bytes = 0;
             let fitting = batches.iter().take_while(|it| {
@@ -361,7 +362,8 @@ impl<F: Files> Writer<F> {
         }
         for _ in 0..if is_cramped { self.log.segment_count() } else { SEGMENTS_FREED_PER_SYNC_MAX }
         {
-            if !unless_full(self.log.reclaim())? {
+            let freed = self.log.reclaim();
+            if !self.survive(freed)? {
                 break;
             }
         }
@@ -380,10 +382,11 @@ impl<F: Files> Writer<F> {
         }
         let mut next = None;
         if self.log.is_mostly_garbage() {
-            unless_full(self.log.shrink(|| {
+            let freed = self.log.shrink(|| {
                 next = self.queue.try_recv().ok();
                 next.is_none()
-            }))?;
+            });
+            self.survive(freed)?;
         }
         unless_full(self.log.add_end_marker())?;
         self.log.deduplicator.clear();
@@ -399,12 +402,19 @@ impl<F: Files> Writer<F> {
         if let Some((scrubber, copies)) = &mut self.scrubbing
             && let Some(error) = scrubber.advance(&self.log)
         {
-            restart_if_copied(copies, &error);
-            tracing::error!(
-                event = "log_damaged",
-                "this node's log cannot be trusted: {error}. There is no other copy, and the node may not \
-                 start again. Take a backup now, and restore it on a sound disk"
-            );
+            report_damage(copies, &error);
+        }
+        self.log.pass_obstacle();
+    }
+
+    /// Freeing a segment writes nothing if it meets damage. So a node with the only copy runs on, and can be backed up.
+    fn survive<T: Default>(&self, freed: Result<T, LogError>) -> Result<T, LogError> {
+        match (unless_full(freed), &self.scrubbing) {
+            (Err(error @ LogError::Damaged(_)), Some((_, copies))) => {
+                report_damage(copies, &error);
+                Ok(T::default())
+            }
+            (outcome, _) => outcome,
         }
     }
 
@@ -475,6 +485,15 @@ fn restart_if_copied(copies: &CurrentCopies, error: &LogError) {
         );
         process::restart([]);
     }
+}
+
+fn report_damage(copies: &CurrentCopies, error: &LogError) {
+    restart_if_copied(copies, error);
+    tracing::error!(
+        event = "log_damaged",
+        "this node's log cannot be trusted: {error}. There is no other copy, and the node may not \
+         start again. Take a backup now, and restore it on a sound disk"
+    );
 }
 
 fn fail(error: &LogError) -> ! {
