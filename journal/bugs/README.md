@@ -411,7 +411,6 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [DS8](DS8-the-audit-overlooks-calls.md) | After `accept-loss`, a POST was sent twice, and `receive()` returned its response. |
 | [DS9](DS9-a-table-takes-a-bound-name.md) | A table could take a bound name |
 | [DS10](DS10-salvage-dropped-held-messages.md) | Salvage dropped a held agent's messages. |
-| [KN1, KN2, KN6, TC3 and OP5](KN1-open-bugs-of-old-disks.md) | Copies of machines lose data, and a restore waits for every machine. |
 | [KN8](KN8-a-message-went-with-its-home.md) | An acknowledged message went with a lost home, and its launch ended as done. |
 | [KN11](KN11-other-data-files.md) | A repeat with a corrected data file was acknowledged, and gave the old result. |
 | [KN12](KN12-a-shorter-repeat.md) | A launch of one line stood for a launcher that had died. |
@@ -423,7 +422,6 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [KN22](KN22-commit-before-unsupported.md) | A wrong row committed before a dropped generator was reported |
 | [KN25](KN25-a-password-for-any-server.md) | A database's password went in clear to whoever answered |
 | [KN26](KN26-an-agent-erased-the-slots.md) | An agent could erase everybody's slots |
-| [KN27, KN28 and KN30](KN27-open-bugs-of-rights.md) | A key, a backup or an old `cluster.json` gives away more than it should. |
 | [KN33](KN33-a-flood-erased-the-audit-log.md) | Any owner could erase the others' lines from the audit log. |
 | [LA1](LA1-dropped-streams.md) | A file that was dropped without `close` lost what was written |
 | [LA2](LA2-xml-elements.md) | An XML element's `items()` was a live view |
@@ -538,3 +536,70 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [TJ1](TJ1-cancelled-in-the-middle-of-a-round.md) | The fix of TI1 cut off the rest of a loop's round. |
 | [TK1](TK1-one-cleanup-runs-into-the-next.md) | `cancel` does not end a loop in which one cleanup runs straight into the one that waits. |
 | [G1b](G1b-the-log-took-the-room-for-flushes.md) | The log took the space that flushes needed |
+| [CN5b](CN5b-a-crash-repeated-a-foreign-write.md) | A write to a foreign table was repeated if the database crashed between the foreign server's commit and its own. |
+| [CN9b](CN9b-json-null-and-strings-changed.md) | JSON's `null` became SQL's `NULL` when it was read and written back, and a JSON string that spelled an object became that object. |
+| [CN10b](CN10b-calls-that-never-ended.md) | A function that always raised 40001, and a statement that crashed the database, were tried for ever. |
+| [K18](K18-a-burst-outruns-the-backlog-report.md) | A burst of launches reaches a slow place before it reports its backlog |
+| [KN1](KN1-a-left-out-machine-imposed-its-map.md) | A left-out machine erased a place and revived a token |
+| [KN1b](KN1b-half-of-a-pair.md) | Forcing out one of two nodes stopped every place without a word |
+| [KN1c](KN1c-an-edit-that-only-two-disks-had.md) | An edit of the map is lost with the only two disks that had it |
+| [KN2](KN2-an-image-of-the-first-machine.md) | An image of a grown cluster's first machine confirms an old client's writes |
+| [KN3](KN3-a-read-founded-the-cluster-again.md) | A mere `table dump` founded an empty cluster again |
+| [KN5](KN5-a-lone-node-on-a-lying-disk.md) | A lone node started in silence after its disk had dropped synced writes |
+| [KN6 and TC3](KN6-copied-disks-were-believed.md) | Copied disks lost a row, and nothing halted |
+| [KN7 and KN23](KN7-what-two-losses-take.md) | What cannot be known once the disks are gone. |
+| [KN9](KN9-rows-dropped-unseen.md) | Retiring with `drop_tables` over HTTP lost rows that were confirmed after the request. |
+| [KN10](KN10-a-retraction-went-with-its-container.md) | A new container took a stale watermark for exact |
+| [KN24](KN24-counts-that-differed.md) | Converted states of a cluster with lost places had other byte counts. |
+| [KN27](KN27-the-authority-vouched-for-any-site.md) | A browser that trusted `ca.pem` trusted it for every site. |
+| [KN28](KN28-a-backup-held-secrets.md) | A backup held the secrets of bound services. |
+| [KN30](KN30-a-removed-machine-got-a-token.md) | A removed machine was sent a new token. |
+| [KN34](KN34-the-old-token-and-plain-http.md) | The old operator's token stays valid, and loopback takes plain HTTP. |
+| [KN35](KN35-nodes-that-share-memory.md) | Nodes counted on more memory than they shared. |
+| [KN36](KN36-restarts-every-ten-minutes.md) | An owner could restart a node every ten minutes. |
+| [KN37](KN37-a-loss-loads-every-outcome.md) | The loss of a place brought all its outcomes into memory at once. |
+| [KN38](KN38-a-starved-node-misses-a-healing.md) | A node that was short of CPU did not notice a healing |
+| [KN39](KN39-full-places-in-a-ring.md) | Full places can wait for each other for ever. |
+| [KN48](KN48-slow-tidying.md) | An idle node kept its log and its cache. |
+| [LS1](LS1-a-late-request-accepted-a-later-loss.md) | A late request accepted a loss that nobody had seen. |
+| [LS2 and TN8](LS2-a-late-retry.md) | A late `retry` gave launches code that they were not meant to get. |
+| [OP5](OP5-a-founding-waited-for-an-absent-machine.md) | A restore or a founding never ended while one machine was absent |
+| [RI1](RI1-early-exits.md) | `rotate-certificates finish` and `upgrade finalize` exited 0 too early. |
+| [RI2](RI2-a-readers-tables-and-a-lost-certificate.md) | A reader got more tables than its owner, and `node add` dropped a certificate that was needed. |
+| [SS3b](SS3b-a-large-outcome-is-never-shown.md) | A large outcome was never shown. |
+| [SS3c](SS3c-joined-results-count-as-memory.md) | Results on disk count as memory. |
+| [ST6](ST6-damaged-data-left-no-room.md) | Damaged data that was set aside left no room for the repair |
+| [TL4](TL4-remote-readers-wait-for-ever.md) | Agents that kept what they read from a remote table waited for ever. |
+| [TL5](TL5-a-silent-home-holds-up-other-launches.md) | A place that was down held up launches that had nothing to do with it. |
+| [TL6](TL6-pairs-that-trade-messages.md) | Pairs of agents that traded large messages all but stopped. |
+| [TM4](TM4-short-waits-for-locks.md) | Several short waits for locks failed a statement with 57014, although one long wait did not. |
+| [TM5](TM5-a-certificate-of-version-1.md) | A database with a certificate of X.509 version 1 could not be bound, even without verification. |
+| [TM6](TM6-a-self-signed-certificate.md) | A self-signed certificate from `openssl req -x509` was refused as `ca`, so a `password` login over TLS could not be bound. `verify-ca` also checked the name, and `channel_binding=require` always failed. |
+| [TM7](TM7-hidden-catalogs.md) | In a database that hid `pg_locks` or `pg_proc` from the role, every insert failed, or nothing connected. ca691e6b worked there. |
+| [TM10](TM10-a-pause-failed-a-query.md) | A node that was paused for just over the binding's timeout failed a correct query with a large result. |
+| [TM13](TM13-prepare-s1.md) | SQL's `prepare s1 as …` failed its transaction. ca691e6b committed it. |
+| [TM14](TM14-a-log-message-failed-its-statement.md) | In an SQL_ASCII database, `raise log` with bytes that are not UTF-8 failed its statement. With `array_nulls = off`, `None` in a list became `'NULL'`. |
+| [TN1](TN1-the-other-branch.md) | `retry --code` went on in a branch that the agent had not taken |
+| [TN2](TN2-a-total-that-moves.md) | `retry --code` reset a total that had moved |
+| [TN3](TN3-replaced-code.md) | `retry --code` ran on in code that the correction had replaced |
+| [TN4](TN4-a-new-line-taken-for-a-renaming.md) | A new line was refused as a renaming |
+| [TN5](TN5-one-fix-on-both-sides.md) | One fix on both sides of a hop was refused |
+| [TN6](TN6-moved-through-a-helper.md) | A statement that moved past the wait through a helper was doubled or skipped |
+| [TN7](TN7-a-running-default.md) | A corrected default of a running function was ignored |
+| [TN10](TN10-woken-in-the-pause.md) | Work that was woken in a restored cluster's pause ignored `cancel` |
+| [TN11](TN11-an-older-librarys-objects.md) | An agent of ca691e6b with a decimal context or a stream took no new code |
+| [TN12](TN12-no-time-for-a-backup.md) | A lone node that meets damage while it shrinks its log exits at once |
+| [TO1](TO1-an-older-file-was-shut-out.md) | One dead node shut out clients with an older file (TO1) |
+| [TO2](TO2-a-second-node-shut-out-owners.md) | Adding a second node shut out owners (TO2) |
+| [TO3](TO3-status-said-that-no-node-answers.md) | `status` said that no node answers, while two did (TO3) |
+| [TO4](TO4-slow-calls-in-a-cut-off-region.md) | Calls took seconds in a cut-off region (TO4) |
+| [TO5](TO5-a-new-host-was-another-cluster.md) | Python took a new loopback host for another cluster (TO5) |
+| [TO7](TO7-a-rotation-went-by-a-stale-map.md) | A rotation went by a stale map (TO7) |
+| [TP1](TP1-a-finished-round-refunded.md) | `cancel` refunded a round that had finished |
+| [TP2](TP2-a-handler-spelt-otherwise.md) | `cancel` missed a round's handler unless that said `except Cancelled` |
+| [TP3](TP3-plain-fixes-refused.md) | `retry --code` refused plain fixes as renamings |
+| [TP4](TP4-an-unrelated-store.md) | An unrelated store blocked a corrected setting |
+| [TP5](TP5-run-taken-for-unrun.md) | `retry --code` took code that had run for unrun |
+| [TP6](TP6-a-limit-burns-fuel.md) | A raised recursion limit burned a step's fuel |
+| [TP7](TP7-a-childs-first-step.md) | A child's first step had no recursion limit |
+| [TP8](TP8-an-except-in-the-cleanup.md) | A bare `except` inside a cleanup made `cancel` cut a round, or never end the loop |

@@ -313,3 +313,20 @@
 | [560](560-closing-dropped-streams.md) | An open stream is watched as a generator is |
 | [570](570-late-requests.md) | A late try undoes nothing |
 | [571](571-attempts-count-launches.md) | A launcher's attempt counts its launches |
+| [600](600-milestones-again.md) | Milestones again |
+| [601](601-a-disk-with-a-write-cache.md) | A disk with a write cache, for tests |
+| [610](610-an-audit-in-both-directions.md) | An audit in both directions, and no skipping |
+| [611](611-every-route-and-a-late-try.md) | What a late or repeated try does, for every route |
+| [620](620-blank-bindings.md) | Blank bindings in backups (KN28) |
+| [621](621-two-nodes-must-answer.md) | Two nodes must answer before a token is shown (KN30) |
+| [622](622-what-a-browser-is-given.md) | What a browser is given (KN27) |
+| [623](623-a-lone-node-is-trusted-in-the-end.md) | A lone node is trusted in the end (TO1, TO2) |
+| [630](630-one-check-for-loads.md) | One check for what comes from disk |
+| [640](640-what-an-agent-may-have-stored.md) | What an agent may have stored |
+| [641](641-cancelling-a-loop-of-cleanups.md) | Cancelling a loop that waits only in cleanups |
+| [650](650-a-night-with-two-nodes-down.md) | Long stalls in a night that kills a node every 4 s |
+| [651](651-allowances-by-cause.md) | The simulator excuses a stall only for its known cause |
+| [660](660-json-values-with-two-meanings.md) | JSON values with two meanings |
+| [661](661-intents-for-foreign-writes.md) | Intents for foreign writes |
+| [662](662-whose-database-is-empty.md) | Whose database is empty |
+| [670](670-comparing-whole-runs.md) | Comparing a correction across functions |

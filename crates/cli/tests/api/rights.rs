@@ -29,9 +29,9 @@ const ROLES: [(&[Role], &str); 5] = [
         &[],
         "accept_loss add_node add_place begin_backup bind_resource create_table declare_lost drop_table \
          end_backup finalize_upgrade finish_loading found get_overview get_status get_usage grant_token \
-         list_tokens load_piece load_program read_audit_log read_backup read_backup_program remove_node \
-         renew_backup resume resume_resource retire_place revoke_token set_capacity table_generation \
-         unbind_resource",
+         list_halts list_tokens load_piece load_program read_audit_log read_backup read_backup_program \
+         remove_node renew_backup resume resume_resource retire_place revoke_token set_capacity \
+         table_generation unbind_resource",
     ),
 ];
 const TABLE: &str = "places/depot-0/tables/inventory";
