@@ -13,13 +13,15 @@ Two stray quotes can make well-formed CSV. Refusing every cell of several lines 
 and names a place. Quoting all the cells of the row says that it is meant, and our dumps do so.
 
 That first rule was wrong in both directions ([TM1](../bugs/TM1-a-cell-of-two-lines-was-refused.md), [TM2](../bugs/TM2-an-address-was-refused.md), [TM3](../bugs/TM3-ditto-marks-hid-places.md)).
-Both readings of such a file are valid, so no rule can be exact. `cli/src/spreadsheet/hidden.rs` now weighs these:
+Both readings of such a file are valid, so no rule can be exact. Our second try split raw lines at every separator, and so was misled by a row's other quoted cells
+([TR11](../bugs/TR11-two-long-cells-were-refused.md), [TR12](../bugs/TR12-ditto-marks-beside-a-quoted-comma.md)). `cli/src/spreadsheet/hidden.rs` now splits only the suspect cells, and weighs these:
 
 | evidence | what follows |
 |---|---|
 | Both quotes stand alone in their cells, as ditto marks do | A later line need only name a place. |
-| The line break is before the column of the place, and the first line is no row | The place on the last line is the row's own. |
+| A later line has the row's own place, and the first line is no row | It is not another row. |
 | In a places file, where any text is a name: a comma has a space and a word after it, or the capacity is no number | The line is prose. |
+| There too: a line is wider than the header | Only a line with a capacity is a row. |
 
 ## Rows that are not objects
 

@@ -9,7 +9,7 @@ use waypoint_map::PlannedPlace;
 
 use crate::error::Error;
 use crate::output;
-use crate::spreadsheet::{Sheet, bare};
+use crate::spreadsheet::{Doubts, Sheet, bare};
 
 const COLUMNS: [&str; 4] = ["name", "region", "host", "capacity"];
 /// What a spreadsheet's row of sums is called.
@@ -44,10 +44,10 @@ fn read_literally(cells: &[&str], columns: Columns) -> Option<PlannedPlace> {
 
 fn check_quotes(sheet: &Sheet, columns: Columns) -> Result<(), String> {
     let is_name = |name: &str| parse_place([Some(name), None, None, None]).is_ok();
-    // Nearly any text is a name, so the other cells must tell. In an address, a comma has a space and a word after it.
-    let fit = |cells: &[&str]| {
-        !cells[1..].iter().any(|it| it.starts_with(' ') && !bare(it).is_empty())
-            && read_literally(cells, columns).is_some()
+    // Nearly any text is a name, so the other cells must tell.
+    let fit = |cells: &[&str], Doubts { is_prose, is_ragged }| {
+        let place = read_literally(cells, columns);
+        !is_prose && place.is_some_and(|it| it.capacity.is_some() || !is_ragged)
     };
     let checked = sheet.check_hides_no_row(columns[0].unwrap_or(0), is_name, fit);
     checked.map_err(|reason| format!("line {}: {reason}", sheet.line()))

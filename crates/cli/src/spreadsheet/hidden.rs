@@ -2,61 +2,105 @@
 //!
 //! Two stray quotes, such as ditto marks, make one cell of the rows between them. Rows above the header pass for a title. Either
 //! way the file has two readings, so it is refused, with a way to say which is meant. The second reading takes each line for a
-//! row, and quotes for ordinary characters.
+//! row, and the quotes around several lines for ordinary characters.
 
-use super::records::Record;
+use super::records::is_line_end;
 use super::{SEPARATORS, Sheet, is_named};
 
 const LINE_ENDS: [char; 2] = ['\r', '\n'];
-/// So many separators are allowed for in the quoted cells before a row's place.
-const QUOTED_SEPARATORS_MAX: usize = 64;
+
+/// A row of the second reading.
+#[derive(Default)]
+struct Line {
+    cells: Vec<String>,
+    /// Where it has the cell that the first reading takes for the place.
+    own_place: Option<usize>,
+    /// The cells that are parts of a quoted one, other than its first.
+    later_parts: Vec<usize>,
+}
+
+/// What speaks against a line being a row. It matters where nearly any text can name a place.
+#[derive(Clone, Copy)]
+pub struct Doubts {
+    /// One of its quoted separators has a space and a word after it, as in an address.
+    pub is_prose: bool,
+    /// It or another line has more cells than the header.
+    pub is_ragged: bool,
+}
 
 impl Sheet {
-    /// Refuses the current row, or at first the header, if one of its later lines would be a row by itself, unless all its cells
-    /// are in quotes. Such a line has a place in this column. Except between ditto marks, it also has enough cells, which must `fit`.
+    /// Refuses the current row, or at first the header, if it hides another, unless all its cells are in quotes. A line is a row
+    /// if it has a place in this column. Except between ditto marks, it also needs enough cells, which must `fit`.
     pub fn check_hides_no_row(
         &self,
         column: usize,
         is_place: impl Fn(&str) -> bool,
-        fit: impl Fn(&[&str]) -> bool,
+        fit: impl Fn(&[&str], Doubts) -> bool,
     ) -> Result<(), String> {
-        let Record { raw, cells, .. } = &self.row;
+        let cells = &self.row.cells;
         if !(1..cells.len()).contains(&cells.iter().filter(|it| it.is_quoted).count()) {
             return Ok(());
         }
-        let raw = String::from_utf8_lossy(raw);
-        let lines = Vec::from_iter(raw.split(LINE_ENDS).filter(|it| !it.is_empty()));
-        let [first, middle @ .., last] = &lines[..] else {
-            let marks = lines.iter().flat_map(|it| self.split(it)).filter(|it| *it == "\"").count();
-            return match marks > 1
-                && cells.len() < self.header().iter().filter(|it| !it.is_empty()).count()
-            {
-                true => {
-                    Err("two ditto marks make one cell of several: write out what they stand for"
-                        .to_owned())
-                }
-                false => Ok(()),
+        let width = self.header().iter().rposition(|it| !it.is_empty()).map_or(0, |at| at + 1);
+        if cells.len() >= width && !self.row.text.iter().any(is_line_end) {
+            return Ok(());
+        }
+        let lines = self.second_reading(column);
+        let marks = lines.iter().flat_map(|line| line.cells.iter().enumerate());
+        let has_dittos = marks.filter(|(at, it)| *at != column && it.trim() == "\"").count() > 1;
+        if has_dittos && lines.len() == 1 {
+            return Err("two ditto marks make one cell of several: write out what they stand for"
+                .to_owned());
+        }
+        let is_ragged = lines.iter().any(|line| line.cells.len() > self.header().len());
+        let is_row = |Line { cells: texts, later_parts, .. }: &Line| {
+            let texts = Vec::from_iter(texts.iter().map(String::as_str));
+            let is_prose = !self.records.is_padded
+                && later_parts
+                    .iter()
+                    .any(|at| texts[*at].starts_with(' ') && !bare(texts[*at]).is_empty());
+            let fits = || {
+                texts.len() >= width.min(cells.len()) && fit(&texts, Doubts { is_prose, is_ragged })
             };
+            texts.get(column).is_some_and(|it| is_place(bare(it))) && (has_dittos || fits())
         };
-        let has_ditto =
-            |line| self.split(line).enumerate().any(|(at, it)| at != column && it.trim() == "\"");
-        let has_dittos = has_ditto(first) && has_ditto(last);
-        let width = self.header().len().min(cells.len());
-        let is_row = |cells: &[&str]| {
-            cells.get(column).is_some_and(|it| is_place(bare(it)))
-                && (has_dittos || (cells.len() >= width && fit(cells)))
-        };
-        // The place on the last line may be this row's own. It is another's only if the first line is a row too.
-        let first = Vec::from_iter(self.split(first));
-        let owns_last = (0..column).filter_map(|at| self.cell(at)).any(|it| it.contains(LINE_ENDS))
-            && !(0..first.len().min(QUOTED_SEPARATORS_MAX)).any(|at| is_row(&first[at..]));
-        let mut later = middle.iter().chain((!owns_last).then_some(last));
-        match later.find(|line| is_row(&Vec::from_iter(self.split(line)))) {
+        // The row's own place may be on any line, and then shows another row only if the first line is one too.
+        let begins_with_a_row = is_row(&lines[0]);
+        let is_other = |line: &Line| line.own_place != Some(column) || begins_with_a_row;
+        match lines[1..].iter().find(|line| is_row(line) && is_other(line)) {
             Some(line) => Err(format!(
-                "a quote here hides the row `{line:.80}`: remove it, or if that is all one cell, put each cell of this row in quotes"
+                "a quote here hides the row `{:.80}`: remove it, or if that is all one cell, put each cell of this row in quotes",
+                line.cells.join(&char::from(self.records.separator).to_string())
             )),
             None => Ok(()),
         }
+    }
+
+    fn second_reading(&self, place_column: usize) -> Vec<Line> {
+        let (mut lines, mut line) = (Vec::new(), Line::default());
+        let separator = char::from(self.records.separator);
+        for (column, text) in (0..).map_while(|at| self.cell(at)).enumerate() {
+            if column == place_column {
+                line.own_place = Some(line.cells.len());
+            }
+            let has_marks_only =
+                text.starts_with(separator) && text.trim_end_matches(' ').ends_with(separator);
+            if !has_marks_only && !text.contains(LINE_ENDS) {
+                line.cells.push(text.into_owned());
+                continue;
+            }
+            let text = format!("\"{text}\"");
+            for (number, part) in text.split(LINE_ENDS).filter(|it| !it.is_empty()).enumerate() {
+                if number > 0 {
+                    lines.push(std::mem::take(&mut line));
+                }
+                let first = line.cells.len();
+                line.cells.extend(part.split(separator).map(str::to_owned));
+                line.later_parts.extend(first + 1..line.cells.len());
+            }
+        }
+        lines.push(line);
+        lines
     }
 
     /// Refuses a title that would be a row, as after a file has been sorted, unless an empty line parts it from the header.

@@ -8,7 +8,7 @@ mod records;
 pub mod rows;
 mod write;
 
-pub use hidden::bare;
+pub use hidden::{Doubts, bare};
 pub use read::Sheet;
 pub use write::print_records;
 

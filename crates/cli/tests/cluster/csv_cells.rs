@@ -81,6 +81,21 @@ fn a_cell_of_several_lines_loads_from_any_column_but_ditto_marks_do_not() {
 }
 
 #[test]
+fn other_quoted_cells_do_not_confuse_the_search_for_hidden_rows() {
+    let cluster = Cluster::start(1, 1);
+    let file = "address,place,key,hours\n\"Unit 4\nQuay\",depot-0,a,\"9-5\nShut on Sundays\"\n";
+    cluster.run(&LOAD, file).succeeds();
+    for rows in [
+        "b,\",Washer,depot-0\nc,\",\"Bolt, M8\",depot-0\n",
+        "\"b,1\",\",Washer,depot-0\nc,\",Bolt,depot-0\n",
+        "b,\",\",depot-0\nc,\",\",depot-0\n",
+    ] {
+        let file = format!("key,supplier,item,place\n{rows}");
+        cluster.run(&LOAD, &file).fails(2, "line 2: a quote here hides the row `c,");
+    }
+}
+
+#[test]
 fn no_row_passes_for_a_title_or_for_part_of_the_header() {
     let cluster = Cluster::start(1, 1);
     let rest = "place,key,note\ndepot-0,b,ok\n";
@@ -175,7 +190,10 @@ fn a_file_of_places_may_have_addresses_but_hides_no_place() {
         init(&format!("address,name,capacity\n\"{address}\",Leeds,500\n")).succeeds();
     }
     init("name,\"opening\nhours\",capacity\nLeeds,9 to 5,500\n").succeeds();
+    init("address,name,capacity,hours\n\"Unit 4\nQuay\",Leeds,500,\"9-5\nor later\"\n").succeeds();
+    init("name,days\nLeeds,\"In: Mon,Wed\nOut: Tue,Thu\"\n").succeeds();
     for rows in [
+        "York,400,\",High St\nHull,300,\",\"Unit 4, Quay St\"\n",
         "Bath,300,\"\nDerby,200\nYork,400,\"\n",
         "Bath,300,new,\"\nYork, 400,\"\n",
         "Bath,300,\"new\nDerby\nYork,400,pipe 3\"\n",
