@@ -6,16 +6,25 @@ They need root, as those of disks.py do.
 
 import json
 import os
+import shutil
+import socket
+import subprocess
 import sys
+import time
 from functools import partial
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "python"))
 
 from damage import Devices
 from disks import Site
-from harness import main, require
+from harness import binary, main, require, to_lines, wait_until
 from stage import run_cases
+from waypoint.client import Client
+from waypoint.client.directory import checksum
+
+SILENCE_SECONDS_MAX = 8
 
 
 def backup_damaged_beneath_the_cache(pattern):
@@ -38,7 +47,51 @@ def status_of_a_lone_node(stop):
         return "`status` exits 0, and shows n0 as up"
 
 
+def launcher_that_reaches_one_node(is_python):
+    """It never reaches n1 and n2, which serve with n0. Then n3 and n4 stop."""
+    with Site(5, 1) as site, socket.create_server(("127.0.0.1", 0)) as wall:
+        token = site.command("token", "create", "--role", "operator").strip()
+        site.heal()
+        shutil.copytree(site._config / "credentials", (narrow := site.folder / "client") / "credentials")
+        description = json.loads((site._config / "cluster.json").read_text())
+        for node in description["map"]["nodes"][1:3]:
+            node["http_address"] = f"127.0.0.1:{wall.getsockname()[1]}"
+        # Or the client would learn the nodes' own addresses.
+        description["map"]["version"] = 1 << 60
+        (narrow / "cluster.json").write_text(json.dumps(description | {"checksum": checksum(description)}))
+        (job := site.folder / "job.py").write_text("def main(): pass")
+
+        def beat():
+            status, listed = site.ask("n0", "GET", "/v1/batches/b/launchers")
+            return max((it["beat"] for it in json.loads(listed)["unfinished"]), default=0) if status == 200 else 0
+
+        def require_beats():
+            wait_until(lambda: '"first"' in site.attempt("results", "b").stdout, "the first launch ends", 60)
+            site.pause("n3", "n4")
+            time.sleep(2)
+            last = beat()
+            wait_until(lambda: beat() > last, "the launcher reports again", SILENCE_SECONDS_MAX)
+
+        def launches():
+            yield "first", "depot-0"
+            require_beats()
+
+        if is_python:
+            Client(narrow, token=token, timeout=60).launch(job, "b", launches())
+        else:
+            line = [binary(), "--cluster", narrow, "--token", token, "launch", job, "--batch", "b"]
+            with subprocess.Popen(line, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True, bufsize=1) as launcher:
+                try:
+                    launcher.stdin.write(to_lines([{"id": "first", "place": "depot-0"}]))
+                    require_beats()
+                finally:
+                    launcher.kill()
+        return "the launcher went on reporting"
+
+
 CASES = {
+    "launcher-that-reaches-one-node": partial(launcher_that_reaches_one_node, is_python=False),
+    "python-launcher-that-reaches-one-node": partial(launcher_that_reaches_one_node, is_python=True),
     "status-beside-dead-nodes": partial(status_of_a_lone_node, Site.kill),
     "status-beside-paused-nodes": partial(status_of_a_lone_node, Site.pause),
     "backup-of-a-place": partial(backup_damaged_beneath_the_cache, "places/*"),

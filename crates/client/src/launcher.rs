@@ -203,7 +203,10 @@ impl LauncherReporter {
         let beating = async {
             sleep(NAME_TIMEOUT).await;
             loop {
-                let _ = self.report(ReportedState::Sending).await;
+                if self.report(ReportedState::Sending).await.is_ok() {
+                    // A roll call can take longer than readers wait for a beat.
+                    self.launchers.client.nodes.rest_for(BEAT_INTERVAL);
+                }
                 sleep(BEAT_INTERVAL).await;
             }
         };

@@ -277,6 +277,11 @@ impl Nodes {
         self.removals.outwait(|| self.questions()).await
     }
 
+    /// Keeps the last roll call standing through a short rest after a response.
+    pub fn rest_for(&self, rest: Duration) {
+        self.removals.renew(rest);
+    }
+
     pub fn lone_node(&self) -> Option<NodeId> {
         self.removals.lone_node()
     }
@@ -319,7 +324,7 @@ impl Nodes {
         let response = self.http.request(request).await.map_err(|error| explain(origin, &error))?;
         check_protocol(response.headers())?;
         if response.headers().contains_key(MAP_HEADER) {
-            self.removals.renew();
+            self.removals.renew(Duration::ZERO);
         }
         Ok(response)
     }
@@ -361,7 +366,7 @@ impl Nodes {
         let is_crowded = self.bytes_in_flight.load(Relaxed) >= CROWDED_BYTES;
         if is_crowded {
             // The responses are only late, and a roll call would be too.
-            self.removals.renew();
+            self.removals.renew(Duration::ZERO);
         }
         let doublings = if is_crowded { self.doublings.load(Relaxed) } else { 0 };
         let longest = PROBE_TIMEOUT * (1 << doublings.min(PROBE_DOUBLINGS_MAX));

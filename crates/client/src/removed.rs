@@ -138,11 +138,11 @@ impl Removals {
         }
     }
 
-    /// Puts off the next roll call.
-    pub fn renew(&self) {
+    /// Puts off the next roll call, for a client that will ask again after this rest.
+    pub fn renew(&self, rest: Duration) {
         let mut latest = self.latest.lock();
         if latest.is_conclusive {
-            latest.stands_until = Some(Instant::now() + LIFETIME);
+            latest.stands_until = latest.stands_until.max(Some(Instant::now() + rest + LIFETIME));
         }
     }
 }

@@ -147,6 +147,9 @@ class Reporter:
     def _beat(self) -> None:
         while not self._ended.is_set():
             standing = self._hedge("sending")
+            if standing:
+                # A roll call can take longer than readers wait for a beat.
+                self._nodes.rest_for(BEAT_SECONDS)
             if not (standing and standing["is_replaced"]):
                 self._ended.wait(BEAT_SECONDS)
 

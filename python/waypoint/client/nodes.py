@@ -277,6 +277,10 @@ class Nodes:
         finally:
             self._pool.give_back(node, connection)
 
+    def rest_for(self, seconds: float) -> None:
+        """Keeps the last roll call standing through a short rest after a response."""
+        self._removals.renew(seconds)
+
     def _ask_for_removed(self, node: Node) -> list[str]:
         connection = Connection(self._directory, node, ANSWER_TIMEOUT_SECONDS)
         try:

@@ -176,7 +176,8 @@ class Removals:
             raise Silent(f"too few nodes answer to confirm that {node.name} has not been removed")
         latest.judge(node)
 
-    def renew(self) -> None:
-        """Puts off the next roll call."""
+    def renew(self, rest_seconds: float = 0.0) -> None:
+        """Puts off the next roll call, for a client that will ask again after this rest."""
         if (latest := self._latest) and latest.is_conclusive:
-            latest.stands_until = time.monotonic() + LIFETIME_SECONDS
+            due = time.monotonic() + rest_seconds + LIFETIME_SECONDS
+            latest.stands_until = max(latest.stands_until, due)
