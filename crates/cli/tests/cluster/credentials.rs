@@ -166,8 +166,10 @@ fn a_node_that_alone_answers_is_shown_only_the_token_beside_the_authoritys_key()
     cluster.kill_nodes([1, 2]);
     cluster.run(&["status"], "").succeeds();
     let is_kept_back = |arguments: &[&str]| {
-        let status = cluster.run(arguments, "");
-        assert_eq!(status.status, Some(1));
+        let status = cluster.run(&[arguments, &["--json"]].concat(), "").succeeds();
+        let node = &status.lines()[0]["nodes"][0];
+        // A node tells its version only to a caller with a token.
+        assert!(node["up"] == true && node["version"].is_null(), "{node}");
         status.stderr.contains("only n0 answers")
     };
     wait_until("it says why", || is_kept_back(&["status", "--token", shift.trim()]));

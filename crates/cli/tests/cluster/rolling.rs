@@ -66,17 +66,41 @@ fn back_up(cluster: &Cluster, binary: &Path) -> TempDir {
 #[ignore = "it needs a build of the last release: run `.ci/run upgrade-from-release`"]
 fn from_the_last_release() {
     let old = PathBuf::from(std::env::var_os("WAYPOINT_RELEASED").unwrap());
-    run_nights_through_an_upgrade_its_undoing_and_its_finalization(&old, THIS.as_ref());
+    run_nights_through_an_upgrade_its_undoing_and_its_finalization(
+        &old,
+        THIS.as_ref(),
+        [THIS.as_ref(), &old],
+    );
+}
+
+/// An upgrade may be over before its first night is.
+#[test]
+#[ignore = "it needs a build of the last release: run `.ci/run upgrade-from-release`"]
+fn from_the_last_release_under_a_night_of_its_own_client() {
+    let old = PathBuf::from(std::env::var_os("WAYPOINT_RELEASED").unwrap());
+    run_nights_through_an_upgrade_its_undoing_and_its_finalization(
+        &old,
+        THIS.as_ref(),
+        [&old, THIS.as_ref()],
+    );
 }
 
 #[test]
 #[ignore = "it needs a build with the feature `trial-version`: run `.ci/run upgrade`"]
 fn to_a_later_format() {
     let new = PathBuf::from(std::env::var_os("WAYPOINT_TRIAL").unwrap());
-    run_nights_through_an_upgrade_its_undoing_and_its_finalization(THIS.as_ref(), &new);
+    run_nights_through_an_upgrade_its_undoing_and_its_finalization(
+        THIS.as_ref(),
+        &new,
+        [&new, THIS.as_ref()],
+    );
 }
 
-fn run_nights_through_an_upgrade_its_undoing_and_its_finalization(old: &Path, new: &Path) {
+fn run_nights_through_an_upgrade_its_undoing_and_its_finalization(
+    old: &Path,
+    new: &Path,
+    clients: [&Path; 2],
+) {
     let shape = Shape { nodes: 3, places: 6, capacity: None };
     let mut cluster = Cluster::of(Throwaway::init(old, shape).unwrap());
     cluster.start_nodes(0..3);
@@ -84,7 +108,7 @@ fn run_nights_through_an_upgrade_its_undoing_and_its_finalization(old: &Path, ne
     let directory = cluster.directory();
     std::thread::scope(|scope| {
         let upgrading = scope.spawn(|| upgrade(&mut cluster, old, new));
-        for client in [new, old].into_iter().cycle().take_while(|_| !upgrading.is_finished()) {
+        for client in clients.into_iter().cycle().take_while(|_| !upgrading.is_finished()) {
             let night = ["night", "--cluster", text(&directory), "--seconds=30", "--rate=500"];
             println!("{}", run(Command::new(client).args(night), "").succeeds().stdout);
         }
