@@ -35,6 +35,8 @@ pub struct Inspector<'a> {
     pub offered_for: &'a dyn Fn(PlaceId, Sequence) -> Option<Duration>,
     /// Whether the resident's step waits for the place to have room for it.
     pub lacks_room: &'a dyn Fn(crate::ids::ResidentId) -> bool,
+    /// Whether it waits for its home to take the letters that are queued for it.
+    pub awaits_home: &'a dyn Fn(crate::ids::ResidentId) -> bool,
     pub is_short_of_room: bool,
 }
 
@@ -80,8 +82,10 @@ impl<'a> Inspector<'a> {
             undelivered.extend(self.undelivered(bookmark).filter(|(_, it)| it.length >= older_than))
         });
         let next = take_a_part(stops, |bookmark, launch, Seen { agent, place, wait, .. }| {
+            let is_blocked = matches!(bookmark, Bookmark::Resident(id) if (self.awaits_home)(id));
             // Such a resident is counted at its mailbox, or by its letter until that has arrived.
-            let is_counted_elsewhere = matches!(wait.cause, Cause::Home | Cause::Held)
+            let is_counted_elsewhere = !is_blocked
+                && matches!(wait.cause, Cause::Home | Cause::Held)
                 && matches!(bookmark, Bookmark::Resident(_) | Bookmark::Parked(..));
             let is_of_note = wait.cause != Cause::Call && wait.length >= Some(older_than);
             if !is_of_note || is_counted_elsewhere || !launch.batch.starts_with(prefix) {
@@ -91,6 +95,7 @@ impl<'a> Inspector<'a> {
             match bookmark {
                 // Count only the oldest of an agent's letters.
                 Bookmark::Outbox(..) if !writers.insert((example.launch.clone(), agent)) => {}
+                _ if is_blocked && !writers.insert((example.launch.clone(), agent)) => {}
                 _ => count_in(&mut groups, example),
             }
         });

@@ -112,6 +112,9 @@ impl<'a> Inspector<'a> {
         let boundary = resident.boundaries.last()?;
         let wait = match (self.lacks_room)(id) {
             true => Waited::new(Cause::Refused, resident.since, self.now).towards(self.state.id),
+            false if (self.awaits_home)(id) => {
+                Waited::new(Cause::Home, resident.since, self.now).towards(resident.terms.home)
+            }
             false => self.wait_of(resident),
         };
         let seen = Seen::of(boundary, self.state.id, wait);

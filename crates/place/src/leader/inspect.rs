@@ -54,12 +54,14 @@ impl Leader {
         let offered_for = |to, sequence| self.transmitter.offered_for(context.now, to, sequence);
         let (programs, now) = (context.programs, self.clock.now());
         let lacks_room = |id| matches!(self.blocked.get(id), Some(Blocked::Room(_)));
+        let awaits_home = |id| matches!(self.blocked.get(id), Some(Blocked::Outbox(..)));
         let inspector = Inspector {
             state: committed,
             programs,
             now,
             offered_for: &offered_for,
             lacks_room: &lacks_room,
+            awaits_home: &awaits_home,
             is_short_of_room: self.is_short_of_room(context),
         };
         let launch = match &query {

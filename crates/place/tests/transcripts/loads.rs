@@ -125,6 +125,8 @@ def main():
     world.unreachable = Some(HOME);
     world.pass(35.0);
     assert_eq!(world.summary(A).launches_running, 0);
+    let (causes, _) = crate::outcome_copies::stuck(&mut world, A);
+    assert!(!causes.contains(&waypoint_place::Cause::Running), "{causes:?}");
     world.unreachable = None;
     assert_eq!(result(&world.finish()), json!(120_000_000));
 }

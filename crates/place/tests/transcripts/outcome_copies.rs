@@ -27,7 +27,7 @@ fn copies_at(world: &World, place: PlaceId) -> usize {
 }
 
 /// The causes of a place's waits, and why it refuses launches.
-fn stuck(world: &mut World, place: PlaceId) -> (Vec<Cause>, Option<Shortfall>) {
+pub fn stuck(world: &mut World, place: PlaceId) -> (Vec<Cause>, Option<Shortfall>) {
     let (prefix, older_than, from) = Default::default();
     let query = Box::new(InspectQuery::Waits { prefix, older_than, from });
     let Reply::View(view) = world.ask(place, Command::Inspect(query)) else { panic!() };

@@ -119,9 +119,12 @@ impl TableChange {
             Wanted::Created => Ok(CatalogueCommand::Create { name, edition }),
             Wanted::Dropped { deletes_rows: false } if catalogue.rows_of(&name) > Some(0) => {
                 let place = self.call.directory().name(place).to_owned();
-                Err(has_rows(format!(
-                    "rows came to {place} while `{name}` was being dropped elsewhere"
-                )))
+                let message = format!(
+                    "rows came to {place} during the drop, and other places may no longer have `{name}`"
+                );
+                let mut problem = has_rows(message);
+                problem.remedy += ", or to keep the table everywhere, create it again";
+                Err(problem)
             }
             Wanted::Dropped { deletes_rows } => {
                 Ok(CatalogueCommand::Drop { name, deletes_rows, edition })

@@ -204,7 +204,7 @@ fn publish(call: &Call, ranked: Ranked, troubles: &Troubles) -> Option<api::Wait
     };
     Some(api::WaitGroup {
         wait: waits::publish(&directory, Waited { towards, ..group.longest.first()?.wait.clone() }),
-        title: waits::title(cause, name, resource.as_deref()),
+        title: waits::title(&group.longest.first()?.wait, name),
         count: group.count,
         needs_attention,
         trouble: group.trouble.clone(),

@@ -10,7 +10,7 @@ pub fn publish(directory: &Directory, wait: Waited) -> api::Wait {
     let towards = wait.towards.map(|place| directory.name(place));
     let seconds = wait.length.map(|length| length.as_secs_f64());
     let seconds_left = wait.left.map(|left| left.as_secs_f64());
-    let mut text = title(wait.cause, towards, wait.resource.as_deref());
+    let mut text = title(&wait, towards);
     if let Some(seconds) = seconds {
         let at_least = if wait.is_at_least { "at least " } else { "" };
         text += &format!(" for {at_least}{}", describe_seconds(seconds));
@@ -34,9 +34,9 @@ pub fn publish(directory: &Directory, wait: Waited) -> api::Wait {
     }
 }
 
-pub fn title(cause: Cause, towards: Option<&str>, resource: Option<&str>) -> String {
+pub fn title(wait: &Waited, towards: Option<&str>) -> String {
     let place = towards.unwrap_or("other places");
-    match cause {
+    match wait.cause {
         Cause::Held => "held after a failure".to_owned(),
         Cause::InDoubt => format!("in doubt towards {place}"),
         Cause::Home => format!("waiting for the launch's home at {place}"),
@@ -44,8 +44,13 @@ pub fn title(cause: Cause, towards: Option<&str>, resource: Option<&str>) -> Str
         Cause::Copying => format!("ended, and copying the outcome to {place}"),
         Cause::Table => format!("waiting for a table at {place}"),
         Cause::Outside => {
-            format!("waiting for the resource {} of {place}", resource.unwrap_or_default())
+            format!(
+                "waiting for the resource {} of {place}",
+                wait.resource.as_deref().unwrap_or_default()
+            )
         }
+        // No hop was refused: its own place has no room for its next step.
+        Cause::Refused if wait.refusals == 0 => format!("waiting for room at {place}"),
         Cause::Refused => format!("refused by {place}, and retrying"),
         Cause::Credit => "waiting for credit to send or spawn more".to_owned(),
         Cause::NotStarted => format!("waiting to start at {place}"),
@@ -56,5 +61,28 @@ pub fn title(cause: Cause, towards: Option<&str>, resource: Option<&str>) -> Str
         Cause::Timer => "asleep".to_owned(),
         Cause::Inner => "waiting for the agent inside it to leave or end".to_owned(),
         Cause::Call => "waiting for a call".to_owned(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_agent_whose_hop_was_refused_is_called_refused() {
+        let (towards, resource, length, left, is_at_least) = Default::default();
+        let wait = Waited {
+            cause: Cause::Refused,
+            refusals: 0,
+            towards,
+            resource,
+            length,
+            left,
+            is_at_least,
+        };
+        assert_eq!(title(&wait, Some("Leeds")), "waiting for room at Leeds");
+        assert!(
+            title(&Waited { refusals: 1, ..wait }, Some("Leeds")).starts_with("refused by Leeds")
+        );
     }
 }
