@@ -62,7 +62,7 @@ def launcher_that_reaches_one_node(is_python):
         (job := site.folder / "job.py").write_text("def main(): pass")
 
         def beat():
-            status, listed = site.ask("n0", "GET", "/v1/batches/b/launchers")
+            status, listed = site.ask("n0", "GET", "batches/b/launchers")
             return max((it["beat"] for it in json.loads(listed)["unfinished"]), default=0) if status == 200 else 0
 
         def require_beats():

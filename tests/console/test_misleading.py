@@ -40,7 +40,7 @@ def main(what):
     if what == "fail":
         try:
             handle.join()
-        except ZeroDivisionError:
+        except Exception:
             pass
         sleep(0)
         raise KeyError("price")

@@ -217,7 +217,7 @@ class Reporter:
         if noted < ROUND:
             return noted
         # A name from the first id says nothing about the rest of the input.
-        launches = ROUND if self._is_named_by_caller else self.launches_read
+        launches = ROUND if self._is_named_by_caller else self._read.count()
         return min(_with_count(noted, launches), ATTEMPT_MAX - 1)
 
     def _note(self, tag: dict[str, Any], standing: Standing) -> None:

@@ -193,7 +193,7 @@ fn rank(groups: BTreeMap<Key, WaitGroup>, troubles: &Troubles) -> Vec<Ranked> {
 }
 
 fn publish(call: &Call, ranked: Ranked, troubles: &Troubles) -> Option<api::WaitGroup> {
-    let Ranked { key: (cause, towards, resource), needs_attention, group } = ranked;
+    let Ranked { key: (cause, towards, _), needs_attention, group } = ranked;
     let directory = call.directory();
     let name = towards.map(|place| directory.name(place));
     let example = |Example { launch, place, wait }: &Example| Waiting {
