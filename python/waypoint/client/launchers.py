@@ -156,7 +156,7 @@ class Reporter:
     def _report(self, state: str) -> Standing:
         """Like any other call, it waits out failures and raises what no retry would mend."""
         tag = self.tag()
-        standing = Route(self._nodes).call(self._request(tag, state))
+        standing: Standing = Route(self._nodes).call(self._request(tag, state))
         self._note(tag, standing)
         if standing["is_closed"]:
             raise LeaseExpired(

@@ -88,11 +88,11 @@ fn other_quoted_cells_do_not_confuse_the_search_for_hidden_rows() {
     for rows in [
         "b,\",Washer,depot-0\nc,\",\"Bolt, M8\",depot-0\n",
         "\"b,1\",\",Washer,depot-0\nc,\",Bolt,depot-0\n",
-        "b,\",\",depot-0\nc,\",\",depot-0\n",
     ] {
         let file = format!("key,supplier,item,place\n{rows}");
         cluster.run(&LOAD, &file).fails(2, "line 2: a quote here hides the row `c,");
     }
+    cluster.run(&LOAD, "key,supplier,item,place\nb,\",\",depot-0\n").fails(2, "line 2: two ditto");
 }
 
 #[test]
