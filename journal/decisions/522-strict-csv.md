@@ -21,7 +21,7 @@ Both readings of such a file are valid, so no rule can be exact. Our second try 
 | Both quotes stand alone in their cells, as ditto marks do | A later line need only name a place. |
 | A later line has the row's own place, and the first line is no row | It is not another row. |
 | In a places file, where any text is a name: a comma has a space and a word after it, or the capacity is no number | The line is prose. |
-| There too: a line is wider than the header | Only a line with a capacity is a row. |
+| There too: the lines are ragged | Only a line with a capacity is a row. |
 
 ## Rows that are not objects
 

@@ -43,7 +43,8 @@ fn read_literally(cells: &[&str], columns: Columns) -> Option<PlannedPlace> {
 }
 
 fn check_quotes(sheet: &Sheet, columns: Columns) -> Result<(), String> {
-    let is_name = |name: &str| parse_place([Some(name), None, None, None]).is_ok();
+    let is_name =
+        |name: &str| !name.contains('"') && parse_place([Some(name), None, None, None]).is_ok();
     // Nearly any text is a name, so the other cells must tell.
     let fit = |cells: &[&str], Doubts { is_prose, is_ragged }| {
         let place = read_literally(cells, columns);

@@ -24,7 +24,7 @@ struct Line {
 pub struct Doubts {
     /// One of its quoted separators has a space and a word after it, as in an address.
     pub is_prose: bool,
-    /// It or another line has more cells than the header.
+    /// The first and the last line differ in width, or some line is wider than the header.
     pub is_ragged: bool,
 }
 
@@ -45,14 +45,15 @@ impl Sheet {
         if cells.len() >= width && !self.row.text.iter().any(is_line_end) {
             return Ok(());
         }
-        let lines = self.second_reading(column);
+        let lines = self.second_reading(column, cells.len() < width);
         let marks = lines.iter().flat_map(|line| line.cells.iter().enumerate());
         let has_dittos = marks.filter(|(at, it)| *at != column && it.trim() == "\"").count() > 1;
         if has_dittos && lines.len() == 1 {
             return Err("two ditto marks make one cell of several: write out what they stand for"
                 .to_owned());
         }
-        let is_ragged = lines.iter().any(|line| line.cells.len() > self.header().len());
+        let is_ragged = lines[0].cells.len() != lines[lines.len() - 1].cells.len()
+            || lines.iter().any(|line| line.cells.len() > self.header().len());
         let is_row = |Line { cells: texts, later_parts, .. }: &Line| {
             let texts = Vec::from_iter(texts.iter().map(String::as_str));
             let is_prose = !self.records.is_padded
@@ -62,7 +63,7 @@ impl Sheet {
             let fits = || {
                 texts.len() >= width.min(cells.len()) && fit(&texts, Doubts { is_prose, is_ragged })
             };
-            texts.get(column).is_some_and(|it| is_place(bare(it))) && (has_dittos || fits())
+            texts.get(column).is_some_and(|it| is_place(it.trim())) && (has_dittos || fits())
         };
         // The row's own place may be on any line, and then shows another row only if the first line is one too.
         let begins_with_a_row = is_row(&lines[0]);
@@ -76,7 +77,7 @@ impl Sheet {
         }
     }
 
-    fn second_reading(&self, place_column: usize) -> Vec<Line> {
+    fn second_reading(&self, place_column: usize, is_short: bool) -> Vec<Line> {
         let (mut lines, mut line) = (Vec::new(), Line::default());
         let separator = char::from(self.records.separator);
         for (column, text) in (0..).map_while(|at| self.cell(at)).enumerate() {
@@ -85,7 +86,7 @@ impl Sheet {
             }
             let has_marks_only =
                 text.starts_with(separator) && text.trim_end_matches(' ').ends_with(separator);
-            if !has_marks_only && !text.contains(LINE_ENDS) {
+            if !(is_short && has_marks_only || text.contains(LINE_ENDS)) {
                 line.cells.push(text.into_owned());
                 continue;
             }

@@ -64,7 +64,8 @@ impl RowReader {
             let cell = |column: usize| cells.get(column).map_or("", |it| bare(it));
             places.contains(cell(place)) && !cell(key).is_empty()
         })?;
-        let checked = sheet.check_hides_no_row(place, |name| places.contains(name), |_, _| true);
+        let checked =
+            sheet.check_hides_no_row(place, |name| places.contains(bare(name)), |_, _| true);
         checked.map_err(|reason| format!("line {}: {reason}", sheet.line()))?;
         let field = |(column, name): (usize, &String)| {
             let is_number = numbers.iter().any(|number| sheet.column(number) == Some(column));
@@ -86,7 +87,11 @@ impl RowReader {
                 .cell(column)
                 .ok_or_else(|| format!("it ends before the column `{}`", name(column)))
         };
-        sheet.check_hides_no_row(self.place, |name| self.places.contains(name), |_, _| true)?;
+        sheet.check_hides_no_row(
+            self.place,
+            |name| self.places.contains(bare(name)),
+            |_, _| true,
+        )?;
         let push = |json: &mut String, Field { column, is_number, .. }: &Field| {
             let text = cell(*column)?;
             if *is_number {

@@ -86,6 +86,7 @@ fn other_quoted_cells_do_not_confuse_the_search_for_hidden_rows() {
     let file = "address,place,key,hours\n\"Unit 4\nQuay\",depot-0,a,\"9-5\nShut on Sundays\"\n";
     cluster.run(&LOAD, file).succeeds();
     for rows in [
+        "b,\",\",\",depot-0\nc,,\",depot-0\n",
         "b,\",Washer,depot-0\nc,\",\"Bolt, M8\",depot-0\n",
         "\"b,1\",\",Washer,depot-0\nc,\",Bolt,depot-0\n",
     ] {
@@ -191,6 +192,7 @@ fn a_file_of_places_may_have_addresses_but_hides_no_place() {
     }
     init("name,\"opening\nhours\",capacity\nLeeds,9 to 5,500\n").succeeds();
     init("address,name,capacity,hours\n\"Unit 4\nQuay\",Leeds,500,\"9-5\nor later\"\n").succeeds();
+    init("name,address,hours\nLeeds,\"Unit 4\nQuay\",\"Mon,Tue\nor later\"\n").succeeds();
     init("name,days\nLeeds,\"In: Mon,Wed\nOut: Tue,Thu\"\n").succeeds();
     for rows in [
         "York,400,\",High St\nHull,300,\",\"Unit 4, Quay St\"\n",
