@@ -11,6 +11,7 @@ import socket
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -21,7 +22,7 @@ from damage import Devices
 from disks import Site
 from harness import binary, main, require, to_lines, wait_until
 from stage import run_cases
-from waypoint.client import Client
+from waypoint.client import Client, Unavailable
 from waypoint.client.directory import checksum
 
 SILENCE_SECONDS_MAX = 8
@@ -44,7 +45,22 @@ def status_of_a_lone_node(stop):
         stop(site, "n1", "n2")
         status = json.loads(site.command("--token", token, "status", "--json"))
         require([it["up"] for it in status["nodes"]] == [True, False, False], f"it says {status}")
+        try:
+            said = Client(site._config, token=token).status()
+        except Unavailable as problem:
+            said = str(problem)
+        require("only n0 answers" in said, f"Python says {said}")
         return "`status` exits 0, and shows n0 as up"
+
+
+def python_status_beside_silent_nodes():
+    with Site(8, 1) as site:
+        site.heal()
+        site.pause("n3", "n4", "n5", "n6", "n7")
+        with ThreadPoolExecutor(4) as pool:
+            views = list(pool.map(lambda _: Client(site._config).status(), range(16)))
+        require(all(any(it["up"] for it in view["nodes"]) for view in views), f"it says {views}")
+        return "each new client got a status"
 
 
 def launcher_that_reaches_one_node(is_python):
@@ -90,6 +106,7 @@ def launcher_that_reaches_one_node(is_python):
 
 
 CASES = {
+    "python-status-beside-silent-nodes": python_status_beside_silent_nodes,
     "launcher-that-reaches-one-node": partial(launcher_that_reaches_one_node, is_python=False),
     "python-launcher-that-reaches-one-node": partial(launcher_that_reaches_one_node, is_python=True),
     "status-beside-dead-nodes": partial(status_of_a_lone_node, Site.kill),

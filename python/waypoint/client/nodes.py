@@ -277,6 +277,9 @@ class Nodes:
         finally:
             self._pool.give_back(node, connection)
 
+    def lone_node(self) -> Node | None:
+        return self._removals.lone_node()
+
     def rest_for(self, seconds: float) -> None:
         """Keeps the last roll call standing through a short rest after a response."""
         self._removals.renew(seconds)

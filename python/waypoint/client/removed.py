@@ -82,6 +82,10 @@ class _RollCall:
             raise WrongCluster(failure.message, failure.remedy)
         raise Silent(failure.message if failure else f"{node.name} does not answer")
 
+    def lone_node(self) -> Node | None:
+        answered = self._members(self._answered)
+        return answered[0] if len(answered) == 1 and not self.is_conclusive else None
+
     def _needed(self, trusts_one: bool, waited: float) -> int:
         return 1 if trusts_one or self._alone_for + waited >= LONE_WAIT_SECONDS else 2
 
@@ -181,3 +185,7 @@ class Removals:
         if (latest := self._latest) and latest.is_conclusive:
             due = time.monotonic() + rest_seconds + LIFETIME_SECONDS
             latest.stands_until = max(latest.stands_until, due)
+
+    def lone_node(self) -> Node | None:
+        """A node that has answered, and from which the token is kept for want of a second."""
+        return self._latest.lone_node() if self._latest else None

@@ -41,11 +41,27 @@ impl Sheet {
         if !(1..cells.len()).contains(&cells.iter().filter(|it| it.is_quoted).count()) {
             return Ok(());
         }
-        let width = self.header().iter().rposition(|it| !it.is_empty()).map_or(0, |at| at + 1);
-        if cells.len() >= width && !self.row.text.iter().any(is_line_end) {
+        if cells.len() >= self.width() && !self.row.text.iter().any(is_line_end) {
             return Ok(());
         }
-        let lines = self.second_reading(column, cells.len() < width);
+        // A quoted separator may be data, or two ditto marks side by side.
+        [false, true].into_iter().try_for_each(|splits_marks| {
+            self.check_lines(&self.second_reading(column, splits_marks), column, &is_place, &fit)
+        })
+    }
+
+    /// The number of columns, up to the last that has a name.
+    fn width(&self) -> usize {
+        self.header().iter().rposition(|it| !it.is_empty()).map_or(0, |at| at + 1)
+    }
+
+    fn check_lines(
+        &self,
+        lines: &[Line],
+        column: usize,
+        is_place: impl Fn(&str) -> bool,
+        fit: impl Fn(&[&str], Doubts) -> bool,
+    ) -> Result<(), String> {
         let marks = lines.iter().flat_map(|line| line.cells.iter().enumerate());
         let has_dittos = marks.filter(|(at, it)| *at != column && it.trim() == "\"").count() > 1;
         if has_dittos && lines.len() == 1 {
@@ -61,7 +77,8 @@ impl Sheet {
                     .iter()
                     .any(|at| texts[*at].starts_with(' ') && !bare(texts[*at]).is_empty());
             let fits = || {
-                texts.len() >= width.min(cells.len()) && fit(&texts, Doubts { is_prose, is_ragged })
+                texts.len() >= self.width().min(self.row.cells.len())
+                    && fit(&texts, Doubts { is_prose, is_ragged })
             };
             texts.get(column).is_some_and(|it| is_place(it.trim())) && (has_dittos || fits())
         };
@@ -77,7 +94,7 @@ impl Sheet {
         }
     }
 
-    fn second_reading(&self, place_column: usize, is_short: bool) -> Vec<Line> {
+    fn second_reading(&self, place_column: usize, splits_marks: bool) -> Vec<Line> {
         let (mut lines, mut line) = (Vec::new(), Line::default());
         let separator = char::from(self.records.separator);
         for (column, text) in (0..).map_while(|at| self.cell(at)).enumerate() {
@@ -86,7 +103,7 @@ impl Sheet {
             }
             let has_marks_only =
                 text.starts_with(separator) && text.trim_end_matches(' ').ends_with(separator);
-            if !(is_short && has_marks_only || text.contains(LINE_ENDS)) {
+            if !(splits_marks && has_marks_only || text.contains(LINE_ENDS)) {
                 line.cells.push(text.into_owned());
                 continue;
             }

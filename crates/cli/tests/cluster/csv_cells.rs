@@ -202,6 +202,7 @@ fn a_file_of_places_may_have_addresses_but_hides_no_place() {
     ] {
         init(&format!("name,capacity,notes,phone\n{rows}")).fails(2, "line 2: a quote here hides");
     }
+    init("a,b,c,name\n\",\",\",Leeds\n\",\",\",York\n").fails(2, "line 2: a quote here hides");
     init("name,notes,phone,capacity\nBath,\",\",300\n").fails(2, "line 2: two ditto marks");
     init("Leeds,500\nname,capacity\nYork,300\n").fails(2, "line 1: this row is above the header");
     init("name,region\nLeeds,north\nname,region,capacity\nYork,north,3\n")
