@@ -136,7 +136,9 @@ class Episodes:
         return self.nodes.run("operate", *args, parse=str.splitlines, **about)
 
     def declare_lost(self, place):
-        if flags := refusals.flags_asked_for(self.operate("place", "declare-lost", place)):
+        while refusals.is_in_doubt(done := self.operate("place", "declare-lost", place)):
+            pass
+        if flags := refusals.flags_asked_for(done):
             self.operate("place", "declare-lost", place, *flags)
 
     def create_place(self, place, region):

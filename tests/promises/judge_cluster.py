@@ -35,7 +35,10 @@ def is_fairly_refused(done, timeline):
         return True
     if refusals.is_called_off(done):
         return timeline.was_any_leaving(done["began"], done["ended"])
-    is_refused = refusals.flags_asked_for(done) or refusals.is_unconfirmed(done)
+    is_refused = any(
+        test(done)
+        for test in (refusals.flags_asked_for, refusals.is_unconfirmed, refusals.is_in_doubt)
+    )
     is_interrupted = done["status"] is None and done.get("dead")
     return bool(is_refused or is_interrupted) and timeline.had_fault(
         done["began"], done["ended"], done.get("dead")

@@ -8,6 +8,7 @@ import re
 
 FLAG = re.compile(r"--(?!cluster|drop-tables|help|json|token|wait)[a-z][a-z-]+")
 GIVEN_UP = re.compile(r"launcher|`(waypoint )?launch`")
+IN_DOUBT = re.compile(r"still serves.* did not answer an earlier try")
 UNCONFIRMED = re.compile(r"confirm|heard|stored")
 
 
@@ -20,6 +21,12 @@ def flags_asked_for(done):
         if is_risky and not has_flag and done["status"] in (1, 2, None)
         else []
     )
+
+
+def is_in_doubt(done):
+    """`place declare-lost` names no flag if a node left an earlier try unanswered, since that may yet act."""
+    is_plain = done["args"][:2] == ["place", "declare-lost"] and "--force" not in done["args"]
+    return is_plain and done["status"] == 1 and bool(IN_DOUBT.search(done["err"]))
 
 
 def is_unconfirmed(done):
