@@ -23,6 +23,8 @@ HARNESS_RUNS = {
     3: ("--nodes 7 --places 30", 4),
     4: ("--nodes 5 --places 20 --fanouts 2", 8),
 }
+# The history of `calm` is also falsified, to show that each judge can fail.
+PROMISE_PROFILES = ("calm", "churn", "power", "losses")
 # The other crates whose tests are the first to notice a mistake in each crate.
 TESTED_THROUGH = {
     "compiler": ["conformance"],
@@ -70,9 +72,7 @@ def all_stages() -> Iterator[Stage]:
     quick = "cargo build --locked --profile quick -p waypoint -p waypoint-sim"
     yield Stage("build-quick", quick, priority=Priority.LOW)
 
-    cases = 'WAYPOINT="$BUILT/quick/waypoint" tests/cases/run --logs "$LOGS/cases"'
-    if os.geteuid() != 0:
-        cases = "echo 'WARNING: tests/cases needs root, so it is SKIPPED.'"
+    cases = as_root('WAYPOINT="$BUILT/quick/waypoint" tests/cases/run --logs "$LOGS/cases"')
     yield Stage("cases", cases, needs=("tools", "build-quick"), after=BUILDS, cores=CORES / 2)
     test_nodes = f"RUST_TEST_THREADS={max(2, CORES // 3)} {cargo_test('nodes')}"
     yield on_debug_build("test-nodes", test_nodes, cores=max(2, CORES / 4))
@@ -91,6 +91,11 @@ def all_stages() -> Iterator[Stage]:
     for seed, (flags, cores) in HARNESS_RUNS.items():
         run = f'"$BUILT/debug/waypoint-harness" run "$LOGS/history-{seed}.jsonl" --seconds 240'
         yield on_debug_build(f"harness-{seed}", f"{run} --seed {seed} {flags}", cores=cores)
+    disks = as_root(f"{cargo_test('nodes')} -- --ignored warnings::")
+    yield on_debug_build("disks", disks, "tools")
+    waves = f"{cargo_test('nodes')} -- --ignored full_size_waves_do_not_grow"
+    yield on_debug_build("waves", waves)
+    yield promises()
 
     for share in ("sim", "rest"):
         yield Stage(
@@ -99,6 +104,21 @@ def all_stages() -> Iterator[Stage]:
     seeds = '"$BUILT/quick/waypoint-sim" suite'
     yield Stage("seeds", seeds, needs=("build-quick",), priority=Priority.IDLE)
     yield Stage("planted", "crates/sim/planted/run", after=BUILDS, priority=Priority.IDLE)
+
+
+def as_root(script: str) -> str:
+    return script if os.geteuid() == 0 else "echo 'WARNING: this needs root, so it is SKIPPED.'"
+
+
+def promises() -> Stage:
+    """Its runs go on all at once, if the machine has four cores for each."""
+    cores_each = max(4, CORES // len(PROMISE_PROFILES))
+    script = as_root(
+        'WAYPOINT="$BUILT/quick/waypoint" tests/promises/run --out "$LOGS/promises" --seed 1 '
+        f"--minutes 0 --seconds 30 --cores-each {cores_each} --profiles {','.join(PROMISE_PROFILES)}"
+    )
+    needs, cores = ("tools", "build-quick"), 4 * len(PROMISE_PROFILES)
+    return Stage("promises", script, needs=needs, after=BUILDS, cores=cores)
 
 
 def on_debug_build(name: str, script: str, *needs: str, cores: float = 2) -> Stage:

@@ -113,11 +113,8 @@ fn lines_that_nobody_reads_are_dropped_and_counted() {
     assert!((1..LINES).contains(&kept), "{kept}");
 }
 
-// This checks a disk that is really full. It is off because not every host allows the mount. Run it
-// with `--ignored` after a change to how a node handles a lack of room. No journal entry covers it,
-// and its gain was not measured.
 #[test]
-#[ignore = "mounts a small disk, which needs Linux with user namespaces"]
+#[ignore = "mounts a small disk, which needs Linux with user namespaces: run `.ci/run disks`"]
 fn a_node_whose_disk_is_full_is_alive_but_not_ready_until_there_is_room() {
     const ON_A_SMALL_DISK: &str = r#"mount -t tmpfs -o size=96m none "$1" &&
         exec "$2" serve "$3" n0 --data "$1/n0" --log-format json"#;
@@ -187,11 +184,9 @@ impl Drop for Frozen<'_> {
     }
 }
 
-// This checks a disk that really hangs. An idle cluster failed over in 2.9 and 3.0 s
-// (journal/decisions/69-hung-disks.md). It is off because it needs root. Run it with `--ignored` after a
-// change to the disk's probe.
+// An idle cluster failed over in 2.9 and 3.0 s (journal/decisions/69-hung-disks.md).
 #[test]
-#[ignore = "freezes a file system of its own, which needs root on Linux"]
+#[ignore = "freezes a file system of its own, which needs root on Linux: run `.ci/run disks`"]
 fn an_idle_node_whose_disk_hangs_says_so_and_loses_its_places_until_the_disk_responds() {
     let (disk, mut cluster) = (LoopDisk::mount(), Cluster::stopped(4, 3));
     cluster.start_nodes([1, 2, 3]);
@@ -220,7 +215,7 @@ fn an_idle_node_whose_disk_hangs_says_so_and_loses_its_places_until_the_disk_res
 }
 
 #[test]
-#[ignore = "freezes a file system of its own, which needs root on Linux"]
+#[ignore = "freezes a file system of its own, which needs root on Linux: run `.ci/run disks`"]
 fn a_node_goes_on_committing_while_the_clusters_directory_hangs() {
     let (disk, mut cluster) = (LoopDisk::mount(), Cluster::stopped(3, 1));
     cluster.start_nodes([1, 2]);
