@@ -111,14 +111,13 @@ def as_root(script: str) -> str:
 
 
 def promises() -> Stage:
-    """Its runs go on all at once, if the machine has four cores for each."""
+    """No other real nodes run beside it: steps have a low priority, and a starved one looks like a stall."""
     cores_each = max(4, CORES // len(PROMISE_PROFILES))
     script = as_root(
         'WAYPOINT="$BUILT/quick/waypoint" tests/promises/run --out "$LOGS/promises" --seed 1 '
         f"--minutes 0 --seconds 30 --cores-each {cores_each} --profiles {','.join(PROMISE_PROFILES)}"
     )
-    needs, cores = ("tools", "build-quick"), 4 * len(PROMISE_PROFILES)
-    return Stage("promises", script, needs=needs, after=BUILDS, cores=cores)
+    return Stage("promises", script, needs=("tools", "build-quick"), after=BUILDS, cores=CORES)
 
 
 def on_debug_build(name: str, script: str, *needs: str, cores: float = 2) -> Stage:
