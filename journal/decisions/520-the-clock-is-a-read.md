@@ -21,7 +21,7 @@ Marks are rows of a table that does not exist, so lanes and locks ensure progres
 
 A step's later readings advance with its fuel, so the next step must start after them. We first let every step move the place's time on by up to 200 µs.
 An existing test showed that this adds up: an agent that burned fuel in 40 steps got 11 ms ahead. Now a reading that real time cannot have reached moves nothing,
-and a step that writes waits until real time has caught up.
+and a step that writes waits until real time has caught up. [Decision 700](700-a-step-takes-effect-at-the-times-it-has-seen.md) replaced that part.
 
 ## What it cost
 

@@ -1,17 +1,18 @@
 //! Sleeps and timeouts keep their length while hosts' clocks are days wrong and leaders change, and
-//! `now()` is right again once the hosts are.
+//! `now()` is right again once the hosts are. While clocks differ only a little, steps keep the order of their times.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{try_join, try_join_all};
-use serde_json::json;
+use serde_json::{Value, json};
 use waypoint_node::NodeId;
-use waypoint_place::{Command, LaunchKey, Limits, NewLaunch, PlaceId, Reply, Terms};
+use waypoint_place::{Command, LaunchKey, Limits, NewLaunch, Outcome, PlaceId, Reply, Terms};
 
 use crate::check::{Checked, require};
 use crate::clients::Client;
-use crate::programs::{self, source};
+use crate::programs::{self, Source, source};
+use crate::random::Random;
 use crate::scenario::Scenario;
 use crate::sim::Sim;
 use crate::world::Stop;
@@ -43,10 +44,16 @@ fn require_waits_to_keep_their_length(trouble: impl AsyncFnOnce(&Sim) -> Checked
     assert_eq!(told, Ok(()));
 }
 
-async fn wait(sim: &Sim, number: u32, slack: Duration) -> Checked {
-    let (code, mut client) = (programs::release(source!("sleeper"), 0), Client::new(sim));
+/// Launches a program, and returns its outcome unless that is late.
+async fn outcome_of(
+    sim: &Sim,
+    source: Source,
+    number: u32,
+    arguments: Value,
+    deadline: Duration,
+) -> Option<Arc<Outcome>> {
+    let (code, mut client) = (programs::release(source, 0), Client::new(sim));
     let launch = LaunchKey { batch: "sleepers".into(), id: number.to_string().into() };
-    let how = ["sleep", "receive"][number as usize % 2];
     let (home, registrar) = (PlaceId(number % 3), sim.map().directory().registrar_of(&launch));
     let terms = Arc::new(Terms {
         launch: launch.clone(),
@@ -58,21 +65,26 @@ async fn wait(sim: &Sim, number: u32, slack: Duration) -> Checked {
         on_failure: Default::default(),
         options: waypoint_place::Options,
     });
-    let arguments = json!([how, WAIT.as_secs()]).to_string().into();
-    let command = Command::Launch(NewLaunch::new(terms, arguments));
-    let asked_at = sim.now();
+    let command = Command::Launch(NewLaunch::new(terms, arguments.to_string().into()));
     client.command_with_code(registrar, command, Some(&code)).await;
-    let deadline = sim.now() + WAIT + slack;
-    let outcome = loop {
-        require!(sim.now() < deadline, "{how} {number} has not ended in time");
+    while sim.now() < deadline {
         let follow = Command::Follow { launch: launch.clone(), from: 0, notes_from: 0 };
         if let Reply::Progress { outcome: Some(outcome), .. } = client.command(home, follow).await {
-            break outcome;
+            return Some(outcome);
         }
-    };
+    }
+    None
+}
+
+async fn wait(sim: &Sim, number: u32, slack: Duration) -> Checked {
+    let how = ["sleep", "receive"][number as usize % 2];
+    let (asked_at, deadline) = (sim.now(), sim.now() + WAIT + slack);
+    let outcome =
+        outcome_of(sim, source!("sleeper"), number, json!([how, WAIT.as_secs()]), deadline).await;
+    require!(outcome.is_some(), "{how} {number} has not ended in time");
     let waited = sim.now() - asked_at;
     require!(waited >= WAIT && sim.now() < deadline, "{how} {number} took {waited:?}");
-    let seen = outcome.result.as_ref().ok().and_then(|json| json.parse::<f64>().ok());
+    let seen = outcome.and_then(|it| it.result.as_ref().ok()?.parse::<f64>().ok());
     let error = seen.map(|seen| (sim.world().wall_clock().as_secs_f64() - seen).abs());
     require!(error.is_some_and(|it| it < SLACK.as_secs_f64()), "now() is {error:?} s wrong");
     Ok(())
@@ -263,4 +275,39 @@ fn a_lone_node_trusts_no_clock_after_a_restart_and_its_sleeps_still_end() {
         try_join(wait(sim, 0, PHASE + SLACK), trouble).await.map(drop)
     });
     assert_eq!(told, Ok(()));
+}
+
+#[test]
+fn steps_keep_the_order_of_their_times_while_clocks_differ_and_leaders_change() {
+    for (seed, skew_max_us) in (0..).zip([5_000, 80_000, 1_900_000].repeat(4)) {
+        let (sim, mut random) = (&Sim::unobserved(Scenario::calm(3)), Random::new(seed));
+        let told = sim.drive(async {
+            sim.world().hosts.iter_mut().for_each(|host| host.clock.make_true());
+            NODES.into_iter().try_for_each(|node| sim.world().start(node))?;
+            sim.sleep(SLACK).await;
+            let chronicle = async {
+                let outcome =
+                    outcome_of(sim, source!("chroniclers"), 0, json!([12, 40]), 2 * WAIT).await;
+                let result = outcome
+                    .as_ref()
+                    .map(|it| it.result.as_deref().map_err(|it| &it.failure.traceback));
+                require!(result == Some(Ok("960")), "{result:?}");
+                Ok(())
+            };
+            let trouble = async {
+                let mut skews_us = [0; NODES.len()];
+                for _ in 0..8 {
+                    for (node, skew_us) in NODES.into_iter().zip(&mut skews_us) {
+                        let next_us = random.number(0..=skew_max_us) as i64;
+                        jump(sim, &[node], next_us - std::mem::replace(skew_us, next_us));
+                    }
+                    sim.sleep(random.millis(300..=3000)).await;
+                    restart(sim, &[random.pick(&NODES)], random.millis(10..=2000)).await?;
+                }
+                Ok(())
+            };
+            try_join(chronicle, trouble).await.map(drop)
+        });
+        assert_eq!(told, Ok(()), "seed {seed}");
+    }
 }

@@ -3,6 +3,10 @@
 //! The *time of day* is the leader's wall clock. Agents read it with `now()`. It may jump either way,
 //! and only `sleep_until` waits for it.
 //!
+//! If it goes back a little, as it may with each change of leader, steps that read it wait until it has passed the *floor*:
+//! the latest time that an earlier step can have shared. The state's time of day gives a new leader that. If it goes back
+//! further than an agent's clock tolerates, one of the two times was wrong, and nothing waits.
+//!
 //! The *steady clock* times sleeps and timeouts. It runs with the monotonic clock of the leader's host,
 //! so neither an agent nor a change to the time of day can move it. Replicas tell each other its reading
 //! with their Raft messages, and each keeps it running on its own host. A new leader therefore carries on
@@ -19,12 +23,16 @@ use crate::host::Context;
 use crate::ids::{Moment, Timestamp};
 use crate::record::{Anchor, Change};
 use crate::state::State;
-use crate::step::{STEPS_LEAD_MAX_MICROS, WRITER_LEAD_MAX_MICROS};
+use crate::step::{
+    CONTACT_LEAD_MAX_MICROS, Effects, LEAD_MAX_MICROS, Reads, STEPS_LEAD_MAX_MICROS,
+};
 
 /// While an alarm is set, a jump of the wall clock is noticed and recorded within this time.
 const CHECK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// A smaller change in the difference between the two clocks is not worth a record.
 const UNRECORDED_OFFSET_MAX_MICROS: u64 = 100_000;
+/// A recorded step that has contact knows no time that is further ahead of the state's time of day.
+const UNRECORDED_LEAD_MAX_MICROS: u64 = 2 * CONTACT_LEAD_MAX_MICROS;
 
 /// A place's steady clock, as one host keeps it.
 #[derive(Clone, Copy, Debug)]
@@ -48,6 +56,7 @@ pub struct Clock {
     wall: Timestamp,
     /// The time of day that the latest step was given, or a later one that a recorded step has read.
     last_step: Timestamp,
+    floor: Option<Timestamp>,
     /// The state's steady clock when this leader began.
     inherited: Timestamp,
 }
@@ -72,10 +81,13 @@ impl Clock {
         };
         let reading = heard.map(|it| it.at(context.now)).or_else(|| by_anchor().map(Timestamp));
         let reading = reading.unwrap_or_default().max(committed.clock);
+        let floor = committed.time_of_day().0.saturating_add(UNRECORDED_LEAD_MAX_MICROS);
+        let has_past = committed.clock > Timestamp::default();
         Clock {
             steady: SteadyClock { reading, read_at: context.now },
             wall: context.wall_clock,
             last_step: Timestamp::default(),
+            floor: has_past.then_some(Timestamp(floor)),
             inherited: committed.clock,
         }
     }
@@ -96,9 +108,7 @@ impl Clock {
     /// The time of day for a new step. The steps of one turn each get a microsecond of their own, so that
     /// agents which seed a generator or make an id from the time do not all get the same.
     pub fn time_for_step(&mut self) -> Timestamp {
-        let next = self.last_step.0.saturating_add(1);
-        let is_near = next.saturating_sub(self.wall.0) <= STEPS_LEAD_MAX_MICROS;
-        self.last_step = if is_near { self.wall.max(Timestamp(next)) } else { self.wall };
+        self.last_step = self.wall.max(Timestamp(self.last_step.0.saturating_add(1)));
         self.last_step
     }
 
@@ -107,25 +117,63 @@ impl Clock {
         self.last_step
     }
 
-    /// Makes new steps start after a time that a recorded step has read, unless its fuel has outrun real time.
-    pub fn pass(&mut self, time: Timestamp) {
-        let reached = self.wall.max(self.last_step).0.saturating_add(WRITER_LEAD_MAX_MICROS);
-        let limit = reached.min(self.wall.0.saturating_add(STEPS_LEAD_MAX_MICROS / 2));
-        if time.0 <= limit {
-            self.last_step = self.last_step.max(time);
+    /// When a step should run again, if the host's clock is too far behind for it to be recorded now.
+    pub fn delay_for(&self, reads: &Reads, effects: &Effects) -> Option<Moment> {
+        let reached_at = |time: Timestamp| {
+            self.steady.read_at.0 + time.0.saturating_sub(self.wall.0).min(LEAD_MAX_MICROS)
+        };
+        if let Some(floor) = self.floor
+            && reads.times.is_some_and(|it| it.first <= floor)
+        {
+            return Some(Moment(reached_at(floor) + 1));
         }
+        let time = effects.timed?.time;
+        // Rounding lets the leader review many blocked steps at once.
+        let due = Moment(reached_at(time) / CONTACT_LEAD_MAX_MICROS * CONTACT_LEAD_MAX_MICROS);
+        self.is_behind(time, CONTACT_LEAD_MAX_MICROS).then_some(due)
+    }
+
+    fn is_behind(&self, time: Timestamp, by_more_than_micros: u64) -> bool {
+        time.0.saturating_sub(self.wall.0) > by_more_than_micros
+    }
+
+    /// Makes new steps start after one that is being recorded. Returns the change that later leaders need to do the same.
+    pub fn pass(&mut self, state: &State, effects: &Effects) -> Option<Change> {
+        let Some(timed) = effects.timed else {
+            // A series may have given it a later start, which must stay its own.
+            if !self.is_behind(effects.starts_at, CONTACT_LEAD_MAX_MICROS) {
+                self.last_step = self.last_step.max(effects.starts_at);
+            }
+            return None;
+        };
+        self.last_step = self.last_step.max(timed.time);
+        let recorded = self.now().0.saturating_add_signed(state.wall_offset_micros);
+        (timed.time.0.saturating_sub(recorded) > UNRECORDED_LEAD_MAX_MICROS)
+            .then(|| Change::WallOffset { micros: self.offset_micros() })
     }
 
     pub fn observe(&mut self, context: Context<'_>) {
         self.steady = SteadyClock { reading: self.steady.at(context.now), read_at: context.now };
         self.wall = context.wall_clock;
+        if self.is_behind(self.last_step, STEPS_LEAD_MAX_MICROS) {
+            self.floor = self.floor.max(Some(std::mem::take(&mut self.last_step)));
+        }
+        let wait_max_micros =
+            LEAD_MAX_MICROS + UNRECORDED_OFFSET_MAX_MICROS + UNRECORDED_LEAD_MAX_MICROS;
+        self.floor = self.floor.filter(|it| !self.is_behind(*it, wait_max_micros));
+    }
+
+    fn offset_micros(&self) -> i64 {
+        self.wall.0.wrapping_sub(self.now().0) as i64
     }
 
     /// The change to record, if the two clocks are no longer as far apart as the state says.
     pub fn poll_offset(&self, state: &State) -> Option<Change> {
-        let micros = self.wall.0.wrapping_sub(self.now().0) as i64;
+        let micros = self.offset_micros();
         let has_changed = micros.abs_diff(state.wall_offset_micros) > UNRECORDED_OFFSET_MAX_MICROS;
-        has_changed.then_some(Change::WallOffset { micros })
+        // Until then, the next leader needs the old difference to find the floor.
+        let has_passed_floor = self.floor < Some(self.wall);
+        (has_changed && has_passed_floor).then_some(Change::WallOffset { micros })
     }
 
     /// For the end of a turn. An earlier leader's clock may have been ahead of this one, so its anchor must

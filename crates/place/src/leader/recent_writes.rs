@@ -9,7 +9,7 @@ use std::ops::Bound::{Included, Unbounded};
 use super::time_order::Marks;
 use crate::ids::{Name, Timestamp};
 use crate::record::Change;
-use crate::step::{Reads, SeriesId};
+use crate::step::{Effects, Reads, SeriesId};
 use crate::store::footprint::{ABSENT_TABLES, Span};
 use crate::store::tables::Tables;
 
@@ -53,12 +53,12 @@ impl RecentWrites {
         self.bytes += TIMED_BYTES;
     }
 
-    /// Whether the step's copy may lack the writes of a step that has read an earlier time than it has.
-    pub fn has_missed_earlier_writer(&self, reads: &Reads) -> bool {
+    /// Whether the step's copy may lack the writes of a step that has read an earlier time than its agent knows.
+    pub fn has_missed_earlier_writer(&self, reads: &Reads, effects: &Effects) -> bool {
         let missed = &self.timed[self.timed.partition_point(|it| it.0 <= reads.version)..];
-        reads.times.is_some_and(|own| {
-            self.has_forgotten(reads) || missed.iter().any(|it| it.1 <= own.last)
-        })
+        let known = effects.timed.map(|it| it.time).or(reads.times.map(|it| it.last));
+        (reads.times.is_some() && self.has_forgotten(reads))
+            || known.is_some_and(|known| missed.iter().any(|it| it.1 <= known))
     }
 
     fn has_forgotten(&self, reads: &Reads) -> bool {

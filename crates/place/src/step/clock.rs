@@ -9,6 +9,7 @@
 use waypoint_machine::Answer;
 
 use super::run::Run;
+use super::{AgentStep, CONTACT_LEAD_MAX_MICROS, Contact, Effects, Reads, TimedContact};
 use crate::agent::resident::{Resident, ResidentOption, Wait, Wakeup};
 use crate::common::version::VERSION_14;
 use crate::ids::Timestamp;
@@ -23,7 +24,7 @@ const READINGS_PER_MICROSECOND: u64 = 20;
 /// If the place is further behind the agent than this, one of the clocks was wrong. The agent then
 /// takes the place's time. Otherwise one brief forward jump of a clock could leave the agent wrong for
 /// days.
-const LEAD_MAX_MICROS: u64 = 2_000_000;
+pub const LEAD_MAX_MICROS: u64 = 2_000_000;
 /// Fuel may put an agent this far ahead of real time, and a step that gets further waits until it is not.
 /// So the next step accepts the lead, even at a host whose clock is a little behind.
 const LEAD_BY_FUEL_MAX_MICROS: u64 = LEAD_MAX_MICROS / 4;
@@ -33,6 +34,10 @@ const STRIDE_MAX_MICROS: u64 = 10_000;
 pub struct AgentClock {
     time_of_day: Timestamp,
     /// The agent's last reading before this step, unless that is too far ahead.
+    carried: Option<Timestamp>,
+    /// The same, moved on by this step's readings and ticks.
+    latest: Option<Timestamp>,
+    /// No reading is earlier.
     earliest: Timestamp,
     readings: u64,
     /// The fuel that had been spent at the last reading, as a time, and how much of that has counted.
@@ -43,16 +48,25 @@ pub struct AgentClock {
 impl AgentClock {
     pub fn new(time_of_day: Timestamp, last_reading: Option<Timestamp>) -> AgentClock {
         let is_near = |last: &Timestamp| last.0.saturating_sub(time_of_day.0) <= LEAD_MAX_MICROS;
-        let earliest = last_reading.filter(is_near).unwrap_or_default();
-        AgentClock { time_of_day, earliest, readings: 0, spent_micros: 0, by_fuel_micros: 0 }
+        let carried = last_reading.filter(is_near);
+        AgentClock {
+            time_of_day,
+            carried,
+            latest: carried,
+            earliest: carried.unwrap_or_default(),
+            readings: 0,
+            spent_micros: 0,
+            by_fuel_micros: 0,
+        }
     }
 
     /// Moves on to a microsecond after the agent's last reading, and returns that time. A child starts
     /// with its maker's last reading, so those of a maker that is ahead would otherwise all read the same.
     pub fn tick(&mut self, last_reading: Timestamp) -> Timestamp {
         let next = Timestamp(last_reading.0.saturating_add(1));
-        (self.earliest, self.readings) =
-            (AgentClock::new(self.time_of_day, Some(next)).earliest, 0);
+        if self.latest.is_some() {
+            (self.latest, self.earliest, self.readings) = (Some(next), next, 0);
+        }
         next
     }
 
@@ -61,14 +75,17 @@ impl AgentClock {
         self.by_fuel_micros.saturating_sub(LEAD_BY_FUEL_MAX_MICROS)
     }
 
-    /// The place's own time at the last reading.
-    pub fn time_of_place(&self) -> Timestamp {
-        Timestamp(self.time_of_day.0.saturating_add(self.by_fuel_micros))
-    }
-
-    /// The same as [`AgentClock::duration_min_micros`] for a step that writes, which other agents' steps must be able to follow.
-    pub fn writer_duration_min_micros(&self) -> u64 {
-        self.by_fuel_micros.saturating_sub(super::WRITER_LEAD_MAX_MICROS)
+    /// Completes the effects of a step that has run to its end.
+    pub fn note_contact(&self, step: &AgentStep, reads: &Reads, effects: &mut Effects) {
+        let Some(time) = self.latest else { return };
+        let Some(contact) = Contact::of_step(&step.resident, reads, effects) else { return };
+        effects.timed = Some(TimedContact { contact, time });
+        // The gate discards a step that is too far ahead. That cures a lead which the agent has brought along,
+        // but the step's own would be the same at each attempt. The margin is for the host's two clocks.
+        let allowed =
+            Timestamp(step.time_of_day.0.saturating_add(CONTACT_LEAD_MAX_MICROS * 9 / 10));
+        let own_lead = time.0.saturating_sub(allowed.max(self.carried.unwrap_or_default()).0);
+        effects.earliest_end.0 = effects.earliest_end.0.max(step.clock.0 + own_lead);
     }
 
     pub fn read(&mut self, fuel_spent: u64) -> Timestamp {
@@ -80,7 +97,8 @@ impl AgentClock {
         let by_calls =
             self.earliest.0.saturating_add(self.readings.div_ceil(READINGS_PER_MICROSECOND));
         self.readings += 1;
-        self.time_of_place().max(Timestamp(by_calls))
+        let by_fuel = self.time_of_day.0.saturating_add(self.by_fuel_micros);
+        *self.latest.insert(Timestamp(by_fuel.max(by_calls)))
     }
 }
 

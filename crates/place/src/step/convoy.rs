@@ -95,11 +95,11 @@ impl Stint {
             let effects = if is_suspect { None } else { step.attempt(Tier::Inline, &mut fuel) };
             fuel_spent += fuel;
             fuels.push(fuel);
+            *last_time = effects.as_ref().map(|it| step.ends_at(it)).or(*last_time);
             // A paused step may share pages of the tables.
             drop(step.paused);
             tables = step.tables;
             if let Some(effects) = &effects {
-                *last_time = step.reads.times.map(|it| it.last).or(*last_time);
                 bytes += effects.size_bytes();
                 tables.write_all(&effects.writes);
                 writes.push_back((number, effects.writes.clone()));

@@ -7,6 +7,7 @@ mod backstop;
 mod block;
 mod cancel;
 mod clock;
+mod contact;
 mod convoy;
 mod failure;
 mod hold;
@@ -30,6 +31,8 @@ use waypoint_machine::{Program, TableOperation};
 
 pub use self::block::Cue;
 use self::cancel::ends_unrun;
+pub(crate) use self::clock::LEAD_MAX_MICROS;
+pub use self::contact::{Contact, TimedContact};
 pub use self::convoy::{Queued, StepResult, Stint, StintDone, Track};
 use self::pause::Paused;
 pub use self::reads::Reads;
@@ -47,8 +50,9 @@ use crate::store::tables::{Tables, Write};
 
 /// If steps start further ahead of the host's clock than this, the clock was put back, and they follow it.
 pub(crate) const STEPS_LEAD_MAX_MICROS: u64 = 100_000;
-/// A step that writes is recorded with its `now()` at most this far ahead of its place's. No inline step has the fuel for more.
-pub(crate) const WRITER_LEAD_MAX_MICROS: u64 = 200;
+/// A step that has [`Contact`] is recorded only once its time is at most this far ahead of the host's clock.
+/// Hosts' clocks usually differ by less, so that few visitors wait.
+pub(crate) const CONTACT_LEAD_MAX_MICROS: u64 = 10_000;
 
 /// All that an agent's step depends on.
 pub struct AgentStep {
@@ -102,8 +106,11 @@ pub struct Effects {
     pub needs_larger_host: bool,
     /// When the step began, by the place's steady clock.
     pub clock: Timestamp,
+    /// The time of day that it was given.
+    pub starts_at: Timestamp,
     /// It must not be recorded before this, or the agent would see its clock go back.
     pub earliest_end: Timestamp,
+    pub timed: Option<TimedContact>,
 }
 
 impl Effects {
@@ -152,9 +159,14 @@ impl AgentStep {
         self.stop.as_ref().is_some_and(|stop| stop.load(Relaxed))
     }
 
-    /// For a step that was prepared before the one ahead of it had run. `time` is the last that any of those has read.
+    /// The time after which the next step of its series or convoy must start.
+    fn ends_at(&self, effects: &Effects) -> Timestamp {
+        effects.timed.map_or(self.starts_at, |it| it.time.max(self.starts_at))
+    }
+
+    /// For a step that was prepared before the one ahead of it had run.
     fn start_after(&mut self, time: Timestamp) {
-        if time.0.saturating_sub(self.starts_at.0) < STEPS_LEAD_MAX_MICROS {
+        if time.0.saturating_sub(self.time_of_day.0) < STEPS_LEAD_MAX_MICROS {
             self.starts_at = self.starts_at.max(Timestamp(time.0.saturating_add(1)));
         }
     }
@@ -236,7 +248,9 @@ impl AgentStep {
             only_stops: false,
             needs_larger_host: false,
             earliest_end: Timestamp::default(),
+            timed: None,
             clock: self.clock,
+            starts_at: self.starts_at,
         }
     }
 }

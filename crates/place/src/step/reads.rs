@@ -37,7 +37,7 @@ pub struct Reads {
     pub series: Option<SeriesId>,
 }
 
-/// The place's time at a step's first and last calls of `now()`. An agent from a host that is ahead sees later ones.
+/// The answers to a step's first and last calls of `now()`.
 #[derive(Clone, Copy)]
 pub struct Times {
     pub first: Timestamp,

@@ -99,11 +99,9 @@ pub(super) fn run(
     match outcome {
         Ok(None) => {
             run.post_passed_joins();
-            if run.reads.times.is_some() && run.transaction.written_bytes() > 0 {
-                run.effects.earliest_end.0 =
-                    step.clock.0 + run.meters.clock.writer_duration_min_micros();
-            }
-            Ok(Effects { writes: run.transaction.into_writes(), ..run.effects })
+            let mut effects = Effects { writes: run.transaction.into_writes(), ..run.effects };
+            run.meters.clock.note_contact(step, run.reads, &mut effects);
+            Ok(effects)
         }
         Ok(Some(pending)) => Err(run.pause(pending)),
         Err(_) if step.is_stopped() => Err(Dropped::Unfinished),
@@ -504,7 +502,7 @@ impl Run<'_> {
 
     pub(super) fn now(&mut self) -> Timestamp {
         let reading = self.meters.clock.read(self.fuel_spent());
-        self.reads.add_time(self.meters.clock.time_of_place());
+        self.reads.add_time(reading);
         self.effects.earliest_end.0 = self.step.clock.0 + self.meters.clock.duration_min_micros();
         *self.effects.resident.last_reading.insert(reading)
     }

@@ -54,7 +54,7 @@ impl Series {
                 attempts.push((step.id, Attempt::Unfinished(Box::new(step))));
                 break;
             };
-            last_time = step.reads.times.map(|it| it.last).or(last_time);
+            last_time = Some(step.ends_at(&effects));
             let is_last = attempts.len() + 1 == count
                 || tier.allowance().is_none_or(|it| fuel_spent >= it.fuel)
                 || gives_way.as_ref().is_some_and(|it| it.load(Relaxed));

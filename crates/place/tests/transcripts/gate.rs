@@ -10,7 +10,7 @@ use crate::world::{A, World, failures, result};
 const WORK: &str = "def work():\n    for _ in range(60_000): pass\n";
 
 /// Runs the program for half a second, and leaves each step that calls `work` on its worker.
-fn parked(mut world: World, source: &str) -> World {
+pub fn parked(mut world: World, source: &str) -> World {
     world.parks_steps = true;
     world.launch(Limits::default(), &format!("{WORK}{source}"));
     world.pass(0.5);

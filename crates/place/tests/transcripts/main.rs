@@ -53,6 +53,7 @@ mod small_successors;
 mod stale_maps;
 mod stops;
 mod talk;
+mod time_order;
 mod timers;
 mod unwinding;
 mod world;

@@ -17,7 +17,7 @@ use crate::leader::Leader;
 use crate::leader::room::Obstacle;
 use crate::state::State;
 
-/// How often to check whether an agent that waits for the map or for a larger host has been cancelled.
+/// How often to check whether an agent that waits for the map, the clock or a larger host has been cancelled.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What a blocked step waits for.
@@ -31,6 +31,10 @@ pub enum Blocked {
         until: Moment,
     },
     Map(MapWait),
+    /// The host's clock is behind the agent's, or behind an earlier step's.
+    Clock {
+        until: Moment,
+    },
 }
 
 /// The steps that one event may unblock.
@@ -47,14 +51,14 @@ impl Blocked {
         match self {
             Blocked::Outbox(home, owner) => Queue::Outbox(*home, owner.clone()),
             Blocked::Room(_) => Queue::Room,
-            Blocked::LargerHost { .. } | Blocked::Map(_) => Queue::Timed,
+            Blocked::LargerHost { .. } | Blocked::Map(_) | Blocked::Clock { .. } => Queue::Timed,
         }
     }
 
     /// When `Leader::review_timed` must next look at it.
     fn review_at(&self, now: Moment) -> Option<Moment> {
         let deadline = match self {
-            Blocked::LargerHost { until } => Some(*until),
+            Blocked::LargerHost { until } | Blocked::Clock { until } => Some(*until),
             Blocked::Map(wait) => wait.deadline,
             _ => return None,
         };
@@ -157,6 +161,7 @@ impl Leader {
                     self.scheduler.retry_of(id).confirmed = wait.used;
                     true
                 }
+                Blocked::Clock { until } => *until <= now,
                 _ => false,
             };
             if is_over || self.has_missed_cancellation(context, id) {

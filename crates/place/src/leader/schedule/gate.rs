@@ -6,10 +6,11 @@
 //! | the step | what happens to it |
 //! |---|---|
 //! | is heavy, and its owner is resting | It is the first to run after the rest (`rest.rs`). |
+//! | knows a time that the place has not reached | It is blocked until the host's clock has caught up (`time_order.rs`). |
 //! | writes a locked row | It runs again once the lock is released (`locks.rs`). |
 //! | has read rows that have changed since | It runs again with a lock on them (`lanes.rs`). |
 //! | has used a name that now stands for something else | It runs again. |
-//! | has read the time and writes, after a step with a later time | It runs again with a lock that keeps such steps back (`time_order.rs`). |
+//! | has read the time and acts, after a step with a later time | It runs again with a lock that keeps such steps back (`time_order.rs`). |
 //! | fails its agent because this host is small | It is blocked, while a larger host may take over. |
 //! | adds to an outbox that is backed up | It is blocked until that drains. |
 //! | does not fit | It is blocked until there is room (`room.rs`). |
@@ -119,7 +120,9 @@ impl Leader {
     }
 
     fn note_times(&mut self, step: &Finished<'_>) {
-        step.reads.times.inspect(|times| self.clock.pass(times.last));
+        if let Some(change) = self.clock.pass(self.draft.state(), &step.effects) {
+            self.draft.change(change);
+        }
         let (version, writes) = (self.draft.tables().version(), step.effects.writes.len() as u64);
         let recent = &mut self.draft.recent_writes;
         if recent.is_watching()
@@ -140,6 +143,11 @@ impl Leader {
             && !self.scheduler.workers.postponed.contains_key(&id)
         {
             return Err(Discarded::Postponed);
+        }
+        if !effects.only_stops
+            && let Some(until) = self.clock.delay_for(&step.reads, effects)
+        {
+            return Err(Blocked::Clock { until }.into());
         }
         self.check_reads(step)?;
         if effects.needs_larger_host && context.has_other_nodes {
@@ -186,15 +194,17 @@ impl Leader {
         let precedes_writers = writes.is_empty()
             && reads.series.is_none()
             && (has_lapsed || posts.iter().all(|post| post.receiver().is_none()))
-            && !recent.has_missed_earlier_writer(reads);
+            && !recent.has_missed_earlier_writer(reads, &step.effects);
         let changed = match precedes_writers {
             true => None,
             false => recent.first_changed(reads, tables),
         };
-        let passed_marks = Timed::needed_by(launch, reads, &step.effects)
+        let needed_marks = Timed::needed_by(launch, reads, &step.effects);
+        let acts = needed_marks.is_some() || !writes.is_empty();
+        let passed_marks = needed_marks
             .filter(|needed| recent.marks.have_passed(needed, self.clock.latest_of_steps()));
         let mut contested = forbidden_marks.or(passed_marks.map(|it| it.marks)).unwrap_or_default();
-        let writes_out_of_order = !contested.is_empty() && !writes.is_empty();
+        let acts_out_of_order = !contested.is_empty() && acts;
         match (changed, forbidden) {
             (Some(span), _) => contested.add(span),
             (None, Some(write)) => match reads.rows.span_around(&write.table, &write.key) {
@@ -212,7 +222,7 @@ impl Leader {
         }
         lock.inspect(|lock| contested.add_all(&lock.contested));
         Err(Discarded::Conflict(Box::new(Conflict {
-            is_exclusive: writes_out_of_order
+            is_exclusive: acts_out_of_order
                 || writes.iter().any(|it| contested.has(&it.table, &it.key)),
             contested,
             read: reads.rows.clone(),
