@@ -7,30 +7,27 @@ from trail import burn
 scratch = rebind("scratch")
 
 
-def note() -> None:
-    scratch.put(f"time {scratch.add('notes', 1):06}", now())
-
-
 def chronicler(visits: int) -> None:
     for _ in range(visits):
         travel(places()[int(random() * len(places()))])
         if random() < 0.5:
             sleep(random() / 5)
-        note()
+        first = now()
         if random() < 0.2:
             burn(60_000)
         for _ in range(10 if random() < 0.1 else 0):
             spawn(int)
-        note()
+        scratch.put(f"visit {scratch.add('count', 1):06}", [first, now()])
 
 
 def main(chroniclers: int, visits: int) -> int:
     for child in [spawn(chronicler, visits) for _ in range(chroniclers)]:
         child.join()
-    notes = 0
+    total = 0
     for place in places():
         travel(place)
-        times = [time for _, time in scratch.scan("time ")]
-        assert times == sorted(set(times)), "a step took effect behind a later one"
-        notes += len(times)
-    return notes
+        latest = 0
+        for key, (first, last) in scratch.scan("visit "):
+            assert latest < first <= last, f"{key} read {first} and {last}, after {latest}"
+            latest, total = last, total + 1
+    return total

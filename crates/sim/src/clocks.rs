@@ -280,7 +280,9 @@ fn a_lone_node_trusts_no_clock_after_a_restart_and_its_sleeps_still_end() {
 #[test]
 fn steps_keep_the_order_of_their_times_while_clocks_differ_and_leaders_change() {
     for (seed, skew_max_us) in (0..).zip([5_000, 80_000, 1_900_000].repeat(4)) {
-        let (sim, mut random) = (&Sim::unobserved(Scenario::calm(3)), Random::new(seed));
+        let mut scenario = Scenario::calm(3);
+        Arc::make_mut(&mut scenario.map).initial_tables = vec!["scratch".into()];
+        let (sim, mut random) = (&Sim::unobserved(scenario), Random::new(seed));
         let told = sim.drive(async {
             sim.world().hosts.iter_mut().for_each(|host| host.clock.make_true());
             NODES.into_iter().try_for_each(|node| sim.world().start(node))?;
@@ -291,7 +293,7 @@ fn steps_keep_the_order_of_their_times_while_clocks_differ_and_leaders_change() 
                 let result = outcome
                     .as_ref()
                     .map(|it| it.result.as_deref().map_err(|it| &it.failure.traceback));
-                require!(result == Some(Ok("960")), "{result:?}");
+                require!(result == Some(Ok("480")), "{result:?}");
                 Ok(())
             };
             let trouble = async {
