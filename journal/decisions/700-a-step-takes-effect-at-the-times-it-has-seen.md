@@ -31,3 +31,12 @@ A step that sets a timeout, is woken by one, reads a remote table or ends raises
 
 Overlapping steps that read the time and write still run again. Reserving a span of time for each, and committing them in that order, might avoid that. It was not tried.
 The readings inside a transaction block come from its rehearsal, and are not ordered.
+
+## What it cost
+
+Three nights each of `--visit money --agents 1000 --state 4KiB`, with development builds on a machine that was overloaded by other work, showed no difference beyond their noise.
+
+| | hops/s | CPU for each hop | steps that ran again |
+|---|---|---|---|
+| before | 3,149 to 4,368 | 928 to 1,019 µs | 697 to 984 |
+| after | 3,987 to 5,126 | 896 to 935 µs | 718 to 778 |
