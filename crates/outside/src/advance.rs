@@ -8,8 +8,11 @@
 
 use std::sync::Arc;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use futures_util::FutureExt;
+use tokio::sync::{Semaphore, oneshot};
 use waypoint_place::{Cue, Name, Rehearsal};
+
+use crate::turns::{FirstTurn, Turn, Turns};
 
 const SMALL_BYTES_MAX: usize = 16 << 20;
 
@@ -18,7 +21,7 @@ type Task = Box<dyn FnOnce() + Send>;
 pub struct Advance {
     run: Arc<dyn Fn(&mut Rehearsal) -> Cue + Send + Sync>,
     spawn: Box<dyn Fn(Name, Task) + Send + Sync>,
-    turns: Arc<Semaphore>,
+    turns: Turns,
     waiting_kib: Arc<Semaphore>,
 }
 
@@ -34,31 +37,29 @@ impl Advance {
         Advance {
             run: Arc::new(run),
             spawn: Box::new(spawn),
-            turns: Semaphore::new(turns).into(),
+            turns: Turns::new(turns),
             waiting_kib: Semaphore::new(waiting_bytes_max >> 10).into(),
         }
     }
 
     /// For a rehearsal that has not begun. It keeps the turn to its end.
-    pub(crate) async fn give_turn(&self, rehearsal: &mut Rehearsal) {
-        let turn = self.turns.clone().acquire_owned().await;
-        rehearsal.attachment = Some(Box::new(turn.expect("the semaphore is never closed")));
+    pub(crate) async fn give_turn(&self, rehearsal: &mut Rehearsal, first: &FirstTurn) {
+        rehearsal.attachment = Some(Box::new(self.turns.take(first).await));
     }
 
     /// Gives [`Cue::TooLong`] if the rehearsal needs a turn. Fails only if the host has dropped the task.
     pub(crate) async fn next_cue(
         &self,
         mut rehearsal: Rehearsal,
+        first: &FirstTurn,
     ) -> Result<(Cue, Rehearsal), oneshot::error::RecvError> {
         if rehearsal.is_quick() {
             return Ok(((self.run)(&mut rehearsal), rehearsal));
         }
-        let held = rehearsal.attachment.as_ref().and_then(|it| it.downcast_ref());
-        let has_turn =
-            held.is_some_and(|it: &OwnedSemaphorePermit| Arc::ptr_eq(it.semaphore(), &self.turns));
+        let has_turn = rehearsal.attachment.as_ref().is_some_and(|it| it.is::<Turn>());
         let tenant = rehearsal.owners_work().map(|(launch, _)| launch.tenant().into());
-        let (run, turns, waiting_kib) =
-            (self.run.clone(), self.turns.clone(), self.waiting_kib.clone());
+        let (run, turns, first, waiting_kib) =
+            (self.run.clone(), self.turns.clone(), first.clone(), self.waiting_kib.clone());
         let (sender, advanced) = oneshot::channel();
         let task = move || {
             // The attempt has been withdrawn.
@@ -69,10 +70,12 @@ impl Advance {
             if !has_turn && rehearsal.held_bytes() > SMALL_BYTES_MAX {
                 let kib = u32::try_from(rehearsal.held_bytes() >> 10).unwrap_or(u32::MAX);
                 rehearsal.attachment = None;
-                match waiting_kib.try_acquire_many_owned(kib).or_else(|_| turns.try_acquire_owned())
-                {
-                    Ok(room) => rehearsal.attachment = Some(Box::new(room)),
-                    Err(_) => cue = rehearsal.give_up(),
+                if let Ok(room) = waiting_kib.try_acquire_many_owned(kib) {
+                    rehearsal.attachment = Some(Box::new(room));
+                } else if let Some(turn) = turns.take(&first).now_or_never() {
+                    rehearsal.attachment = Some(Box::new(turn));
+                } else {
+                    cue = rehearsal.give_up();
                 }
             }
             let _ = sender.send((cue, rehearsal));

@@ -18,7 +18,7 @@ use hyper::client::conn::http1::{self, SendRequest};
 use hyper::header::{
     AUTHORIZATION, CONTENT_LENGTH, HOST, HeaderMap, HeaderName, HeaderValue, USER_AGENT,
 };
-use hyper::{Method, Request, Uri};
+use hyper::{Method, Request, StatusCode, Uri};
 use hyper_util::rt::TokioIo;
 use percent_encoding::percent_decode_str;
 use rustls::pki_types::ServerName;
@@ -81,7 +81,7 @@ impl Service {
             url,
             timeout: binding.timeout,
             pool: Pool::new(CONNECTIONS_MAX),
-            flaws: Flaws::default(),
+            flaws: Flaws::new(binding.timeout),
             room: Room::new(),
         })
     }
@@ -95,7 +95,7 @@ impl Service {
     /// The connection is not kept, because a server that takes one at a time would wait for its request.
     pub async fn probe(&self) -> Result<(), String> {
         let _permit = self.pool.permit().await;
-        connect_in_time(self.connect()).await.map(drop)
+        connect_in_time(self.connect()).await.map(drop).inspect_err(|_| self.flaws.note_outage())
     }
 
     /// Fails only if the request has certainly not left.
@@ -103,6 +103,7 @@ impl Service {
         &self,
         request: &HttpRequest,
         idempotency_key: u128,
+        is_repeat: bool,
         has_effect: bool,
         consent: &Consent,
     ) -> Result<AttemptResult, String> {
@@ -116,7 +117,17 @@ impl Service {
         let mut connection = connect_in_time(self.reuse_or_connect(idle_time_max)).await?;
         consent.obtain().await;
         let deadline = Instant::now() + limit;
+        let timed_out = || format!("it timed out after {limit:?}");
         let read = match timeout_at(deadline, connection.try_send_request(request)).await {
+            // A service answers so while it is still at work on a request with the same key.
+            Ok(Ok(response))
+                if is_repeat
+                    && response.status() == StatusCode::CONFLICT
+                    && !self.flaws.is_lasting(idempotency_key, None, limit) =>
+            {
+                let why = "it answers 409, perhaps because an earlier attempt is still under way";
+                return Ok(AttemptResult::Unanswered(why.to_owned()));
+            }
             Ok(Ok(response)) => self.room.read(response, deadline).await,
             Ok(Err(error)) if error.message().is_some() => {
                 return Err(describe(&error.into_error()));
@@ -124,27 +135,32 @@ impl Service {
             Ok(Err(error)) if error.error().is_parse() => {
                 Err(Unread::Broken(error.into_error(), 0))
             }
-            Ok(Err(error)) => Err(Unread::Cut(error.into_error())),
-            Err(_) => Err(Unread::Late),
+            Ok(Err(error)) => return Ok(AttemptResult::Unanswered(describe(error.error()))),
+            Err(_) => return Ok(AttemptResult::Unanswered(timed_out())),
         };
         if matches!(read, Ok(Answer::Bytes(_))) {
             self.pool.give_back(connection);
         }
-        Ok(match read {
-            Ok(answer) => AttemptResult::Answered(answer),
-            Err(Unread::Late) => AttemptResult::Unanswered(format!("it timed out after {limit:?}")),
-            Err(Unread::Cut(error)) => AttemptResult::Unanswered(describe(&error)),
+        let (flaw, is_invalid) = match read {
+            Ok(answer) => return Ok(AttemptResult::Answered(answer)),
+            Err(Unread::Late) => (timed_out(), false),
+            Err(Unread::Cut(error)) => (describe(&error), false),
             Err(Unread::Broken(error, bytes)) => {
-                let flaw = format!(
-                    "the service's response cannot be read beyond {bytes} bytes of its body: {}",
-                    describe(&error)
-                );
-                match self.flaws.is_lasting(idempotency_key, &flaw, limit) {
-                    true => AttemptResult::Answered(Answer::Error(Problem::ValueError, flaw)),
-                    false => AttemptResult::Unanswered(flaw),
-                }
+                let why = describe(&error);
+                (
+                    format!(
+                        "the service's response cannot be read beyond {bytes} bytes of its body: {why}"
+                    ),
+                    true,
+                )
             }
-        })
+        };
+        if !self.flaws.is_lasting(idempotency_key, is_invalid.then_some(&flaw), limit) {
+            return Ok(AttemptResult::Unanswered(flaw));
+        }
+        let message =
+            format!("no response was whole, but the call may have had its effect: {flaw}");
+        Ok(AttemptResult::Answered(Answer::Error(Problem::ValueError, message)))
     }
 
     fn build(&self, request: &HttpRequest, key: u128) -> hyper::http::Result<Request<Full<Bytes>>> {

@@ -8,13 +8,14 @@
 //! - **No text that a driver returns contains a secret of its binding.**
 //!
 //! `http.rs` is the driver for services, and `postgres/` for databases. `pool.rs` keeps connections, and `tls.rs` chooses whom to trust.
-//! `advance.rs` runs the code of a transaction block.
+//! `advance.rs` runs the code of a transaction block, and `turns.rs` limits the large ones.
 
 mod advance;
 mod http;
 mod pool;
 mod postgres;
 mod tls;
+mod turns;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -26,7 +27,7 @@ use waypoint_place::{Exchange, Task};
 
 pub use crate::advance::Advance;
 use crate::http::Service;
-use crate::postgres::{Database, Warrant};
+use crate::postgres::{Database, Fence, Warrant};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const TIDYING_INTERVAL: Duration = Duration::from_secs(1);
@@ -89,8 +90,16 @@ impl Drivers {
             (Driver::Http(service), Task::Probe) => {
                 service.probe().await.map(|()| AttemptResult::Reachable)
             }
-            (Driver::Http(service), Task::Http { request, idempotency_key }) => {
-                service.call(request, *idempotency_key, exchange.is_marked, &exchange.consent).await
+            (Driver::Http(service), Task::Http { request, idempotency_key, is_repeat }) => {
+                service
+                    .call(
+                        request,
+                        *idempotency_key,
+                        *is_repeat,
+                        exchange.is_marked,
+                        &exchange.consent,
+                    )
+                    .await
             }
             (
                 Driver::Postgres(database),
@@ -98,10 +107,8 @@ impl Drivers {
             ) => {
                 let awaits_dump =
                     async { if *is_resumed { Some(false) } else { had_commits.await } };
-                database
-                    .fence(*identity, slots, *may_create, baseline, awaits_dump)
-                    .await
-                    .map(AttemptResult::Fenced)
+                let fence = Fence { identity: *identity, slots, may_create: *may_create, baseline };
+                database.fence(fence, awaits_dump).await.map(AttemptResult::Fenced)
             }
             (Driver::Postgres(database), Task::Transact { identity, slot, baseline, script }) => {
                 let (identity, slot, consent) = (*identity, *slot, &*exchange.consent);

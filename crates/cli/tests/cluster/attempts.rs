@@ -267,11 +267,11 @@ fn a_database_in_which_nothing_has_committed_needs_no_resume() {
     assert_eq!(cluster.results("another").len(), 1);
 }
 
-/// Starts the cluster's one node with 2 GiB of memory.
-fn start_small_node(cluster: &Cluster) -> (tempfile::TempDir, Running) {
+/// Starts the cluster's one node with so much memory.
+fn start_small_node(cluster: &Cluster, gib: u64) -> (tempfile::TempDir, Running) {
     let data = tempfile::tempdir().unwrap();
     let mut serve = Command::new("sh");
-    serve.args(["-c", "ulimit -d 2097152 && exec \"$@\"", "sh", BINARY, "serve"]);
+    serve.args(["-c", &format!("ulimit -d {} && exec \"$@\"", gib << 20), "sh", BINARY, "serve"]);
     let node =
         Running::start(serve.arg(cluster.directory()).args(["n0", "--data", text(data.path())]));
     cluster.wait_until_serving();
@@ -279,10 +279,19 @@ fn start_small_node(cluster: &Cluster) -> (tempfile::TempDir, Running) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: large blocks")]
 fn a_slow_database_delays_no_large_block_on_another() {
+    write_beside_a_slow_database(2);
+}
+
+#[test]
+#[should_panic(expected = "known issue: large blocks")]
+fn a_slow_database_delays_no_large_block_on_a_node_with_one_turn() {
+    write_beside_a_slow_database(1);
+}
+
+fn write_beside_a_slow_database(node_gib: u64) {
     let cluster = Cluster::stopped(1, 2);
-    let (_data, _node) = start_small_node(&cluster);
+    let (_data, _node) = start_small_node(&cluster, node_gib);
     let [slow, quick] = ["depot-0", "depot-1"].map(|place| {
         let postgres = Postgres::start().unwrap();
         sql(&postgres, "create table stock (); create table ledger (agent int)");
@@ -309,7 +318,7 @@ fn a_slow_database_delays_no_large_block_on_another() {
 #[test]
 fn blocks_that_hold_much_memory_take_turns() {
     let (cluster, postgres) = (Cluster::stopped(1, 2), Postgres::start().unwrap());
-    let (_data, node) = start_small_node(&cluster);
+    let (_data, node) = start_small_node(&cluster, 2);
     bind(&cluster, "depot-0", &postgres.url());
     let program = "
 from waypoint import rebind

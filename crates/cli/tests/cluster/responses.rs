@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustls::{ServerConfig, ServerConnection, StreamOwned};
 use serde_json::{Value, json};
@@ -190,15 +190,63 @@ fn an_early_response_that_a_reset_ends_does_not_pass_for_a_whole_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: it is tried for ever")]
-fn a_call_ends_although_its_service_always_states_too_great_a_length() {
-    let requests = Arc::new(AtomicUsize::new(0));
-    let counted = requests.clone();
-    let cluster = cluster_of(serve(move |mut stream| {
-        number_asked(&stream)?;
-        let length = if counted.fetch_add(1, SeqCst) < 16 { 9 } else { 2 };
-        write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: {length}\r\n\r\nok").ok()
+fn a_call_ends_although_its_service_never_finishes_a_response() {
+    let requests = AtomicUsize::new(0);
+    let port = serve(move |mut stream| {
+        let (number, count) = (number_asked(&stream)?, requests.fetch_add(1, SeqCst) + 1);
+        let chunk = format!("{count:x}\r\n{}\r\n", "x".repeat(count));
+        let rests = [
+            "Content-Length: 9\r\n\r\nok",
+            "Content-Length: 9\r\n\r\nok",
+            "Content-Length: 9\r\n\r\n",
+            &format!("Transfer-Encoding: chunked\r\n\r\n{chunk}"),
+            &format!("Transfer-Encoding: chunked\r\n\r\n{chunk}nuts"),
+        ];
+        stream.write_all(format!("HTTP/1.1 200 OK\r\n{}", rests[number]).as_bytes()).ok()?;
+        // The first keeps its connection open.
+        (number == 0).then(|| _ = stream.read(&mut [0]))
+    });
+    let cluster = cluster_with(json!({"http": format!("http://127.0.0.1:{port}"), "timeout": 2}));
+    let began = Instant::now();
+    assert_eq!(results(&cluster, 5, "text(service.get, str(number))"), ["ValueError"; 5]);
+    assert!(began.elapsed() >= Duration::from_secs(60), "an outage would have failed them");
+}
+
+#[test]
+fn a_repeat_that_meets_its_own_first_attempt_does_not_return_the_conflict() {
+    let requests = [0; 3].map(AtomicUsize::new);
+    let port = serve(move |mut stream| {
+        let number = number_asked(&stream)?;
+        let status = match (number, requests[number].fetch_add(1, SeqCst)) {
+            (0 | 1, 0) => return None,
+            (0, 4..) | (2, 1..) => 201,
+            _ => 409,
+        };
+        write!(stream, "HTTP/1.0 {status} Whatever\r\nContent-Length: 0\r\n\r\n").ok()
+    });
+    let url = format!("http://127.0.0.1:{port}");
+    let cluster = cluster_with(json!({"http": url, "idempotent": true, "timeout": 6}));
+    let post = "service.post(str(number), timeout=600).status";
+    assert_eq!(results(&cluster, 3, post), [201, 409, 409]);
+}
+
+#[test]
+fn any_collection_repeats_its_field_and_bad_json_raises_the_usual_error() {
+    let cluster = cluster_of(serve(|mut stream| {
+        let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+        let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+        write!(stream, "HTTP/1.0 200 OK\r\n\r\n{}", head.first()?.split(' ').nth(1)?).ok()
     }));
-    results(&cluster, 1, "text(service.get, '/1')");
-    assert!(requests.load(SeqCst) <= 16, "known issue: it is tried for ever");
+    let program = "
+    import collections, ipaddress, json
+    values = {1}, range(2), {3: 4}.keys(), {3: 4}.values(), map(str, [5]), collections.deque([6]), bytearray(b'78'),\\
+        ipaddress.ip_network('10.0.0.0/31')
+    response = service.get('', params=zip('abcdefgh', values))
+    try:
+        response.json()
+    except json.JSONDecodeError as error:
+        return error.doc
+";
+    cluster.launch(&format!("{PRELUDE}{program}"), "b", &launches(1, "depot-0"));
+    assert_eq!(cluster.results("b"), ["/?a=1&b=0&b=1&c=3&d=4&e=5&f=6&g=78&h=10.0.0.0%2F31"]);
 }

@@ -717,3 +717,116 @@ fn only_the_statement_that_crashes_the_database_fails() {
     });
     assert_eq!(site.cluster.results("neighbour"), [Value::Null]);
 }
+
+#[test]
+fn a_deferred_trigger_that_crashes_the_database_fails_its_transaction() {
+    let site = Site::new(1, DEFERRING);
+    site.postgres
+        .run("psql", &["-calter system set fsync = off", "-cselect pg_reload_conf()"])
+        .unwrap();
+    let program = r#"
+    crash = "copy (select) to program 'kill -9 $PPID'"
+    return block(lambda: db.execute('insert into notes values ($1)', crash)), db.execute('table notes')"#;
+    assert_eq!(site.result(program), json!(["57P02", 0]));
+}
+
+#[test]
+fn a_deferred_trigger_that_ends_its_session_fails_its_transaction_unless_that_passes() {
+    let site = Site::new(1, &format!("{DEFERRING}; create sequence runs"));
+    let program = "
+    def ending(condition):
+        sql = f'select pg_terminate_backend(pg_backend_pid()), pg_sleep(5) where {condition}'
+        return block(lambda: db.execute('insert into notes values ($1)', sql))
+    return ending('true'), ending('nextval($$runs$$) < 5'), db.execute('table notes')";
+    assert_eq!(site.result(program), json!(["57P01", null, 1]));
+}
+
+#[test]
+fn a_functions_seed_reaches_no_later_transaction() {
+    let setup = "create function sample() returns void language sql as 'select setseed(0.5)'";
+    let program = "return len({(value('sample()::text'), value('random()')) for _ in range(3)})";
+    assert_eq!(Site::new(1, setup).result(program), 3);
+}
+
+#[test]
+fn asking_for_a_statements_kind_does_not_run_it() {
+    let setup = "create sequence runs; create table notes (n int); \
+        create procedure note(int) language sql as 'insert into notes values (nextval($$runs$$))'";
+    let program = r#"
+    count = "nextval('runs')"
+    return block('', '-- commit', lambda: db.execute('call note($1)', 1), f'select from {count}', f'select {count} into commit',
+        f'with added as (insert into notes values ({count})) select', 'select from notes for update',
+        f'prepare p as select from {count}', 'execute p', f'do $$ begin perform {count}; end $$;'), value(count)"#;
+    assert_eq!(Site::new(1, setup).result(program), json!([null, 7]));
+}
+
+#[test]
+fn a_block_that_begins_with_a_lock_sees_what_was_committed_while_it_waited() {
+    let site = Site::new(1, "create table stock (); create table gate ()");
+    let program = r#"
+    with db.transaction('repeatable read'):
+        for statement in 'set local work_mem = 77 --', 'show work_mem', 'notify news', '/**/ LOCK stock':
+            db.execute(statement)
+        return db.execute('table stock'), value("current_setting('work_mem')")"#;
+    std::thread::scope(|scope| {
+        let holder = format!("insert into stock default values; {WAIT_AT_GATE}");
+        let postgres = &site.postgres;
+        scope.spawn(move || sql(postgres, &holder));
+        wait_until("the table is locked", || sleepers(postgres) == 1);
+        site.launch("b", program);
+        wait_until("the block waits", || {
+            sql(postgres, "select count(*) from pg_locks where not granted") == 1
+        });
+        sql(postgres, "insert into gate default values");
+    });
+    assert_eq!(site.cluster.results("b"), [json!([1, "77kB"])]);
+}
+
+#[test]
+fn a_foreign_write_is_not_repeated_if_its_node_never_hears_that_the_commit_has_failed() {
+    let mut site = Site::new(1, "create sequence gate");
+    make_foreign_ledger(&site.postgres);
+    let setup = "create function slow() returns trigger language plpgsql as \
+            'begin while not (select is_called from public.gate) loop perform pg_sleep(0.05); end loop; return null; end'; \
+        create constraint trigger slow after insert on entries initially deferred for each row execute function slow(); \
+        create table stock (qty int)";
+    sql(&site.postgres, setup);
+    let count = "insert into stock select count(*) from stock";
+    site.launch("b", &format!("block('{count}', 'insert into ledger values (1)')"));
+    wait_until("the other server is committing", || sleepers(&site.postgres) == 1);
+    site.cluster.cut_power();
+    let conflict = format!("begin isolation level serializable; {count}; commit");
+    sql(&site.postgres, &format!("{conflict}; select nextval('gate')"));
+    let outcome = site.cluster.outcomes("b").remove(0);
+    assert_eq!(sql(&site.postgres, "select count(*) from entries"), 1);
+    assert_eq!(outcome["error"]["type"], "InDoubt");
+}
+
+#[test]
+fn none_is_refused_as_json_once_an_agent_has_taken_a_json_null_from_a_row() {
+    let site = Site::new(1, "create table docs (doc jsonb); create extension dblink");
+    site.cluster.write("job.py", include_str!("programs/json_nulls.py"));
+    site.cluster.run(&["run", "job.py"], "").succeeds();
+}
+
+#[test]
+#[should_panic(expected = "known issue TR2")]
+fn a_json_null_that_another_agent_has_taken_from_its_row_is_not_stored_as_null() {
+    let program = r#"
+    from waypoint import spawn
+    try:
+        return db.execute('insert into docs values ($1)', spawn(value, "jsonb 'null'").join())
+    except TypeError:
+        return 0"#;
+    assert_eq!(Site::new(1, "create table docs (doc jsonb)").result(program), 0, "known issue TR2");
+}
+
+#[test]
+fn a_foreign_write_whose_connection_is_lost_after_its_commit_is_not_in_doubt() {
+    let site = Site::new(1, "");
+    make_foreign_ledger(&site.postgres);
+    // A session hears its own notification once it has committed.
+    let program = "return block('listen a', 'select pg_notify($$a$$, upper($$heard$$))', 'insert into ledger values (1)')";
+    assert_eq!(Proxy::new(&site.postgres, b"HEARD").result(&site, program), Value::Null);
+    assert_eq!(sql(&site.postgres, "select count(*) from entries"), 1);
+}

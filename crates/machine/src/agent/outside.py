@@ -49,7 +49,14 @@ class Response:
         return self.content.decode(charset.replace(",", ";").partition(";")[0].strip('" ') or "utf-8")
 
     def json(self):
-        value = _native("agent.from_json")(self.text.removeprefix("\ufeff"))
+        text = self.text.removeprefix("\ufeff")
+        try:
+            value = _native("agent.from_json")(text)
+        except ValueError:
+            # Only a program that has imported `json` can name its `JSONDecodeError`.
+            if "json.decoder" in _modules:
+                _modules["json.decoder"].JSONDecoder().decode(text)
+            raise
         return _with_decimals(value) if self._decimals else value
 
     def __repr__(self):
@@ -87,16 +94,22 @@ def _with_decimals(value):
 
 
 def _quote(text, safe=_UNRESERVED):
-    data = text if isinstance(text, bytes) else str(text).encode()
+    data = text if isinstance(text, (bytes, bytearray)) else str(text).encode()
     if not data.translate(None, safe):
         return data.decode()
     return "".join([chr(byte) if byte in safe else f"%{byte:02X}" for byte in data])
 
 
+def _is_several(value):
+    """Not all that can be iterated is: a network of addresses has a text of its own."""
+    is_view_or_deque = type(value).__name__.endswith(("dict_keys", "dict_values", "KeysView", "ValuesView", "deque"))
+    return is_view_or_deque or isinstance(value, (list, tuple, set, frozenset, range)) or hasattr(type(value), "__next__")
+
+
 def _form(fields):
     """As in `requests`, a list repeats its field, and `None` leaves it out."""
     fields = fields.items() if hasattr(fields, "items") else fields
-    fields = [(name, each) for name, value in fields for each in (value if isinstance(value, (list, tuple)) else [value])]
+    fields = [(name, each) for name, value in fields for each in (value if _is_several(value) else [value])]
     return "&".join([f"{_quote(name)}={_quote(value)}" for name, value in fields if value is not None])
 
 

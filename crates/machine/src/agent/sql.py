@@ -23,6 +23,7 @@ _WIDENING = [_INT4, _INT8, _FLOAT8, _NUMERIC]
 _LIST, _JSON_STRING, _LIST_FROM_JSON = (1,), (2,), (3,)
 # Nor these. As JSON, such a value has two meanings, so the driver commits no write that has taken it for JSON.
 _JSON_DOCUMENT, _NULL_OR_JSON_NULL = (4,), (5,)
+_AMBIGUOUS_LISTS = {_LIST: (6,), _JSONB[1:]: (7,)}
 
 # `None` cannot be marked as other values are. Once this is set, any `None` may stand for JSON's null.
 _has_read_json_null = False
@@ -37,6 +38,43 @@ class _JsonString(str):
 
 class _JsonDocument(str):
     """A JSON string that spells an object or a list. A program may pass it on to be kept, or to be parsed."""
+
+
+class _RowWithNull(dict):
+    """A row with JSON's null in the columns `_nulls`. It marks any agent that takes one out, wherever the row was read."""
+
+    _nulls = ()
+
+    def _hand_out(self, names):
+        global _has_read_json_null
+        if any([name in self._nulls for name in names]):
+            _has_read_json_null = True
+        return super()
+
+    def __getitem__(self, name):
+        return self._hand_out([name]).__getitem__(name)
+
+    def get(self, name, default=None):
+        return self._hand_out([name]).get(name, default)
+
+    def setdefault(self, name, default=None):
+        return self._hand_out([name]).setdefault(name, default)
+
+    def pop(self, name, *default):
+        return self._hand_out([name]).pop(name, *default)
+
+    def popitem(self):
+        return self._hand_out(self._nulls).popitem()
+
+    def values(self):
+        return self._hand_out(self._nulls).values()
+
+    def items(self):
+        return self._hand_out(self._nulls).items()
+
+    def __iter__(self):
+        """With this method, a copy such as `dict(row)` or `**row` goes through `__getitem__`."""
+        return super().__iter__()
 
 
 class _Interval(timedelta):
@@ -118,6 +156,12 @@ def _dump_array(item, types):
     return '"' + text.replace("\\", "\\\\").replace('"', '\\"') + '"'
 
 
+def _is_ambiguous(item):
+    if isinstance(item, list):
+        return any(map(_is_ambiguous, item))
+    return _has_read_json_null if item is None else type(item) in (_JsonString, _JsonDocument)
+
+
 def _fits_floats(item):
     return all(map(_fits_floats, item)) if isinstance(item, list) else not isinstance(item, int) or float(item) == item
 
@@ -180,7 +224,6 @@ def _ask(native, *arguments):
 
 
 def perform(handle, sql, values, wants_rows):
-    global _has_read_json_null
     parameters = []
     for value in values:
         oids, text = _dump(value)
@@ -188,12 +231,12 @@ def perform(handle, sql, values, wants_rows):
             oids = _JSON_DOCUMENT
         elif value is None and _has_read_json_null:
             oids = _NULL_OR_JSON_NULL
+        elif oids in _AMBIGUOUS_LISTS and _is_ambiguous(value):
+            oids = _AMBIGUOUS_LISTS[oids]
         parameters += oids[0], text
     answer = _ask(_sql, handle._place, handle._name, sql, parameters, wants_rows)
     if not wants_rows:
         return answer
-    if "json_null" in answer:
-        _has_read_json_null = True
     for name, kind in answer["kinds"].items():
         if kind != "json" or handle._decimals:
             for row in answer["rows"]:
@@ -201,7 +244,13 @@ def perform(handle, sql, values, wants_rows):
     for index, name, bounds, detail in answer.get("originals", ()):
         row = answer["rows"][index]
         row[name] = _with_original(row[name], answer["kinds"].get(name), bounds, detail)
-    return answer["rows"]
+    rows = answer["rows"]
+    for index, position in answer.get("json_nulls", ()):
+        if type(row := rows[index]) is dict:
+            row = rows[index] = _RowWithNull(row)
+            names = list(row)
+        row._nulls += (names[position],)
+    return rows
 
 
 class Transaction:

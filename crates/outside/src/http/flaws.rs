@@ -1,41 +1,84 @@
 //! Telling a response that a fault has broken from one that its service always sends so.
 //!
-//! One such response looks the same in both cases. But a fault seldom garbles it at the same byte again and again.
+//! One such response looks the same in both cases. But a fault seldom garbles it at the same byte again and again. An outage
+//! may well cut each one short at the same byte, so there only time can tell.
 
 use std::collections::HashMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 /// With a leader's pauses, so many attempts take over ten seconds.
 const REPEATS_MAX: u32 = 12;
+/// A service may begin responses and finish none for so many of its binding's timeouts.
+const PATIENCE_IN_TIMEOUTS: u32 = 10;
+const PATIENCE_MIN: Duration = Duration::from_secs(60);
 /// Longer than the wait for a call's next attempt.
 const LIFETIME: Duration = Duration::from_secs(60);
 
-/// By a call's key, how its latest responses were broken.
-#[derive(Default)]
-pub struct Flaws(Mutex<HashMap<u128, Repeated>>);
+pub struct Flaws {
+    /// By a call's key, how its latest responses were broken.
+    calls: Mutex<HashMap<u128, Streak>>,
+    patience: Duration,
+}
 
-struct Repeated {
-    flaw: String,
-    times: u32,
+struct Streak {
+    began: Instant,
+    responses: u32,
+    /// How the latest was invalid, and how many in a row were invalid in that way.
+    invalidity: Option<(String, u32)>,
     kept_until: Instant,
 }
 
 impl Flaws {
-    /// Notes a broken response, and returns whether there is no use in asking again.
-    pub fn is_lasting(&self, key: u128, flaw: &str, timeout: Duration) -> bool {
-        let mut all = self.0.lock();
-        let times = 1 + all.get(&key).filter(|it| it.flaw == flaw).map_or(0, |it| it.times);
-        let kept_until = Instant::now() + LIFETIME + timeout;
-        all.insert(key, Repeated { flaw: flaw.to_owned(), times, kept_until });
+    pub fn new(timeout: Duration) -> Flaws {
+        let patience = timeout.saturating_mul(PATIENCE_IN_TIMEOUTS).max(PATIENCE_MIN);
+        Flaws { calls: Mutex::default(), patience }
+    }
+
+    /// Notes a response that is invalid, or else unfinished. Returns whether there is no use in asking again.
+    pub fn is_lasting(&self, key: u128, invalidity: Option<&str>, timeout: Duration) -> bool {
+        let (mut calls, now) = (self.calls.lock(), Instant::now());
+        let new = Streak { began: now, responses: 0, invalidity: None, kept_until: now };
+        let streak = calls.entry(key).or_insert(new);
+        let alike = streak.invalidity.take().filter(|(it, _)| Some(&**it) == invalidity);
+        let times = 1 + alike.map_or(0, |(_, times)| times);
+        streak.invalidity = invalidity.map(|it| (it.to_owned(), times));
+        streak.responses += 1;
+        streak.kept_until = now + LIFETIME + timeout;
         times >= REPEATS_MAX
+            || streak.responses >= REPEATS_MAX && now - streak.began >= self.patience
+    }
+
+    /// The service is down, so the responses that it has cut short say nothing about it.
+    pub fn note_outage(&self) {
+        self.calls.lock().retain(|_, it| it.invalidity.is_some());
     }
 
     /// Returns whether any is left.
     pub fn forget_old(&self) -> bool {
-        let (mut all, now) = (self.0.lock(), Instant::now());
-        all.retain(|_, it| it.kept_until > now);
-        !all.is_empty()
+        let (mut calls, now) = (self.calls.lock(), Instant::now());
+        calls.retain(|_, it| it.kept_until > now);
+        !calls.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(30);
+
+    #[tokio::test(start_paused = true)]
+    async fn unfinished_responses_count_from_the_end_of_the_last_outage() {
+        let (flaws, began) = (Flaws::new(TIMEOUT), Instant::now());
+        while !flaws.is_lasting(0, None, TIMEOUT) {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            if began.elapsed().as_secs() == 200 {
+                flaws.note_outage();
+            }
+        }
+        assert_eq!(began.elapsed().as_secs(), 500);
     }
 }

@@ -1,8 +1,9 @@
 //! Keeping a write to a foreign server from being repeated.
 //!
-//! A foreign server commits just before the database does, with no two-phase commit. If the database crashes between the two,
-//! its slot says that nothing has committed. So such a commit is preceded by an *intent*, which another connection commits.
-//! A fence that finds an intent, an unused slot and a crash since then uses the slot itself, with a receipt that raises `InDoubt`.
+//! A foreign server commits just before the database does, with no two-phase commit. If the commit fails between the two, its
+//! slot says that nothing has committed. So such a commit is preceded by an *intent*, which another connection commits.
+//! A fence that finds an intent and an unused slot uses the slot itself, with a receipt that raises `InDoubt`. It need not if
+//! the transaction is still open: that has not begun to commit, or it would have the lock on its slot, which the fence has.
 //!
 //! Intents are the receipts of a second set of rows in `waypoint.slots`, so they need no further rights. Each names its slot's
 //! epoch and count, and so lapses once that slot is used or fenced.
@@ -14,12 +15,15 @@ use super::crashes::SERVER_RUN;
 use super::server::Failure;
 use super::session::{BEGIN_OWN, Session};
 
+pub const TRANSACTION_ID: &str = "select pg_catalog.pg_current_xact_id()";
 /// It fails if a later epoch has had an intent.
 const WRITE: &str = "select waypoint.use_slot($1, $2, $3, count, $4, true) \
     from waypoint.fence($1, array[$2::integer], $3, '{}')";
 const SETTLE: &str = "select waypoint.use_slot($1, $2, $3, $4, $5, true)";
 // These begin as all statements of a session that holds slots must, so that `activity.rs` finds it if its node freezes.
 const BEGIN_READING: &str = "select waypoint.* from (select) as waypoint; savepoint reading";
+const IS_OPEN: &str = "select waypoint.* from coalesce(pg_catalog.texteq(\
+    pg_catalog.pg_xact_status($1::pg_catalog.text::pg_catalog.xid8), 'in progress'), false) as waypoint";
 const UNDO_READING: &str = "select waypoint.* from (select) as waypoint; rollback to reading";
 
 /// It is stored as a line of JSON, which the encoded receipt follows.
@@ -27,17 +31,16 @@ const UNDO_READING: &str = "select waypoint.* from (select) as waypoint; rollbac
 struct Intent {
     epoch: u64,
     count: u64,
-    /// While the server is in this run, an unused slot means that no foreign server has committed.
-    server_run: Option<Vec<u8>>,
+    /// The transaction's id, which means nothing to a database that has been restored since this run of the server.
+    transaction: String,
+    server_run: Vec<u8>,
 }
 
-/// What a slot's intent is to say. The receipt is the one that raises `InDoubt`.
-#[derive(Clone, Copy)]
-pub enum Doubt<'a> {
-    AfterACrash(&'a Receipt),
-    /// The server has ended the session in the middle of its commit.
-    Anyway(&'a Receipt),
-    None,
+/// What a slot's intent is to say.
+pub struct Doubt {
+    pub transaction: String,
+    /// The one that raises `InDoubt`.
+    pub receipt: Receipt,
 }
 
 fn resource_of_intents(identity: u128) -> Vec<u8> {
@@ -49,17 +52,15 @@ impl Session {
         &self,
         identity: u128,
         slot: Slot,
-        doubt: Doubt<'_>,
+        doubt: Option<Doubt>,
     ) -> Result<(), Failure> {
-        let encode = |server_run, receipt: &Receipt| {
-            let intent = Intent { epoch: slot.epoch, count: slot.count, server_run };
-            [serde_json::to_vec(&intent).expect("it is plain data"), receipt.encode()].join(&b'\n')
-        };
-        let encoded = match doubt {
-            Doubt::AfterACrash(receipt) => encode(Some(self.server_run().await?), receipt),
-            Doubt::Anyway(receipt) => encode(None, receipt),
-            Doubt::None => Vec::new(),
-        };
+        let mut encoded = Vec::new();
+        if let Some(Doubt { transaction, receipt }) = doubt {
+            let server_run = self.server_run().await?;
+            let intent = Intent { epoch: slot.epoch, count: slot.count, transaction, server_run };
+            let line = serde_json::to_vec(&intent).expect("it is plain data");
+            encoded = [line, receipt.encode()].join(&b'\n');
+        }
         let (resource, number) = (resource_of_intents(identity), i32::from(slot.number));
         self.client.batch_execute(BEGIN_OWN).await?;
         self.client.execute(WRITE, &[&resource, &number, &(slot.epoch as i64), &encoded]).await?;
@@ -86,13 +87,15 @@ impl Session {
         for row in stored {
             let mut parts = row.receipt.splitn(2, |byte| *byte == b'\n');
             let intent = parts.next().and_then(|it| serde_json::from_slice(it).ok());
-            let Some((Intent { epoch, count, server_run }, receipt)) = intent.zip(parts.next())
+            let Some((Intent { epoch, count, transaction, server_run }, receipt)) =
+                intent.zip(parts.next())
             else {
                 continue;
             };
             let number = row.slot.number;
             if slots.contains(&Slot { number, epoch, count })
-                && server_run != Some(self.server_run().await?)
+                && !(server_run == self.server_run().await?
+                    && self.ask(IS_OPEN, &[&transaction]).await?.try_get(0)?)
             {
                 let (resource, number) = (&identity.to_be_bytes()[..], i32::from(number));
                 let (epoch, count) = (epoch as i64, count as i64);

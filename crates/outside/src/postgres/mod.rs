@@ -4,13 +4,14 @@
 //! connection (`lease.rs`), and runs a transaction again after a conflict. `statement.rs` runs one statement, whose values
 //! `parameters.rs` and `values.rs` convert. `inspection.rs` asks the server what a transaction has done, and `activity.rs`
 //! ends those that have lost their node. `slots.rs` makes fences, and notices a restore.
-//! `intents.rs` guards writes to foreign servers, and `catalogs.rs` does without hidden catalogs.
+//! `control.rs` keeps statements from ending their transaction, `intents.rs` guards writes to foreign servers, and `catalogs.rs` does without hidden catalogs.
 //! `delays.rs` watches slow statements, `crashes.rs` finds those that crash the server, and `certificates.rs` checks its identity.
 
 mod activity;
 mod catalogs;
 mod certificates;
 mod connection;
+mod control;
 mod crashes;
 mod delays;
 mod inspection;
@@ -29,16 +30,19 @@ mod values;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use waypoint_place::outside::{AttemptResult, Binding, Slot, SlotRow};
-use waypoint_place::{Baseline, Script};
+use waypoint_place::Script;
+use waypoint_place::outside::{AttemptResult, Binding, SlotRow};
 
 use self::crashes::{CRASHES_MAX, Crashes};
 use self::lease::Lease;
 use self::server::Failure;
 pub use self::server::Server;
 use self::session::Session;
+pub use self::slots::Fence;
 pub use self::transaction::Warrant;
-use self::transaction::{Ending, Suspicions, Transaction, is_raised, next_cue};
+use self::transaction::{
+    Ending, Suspicions, Transaction, answer_to, answer_to_crashes, is_raised, next_cue,
+};
 use crate::pool::Pool;
 use crate::{Advance, CONNECT_TIMEOUT};
 
@@ -87,17 +91,14 @@ impl Database {
     /// The pool's connections may all be waiting for the locks that a fence would free, so it may open one more.
     pub async fn fence(
         &self,
-        identity: u128,
-        slots: &[Slot],
-        may_create: bool,
-        baseline: &Baseline,
+        fence: Fence<'_>,
         awaits_dump: impl Future<Output = Option<bool>>,
     ) -> Result<Vec<SlotRow>, String> {
         let permit = tokio::time::timeout(FULL_SERVER_PAUSE, self.pool.permit()).await;
         let _turn = if permit.is_err() { Some(self.spare_connection.lock().await) } else { None };
         let session = self.session().await?;
         let incarnation = self.server.in_time(session.incarnation()).await;
-        if may_create && incarnation.map_err(|it| it.to_string())?.is_none() {
+        if fence.may_create && incarnation.map_err(|it| it.to_string())?.is_none() {
             let refusal = |why| {
                 format!(
                     "the database lacks the schema `waypoint`, and {why}. Unless its dump is still to be loaded, \
@@ -112,11 +113,7 @@ impl Database {
                 None => return Err(refusal("a place that may have used it does not answer")),
             }
         }
-        let rows = self
-            .server
-            .in_time(session.fence(identity, slots, may_create, baseline))
-            .await
-            .map_err(|it| it.to_string())?;
+        let rows = self.server.in_time(session.fence(fence)).await.map_err(|it| it.to_string())?;
         if permit.is_ok() {
             self.pool.give_back(session);
         }
@@ -143,9 +140,9 @@ impl Database {
             let starting = async {
                 let mut rehearsal = script.rehearse(is_quick);
                 if needs_turn {
-                    advance.give_turn(&mut rehearsal).await;
+                    advance.give_turn(&mut rehearsal, &self.server.first_turn).await;
                 }
-                next_cue(rehearsal, advance).await
+                next_cue(rehearsal, advance, &self.server).await
             };
             let start = match &kept {
                 Some(lease) => lease.session.with_heartbeats(starting).await,
@@ -158,13 +155,24 @@ impl Database {
             };
             suspicions.ends_its_session = fatal_runs + 1 == FATAL_RUNS_MAX;
             suspicions.raises_conflicts = raising_runs + 1 == FATAL_RUNS_MAX;
-            let crashes = self.crashes.count_before(script.key(), &lease.session.opened_in_run);
+            let (key, server_run) = (script.key(), &lease.session.opened_in_run);
+            let crashes = self.crashes.count_before(key, server_run);
             suspicions.crashes_the_server = crashes + 1 >= CRASHES_MAX;
+            suspicions.lasting_commit_failure = match self.crashes.ended_commits(key, server_run) {
+                Some((CRASHES_MAX.., error)) => Some(answer_to(&error)),
+                _ => (crashes >= CRASHES_MAX).then(answer_to_crashes),
+            };
             let transaction =
                 Transaction::new(&self.server, &lease.session, warrant, script, &suspicions);
             let ending = transaction.run(start, advance).await;
-            if matches!(ending, Err(Failure::Lost(_))) && lease.session.has_vanished() {
-                self.crashes.note_loss(script.key(), &lease.session.opened_in_run);
+            match &ending {
+                Err(Failure::Lost(_)) | Ok(Ending::InDoubt(_)) if lease.session.has_vanished() => {
+                    self.crashes.note_loss(key, server_run)
+                }
+                Ok(Ending::Interrupted(error)) => {
+                    self.crashes.note_ended_commit(key, server_run, error.clone())
+                }
+                _ => {}
             }
             kept = Some(lease).filter(|it| it.session.is_clean());
             fatal_runs = if matches!(ending, Err(Failure::Fatal(_))) { fatal_runs + 1 } else { 0 };
@@ -175,6 +183,9 @@ impl Database {
                 Ok(Ending::TooLong) => (is_quick, needs_turn) = (false, !is_quick),
                 Ok(Ending::Unchecked) => conflict = "the schema `waypoint` has changed".to_owned(),
                 Ok(Ending::InDoubt(why)) => return Ok(AttemptResult::Unanswered(why)),
+                Ok(Ending::Interrupted(error)) => {
+                    return Ok(AttemptResult::Unanswered(error.message().to_owned()));
+                }
                 Err(Failure::Conflict(error)) => {
                     suspicions.note_conflict(&error);
                     if raising_runs > 0 {

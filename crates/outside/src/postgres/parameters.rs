@@ -17,31 +17,47 @@ const JSON_STRING: u32 = 2;
 const LIST_FROM_JSON: u32 = 3;
 /// A `JSON_STRING` that spells an object or a list. As JSON, it is parsed.
 const JSON_DOCUMENT: u32 = 4;
-/// The `None` of an agent that has read JSON's `null`. It goes as SQL's `NULL`.
+/// The `None` of an agent that has taken JSON's `null` from a row. It goes as SQL's `NULL`.
 const NULL_OR_JSON_NULL: u32 = 5;
+/// A `LIST` with an item that is one of those two, or a `JSON_STRING`.
+const AMBIGUOUS_LIST: u32 = 6;
+/// A list of dicts, so a `jsonb[]`, with a `NULL_OR_JSON_NULL`.
+const AMBIGUOUS_DICTS: u32 = 7;
 
 #[derive(Debug)]
 pub struct Parameter<'a> {
     oid: u32,
     text: Option<&'a str>,
+    is_text_array: bool,
 }
 
 impl<'a> Parameter<'a> {
     pub fn new((oid, text): &'a (u32, Option<String>)) -> Self {
-        Parameter { oid: *oid, text: text.as_deref() }
+        Parameter { oid: *oid, text: text.as_deref(), is_text_array: false }
     }
 
     pub fn declared_type(&self) -> Type {
-        Type::from_oid(self.oid).unwrap_or(Type::UNKNOWN)
+        match self.oid {
+            _ if self.is_text_array => Type::TEXT_ARRAY,
+            AMBIGUOUS_DICTS => Type::JSONB_ARRAY,
+            oid => Type::from_oid(oid).unwrap_or(Type::UNKNOWN),
+        }
     }
 
     pub fn would_change_as(&self, of: &Type) -> bool {
-        self.oid == LIST_FROM_JSON && matches!(of.kind(), Kind::Array(item) if is_json(item))
+        self.oid == LIST_FROM_JSON && is_json_array(of)
     }
 
     /// If it has two meanings as that type, what to tell its program. `number` is its place in the statement.
     pub fn ambiguity_as(&self, of: &Type, number: usize) -> Option<String> {
         let (what, kept, other) = match self.oid {
+            AMBIGUOUS_LIST | AMBIGUOUS_DICTS if is_json_array(of) => {
+                return Some(format!(
+                    "the transaction is rolled back, because ${number} has an item that may have been read as a JSON \
+                    string or as JSON's null: pass `json.dumps` of each item to keep those, or pass JSON texts to \
+                    `${number}::text[]::jsonb[]`, with None for SQL's NULL"
+                ));
+            }
             _ if !is_json(of) => return None,
             JSON_DOCUMENT => ("a JSON string that spells JSON", "the string", "what it spells"),
             NULL_OR_JSON_NULL => {
@@ -58,9 +74,11 @@ impl<'a> Parameter<'a> {
 
     /// Where nothing asks for another type, as in `select $1`, the server takes a list for one text.
     pub fn note_inferred(&mut self, of: &Type) {
-        if matches!(self.oid, LIST | LIST_FROM_JSON) && *of == Type::TEXT {
-            self.oid = Type::TEXT_ARRAY.oid();
-        }
+        self.is_text_array |= self.is_list() && *of == Type::TEXT;
+    }
+
+    fn is_list(&self) -> bool {
+        matches!(self.oid, LIST | LIST_FROM_JSON | AMBIGUOUS_LIST)
     }
 }
 
@@ -72,7 +90,7 @@ impl ToSql for Parameter<'_> {
     ) -> Result<IsNull, Box<dyn Error + Send + Sync>> {
         let Some(text) = self.text else { return Ok(IsNull::Yes) };
         match self.oid {
-            LIST | LIST_FROM_JSON if is_json(of) => {
+            _ if self.is_list() && is_json(of) => {
                 out.extend_from_slice(array_as_json(text).as_bytes())
             }
             JSON_STRING if is_json(of) => out.extend_from_slice(json!(text).to_string().as_bytes()),
@@ -90,6 +108,10 @@ impl ToSql for Parameter<'_> {
     }
 
     to_sql_checked!();
+}
+
+fn is_json_array(of: &Type) -> bool {
+    matches!(of.kind(), Kind::Array(item) if is_json(item))
 }
 
 fn is_json(of: &Type) -> bool {

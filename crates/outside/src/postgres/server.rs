@@ -10,10 +10,12 @@ use tokio_postgres::{Client, Config, Connection, Socket};
 use waypoint_place::outside::Binding;
 
 use super::certificates::{Check, client_config};
+use super::control::Cleared;
 use super::delays::Watcher;
 use super::login::Connector;
 use super::stream::Stream;
 use crate::pool::IDLE_TIME_MAX;
+use crate::turns::FirstTurn;
 use crate::{CONNECT_TIMEOUT, describe};
 
 /// A server that has not stopped a statement this long after its timeout is frozen, or out of reach.
@@ -28,6 +30,8 @@ pub struct Server {
     tls: Connector,
     pub statement_timeout: Duration,
     pub watcher: Watcher,
+    pub cleared: Cleared,
+    pub first_turn: FirstTurn,
 }
 
 pub enum Failure {
@@ -99,7 +103,14 @@ impl Server {
         }
         let tls = client_config(check, binding.ca.as_deref())?;
         let tls = Connector::new(&mut config, tls, verifies);
-        Ok(Server { config, tls, statement_timeout: binding.timeout, watcher: Watcher::default() })
+        Ok(Server {
+            config,
+            tls,
+            statement_timeout: binding.timeout,
+            watcher: Watcher::default(),
+            cleared: Cleared::default(),
+            first_turn: FirstTurn::default(),
+        })
     }
 
     pub fn address(&self) -> String {

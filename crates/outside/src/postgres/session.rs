@@ -157,11 +157,13 @@ impl Session {
     pub async fn reset(&self, server: &Server) -> Result<(), Failure> {
         let (settings, own) = (server.session_settings(), self.prepared.lock().len());
         let links = self.links.as_deref().unwrap_or("null");
+        // Only another seed takes back a `setseed`.
+        let seed = 2.0 * fastrand::f64() - 1.0;
         let sql = format!(
             "close all; reset session authorization; reset role; reset all; {settings}; \
              unlisten *; discard temp; discard sequences; {OWN_PATH}; \
-             select count(*) >= {own} and bool_or(from_sql) is not true and {links} is null, pg_advisory_unlock_all() \
-             from pg_prepared_statements"
+             select count(*) >= {own} and bool_or(from_sql) is not true and {links} is null, pg_advisory_unlock_all(), \
+             setseed({seed}) from pg_prepared_statements"
         );
         if self.last_value(&self.hidden.replace_in(&sql)).await?.is_some_and(|it| it == "t") {
             self.pass(State::Used, State::Clean);

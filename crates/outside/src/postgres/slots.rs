@@ -27,17 +27,20 @@ pub const USE_SLOT: &str = concat!(
 );
 const FENCE: &str = "select waypoint.* from waypoint.fence($1, $2, $3, $4) as waypoint";
 
+/// See [`Task::Fence`](waypoint_place::Task::Fence).
+pub struct Fence<'a> {
+    pub identity: u128,
+    pub slots: &'a [Slot],
+    pub may_create: bool,
+    pub baseline: &'a Baseline,
+}
+
 impl Session {
-    /// See [`Task::Fence`](waypoint_place::Task::Fence).
-    ///
     /// Ending a session in the middle of its commit would show its rows before a synchronous standby has them. So the slots'
     /// transactions are ended only once the new epoch has committed, when none of them can commit any more.
     pub async fn fence(
         &self,
-        identity: u128,
-        slots: &[Slot],
-        may_create: bool,
-        baseline: &Baseline,
+        Fence { identity, slots, may_create, baseline }: Fence<'_>,
     ) -> Result<Vec<SlotRow>, Failure> {
         let tags = Vec::from_iter(slots.iter().map(|slot| tag(identity, slot)));
         self.end_stalled_slot_holders(&tags).await?;

@@ -15,9 +15,10 @@ use waypoint_place::outside::{
 };
 use waypoint_place::{Baseline, Consent, Cue, Rehearsal, Script};
 
+use super::control::Guard;
 use super::delays::watch;
 use super::inspection::{Effect, Finding, TOUCHED_AT_COMMIT};
-use super::intents::Doubt;
+use super::intents::{Doubt, TRANSACTION_ID};
 use super::server::{Failure, Server};
 use super::session::{Session, tag};
 use super::slots::USE_SLOT;
@@ -30,6 +31,7 @@ const MESSAGE_CHARACTERS_MAX: usize = 2000;
 
 const HAS_WRITTEN: &str = "select pg_catalog.pg_current_xact_id_if_assigned() is not null";
 pub const COMMIT: &str = "commit";
+const HALF_DONE: &str = "the commit has failed or was cut off, so the transaction is rolled back, but a foreign server may have committed its part";
 
 /// What the leader has given a transaction to commit with.
 #[derive(Clone, Copy)]
@@ -62,6 +64,8 @@ pub struct Suspicions {
     pub ends_its_session: bool,
     pub crashes_the_server: bool,
     pub raises_conflicts: bool,
+    /// What the program gets instead of one more commit. A commit that fails so is in doubt, and cannot raise this itself.
+    pub lasting_commit_failure: Option<Answer>,
     /// The server could not encode a text, which may have been a message that only the driver had asked for.
     pub has_unreadable_messages: bool,
     /// The error for a prepared statement's name that was taken, perhaps by the driver. No later session has those names.
@@ -101,6 +105,8 @@ pub enum Ending {
     Unchecked,
     /// It may have committed, or the slot was not as expected.
     InDoubt(String),
+    /// The server has ended the session in the middle of the commit, which it may have made.
+    Interrupted(Box<DbError>),
 }
 
 /// Whether a commit that has failed so may have been made by a foreign server. Those commit after the triggers, but before
@@ -115,13 +121,13 @@ fn may_be_half_done(effect: &Effect, error: &DbError) -> bool {
     }
 }
 
-fn half_done(why: &str) -> Answer {
-    Answer::Text(format!(
-        "the transaction is rolled back, but a foreign server may have committed its part: {why}"
-    ))
+pub fn answer_to_crashes() -> Answer {
+    let message =
+        "the transaction has crashed the database again and again: see the database's log";
+    sql_error(SqlState::CRASH_SHUTDOWN.code(), message)
 }
 
-fn answer_to(error: &DbError) -> Answer {
+pub fn answer_to(error: &DbError) -> Answer {
     let lines = [Some(error.message()), error.detail(), error.hint()];
     let message = Vec::from_iter(lines.into_iter().flatten()).join("\n");
     let message = format!("{message:.MESSAGE_CHARACTERS_MAX$}");
@@ -137,8 +143,10 @@ fn answer_to(error: &DbError) -> Answer {
 pub async fn next_cue(
     rehearsal: Rehearsal,
     advance: &Advance,
+    server: &Server,
 ) -> Result<(Cue, Rehearsal), Failure> {
-    advance.next_cue(rehearsal).await.map_err(|error| Failure::Lost(error.to_string()))
+    let advanced = advance.next_cue(rehearsal, &server.first_turn).await;
+    advanced.map_err(|error| Failure::Lost(error.to_string()))
 }
 
 impl<'a> Transaction<'a> {
@@ -180,9 +188,8 @@ impl<'a> Transaction<'a> {
     ) -> Result<Ending, Failure> {
         let ending = self.follow_cues(start, advance).await;
         match ending {
-            Ok(Ending::InDoubt(_)) | Err(Failure::Lost(_) | Failure::Fatal(_)) => {
-                self.session.close()
-            }
+            Ok(Ending::InDoubt(_) | Ending::Interrupted(_))
+            | Err(Failure::Lost(_) | Failure::Fatal(_)) => self.session.close(),
             _ if self.session.is_clean() => {}
             _ => self.session.roll_back(self.server).await,
         }
@@ -198,24 +205,32 @@ impl<'a> Transaction<'a> {
         if !self.session.knows_schema() {
             self.server.in_time(self.session.look_at_schema()).await?;
         }
+        let mut guard = Guard::new(self.server, self.unsent_begin.as_deref().unwrap_or_default());
         loop {
             match cue {
-                Cue::Statement(statement) => rehearsal.answer(self.perform(&statement).await?),
+                Cue::Statement(statement) => {
+                    rehearsal.answer(self.perform(&statement, &mut guard).await?)
+                }
                 Cue::Commit => return self.finish(rehearsal).await,
                 Cue::RollBack => return Ok(Ending::Ended(rehearsal.into_receipt(None))),
                 Cue::TooLong => return Ok(Ending::TooLong),
             }
-            (cue, rehearsal) = self.session.with_heartbeats(next_cue(rehearsal, advance)).await?;
+            (cue, rehearsal) =
+                self.session.with_heartbeats(next_cue(rehearsal, advance, self.server)).await?;
         }
     }
 
-    async fn perform(&mut self, statement: &Statement) -> Result<Answer, Failure> {
+    async fn perform(
+        &mut self,
+        statement: &Statement,
+        guard: &mut Guard<'_>,
+    ) -> Result<Answer, Failure> {
         let (session, begin) = (self.session, self.unsent_begin.take());
         if may_outlast_a_reset(&statement.sql) {
             session.retire();
         }
         let (bytes_max, mut ambiguity) = (BYTES_MAX.saturating_sub(self.read_bytes), None);
-        let performing = session.perform(statement, bytes_max, &mut ambiguity);
+        let performing = session.perform(statement, guard, bytes_max, &mut ambiguity);
         let performed = self.for_program(async {
             let Some(begin) = begin else { return performing.await };
             let (begun, performed) = join(session.begin(&begin), performing).await;
@@ -226,9 +241,7 @@ impl<'a> Transaction<'a> {
         if let (Answer::Json(rows), true) = (&answer, statement.wants_rows) {
             self.read_bytes += super::values::read_bytes(rows);
         }
-        if !aborts(&answer)
-            && self.read_bytes > WRITER_READ_BYTES_MAX
-            && self.server.in_time(session.ask(HAS_WRITTEN, &[])).await?.try_get(0)?
+        if !aborts(&answer) && self.read_bytes > WRITER_READ_BYTES_MAX && self.has_written().await?
         {
             return Ok(too_much("a transaction that writes", WRITER_READ_BYTES_MAX));
         }
@@ -281,8 +294,7 @@ impl<'a> Transaction<'a> {
                     Ok(Err(sql_error(SqlState::QUERY_CANCELED.code(), message)))
                 }
                 _ if self.suspicions.crashes_the_server && self.session.has_vanished() => {
-                    let message = "the statement has crashed the database again and again: see the database's log";
-                    Ok(Err(sql_error(SqlState::CRASH_SHUTDOWN.code(), message)))
+                    Ok(Err(answer_to_crashes()))
                 }
                 Ok(false) | Err(_) => Err(lost),
             },
@@ -301,6 +313,10 @@ impl<'a> Transaction<'a> {
                     && !self.session.connection.is_utf8()
             }
         }
+    }
+
+    async fn has_written(&self) -> Result<bool, Failure> {
+        Ok(self.server.in_time(self.session.ask(HAS_WRITTEN, &[])).await?.try_get(0)?)
     }
 
     fn always_raises(&self, conflict: &DbError) -> bool {
@@ -343,6 +359,9 @@ impl<'a> Transaction<'a> {
             return Ok(Ending::Ended(receipt.without_writes()));
         }
         let refuse = |answer| Ok(Ending::Ended(rehearsal.into_receipt(Some(answer))));
+        if let Some(answer) = &self.suspicions.lasting_commit_failure {
+            return refuse(answer.clone());
+        }
         let committed = match self.for_program(self.session.inspect(self.server)).await? {
             Err(answer) => return refuse(answer),
             Ok(Finding::TouchedSlots) => return refuse(schema_refusal()),
@@ -356,18 +375,14 @@ impl<'a> Transaction<'a> {
                 };
             }
             Ok(Finding::NoEffect) => self.commit_reads(receipt).await,
-            Ok(Finding::Effect(_)) if self.ambiguity.is_some() => {
+            Ok(Finding::Effect(effect))
+                if self.ambiguity.is_some()
+                    && (effect.foreign_servers > 0 || self.has_written().await?) =>
+            {
                 let why = self.ambiguity.clone().unwrap_or_default();
                 return refuse(Answer::Error(Problem::TypeError, why));
             }
-            Ok(Finding::Effect(effect)) => match self.commit(receipt, &effect).await {
-                Err(Failure::Conflict(error) | Failure::Refused(error))
-                    if may_be_half_done(&effect, &error) =>
-                {
-                    return refuse(half_done(error.message()));
-                }
-                committed => committed,
-            },
+            Ok(Finding::Effect(effect)) => self.commit(receipt, &effect).await,
         };
         match committed {
             Err(Failure::Refused(error)) if error.message().contains(TOUCHED_AT_COMMIT) => {
@@ -389,16 +404,15 @@ impl<'a> Transaction<'a> {
 
     /// An attempt that may leave a live intent ends in doubt, so that a fence comes before its slot's next use.
     async fn commit(&self, receipt: Receipt, effect: &Effect) -> Result<Ending, Failure> {
-        let unless_fatal = |ending| match ending {
-            Err(fatal @ Failure::Fatal(_)) => Ok(Ending::InDoubt(fatal.to_string())),
-            ending => ending,
-        };
         if effect.foreign_servers == 0 {
-            return unless_fatal(self.commit_with_slot(receipt, effect).await);
+            return self.commit_with_slot(receipt, effect).await;
         }
-        let in_doubt = receipt
-            .clone()
-            .ending_with(half_done("the database has crashed, or has refused the commit"));
+        let transaction = self.server.in_time(self.session.last_value(TRANSACTION_ID)).await;
+        let transaction = transaction.map_err(|failure| Failure::Lost(failure.to_string()))?;
+        let doubt = Doubt {
+            transaction: transaction.unwrap_or_default(),
+            receipt: receipt.clone().ending_with(Answer::Text(HALF_DONE.to_owned())),
+        };
         let other = Session::open(self.server).await.map_err(|failure| {
             Failure::Lost(format!(
                 "a write to a foreign table needs a second connection: {failure}"
@@ -409,30 +423,26 @@ impl<'a> Transaction<'a> {
                 .in_time(async move { other.write_intent(self.identity, self.slot, doubt).await })
         };
         self.consent.obtain().await;
-        if let Err(failure) =
-            self.session.with_heartbeats(write(other, Doubt::AfterACrash(&in_doubt))).await
-        {
+        let withdraw = || Session::open(self.server).and_then(|other| write(other, None));
+        if let Err(failure) = self.session.with_heartbeats(write(other, Some(doubt))).await {
+            // This spares the program its `InDoubt`, unless the intent is still on its way.
+            let _ = withdraw().await;
             return Ok(Ending::InDoubt(failure.to_string()));
         }
-        let ending = self.commit_with_slot(receipt, effect).await;
-        let is_half_done = match &ending {
-            Ok(_) => return ending,
-            Err(Failure::Conflict(error) | Failure::Refused(error)) => {
-                may_be_half_done(effect, error)
+        match self.commit_with_slot(receipt, effect).await {
+            Err(Failure::Conflict(error) | Failure::Refused(error))
+                if may_be_half_done(effect, &error) =>
+            {
+                Ok(Ending::InDoubt(error.message().to_owned()))
             }
-            Err(Failure::Fatal(_)) => true,
-            Err(Failure::Lost(_)) => false,
-        };
-        let doubt = if is_half_done { Doubt::Anyway(&in_doubt) } else { Doubt::None };
-        match (Session::open(self.server).and_then(|other| write(other, doubt)).await, ending) {
-            (Ok(()), Err(failure)) if is_half_done => Ok(Ending::InDoubt(failure.to_string())),
-            (Err(failure), _) if !is_half_done => Ok(Ending::InDoubt(failure.to_string())),
-            // A stray intent can only ask for a `resource resume`, whereas a fence might repeat the write.
-            (_, ending) => unless_fatal(ending),
+            Err(failure) => match withdraw().await {
+                Ok(()) => Err(failure),
+                Err(failure) => Ok(Ending::InDoubt(failure.to_string())),
+            },
+            ending => ending,
         }
     }
 
-    /// After a [`Failure::Fatal`], it may have committed.
     async fn commit_with_slot(&self, receipt: Receipt, effect: &Effect) -> Result<Ending, Failure> {
         let client = &self.session.client;
         let before_triggers = async {
@@ -475,11 +485,9 @@ impl<'a> Transaction<'a> {
             {
                 Err(Failure::Refused(error))
             }
+            (Ok(_), Err(Failure::Fatal(error))) => Ok(Ending::Interrupted(error)),
             (Err(failure @ Failure::Conflict(_)), _)
-            | (
-                Ok(_),
-                Err(failure @ (Failure::Conflict(_) | Failure::Refused(_) | Failure::Fatal(_))),
-            ) => Err(failure),
+            | (Ok(_), Err(failure @ (Failure::Conflict(_) | Failure::Refused(_)))) => Err(failure),
             (Err(failure), _) | (_, Err(failure)) => Ok(Ending::InDoubt(failure.to_string())),
         }
     }

@@ -50,8 +50,8 @@ pub struct Rows {
     json: String,
     /// Each is `[row, column, bounds, detail],`.
     originals: String,
-    /// Whether a column's whole value, or an item of an array, is JSON's `null`.
-    has_json_null: bool,
+    /// The values that are JSON's `null`, or have it as an item of an array. Each is `[row, column],`.
+    json_nulls: String,
 }
 
 impl Rows {
@@ -80,12 +80,12 @@ impl Rows {
             count: 0,
             json,
             originals: String::new(),
-            has_json_null: false,
+            json_nulls: String::new(),
         })
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.json.len() + self.originals.len()
+        self.json.len() + self.originals.len() + self.json_nulls.len()
     }
 
     pub fn push(&mut self, row: &Row) -> Result<()> {
@@ -101,7 +101,9 @@ impl Rows {
                 true => write_array(json, raw, decoder.write)?,
                 false => (decoder.write)(json, raw)?,
             }
-            self.has_json_null |= decoder.has_json_null(raw)?;
+            if decoder.has_json_null(raw)? {
+                write!(self.json_nulls, "[{},{position}],", self.count)?;
+            }
             if let Some(original) = decoder.original(raw)? {
                 write!(self.originals, "[{},{name},{original}],", self.count)?;
             }
@@ -116,8 +118,8 @@ impl Rows {
         if let Some(originals) = self.originals.strip_suffix(',') {
             json.insert_str(1, &format!(r#""originals":[{originals}],"#));
         }
-        if self.has_json_null {
-            json.insert_str(1, r#""json_null":true,"#);
+        if let Some(nulls) = self.json_nulls.strip_suffix(',') {
+            json.insert_str(1, &format!(r#""json_nulls":[{nulls}],"#));
         }
         json
     }

@@ -1,6 +1,7 @@
 //! The statements that are refused before they are sent. The server refuses a text that has several statements.
 //!
-//! The first words give a statement's kind, by SQL's grammar. What it does, only the server can say, so the driver asks that.
+//! These refusals only come sooner than the driver's, and no safety rests on them. The driver asks the server what kind
+//! a statement is (`outside/src/postgres/control.rs`), and what it has done (`inspection.rs` there).
 
 use waypoint_machine::{Answer, Problem};
 
@@ -14,13 +15,21 @@ const TRANSACTION_CONTROL: [&str; 8] =
     ["abort", "begin", "commit", "end", "release", "rollback", "savepoint", "start"];
 const PLAIN: [&str; 8] =
     ["select", "insert", "update", "delete", "with", "values", "merge", "table"];
+const WITHOUT_SNAPSHOT: [&str; 8] =
+    ["lock", "set", "reset", "show", "notify", "listen", "unlisten", "checkpoint"];
 
-/// No reset takes back the seed of `random()`, or that a custom setting exists, and the server cannot be asked about them.
-/// So the driver closes a session after a statement that visibly may have left such a thing. It resets all others.
+/// No reset takes back that a custom setting exists, and the server lists no such names.
+/// So the driver closes a session after a statement that visibly may have made one. It resets all others.
 pub fn may_outlast_a_reset(sql: &str) -> bool {
     let sql = sql.to_ascii_lowercase();
     let tokens = tokens(&sql);
-    !is_plain(&tokens) || tokens.contains(&"set_config") || tokens.contains(&"setseed")
+    !is_plain(&tokens) || tokens.contains(&"set_config")
+}
+
+/// Whether a transaction that has made only such statements still sees what others commit.
+pub fn takes_no_snapshot(sql: &str) -> bool {
+    let is_listed = |word: &&str| WITHOUT_SNAPSHOT.iter().any(|it| it.eq_ignore_ascii_case(word));
+    tokens(sql).first().is_some_and(is_listed)
 }
 
 /// The exception for a statement that agents may not make.

@@ -8,9 +8,11 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
+use tokio::net::tcp::OwnedWriteHalf;
 use tokio::time::sleep;
+use tokio_util::io::InspectReader;
 
 use super::caller::Caller;
 use super::gateway::Gateway;
@@ -31,10 +33,17 @@ pub struct Connection {
     moved_bytes: AtomicU64,
 }
 
-/// A socket that keeps its [`Connection`] up to date.
-pub struct Watched(pub TcpStream, pub Arc<Connection>);
+struct Watched(OwnedWriteHalf, Arc<Connection>);
 
 impl Connection {
+    /// Returns a socket that keeps this up to date.
+    pub fn watch(self: Arc<Self>, socket: TcpStream) -> impl AsyncRead + AsyncWrite {
+        let (reader, writer) = socket.into_split();
+        let writer = Watched(writer, self.clone());
+        let count = move |read: &[u8]| _ = self.moved_bytes.fetch_add(read.len() as u64, Relaxed);
+        tokio::io::join(InspectReader::new(reader, count), writer)
+    }
+
     /// Returns once the client's token is revoked, or the client has stalled while memory is wanted.
     pub async fn until_unwelcome(&self, gateway: &Gateway) {
         let (mut was_revoked, mut checks, mut earlier_bytes) = (false, 0, 0);
@@ -67,19 +76,6 @@ impl Connection {
             self.moved_bytes.fetch_add(bytes as u64, Relaxed);
         }
         written
-    }
-}
-
-impl AsyncRead for Watched {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let before = buffer.filled().len();
-        let read = Pin::new(&mut self.0).poll_read(context, buffer);
-        self.1.moved_bytes.fetch_add((buffer.filled().len() - before) as u64, Relaxed);
-        read
     }
 }
 

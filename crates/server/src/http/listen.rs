@@ -22,7 +22,7 @@ use waypoint_node::NodeId;
 
 use super::Routers;
 use super::caller::Caller;
-use super::connection::{Connection, Watched};
+use super::connection::Connection;
 use super::gateway::Gateway;
 use super::identify::{Trust, adopt_old_token};
 use crate::ServeError;
@@ -175,7 +175,7 @@ async fn greet(socket: TcpStream, tls: Tls, router: Arc<Routers>, connection: Ar
     let _ = SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIMEOUT));
     let mut first = [0];
     let Ok(Ok(_)) = timeout(IDLE_TIMEOUT, socket.peek(&mut first)).await else { return };
-    let socket = Watched(socket, connection.clone());
+    let socket = connection.clone().watch(socket);
     if !tls.is_required && first != [TLS_HANDSHAKE] {
         return converse(socket, router, connection).await;
     }

@@ -59,7 +59,7 @@ impl Driver<'_> {
                 resources.database.transact(self, *identity, *slot, script, &exchange.consent).await
             }
             Task::Http { .. } if !exchange.consent.claim() => Ok(AttemptResult::withdrawn()),
-            Task::Http { request, idempotency_key } => {
+            Task::Http { request, idempotency_key, .. } => {
                 resources.service.call(self, request, *idempotency_key).await
             }
         }

@@ -301,11 +301,11 @@ impl Leader {
     }
 
     fn task_for(&mut self, context: Context<'_>, identity: u128, id: CallId) -> Task {
-        let Pending { call, reply_to, .. } = self.pending(id).clone();
+        let Pending { call, reply_to, has_left, .. } = self.pending(id).clone();
         let script = match call.request.clone() {
             OutsideRequest::Http(request) => {
                 let idempotency_key = digest(&[&identity.to_le_bytes(), &call.key.to_le_bytes()]);
-                return Task::Http { request, idempotency_key };
+                return Task::Http { request, idempotency_key, is_repeat: has_left };
             }
             OutsideRequest::Sql(statement) => Script::of_statement(call.key, statement),
             OutsideRequest::Transaction(isolation) => {
