@@ -3,7 +3,6 @@
 //! It uses hyper's single connections, and not its pooling client. Only those can tell, at a timeout too, whether
 //! a request has left.
 
-mod flaws;
 mod reading;
 mod socket;
 
@@ -30,8 +29,8 @@ use waypoint_machine::{Answer, HttpRequest, Problem};
 use waypoint_place::Consent;
 use waypoint_place::outside::{AttemptResult, Binding, is_about_the_connection};
 
-use self::flaws::Flaws;
 use self::reading::{Room, Unread};
+use crate::flaws::Flaws;
 use crate::pool::{IDLE_TIME_MAX, Pool};
 use crate::{connect_in_time, describe, tls};
 
@@ -39,6 +38,8 @@ use crate::{connect_in_time, describe, tls};
 const CONNECTIONS_MAX: usize = 1024;
 /// A server may be closing an older connection just as a request leaves, which would put the request in doubt.
 const IDLE_TIME_FOR_EFFECTS_MAX: Duration = Duration::from_millis(500);
+/// A service may begin responses and finish none for so many of its binding's timeouts.
+const PATIENCE_IN_TIMEOUTS: u32 = 10;
 /// Of a response. hyper also limits them to about 400 KiB.
 const HEADERS_MAX: usize = 4096;
 /// Of the bound URL and headers.
@@ -81,7 +82,7 @@ impl Service {
             url,
             timeout: binding.timeout,
             pool: Pool::new(CONNECTIONS_MAX),
-            flaws: Flaws::new(binding.timeout),
+            flaws: Flaws::new(binding.timeout.saturating_mul(PATIENCE_IN_TIMEOUTS)),
             room: Room::new(),
         })
     }

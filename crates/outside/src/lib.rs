@@ -8,9 +8,10 @@
 //! - **No text that a driver returns contains a secret of its binding.**
 //!
 //! `http.rs` is the driver for services, and `postgres/` for databases. `pool.rs` keeps connections, and `tls.rs` chooses whom to trust.
-//! `advance.rs` runs the code of a transaction block, and `turns.rs` limits the large ones.
+//! `advance.rs` runs the code of a transaction block, and `turns.rs` limits the large ones. `flaws.rs` says when to stop asking.
 
 mod advance;
+mod flaws;
 mod http;
 mod pool;
 mod postgres;
@@ -54,7 +55,9 @@ impl Driver {
         match self {
             Driver::Http(service) => service.pool.close_idle() | service.flaws.forget_old(),
             Driver::Postgres(database) => {
-                database.pool.close_idle() | database.crashes.forget_old()
+                database.pool.close_idle()
+                    | database.crashes.forget_old()
+                    | database.server.raised_conflicts.forget_old()
             }
         }
     }

@@ -664,16 +664,33 @@ fn a_conflict_that_a_function_always_raises_reaches_the_program() {
 fn short_waits_for_locks_do_not_add_up_to_a_timeout() {
     let site = Site::new(1, "");
     site.bind(&site.postgres.url(), 6);
-    let holder = "do $$ begin perform pg_advisory_lock(n) from generate_series(1, 16) as n; for n in 1..16 loop \
+    wait_for_locks_and_then_work(&site, 16, 0.0);
+}
+
+#[test]
+fn short_waits_for_locks_do_not_count_if_they_come_first_or_cannot_be_watched() {
+    let site = Site::new(1, "create role clerk login password 'a' connection limit 1");
+    sql(&site.postgres, "grant usage on schema waypoint to clerk");
+    site.bind(&site.postgres.url(), 6);
+    wait_for_locks_and_then_work(&site, 7, 2.7);
+    site.bind(&site.url_of("clerk"), 6);
+    wait_for_locks_and_then_work(&site, 16, 0.0);
+}
+
+/// Each lock is freed half a second after a statement has begun to wait for it.
+fn wait_for_locks_and_then_work(site: &Site, locks: u32, seconds: f64) {
+    let holder = &format!(
+        "do $$ begin perform pg_advisory_lock(n) from generate_series(1, {locks}) as n; for n in 1..{locks} loop \
         while not exists (select from pg_locks where not granted) loop perform pg_sleep(0.01); end loop; \
-        perform pg_sleep(0.5), pg_advisory_unlock(n); end loop; end $$";
+        perform pg_sleep(0.5), pg_advisory_unlock(n); end loop; end $$"
+    );
     std::thread::scope(|scope| {
         scope.spawn(|| {
             site.postgres.run("psql", &["-cset statement_timeout = '2min'", "-c", holder])
         });
         wait_until("the locks are held", || sleepers(&site.postgres) == 1);
         let result = site.result(
-            "return block('select pg_advisory_xact_lock(n) from generate_series(1, 16) as n')",
+            &format!("return block('select pg_advisory_xact_lock(n), pg_sleep(n / {locks} * {seconds}) from generate_series(1, {locks}) as n')"),
         );
         sql(
             &site.postgres,
@@ -784,13 +801,9 @@ fn a_block_that_begins_with_a_lock_sees_what_was_committed_while_it_waited() {
 
 #[test]
 fn a_foreign_write_is_not_repeated_if_its_node_never_hears_that_the_commit_has_failed() {
-    let mut site = Site::new(1, "create sequence gate");
+    let mut site = Site::new(1, "create table stock (qty int)");
     make_foreign_ledger(&site.postgres);
-    let setup = "create function slow() returns trigger language plpgsql as \
-            'begin while not (select is_called from public.gate) loop perform pg_sleep(0.05); end loop; return null; end'; \
-        create constraint trigger slow after insert on entries initially deferred for each row execute function slow(); \
-        create table stock (qty int)";
-    sql(&site.postgres, setup);
+    sql(&site.postgres, SLOW_ENTRIES);
     let count = "insert into stock select count(*) from stock";
     site.launch("b", &format!("block('{count}', 'insert into ledger values (1)')"));
     wait_until("the other server is committing", || sleepers(&site.postgres) == 1);
@@ -829,4 +842,54 @@ fn a_foreign_write_whose_connection_is_lost_after_its_commit_is_not_in_doubt() {
     let program = "return block('listen a', 'select pg_notify($$a$$, upper($$heard$$))', 'insert into ledger values (1)')";
     assert_eq!(Proxy::new(&site.postgres, b"HEARD").result(&site, program), Value::Null);
     assert_eq!(sql(&site.postgres, "select count(*) from entries"), 1);
+}
+
+const SLOW_ENTRIES: &str = "create sequence gate; create function slow() returns trigger language plpgsql as \
+        'begin while not (select is_called from public.gate) loop perform pg_sleep(0.05); end loop; return null; end'; \
+    create constraint trigger slow after insert on entries initially deferred for each row execute function slow()";
+
+#[test]
+fn a_foreign_write_whose_commit_is_cancelled_is_in_doubt_but_one_that_is_refused_is_not() {
+    let site = Site::new(1, "");
+    make_foreign_ledger(&site.postgres);
+    sql(
+        &site.postgres,
+        &format!("{SLOW_ENTRIES}; alter table entries add unique (amount) initially deferred"),
+    );
+    site.launch("b", "block('insert into ledger values (1)')");
+    wait_until("the other server is committing", || sleepers(&site.postgres) == 1);
+    sql(
+        &site.postgres,
+        "select pg_cancel_backend(pid) from pg_stat_activity where query = 'commit' and state = 'active'",
+    );
+    let outcome = site.cluster.outcomes("b").remove(0);
+    sql(&site.postgres, "select nextval('gate')");
+    assert_eq!(outcome["error"]["type"], "InDoubt");
+    assert_eq!(site.result("return block('insert into ledger values (2), (2)')"), "23505");
+}
+
+#[test]
+fn a_role_needs_no_right_to_the_servers_statistics() {
+    let site = Site::new(1, "create role clerk login password 'a'");
+    let setup = "grant usage on schema waypoint to clerk; \
+        revoke execute on function pg_stat_get_bgwriter_stat_reset_time from public";
+    sql(&site.postgres, setup);
+    site.bind(&site.url_of("clerk"), 600);
+    assert_eq!(site.result("return block('create temp table notes ()')"), Value::Null);
+}
+
+#[test]
+#[should_panic(expected = "known issue TR16")]
+fn a_foreign_write_needs_only_one_connection() {
+    let site = Site::new(1, "create role clerk login password 'a' connection limit 1");
+    make_foreign_ledger(&site.postgres);
+    let setup = "create view book as table ledger; grant all on book to clerk; grant usage on schema waypoint to clerk";
+    sql(&site.postgres, setup);
+    site.bind(&site.url_of("clerk"), 600);
+    site.launch("b", "db.execute('insert into book values (1)')");
+    wait_until("it has committed", || {
+        let listed = json!(site.cluster.run(&["resource", "list"], "").lines()).to_string();
+        assert!(!listed.contains("second connection"), "known issue TR16");
+        sql(&site.postgres, "select count(*) from entries") == 1
+    });
 }

@@ -31,7 +31,10 @@ const STAND_INS: [(&str, &str); 8] = [
     ),
 ];
 
-/// The names of the hidden catalogs, with spaces between them.
+/// Without this function, a statement that crashes the database goes unnoticed.
+const STATISTICS_RESET: &str = "pg_stat_get_bgwriter_stat_reset_time()";
+
+/// The names of the hidden catalogs and functions, with spaces between them.
 #[derive(Default)]
 pub struct Hidden(pub String);
 
@@ -40,7 +43,8 @@ impl Hidden {
     pub fn query() -> String {
         let names = STAND_INS.map(|(name, _)| name).join(",");
         format!(
-            "select string_agg(it, ' ') from unnest('{{{names}}}'::text[]) as it where not has_table_privilege(it, 'select')"
+            "select string_agg(it, ' ') from unnest('{{{names},{STATISTICS_RESET}}}'::text[]) as it \
+            where not case when it like '%()' then has_function_privilege(it, 'execute') else has_table_privilege(it, 'select') end"
         )
     }
 
@@ -53,6 +57,9 @@ impl Hidden {
                     .replace(&format!("{word} {name}"), &format!("{word} ({stand_in}) as {name}"))
                     .into();
             }
+        }
+        if self.has(STATISTICS_RESET) {
+            sql = sql.replace(STATISTICS_RESET, "pg_postmaster_start_time()").into();
         }
         sql
     }

@@ -1,9 +1,9 @@
 //! Telling a statement that needs more than the binding's timeout from one that was held up.
 //!
 //! The server's timeout also runs while a statement waits for locks, and while the server waits for a paused node to read.
-//! Its lock timeout notices only one long wait. So the second half of a slow statement is watched from another connection.
+//! Its lock timeout notices only one long wait. So a statement that outlasts that is watched from another connection.
 
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 
 use futures_util::future::join;
@@ -20,12 +20,13 @@ const LOOKS: u32 = 8;
 pub struct Watcher(tokio::sync::Mutex<Weak<Session>>);
 
 /// Awaits a statement. Also returns whether it has used up the binding's timeout, and was held up for a lock timeout or more.
+/// That is unknown if the server has had no connection to spare.
 pub async fn watch<T>(
     server: &Server,
     process: i32,
     statement: impl Future<Output = T>,
-) -> (T, bool) {
-    let (began, was_held_up) = (Instant::now(), AtomicBool::new(false));
+) -> (T, Option<bool>) {
+    let (began, waits, is_watched) = (Instant::now(), AtomicU32::new(0), AtomicBool::new(false));
     let (interval, mut awake_at) = (server.lock_timeout() / LOOKS, began);
     let pauses = async {
         while awake_at.elapsed() < server.lock_timeout() {
@@ -35,8 +36,11 @@ pub async fn watch<T>(
         std::future::pending::<()>().await
     };
     let locks = async {
-        sleep(server.statement_timeout / 2).await;
-        was_held_up.store(Box::pin(see_waits_for_locks(server, process)).await.is_ok(), SeqCst);
+        sleep(server.lock_timeout()).await;
+        while Box::pin(count_waits(server, process, &waits, &is_watched)).await.is_err() {
+            is_watched.store(false, SeqCst);
+            sleep(server.lock_timeout()).await;
+        }
     };
     let done = tokio::select! {
         biased;
@@ -44,13 +48,23 @@ pub async fn watch<T>(
         _ = join(pauses, locks) => unreachable!("the watch for pauses has no end"),
     };
     let was_paused = awake_at.elapsed() >= server.lock_timeout();
-    (done, began.elapsed() >= server.statement_timeout && (was_paused || was_held_up.into_inner()))
+    let was_held_up = match began.elapsed() >= server.statement_timeout {
+        true if was_paused || waits.into_inner() >= LOOKS => Some(true),
+        true if !is_watched.into_inner() => None,
+        _ => Some(false),
+    };
+    (done, was_held_up)
 }
 
 /// Ends once the process has been seen waiting for locks for about a lock timeout in all.
-async fn see_waits_for_locks(server: &Server, process: i32) -> Result<(), Failure> {
-    let (mut waits, mut kept) = (0, None);
-    while waits < LOOKS {
+async fn count_waits(
+    server: &Server,
+    process: i32,
+    waits: &AtomicU32,
+    is_watched: &AtomicBool,
+) -> Result<(), Failure> {
+    let mut kept = None;
+    while waits.load(SeqCst) < LOOKS {
         let next_look = sleep(server.lock_timeout() / LOOKS);
         let mut shared = server.watcher.0.lock().await;
         let session = kept.insert(match shared.upgrade() {
@@ -58,9 +72,10 @@ async fn see_waits_for_locks(server: &Server, process: i32) -> Result<(), Failur
             None => Arc::new(Session::open(server).await?),
         });
         *shared = Arc::downgrade(session);
-        waits += u32::from(session.waits_for_a_lock(process).await?);
+        waits.fetch_add(session.waits_for_a_lock(process).await?.into(), SeqCst);
+        is_watched.store(true, SeqCst);
         drop(shared);
-        next_look.await;
+        session.with_heartbeats(next_look).await;
     }
     Ok(())
 }

@@ -9,11 +9,17 @@
 //! epoch and count, and so lapses once that slot is used or fenced.
 
 use serde::{Deserialize, Serialize};
+use tokio_postgres::error::DbError;
 use waypoint_place::outside::{Receipt, Slot, SlotRow};
 
 use super::crashes::SERVER_RUN;
+use super::inspection::Effect;
 use super::server::Failure;
 use super::session::{BEGIN_OWN, Session};
+use super::transaction::is_raised;
+
+/// The classes of SQLSTATE that can come at any moment: connections, resources, limits, operators, the system, wrappers and bugs.
+const FAULTS: [&str; 7] = ["08", "53", "54", "57", "58", "HV", "XX"];
 
 pub const TRANSACTION_ID: &str = "select pg_catalog.pg_current_xact_id()";
 /// It fails if a later epoch has had an intent.
@@ -41,6 +47,17 @@ pub struct Doubt {
     pub transaction: String,
     /// The one that raises `InDoubt`.
     pub receipt: Receipt,
+}
+
+/// Whether a commit that has failed so may have been made by a foreign server. Those commit after the triggers, but before
+/// the database's last check for conflicts, and before it locks the queue of notifications.
+pub fn may_be_half_done(effect: &Effect, error: &DbError, has_notified: bool) -> bool {
+    let (code, routine) = (error.code().code(), error.routine().unwrap_or_default());
+    !is_raised(error)
+        && (FAULTS.iter().any(|class| code.starts_with(class))
+            || routine == "PreCommit_CheckForSerializationFailure"
+            || has_notified && matches!(code, "55P03" | "40P01")
+            || effect.foreign_servers > 1 && routine.starts_with("pgfdw_"))
 }
 
 fn resource_of_intents(identity: u128) -> Vec<u8> {

@@ -49,7 +49,6 @@ use crate::{Advance, CONNECT_TIMEOUT};
 /// After so many conflicts the place decides when to try again.
 const RUNS_MAX: usize = 32;
 /// A transaction whose session the server ends so often in a row, while it takes new ones, gets the server's error.
-/// So does one in which a function raises a conflict of its own so often.
 const FATAL_RUNS_MAX: u32 = 24;
 /// The pause after such a run grows by this much each time.
 const FATAL_PAUSE: Duration = Duration::from_millis(50);
@@ -129,7 +128,7 @@ impl Database {
     ) -> Result<AttemptResult, String> {
         let (mut is_quick, mut conflict, mut kept) = (true, String::new(), None);
         let (mut suspicions, mut fatal_runs) = (Suspicions::default(), 0);
-        let (mut needs_turn, mut raising_runs) = (false, 0);
+        let mut needs_turn = false;
         for _ in 0..RUNS_MAX {
             // Any earlier run has certainly not committed.
             warrant.consent.give_back();
@@ -154,7 +153,6 @@ impl Database {
                 None => self.lease(warrant).await?,
             };
             suspicions.ends_its_session = fatal_runs + 1 == FATAL_RUNS_MAX;
-            suspicions.raises_conflicts = raising_runs + 1 == FATAL_RUNS_MAX;
             let (key, server_run) = (script.key(), &lease.session.opened_in_run);
             let crashes = self.crashes.count_before(key, server_run);
             suspicions.crashes_the_server = crashes + 1 >= CRASHES_MAX;
@@ -176,8 +174,6 @@ impl Database {
             }
             kept = Some(lease).filter(|it| it.session.is_clean());
             fatal_runs = if matches!(ending, Err(Failure::Fatal(_))) { fatal_runs + 1 } else { 0 };
-            let has_raised = matches!(&ending, Err(Failure::Conflict(error)) if is_raised(error));
-            raising_runs = if has_raised { raising_runs + 1 } else { 0 };
             match ending {
                 Ok(Ending::Ended(receipt)) => return Ok(AttemptResult::Ended(receipt.into())),
                 Ok(Ending::TooLong) => (is_quick, needs_turn) = (false, !is_quick),
@@ -186,12 +182,8 @@ impl Database {
                 Ok(Ending::Interrupted(error)) => {
                     return Ok(AttemptResult::Unanswered(error.message().to_owned()));
                 }
-                Err(Failure::Conflict(error)) => {
+                Err(Failure::Conflict(error)) if !is_raised(&error) => {
                     suspicions.note_conflict(&error);
-                    if raising_runs > 0 {
-                        kept = None;
-                        tokio::time::sleep(FATAL_PAUSE * (raising_runs - 1)).await;
-                    }
                     conflict = error.message().to_owned();
                 }
                 Err(Failure::Fatal(error)) => {

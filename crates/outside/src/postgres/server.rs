@@ -14,6 +14,7 @@ use super::control::Cleared;
 use super::delays::Watcher;
 use super::login::Connector;
 use super::stream::Stream;
+use crate::flaws::{Flaws, PATIENCE_MIN};
 use crate::pool::IDLE_TIME_MAX;
 use crate::turns::FirstTurn;
 use crate::{CONNECT_TIMEOUT, describe};
@@ -31,6 +32,7 @@ pub struct Server {
     pub statement_timeout: Duration,
     pub watcher: Watcher,
     pub cleared: Cleared,
+    pub raised_conflicts: Flaws,
     pub first_turn: FirstTurn,
 }
 
@@ -109,6 +111,7 @@ impl Server {
             statement_timeout: binding.timeout,
             watcher: Watcher::default(),
             cleared: Cleared::default(),
+            raised_conflicts: Flaws::new(PATIENCE_MIN),
             first_turn: FirstTurn::default(),
         })
     }

@@ -75,19 +75,22 @@ impl Session {
             prepared: Mutex::default(),
         };
         let hidden = format!("{OWN_PATH}; {}", Hidden::query());
-        let process =
-            try_join(session.ask("select pg_catalog.pg_backend_pid()", &[]), session.server_run());
+        let process = session.ask("select pg_catalog.pg_backend_pid()", &[]);
         let settings = server.session_settings();
         let setting = session.last_value(&settings);
-        let (_, hidden, (process, server_run)) =
+        let (_, hidden, process) =
             server.in_time(try_join3(setting, session.last_value(&hidden), process)).await?;
         (session.hidden, session.process) =
             (Hidden(hidden.unwrap_or_default()), process.try_get(0)?);
-        session.opened_in_run = server_run;
         let links = if session.hidden.has("pg_proc") { LINKS_WITHOUT_PG_PROC } else { LINKS };
         let links = format!("{OWN_PATH}; {links}");
-        ((), session.links) =
-            server.in_time(try_join(session.reset(server), session.last_value(&links))).await?;
+        ((), session.links, session.opened_in_run) = server
+            .in_time(try_join3(
+                session.reset(server),
+                session.last_value(&links),
+                session.server_run(),
+            ))
+            .await?;
         Ok(session)
     }
 

@@ -18,7 +18,7 @@ use waypoint_place::{Baseline, Consent, Cue, Rehearsal, Script};
 use super::control::Guard;
 use super::delays::watch;
 use super::inspection::{Effect, Finding, TOUCHED_AT_COMMIT};
-use super::intents::{Doubt, TRANSACTION_ID};
+use super::intents::{Doubt, TRANSACTION_ID, may_be_half_done};
 use super::server::{Failure, Server};
 use super::session::{Session, tag};
 use super::slots::USE_SLOT;
@@ -27,6 +27,8 @@ use crate::Advance;
 
 /// What a transaction that writes has read is stored with it.
 const WRITER_READ_BYTES_MAX: usize = 256 << 10;
+/// A statement that times out while it cannot be watched gets so many more runs.
+const UNWATCHED_TIMEOUTS_MAX: u32 = 2;
 const MESSAGE_CHARACTERS_MAX: usize = 2000;
 
 const HAS_WRITTEN: &str = "select pg_catalog.pg_current_xact_id_if_assigned() is not null";
@@ -50,6 +52,7 @@ pub struct Transaction<'a> {
     baseline: &'a Baseline,
     consent: &'a Consent,
     suspicions: &'a Suspicions,
+    key: u128,
     /// It leaves together with the first statement.
     unsent_begin: Option<String>,
     read_bytes: usize,
@@ -63,7 +66,8 @@ pub struct Suspicions {
     pub sets_lock_timeout: bool,
     pub ends_its_session: bool,
     pub crashes_the_server: bool,
-    pub raises_conflicts: bool,
+    /// How many runs have ended in a timeout that may have been others' doing.
+    pub timeouts: u32,
     /// What the program gets instead of one more commit. A commit that fails so is in doubt, and cannot raise this itself.
     pub lasting_commit_failure: Option<Answer>,
     /// The server could not encode a text, which may have been a message that only the driver had asked for.
@@ -75,6 +79,7 @@ pub struct Suspicions {
 impl Suspicions {
     pub fn note_conflict(&mut self, error: &DbError) {
         self.sets_lock_timeout |= *error.code() == SqlState::LOCK_NOT_AVAILABLE;
+        self.timeouts += u32::from(*error.code() == SqlState::QUERY_CANCELED);
         self.has_unreadable_messages |= is_about_encoding(error);
         if *error.code() == SqlState::DUPLICATE_PSTATEMENT {
             self.taken_name = Some(error.message().to_owned());
@@ -107,18 +112,6 @@ pub enum Ending {
     InDoubt(String),
     /// The server has ended the session in the middle of the commit, which it may have made.
     Interrupted(Box<DbError>),
-}
-
-/// Whether a commit that has failed so may have been made by a foreign server. Those commit after the triggers, but before
-/// the database's last check for conflicts. The class 08 says that the connection to one was lost.
-fn may_be_half_done(effect: &Effect, error: &DbError) -> bool {
-    match error.routine().unwrap_or_default() {
-        "PreCommit_CheckForSerializationFailure" => effect.foreign_servers > 0,
-        routine if routine.starts_with("pgfdw_") && error.code().code().starts_with("08") => {
-            effect.foreign_servers > 0
-        }
-        routine => effect.foreign_servers > 1 && routine.starts_with("pgfdw_"),
-    }
 }
 
 pub fn answer_to_crashes() -> Answer {
@@ -174,6 +167,7 @@ impl<'a> Transaction<'a> {
             baseline,
             consent,
             suspicions,
+            key: script.key(),
             unsent_begin,
             read_bytes: 0,
             ambiguity: None,
@@ -258,6 +252,7 @@ impl<'a> Transaction<'a> {
         let began = Instant::now();
         let (done, was_held_up) =
             watch(self.server, self.session.process, self.server.in_time(work)).await;
+        let was_held_up = was_held_up.unwrap_or(self.suspicions.timeouts < UNWATCHED_TIMEOUTS_MAX);
         match done {
             Ok(done) => Ok(Ok(done)),
             Err(Failure::Refused(error))
@@ -319,8 +314,10 @@ impl<'a> Transaction<'a> {
         Ok(self.server.in_time(self.session.ask(HAS_WRITTEN, &[])).await?.try_get(0)?)
     }
 
+    /// Counts a conflict, and returns whether a function has kept raising them for too long.
     fn always_raises(&self, conflict: &DbError) -> bool {
-        self.suspicions.raises_conflicts && is_raised(conflict)
+        let Server { raised_conflicts, statement_timeout, .. } = self.server;
+        is_raised(conflict) && raised_conflicts.is_lasting(self.key, None, *statement_timeout)
     }
 
     async fn has_lock_timeout(&self) -> Result<bool, Failure> {
@@ -429,9 +426,10 @@ impl<'a> Transaction<'a> {
             let _ = withdraw().await;
             return Ok(Ending::InDoubt(failure.to_string()));
         }
+        let has_notified = self.session.connection.may_have_notified();
         match self.commit_with_slot(receipt, effect).await {
             Err(Failure::Conflict(error) | Failure::Refused(error))
-                if may_be_half_done(effect, &error) =>
+                if may_be_half_done(effect, &error, has_notified) =>
             {
                 Ok(Ending::InDoubt(error.message().to_owned()))
             }

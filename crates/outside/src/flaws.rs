@@ -1,7 +1,8 @@
 //! Telling a response that a fault has broken from one that its service always sends so.
 //!
 //! One such response looks the same in both cases. But a fault seldom garbles it at the same byte again and again. An outage
-//! may well cut each one short at the same byte, so there only time can tell.
+//! may well cut each one short at the same byte, so there only time can tell. That also goes for a request to try again, which is
+//! a service's 409, or a conflict that a stored function raises.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -11,9 +12,8 @@ use tokio::time::Instant;
 
 /// With a leader's pauses, so many attempts take over ten seconds.
 const REPEATS_MAX: u32 = 12;
-/// A service may begin responses and finish none for so many of its binding's timeouts.
-const PATIENCE_IN_TIMEOUTS: u32 = 10;
-const PATIENCE_MIN: Duration = Duration::from_secs(60);
+/// No streak of failures that may pass ends a call sooner. It is twice a binding's usual timeout.
+pub const PATIENCE_MIN: Duration = Duration::from_secs(60);
 /// Longer than the wait for a call's next attempt.
 const LIFETIME: Duration = Duration::from_secs(60);
 
@@ -32,12 +32,11 @@ struct Streak {
 }
 
 impl Flaws {
-    pub fn new(timeout: Duration) -> Flaws {
-        let patience = timeout.saturating_mul(PATIENCE_IN_TIMEOUTS).max(PATIENCE_MIN);
-        Flaws { calls: Mutex::default(), patience }
+    pub fn new(patience: Duration) -> Flaws {
+        Flaws { calls: Mutex::default(), patience: patience.max(PATIENCE_MIN) }
     }
 
-    /// Notes a response that is invalid, or else unfinished. Returns whether there is no use in asking again.
+    /// Notes a response that is invalid, or else one that may pass. Returns whether there is no use in asking again.
     pub fn is_lasting(&self, key: u128, invalidity: Option<&str>, timeout: Duration) -> bool {
         let (mut calls, now) = (self.calls.lock(), Instant::now());
         let new = Streak { began: now, responses: 0, invalidity: None, kept_until: now };
@@ -72,7 +71,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn unfinished_responses_count_from_the_end_of_the_last_outage() {
-        let (flaws, began) = (Flaws::new(TIMEOUT), Instant::now());
+        let (flaws, began) = (Flaws::new(10 * TIMEOUT), Instant::now());
         while !flaws.is_lasting(0, None, TIMEOUT) {
             tokio::time::sleep(Duration::from_secs(2)).await;
             if began.elapsed().as_secs() == 200 {
