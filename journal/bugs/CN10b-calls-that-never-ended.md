@@ -10,4 +10,4 @@
 
 **Cost.** A function that asks for a retry for over 12 s on end now fails its transaction.
 
-**What is left.** A deferred trigger that crashes the database is still tried for ever. So is a call whose response always ends early, because an outage looks the same (TE7).
+**Later.** [CN10c](CN10c-more-calls-that-never-ended.md) ended more such calls, and [TR15](TR15-a-short-conflict-failed-an-agent.md) raised the limit for conflicts.

@@ -17,3 +17,6 @@
 A service that refuses a known key with another body is safe, and so is a program that sets its own `Idempotency-Key`.
 
 **Test.** `keys:another-order-after-a-restore` in `tests/cases/` is expected to fail.
+
+**Why no key can be right.** Take one backup and two pasts. In one, the agent went on to order bolts. In the other, it ordered nuts, with a time in the body. After the restore it orders nuts, at a later time. The first past needs a new key, and the second the old one.
+The restored cluster is the same in both, and so is the status that such a service returns. The IETF's draft on `Idempotency-Key` has the service answer 422 to a known key with another body, which the program then sees.

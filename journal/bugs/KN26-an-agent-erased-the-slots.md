@@ -13,3 +13,6 @@ It was a known issue. An independent tester (a model) reproduced it.
 **What it cost.** A look at `pg_locks` for each commit. A hidden access raises 42501 at the block's end, and not at its statement. A deferred trigger cannot define a function.
 
 **What is left.** An owner that can run SQL outside its transaction, as through `dblink`, is not stopped. Nor is a deferred trigger that closes the cursor which makes the second check. Only a second role closes that, as the guide describes.
+
+**A second attempt.** We tried by hand to do without the cursor, by running the triggers with `set constraints all immediate`, inspecting, and then committing. A trigger that defers the constraints again, and queues another, still runs after the inspection.
+A last trigger of our own is no help, since its owner can replace its function. `a_deferred_trigger_that_closes_all_cursors_cannot_change_the_schema` is expected to fail.

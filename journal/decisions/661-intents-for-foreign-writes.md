@@ -15,7 +15,7 @@ A foreign server commits just before the database does. After a crash between th
 
 The rows are reached through the existing functions, under another resource, so no installed schema changes. A fence turns an intent into an ordinary receipt, so the leader's protocol is the same. The simulator has no foreign servers, so only tests against PostgreSQL cover this.
 
-An intent alone is too little evidence: a connection that is cut before the commit leaves one too. So it names the server's run, and counts only if that has changed. The postmaster's start time misses the crash of one process, but the time of the statistics' last reset shows it.
-If the server ends the session in the commit, or refuses the commit too late, the driver sees that itself, and makes the intent unconditional.
+An intent alone is too little evidence: a connection that is cut before the commit leaves one too. At first it counted only if the server had crashed since, or if the driver had seen the commit fail. That was wrong, because a commit can fail unseen (TR1).
+Now it counts unless something shows that the commit never began. Either the driver has withdrawn it, or the fence finds its transaction still open.
 
-A write can still be repeated if the session is ended so and its node fails just then, or if a replica that lacks the intent takes over, or if a node of ca691e6b makes the fence.
+A write can still be repeated if a replica that lacks the intent takes over, or if a node of ca691e6b makes the fence.

@@ -893,3 +893,21 @@ fn a_foreign_write_needs_only_one_connection() {
         sql(&site.postgres, "select count(*) from entries") == 1
     });
 }
+
+#[test]
+fn a_binding_is_refused_if_its_connections_share_a_session() {
+    let site = Site::new(1, "");
+    // This is what the clients of a quiet pooler see, if it pools by transaction.
+    let shared = "create or replace function pg_catalog.pg_backend_pid() returns int language sql as 'select 7'";
+    sql(&site.postgres, shared);
+    let line = json!({"place": "depot-1", "postgres": site.postgres.url()});
+    site.cluster.run(&["resource", "bind", "db"], &line.to_string()).fails(1, "pool by session");
+}
+
+#[test]
+fn a_conflict_that_a_function_raises_for_a_while_is_waited_out() {
+    let program = r#"
+    end = value("(now() + '25 s')::text")
+    return block(f"do $$ begin if now() < '{end}' then raise serialization_failure; end if; end $$")"#;
+    assert_eq!(Site::new(1, "").result(program), Value::Null);
+}

@@ -74,6 +74,9 @@ impl Database {
 
     pub async fn check(&self, replaces: impl Future<Output = bool>) -> Result<(), String> {
         let session = self.session().await?;
+        if self.is_shared(&session).await {
+            return Err("a pooler gives two connections the same session: have it pool by session, or bind the database itself".to_owned());
+        }
         let installed = match self.server.in_time(session.incarnation()).await {
             Ok(incarnation) => match incarnation.is_none() && replaces.await {
                 true => Ok(()),
@@ -85,6 +88,12 @@ impl Database {
             .map_err(|failure| format!("cannot create or use the schema `waypoint`: {failure}"))?;
         let tried = self.server.in_time(session.try_out(&self.server)).await;
         tried.map_err(|failure| format!("the role lacks a right that Waypoint needs: {failure}"))
+    }
+
+    /// A busy pooler may hide that. One that pools by session may keep a second connection waiting.
+    async fn is_shared(&self, session: &Session) -> bool {
+        let other = tokio::time::timeout(CONNECT_TIMEOUT, self.open()).await;
+        matches!(other, Ok(Ok(it)) if it.process == session.process && it.opened_in_run == session.opened_in_run)
     }
 
     /// The pool's connections may all be waiting for the locks that a fence would free, so it may open one more.
