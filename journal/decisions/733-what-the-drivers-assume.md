@@ -41,3 +41,4 @@ We read the passages below in the manual of PostgreSQL 15, in `pgbouncer(5)` of 
 ## Checks
 
 By hand, through pgbouncer 1.18 pooling by session, 1,500 blocks each committed once while each of three nodes was killed in turn.
+The 57 tests of sessions and databases, and the driver's own, pass with PostgreSQL 15 and 18.6. With 13.23, all do but that of a frozen node's idle connection, which needs version 14.
