@@ -664,16 +664,33 @@ fn a_conflict_that_a_function_always_raises_reaches_the_program() {
 fn short_waits_for_locks_do_not_add_up_to_a_timeout() {
     let site = Site::new(1, "");
     site.bind(&site.postgres.url(), 6);
-    let holder = "do $$ begin perform pg_advisory_lock(n) from generate_series(1, 16) as n; for n in 1..16 loop \
+    wait_for_locks_and_then_work(&site, 16, 0.0);
+}
+
+#[test]
+fn short_waits_for_locks_do_not_count_if_they_come_first_or_cannot_be_watched() {
+    let site = Site::new(1, "create role clerk login password 'a' connection limit 1");
+    sql(&site.postgres, "grant usage on schema waypoint to clerk");
+    site.bind(&site.postgres.url(), 6);
+    wait_for_locks_and_then_work(&site, 7, 2.7);
+    site.bind(&site.url_of("clerk"), 6);
+    wait_for_locks_and_then_work(&site, 16, 0.0);
+}
+
+/// Each lock is freed half a second after a statement has begun to wait for it.
+fn wait_for_locks_and_then_work(site: &Site, locks: u32, seconds: f64) {
+    let holder = &format!(
+        "do $$ begin perform pg_advisory_lock(n) from generate_series(1, {locks}) as n; for n in 1..{locks} loop \
         while not exists (select from pg_locks where not granted) loop perform pg_sleep(0.01); end loop; \
-        perform pg_sleep(0.5), pg_advisory_unlock(n); end loop; end $$";
+        perform pg_sleep(0.5), pg_advisory_unlock(n); end loop; end $$"
+    );
     std::thread::scope(|scope| {
         scope.spawn(|| {
             site.postgres.run("psql", &["-cset statement_timeout = '2min'", "-c", holder])
         });
         wait_until("the locks are held", || sleepers(&site.postgres) == 1);
         let result = site.result(
-            "return block('select pg_advisory_xact_lock(n) from generate_series(1, 16) as n')",
+            &format!("return block('select pg_advisory_xact_lock(n), pg_sleep(n / {locks} * {seconds}) from generate_series(1, {locks}) as n')"),
         );
         sql(
             &site.postgres,
@@ -716,4 +733,181 @@ fn only_the_statement_that_crashes_the_database_fails() {
         site.postgres.run("psql", &["-cselect nextval('gate')"]).is_ok()
     });
     assert_eq!(site.cluster.results("neighbour"), [Value::Null]);
+}
+
+#[test]
+fn a_deferred_trigger_that_crashes_the_database_fails_its_transaction() {
+    let site = Site::new(1, DEFERRING);
+    site.postgres
+        .run("psql", &["-calter system set fsync = off", "-cselect pg_reload_conf()"])
+        .unwrap();
+    let program = r#"
+    crash = "copy (select) to program 'kill -9 $PPID'"
+    return block(lambda: db.execute('insert into notes values ($1)', crash)), db.execute('table notes')"#;
+    assert_eq!(site.result(program), json!(["57P02", 0]));
+}
+
+#[test]
+fn a_deferred_trigger_that_ends_its_session_fails_its_transaction_unless_that_passes() {
+    let site = Site::new(1, &format!("{DEFERRING}; create sequence runs"));
+    let program = "
+    def ending(condition):
+        sql = f'select pg_terminate_backend(pg_backend_pid()), pg_sleep(5) where {condition}'
+        return block(lambda: db.execute('insert into notes values ($1)', sql))
+    return ending('true'), ending('nextval($$runs$$) < 5'), db.execute('table notes')";
+    assert_eq!(site.result(program), json!(["57P01", null, 1]));
+}
+
+#[test]
+fn a_functions_seed_reaches_no_later_transaction() {
+    let setup = "create function sample() returns void language sql as 'select setseed(0.5)'";
+    let program = "return len({(value('sample()::text'), value('random()')) for _ in range(3)})";
+    assert_eq!(Site::new(1, setup).result(program), 3);
+}
+
+#[test]
+fn asking_for_a_statements_kind_does_not_run_it() {
+    let setup = "create sequence runs; create table notes (n int); \
+        create procedure note(int) language sql as 'insert into notes values (nextval($$runs$$))'";
+    let program = r#"
+    count = "nextval('runs')"
+    return block('', '-- commit', lambda: db.execute('call note($1)', 1), f'select from {count}', f'select {count} into commit',
+        f'with added as (insert into notes values ({count})) select', 'select from notes for update',
+        f'prepare p as select from {count}', 'execute p', f'do $$ begin perform {count}; end $$;'), value(count)"#;
+    assert_eq!(Site::new(1, setup).result(program), json!([null, 7]));
+}
+
+#[test]
+fn a_block_that_begins_with_a_lock_sees_what_was_committed_while_it_waited() {
+    let site = Site::new(1, "create table stock (); create table gate ()");
+    let program = r#"
+    with db.transaction('repeatable read'):
+        for statement in 'set local work_mem = 77 --', 'show work_mem', 'notify news', '/**/ LOCK stock':
+            db.execute(statement)
+        return db.execute('table stock'), value("current_setting('work_mem')")"#;
+    std::thread::scope(|scope| {
+        let holder = format!("insert into stock default values; {WAIT_AT_GATE}");
+        let postgres = &site.postgres;
+        scope.spawn(move || sql(postgres, &holder));
+        wait_until("the table is locked", || sleepers(postgres) == 1);
+        site.launch("b", program);
+        wait_until("the block waits", || {
+            sql(postgres, "select count(*) from pg_locks where not granted") == 1
+        });
+        sql(postgres, "insert into gate default values");
+    });
+    assert_eq!(site.cluster.results("b"), [json!([1, "77kB"])]);
+}
+
+#[test]
+fn a_foreign_write_is_not_repeated_if_its_node_never_hears_that_the_commit_has_failed() {
+    let mut site = Site::new(1, "create table stock (qty int)");
+    make_foreign_ledger(&site.postgres);
+    sql(&site.postgres, SLOW_ENTRIES);
+    let count = "insert into stock select count(*) from stock";
+    site.launch("b", &format!("block('{count}', 'insert into ledger values (1)')"));
+    wait_until("the other server is committing", || sleepers(&site.postgres) == 1);
+    site.cluster.cut_power();
+    let conflict = format!("begin isolation level serializable; {count}; commit");
+    sql(&site.postgres, &format!("{conflict}; select nextval('gate')"));
+    let outcome = site.cluster.outcomes("b").remove(0);
+    assert_eq!(sql(&site.postgres, "select count(*) from entries"), 1);
+    assert_eq!(outcome["error"]["type"], "InDoubt");
+}
+
+#[test]
+fn none_is_refused_as_json_once_an_agent_has_taken_a_json_null_from_a_row() {
+    let site = Site::new(1, "create table docs (doc jsonb); create extension dblink");
+    site.cluster.write("job.py", include_str!("programs/json_nulls.py"));
+    site.cluster.run(&["run", "job.py"], "").succeeds();
+}
+
+#[test]
+#[should_panic(expected = "known issue TR2")]
+fn a_json_null_that_another_agent_has_taken_from_its_row_is_not_stored_as_null() {
+    let program = r#"
+    from waypoint import spawn
+    try:
+        return db.execute('insert into docs values ($1)', spawn(value, "jsonb 'null'").join())
+    except TypeError:
+        return 0"#;
+    assert_eq!(Site::new(1, "create table docs (doc jsonb)").result(program), 0, "known issue TR2");
+}
+
+#[test]
+fn a_foreign_write_whose_connection_is_lost_after_its_commit_is_not_in_doubt() {
+    let site = Site::new(1, "");
+    make_foreign_ledger(&site.postgres);
+    // A session hears its own notification once it has committed.
+    let program = "return block('listen a', 'select pg_notify($$a$$, upper($$heard$$))', 'insert into ledger values (1)')";
+    assert_eq!(Proxy::new(&site.postgres, b"HEARD").result(&site, program), Value::Null);
+    assert_eq!(sql(&site.postgres, "select count(*) from entries"), 1);
+}
+
+const SLOW_ENTRIES: &str = "create sequence gate; create function slow() returns trigger language plpgsql as \
+        'begin while not (select is_called from public.gate) loop perform pg_sleep(0.05); end loop; return null; end'; \
+    create constraint trigger slow after insert on entries initially deferred for each row execute function slow()";
+
+#[test]
+fn a_foreign_write_whose_commit_is_cancelled_is_in_doubt_but_one_that_is_refused_is_not() {
+    let site = Site::new(1, "");
+    make_foreign_ledger(&site.postgres);
+    sql(
+        &site.postgres,
+        &format!("{SLOW_ENTRIES}; alter table entries add unique (amount) initially deferred"),
+    );
+    site.launch("b", "block('insert into ledger values (1)')");
+    wait_until("the other server is committing", || sleepers(&site.postgres) == 1);
+    sql(
+        &site.postgres,
+        "select pg_cancel_backend(pid) from pg_stat_activity where query = 'commit' and state = 'active'",
+    );
+    let outcome = site.cluster.outcomes("b").remove(0);
+    sql(&site.postgres, "select nextval('gate')");
+    assert_eq!(outcome["error"]["type"], "InDoubt");
+    assert_eq!(site.result("return block('insert into ledger values (2), (2)')"), "23505");
+}
+
+#[test]
+fn a_role_needs_no_right_to_the_servers_statistics() {
+    let site = Site::new(1, "create role clerk login password 'a'");
+    let setup = "grant usage on schema waypoint to clerk; \
+        revoke execute on function pg_stat_get_bgwriter_stat_reset_time from public";
+    sql(&site.postgres, setup);
+    site.bind(&site.url_of("clerk"), 600);
+    assert_eq!(site.result("return block('create temp table notes ()')"), Value::Null);
+}
+
+#[test]
+#[should_panic(expected = "known issue TR16")]
+fn a_foreign_write_needs_only_one_connection() {
+    let site = Site::new(1, "create role clerk login password 'a' connection limit 1");
+    make_foreign_ledger(&site.postgres);
+    let setup = "create view book as table ledger; grant all on book to clerk; grant usage on schema waypoint to clerk";
+    sql(&site.postgres, setup);
+    site.bind(&site.url_of("clerk"), 600);
+    site.launch("b", "db.execute('insert into book values (1)')");
+    wait_until("it has committed", || {
+        let listed = json!(site.cluster.run(&["resource", "list"], "").lines()).to_string();
+        assert!(!listed.contains("second connection"), "known issue TR16");
+        sql(&site.postgres, "select count(*) from entries") == 1
+    });
+}
+
+#[test]
+fn a_binding_is_refused_if_its_connections_share_a_session() {
+    let site = Site::new(1, "");
+    // This is what the clients of a quiet pooler see, if it pools by transaction.
+    let shared = "create or replace function pg_catalog.pg_backend_pid() returns int language sql as 'select 7'";
+    sql(&site.postgres, shared);
+    let line = json!({"place": "depot-1", "postgres": site.postgres.url()});
+    site.cluster.run(&["resource", "bind", "db"], &line.to_string()).fails(1, "pool by session");
+}
+
+#[test]
+fn a_conflict_that_a_function_raises_for_a_while_is_waited_out() {
+    let program = r#"
+    end = value("(now() + '25 s')::text")
+    return block(f"do $$ begin if now() < '{end}' then raise serialization_failure; end if; end $$")"#;
+    assert_eq!(Site::new(1, "").result(program), Value::Null);
 }
