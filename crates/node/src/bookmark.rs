@@ -88,3 +88,10 @@ impl IntactGroups {
         self.is_stored &= !has_changed;
     }
 }
+
+impl Stored {
+    /// Whether the bookmark shows that the disk has lost nothing, even if its files are copies.
+    pub fn has_reached_its_bookmark(&self) -> bool {
+        inheritance(self).is_some()
+    }
+}

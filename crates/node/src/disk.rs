@@ -187,11 +187,6 @@ impl Tail {
 }
 
 impl Stored {
-    /// Whether the bookmark shows that the disk has lost nothing, even if its files are copies.
-    pub fn has_reached_its_bookmark(&self) -> bool {
-        crate::bookmark::inheritance(self).is_some()
-    }
-
     pub(crate) fn watermark_that_shows_a_loss(&self) -> Option<&Watermark> {
         self.watermark.as_ref().filter(|it| it.is_copy || it.is_ahead_of(self))
     }
