@@ -28,6 +28,7 @@ A star marks what a test tries, by holding a request back or repeating it. The r
 | load a piece or a program of a restore | Nothing: a piece names its offset, and a place that is whole takes none. |
 | finish a restore, `cluster resume` | Nothing: no route pauses a cluster again. |
 | programs, sources, sessions, names | They leave something that nobody uses. |
+| issue or redeem a console's pass | A pass is redeemed once.* A late issue leaves one that nobody uses, and ends the oldest if its token has 16. |
 | pages of outcomes | It only reads. |
 
 ## Naming a halt

@@ -110,10 +110,16 @@ impl<'a> Inspector<'a> {
     /// outside the machine.
     fn resident(self, id: ResidentId, resident: &Resident) -> Option<(LaunchKey, Seen)> {
         let boundary = resident.boundaries.last()?;
+        let due = match resident.wait {
+            Wait::Sleep { until, is_time_of_day } => {
+                Some(self.state.steady_time(until, is_time_of_day)).max(resident.since)
+            }
+            _ => resident.since,
+        };
         let wait = match (self.lacks_room)(id) {
-            true => Waited::new(Cause::Refused, resident.since, self.now).towards(self.state.id),
+            true => Waited::new(Cause::Refused, due, self.now).towards(self.state.id),
             false if (self.awaits_home)(id) => {
-                Waited::new(Cause::Home, resident.since, self.now).towards(resident.terms.home)
+                Waited::new(Cause::Home, due, self.now).towards(resident.terms.home)
             }
             false => self.wait_of(resident),
         };

@@ -22,7 +22,7 @@ fn main_at(world: &mut World, at: PlaceId) -> Seen {
 }
 
 /// As `stuck` finds them: each group's count and longest wait.
-fn stuck(world: &mut World, prefix: &str) -> Vec<(u64, Waited)> {
+pub fn stuck(world: &mut World, prefix: &str) -> Vec<(u64, Waited)> {
     let older_than = Duration::from_secs(5);
     let waits = InspectQuery::Waits { prefix: prefix.into(), older_than, from: Bookmark::Start };
     let mut inspect_queue = Vec::from([HOME, A, B].map(|at| (at, waits.clone())));

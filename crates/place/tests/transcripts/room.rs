@@ -778,6 +778,24 @@ fn a_large_traveller_waits_for_as_long_as_smaller_batches_fill_its_destination()
 }
 
 #[test]
+fn a_sleep_does_not_count_as_time_spent_waiting_for_room() {
+    let mut world = World::new();
+    (world.room, world.shares_nodes) = (little_disk, true);
+    for number in 0..12 {
+        write(&mut world, number, Some("x".repeat(1_000_000)));
+        world.pass(0.1);
+    }
+    world.launch(
+        Limits::default(),
+        "def main():\n    sleep(80)\n    cargo = bytes(4_000_000)\n    sleep(1)\n",
+    );
+    world.pass(100.0);
+    let waits = crate::inspection::stuck(&mut world, "");
+    let [(1, wait)] = &waits[..] else { panic!("{waits:?}") };
+    assert!(wait.cause == Cause::Refused && wait.length.unwrap().as_secs() <= 21, "{wait:?}");
+}
+
+#[test]
 fn a_large_launch_waits_for_as_long_as_rows_or_results_fill_a_place_and_the_place_says_so() {
     let grower = "def main():\n    sleep(1)\n    cargo = bytes(4_000_000)\n    sleep(1)\n";
     for (source, are_rows) in
