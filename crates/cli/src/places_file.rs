@@ -54,13 +54,29 @@ fn check_quotes(sheet: &Sheet, columns: Columns) -> Result<(), String> {
     checked.map_err(|reason| format!("line {}: {reason}", sheet.line()))
 }
 
+fn precedes_header(sheet: &Sheet, first_cell: &str) -> bool {
+    first_cell.trim().to_lowercase() < sheet.header()[0].to_lowercase()
+}
+
+/// A title's text is a valid name too, so it counts as a row only if its other cells or the file's order say so.
+fn check_title(sheet: &Sheet, columns: Columns, looks_sorted: bool) -> Result<(), String> {
+    let width = sheet.header().iter().filter(|it| !it.is_empty()).count();
+    sheet.check_title_is_no_row(|cells| {
+        let is_full = width > 1 && cells.iter().filter(|it| !bare(it).is_empty()).count() == width;
+        read_literally(cells, columns).is_some_and(|it| {
+            it.capacity.is_some()
+                || it.host.is_some()
+                || is_full
+                || (looks_sorted && precedes_header(sheet, cells[0]))
+        })
+    })
+}
+
 fn parse(file: File) -> Result<Vec<PlannedPlace>, String> {
     let mut sheet = Sheet::open(file, &COLUMNS[..1], &COLUMNS[1..])?;
     check_spelling(&sheet)?;
     let columns = COLUMNS.map(|name| sheet.column(name));
-    sheet.check_title_is_no_row(|cells| {
-        read_literally(cells, columns).is_some_and(|it| it.capacity.is_some() || it.host.is_some())
-    })?;
+    let mut looks_sorted = true;
     check_quotes(&sheet, columns)?;
     let (mut places, mut lines) = (Vec::new(), HashMap::new());
     while let Some(line) = sheet.next_row()? {
@@ -72,8 +88,10 @@ fn parse(file: File) -> Result<Vec<PlannedPlace>, String> {
         if let Some(earlier) = lines.insert(place.name.clone(), line) {
             return Err(format!("line {line}: `{}` is on line {earlier} too", place.name));
         }
+        looks_sorted &= sheet.cell(0).is_some_and(|it| !precedes_header(&sheet, &it));
         places.push(place);
     }
+    check_title(&sheet, columns, looks_sorted)?;
     // A note below the table looks like this.
     if places.iter().any(|it| it.region.is_some())
         && let Some(PlannedPlace { name, .. }) =

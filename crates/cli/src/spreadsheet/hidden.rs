@@ -123,23 +123,15 @@ impl Sheet {
 
     /// Refuses a title that would be a row, as after a file has been sorted, unless an empty line parts it from the header.
     pub fn check_title_is_no_row(&self, is_row: impl Fn(&[&str]) -> bool) -> Result<(), String> {
-        let lines = self.title.iter().map(|line| Vec::from_iter(self.split(line))).enumerate();
-        let mut near = lines.rev().take_while(|(_, it)| it.iter().any(|it| !bare(it).is_empty()));
-        match near.find(|(_, cells)| is_row(cells)) {
-            Some((at, _)) => Err(format!(
-                "line {}: this row is above the header, which is on line {}: move it down, or if it is a title, put an empty line below it",
-                at + 1,
-                self.title.len() + 1
+        let mut near =
+            self.title.iter().rev().take_while(|(_, it)| it.iter().any(|it| !bare(it).is_empty()));
+        match near.find(|(_, cells)| is_row(&Vec::from_iter(cells.iter().map(String::as_str)))) {
+            Some((line, _)) => Err(format!(
+                "line {line}: this row is above the header, which is on line {}: move it down, or if it is a title, put an empty line below it",
+                self.header_line
             )),
             None => Ok(()),
         }
-    }
-
-    /// The cells that a line would have if its quotes were ordinary characters.
-    fn split<'a>(&self, line: &'a str) -> impl Iterator<Item = &'a str> + use<'a> {
-        let is_padded = self.records.is_padded;
-        line.split(char::from(self.records.separator))
-            .map(move |it| if is_padded { it.trim() } else { it })
     }
 }
 

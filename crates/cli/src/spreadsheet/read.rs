@@ -17,8 +17,9 @@ const HEAD_BYTES: u64 = 256 << 10;
 
 pub struct Sheet {
     pub(super) records: Records<BufReader<Box<dyn Read + Send>>>,
-    /// The lines above the header.
-    pub(super) title: Vec<String>,
+    /// The rows above the header, each with its line.
+    pub(super) title: Vec<(u64, Vec<String>)>,
+    pub(super) header_line: u64,
     header: Vec<String>,
     pub(super) row: Record,
     /// The row's text, once each cell is known to be UTF-8.
@@ -40,11 +41,23 @@ impl Sheet {
         check_title_is_no_table(&title, &[needed, optional].concat())?;
         let file =
             BufReader::with_capacity(1 << 16, Box::new(io::Cursor::new(head).chain(file)) as _);
-        let (header, row, text) = Default::default();
-        let mut sheet = Sheet { records: Records::new(file, separator), title, header, row, text };
+        let (title, header, row, text) = Default::default();
+        let mut sheet = Sheet {
+            records: Records::new(file, separator),
+            title,
+            header_line: line,
+            header,
+            row,
+            text,
+        };
         while sheet.row.line < line {
             // A title need not be well-formed, and the header is known to be.
-            let _ = sheet.records.read(&mut sheet.row);
+            let text = |cell| String::from_utf8_lossy(cell).into_owned();
+            let cells = match sheet.records.read(&mut sheet.row) {
+                Ok(_) => sheet.row.texts().map(text).collect(),
+                Err(_) => sheet.row.raw.split(|byte| *byte == separator).map(text).collect(),
+            };
+            sheet.title.extend((sheet.row.line < line).then_some((sheet.row.line, cells)));
         }
         sheet.decode()?;
         sheet.header =

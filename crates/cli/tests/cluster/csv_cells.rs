@@ -103,12 +103,14 @@ fn no_row_passes_for_a_title_or_for_part_of_the_header() {
     for (top, saying) in [
         ("place,key,\"note\"s\ndepot-0,a,ok\n\n", "line 1: this header has a stray quote"),
         ("place;key;\"note\"s\ndepot-0;a;ok\n", "line 1: this header has a stray quote"),
+        ("depot-0,a,\"two\n\nparagraphs\"\n", "line 1: this row is above the header"),
         ("plcae,key,note\ndepot-0,a,ok\n", "line 2: this row is above the header"),
         ("depot-0,a,ok\n", "line 1: this row is above the header, which is on line 2"),
         ("place,key,\"note\ndepot-0,a,pipe 3\"\n", "line 1: a quote here hides"),
     ] {
         cluster.run(&LOAD, &format!("{top}{rest}")).fails(2, saying);
     }
+    cluster.run(&LOAD, "\"bolts, M8\",depot-0,a\nitem,place,key\n").fails(2, "line 1: this row");
     assert!(cluster.run(&DUMP[..3], "").succeeds().lines().is_empty());
     for title in ["depot-0,,\n", "depot-0,Monday\n,,\n", "Place,depot-0\nDay,Monday\n"] {
         cluster.run(&LOAD, &format!("{title}{rest}")).succeeds();
@@ -205,6 +207,9 @@ fn a_file_of_places_may_have_addresses_but_hides_no_place() {
     init("a,b,c,name\n\",\",\",Leeds\n\",\",\",York\n").fails(2, "line 2: a quote here hides");
     init("name,notes,phone,capacity\nBath,\",\",300\n").fails(2, "line 2: two ditto marks");
     init("Leeds,500\nname,capacity\nYork,300\n").fails(2, "line 1: this row is above the header");
+    init("York,Cy\nname,manager\nLeeds,Bob\n").fails(2, "line 1: this row is above");
+    init("Leeds\nname\nYork\n").fails(2, "line 1: this row is above");
+    init("Depots\nname\nLeeds\nYork\n").succeeds();
     init("name,region\nLeeds,north\nname,region,capacity\nYork,north,3\n")
         .fails(2, "line 1: this header");
     init("name,\"note\"s\nLeeds,new\nname,notes\nYork,old\n").fails(2, "line 1: this header");
