@@ -66,6 +66,7 @@ def all_stages() -> Iterator[Stage]:
     yield Stage("format", "cargo fmt --all --check", needs=("tools",))
     yield Stage("lint-python", '"$WORK/venv/bin/python" -B .ci/lint_python.py', needs=("venv",))
     yield Stage("patches", "crates/sim/planted/run --check")
+    yield Stage("promise-list", "tests/promises/run --list")
     # With a directory of its own, it need not wait for the debug build.
     yield clippy('--workspace --target-dir "$WORK/clippy"')
     yield Stage("build-debug", "cargo test --locked --no-run", priority=Priority.LOW)

@@ -5,10 +5,14 @@ see of the restored cluster, has to be a history that keeps every promise.
 """
 
 import collections
+import random
+import shutil
 import time
 
 import crew
+import errands
 import harness
+from damage import flip_a_byte
 from episodes import CALM_S
 from harness import from_lines
 
@@ -19,8 +23,18 @@ def as_rows(text):
     return [[row["key"], row["value"]] for row in from_lines(text)]
 
 
-def finish_restored(nodes, backup, events):
+def verify_a_damaged_copy(nodes, folder):
+    rng, copy = random.Random(nodes.settings["seed"]), nodes.folder / "damaged"
+    shutil.copytree(folder, copy)
+    path = rng.choice(sorted(it for it in copy.rglob("*") if it.is_file() and it.stat().st_size))
+    flip_a_byte(path, rng)
+    nodes.run("damaged backup", "backup", "--verify", copy, parse=str.splitlines, file=path.name)
+    shutil.rmtree(copy)
+
+
+def finish_restored(nodes, backup, events, old_token):
     """Restores `nodes` from `backup`. `events` is the history of the original."""
+    verify_a_damaged_copy(nodes, backup["args"][1])
     try:
         nodes.create(backup["args"][1])
     except harness.Failed as error:
@@ -55,6 +69,8 @@ def finish_restored(nodes, backup, events):
         if done["out"] and done["ended"] < backup["began"]
     }
     nodes.history.write("restored", began=backup["began"], ended=backup["ended"])
+    for node in nodes.nodes:
+        nodes.ask("stranger", node, "GET", "map", token=old_token, wanted="unauthorized")
     for _ in range(2):
         dump("still")
         time.sleep(1)
@@ -69,7 +85,7 @@ def finish_restored(nodes, backup, events):
         if wave["t"] < backup["ended"] and fate != "run":
             name = f"@ann/{batch}" if fate == "owner" else batch
             run("close", "close", name, parse=str.splitlines)
-            if fate in ("cancel", "cancel some", "unwound", "killed"):
+            if fate in ("cancel", "cancel some", *errands.CANCELLED):
                 ids = [launch["id"] for launch in wave["launches"]]
                 run(
                     "cancel" if batch in acknowledged - forgotten else "close",
@@ -135,6 +151,9 @@ def judge(events, check, judge_clients):
             done["status"] == 0,
             f"{done['args']} gave {done['status']}: {harness.last_line(done['err'])}",
         )
+    for done in events["damaged backup"]:
+        text = f"with {done['file']} damaged, --verify gave {done['status']}: {done['err']}"
+        check("verify", done["status"] == 2 and done["file"] in done["err"], text)
     for event in events["not restored"]:
         check("backup", False, event["text"])
     first = {}

@@ -61,10 +61,10 @@ class Clerks:
     def any_node(self, rng):
         return rng.choice(self.nodes.reachable())
 
-    def insist(self, rng, role, path, body, **about):
+    def insist(self, rng, role, path, body, method="POST", **about):
         """Tries node after node, until there is an answer that no retry would change."""
         while not crew.aborted.is_set():
-            done = self.nodes.ask(role, self.any_node(rng), "POST", path, body, **about)
+            done = self.nodes.ask(role, self.any_node(rng), method, path, body, **about)
             if done["code"] not in RETRIED:
                 return done
             crew.aborted.wait(0.05)

@@ -2,10 +2,16 @@
 
 import contextlib
 import functools
+import itertools
+import multiprocessing
 
 import judge
 import loads
-from verdict import PROMISES
+import secrecy
+from verdict import CHECKS, Verdict
+
+WORKERS = 4
+_trials = []  # They point into the history, so the workers inherit them instead of getting copies.
 
 
 def first(items, what):
@@ -234,6 +240,7 @@ class Falsehoods:
 
     def about_restores(self):
         yield "upgrade", self.adding("upgraded", batches=["w0"])
+        yield "verify", [(self.events["damaged backup"][0], "status", 0)]
         journal = self.events["restored journal"][0]
         rows = dict(journal["out"])
         yield (
@@ -249,6 +256,13 @@ class Falsehoods:
         yield "progress", self.adding("progress", what="settled", holds=False, text="")
         yield "tolerates", self.adding("progress", what="tolerated", holds=False, text="")
         yield "registries", self.adding("progress", what="regional", holds=False, text="")
+        for what in ("bookmark", "damage", "halt"):
+            yield what, self.adding("progress", what=what, holds=False, text="")
+        yield "stuck disk", self.adding("progress", what="disk", holds=False, text="")
+        write = first((it for it in self.events["write"] if it["status"] == 200), "write")
+        yield "saved", self.adding("saved", place=write["place"], keys=[])
+        declared = {"args": ["place", "declare-lost", "depot-0"], "status": 0, "err": ""}
+        yield "serving", self.adding("operate", **declared, began=1, ended=1)
         yield "heals", [(self.events["heal"][0]["out"][0]["places"][0], "replicas", ["n0", "n1"])]
         yield (
             "nothing left",
@@ -270,23 +284,44 @@ def changed(changes):
         container.update(contents)
 
 
+def judge_load(load, events):
+    verdict = Verdict()
+    load.judge(events, verdict.check, judge.Timeline(events))
+    return verdict
+
+
+def all_falsehoods(events):
+    """Yields each one's check, its changes, the judge that must catch it, and what that finds without it."""
+    falsehoods = Falsehoods(events)
+    general = itertools.chain(
+        falsehoods.about_launches(),
+        falsehoods.about_agents(),
+        falsehoods.about_clients(),
+        falsehoods.about_errands(),
+        falsehoods.about_refusals(),
+        falsehoods.about_restores(),
+        falsehoods.about_the_cluster(),
+        secrecy.falsehoods(events),
+    )
+    of_loads = [(it.falsehoods(events), functools.partial(judge_load, it)) for it in loads.ALL]
+    for group, verdict_on in [(general, judge.judge), *of_loads]:
+        before = verdict_on(events).violations
+        for promise, changes in group:
+            yield promise, changes, functools.partial(verdict_on, events), before.get(promise, ())
+
+
+def is_caught(index):
+    promise, changes, verdict, before = _trials[index]
+    with changed(changes):
+        return not set(verdict().violations.get(promise, ())) <= set(before)
+
+
 def falsify(events):
-    """Returns how many falsehoods were told, and the promises whose falsehoods passed or were never told."""
+    """Returns how many falsehoods were told, and the checks whose falsehoods passed or were never told."""
     events["flood"] = []  # They would only make this slow.
-    before, falsehoods, told, missed = judge.judge(events).violations, Falsehoods(events), [], []
-    for group in (
-        falsehoods.about_launches,
-        falsehoods.about_agents,
-        falsehoods.about_clients,
-        falsehoods.about_errands,
-        falsehoods.about_refusals,
-        falsehoods.about_restores,
-        falsehoods.about_the_cluster,
-        *[functools.partial(load.falsehoods, events) for load in loads.ALL],
-    ):
-        for promise, changes in group():
-            with changed(changes):
-                found = judge.judge(events).violations.get(promise, ())
-            told.append(promise)
-            missed += [promise] * (set(found) <= set(before.get(promise, ())))
-    return len(told), missed + [promise for promise in PROMISES if promise not in told]
+    _trials[:] = all_falsehoods(events)
+    told = [trial[0] for trial in _trials]
+    with multiprocessing.get_context("fork").Pool(WORKERS) as pool:
+        caught = pool.map(is_caught, range(len(told)), chunksize=1)
+    missed = [promise for promise, was_caught in zip(told, caught) if not was_caught]
+    return len(told), missed + [promise for promise in CHECKS if promise not in told]

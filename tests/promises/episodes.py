@@ -193,6 +193,9 @@ class Episodes:
             self.nodes.note("place retire", place)
             if self.operate("place", "retire", place, "--drop-tables", place=place)["status"] == 0:
                 self.places.mark(place, "closed")
+                file = self.nodes._config / "retired" / place / "manifests.jsonl"
+                rows = harness.from_lines(file.read_text()) if file.exists() else []
+                self.history.write("saved", place=place, keys=[row["key"] for row in rows])
 
     def retire_gently(self):
         """Without `--drop-tables`, a place must not retire once it has confirmed a write. One races with it."""

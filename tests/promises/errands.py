@@ -5,7 +5,8 @@ import time
 
 from waves import AGENTS
 
-KINDS = ["unwound", "relay", "crowd", "killed", "stumbler"]
+KINDS = ["unwound", "relay", "crowd", "killed", "stumbler", "tidier"]
+CANCELLED = ("unwound", "killed", "tidier")
 SIZE = 4
 MAILBOX = 12
 
@@ -31,7 +32,7 @@ def keep_running(waves, stop):
         waves.history.write("errand", batch=batch, kind=kind, launches=launches)
         command = ["launch", AGENTS / "errand.py", "--batch", batch, "--max-mailbox", MAILBOX]
         waves.send("launch", batch, command, launches)
-        if kind in ("unwound", "killed"):
+        if kind in CANCELLED:
             time.sleep(rng.random() ** 4)
             waves.nodes.run(
                 "cancel", "cancel", batch, *["--kill"] * (kind == "killed"), batch=batch, ids=ids

@@ -11,7 +11,8 @@ now = time.time  # Agents read the same clock through `now()`.
 class History:
     def __init__(self, path):
         self._file = open(path, "w")  # noqa: SIM115 (`close` closes it)
-        self._lock = threading.Lock()
+        self._lock = threading.Condition()
+        self._counts = collections.Counter()
 
     def write(self, event, **fields):
         line = json.dumps({"event": event, "t": now(), **fields}, separators=(",", ":"))
@@ -19,6 +20,15 @@ class History:
             if not self._file.closed:
                 self._file.write(line + "\n")
                 self._file.flush()
+            self._counts[fields.get("role") or event] += 1
+            self._lock.notify()
+
+    def wait_for(self, counts, timeout_s):
+        """Waits until there are so many events of each kind."""
+        with self._lock:
+            self._lock.wait_for(
+                lambda: all(self._counts[kind] >= it for kind, it in counts.items()), timeout_s
+            )
 
     def close(self):
         with self._lock:

@@ -11,6 +11,7 @@ import bidders
 import judge_cluster
 import judge_errands
 import loads
+import secrecy
 from judge_launches import Launches
 from judge_tickets import Tickets
 from verdict import Verdict
@@ -86,13 +87,13 @@ class Timeline:
         """The longest stretch between these times in which no fault held."""
         return max([min(ended, last) - max(began, first) for first, last in self._calms], default=0)
 
-    def had_fault(self, began, ended, but=()):
-        """Whether there was one between `ended` and the last time before `began` that the cluster was whole."""
+    def _faults_near(self, began, ended):
+        """Those between `ended` and the last time before `began` that the cluster was whole."""
         since = self._wholes[bisect.bisect(self._wholes, began) - 1]
-        return any(
-            since < fault["t"] < ended and not (but and fault["about"] == but)
-            for fault in self._faults
-        )
+        return (fault for fault in self._faults if since < fault["t"] < ended)
+
+    def had_fault(self, began, ended, but=()):
+        return any(not (but and it["about"] == but) for it in self._faults_near(began, ended))
 
     def newest_open(self, began, ended):
         """The highest number of a depot that was open throughout."""
@@ -104,7 +105,10 @@ class Timeline:
         return max(int(place[6:]) for place in places if not self.may_be_gone(place, ended))
 
     def may_be_full(self, place, began, ended):
-        return self.is_short_of_memory or any(
+        has_full_disk = any(it["kind"] == "fill disk" for it in self._faults_near(began, ended))
+        if self.is_short_of_memory or has_full_disk:
+            return True
+        return any(
             each["set"]["began"] < ended and each["unset"]["ended"] > began
             for each in self._squeezes[place]
         )
@@ -135,6 +139,7 @@ def judge(events):
     for load in (loads.batches, *loads.ALL):
         load.judge(events, verdict.check, Timeline(events))
     backups.judge(events, verdict.check, judge_clients)
+    secrecy.judge(events, verdict.check)
     verdict.totals["runs"] = 1
     verdict.totals["faults and changes"] = len(events["fault"])
     verdict.totals["requests"] = sum(

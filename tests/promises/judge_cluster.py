@@ -19,6 +19,8 @@ def judge(events, verdict, timeline):
         tables,
         maps,
         retirements,
+        saved_rows,
+        declarations,
         founding,
         tokens,
         leftovers,
@@ -52,6 +54,10 @@ def progress(events, check, _timeline):
         "settled": "progress",
         "tolerated": "tolerates",
         "regional": "registries",
+        "bookmark": "bookmark",
+        "disk": "stuck disk",
+        "damage": "damage",
+        "halt": "halt",
     }
     for event in events["progress"]:
         check(promises[event["what"]], event["holds"], f"{event['text']} (at {event['t']:.1f})")
@@ -167,6 +173,23 @@ def retirements(events, check, _timeline):
             not is_dropped,
             f"{done['place']} confirmed a write, and retired without --drop-tables",
         )
+
+
+def saved_rows(events, check, _timeline):
+    for event in events["saved"]:
+        writes = [it for it in events["write"] if it["place"] == event["place"]]
+        missing = {it["marker"] for it in writes if it["status"] == 200} - set(event["keys"])
+        check("saved", not missing, f"{event['place']} retired, and its file lacks {missing}")
+
+
+def declarations(events, check, timeline):
+    """Until it has been declared lost, a place serves unless there is a fault."""
+    firsts = {}
+    for done in (it for it in events["operate"] if "declare-lost" in it["args"]):
+        firsts.setdefault(done["args"][2], done)
+    for place, done in firsts.items():
+        is_right = done["status"] != 0 or timeline.had_fault(done["began"], done["ended"])
+        check("serving", is_right, f"{place} served, and was declared lost without --force")
 
 
 def founding(events, check, _timeline):

@@ -61,6 +61,7 @@ def has_counted_to_the_end(outcome, route, _rows):
 
 RULES = {
     "unwound": ("unwinding", has_unwound),
+    "tidier": ("cleanup", has_unwound),
     "killed": ("unwinding", was_killed),
     "stumbler": ("dropped step", has_dropped_its_step),
     "crowd": ("senders wait", has_heard_all),

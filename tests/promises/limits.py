@@ -1,10 +1,13 @@
 """The faults behind known bugs, and behind limits that the documents admit. Each is within the customer's promise."""
 
+import contextlib
 import shutil
 import time
 
 import crew
-from episodes import CALM_S, Episodes
+import harness
+from damage import flip_a_byte
+from episodes import CALM_S, Episodes, json_line
 
 PAUSE_S = 20  # Longer than `node remove` waits for a silent node.
 
@@ -92,6 +95,67 @@ class KnownLimits(Episodes):
         self.lasting.tolerate(
             "death of one node, with a restart of another", self.storm.kill(dead), [other]
         )
+
+    def restart_beside_a_death(self):
+        """Two replicas are killed at once, and only one returns. Its bookmark shows that it has lost nothing."""
+        dead, other, _ = self._replicas()
+
+        @contextlib.contextmanager
+        def fault():
+            with self.storm.kill(dead):
+                self.storm.strike("kill", other, 0)
+                yield
+
+        self.lasting.tolerate("death beside a restart", fault(), what="bookmark")
+
+    def disk_hung(self):
+        self.lasting.tolerate("hung disk", self.storm.hang_disk(self._replicas()[0]), what="disk")
+
+    def disk_full(self):
+        self.lasting.tolerate("full disk", self.nodes.filled(self._replicas()[0]), what="disk")
+
+    def disk_damaged(self):
+        """Every sorted file of a running node goes bad. It has to notice that, and to recover by itself."""
+        node = self._replicas()[0]
+        data = self.nodes._data(node)
+
+        def damage_until_noticed():
+            while not any(data.glob("damaged-*")) and not crew.aborted.wait(1):
+                for path in set(data.glob("store/tables/*")) - damaged:
+                    flip_a_byte(path, self.rng, within=64)
+                    damaged.add(path)
+
+        damaged = set()
+        self.nodes.note("damage", node)
+        self.nodes.excused_alarms[node] = ["log_set_aside"]
+        has_noticed = crew.finish([crew.start(damage_until_noticed)], CALM_S)
+        self.expect("damage", has_noticed, f"{node} set nothing aside in {CALM_S} s")
+        self.heal()
+
+    def two_disks_missing(self):
+        """The two replicas that have the last writes start on empty disks, and later get the right ones back."""
+        nodes, (*emptied, behind) = self.nodes, self._replicas()
+
+        def await_halt():
+            while not crew.aborted.wait(0.5):
+                done = nodes.run("view", "status", "--json", parse=json_line)
+                if any(it.get("halt") for status in done["out"] for it in status["places"]):
+                    return
+
+        nodes.excused_alarms = dict.fromkeys(nodes.nodes, ("places_halted",))
+        with self.storm.kill(behind):
+            rows = ({"place": it, "key": "missed", "value": 1} for it in nodes.places)
+            nodes.run("extra table", "table", "load", "manifests", stdin=harness.to_lines(rows))
+            with self.storm.kill(*emptied):
+                for data in map(nodes._data, emptied):
+                    data.rename(f"{data}.real")
+        self.expect("halt", crew.finish([crew.start(await_halt)], CALM_S), "no place has halted")
+        time.sleep(3)
+        with self.storm.kill(*emptied):
+            for data in map(nodes._data, emptied):
+                shutil.rmtree(data)
+                shutil.move(f"{data}.real", data)
+        self.heal()
 
     def large_packets_lost(self):
         self.lasting.tolerate(

@@ -33,6 +33,10 @@ REPEATABLE = (
 REFUSAL = re.compile(r'"event":"(failed|log_set_aside)"')
 
 
+class Verbatim(str):
+    """A request's body that is sent as it is."""
+
+
 class Nodes(Fleet):
     def __init__(self, settings, folder, history):
         super().__init__(settings["nodes"], settings["places"])
@@ -45,6 +49,7 @@ class Nodes(Fleet):
         self.may_refuse = (
             set()
         )  # Nodes that may exit 2, and so ask for the latest map and an empty disk.
+        self.excused_alarms = {}  # The events that a fault has given a node cause to log.
         self._is_new = True
         # A cluster that grows from one node replaces every token. This is when that began and ended.
         self.growth = [NEVER, NEVER]
@@ -233,7 +238,10 @@ class Nodes(Fleet):
             for line in text.decode(errors="replace").splitlines():
                 is_expected = path.stem in self.leaving and "removed" in line
                 is_expected |= path.stem in self.may_refuse and REFUSAL.search(line) is not None
-                if ALARMS.search(line) and not is_expected:
+                alarm = ALARMS.search(line)
+                if alarm and alarm[1] in self.excused_alarms.get(path.stem, ()):
+                    self.history.write("excused alarm", node=path.stem, text=line[:1000])
+                elif alarm and not is_expected:
                     self.history.write("alarm", node=path.stem, text=line[:1000])
                 elif '"nodes_replaced"' in line:
                     self.history.write("replaced", node=path.stem, text=line[:300])
@@ -329,9 +337,8 @@ class Nodes(Fleet):
             connection.timeout = timeout_s
             if connection.sock:
                 connection.sock.settimeout(timeout_s)
-            connection.request(
-                method, f"/v1/{path}", body and json.dumps(body).encode(), all_headers
-            )
+            text = body if isinstance(body, Verbatim) else json.dumps(body)
+            connection.request(method, f"/v1/{path}", body and text.encode(), all_headers)
             response = connection.getresponse()
             status, lines = response.status, from_lines(response.read().decode())
             if etag := response.getheader("ETag"):
@@ -341,6 +348,8 @@ class Nodes(Fleet):
             status, lines = None, []
         code = "silent" if status is None else lines[-1]["error"]["code"] if status >= 400 else None
         event |= {"ended": now(), "status": status, "code": code, "out": keep(lines), **about}
+        if status and status >= 400:
+            event["error_fields"] = list(lines[-1]["error"])
         if code == "unauthorized" and not token and self.met_the_growth(event["began"]):
             if role == "write":  # It may have been passed on before its token was revoked.
                 self.history.write("request", **event | {"code": "silent", "was": code})

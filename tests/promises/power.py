@@ -8,8 +8,11 @@ import shutil
 import signal
 import struct
 import subprocess
+import threading
+import time
 from pathlib import Path
 
+import crew
 import harness
 from harness import execute, succeeded
 from nodes import Nodes
@@ -76,6 +79,30 @@ class PoweredNodes(Nodes):
             for volume in map(self.volume, nodes):
                 self._unmount(volume)
                 self._mount(volume)
+
+    @contextlib.contextmanager
+    def filled(self, node):
+        """Another program takes all the room on the node's disk, and whatever the node then frees."""
+        ballast, is_over = self.volume(node) / "ballast", threading.Event()
+
+        def fill(file):
+            for size in (1 << shift for shift in range(32, 11, -1)):
+                with contextlib.suppress(OSError):
+                    os.posix_fallocate(file.fileno(), ballast.stat().st_size, size)
+
+        def keep_filling(file):
+            while not is_over.wait(0.05):
+                fill(file)
+
+        self.note("fill disk", node)
+        with open(ballast, "wb") as file:
+            fill(file)
+            filler = crew.start(keep_filling, file)
+            time.sleep(5)
+            yield
+            is_over.set()
+            filler.join()
+        ballast.unlink()
 
     def _unmount(self, volume):
         """A child of the node may hold the file system for a moment."""

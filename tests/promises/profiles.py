@@ -57,6 +57,7 @@ BASE = {
     "row_bytes": 2000,
     "tide_places": 2,
     "has_database": False,
+    "least_events": {},  # The load goes on after the faults, until the history has so many of each kind.
     "has_nights": False,  # They take the place of the waves.
 }
 BRISK = {
@@ -79,6 +80,8 @@ PROFILES = {
         "seconds": 30,
         "floods_max": 1,
         "has_database": True,
+        # What `doctor.py` needs, however slow the machine is.
+        "least_events": {"wave": 20, "errand": 6, "corrected": 1, "role": 300, "paged": 3},
     },
     # The faults behind known bugs. Those that can wreck a cluster have one of their own.
     "known-restart": KNOWN | {"known_limits": ["dead_and_restart"], "replace_after_s": 10},
@@ -91,6 +94,10 @@ PROFILES = {
     "known-founding": KNOWN
     | {"known_limits": ["all_machines_installed_afresh"], "grants_share": 0, "tellers": 0},
     "known-first-node": KNOWN | {"known_limits": ["first_node_restored"], "nodes": 1},
+    "known-disks": KNOWN
+    | {"known_limits": ["disk_hung", "disk_full", "disk_damaged"], "power_cuts": True, "nodes": 4},
+    "known-bookmark": KNOWN | {"known_limits": ["restart_beside_a_death"]},
+    "known-halt": KNOWN | {"known_limits": ["two_disks_missing"], "nodes": 3},
     # Outages that outlast the timeouts of leases, removals, requests and the cache of code.
     "long": {
         "nodes": 6,

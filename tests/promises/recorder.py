@@ -13,6 +13,7 @@ import backups
 import crew
 import errands
 import loads
+import secrecy
 import upgrade
 from clerks import Clerks
 from episodes import CALM_S, Episodes, Stalled, json_line
@@ -34,6 +35,7 @@ def audit(nodes, places, waves, clerks, episodes):
             look()
     nodes.note("kill all")
     nodes.kill(*nodes.nodes)
+    secrecy.search(nodes, waves.owner_token)
     episodes.heal()
     for batch, token in waves.kept[:: 1 if "lost" in places.stages.values() else 3]:
         waves.read(batch, token)
@@ -67,6 +69,7 @@ def audit(nodes, places, waves, clerks, episodes):
             parse=backups.as_rows,
             place=place,
         )
+    secrecy.ask(nodes)
 
 
 def drive(nodes, history, network, new_binary):
@@ -96,6 +99,7 @@ def drive(nodes, history, network, new_binary):
     try:
         time.sleep(2)
         episodes.run()
+        history.wait_for(settings["least_events"], 2 * CALM_S)
     finally:
         stop.set()
     for launcher in launchers:
@@ -161,7 +165,7 @@ def record(settings, path):
                 restored = clusters.enter_context(
                     watched_nodes(settings | {"nodes": 3}, history, logs / "restored")
                 )
-                backups.finish_restored(restored, backup, read(path))
+                backups.finish_restored(restored, backup, read(path), nodes.token)
         except Stalled:
             time.sleep(settings.get("hold_s", 0))
         finally:

@@ -1,8 +1,10 @@
-"""The promises that the judge checks, under their numbers in promises.md, and what it has found about each."""
+"""The judge's checks, under their numbers in checks.md, and what it has found about each."""
 
 import collections
 
-PROMISES = {
+import catalogue
+
+CHECKS = {
     "meaning": (1, "A run means what its source says, and no fault fails an agent"),
     "state": (2, "A hop carries the agent's state intact, up to 4 MB"),
     "library": (3, "Library objects and module state give CPython's answers across hops"),
@@ -69,6 +71,37 @@ PROMISES = {
     "swapping": (120, "Agents that together outgrow the memory all end, with the right answers"),
     "registries": (121, "A region that is cut off holds up no launch in the others"),
     "spreading": (122, "Replicas move off a node at which agents queue, and no answer changes"),
+    "cpython": (123, "A program that hops at any depth gives CPython's result"),
+    "permanent": (124, "A permanent refusal moves nothing, and makes travel raise"),
+    "lending": (125, "agent(f).join() leaves what a plain call would"),
+    "results": (126, "main may return decimals, dates, dataclasses and enums"),
+    "timeouts": (127, "receive times out only on an empty mailbox, and never early"),
+    "no hang": (128, "A wait that can never end raises, or fails its launch"),
+    "sandbox": (129, "An agent cannot read its host's files"),
+    "loops": (130, "A loop over items() keeps its table, and sees writes ahead"),
+    "time order": (131, "A place's steps take effect in the order of their now()"),
+    "drops": (132, "A drop without --force loses no row"),
+    "late copies": (133, "A late copy of a drop or a creation undoes nothing"),
+    "cleanup": (134, "A cancellation cuts no cleanup short, and unwinds a held agent"),
+    "retry once": (135, "A repeat of a retry, or a dry run, resumes nothing"),
+    "bad input": (136, "Bad input is refused and does nothing, and earlier lines stand"),
+    "strangers": (137, "A token that the cluster never granted gets nothing"),
+    "errors": (138, "Every error has its documented shape, code and status"),
+    "no trace": (139, "A command on a batch that never existed exits 2, and leaves no trace"),
+    "sheets": (140, "CSV is stored as written or refused, and a dump has no formula"),
+    "cursors": (141, "Cursors give each outcome once, and a stale one is told so"),
+    "counts": (142, "A batch's counts are current, unless an error says otherwise"),
+    "python": (143, "The Python client applies each write once, and raises what it should"),
+    "secrets": (144, "No secret is in a log, a backup or a listing, and nodes store no token"),
+    "audit": (145, "audit has a line for the operator's change"),
+    "verify": (146, "backup --verify names a damaged file, and exits 2"),
+    "saved": (147, "retire --drop-tables saves every confirmed row"),
+    "stuck disk": (148, "Places serve while one disk is hung or full, and its node then recovers"),
+    "damage": (149, "A running node notices damage, and sets its data aside"),
+    "halt": (150, "With two bad disks a place halts, and the right disks end that"),
+    "bookmark": (151, "A restarted process serves although a neighbour has died meanwhile"),
+    "sessions": (152, "A database session shows no other agent's state, and keeps its rules"),
+    "serving": (153, "declare-lost refuses a place that serves, unless it is forced"),
 }
 
 
@@ -95,10 +128,10 @@ class Verdict:
             self.violations[promise] += [f"{name}: {text}" for text in texts]
 
     def show(self):
-        for promise, (number, title) in PROMISES.items():
+        for promise, (number, title) in CHECKS.items():
             texts = self.violations.get(promise, [])
             state = (
-                f"BROKEN {len(texts)} times"
+                f"BROKEN {len(texts)} times: see {', '.join(catalogue.judged_by({number}))}"
                 if texts
                 else "holds"
                 if self.judged[promise]
@@ -107,6 +140,8 @@ class Verdict:
             print(f"{number:3} {title:76} {self.judged[promise]:10,} judged  {state}")
             for text in texts[:4]:
                 print(f"        {text[:500]}")
+        judged = catalogue.judged_by({CHECKS[name][0] for name in +self.judged})
+        print(f"{len(judged)} of {len(catalogue.PROMISES)} promises were judged, over")
         print(
             ", ".join(f"{count:,} {name}" for name, count in sorted(self.totals.items())),
             flush=True,

@@ -24,6 +24,20 @@ def borrowers(name, route):
     child.join()
 
 
+def tidier(name, route):
+    """Spends half of its time in a cleanup, so that is where many cancellations find it."""
+    for index, place in enumerate(route):
+        travel(place)
+        board.add(f"errand/{name}/{index}/lent", 1)
+        try:
+            travel(route[index - 1])
+        finally:
+            travel(route[index - 2])
+            travel(place)
+            board.add(f"errand/{name}/{index}/repaid", 1)
+    sleep(3600)
+
+
 def stumbler(name, route):
     for place in route:
         travel(place)
@@ -73,4 +87,5 @@ def relay(name, route):
 
 def main(name, kind, route):
     errands = {"unwound": borrowers, "killed": borrowers, "stumbler": stumbler, "crowd": crowd, "relay": relay}
+    errands["tidier"] = tidier
     return errands[kind](name, route)

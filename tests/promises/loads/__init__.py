@@ -8,19 +8,28 @@ from . import (
     archive,
     batches,
     calls,
+    chronicles,
     crowds,
+    cursors,
     databases,
+    drops,
     growers,
     holds,
     ledger,
+    mistakes,
     nights,
+    repairs,
+    riddles,
     roles,
     rollout,
+    scripts,
     sends,
+    sheets,
     tides,
 )
 
 __all__ = ["ALL", "SHARING", "batches", "nights"]
 
 SHARING = [archive, calls, crowds, databases, growers, holds, ledger, roles, rollout, sends, tides]
+SHARING += [chronicles, cursors, drops, mistakes, repairs, riddles, scripts, sheets]
 ALL = [*SHARING, nights]

@@ -1,5 +1,7 @@
 """What the loads that launch agents share. Their agents keep to the lasting places."""
 
+import itertools
+
 import crew
 import refusals
 from harness import to_lines
@@ -27,6 +29,19 @@ class Batch:
             if not refusals.has_given_up(done) or crew.aborted.wait(1):
                 return done
             self._send()
+
+
+def rounds(prefix, stop, gap_s):
+    """Yields a name for each round of a load. There is always a first."""
+    for number in itertools.count():
+        yield f"{prefix}{number}"
+        if stop.wait(gap_s):
+            return
+
+
+def answer(outcome):
+    """Its result, or the type of its error."""
+    return outcome["result"] if outcome["status"] == "done" else outcome["error"]["type"]
 
 
 def outcomes(reading, check):

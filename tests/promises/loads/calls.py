@@ -8,6 +8,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import crew
 from harness import to_lines
+from secrecy import SERVICE_SECRET
 
 from . import batches
 
@@ -54,7 +55,10 @@ def keep_running(clerks, stop):
     url = start_service(nodes.history, clerks.rng("service"))
     for service in ("orders", "quotes"):
         binding = {"http": f"{url}/{service}/", "idempotent": service == "quotes"}
-        lines = to_lines(binding | {"place": each, "headers": {"Pass": each}} for each in places)
+        lines = to_lines(
+            binding | {"place": it, "headers": {"Pass": it, "Secret": SERVICE_SECRET}}
+            for it in places
+        )
         nodes.run("extra table", "resource", "bind", service, stdin=lines, parse=str.splitlines)
         nodes.history.write("bound", name=service, lines=lines)
     for batch in (f"o{number}" for number in itertools.count()):

@@ -1,4 +1,4 @@
-"""Batches of `agents/cashier.py`, whose database crashes now and then."""
+"""Batches of `agents/cashier.py` and `agents/prober.py`, whose database crashes now and then."""
 
 import itertools
 import json
@@ -14,7 +14,10 @@ WAYS = ["alone", "serializable", "read committed", "read committed", "undone"]
 SCHEMA = f"""
 create table tills (till int primary key, ticket int not null default 0);
 create table sales (till int, ticket int, agent text);
+create function litter() returns void language plpgsql
+    as 'begin create temp table litter (); set work_mem = 7777; end';
 insert into tills select generate_series(0, {TILLS - 1})"""
+PROBED = [None, "4MB", "[] 19.90 1 mon", "RuntimeError", "RuntimeError", "42501"]
 SALES = "select coalesce(json_agg(json_build_array(till, ticket, agent)), '[]') from sales"
 
 
@@ -34,6 +37,8 @@ def keep_running(clerks, stop):
             launches = [launch(f"{batch}a{each}") for each in range(16)]
             plans = dict(each["args"] for each in launches)
             batches.Batch(nodes, batch, "cashier.py", launches).read("sold", plans=plans)
+            probe = {"id": "a", "place": places[0], "args": [places[1]]}
+            batches.Batch(nodes, f"{batch}-probe", "prober.py", [probe]).read("probed")
 
     with Postgres() as server:
         server.sql(SCHEMA)
@@ -56,6 +61,9 @@ def judge(events, check, _timeline):
             right = [till for _, till, how in stops if how != "undone"], [it[2] for it in stops]
             check("database", found == right, f"{name} ended as {outcome}")
             reported += sales
+    for reading in events["probed"]:
+        for _, outcome in batches.outcomes(reading, check):
+            check("sessions", batches.answer(outcome) == PROBED, f"a probe ended as {outcome}")
     for event in events["sales"]:
         for sale, row in itertools.zip_longest(sorted(reported), sorted(event["rows"])):
             if not check("database", sale == row, f"the database has {row}, and the agents {sale}"):
@@ -67,3 +75,4 @@ def falsehoods(events):
     yield "database", [(sales, "rows", sales["rows"][1:])]
     yield "database", [(sales, "rows", [*sales["rows"], [0, 10**6, outcome["id"]]])]
     yield "database", [(outcome, "output", outcome["output"] * 2)]
+    yield "sessions", [(events["probed"][0]["out"][0], "result", ["litter", *PROBED[1:]])]

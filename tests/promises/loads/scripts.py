@@ -1,0 +1,68 @@
+"""What a script does with the Python client: it adds, launches twice, reads, and makes mistakes."""
+
+import json
+import logging
+import sys
+from pathlib import Path
+
+from waves import AGENTS
+
+from . import batches
+
+PACKAGE = Path(__file__).resolve().parents[3] / "python"
+VALUE = {"z": 10**30, "a": [1, 1.0, "é"]}
+IDS = list("abcdef")
+ERRORS = ["UnexpectedCount", "NoSuchTable", "ConditionFailed", "Invalid"]
+
+
+def keep_running(clerks, stop):
+    rng, nodes, places = clerks.rng("scripts"), clerks.nodes, clerks.places.lasting
+    # Growth replaces the client's token, and after a loss any call may rightly raise.
+    if nodes.settings["nodes"] == 1 or "lose_place" in nodes.settings["acts"]:
+        return
+    sys.path.insert(0, str(PACKAGE))
+    from waypoint.client import Client, Error
+
+    def error_of(call, *args, **options):
+        try:
+            call(*args, **options)
+        except Error as error:
+            return type(error).__name__
+
+    def script(name, seen):
+        table = client.table(rng.choice(places), "manifests")
+        seen["sums"] = [table.add(name, 1) for _ in IDS]
+        launches = [(it, rng.choice(places), [0, rng.choice(places), VALUE]) for it in IDS]
+        for _ in range(2):
+            client.launch(AGENTS / "napper.py", name, launches)
+        seen["results"] = sorted([it.id, json.dumps(it.result)] for it in client.results(name))
+        seen["errors"] = [
+            error_of(lambda: list(client.results(name, expect=len(IDS) + 1))),
+            error_of(client.table(places[0], "missing").get, name),
+            error_of(table.add, name, 1, max=len(IDS)),
+            error_of(table.put, name, float("nan")),
+        ]
+
+    logging.getLogger("waypoint").addHandler(logging.NullHandler())
+    client = Client(nodes._config)
+    for name in batches.rounds("script", stop, 1):
+        nodes.history.write("side batch", batch=name)
+        seen = {}
+        try:
+            script(name, seen)
+        except Error as error:
+            seen["raised"] = repr(error)
+        nodes.history.write("script", batch=name, seen=seen)
+
+
+def judge(events, check, _timeline):
+    results = [[it, json.dumps(VALUE)] for it in IDS]
+    right = {"sums": list(range(1, len(IDS) + 1)), "results": results, "errors": ERRORS}
+    for event in events["script"]:
+        check("python", event["seen"] == right, f"{event['batch']} saw {event['seen']}")
+
+
+def falsehoods(events):
+    seen = events["script"][0]["seen"]
+    for part in ("sums", "results", "errors"):
+        yield "python", [(seen, part, seen[part][1:])]
