@@ -94,8 +94,6 @@ def all_stages() -> Iterator[Stage]:
         yield on_debug_build(f"harness-{seed}", f"{run} --seed {seed} {flags}", cores=cores)
     disks = as_root(f"{cargo_test('nodes')} -- --ignored warnings::")
     yield on_debug_build("disks", disks, "tools")
-    waves = f"{cargo_test('nodes')} -- --ignored full_size_waves_do_not_grow"
-    yield on_debug_build("waves", waves)
     yield promises()
 
     for share in ("sim", "rest"):

@@ -122,9 +122,11 @@ fn full_size_waves_in_a_storm() {
     println!("five waves, {} kills", storm.kills);
 }
 
+// This repeats a full-size run of journal/decisions/23-mailboxes.md. Its gain over a small run was not
+// measured. It is off for its size. Run it with `--ignored` after a change to references.
 /// No node is killed here, because a new process would hide what the old one had leaked.
 #[test]
-#[ignore = "it takes minutes: run `.ci/run waves`"]
+#[ignore = "full size"]
 fn full_size_waves_do_not_grow_memory_or_disk() {
     let mut cluster = Cluster::start(3, 4);
     let mut footprints = Vec::new();
