@@ -121,6 +121,8 @@ impl View {
         let memory = Headroom::least(accounts().filter_map(|it| it.memory));
         let room = waypoint_place::Room {
             memory,
+            has_absent_node: (self.topology.map.members(outputs.group.place()))
+                .any(|node| node != self.me && !self.is_alive(node)),
             memory_beside_mail: Headroom::least(accounts().filter_map(|it| it.memory_beside_mail)),
             disk: Headroom::least(members.disk_accounts().filter_map(|it| it.disk)),
             free_disk: members.free_disk(),

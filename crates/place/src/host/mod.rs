@@ -105,6 +105,8 @@ pub struct Room {
     pub holds_backlog: bool,
     /// Whether a commit needs a disk that is nearly full, so that any record may be the place's last.
     pub has_short_disk: bool,
+    /// Whether one of the nodes is down. It may be the only one that is large enough for some agent.
+    pub has_absent_node: bool,
     /// The numbers of the nodes that set the limits, for display.
     pub node_with_least_memory: u32,
     pub node_with_least_disk: u32,

@@ -528,6 +528,18 @@ fn the_wait_for_a_larger_host_begins_when_the_agent_wakes() {
 }
 
 #[test]
+fn the_wait_for_a_larger_host_begins_when_every_node_is_back() {
+    let mut world = failed_over_to_a_small_host("pass", 5, CARGO);
+    world.room = |_, _| waypoint_place::Room { has_absent_node: true, ..Default::default() };
+    world.pass(300.0);
+    world.room = |_, _| Default::default();
+    world.pass(20.0);
+    world.set_backstop(&());
+    world.fail_over(A);
+    assert_eq!(result(&world.finish()), 2_000_000);
+}
+
+#[test]
 fn an_agent_that_outgrows_every_host_fails_and_keeps_its_state() {
     let mut world = failed_over_to_a_small_host(FINDINGS, 5, CARGO);
     let outcome = world.finish();

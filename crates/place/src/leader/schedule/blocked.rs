@@ -147,6 +147,11 @@ impl Leader {
         }
         let mut next_review = None;
         for id in self.blocked.ids_in(&Queue::Timed) {
+            if context.room.has_absent_node
+                && let Some((_, Blocked::LargerHost { until })) = self.blocked.reasons.get_mut(&id)
+            {
+                *until = now + super::gate::LARGER_HOST_PATIENCE;
+            }
             let reason = self.blocked.get(id).expect("a queue has only blocked steps");
             let is_over = match reason {
                 Blocked::LargerHost { until } if *until <= now => {

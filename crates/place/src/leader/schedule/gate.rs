@@ -31,8 +31,8 @@ use crate::step::{Effects, MapUse, Reads, SeriesId};
 use crate::store::footprint::{ABSENT_TABLES, Footprint};
 
 /// A leader that finds itself too small for an agent's step waits this long for a larger one to take
-/// over, before it fails the agent.
-const LARGER_HOST_PATIENCE: Duration = Duration::from_secs(30);
+/// over, before it fails the agent. The wait begins again whenever one of the place's nodes is down.
+pub(super) const LARGER_HOST_PATIENCE: Duration = Duration::from_secs(30);
 
 /// A step that has reached its agent's next wait, or its end.
 pub struct Finished<'a> {
