@@ -5,9 +5,10 @@ use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use futures_util::TryStreamExt;
+use futures_util::StreamExt;
 use tempfile::NamedTempFile;
 use waypoint_client::Client;
+use waypoint_client::api::Code;
 use waypoint_server::file_name;
 
 use crate::error::Error;
@@ -29,14 +30,19 @@ pub async fn save(
         ))
     };
     fs::create_dir_all(&folder).map_err(failed)?;
-    for table in tables {
+    'tables: for table in tables {
         let path = folder.join(file_name(table) + ".jsonl");
         // If another command saves the table meanwhile, only a new dump is sure to be the later one.
         loop {
             let before = inode_of(&path);
             let mut draft = BufWriter::new(NamedTempFile::new_in(&folder).map_err(failed)?);
             let mut rows = client.dump(table, Some(place));
-            while let Some(row) = rows.try_next().await? {
+            while let Some(row) = rows.next().await {
+                let row = match row {
+                    // It has been dropped since it was listed.
+                    Err(error) if error.code() == Some(Code::NoSuchTable) => continue 'tables,
+                    row => row?,
+                };
                 draft.write_all(output::json_line(&row)?.as_bytes()).map_err(failed)?;
             }
             let draft = draft.into_inner().map_err(|it| failed(it.into_error()))?;

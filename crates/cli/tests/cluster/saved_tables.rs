@@ -70,6 +70,15 @@ fn what_another_retirement_has_saved_in_the_same_folder_is_kept() {
     assert!(entries.any(|it| read(&it.path()).is_ok_and(|rows| rows.contains("old"))));
 }
 
+fn suspended_in_its_first_dump(cluster: &Cluster) -> Running {
+    let command = Running::start(&mut cluster.command(&RETIRE));
+    let folder = cluster.directory().join("retired/depot-0");
+    let has_bytes = |it: std::fs::DirEntry| it.metadata().is_ok_and(|it| it.len() > 0);
+    while !std::fs::read_dir(&folder).into_iter().flatten().flatten().any(has_bytes) {}
+    command.signal("STOP");
+    command
+}
+
 #[test]
 fn a_command_that_was_suspended_does_not_put_its_older_dump_over_the_last() {
     let cluster = Cluster::start(1, 2);
@@ -80,17 +89,28 @@ fn a_command_that_was_suspended_does_not_put_its_older_dump_over_the_last() {
         )
     };
     cluster.run(&["table", "load", "inventory"], &String::from_iter((1..5000).map(row))).succeeds();
-    let first = Running::start(&mut cluster.command(&RETIRE));
-    let folder = cluster.directory().join("retired/depot-0");
-    let has_bytes = |it: std::fs::DirEntry| it.metadata().is_ok_and(|it| it.len() > 0);
-    while !std::fs::read_dir(&folder).into_iter().flatten().flatten().any(has_bytes) {}
-    first.signal("STOP");
+    let first = suspended_in_its_first_dump(&cluster);
     let is_confirmed = cluster.run(&["table", "load", "inventory"], &row(0)).status == Some(0);
     cluster.run(&RETIRE, "").succeeds();
     first.signal("CONT");
     first.finish();
     let lines = saved(&cluster.directory(), "inventory").lines().count();
     assert_eq!(lines, 4999 + usize::from(is_confirmed));
+}
+
+#[test]
+fn tables_that_are_dropped_or_created_meanwhile_neither_fail_a_save_nor_repeat_it() {
+    let cluster = Cluster::start(1, 2);
+    let row = |key: usize| json!({"place": "depot-0", "key": key, "value": "x".repeat(500)});
+    let rows = String::from_iter((0..20_000).map(|key| format!("{}\n", row(key))));
+    cluster.run(&["table", "load", "inventory"], &rows).succeeds();
+    let retiring = suspended_in_its_first_dump(&cluster);
+    cluster.run(&["table", "drop", "manifests"], "").succeeds();
+    cluster.run(&["table", "create", "orders"], "").succeeds();
+    retiring.signal("CONT");
+    let done = retiring.finish();
+    assert!(done.status == Some(0) && !done.stderr.contains("earlier"), "{}", done.stderr);
+    assert_eq!(saved(&cluster.directory(), "inventory").lines().count(), 20_000);
 }
 
 #[test]

@@ -13,7 +13,7 @@ pub enum SaveCommand {
     Confirm(Revision),
 }
 
-/// Two readings of a place's tables that have the same revision have the same rows.
+/// While a place's tables keep their revision, no row changes, unless it goes with a dropped table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revision(pub [u64; 2]);
 

@@ -56,6 +56,6 @@ impl TableSaving {
     }
 
     fn revision(&self, tables: &Tables) -> Revision {
-        Revision([self.leadership, tables.version()])
+        Revision([self.leadership, tables.last_write_version()])
     }
 }

@@ -42,6 +42,7 @@ pub struct Tables {
     /// it.
     version: u64,
     last_drop_version: u64,
+    last_write_version: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -109,6 +110,11 @@ impl Tables {
 
     pub fn version(&self) -> u64 {
         self.version
+    }
+
+    /// The version at the last change to a row. Creating or dropping a table leaves it as it is.
+    pub fn last_write_version(&self) -> u64 {
+        self.last_write_version
     }
 
     pub fn has_changed_since(&self, table: &str, version: u64) -> bool {
@@ -260,6 +266,7 @@ impl Tables {
         let Listed { table, changed_at } = self.tables.get_mut(name)?;
         self.version += writes as u64;
         *changed_at = self.version;
+        self.last_write_version = self.version;
         Some(Arc::make_mut(table))
     }
 }
