@@ -336,7 +336,17 @@ mod tests {
 
     #[test]
     fn each_transaction_commits_once_unless_a_rule_is_broken() {
-        let report = crate::check(Slots { faults: 2, flaw: None }, 2);
+        check_with(2);
+    }
+
+    #[test]
+    #[ignore = "it takes minutes: run `.ci/run slots`"]
+    fn each_transaction_commits_once_through_three_faults() {
+        check_with(3);
+    }
+
+    fn check_with(faults: u8) {
+        let report = crate::check(Slots { faults, flaw: None }, 2);
         assert!(report.violation.is_none(), "{:#?}", report.violation);
         println!("{} states", report.states);
         for (flaw, broken) in [
@@ -347,7 +357,7 @@ mod tests {
             (Flaw::EarlyKill, NO_LATE_COMMIT),
             (Flaw::PartialFence, LOSS_IS_NOTICED),
         ] {
-            let violation = crate::check(Slots { faults: 2, flaw: Some(flaw) }, 1).violation;
+            let violation = crate::check(Slots { faults, flaw: Some(flaw) }, 1).violation;
             assert_eq!(violation.map(|it| it.property), Some(broken), "{flaw:?}");
         }
     }

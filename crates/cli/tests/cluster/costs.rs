@@ -146,6 +146,19 @@ fn what_a_caller_holds_goes_to_no_other_place() {
     assert!(meter.wire_bytes(json!(["holder", MIB, true])) > 10 * MIB);
 }
 
+/// Deltas may shrink a copy, so only the upper bound holds.
+#[test]
+fn nodes_that_send_deltas_send_no_more_of_what_a_caller_holds() {
+    let mut meter = Meter::start();
+    meter.wire_bytes(json!(["holder", MIB, false]));
+    for arguments in
+        [json!(["keeper", MIB, 0]), json!(["keeper", MIB, 10]), json!(["holder", MIB, false])]
+    {
+        let bytes = meter.wire_bytes(arguments.clone());
+        assert!(bytes < 2 * MIB + MIB / 8, "{arguments} took {bytes} bytes");
+    }
+}
+
 // This repeats the figures of journal/decisions/23-mailboxes.md, such as about 2 ms for a message. It is off
 // because it only prints them. Run it with `--ignored` after a change to messages.
 #[test]

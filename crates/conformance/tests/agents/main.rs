@@ -726,6 +726,13 @@ fn after_a_long_parse_a_view_in_a_container_still_prevents_a_resize() {
     );
 }
 
+/// CPython runs this. It is the known issue Y25e, so it is expected to fail.
+#[test]
+#[should_panic(expected = "resizing a buffer this often")]
+fn known_issue_a_parser_of_forty_thousand_turns_ends() {
+    assert_each_succeeds(LONG_PARSE, &["parse(lambda *_: None, 40_000)"]);
+}
+
 #[test]
 fn a_parser_whose_searches_become_too_dear_is_stopped() {
     let body = "    parse(lambda *_: None, 100_000)\n";

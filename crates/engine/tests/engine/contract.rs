@@ -150,7 +150,7 @@ fn flushes_stay_whole_while_several_threads_split_their_shards() {
         }
     });
     ledger::compact(&engine).unwrap();
-    assert!(engine.snapshot().depth() <= waypoint_engine::RUNS_MAX);
+    assert!(engine.snapshot().depth() <= 5);
     assert_eq!(ledger::check(&engine.snapshot()).unwrap(), 60);
 }
 

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow::{Break, Continue};
 
 use fastrand::Rng;
-use waypoint_engine::{Batch, Engine, Options, RUNS_MAX, Snapshot};
+use waypoint_engine::{Batch, Engine, Options, Snapshot};
 
 use crate::ledger::{self, SMALL, space};
 
 type Model = BTreeMap<Vec<u8>, Vec<u8>>;
 
 const RANGES: u8 = 12;
+/// Not the engine's own constant, so that raising that fails a test.
+const RUNS_MAX: usize = 24;
 
 fn assert_scan_agrees(snapshot: &Snapshot, model: &Model, prefix: &[u8], limit: usize) {
     let mut found = Vec::new();
@@ -91,6 +93,26 @@ fn runs_pile_up_within_a_bound_until_somebody_reads_them() {
     (0..100_000).for_each(|_| _ = engine.snapshot().get(space(1), &[1, 0, 0, 0, 0, 0]).unwrap());
     ledger::compact(&engine).unwrap();
     assert_eq!(engine.snapshot().depth(), 1);
+}
+
+#[test]
+fn the_first_reads_after_a_load_need_few_files_and_soon_fewer() {
+    let folder = tempfile::tempdir().unwrap();
+    let engine = Engine::open(folder.path(), Options { file_bytes: 1 << 20, ..SMALL }).unwrap();
+    let (flushes, rows) = (100, 100_000u32);
+    let mut deepest = 0;
+    for first in 0..flushes {
+        flush(&engine, 1, 1, (first..rows).step_by(flushes as usize));
+        deepest = deepest.max(engine.snapshot().depth());
+    }
+    let mut random = Rng::with_seed(1);
+    for _ in 0..rows {
+        let key = [&[1], &random.u32(..rows).to_be_bytes()[..]].concat();
+        assert!(engine.snapshot().get(space(1), &key).unwrap().is_some());
+    }
+    ledger::compact(&engine).unwrap();
+    let depth = engine.snapshot().depth();
+    assert!(deepest <= 12 && depth <= 5, "the depth was {deepest}, and is {depth}");
 }
 
 #[test]

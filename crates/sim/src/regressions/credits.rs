@@ -13,36 +13,45 @@ fn small_nodes(nodes: u32, places: u32) -> Scenario {
 
 #[test]
 fn parcels_that_would_fill_the_nodes_wait_for_a_place_that_is_down() {
+    parcels_wait_for(PlaceId(3), r#"["depot-3"]"#, 0);
+}
+
+#[test]
+fn parcels_wait_for_a_place_that_is_down_but_for_a_node_of_their_home() {
+    parcels_wait_for(PlaceId(2), r#"["depot-2"]"#, 1);
+}
+
+fn parcels_wait_for(place: PlaceId, arguments: &'static str, shared_nodes: usize) {
     let text = "
 from waypoint import receive, send, sleep, spawn, travel
-def take():
-    travel('depot-3')
+def take(far):
+    travel(far)
     return sum(len(receive()) for _ in range(50))
-def deliver(parcel):
-    travel('depot-3')
+def deliver(far, parcel):
+    travel(far)
     return len(parcel)
-def main():
-    children = [spawn(take)]
+def main(far):
+    children = [spawn(take, far)]
     sleep(2)
     for _ in range(50):
         send(children[0], bytes(300_000))
-        children.append(spawn(deliver, bytes(300_000)))
+        children.append(spawn(deliver, far, bytes(300_000)))
         sleep(0.2)
     return sum(child.join() for child in children)
 ";
     let script = async |sim: &Sim| {
         let (map, code) = (sim.map(), release(Source { name: "parcels", text }, 0));
-        let far = map.replicas(PlaceId(3)).iter().filter(|it| !map.replicas(PLACE).contains(it));
+        let far = map.replicas(place).iter().filter(|it| !map.replicas(PLACE).contains(it));
         let far: Vec<NodeId> = far.copied().collect();
-        require!(far.len() >= 2, "the places share their nodes");
-        launch_agent(sim, PLACE, &code, "[]").await;
+        require!(far.len() == 3 - shared_nodes, "the place's own nodes are {far:?}");
+        launch_agent(sim, PLACE, &code, arguments).await;
         let outage = async {
             sim.sleep(SECOND).await;
             far.iter().for_each(|node| isolate(sim, &[*node]));
             sim.sleep(60 * SECOND).await;
             heal(sim);
         };
-        let (outcome, ()) = join(run_agent(sim, PLACE, &code, "[]"), outage).await;
+        let (outcome, ()) = join(run_agent(sim, PLACE, &code, arguments), outage).await;
         require!(outcome.result == Ok("30000000".to_owned()), "{:?}", outcome.result);
         Ok(())
     };
@@ -66,7 +75,8 @@ def main():
             launch_in(sim, &batch, home, &code, "[]").await;
         }
         // Each now goes on until it would not fit alone, which takes 40 steps, the later ones in turn.
-        sim.sleep(600 * SECOND).await;
+        // The last ends after more than 200 s.
+        sim.sleep(300 * SECOND).await;
         let mut kinds = Vec::new();
         for (batch, home) in launches() {
             let results = Command::Results { batch: batch.into(), from: 0, wait: false };
@@ -78,5 +88,5 @@ def main():
         require!(kinds == ["BudgetExceeded"; 6], "the launches have ended with {kinds:?}");
         Ok(())
     };
-    run_within(700 * SECOND, || small_nodes(3, 3), script);
+    run_within(400 * SECOND, || small_nodes(3, 3), script);
 }
