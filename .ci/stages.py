@@ -24,7 +24,7 @@ HARNESS_RUNS = {
     4: ("--nodes 5 --places 20 --fanouts 2", 8),
 }
 # The history of `calm` is also falsified, to show that each judge can fail.
-PROMISE_PROFILES = ("calm", "churn", "power", "losses")
+PROMISE_PROFILES = ("calm", "requests", "power", "losses")
 # The other crates whose tests are the first to notice a mistake in each crate.
 TESTED_THROUGH = {
     "compiler": ["conformance"],
@@ -100,6 +100,8 @@ def all_stages() -> Iterator[Stage]:
         yield Stage(
             f"test-{share}", cargo_test(share), needs=("build-debug",), priority=Priority.LOW
         )
+    slots = f"{cargo_test('rest')} -- --ignored slots::"
+    yield Stage("slots", slots, needs=("build-debug",), priority=Priority.LOW)
     seeds = '"$BUILT/quick/waypoint-sim" suite'
     yield Stage("seeds", seeds, needs=("build-quick",), priority=Priority.IDLE)
     yield Stage("planted", "crates/sim/planted/run", after=BUILDS, priority=Priority.IDLE)

@@ -51,6 +51,7 @@ BASE = {
     "floods_max": 0,
     "crowd_size": 0,
     "only_load": None,  # One of `loads/`, in place of them all and of the errands.
+    "has_extra_loads": False,
     "tellers": 6,
     "teller_gap_s": 0.03,
     "grants_share": 0.5,  # Of runs, those in which tokens are granted and revoked all the time.
@@ -68,6 +69,7 @@ BRISK = {
     "storms_s": [2, 4],
 }
 BRISK |= {"outages_s": [0, 0, 0.2, 0.8, 1.5]}
+REQUESTS = {"has_extra_loads": True, "only_load": "sends", "waves_max": 2, "tellers": 2}
 KNOWN = {"replace_after_s": 600, "waves_max": 6, "seconds": 20, "killed_share": 0}
 
 PROFILES = {
@@ -80,6 +82,7 @@ PROFILES = {
         "seconds": 30,
         "floods_max": 1,
         "has_database": True,
+        "has_extra_loads": True,
         # What `doctor.py` needs, however slow the machine is.
         "least_events": {"wave": 20, "errand": 6, "corrected": 1, "role": 300, "paged": 3},
     },
@@ -98,6 +101,11 @@ PROFILES = {
     | {"known_limits": ["disk_hung", "disk_full", "disk_damaged"], "power_cuts": True, "nodes": 4},
     "known-bookmark": KNOWN | {"known_limits": ["restart_beside_a_death"]},
     "known-halt": KNOWN | {"known_limits": ["two_disks_missing"], "nodes": 3},
+    # The requests behind past bugs, under the usual faults, and under many short ones.
+    "requests": REQUESTS,
+    "rapid-requests": REQUESTS
+    | {"nodes": 3, "places": 6, "acts": DISKS + PLACES, "tolerated_share": 0}
+    | {"outages_s": [0, 0, 0, 0.05, 0.2, 0.8, 1.3], "fault_gap_s": 0.25},
     # Outages that outlast the timeouts of leases, removals, requests and the cache of code.
     "long": {
         "nodes": 6,

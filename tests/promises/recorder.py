@@ -95,6 +95,8 @@ def drive(nodes, history, network, new_binary):
     elif settings["tellers"]:
         clients += [crew.start(errands.keep_running, waves, stop)]
         clients += [crew.start(load.keep_running, clerks, stop) for load in loads.SHARING]
+    if settings["has_extra_loads"]:
+        clients += [crew.start(load.keep_running, clerks, stop) for load in loads.EXTRA]
     clients += clerks.start(stop)
     try:
         time.sleep(2)

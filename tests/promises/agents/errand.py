@@ -26,6 +26,7 @@ def borrowers(name, route):
 
 def tidier(name, route):
     """Spends half of its time in a cleanup, so that is where many cancellations find it."""
+    route *= 20
     for index, place in enumerate(route):
         travel(place)
         board.add(f"errand/{name}/{index}/lent", 1)

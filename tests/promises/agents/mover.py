@@ -1,14 +1,13 @@
 """Stores a row in a table that may be dropped at any moment, and goes on working in the same step."""
 
-from waypoint import NoSuchResource, rebind, sleep
+from waypoint import NoSuchResource, rebind
 
 
-def main(table, delay_s):
-    sleep(delay_s)
+def main(table):
     try:
         rebind(table).put("moved", 1)
     except NoSuchResource:
         return "no table"
-    for _ in range(3_000_000):
+    for _ in range(10_000_000):
         pass
     return "stored"

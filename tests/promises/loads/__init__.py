@@ -28,8 +28,9 @@ from . import (
     tides,
 )
 
-__all__ = ["ALL", "SHARING", "batches", "nights"]
+__all__ = ["ALL", "EXTRA", "SHARING", "batches", "nights"]
 
 SHARING = [archive, calls, crowds, databases, growers, holds, ledger, roles, rollout, sends, tides]
-SHARING += [chronicles, cursors, drops, mistakes, repairs, riddles, scripts, sheets]
-ALL = [*SHARING, nights]
+# The requests behind past bugs. Only some profiles add them, since they would slow the others' batches.
+EXTRA = [chronicles, cursors, drops, mistakes, repairs, riddles, scripts, sheets]
+ALL = [*SHARING, *EXTRA, nights]

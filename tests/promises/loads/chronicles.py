@@ -1,33 +1,37 @@
 """Batches of `agents/chronicler.py`, whose short and long steps must take effect in the order of their `now()`."""
 
-import itertools
-
 from . import batches
+
+WORK = [0, 2000, 100_000, 500_000]
 
 
 def keep_running(clerks, stop):
     rng, nodes, places = clerks.rng("chronicles"), clerks.nodes, clerks.places.lasting[-2:]
 
-    def launch(index):
-        stops = [[rng.choice(places), rng.choice([0, 0, 2000, 100_000])] for _ in range(6)]
-        return {"id": str(index), "place": places[0], "args": [stops]}
+    def launch(batch, name, works):
+        stops = [[rng.choice(places), work] for work in works]
+        return {"id": name, "place": places[0], "args": [batch, name, stops]}
 
-    for name in batches.rounds("chronicle", stop, 1):
-        batches.Batch(nodes, name, "chronicler.py", map(launch, range(6))).read("chronicle")
+    for batch in batches.rounds("chronicle", stop, 1):
+        writers = [launch(batch, name, rng.choices(WORK, k=6)) for name in "abc"]
+        counters = [launch(batch, name, [None] * 12) for name in "de"]
+        batches.Batch(nodes, batch, "chronicler.py", writers + counters).read("chronicle")
 
 
 def judge(events, check, timeline):
-    entries = []
     for reading in events["chronicle"]:
+        entries = []
         for name, outcome in batches.outcomes(reading, check):
             check("meaning", outcome["status"] == "done", f"{name}: {outcome.get('error')}")
             entries += outcome.get("result", ())
-    for first, second in itertools.pairwise(sorted(entries)):
-        if first[0] == second[0] and not timeline.has_wrong_clocks:
-            check("time order", first[2] < second[2], f"{second} took effect after {first}")
+        for place, time, count in entries:
+            if count is not None and not timeline.has_wrong_clocks:
+                earlier = sum(it[0] == place and it[1] < time and it[2] is None for it in entries)
+                text = f"at {time}, {place} showed {count} rows of the {earlier} with earlier times"
+                check("time order", count == earlier, text)
 
 
 def falsehoods(events):
-    outcome = events["chronicle"][0]["out"][0]
-    backwards = [[place, number, -time] for place, number, time in outcome["result"]]
-    yield "time order", [(outcome, "result", backwards)]
+    outcome = next(it for it in events["chronicle"][0]["out"] if it["id"] == "d")
+    *earlier, (place, time, count) = outcome["result"]
+    yield "time order", [(outcome, "result", [*earlier, [place, time, count - 1]])]

@@ -9,29 +9,29 @@ from . import batches
 
 
 def keep_running(clerks, stop):
-    rng, nodes, places = clerks.rng("drops"), clerks.nodes, clerks.places.lasting[:2]
+    rng, nodes, place = clerks.rng("drops"), clerks.nodes, clerks.places.lasting[1]
 
     def change(*args):
         nodes.run("operate", "table", *args, parse=str.splitlines)
 
-    def dump(role, table, place):
+    def dump(role, table):
         return nodes.run(role, "table", "dump", table, "--place", place, parse=as_rows)
 
     def hold_back(method, table, query=""):
         """Returns a function that delivers a request of this moment."""
         asked = clerks.insist(rng, "view", f"tables/{table}/generation", None, method="GET")
-        headers = {"Waypoint-Generation": str(asked["out"][0]["generation"])}
+        headers = {"Waypoint-Generation": str(asked["out"][0].get("generation"))}
         path = f"tables/{table}{query}"
         return lambda: clerks.insist(rng, "view", path, None, method=method, headers=headers)
 
     def drop_beside_steps(table):
         change("create", table)
-        launches = [{"id": it, "place": it, "args": [table, rng.random()]} for it in places]
-        batch = batches.Batch(nodes, table, "mover.py", launches)
-        time.sleep(rng.random() / 2)
+        launch = {"id": "a", "place": place, "args": [table]}
+        batch = batches.Batch(nodes, table, "mover.py", [launch])
+        time.sleep(rng.choice([0, 0, 0.1, 0.3]))
         status = nodes.run("gentle drop", "table", "drop", table, parse=str.splitlines)["status"]
         reading = batch.read("view")
-        rows = {place: dump("view", table, place)["out"] for place in places}
+        rows = dump("view", table)["out"]
         nodes.history.write("moved", reading=reading, status=status, rows=rows, table=table)
 
     def reload(table):
@@ -40,13 +40,13 @@ def keep_running(clerks, stop):
         change("drop", table, "--force")
         late_creation = hold_back("PUT", table)
         change("create", table)
-        row = {"place": places[0], "key": "reloaded", "value": 1}
+        row = {"place": place, "key": "reloaded", "value": 1}
         nodes.run("extra table", "table", "load", table, stdin=to_lines([row]))
         late_drop()
-        dump("reloaded", table, places[0])
+        dump("reloaded", table)
         change("drop", table, "--force")
         late_creation()
-        dump("dropped", table, places[0])
+        dump("dropped", table)
 
     for table in batches.rounds("dropped", stop, 2):
         drop_beside_steps(table)
@@ -55,10 +55,10 @@ def keep_running(clerks, stop):
 
 def judge(events, check, _timeline):
     for event in events["moved"]:
-        for place, outcome in batches.outcomes(event["reading"], check):
-            found = [batches.answer(outcome), event["rows"][place]]
+        for _, outcome in batches.outcomes(event["reading"], check):
+            found = [batches.answer(outcome), event["rows"]]
             is_kept = found == ["stored", [["moved", 1]]] and event["status"] != 0
-            text = f"the drop of {event['table']} gave {event['status']}, and {place} has {found}"
+            text = f"the drop of {event['table']} gave {event['status']}, and the agent and rows {found}"
             check("drops", is_kept or found == ["no table", []], text)
     for done in events["reloaded"]:
         text = f"after a late drop, {done['args']} gave {done['out']}: {done['err']}"
@@ -72,7 +72,7 @@ def falsehoods(events):
     event = events["moved"][0]
     outcome = event["reading"]["out"][0]
     stored = [(outcome, "result", "stored")]
-    yield "drops", [*stored, (event["rows"], outcome["id"], [])]
-    yield "drops", [*stored, (event["rows"], outcome["id"], [["moved", 1]]), (event, "status", 0)]
+    yield "drops", [*stored, (event, "rows", [])]
+    yield "drops", [*stored, (event, "rows", [["moved", 1]]), (event, "status", 0)]
     yield "late copies", [(events["reloaded"][0], "out", [])]
     yield "late copies", [(events["dropped"][0], "status", 0)]

@@ -11,8 +11,6 @@ STOPS = 3
 
 def keep_running(clerks, stop):
     rng, nodes, places = clerks.rng("repairs"), clerks.nodes, clerks.places.lasting
-    if nodes.settings["is_upgraded"]:
-        return  # The release's format does not remember a batch's retries.
     renamed = nodes.folder / "renamed.py"
     renamed.write_text((AGENTS / "debtor.py").read_text().replace("total", "tally"))
 

@@ -17,9 +17,6 @@ ERRORS = ["UnexpectedCount", "NoSuchTable", "ConditionFailed", "Invalid"]
 
 def keep_running(clerks, stop):
     rng, nodes, places = clerks.rng("scripts"), clerks.nodes, clerks.places.lasting
-    # Growth replaces the client's token, and after a loss any call may rightly raise.
-    if nodes.settings["nodes"] == 1 or "lose_place" in nodes.settings["acts"]:
-        return
     sys.path.insert(0, str(PACKAGE))
     from waypoint.client import Client, Error
 
