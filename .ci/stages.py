@@ -118,7 +118,8 @@ def promises() -> Stage:
         'WAYPOINT="$BUILT/quick/waypoint" tests/promises/run --out "$LOGS/promises" --seed 1 '
         f"--minutes 0 --seconds 30 --cores-each {cores_each} --profiles {','.join(PROMISE_PROFILES)}"
     )
-    return Stage("promises", script, needs=("tools", "build-quick"), after=BUILDS, cores=CORES)
+    builds = (*BUILDS, "build-trial", "build-release")
+    return Stage("promises", script, needs=("tools", "build-quick"), after=builds, cores=CORES)
 
 
 def on_debug_build(name: str, script: str, *needs: str, cores: float = 2) -> Stage:

@@ -30,10 +30,10 @@ def restart_small(stage, node):
     stage.heal()
 
 
-def run_heavy_step(outage_s):
-    """The step needs more than a third of a small host, so only n0 can run it."""
+def run_heavy_step(outage_s, small=("n1", "n2")):
+    """The step needs more than a third of a small host, so only one node can run it."""
     with Stage(3, 1) as stage:
-        for node in ("n1", "n2"):
+        for node in small:
             restart_small(stage, node)
         wait_until(lambda: stage.status()["places"][0]["leader"] == "n0", "n0 leads")
         (program := stage.folder / "heavy.py").write_text(HEAVY)
@@ -52,6 +52,7 @@ def run_heavy_step(outage_s):
 CASES = {
     "large-host-up": lambda: run_heavy_step(0),
     "large-host-down": lambda: run_heavy_step(OUTAGE_S),
+    "large-host-follows": lambda: run_heavy_step(0, small=("n0", "n1")),
 }
 
 if __name__ == "__main__":

@@ -54,9 +54,21 @@ pub async fn save(
             }
         }
     }
-    // Any of the folders above it may be new too.
-    File::open(&folder).and_then(|it| Ok(rustix::fs::syncfs(it)?)).map_err(failed)?;
+    sync_with_parents(&folder).map_err(failed)?;
     Ok(folder)
+}
+
+/// Any of them may be new. A sync of the whole file system would wait for what other programs have written.
+fn sync_with_parents(folder: &Path) -> io::Result<()> {
+    let device = folder.metadata()?.dev();
+    for path in folder.canonicalize()?.ancestors() {
+        match File::open(path) {
+            Ok(file) if file.metadata()?.dev() == device => file.sync_all()?,
+            Err(error) if error.kind() != io::ErrorKind::PermissionDenied => return Err(error),
+            _ => break,
+        }
+    }
+    Ok(())
 }
 
 fn inode_of(path: &Path) -> Option<u64> {
@@ -66,8 +78,10 @@ fn inode_of(path: &Path) -> Option<u64> {
 /// The file may be the only copy of what another retirement has dropped.
 fn move_aside(path: &Path) -> io::Result<()> {
     let (folder, name) = path.parent().zip(path.file_name()).expect("it is a file in a folder");
-    let aside = tempfile::Builder::new().prefix("earlier-").tempdir_in(folder)?.keep().join(name);
+    let earlier = tempfile::Builder::new().prefix("earlier-").tempdir_in(folder)?.keep();
+    let aside = earlier.join(name);
     fs::rename(path, &aside)?;
+    File::open(earlier)?.sync_all()?;
     output::note(&format!("kept an earlier file as {}", aside.display()));
     Ok(())
 }
