@@ -193,7 +193,7 @@ fn rank(groups: BTreeMap<Key, WaitGroup>, troubles: &Troubles) -> Vec<Ranked> {
 }
 
 fn publish(call: &Call, ranked: Ranked, troubles: &Troubles) -> Option<api::WaitGroup> {
-    let Ranked { key: (cause, towards, resource), needs_attention, group } = ranked;
+    let Ranked { key: (cause, towards, _), needs_attention, group } = ranked;
     let directory = call.directory();
     let name = towards.map(|place| directory.name(place));
     let example = |Example { launch, place, wait }: &Example| Waiting {
@@ -204,7 +204,7 @@ fn publish(call: &Call, ranked: Ranked, troubles: &Troubles) -> Option<api::Wait
     };
     Some(api::WaitGroup {
         wait: waits::publish(&directory, Waited { towards, ..group.longest.first()?.wait.clone() }),
-        title: waits::title(cause, name, resource.as_deref()),
+        title: waits::title(&group.longest.first()?.wait, name),
         count: group.count,
         needs_attention,
         trouble: group.trouble.clone(),
