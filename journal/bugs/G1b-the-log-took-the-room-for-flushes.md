@@ -8,6 +8,6 @@
 
 **Fix.** A large write waits while it would take the space for a flush, for up to 5 s without progress. Checkpoints overtake the writes that wait.
 
-**Test.** `store:agents-beyond-the-disks`, by chance. With the fix, no disks filled for good in 160 runs. Five of those runs had not ended after 100 s although the disks had space. That stall is open, and not traced.
+**Test.** `crates/server/src/log/tests/small_disk.rs`, and by chance `store:agents-beyond-the-disks`. With the fix, no disks filled for good in 160 runs. Five of those runs had not ended after 100 s although the disks had space. That was [G1c](G1c-places-waited-for-each-others-disks.md).
 
 **Cost.** One more `statvfs` for each write of over 64 KiB. It was not measured.
