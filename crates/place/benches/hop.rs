@@ -143,6 +143,7 @@ fn main() {
         owners_load_percent: &[],
         is_thread_busy: false,
         has_room_for_paused_steps: true,
+        hosts: &None,
         convoy_backlog_min: usize::MAX,
         transit: Duration::ZERO,
         slowdown: 1,

@@ -143,7 +143,8 @@ pub use host::consent::Consent;
 pub use host::exchange::{Exchange, Task};
 pub use host::long::{Step, Stepped, Urgency};
 pub use host::{
-    Context, Counters, FreeDisk, Headroom, MapFreshness, Output, Proposal, Room, Uptime, Uptimes,
+    Context, Counters, FreeDisk, Headroom, Hosts, MapFreshness, Output, Proposal, Room, Uptime,
+    Uptimes,
 };
 pub use ids::{
     AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Stamp, Timestamp,

@@ -126,6 +126,11 @@ impl Place {
         self.leader.as_ref()?.backlog_paused_until()
     }
 
+    /// The same for the leave that large steps need on a small disk. Only one place of a node may have that at a time.
+    pub fn growth_paused_until(&self) -> Option<Moment> {
+        self.leader.as_ref()?.growth_paused_until()
+    }
+
     /// A throttled owner's agents begin no step here. A new leader throttles nobody.
     pub fn set_throttled(&mut self, owner: crate::common::tenant::Tenant, is_throttled: bool) {
         self.leader.iter_mut().for_each(|leader| leader.set_throttled(owner, is_throttled));

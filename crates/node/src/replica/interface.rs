@@ -175,11 +175,13 @@ pub enum Permit {
     /// Waking many agents that are in the store.
     Wake,
     Transfer,
+    /// Growing by more than the place's part of the free disk.
+    Grow,
 }
 
 impl Permit {
-    pub const ALL: [Permit; 4] =
-        [Permit::Snapshot, Permit::Receive, Permit::Wake, Permit::Transfer];
+    pub const ALL: [Permit; 5] =
+        [Permit::Snapshot, Permit::Receive, Permit::Wake, Permit::Transfer, Permit::Grow];
 }
 
 /// Something for the node to count or to average.

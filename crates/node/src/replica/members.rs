@@ -50,10 +50,20 @@ impl Members {
 
     /// The accounts of the disks that limit the place. It carries on without a follower whose disk is full or outgrown.
     pub fn disk_accounts(&self) -> impl Iterator<Item = Account> {
+        self.limiting_disks().map(|it| it.account)
+    }
+
+    /// The least room among those disks, but for the nodes that are left out.
+    pub fn disk_without(&self, is_left_out: impl Fn(NodeId) -> bool) -> Option<Headroom> {
+        let rest = self.limiting_disks().filter(|it| !is_left_out(it.node));
+        Headroom::least(rest.filter_map(|it| it.account.disk))
+    }
+
+    fn limiting_disks(&self) -> impl Iterator<Item = &Member> {
         let limits = |it: &&Member| {
             it.node == self.me || (!it.is_short_of_disk && Some(it.node) != self.outgrown)
         };
-        self.living.iter().filter(limits).map(|it| it.account)
+        self.living.iter().filter(limits)
     }
 
     /// Whether every majority of the replicas has one that is known to be short of disk.

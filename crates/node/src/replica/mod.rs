@@ -21,6 +21,7 @@ mod followers;
 mod intact;
 mod interface;
 mod lazy_follower;
+mod leaves;
 mod log;
 mod members;
 mod membership;
@@ -41,7 +42,6 @@ mod tenure;
 mod tests;
 mod transfer;
 mod view;
-mod waking;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -93,7 +93,7 @@ pub struct Replica {
     checkpoints: Checkpoints,
     /// Present while the place acts as leader, which begins shortly after Raft's election is won.
     tenure: Option<Tenure>,
-    waking: waking::Waking,
+    leaves: leaves::Leaves,
     /// The term of the last record that was applied, or of the checkpoint that has it.
     record_term: u64,
     /// See `standby.rs`.
@@ -191,7 +191,7 @@ impl Replica {
             preloads: Default::default(),
             checkpoints,
             tenure: None,
-            waking: Default::default(),
+            leaves: Default::default(),
             record_term: stored.base().term,
             recovery: Recovery::new([]),
             is_intact: false,
@@ -262,7 +262,7 @@ impl Replica {
         let tick = self.advance_lazy_follower(view);
         self.handle_ready(view);
         self.advance_provenance();
-        let waking = self.advance_waking(view);
+        let leaves = self.advance_leaves(view);
         let turn = self.end_turn(view);
         let reads = self.confirm_reads(view);
         let followers = self.advance_followers(view);
@@ -283,7 +283,7 @@ impl Replica {
 
         let more = self.raft.has_ready().then_some(view.now);
         let deadlines = [
-            standing, tick, turn, waking, reads, followers, snapshot, preloads, checkpoint,
+            standing, tick, turn, leaves, reads, followers, snapshot, preloads, checkpoint,
             progress, more,
         ];
         self.outputs.counted_bytes = self.place.size_bytes();
@@ -489,19 +489,19 @@ impl Replica {
                 view,
                 &mut self.raft,
                 &mut self.outputs,
-                (&mut self.place, &mut self.waking),
+                (&mut self.place, &mut self.leaves),
             );
         }
     }
 
-    fn advance_waking(&mut self, view: &View) -> Option<Moment> {
+    fn advance_leaves(&mut self, view: &View) -> Option<Moment> {
         let may_take_turns = self.raft.transferee().is_none()
             && self.tenure.as_ref().is_some_and(|it| !it.is_paused(view.now));
         // It asks for a permit in that turn.
-        if !may_take_turns && self.place.backlog_paused_until().is_some() {
+        if !may_take_turns && leaves::wants_any(&self.place) {
             self.request_turn();
         }
-        self.waking.advance(view.now, &mut self.outputs, &self.place, may_take_turns)
+        self.leaves.advance(view.now, &mut self.outputs, &self.place, may_take_turns)
     }
 
     /// Passes on the place's outputs, and returns when it needs its next turn.

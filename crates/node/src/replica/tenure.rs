@@ -11,11 +11,11 @@ use waypoint_map::NodeId;
 use waypoint_place::{Command, Counters, Moment, Place, PlaceId, Reply, Ticket};
 
 use super::interface::{Event, Output, OutputQueue};
+use super::leaves::Leaves;
 use super::raft::Raft;
 use super::reads::Reads;
 use super::slots::Slots;
 use super::view::View;
-use super::waking::Waking;
 use crate::balance::{self, Load, Meter};
 use crate::disk::Entry;
 use crate::job::Work;
@@ -92,7 +92,7 @@ impl Tenure {
         view: &View,
         raft: &mut Raft,
         outputs: &mut OutputQueue,
-        (place, waking): (&mut Place, &mut Waking),
+        (place, leaves): (&mut Place, &mut Leaves),
     ) {
         if view.is_swamped(outputs.group.place()) {
             self.paused_until = self.paused_until.max(view.now + CRAMPED_RECHECK_INTERVAL);
@@ -103,13 +103,13 @@ impl Tenure {
                 return;
             }
             self.paused_until = Moment::default();
-            let may_wake = waking.begin(outputs, place);
+            let [may_wake, may_grow] = leaves.begin(outputs, place);
             let is_due = || place.next_deadline(view.now).is_some_and(|due| due <= view.now);
-            if !std::mem::take(&mut self.wants_turn) && !may_wake && !is_due() {
+            if !std::mem::take(&mut self.wants_turn) && !may_wake && !may_grow && !is_due() {
                 return;
             }
             let mut context = view.context_at(outputs);
-            context.room.holds_backlog = !may_wake;
+            (context.room.holds_backlog, context.room.holds_growth) = (!may_wake, !may_grow);
             place.advance(context);
             while let Some(proposal) = place.poll_proposal(view.now) {
                 if view.outruns_flushes(outputs.group.place()) {

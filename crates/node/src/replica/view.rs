@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use waypoint_machine::{Program, ProgramHash};
 use waypoint_map::{Incarnation, METADATA_GROUP, NodeId};
 use waypoint_place::{
-    Backstop, Context, Headroom, Hints, MapFreshness, Moment, PlaceId, Timestamp, Uptimes,
+    Backstop, Context, Headroom, Hints, Hosts, MapFreshness, Moment, PlaceId, Timestamp, Uptimes,
 };
 
 use super::interface::OutputQueue;
@@ -73,6 +73,12 @@ pub struct Pressure {
     pub is_swamped: bool,
 }
 
+impl Hosts for View {
+    fn disk_apart_from(&self, at: PlaceId, other: PlaceId) -> Option<Headroom> {
+        self.members(at).disk_without(|node| self.topology.map.members(other).any(|it| it == node))
+    }
+}
+
 impl View {
     pub fn node(&self, node: NodeId) -> NodeState {
         let position = self.nodes.binary_search_by_key(&node, |(id, _)| *id);
@@ -129,6 +135,8 @@ impl View {
             stored_bytes: outputs.stored_bytes,
             is_busy: accounts().any(|it| it.is_busy),
             holds_backlog: true,
+            holds_growth: true,
+            places: self.pressure.replicas as u32,
             has_short_disk: members.needs_short_disk(),
             node_with_least_memory: members
                 .node_with_least(self.pressure.is_short_of_room, |it| it.memory)
@@ -162,6 +170,7 @@ impl View {
             holds_starts: self.pressure.holds_starts,
             is_short_of_disk: self.pressure.disk != Room::Plenty,
             room: Default::default(),
+            hosts: self,
             is_impaired: self.pressure.is_impaired,
             slowdown: self.slowdown.into(),
             transit: match self.topology.map.region_of_node(self.me) {

@@ -165,6 +165,7 @@ impl Scheduler {
             Permit::Receive => Permits::new(settings.snapshots_max.div_ceil(2)),
             Permit::Wake => Permits::new(settings.replica_threads / 2 + 1),
             Permit::Transfer => Permits::new(settings.transfers_max),
+            Permit::Grow => Permits::new(1),
         });
         Scheduler {
             settings,

@@ -24,7 +24,7 @@ use crate::common::directory::Directory;
 use crate::common::tenant::Tenant;
 use crate::handoff::message::Message;
 use crate::host::long::Step;
-use crate::ids::{Moment, Timestamp};
+use crate::ids::{Moment, PlaceId, Timestamp};
 
 /// What a leader needs to know of the world around it.
 #[derive(Clone, Copy)]
@@ -59,6 +59,7 @@ pub struct Context<'a> {
     /// Whether the node is short of disk. If so, the place takes no launches and no arrivals.
     pub is_short_of_disk: bool,
     pub room: Room,
+    pub hosts: &'a dyn Hosts,
     /// Whether the node's disk or link makes it far slower than its neighbours.
     pub is_impaired: bool,
     /// How long a verdict may take because of network distance alone, without any queueing. It is zero
@@ -84,6 +85,19 @@ impl Context<'_> {
     }
 }
 
+/// What a host knows of the nodes that places have in common.
+pub trait Hosts {
+    /// [`Room::disk`] of the place `at`, without the nodes that also hold `other`.
+    fn disk_apart_from(&self, at: PlaceId, other: PlaceId) -> Option<Headroom>;
+}
+
+/// Hosts for which the answer is the same at all places.
+impl Hosts for Option<Headroom> {
+    fn disk_apart_from(&self, _: PlaceId, _: PlaceId) -> Option<Headroom> {
+        *self
+    }
+}
+
 /// How much more the nodes of a place's replicas can hold. `None` means that there is no limit.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Room {
@@ -103,6 +117,10 @@ pub struct Room {
     pub is_busy: bool,
     /// Whether the place must leave its [backlog of sleepers](crate::Place::backlog_paused_until) alone in this turn.
     pub holds_backlog: bool,
+    /// The same for the steps that need [leave to grow](crate::Place::growth_paused_until).
+    pub holds_growth: bool,
+    /// How many places count on the same room.
+    pub places: u32,
     /// Whether a commit needs a disk that is nearly full, so that any record may be the place's last.
     pub has_short_disk: bool,
     /// The numbers of the nodes that set the limits, for display.

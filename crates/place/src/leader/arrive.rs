@@ -110,7 +110,7 @@ impl Leader {
         };
         let has_room = || match cargo {
             Some(cargo @ Cargo::Agent(traveller)) => {
-                self.has_room_for_arrival(context, traveller, cargo.size_bytes())
+                self.has_room_for_arrival(context, offer.from, traveller, cargo.size_bytes())
             }
             _ => true,
         };
@@ -198,7 +198,7 @@ impl Leader {
         };
         if let Cargo::Agent(traveller) = cargo
             && verdict != Verdict::Accepted
-            && !self.has_room_for_arrival(context, traveller, cargo.size_bytes())
+            && !self.has_room_for_arrival(context, message.from, traveller, cargo.size_bytes())
         {
             self.shortage.note_refused_arrival(context.now, traveller.terms.launch.owner());
         }

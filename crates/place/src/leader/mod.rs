@@ -28,6 +28,7 @@ mod load;
 mod locks;
 mod outcome_copies;
 mod outside;
+mod pace;
 mod publish;
 mod recent_writes;
 mod rest;
@@ -600,6 +601,7 @@ impl Leader {
             self.blocked.next_deadline(),
             self.scheduler.arrivals.next_deadline().filter(|_| self.can_work()),
             self.shortage.next_deadline(&self.blocked),
+            self.shortage.pace.next_deadline().map(|due| due.max(now)),
             self.next_survey().map(|due| due.max(now)),
             self.deadline_of_loads(now),
             self.locks.next_deadline(),

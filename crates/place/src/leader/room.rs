@@ -19,7 +19,8 @@
 //! A large step also waits while the copies of letters that are on their way take its room. That stops no launch. Since
 //! those letters may be waiting for it, one such step goes ahead every few seconds.
 //!
-//! Whatever does not grow the place always goes ahead: reads, deletes, cancelling and forgetting.
+//! Whatever does not grow the place always goes ahead: reads, deletes, cancelling and forgetting. Nor does an arrival
+//! need room on a disk that holds its source too. `pace.rs` keeps many places from taking the same room at once.
 //!
 //! Nothing here depends on how long something has waited, so an outage fails no launch. `shares.rs` keeps one launch
 //! from taking all of its owner's room, and finds those that can never fit. `swap.rs` makes those that cannot
@@ -33,9 +34,10 @@ use std::time::Duration;
 
 use waypoint_machine::{Answer, RefusalReason, TableOperation};
 
-use super::Leader;
+use super::pace::Pace;
 use super::schedule::BlockedSteps;
 use super::shares::Addition;
+use super::{Leader, salvage};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::credit::ShareNews;
 use crate::agent::launch::Terms;
@@ -45,7 +47,7 @@ use crate::agent::resident::{Form, Resident, Traveller, Wait, Wakeup};
 use crate::common::ledger::{SMALL_ANSWER_BYTES_MAX, Usage};
 use crate::handoff::letter::Letter;
 use crate::home::{CHILD_BYTES, Verdict};
-use crate::host::{Context, Room};
+use crate::host::{Context, Headroom, Room};
 use crate::ids::{AgentId, LaunchKey, Moment, Name, PlaceId, ResidentId};
 use crate::state::State;
 use crate::step::Effects;
@@ -55,6 +57,8 @@ use crate::store::tables::Write;
 const HELD_PER_FREE_BYTE: i64 = 6;
 /// [`Priority::Exchange`] overdraws memory less than a disk, because sleepers that wake take memory unasked.
 const MEMORY_EXCHANGE: i64 = -6;
+/// An agent of up to this part of the whole may overdraw the disks of a place where its owner has next to none.
+const VISITOR_FRACTION: u64 = 4;
 /// Growth up to this size is small. An agent that leaves or ends may always grow by this much.
 const SMALL_BYTES_MAX: u64 = 16 << 10;
 /// A step is steady if it adds less than this part of its agent's size.
@@ -63,6 +67,8 @@ const STEADY_FRACTION: u64 = 1024;
 const ALONE_THIRTY_SECONDS_MAX: u64 = 24;
 /// What an owner's letters may take of the free room, before every step that posts must wait for them.
 const BACKLOG_FRACTION: i64 = 8;
+/// A node is busy once about this part of its room in memory is on its way to the disks.
+const BUSY_FRACTION: u32 = 8;
 /// How long one launch is favoured at least. Finding out whether it has left takes a walk through the residents.
 const FAVOUR_INTERVAL: Duration = Duration::from_secs(1);
 /// What still waits for room is offered again well within this time.
@@ -90,7 +96,7 @@ pub enum Priority {
     Flood = 3,
     Large = 2,
     Small = 0,
-    /// An arrival at a place whose own agents are being refused. The places may be waiting for each other, and the
+    /// An arrival at a place that will free nothing by itself. The places may be waiting for each other, and the
     /// hop frees as much at its source, so it may overdraw.
     Exchange = -8,
     /// A large agent's step that leaves it about as large as it was. Otherwise an exchange would stop every agent.
@@ -171,6 +177,7 @@ pub struct Shortage {
     short_until: Moment,
     /// The owner whose arrival was last refused, and when.
     refused: Option<(Holder, Moment)>,
+    pub pace: Pace,
 }
 
 impl Shortage {
@@ -189,6 +196,7 @@ impl Shortage {
 
     pub fn note_step(&mut self, id: ResidentId) {
         self.exempt.remove(&id);
+        self.pace.end_pass(id);
     }
 }
 
@@ -381,12 +389,15 @@ impl Leader {
 
     /// The first table that has no room for these writes.
     pub(super) fn lack_for_writes(&self, context: Context<'_>, writes: &[Write]) -> Option<Growth> {
+        self.growths_by(writes).find(|growth| self.check_growth(context, growth).is_err())
+    }
+
+    fn growths_by(&self, writes: &[Write]) -> impl Iterator<Item = Growth> {
         let tables = self.draft.tables();
-        writes.chunk_by(|a, b| a.table == b.table).find_map(|writes| {
+        writes.chunk_by(|a, b| a.table == b.table).map(|writes| {
             let of_write = |it: &Write| tables.growth_by(it);
             let bytes = writes.iter().map(of_write).sum::<i64>().max(0) as u64;
-            let growth = Growth::new(Holder::Table(writes[0].table.clone()), bytes);
-            self.check_growth(context, &growth).is_err().then_some(growth)
+            Growth::new(Holder::Table(writes[0].table.clone()), bytes)
         })
     }
 
@@ -398,18 +409,34 @@ impl Leader {
     pub(super) fn has_room_for_arrival(
         &self,
         context: Context<'_>,
+        source: PlaceId,
         traveller: &Traveller,
         bytes: usize,
     ) -> bool {
+        // A node that holds both places needs space only for a moment. If it refused, its agents could never leave it.
+        let fits_where_it_is_new = || {
+            let disk = context.hosts.disk_apart_from(self.draft.state().id, source);
+            let context = Context { room: Room { disk, ..context.room }, ..context };
+            salvage::fits(context, bytes as u64) && self.arrival_fits(context, traveller, bytes)
+        };
+        self.arrival_fits(context, traveller, bytes) || fits_where_it_is_new()
+    }
+
+    fn arrival_fits(&self, context: Context<'_>, traveller: &Traveller, bytes: usize) -> bool {
         let addition =
             if traveller.boundary.hops == 0 { Addition::Births } else { Addition::Child };
         let (state, owner) = (self.draft.state(), traveller.terms.launch.owner());
-        let may_exchange = || {
+        let may_exchange = |lack| {
             let held = state.usage_of(owner).into();
-            self.admission.has_refused_agents(context.now)
+            // The agents that fill the disks are then at other places, and may all be bound for such as this one.
+            let is_vacant = lack == Lack::Disk
+                && state.residents.bytes().of(owner) <= context.room.share_bytes
+                && bounds(state, context)
+                    .all(|it| bytes as u64 <= it.whole_bytes / VISITOR_FRACTION);
+            (is_vacant || self.admission.has_refused_agents(context.now))
                 && check(state, context, Priority::Exchange, held, bytes as u64).is_ok()
         };
-        (self.lack_for(context, owner, bytes).is_none() || may_exchange())
+        self.lack_for(context, owner, bytes).is_none_or(may_exchange)
             && (traveller.boundary.agent == AgentId::FIRST
                 || self.is_within_share(context, (None, &traveller.terms), addition, 0))
     }
@@ -472,15 +499,17 @@ impl Leader {
             is_steady,
             is_first: matches!(before.form, Form::Arguments(_)),
         };
+        let keeps_pace = |it: &Growth| {
+            self.needs_no_pass(context, it.bytes, 0) || self.shortage.pace.has_pass(id)
+        };
         let lacking = match self.check_step(context, launch, &growth) {
-            Ok(()) if bytes <= SMALL_BYTES_MAX || !self.outruns_disk_accounts(context) => {
-                self.lack_for_writes(context, &effects.writes)
-            }
+            Ok(()) if keeps_pace(&growth) => (self.growths_by(&effects.writes))
+                .find(|it| self.check_growth(context, it).is_err() || !keeps_pace(it)),
             _ => Some(growth.clone()),
         };
         let row_bytes =
             || effects.writes.iter().flat_map(|it| &it.value).map(|it| it.len()).sum::<usize>();
-        let stored_bytes = context.room.is_busy.then(|| new_bytes + row_bytes());
+        let stored_bytes = self.is_busy(context).then(|| new_bytes + row_bytes());
         let bulky = stored_bytes.filter(|bytes| *bytes > bulk_bytes_max(context));
         // By using up its answer, a step lets as much of the mail arrive.
         let waits_for_mail = bytes > SMALL_BYTES_MAX + before.answer_bytes() as u64
@@ -490,11 +519,25 @@ impl Leader {
         lacking.map(Obstacle::Growth).or(bulky.map(Obstacle::Busy)).or(mail)
     }
 
-    /// The leaders of other places learn of this one's growth only once it is committed. Until then they count on
-    /// the same free space, so each may take only a part of it.
-    fn outruns_disk_accounts(&self, context: Context<'_>) -> bool {
-        let unseen_bytes = self.draft.uncommitted_bytes() as i64;
-        context.room.disk.is_some_and(|it| unseen_bytes > (it.free_bytes(0) / 8).max(1 << 20))
+    /// [`Room::is_busy`], or whether it will be once the node hears of the steps that have just been recorded.
+    fn is_busy(&self, context: Context<'_>) -> bool {
+        let is_over = |it: Headroom| {
+            self.draft.uncommitted_bytes() >> 20 > (it.whole_mib / BUSY_FRACTION) as usize
+        };
+        context.room.is_busy || context.room.memory.is_some_and(is_over)
+    }
+
+    /// Whether a step may add this much at once, after others have added `earlier_bytes` (`pace.rs`).
+    fn needs_no_pass(&self, context: Context<'_>, bytes: u64, earlier_bytes: u64) -> bool {
+        let sizes = || (self.draft.state().size_bytes(), self.draft.uncommitted_bytes() as u64);
+        bytes <= SMALL_BYTES_MAX
+            || self.shortage.pace.is_within_part(context, sizes(), earlier_bytes + bytes)
+    }
+
+    /// See [`Place::growth_paused_until`](crate::Place::growth_paused_until).
+    pub fn growth_paused_until(&self) -> Option<Moment> {
+        let takes_steps = || !self.is_halted() && !self.is_audited && !self.is_loading();
+        self.shortage.pace.paused_until().filter(|_| takes_steps())
     }
 
     /// Whether launches, arrivals, steps or letters may be waiting for the place's nodes to have more room.
@@ -517,9 +560,14 @@ impl Leader {
 
     /// Lets some held steps run again, if they now fit or their agents are to stop.
     pub(super) fn review_held_steps(&mut self, context: Context<'_>) {
+        let is_committing = || self.draft.uncommitted_bytes() as u64 > SMALL_BYTES_MAX;
+        if self.shortage.pace.begin_turn(context, is_committing) {
+            self.shortage.next_check = context.now;
+        }
         if self.shortage.next_deadline(&self.blocked).is_none_or(|due| context.now < due) {
             return;
         }
+        self.shortage.pace.observe(context.now, || self.draft.state().size_bytes());
         self.review_favour(context);
         let Shortage { reviewed, next_check, .. } = &mut self.shortage;
         let some = self.blocked.lacking_room(*reviewed).take(REVIEWED_AT_ONCE_MAX);
@@ -539,7 +587,7 @@ impl Leader {
                 || match step {
                     Obstacle::Busy(bytes) => {
                         retried_bytes += bytes;
-                        !context.room.is_busy && retried_bytes - bytes < RETRIED_BYTES_MAX
+                        !self.is_busy(context) && retried_bytes - bytes < RETRIED_BYTES_MAX
                     }
                     Obstacle::Growth(growth) => {
                         self.review_growth(context, id, growth, &mut released)
@@ -606,9 +654,11 @@ impl Leader {
         let state = self.draft.state();
         let Some(launch) = state.residents.get(id).map(|it| &it.terms.launch) else { return false };
         if self.check_step(context, launch, &together).is_ok() {
-            released.insert(together.holder, together.bytes);
             self.shares.note_progress(context.now);
-            return true;
+            let may_go = self.needs_no_pass(context, growth.bytes, released.values().sum())
+                || self.shortage.pace.ask_for_pass(context, id, growth.bytes);
+            released.extend(may_go.then_some((together.holder, together.bytes)));
+            return may_go;
         }
         if earlier.is_none()
             && !growth.is_flood

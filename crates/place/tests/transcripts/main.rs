@@ -49,6 +49,7 @@ mod scans;
 mod sends;
 mod services;
 mod sharing;
+mod small_disks;
 mod small_successors;
 mod stale_maps;
 mod stops;

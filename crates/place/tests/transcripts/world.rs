@@ -83,6 +83,8 @@ struct Surroundings {
     short_of_room: Option<PlaceId>,
     convoys_at: Option<PlaceId>,
     rooms: [Room; 3],
+    /// The disks that each place shares with no other.
+    own_disks: [Option<waypoint_place::Headroom>; 3],
     /// How far ahead the wall clock of each place is.
     skews: [Duration; 3],
     /// Whether each place's node has heard those clocks. Otherwise all that it has heard agree with its own.
@@ -134,6 +136,7 @@ impl Surroundings {
             is_short_of_room: self.short_of_room == Some(at),
             holds_starts: false,
             room: self.rooms[at.0 as usize],
+            hosts: &self.own_disks[at.0 as usize],
             is_short_of_disk: false,
         }
     }
@@ -188,6 +191,7 @@ impl World {
                 short_of_room: None,
                 convoys_at: None,
                 rooms: Default::default(),
+                own_disks: Default::default(),
                 skews: Default::default(),
                 hears_skews: false,
                 is_alone: false,
@@ -324,6 +328,7 @@ impl World {
         let mut room = (self.room)(at, bytes);
         room.stored_bytes += size_bytes.saturating_sub(own_bytes);
         self.around.rooms[at.0 as usize] = Room { counted_bytes: size_bytes, ..room };
+        self.around.own_disks[at.0 as usize] = room.disk.filter(|_| !self.shares_nodes);
         let (place, context) = (&mut self.places[at.0 as usize], self.around.context(at));
         place.advance(context);
         self.peak_uncommitted_bytes = self.peak_uncommitted_bytes.max(place.uncommitted_bytes());

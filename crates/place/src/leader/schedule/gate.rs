@@ -97,6 +97,7 @@ impl Leader {
         context: Context<'_>,
         step: Finished<'_>,
     ) -> Result<(), Discarded> {
+        self.shortage.pace.observe(context.now, || self.draft.state().size_bytes());
         self.check(context, &step)?;
         self.draft.counters().long_steps += u64::from(step.is_from_worker());
         if step.is_heavy() {
@@ -267,8 +268,10 @@ impl Leader {
                 lane.steps.push_back((retry.rank, id));
             }
             Discarded::Blocked(reason) => {
-                if let Blocked::Map(_) = reason {
-                    self.outputs.push_back(Output::ConfirmMap);
+                match reason {
+                    Blocked::Map(_) => self.outputs.push_back(Output::ConfirmMap),
+                    Blocked::Room(_) => self.shortage.pace.end_pass(id),
+                    Blocked::Outbox(..) | Blocked::LargerHost { .. } => {}
                 }
                 self.blocked.insert(context.now, id, reason);
             }
