@@ -76,6 +76,7 @@ pub struct StepThreads {
     short: usize,
     long: usize,
     spare: usize,
+    node_bytes: u64,
 }
 
 impl StepThreads {
@@ -85,14 +86,14 @@ impl StepThreads {
         // With a thread for every core, they only make commits slower.
         let short =
             crate::memory_limit::short_steps_max().min((3 * cores).div_ceil(4)).min(2 * own_cores);
-        StepThreads { short, long: long.min(cores), spare }
+        StepThreads { short, long: long.min(cores), spare, node_bytes }
     }
 }
 
 impl Workers {
     pub fn new(step_threads: StepThreads, supervisor: &'static Supervisor) -> Workers {
         let checkpoint_threads_max = step_threads.long.min(CHECKPOINT_THREADS_MAX);
-        let StepThreads { short, long, spare } = step_threads;
+        let StepThreads { short, long, spare, node_bytes } = step_threads;
         // A step may wait for its replica (`handed_in.rs`), so steps must never have every thread.
         let reserved = 1;
         // A step may wait several times as long as it runs. With memory for only one, none takes its place.
@@ -114,7 +115,7 @@ impl Workers {
             isolated_steps: Pool::new("isolated step", 1, STEP_NICENESS),
             checkpoints: Pool::new("checkpoint", checkpoint_threads_max, WORKER_NICENESS),
             reads: Pool::new("read", READ_THREADS_MAX, 0),
-            handed_in: Arc::default(),
+            handed_in: Arc::new(HandedIn::new(node_bytes)),
             lost_replicas: Pool::new("lost replicas", 1, WORKER_NICENESS),
         }
     }
@@ -137,14 +138,14 @@ impl Workers {
         }
         let (supervisor, handed_in) = (self.supervisor, Arc::clone(&self.handed_in));
         if job.owners_work().is_some_and(|(launch, _)| supervisor.is_isolated(launch)) {
-            let run = move || handed_in.add(supervisor.run_isolated(job), inbox);
+            let run = move || handed_in.run(|| supervisor.run_isolated(job), inbox);
             return self.isolated_steps.run(run);
         }
         let pool = if job.is_step() { &self.steps } else { &self.checkpoints };
         let pool = if job.is_short_step() { &self.main } else { pool };
         let tenant = job.owners_work().map_or("", |(launch, _)| launch.tenant()).into();
         pool.run_for(tenant, job.urgency(), move || {
-            handed_in.add(supervisor.run_watched(job), inbox)
+            handed_in.run(|| supervisor.run_watched(job), inbox)
         });
     }
 }
@@ -242,6 +243,7 @@ impl Driver {
                 self.node.handle_less_memory(|settings| self.memory.divide(settings));
             }
             self.node.advance(began);
+            self.workers.handed_in.set_node_busy(self.node.is_busy());
             self.dispatch_outputs();
             if self.node.may_stop() {
                 return self.finish();
@@ -477,7 +479,7 @@ mod tests {
         let (done, inbox) = (step.run(), Arc::new(Inbox::default()));
         let ((busy, is_busy), worker_inbox) = (mpsc::channel(), Arc::clone(&inbox));
         std::thread::spawn(move || {
-            Arc::<HandedIn>::default().add(done, worker_inbox);
+            Arc::new(HandedIn::new(u64::MAX)).run(|| done, worker_inbox);
             drop(busy);
         });
         let mut inputs = Vec::new();

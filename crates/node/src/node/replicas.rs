@@ -87,6 +87,11 @@ impl Node {
         Account::new(self.holdings(), &self.settings, self.disk_space())
     }
 
+    /// See [`waypoint_place::Room::is_busy`].
+    pub fn is_busy(&self) -> bool {
+        self.account().is_busy
+    }
+
     /// See `account.rs`.
     pub fn is_swamped(&self) -> bool {
         self.holdings().is_swamped(0, &self.settings, self.disk_space())
