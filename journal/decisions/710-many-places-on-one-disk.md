@@ -23,6 +23,7 @@ With many places there is a second gridlock, by reading. Agents are then bound f
 | Take any arrival after a pause that doubles, as loads do | Not built. A place that is really full would go on filling. |
 | **Leave out the nodes that hold both places, and ask only for real space there** | It needs no margin where places share their nodes. |
 
+A place whose own rows and results take over half of its disks gets no such relief, and refuses as before.
 Between places on different nodes the overdraft remains, and is still a margin. But the overshoot no longer grows with the number of places.
 
 ## Measured

@@ -1,7 +1,7 @@
 //! Pacing large steps, so that many places do not all take the same free space on their disks.
 //!
 //! Other leaders learn of a place's growth only a moment after its commit. Until then it is *unseen*, and they count on
-//! that space too. So a place may have only its own part of the free space unseen, and all the parts make half of it.
+//! that space too. So a place may have only its own part of the free space unseen, and all the parts make half of it at most.
 //!
 //! A step that needs more waits for a *pass*. To give passes, a place needs its host's *leave*, which one place of a node
 //! has at a time. It keeps the leave for a time in proportion to what it takes. So an ample disk delays nothing much,
@@ -66,7 +66,7 @@ impl Pace {
     ) -> bool {
         let Some(free_bytes) = free_bytes(context) else { return true };
         let grown_bytes = size_bytes.saturating_sub(self.sizes[0].min(self.sizes[1]));
-        let part_bytes = free_bytes / 2 / u64::from(context.room.places.max(1));
+        let part_bytes = free_bytes / PASSED_FRACTION.max(2 * u64::from(context.room.places));
         grown_bytes.max(uncommitted_bytes) + more_bytes <= part_bytes.max(context.room.share_bytes)
     }
 

@@ -302,6 +302,12 @@ pub fn roomy_bytes_max(context: Context<'_>) -> u64 {
     memory.map_or(u64::MAX, |it| counted_bytes.saturating_add_signed(it.free_bytes(16) / 4))
 }
 
+/// Whether the place's rows and results take over half of its disks. It is then full for a reason that no hop can end.
+fn is_full_of_data(state: &State, context: Context<'_>) -> bool {
+    let bytes = state.size_bytes().saturating_sub(state.residents.bytes().total());
+    context.room.disk.is_some_and(|it| bytes >> 20 > u64::from(it.whole_mib / 2))
+}
+
 fn beside_mail(context: Context<'_>) -> Context<'_> {
     let memory = context.room.memory_beside_mail.or(context.room.memory);
     Context { room: Room { memory, ..context.room }, ..context }
@@ -416,8 +422,10 @@ impl Leader {
         // A node that holds both places needs space only for a moment. If it refused, its agents could never leave it.
         let fits_where_it_is_new = || {
             let disk = context.hosts.disk_apart_from(self.draft.state().id, source);
-            let context = Context { room: Room { disk, ..context.room }, ..context };
-            salvage::fits(context, bytes as u64) && self.arrival_fits(context, traveller, bytes)
+            let apart = Context { room: Room { disk, ..context.room }, ..context };
+            !is_full_of_data(self.draft.state(), context)
+                && salvage::fits(context, bytes as u64)
+                && self.arrival_fits(apart, traveller, bytes)
         };
         self.arrival_fits(context, traveller, bytes) || fits_where_it_is_new()
     }
@@ -430,6 +438,7 @@ impl Leader {
             let held = state.usage_of(owner).into();
             // The agents that fill the disks are then at other places, and may all be bound for such as this one.
             let is_vacant = lack == Lack::Disk
+                && !is_full_of_data(state, context)
                 && state.residents.bytes().of(owner) <= context.room.share_bytes
                 && bounds(state, context)
                     .all(|it| bytes as u64 <= it.whole_bytes / VISITOR_FRACTION);
