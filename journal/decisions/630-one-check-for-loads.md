@@ -14,6 +14,8 @@ and every replica had to apply it, also after a restart ([SS1 to SS3](../bugs/SS
 | A launch's output, reports, values and arguments | its end | `load.rs`, from 64 KiB on. |
 | An outcome | a copy for a witness or a stand-in | `load.rs`, from 2 MiB on. Each probe reads it again, for a moment. |
 | Messages and results | `receive`, `join` | One at a time for each agent that asks. Those of a `join` are paced by `leader/answers.rs`. They then wait with their agent, on disk. |
+| A launch's record with a result in it, or its unreceived messages | any letter or step that touches them | The draft weighs the state after the change, and takes no more work beyond 4 MiB until the commit ([711](711-weighing-what-a-change-fetches.md)). |
+| A held agent | `retry --code`, `inspect --full` | It is freed after each read. |
 | An outcome | a client's read | The server's allowance for answers, and not this check. |
 | Agents in doubt, or waiting for a table or a service | none | They are never on disk alone, so they always count. |
 

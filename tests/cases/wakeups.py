@@ -63,6 +63,20 @@ def all_clean_up(hosts, count):
     return f"the largest node took {hosts.peak_mb:.0f} MB"
 
 
+def correct_together(count=400):
+    with Hosts() as hosts:
+        launch(hosts, "waiter.py", "retry", count, "--on-failure", "hold", places=["depot-0"])
+        hosts.attempt("results", "b", "--wait", timeout_s=180)
+        hosts.load("scratch", [(place, "open", 1) for place in hosts.places])
+        source = (AGENTS / "wakeups" / "waiter.py").read_text()
+        (corrected := hosts.folder / "waiter.py").write_text(source.replace("len(manifest)", "len(manifest) + 1"))
+        # A dry run writes nothing, so no flush frees what it has read.
+        done = hosts.attempt("retry", "b", "--code", corrected, "--dry-run", timeout_s=300)
+        require(not hosts.killed, f"a node was killed for memory, at {hosts.peak_mb:.0f} MB")
+        require(done.returncode == 0, done.stderr)
+        return f"the largest node took {hosts.peak_mb:.0f} MB"
+
+
 def gather(kind, count):
     with Hosts() as hosts:
         launch(hosts, "gatherer.py", kind, count)
@@ -128,6 +142,7 @@ CASES = {
     "many_results": lambda: gather("results", 1),
     "remote_reads": lambda: talk("read", 300),
     "pairs": lambda: talk("trade", 500),
+    "corrections": correct_together,
     "full_ring": full_ring,
     "shared_limit": shared_limit,
 }

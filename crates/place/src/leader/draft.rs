@@ -22,7 +22,7 @@ use crate::common::tenant::OwnerCounts;
 use crate::handoff::message::Message;
 use crate::host::Context;
 use crate::host::{Counters, Output, Proposal};
-use crate::ids::{Moment, PlaceId};
+use crate::ids::{Moment, PlaceId, ResidentId};
 use crate::record::stored;
 use crate::record::{BackupChange, Change, ResidentDelta};
 use crate::state::{Event, State};
@@ -45,6 +45,10 @@ const OPEN_BYTES_MAX: usize = 2 << 20;
 const OPEN_CHANGES_MAX: usize = 4096;
 /// Nor while the uncommitted records together are over this.
 const PROPOSED_BYTES_MAX: usize = 32 << 20;
+/// Nor while they have *fetched* this much: a small change can bring a large part of a launch's record out of the store.
+const FETCHED_BYTES_MAX: usize = 4 << 20;
+/// Less than this may be only the overhead of the change's own contents.
+const FETCHED_BYTES_MIN: u64 = 64 << 10;
 /// Enough for one hop, and for a few verdicts in the same record.
 const USUAL_CHANGES: usize = 6;
 /// A larger image counts as if it stayed, because a few of those fill the memory if their hops stay in doubt.
@@ -84,6 +88,8 @@ struct Record {
     step_bytes: SmallVec<[(Tenant, usize); 1]>,
     /// What it brings from the store into memory.
     loaded_bytes: u64,
+    /// The same for what nobody has asked `load.rs` for. It is part of `bytes`.
+    fetched_bytes: usize,
 }
 
 impl Record {
@@ -104,6 +110,20 @@ impl Record {
     }
 }
 
+/// The changes of a hop touch no launch's record, and are too common to weigh the state for.
+fn may_fetch(change: &Change) -> bool {
+    !matches!(
+        change,
+        Change::Clock(_)
+            | Change::Stamp(_)
+            | Change::Writes(_)
+            | Change::Put { .. }
+            | Change::Remove { .. }
+            | Change::Decide { .. }
+            | Change::Settle { .. }
+    )
+}
+
 pub struct Draft {
     /// It has only the totals of its tables.
     state: State,
@@ -119,6 +139,9 @@ pub struct Draft {
     /// The sums over all uncommitted records.
     starting_agents: OwnerCounts,
     step_bytes: BTreeMap<Tenant, usize>,
+    fetched_bytes: usize,
+    /// The most that the state's collections take in memory, if nothing has been fetched since they were last weighed.
+    explained_bytes: u64,
     /// A tenant takes no more steps while its uncommitted ones are over this, and the others go ahead of it.
     pub step_bytes_max: usize,
     /// See [`Draft::can_answer`].
@@ -134,6 +157,8 @@ impl Draft {
     pub fn new(mut state: State, is_wide_area: bool) -> Draft {
         Draft {
             tables: DraftTables::new(&mut state),
+            explained_bytes: state.collections_bytes(),
+            fetched_bytes: 0,
             state,
             events: Vec::new(),
             open: Record::default(),
@@ -163,6 +188,11 @@ impl Draft {
 
     pub fn state(&self) -> &State {
         &self.state
+    }
+
+    /// Frees a parked resident that has only been read. No account has it, so no flush would come for it.
+    pub fn evict(&mut self, id: ResidentId) {
+        self.state.residents.parked.evict(id);
     }
 
     pub fn take_tally(&mut self) {
@@ -208,6 +238,18 @@ impl Draft {
 
     pub fn count_load(&mut self, bytes: u64) {
         self.open.loaded_bytes += bytes;
+        self.explained_bytes += bytes;
+    }
+
+    /// Counts what has come from the store unasked as if the open record held it, since every replica will fetch it too.
+    fn count_fetched(&mut self) {
+        let memory_bytes = self.state.collections_bytes();
+        let explained_bytes = std::mem::replace(&mut self.explained_bytes, memory_bytes);
+        if let bytes @ FETCHED_BYTES_MIN.. = memory_bytes.saturating_sub(explained_bytes) {
+            self.open.bytes += bytes as usize;
+            self.open.fetched_bytes += bytes as usize;
+            self.fetched_bytes += bytes as usize;
+        }
     }
 
     /// What the uncommitted records bring from the store into memory.
@@ -252,6 +294,7 @@ impl Draft {
     pub fn has_room(&self) -> bool {
         self.open.bytes < OPEN_BYTES_MAX
             && self.open.items < OPEN_CHANGES_MAX
+            && self.fetched_bytes < FETCHED_BYTES_MAX
             && self.uncommitted_bytes() < PROPOSED_BYTES_MAX
     }
 
@@ -272,6 +315,7 @@ impl Draft {
 
     pub fn rebase(&mut self, copy: &State, base: &Arc<dyn Base>) {
         self.state.handle_flushed(copy, base);
+        self.explained_bytes = self.state.collections_bytes();
         if !self.has_been_restored_since(copy) {
             self.tables.rebase(base);
         }
@@ -340,7 +384,9 @@ impl Draft {
             // Otherwise each state would copy the resident to set this.
             Arc::make_mut(resident).since = Some(self.state.clock);
         }
-        self.open.bytes += change.size_bytes();
+        let bytes = change.size_bytes();
+        self.open.bytes += bytes;
+        self.explained_bytes += bytes as u64;
         let version = self.tables().version();
         self.tables.apply(&change);
         match &change {
@@ -352,6 +398,9 @@ impl Draft {
                 }
             }
             change => self.state.apply(change.clone(), &mut self.events),
+        }
+        if may_fetch(&change) {
+            self.count_fetched();
         }
         self.recent_writes.note(&change, version, self.tables().version());
         if self.open.changes.is_empty() {
@@ -419,6 +468,7 @@ impl Draft {
             let rest = self.step_bytes.remove(&tenant).unwrap_or(0) - bytes;
             self.step_bytes.extend((rest > 0).then_some((tenant, rest)));
         }
+        self.fetched_bytes -= oldest.fetched_bytes;
         self.tables.commit();
         oldest.changes.into_iter().for_each(|change| committed.apply(change, events));
         if self.proposed.is_empty() && self.open.changes.is_empty() {

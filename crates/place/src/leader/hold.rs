@@ -1,5 +1,6 @@
 //! Carrying out the commands about held launches.
 
+use bytes::Bytes;
 use waypoint_machine::SavedState;
 
 use super::Leader;
@@ -13,9 +14,27 @@ use crate::ids::{LaunchKey, PlaceId, digest};
 use crate::record::Change;
 
 const STATE_PART_BYTES_MAX: usize = 512 << 10;
+/// A retry asks for the first parts of hundreds of states at once, so that of a longer state is short.
+const FIRST_OF_MANY_BYTES: usize = 16 << 10;
 
 impl Leader {
     pub(super) fn perform_hold(&mut self, at: PlaceId, command: HoldCommand) -> CommandResult {
+        let (resident, is_later_part) = match &command {
+            HoldCommand::State { address, from, .. } => (address.resident, *from > 0),
+            HoldCommand::Tables { address, .. } => (address.resident, false),
+            _ => return self.answer_about_holds(at, command),
+        };
+        let reply = self.answer_about_holds(at, command)?;
+        let has_more = matches!(&reply, Reply::Hold(it)
+            if matches!(&**it, HoldReply::State(Some(state)) if state.bytes_left > 0));
+        // Only a reader that has come back once is likely to do so again.
+        if !(is_later_part && has_more) {
+            self.draft.evict(resident);
+        }
+        Ok(reply)
+    }
+
+    fn answer_about_holds(&mut self, at: PlaceId, command: HoldCommand) -> CommandResult {
         let state = self.draft.state();
         let held = |launch: LaunchKey, address: Address| {
             let resident = own(state, at).ok().and(state.residents.get(address.resident));
@@ -60,7 +79,14 @@ impl Leader {
                 HoldReply::State(held(launch, address).and_then(|resident| {
                     let whole = resident.stored_state()?;
                     let start = whole.bytes.len().min(from as usize);
-                    let end = whole.bytes.len().min(start + STATE_PART_BYTES_MAX);
+                    let end = match whole.bytes.len() {
+                        length if start == 0 && length > STATE_PART_BYTES_MAX => {
+                            FIRST_OF_MANY_BYTES
+                        }
+                        length => length.min(start + STATE_PART_BYTES_MAX),
+                    };
+                    // A slice would keep the whole state in memory.
+                    let bytes = Bytes::copy_from_slice(&whole.bytes[start..end]);
                     let mut last = (end == whole.bytes.len()).then(|| resident.clone());
                     Some(HeldState {
                         parcels: last
@@ -73,7 +99,7 @@ impl Leader {
                             Some(Wakeup::Receipt(receipt)) if receipt.block.is_some()
                         ),
                         bytes_left: (whole.bytes.len() - end) as u64,
-                        saved: SavedState { bytes: whole.bytes.slice(start..end), ..whole },
+                        saved: SavedState { bytes, ..whole },
                     })
                 }))
             }

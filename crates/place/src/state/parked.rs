@@ -76,6 +76,11 @@ impl Parked {
         if self.is_empty() { None } else { Some(self.all.get(&id)?) }
     }
 
+    /// Frees the copy that [`Parked::get`] has kept.
+    pub fn evict(&mut self, id: ResidentId) {
+        self.all.evict(&id);
+    }
+
     pub(super) fn insert(&mut self, id: ResidentId, resident: Arc<Resident>) {
         self.add_to_counts(&resident);
         self.hollow.extend(resident.is_hollow().then_some(id));

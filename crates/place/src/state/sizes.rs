@@ -150,6 +150,11 @@ impl State {
         }
     }
 
+    /// The memory that parked agents and all that homes keep take now, whatever the tally says.
+    pub(crate) fn collections_bytes(&self) -> u64 {
+        self.weigh_collections().memory_bytes
+    }
+
     fn weight(&self) -> Weight {
         self.tally.0.as_ref().map_or_else(|| self.weigh_collections(), |sums| sums.weight)
     }
