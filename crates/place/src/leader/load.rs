@@ -8,6 +8,8 @@
 //! What does not fit is loaded too, after a pause, because the agents that hold the memory may be waiting for it. The
 //! pause doubles with each thirty-second by which the memory is overdrawn. So a full node always makes progress, and yet
 //! an outage of a day overdraws it by only about a half.
+//!
+//! An agent whose launch is killed only ends, and its state goes back to the disk. So it needs no room, and waits behind none that do.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,7 +17,7 @@ use std::time::Duration;
 use super::Leader;
 use super::room::Lack;
 use crate::host::{Context, Headroom};
-use crate::ids::{Moment, Name};
+use crate::ids::{LaunchKey, Moment, Name};
 use crate::record::Change;
 use crate::state::{Due, State, Stored};
 
@@ -28,6 +30,8 @@ const PAUSE_SECONDS_PER_BYTE: f64 = 2e-6;
 const PAUSE_MAX: Duration = Duration::from_secs(3);
 /// No agent waits for an outcome, and the next flush takes it out of memory again. So this pause does not double.
 const OUTCOME_PAUSE_MAX: Duration = Duration::from_secs(20);
+/// How many of a queue's waiting agents each check looks at, in case they have been killed.
+const SEARCHED_AT_ONCE_MAX: usize = 256;
 const RECHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -35,6 +39,7 @@ pub struct Loader {
     /// They take turns, and none is empty.
     queues: VecDeque<Queue>,
     next_check: Moment,
+    next_search: Moment,
     wants_leave: bool,
     /// The size of the agents that it has loaded in this turn.
     pub turn_bytes: u64,
@@ -46,7 +51,10 @@ pub struct Loader {
 struct Queue {
     owner: Name,
     size: Size,
+    is_killed: bool,
     all: VecDeque<Due>,
+    /// How far the search for killed agents has got.
+    searched: usize,
     /// When the first of them was first found not to fit.
     lacking_since: Option<Moment>,
 }
@@ -72,6 +80,30 @@ impl Loader {
     }
 
     pub fn push(&mut self, due: Due) {
+        self.push_as(due, false);
+    }
+
+    /// Moves some of the killed agents that wait for room to queues of their own.
+    fn set_killed_apart(&mut self, state: &State) {
+        let mut killed = Vec::new();
+        for queue in self.queues.iter_mut().filter(|it| it.lacking_since.is_some() && !it.is_killed)
+        {
+            for _ in 0..SEARCHED_AT_ONCE_MAX.min(queue.all.len()) {
+                queue.searched %= queue.all.len();
+                let Due { launch, what, .. } = &queue.all[queue.searched];
+                match matches!(what, Stored::Agent(_))
+                    && state.cancellation_of_launch(launch).is_some()
+                {
+                    true => killed.extend(queue.all.remove(queue.searched)),
+                    false => queue.searched += 1,
+                }
+            }
+        }
+        self.queues.retain(|it| !it.all.is_empty());
+        killed.into_iter().for_each(|due| self.push_as(due, true));
+    }
+
+    fn push_as(&mut self, due: Due, is_killed: bool) {
         self.next_check = Moment::default();
         let owner = Name::from(due.launch.owner());
         let size = match due.bytes {
@@ -79,11 +111,20 @@ impl Loader {
             1..=SMALL_BYTES_MAX => Size::Small,
             _ => Size::Large,
         };
-        match self.queues.iter_mut().find(|it| it.owner == owner && it.size == size) {
+        let is_its =
+            |it: &&mut Queue| it.owner == owner && (it.size, it.is_killed) == (size, is_killed);
+        match self.queues.iter_mut().find(is_its) {
             Some(queue) => queue.all.push_back(due),
             None => {
-                let all = [due].into();
-                self.queues.push_back(Queue { owner, size, all, lacking_since: None })
+                let (all, searched, lacking_since) = ([due].into(), 0, None);
+                self.queues.push_back(Queue {
+                    owner,
+                    size,
+                    is_killed,
+                    all,
+                    searched,
+                    lacking_since,
+                })
             }
         }
     }
@@ -102,9 +143,10 @@ impl Loader {
 }
 
 /// How long something waits although it does not fit, in seconds.
-fn pause_for(context: Context<'_>, due: &Due) -> f64 {
+fn pause_for(context: Context<'_>, due: &Due, only_ends: bool) -> f64 {
     let seconds = PAUSE_SECONDS_PER_BYTE * due.bytes as f64;
     match due.what {
+        Stored::Agent(_) if only_ends => seconds.min(PAUSE_MAX.as_secs_f64()),
         Stored::Agent(_) => {
             let overdraft =
                 |it: Headroom| -32.0 * f64::from(it.free_mib) / f64::from(it.whole_mib.max(1));
@@ -113,6 +155,13 @@ fn pause_for(context: Context<'_>, due: &Due) -> f64 {
         }
         Stored::Parts { .. } | Stored::Copy => seconds.min(OUTCOME_PAUSE_MAX.as_secs_f64()),
     }
+}
+
+/// If not, a killed agent would stay in memory until its home took letters again.
+fn can_report(state: &State, launch: &LaunchKey) -> bool {
+    let home =
+        state.residents.parked.of_launch(launch).next().map(|(_, it)| it.resident.terms.home);
+    home.is_none_or(|home| !state.outbox.is_backed_up(home, launch.owner()))
 }
 
 impl Leader {
@@ -129,6 +178,10 @@ impl Leader {
         let loader = &mut self.loader;
         if loader.is_empty() {
             return;
+        }
+        if loader.next_search <= context.now {
+            loader.next_search = context.now + RECHECK_INTERVAL;
+            loader.set_killed_apart(self.draft.state());
         }
         (loader.wants_leave, loader.next_check) = (false, context.now + RECHECK_INTERVAL);
         let (mut position, active_bytes) = (0, self.draft.state().residents.active_bytes());
@@ -202,11 +255,12 @@ impl Leader {
             context.room.memory.is_none() || loaded_bytes + due.bytes <= context.room.share_bytes;
         // What the account of memory includes already is no growth.
         let new_bytes = due.bytes.min(context.room.stored_bytes) as usize;
-        if self.lack_for(context, &queue.owner, new_bytes) == Some(Lack::Memory)
+        let only_ends = queue.is_killed && can_report(self.draft.state(), &due.launch);
+        if (!only_ends && self.lack_for(context, &queue.owner, new_bytes) == Some(Lack::Memory))
             || (context.room.is_busy && queue.size == Size::Large && !is_within_share)
         {
             let waited = context.now.since(*queue.lacking_since.get_or_insert(context.now));
-            if waited.as_secs_f64() <= pause_for(context, due) {
+            if waited.as_secs_f64() <= pause_for(context, due, only_ends) {
                 return Turn::Later;
             }
         }

@@ -59,6 +59,9 @@ impl Leader {
             return;
         }
         let (is_any_overdue, fullness) = (self.is_any_overdue(), fullness(context.room));
+        // A kill frees memory, and the agents that are woken beside it still wait for room.
+        let frees_memory = fullness > BUSY_FULLNESS && self.draft.state().is_sweeping_for_a_kill();
+        let fullness = if frees_memory { BUSY_FULLNESS } else { fullness };
         let is_scarce = fullness >= SCARCE_FULLNESS;
         let Rousing { has_backlog, has_read, lacks_leave, .. } = &mut self.rousing;
         *has_backlog = is_any_overdue && (*has_backlog || (*has_read && is_scarce));

@@ -18,6 +18,9 @@ use crate::ids::{LaunchKey, Name, ResidentId, Timestamp};
 use crate::record::Lifecycle;
 use crate::store::alarms::Alarms;
 
+/// Each cancelled launch may have a sweep, so a turn looks at only the first few.
+const SWEEPS_SEEN_MAX: usize = 64;
+
 /// The parked residents among which a cancellation has yet to find its sleepers.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Sweep {
@@ -34,6 +37,18 @@ impl State {
         let dues = dues.chain(self.homes.values().filter_map(Home::next_timeout));
         let due = dues.chain(is_sweeping.then_some(self.clock)).min();
         due.filter(|_| !matches!(self.lifecycle, Lifecycle::HandedOver { .. }))
+    }
+
+    /// Whether a kill has yet to reach some agents, and rousing the others too would only list them (`due.rs`).
+    pub(crate) fn is_sweeping_for_a_kill(&self) -> bool {
+        let of_sweep = |sweep: &Sweep| match sweep {
+            Sweep::Launch(launch) => self.cancellation_of_launch(launch),
+            Sweep::Batch(batch) => self.cancellations.of_batch(batch),
+        };
+        let untold = self.homes.values().flat_map(|it| it.untold.values()).map(|(it, _)| *it);
+        let mut reasons =
+            untold.chain(self.sweeps.keys().take(SWEEPS_SEEN_MAX).filter_map(of_sweep));
+        self.version >= VERSION_14 && reasons.any(|it| it.kills())
     }
 
     /// When the first sleep ends, and whether it goes by the time of day.

@@ -128,3 +128,70 @@ def main():
     world.unreachable = None;
     assert_eq!(result(&world.finish()), json!(120_000_000));
 }
+
+#[test]
+fn a_kill_needs_no_room_and_waits_behind_no_agent_that_does() {
+    let mut world = World::new();
+    let sleeper = "def main():\n    cargo = bytes(1_000_000)\n    sleep(95)\n    return len(cargo)";
+    assert_eq!(crate::room::launch_as(&mut world, "other", 0, sleeper), Reply::Done);
+    world.launch(Limits::default(), RECEIVERS);
+    world.pass(90.0);
+    world.flush(A);
+    world.room =
+        |at, bytes| if at == A { with_free_mib::<-160>(at, bytes) } else { Room::default() };
+    world.pass(20.0);
+    world.tell(HOME, Command::Kill(waypoint_place::Kill::Launch(the_launch())));
+    world.pass(5.0);
+    assert_eq!((world.summary(HOME).launches_running, world.summary(A).agents), (0, 1));
+}
+
+/// Ten launches each leave 3 MB in their records at `A`, which a flush then takes out of memory.
+fn with_large_records(source: &str) -> World {
+    let mut world = World::new();
+    for id in 0..10 {
+        assert_eq!(crate::room::launch_as(&mut world, "batch", id, source), Reply::Done);
+    }
+    world.pass(50.0);
+    world.flush(A);
+    world.restart(A);
+    world
+}
+
+#[test]
+fn a_place_that_cannot_commit_fetches_few_of_the_results_that_wait_for_a_child() {
+    let mut world =
+        with_large_records("def main():\n    spawn(sleep, 60)\n    return 'x' * 3_000_000");
+    world.hang_disks(A, 20.0);
+    // Two results, and the copy of one for a witness.
+    assert!(
+        (3..=9).contains(&(world.peak_uncommitted_bytes >> 20)),
+        "{}",
+        world.peak_uncommitted_bytes
+    );
+    world.restart(A);
+    world.pass(70.0);
+    assert_eq!(world.summary(A).launches_running, 0);
+}
+
+#[test]
+fn launches_that_end_together_fetch_their_unreceived_messages_by_turns() {
+    let source = "
+def clerk(boss):
+    for _ in range(3):
+        send(boss, bytes(1_000_000))
+        sleep(0)
+def main():
+    spawn(clerk, me())
+    sleep(60)
+    1 / 0
+";
+    let mut world = with_large_records(source);
+    world.commit_time = std::time::Duration::from_secs(20);
+    let mut running = 10;
+    for _ in 0..100 {
+        world.take_turn(A);
+        let earlier = std::mem::replace(&mut running, world.summary(A).launches_running);
+        assert!(earlier - running <= 2, "one record has ended {}", earlier - running);
+    }
+    assert_eq!(running, 0);
+}
