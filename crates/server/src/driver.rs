@@ -239,7 +239,7 @@ impl Driver {
                 self.node.handle_disk_progress(began);
             }
             self.cpu.poll().into_iter().for_each(|it| self.node.handle_cpu_use(it));
-            if self.memory.has_shrunk(|| nodes_on_host(self.node.map(), self.handle.id())) {
+            if self.memory.has_changed(|| nodes_on_host(self.node.map(), self.handle.id())) {
                 self.node.handle_less_memory(|settings| self.memory.divide(settings));
             }
             self.node.advance(began);

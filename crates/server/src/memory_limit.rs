@@ -84,13 +84,15 @@ pub fn short_steps_max() -> usize {
 pub struct MemoryShare {
     cache_bytes: Option<u64>,
     memory: HostMemory,
+    /// How many nodes the host had then.
+    nodes: usize,
     measured_at: Instant,
 }
 
 impl MemoryShare {
     pub fn measure(nodes: usize, cache_bytes: Option<u64>) -> MemoryShare {
         let memory = HostMemory::measure(nodes, Sharers::AnyCommand);
-        MemoryShare { cache_bytes, memory, measured_at: Instant::now() }
+        MemoryShare { cache_bytes, memory, nodes, measured_at: Instant::now() }
     }
 
     /// Fills in the settings that depend on memory.
@@ -98,17 +100,18 @@ impl MemoryShare {
         divide_memory(self.memory, settings, self.cache_bytes)
     }
 
-    /// Measures again now and then, because other nodes may have started since. Returns whether the share has shrunk.
-    /// It never grows, since a node that has stopped may be about to start again.
-    pub fn has_shrunk(&mut self, count_nodes: impl FnOnce() -> usize) -> bool {
+    /// Measures again now and then, because other nodes may have started since. Returns whether the share has changed.
+    /// It grows only once a node is removed, since one that has stopped may be about to start again.
+    pub fn has_changed(&mut self, count_nodes: impl FnOnce() -> usize) -> bool {
         if self.measured_at.elapsed() < MEASURE_INTERVAL {
             return false;
         }
         self.measured_at = Instant::now();
         let nodes = count_nodes();
-        let memory = (nodes > 1).then(|| HostMemory::measure(nodes, Sharers::Nodes));
-        let less = memory.filter(|it| it.own_bytes < self.memory.own_bytes);
-        less.inspect(|it| self.memory = *it).is_some()
+        let may_grow = nodes < std::mem::replace(&mut self.nodes, nodes);
+        let memory = (nodes > 1 || may_grow).then(|| HostMemory::measure(nodes, Sharers::Nodes));
+        let new = memory.filter(|it| may_grow || it.own_bytes < self.memory.own_bytes);
+        new.inspect(|it| self.memory = *it).is_some()
     }
 }
 
@@ -154,6 +157,14 @@ mod tests {
         let mib = |(gibibytes, nodes)| shared(gibibytes, nodes, None).memory_bytes.unwrap() >> 20;
         assert_eq!([(4, 1), (4, 3), (16, 4), (16, 600)].map(mib), [4096, 1365, 4096, 1024]);
         assert_eq!([(1, 2), (2, 3), (4, 16), (4, 100)].map(mib), [512, 682, 256, 256]);
+    }
+
+    #[test]
+    fn a_share_grows_again_once_a_node_of_the_host_is_removed() {
+        let mut share = MemoryShare::measure(1000, None);
+        let earlier_bytes = share.memory.own_bytes;
+        share.measured_at -= MEASURE_INTERVAL;
+        assert!(share.has_changed(|| 500) && share.memory.own_bytes > earlier_bytes);
     }
 
     #[test]

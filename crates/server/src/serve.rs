@@ -267,7 +267,9 @@ fn share_of_cores(map: &ClusterMap, id: NodeId) -> usize {
 pub(crate) fn nodes_on_host(map: &ClusterMap, id: NodeId) -> usize {
     let Some(me) = map.node(id) else { return 1 };
     let is_here = |node: &&NodeEntry| node.host == me.host || is_loopback(&node.host);
-    map.nodes.iter().filter(is_here).count()
+    let removed = map.removed();
+    let members = map.node_ids().filter(|it| !removed.contains(it)).filter_map(|it| map.node(it));
+    members.filter(is_here).count().max(1)
 }
 
 /// With a core or two to itself, a node does its networking on the thread that called `serve`.

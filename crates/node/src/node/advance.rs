@@ -113,7 +113,7 @@ impl Node {
         }
     }
 
-    /// Lowers the settings that depend on the node's memory.
+    /// Changes the settings that depend on the node's memory.
     pub fn handle_less_memory(&mut self, lower: impl FnOnce(Settings) -> Settings) {
         self.configured = Arc::new(lower((*self.configured).clone()));
         self.settings = Arc::new(self.configured.slowed_by(self.peers.slowdown()));
