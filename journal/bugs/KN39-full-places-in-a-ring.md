@@ -6,7 +6,8 @@
 
 **Cause.** A full place takes an agent beyond its capacity only while one of its own is in a `travel` with no timeout, whose program cannot run before it has left ([142](../decisions/142-three-stalls-for-room.md)).
 
-**Fix.** Open, and nothing was built. A loop around `go` runs the program between its tries, and may give up, so lending its slot lets a place run more agents than its capacity. An exchange that keeps the capacity needs one atomic verdict at all the places of a ring, which is a new handoff protocol. Arrivals and letters that wait for each other's memory were not looked into.
+**Fix.** Open, and nothing was built. A loop around `go` runs the program between its tries, and may give up, so lending its slot lets a place run more agents than its capacity. An exchange that keeps the capacity needs one atomic verdict at all the places of a ring, which is a new handoff protocol. We also worked through lending the slot of an agent that is in doubt. If its own hop is then refused, `go` could not return until the place had room again, which may be never.
+The like wait for disks is [fixed](G1c-places-waited-for-each-others-disks.md), because a disk's account may be overdrawn and a capacity may not. Arrivals and letters that wait for each other's memory were not looked into.
 
 **Test.** `wakeups:full_ring`, which is expected to fail.
 

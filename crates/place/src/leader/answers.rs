@@ -150,7 +150,7 @@ impl Leader {
         }
         // Only its home answers an agent that is parked.
         let home = match &**letter {
-            Letter::Wakeup { resident, .. } => {
+            Letter::Wakeup { resident, .. } | Letter::Delivery { resident, .. } => {
                 Some(state.residents.active.get(resident).map_or(offer.from, |it| it.terms.home))
             }
             _ => None,

@@ -10,14 +10,18 @@
 //! an outage of a day overdraws it by only about a half.
 //!
 //! An agent whose launch is killed only ends, and its state goes back to the disk. So it needs no room, and waits behind none that do.
+//! Agents that keep running may be polling for one on disk, so they take turns with those that wait there.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use waypoint_machine::Answer;
+
 use super::Leader;
 use super::room::Lack;
+use crate::agent::resident::{Wait, Wakeup};
 use crate::host::{Context, Headroom};
-use crate::ids::{LaunchKey, Moment, Name};
+use crate::ids::{LaunchKey, Moment, Name, ResidentId};
 use crate::record::Change;
 use crate::state::{Due, State, Stored};
 
@@ -30,6 +34,10 @@ const PAUSE_SECONDS_PER_BYTE: f64 = 2e-6;
 const PAUSE_MAX: Duration = Duration::from_secs(3);
 /// No agent waits for an outcome, and the next flush takes it out of memory again. So this pause does not double.
 const OUTCOME_PAUSE_MAX: Duration = Duration::from_secs(20);
+/// An agent that keeps running gives way to one that has waited for its usual pause, and at least this long.
+const GIVE_WAY_AFTER_MIN: Duration = Duration::from_millis(100);
+/// See [`doublings`].
+const BYSTANDER_FRACTION: u64 = 4;
 /// How many of a queue's waiting agents each check looks at, in case they have been killed.
 const SEARCHED_AT_ONCE_MAX: usize = 256;
 const RECHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -43,6 +51,8 @@ pub struct Loader {
     wants_leave: bool,
     /// The size of the agents that it has loaded in this turn.
     pub turn_bytes: u64,
+    /// The size of all that has ever been due.
+    pub listed_bytes: u64,
     keeps_leave_until: Option<Moment>,
     /// The batch and the size of the outcome that it is sending meanwhile.
     copied: Option<(Name, u64)>,
@@ -51,12 +61,21 @@ pub struct Loader {
 struct Queue {
     owner: Name,
     size: Size,
-    is_killed: bool,
+    kind: Kind,
     all: VecDeque<Due>,
     /// How far the search for killed agents has got.
     searched: usize,
     /// When the first of them was first found not to fit.
     lacking_since: Option<Moment>,
+    /// Whether an agent has gone to the disk in its place.
+    is_let_in: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Agent,
+    Killed,
+    Outcome,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -80,30 +99,29 @@ impl Loader {
     }
 
     pub fn push(&mut self, due: Due) {
-        self.push_as(due, false);
+        self.listed_bytes += due.bytes;
+        let kind = if let Stored::Agent(_) = due.what { Kind::Agent } else { Kind::Outcome };
+        self.push_as(due, kind);
     }
 
     /// Moves some of the killed agents that wait for room to queues of their own.
     fn set_killed_apart(&mut self, state: &State) {
         let mut killed = Vec::new();
-        for queue in self.queues.iter_mut().filter(|it| it.lacking_since.is_some() && !it.is_killed)
-        {
+        let lacking = self.queues.iter_mut().filter(|it| it.lacking_since.is_some());
+        for queue in lacking.filter(|it| it.kind == Kind::Agent) {
             for _ in 0..SEARCHED_AT_ONCE_MAX.min(queue.all.len()) {
                 queue.searched %= queue.all.len();
-                let Due { launch, what, .. } = &queue.all[queue.searched];
-                match matches!(what, Stored::Agent(_))
-                    && state.cancellation_of_launch(launch).is_some()
-                {
-                    true => killed.extend(queue.all.remove(queue.searched)),
-                    false => queue.searched += 1,
+                match state.cancellation_of_launch(&queue.all[queue.searched].launch) {
+                    Some(_) => killed.extend(queue.all.remove(queue.searched)),
+                    None => queue.searched += 1,
                 }
             }
         }
         self.queues.retain(|it| !it.all.is_empty());
-        killed.into_iter().for_each(|due| self.push_as(due, true));
+        killed.into_iter().for_each(|due| self.push_as(due, Kind::Killed));
     }
 
-    fn push_as(&mut self, due: Due, is_killed: bool) {
+    fn push_as(&mut self, due: Due, kind: Kind) {
         self.next_check = Moment::default();
         let owner = Name::from(due.launch.owner());
         let size = match due.bytes {
@@ -111,19 +129,23 @@ impl Loader {
             1..=SMALL_BYTES_MAX => Size::Small,
             _ => Size::Large,
         };
-        let is_its =
-            |it: &&mut Queue| it.owner == owner && (it.size, it.is_killed) == (size, is_killed);
-        match self.queues.iter_mut().find(is_its) {
+        match self
+            .queues
+            .iter_mut()
+            .find(|it| it.owner == owner && (it.size, it.kind) == (size, kind))
+        {
             Some(queue) => queue.all.push_back(due),
             None => {
-                let (all, searched, lacking_since) = ([due].into(), 0, None);
+                let (all, (searched, lacking_since, is_let_in)) =
+                    ([due].into(), Default::default());
                 self.queues.push_back(Queue {
                     owner,
                     size,
-                    is_killed,
+                    kind,
                     all,
                     searched,
                     lacking_since,
+                    is_let_in,
                 })
             }
         }
@@ -136,24 +158,29 @@ impl Loader {
     pub fn is_empty(&self) -> bool {
         self.queues.is_empty()
     }
-
-    pub fn count_large(&self) -> usize {
-        self.queues.iter().filter(|it| it.size == Size::Large).map(|it| it.all.len()).sum()
-    }
 }
 
-/// How long something waits although it does not fit, in seconds.
-fn pause_for(context: Context<'_>, due: &Due, only_ends: bool) -> f64 {
-    let seconds = PAUSE_SECONDS_PER_BYTE * due.bytes as f64;
-    match due.what {
-        Stored::Agent(_) if only_ends => seconds.min(PAUSE_MAX.as_secs_f64()),
-        Stored::Agent(_) => {
-            let overdraft =
-                |it: Headroom| -32.0 * f64::from(it.free_mib) / f64::from(it.whole_mib.max(1));
-            let doublings = context.room.memory.map_or(0.0, overdraft) as u32;
-            seconds.min(PAUSE_MAX.as_secs_f64()) * 2_u64.saturating_pow(doublings) as f64
-        }
-        Stored::Parts { .. } | Stored::Copy => seconds.min(OUTCOME_PAUSE_MAX.as_secs_f64()),
+/// How long something waits although it does not fit, unless the memory is overdrawn.
+fn usual_pause(due: &Due) -> Duration {
+    let most = if let Stored::Agent(_) = due.what { PAUSE_MAX } else { OUTCOME_PAUSE_MAX };
+    Duration::from_secs_f64(PAUSE_SECONDS_PER_BYTE * due.bytes as f64).min(most)
+}
+
+/// How often an agent's pause doubles. An owner that has next to nothing in memory here does not wait for the overdraft
+/// of others, as long as one such agent at each place would add only a bounded part.
+fn doublings(state: &State, context: Context<'_>, due: &Due) -> u32 {
+    let Some(Headroom { free_mib, whole_mib }) = context.room.memory else { return 0 };
+    let own_bytes = state.usage_of(due.launch.owner()).working_bytes;
+    let of_others = state.usage().working_bytes.saturating_sub(own_bytes);
+    let spare_bytes =
+        (u64::from(whole_mib) << 20) / BYSTANDER_FRACTION / u64::from(context.room.places.max(1));
+    let is_bystander = own_bytes < due.bytes.min(context.room.share_bytes)
+        && of_others > 0
+        && due.bytes <= of_others.max(spare_bytes);
+    if is_bystander {
+        0
+    } else {
+        (-32.0 * f64::from(free_mib) / f64::from(whole_mib.max(1))) as u32
     }
 }
 
@@ -198,6 +225,36 @@ impl Leader {
         self.take_events();
     }
 
+    /// Returns whether this runnable agent has gone to the disk and to the end of the queue, so that another can come.
+    pub(super) fn gives_way(&mut self, context: Context<'_>, id: ResidentId) -> bool {
+        let state = self.draft.state();
+        if self.loader.is_empty() || context.room.memory.is_none_or(|it| it.free_mib >= 0) {
+            return false;
+        }
+        let Some(resident) = state.residents.active.get(&id) else { return false };
+        let may_be_polling = match &resident.wait {
+            Wait::Over(Wakeup::Receipt(receipt)) => receipt.block.is_none(),
+            Wait::Over(Wakeup::Answer(answer)) => *answer != Answer::Done,
+            _ => false,
+        };
+        let (launch, bytes) = (resident.terms.launch.clone(), resident.size_bytes() as u64);
+        let has_waited = |it: &&mut Queue| {
+            let pause = usual_pause(&it.all[0]).max(GIVE_WAY_AFTER_MIN);
+            (it.kind, it.is_let_in, &*it.owner) == (Kind::Agent, false, launch.owner())
+                && it.all[0].bytes <= bytes + bytes / 8
+                && it.lacking_since.is_some_and(|since| since + pause <= context.now)
+        };
+        let may_leave = may_be_polling && state.cancellation_of(resident).is_none();
+        let Some(queue) = self.loader.queues.iter_mut().find(has_waited).filter(|_| may_leave)
+        else {
+            return false;
+        };
+        queue.is_let_in = true;
+        self.draft.change(Change::Swap { id, needed_bytes: Some(0) });
+        self.loader.push(Due { launch, what: Stored::Agent(id), bytes });
+        true
+    }
+
     /// Takes off the free memory what this turn has loaded, which no account has seen yet.
     pub(super) fn after_loads<'a>(&self, mut context: Context<'a>) -> Context<'a> {
         let room = &mut context.room;
@@ -233,7 +290,7 @@ impl Leader {
             Turn::Later => return false,
         }
         let Some(Due { launch, what, bytes }) = queue.all.pop_front() else { return false };
-        queue.lacking_since = None;
+        (queue.lacking_since, queue.is_let_in) = (None, false);
         let change = match what {
             Stored::Agent(id) => Change::Swap { id, needed_bytes: None },
             Stored::Parts { home } => Change::EndLaunch { home, launch: Box::new(launch) },
@@ -255,12 +312,16 @@ impl Leader {
             context.room.memory.is_none() || loaded_bytes + due.bytes <= context.room.share_bytes;
         // What the account of memory includes already is no growth.
         let new_bytes = due.bytes.min(context.room.stored_bytes) as usize;
-        let only_ends = queue.is_killed && can_report(self.draft.state(), &due.launch);
-        if (!only_ends && self.lack_for(context, &queue.owner, new_bytes) == Some(Lack::Memory))
+        let state = self.draft.state();
+        let frees_as_much =
+            queue.is_let_in || (queue.kind == Kind::Killed && can_report(state, &due.launch));
+        if (!frees_as_much && self.lack_for(context, &queue.owner, new_bytes) == Some(Lack::Memory))
             || (context.room.is_busy && queue.size == Size::Large && !is_within_share)
         {
             let waited = context.now.since(*queue.lacking_since.get_or_insert(context.now));
-            if waited.as_secs_f64() <= pause_for(context, due, only_ends) {
+            let stays = !frees_as_much && queue.kind != Kind::Outcome;
+            let doublings = if stays { doublings(state, context, due) } else { 0 };
+            if waited <= usual_pause(due).saturating_mul(2_u32.saturating_pow(doublings)) {
                 return Turn::Later;
             }
         }

@@ -84,16 +84,14 @@ impl Leader {
     fn rouse_up_to(&mut self, context: Context<'_>, bytes_max: u64) -> u64 {
         self.draft.change(Change::Clock(self.clock.now()));
         let (memory_bytes, mut count, mut bytes) = (self.draft.state().memory_bytes(), 0, 0);
+        let listed_bytes = self.loader.listed_bytes;
         while count < ROUSED_PER_TURN_MAX && bytes < bytes_max && self.is_any_overdue() {
-            let waiting = self.loader.count_large();
             self.draft.change(Change::Rouse);
             self.load_due(context);
             count += 1;
             bytes = self.draft.state().memory_bytes().saturating_sub(memory_bytes);
-            // It takes no memory yet, but it has been read.
-            if self.loader.count_large() > waiting {
-                bytes = bytes.max(bytes_max);
-            }
+            // Those that wait to be loaded take no memory yet, but they have been read.
+            bytes = bytes.max(bytes_max.min(self.loader.listed_bytes - listed_bytes));
         }
         bytes
     }

@@ -197,3 +197,58 @@ def main():
     }
     assert_eq!(running, 0);
 }
+
+/// Each agent of 1 MB beyond the fourth doubles the pause for the next one many times.
+fn for_four_agents(at: PlaceId, working_bytes: u64) -> Room {
+    let memory = (at == A).then(|| Headroom::new(4 << 20, working_bytes));
+    Room { memory, share_bytes: 64 << 10, ..Room::default() }
+}
+
+/// Ten agents wake at 100 s, and poll a table of another place until all have. An agent of Bob's wakes at 200 s.
+fn with_pollers() -> World {
+    let source = "
+from waypoint import resource
+def poll(roll):
+    cargo = bytes(1_000_000)
+    sleep(100)
+    roll.add('awake', 1)
+    while roll.get('awake') < 10:
+        pass
+    return len(cargo)
+def main():
+    travel('b')
+    roll = resource('stock')
+    travel('a')
+    return sum(each.join() for each in [spawn(poll, roll) for _ in range(10)])
+";
+    let mut world = World::new();
+    let sleeper =
+        "def main():\n    cargo = bytes(1_000_000)\n    sleep(200)\n    return len(cargo)";
+    assert_eq!(crate::room::launch_as(&mut world, "@bob/b", 0, sleeper), Reply::Done);
+    world.launch(Limits::default(), source);
+    world.pass(90.0);
+    world.flush(A);
+    (world.room, world.counts_only_work) = (for_four_agents, true);
+    world
+}
+
+#[test]
+fn agents_that_poll_for_those_on_disk_take_turns_with_them() {
+    let mut world = with_pollers();
+    for _ in 0..1000 {
+        world.commit_time = std::time::Duration::from_millis(100);
+        world.take_turn(A);
+        std::mem::take(&mut world.wire).iter().for_each(|message| world.deliver(message));
+        [HOME, A, B].into_iter().for_each(|at| world.work(at));
+    }
+    assert_eq!(world.summary(HOME).launches_running, 0);
+    assert_eq!(result(&world.finish()), json!(10_000_000));
+}
+
+#[test]
+fn one_owners_overdraft_keeps_no_agent_of_another_asleep() {
+    let mut world = with_pollers();
+    world.unreachable = Some(B);
+    world.pass(120.0);
+    assert_eq!((world.summary(A).agents, world.summary(A).launches_running), (11, 0));
+}

@@ -281,7 +281,7 @@ impl Leader {
                 match reason {
                     Blocked::Map(_) => self.outputs.push_back(Output::ConfirmMap),
                     Blocked::Room(_) => self.shortage.pace.end_pass(id),
-                    Blocked::Outbox(..) | Blocked::LargerHost { .. } => {}
+                    _ => {}
                 }
                 self.blocked.insert(context.now, id, reason);
             }

@@ -271,7 +271,9 @@ impl Leader {
             self.blocked.remove(id);
             self.run_inline(context, id);
         } else if let Some(id) = self.scheduler.runnable.pop(|it, _| self.draft.has_room_for(it)) {
-            self.run_inline(context, id);
+            if self.scheduler.retries.contains_key(&id) || !self.gives_way(context, id) {
+                self.run_inline(context, id);
+            }
         } else {
             return false;
         }
