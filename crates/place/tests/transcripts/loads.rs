@@ -130,3 +130,125 @@ def main():
     world.unreachable = None;
     assert_eq!(result(&world.finish()), json!(120_000_000));
 }
+
+#[test]
+fn a_kill_needs_no_room_and_waits_behind_no_agent_that_does() {
+    let mut world = World::new();
+    let sleeper = "def main():\n    cargo = bytes(1_000_000)\n    sleep(95)\n    return len(cargo)";
+    assert_eq!(crate::room::launch_as(&mut world, "other", 0, sleeper), Reply::Done);
+    world.launch(Limits::default(), RECEIVERS);
+    world.pass(90.0);
+    world.flush(A);
+    world.room =
+        |at, bytes| if at == A { with_free_mib::<-160>(at, bytes) } else { Room::default() };
+    world.pass(20.0);
+    world.tell(HOME, Command::Kill(waypoint_place::Kill::Launch(the_launch())));
+    world.pass(5.0);
+    assert_eq!((world.summary(HOME).launches_running, world.summary(A).agents), (0, 1));
+}
+
+/// Ten launches each leave 3 MB in their records at `A`, which a flush then takes out of memory.
+fn with_large_records(source: &str) -> World {
+    let mut world = World::new();
+    for id in 0..10 {
+        assert_eq!(crate::room::launch_as(&mut world, "batch", id, source), Reply::Done);
+    }
+    world.pass(50.0);
+    world.flush(A);
+    world.restart(A);
+    world
+}
+
+#[test]
+fn a_place_that_cannot_commit_fetches_few_of_the_results_that_wait_for_a_child() {
+    let mut world =
+        with_large_records("def main():\n    spawn(sleep, 60)\n    return 'x' * 3_000_000");
+    world.hang_disks(A, 20.0);
+    // Two results, and the copy of one for a witness.
+    assert!(
+        (3..=9).contains(&(world.peak_uncommitted_bytes >> 20)),
+        "{}",
+        world.peak_uncommitted_bytes
+    );
+    world.restart(A);
+    world.pass(70.0);
+    assert_eq!(world.summary(A).launches_running, 0);
+}
+
+#[test]
+fn launches_that_end_together_fetch_their_unreceived_messages_by_turns() {
+    let source = "
+def clerk(boss):
+    for _ in range(3):
+        send(boss, bytes(1_000_000))
+        sleep(0)
+def main():
+    spawn(clerk, me())
+    sleep(60)
+    1 / 0
+";
+    let mut world = with_large_records(source);
+    world.commit_time = std::time::Duration::from_secs(20);
+    let mut running = 10;
+    for _ in 0..100 {
+        world.take_turn(A);
+        let earlier = std::mem::replace(&mut running, world.summary(A).launches_running);
+        assert!(earlier - running <= 2, "one record has ended {}", earlier - running);
+    }
+    assert_eq!(running, 0);
+}
+
+/// Each agent of 1 MB beyond the fourth doubles the pause for the next one many times.
+fn for_four_agents(at: PlaceId, working_bytes: u64) -> Room {
+    let memory = (at == A).then(|| Headroom::new(4 << 20, working_bytes));
+    Room { memory, share_bytes: 64 << 10, ..Room::default() }
+}
+
+/// Ten agents wake at 100 s, and poll a table of another place until all have. An agent of Bob's wakes at 200 s.
+fn with_pollers() -> World {
+    let source = "
+from waypoint import resource
+def poll(roll):
+    cargo = bytes(1_000_000)
+    sleep(100)
+    roll.add('awake', 1)
+    while roll.get('awake') < 10:
+        pass
+    return len(cargo)
+def main():
+    travel('b')
+    roll = resource('stock')
+    travel('a')
+    return sum(each.join() for each in [spawn(poll, roll) for _ in range(10)])
+";
+    let mut world = World::new();
+    let sleeper =
+        "def main():\n    cargo = bytes(1_000_000)\n    sleep(200)\n    return len(cargo)";
+    assert_eq!(crate::room::launch_as(&mut world, "@bob/b", 0, sleeper), Reply::Done);
+    world.launch(Limits::default(), source);
+    world.pass(90.0);
+    world.flush(A);
+    (world.room, world.counts_only_work) = (for_four_agents, true);
+    world
+}
+
+#[test]
+fn agents_that_poll_for_those_on_disk_take_turns_with_them() {
+    let mut world = with_pollers();
+    for _ in 0..1000 {
+        world.commit_time = std::time::Duration::from_millis(100);
+        world.take_turn(A);
+        std::mem::take(&mut world.wire).iter().for_each(|message| world.deliver(message));
+        [HOME, A, B].into_iter().for_each(|at| world.work(at));
+    }
+    assert_eq!(world.summary(HOME).launches_running, 0);
+    assert_eq!(result(&world.finish()), json!(10_000_000));
+}
+
+#[test]
+fn one_owners_overdraft_keeps_no_agent_of_another_asleep() {
+    let mut world = with_pollers();
+    world.unreachable = Some(B);
+    world.pass(120.0);
+    assert_eq!((world.summary(A).agents, world.summary(A).launches_running), (11, 0));
+}
