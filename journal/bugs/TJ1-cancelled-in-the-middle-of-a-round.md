@@ -8,8 +8,8 @@
 
 **Fix.** The first fix raised it at the end of the next round's `try` or `with` block. That never ended a loop whose blocks always raise, and an `__exit__` that ignores exceptions had its effect without the line after it.
 Now it comes between two rounds, unless that would miss a handler ([641](../decisions/641-cancelling-a-loop-of-cleanups.md)).
-A round that has such a handler, and whose block always raises, still needs a kill.
+That missed the last undo of a loop whose round undoes the work of the round before. [Decision 701](../decisions/701-the-end-of-a-block-comes-first.md) mends most such loops, and says which two shapes are left.
 
-**Test.** `crates/place/tests/transcripts/cleanup_loops.rs`. Its one `known_issue` test is expected to fail.
+**Test.** `crates/place/tests/transcripts/cleanup_loops.rs`. Its two `known_issue` tests are expected to fail.
 
 **Cost.** A cancelled agent's step that begins in a cleanup runs an instruction at a time.

@@ -38,4 +38,4 @@ while True:
     reserve()
 ```
 
-The first is right only if the next block is not entered, and the second only if it is. We keep the first, because a round then runs whole or not at all. The manual says to do a thing and its undo in one round.
+The first is right only if the next block is not entered, and the second only if it is. We keep the first, because a round then runs whole or not at all. [Decision 701](701-the-end-of-a-block-comes-first.md) revised this.

@@ -79,7 +79,7 @@ impl<'a> Generator<'a, '_> {
     }
 
     /// Marks some ops as cleanup, which a cancellation does not interrupt.
-    fn cleanup(&mut self, generate: impl FnOnce(&mut Self)) {
+    pub fn cleanup(&mut self, generate: impl FnOnce(&mut Self)) {
         let outer = std::mem::replace(&mut self.frame.code.guard.is_cleanup, true);
         generate(self);
         self.frame.code.guard.is_cleanup = outer;

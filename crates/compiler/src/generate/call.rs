@@ -19,7 +19,11 @@ impl<'a> Generator<'a, '_> {
                 self.expression(&method.value);
                 self.attribute(method, Op::LoadMethod);
                 args.iter().for_each(|argument| self.expression(argument));
-                self.at(&method.attr, |this| this.emit(Op::CallMethod(args.len() as u32)));
+                let emit = |this: &mut Self| {
+                    this.at(&method.attr, |this| this.emit(Op::CallMethod(args.len() as u32)))
+                };
+                // That is how `ExitStack.close` and its like end a `with` early.
+                if method.attr.as_str() == "__exit__" { self.cleanup(emit) } else { emit(self) }
             }
             (Expr::Name(name), [Expr::StringLiteral(native)])
                 if self.file.origin == Origin::Library && name.id == "_native" =>

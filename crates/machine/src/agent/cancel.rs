@@ -40,21 +40,34 @@ impl Machine {
     }
 
     fn is_unfinished(&self, frame: &Frame) -> bool {
-        let code = &self.program().routine(frame.routine).code;
+        let code = self.code_of(frame);
         self.is_cleanup(frame)
             || code.ops.get(frame.pc as usize) == Some(&Op::Reraise)
             || is_matching(code, frame.pc)
     }
 
+    pub(super) fn code_of(&self, frame: &Frame) -> &Code {
+        &self.program().routine(frame.routine).code
+    }
+
+    /// Whether the frame is in a cleanup or an `except` clause, or an exception is on its way to one.
+    pub(super) fn is_in_handler(&self, frame: &Frame) -> bool {
+        self.has_exception(frame) || self.is_unfinished(frame)
+    }
+
+    pub(super) fn has_exception(&self, frame: &Frame) -> bool {
+        self.code_of(frame).handling.iter().any(|it| (it.start..it.end).contains(&frame.pc))
+    }
+
     /// The report of an uncaught exception is the last cleanup of an agent.
     pub(super) fn is_cleanup(&self, frame: &Frame) -> bool {
-        let code = &self.program().routine(frame.routine).code;
+        let code = self.code_of(frame);
         code.is_cleanup(frame.pc) || (frame.role == Role::Boundary && code.name == "_uncaught")
     }
 }
 
 /// Whether the op is in the head of an `except` clause, which ends with the jump after `MatchException`.
-fn is_matching(code: &Code, pc: u32) -> bool {
+pub(super) fn is_matching(code: &Code, pc: u32) -> bool {
     let is_test = |at: &usize| code.ops[*at] == Op::MatchException;
     let Some(test) = (pc.saturating_sub(1) as usize..code.ops.len()).find(is_test) else {
         return false;

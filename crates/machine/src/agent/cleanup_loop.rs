@@ -1,29 +1,24 @@
-//! Where `Cancelled` is raised in a loop that waits only in cleanups.
+//! Where `Cancelled` is raised in a loop, or a recursion, that waits only in cleanups.
 //!
-//! It is raised between two rounds, so that each round runs whole or not at all. That could miss a handler around the wait,
-//! or run one for a round that is over: see `handlers.rs`. Then the block before the cleanup raises it as it ends.
+//! The next round's block raises it as it ends, just before the cleanup that would wait. A program expects exceptions there,
+//! and every handler around the wait sees it. But the rest of that round is skipped. So it is raised between the two
+//! rounds instead if no handler could tell (`handlers.rs`), and the first has left nothing for the second to undo (`lookahead.rs`).
+//! A block that raises has no end. Then it is raised at whichever other point misses the fewest handlers.
 //!
-//! Only running on shows whether there is another round, and what it waits in. So a step that comes round runs twice.
+//! Only running on shows whether there is another round, and what it waits in (`trace.rs`). So a step that comes round runs twice.
 
-use std::cmp::Reverse;
-
-use crate::bytecode::{Mark, Op};
+use super::trace::{Position, Trace};
+use crate::bytecode::Mark;
 use crate::machine::{Machine, Stop};
-
-/// Where each frame stands. Of two positions, the one that a run reaches later is the greater, unless it has gone round a loop.
-type Position = Vec<u32>;
-
-/// A loop's number of frames, its first op and its last. Of nested loops, the outer has the lesser.
-type Nesting = (usize, u32, Reverse<u32>);
+use crate::program::RoutineId;
 
 /// Follows one step of a cancelled agent that has begun in a cleanup.
 pub struct CleanupLoop {
     start: Position,
+    /// The one whose cleanup that is.
+    routine: RoutineId,
     has_left_start: bool,
-    /// The end of a round of the outermost loop that has gone round.
-    round_end: Option<(Nesting, Position)>,
-    /// The end of the block whose cleanup is running.
-    block_end: Option<Position>,
+    trace: Box<Trace>,
     /// Where the second run stops.
     goal: Option<Position>,
 }
@@ -32,11 +27,12 @@ impl CleanupLoop {
     /// `None` unless the machine is in a cleanup.
     pub fn follow(machine: &Machine) -> Option<CleanupLoop> {
         let start = machine.position_in_cleanup()?;
+        let routine = machine.frames[start.len() - 1].routine;
         Some(CleanupLoop {
             start,
+            routine,
             has_left_start: false,
-            round_end: None,
-            block_end: None,
+            trace: Box::default(),
             goal: None,
         })
     }
@@ -51,36 +47,82 @@ impl CleanupLoop {
         }
         machine.heap.join_thread();
         while !self.goal.as_ref().is_some_and(|goal| machine.is_at(goal)) {
-            let (depth, before) =
-                (machine.frames.len(), machine.frames.last().map(|it| it.position()));
-            self.note_block_end(machine);
-            if let Some(stop) = machine.step_or_stop() {
+            if let Some(stop) = self.trace.step(machine) {
                 return Some(stop);
-            }
-            if let Some((before, top)) = before.zip(machine.frames.last())
-                && (machine.frames.len(), top.routine) == (depth, before.routine)
-                && top.pc <= before.pc
-            {
-                self.note_round_end(machine, before.pc, top.pc);
             }
         }
         None
     }
 
+    /// For a request that changes something outside the agent, without waiting.
+    pub fn note_effect(&mut self, machine: &Machine) {
+        if self.has_left_start {
+            self.trace.note_effect(machine);
+        }
+    }
+
     /// For a wait in a cleanup: whether the step has come round to it, and must run again.
     pub fn has_come_round(&mut self, machine: &Machine) -> bool {
         let wait =
-            machine.position_in_cleanup().filter(|it| self.has_left_start && *it <= self.start);
-        let Some(wait) = wait.filter(|_| self.goal.is_none()) else { return false };
-        let round_end = self.round_end.take().map(|it| it.1).filter(|it| it.len() <= wait.len());
-        let block_end = self.block_end.take().filter(|it| it.len() == wait.len());
-        let is_wrong = |end: &Position| {
-            machine.misses_a_handler(end, &wait)
-                || block_end.is_some() && machine.misleads_a_manager(end, &wait)
-        };
-        self.goal = round_end.filter(|end| !is_wrong(end)).or(block_end);
+            machine.position_in_cleanup().filter(|_| self.has_left_start && self.goal.is_none());
+        let Some(wait) = wait else { return false };
+        self.goal = self.goal_for(machine, &wait);
         self.has_left_start = self.goal.is_none();
         self.must_run_again()
+    }
+
+    fn goal_for(&self, machine: &Machine, wait: &Position) -> Option<Position> {
+        let (trace, recursion) = (&self.trace, self.recursive_call(machine, wait));
+        if *wait > self.start && recursion.is_none() {
+            return None;
+        }
+        // An inner loop may have gone round without waiting.
+        let round = trace.round.as_ref().filter(|it| {
+            let (callers, level) = (&it.end[..it.end.len() - 1], it.end.len() - 1);
+            wait.starts_with(callers) && wait.get(level).is_some_and(|pc| it.ops.contains(pc))
+        });
+        let (top, before_cleanup) = (&machine.frames[wait.len() - 1], trace.before_cleanup(wait));
+        let block_end = before_cleanup
+            .clone()
+            .filter(|it| machine.code_of(top).has_mark(Mark::BlockEnd, it[wait.len() - 1]));
+        // A position with how many blocks it misses, unless it misses a clause for `Cancelled`.
+        let rated = |position: Option<Position>, generators: usize| {
+            let it = position
+                .filter(|it| it.len() <= wait.len() && !machine.misses_a_handler(it, wait))?;
+            Some((machine.blocks_missed(&it, wait) + generators, it))
+        };
+        let lookahead = round.and_then(|it| machine.lookahead_of(it, wait));
+        let is_finished = lookahead.is_none()
+            && !recursion.as_ref().is_some_and(|it| trace.has_effect_before(it));
+        let between =
+            rated(round.map(|it| it.end.clone()).or(recursion), trace.open_generators.len());
+        if block_end.is_some() {
+            return between.filter(|it| is_finished && it.0 == 0).map(|it| it.1).or(block_end);
+        }
+        // The next block raises. Its exception may be on its way to an undo, so it is replaced only if the round has done nothing.
+        let is_idle = is_finished && trace.effects == round.map_or(0, |it| it.effects);
+        let in_place_of_exception =
+            before_cleanup.filter(|_| is_idle && machine.has_exception(top)).map(|it| (0, it));
+        let choices = [
+            rated(lookahead, 0),
+            between,
+            in_place_of_exception,
+            rated(trace.settled_at.clone(), 0),
+        ];
+        Some(choices.into_iter().flatten().min_by_key(|it| it.0)?.1)
+    }
+
+    /// The call by which a function that was running at the start has been entered again, if that leads to the same cleanup.
+    fn recursive_call(&self, machine: &Machine, wait: &Position) -> Option<Position> {
+        let frames = &machine.frames[..wait.len()];
+        if wait.len() <= self.start.len() || frames.last()?.routine != self.routine {
+            return None;
+        }
+        let (lasting, later) = frames.split_at_checked(self.trace.lasting_frames)?;
+        let running = std::collections::BTreeSet::from_iter(lasting.iter().map(|it| it.routine.0));
+        let callers =
+            lasting.len() + later.iter().position(|it| running.contains(&it.routine.0))?;
+        Some(wait[..callers].to_vec())
     }
 
     pub fn must_run_again(&self) -> bool {
@@ -89,37 +131,11 @@ impl CleanupLoop {
 
     /// What another run of the step must know, if anything.
     pub fn restarted(self) -> Option<CleanupLoop> {
-        self.goal.is_some().then_some(CleanupLoop { has_left_start: false, ..self })
-    }
-
-    fn note_block_end(&mut self, machine: &Machine) {
-        let Some(top) = machine.frames.last() else { return };
-        let code = &machine.program().routine(top.routine).code;
-        let is_called = self.block_end.as_ref().is_some_and(|it| it.len() < machine.frames.len());
-        if !is_called && !code.is_cleanup(top.pc) {
-            self.block_end =
-                code.has_mark(Mark::BlockEnd, top.pc).then(|| machine.position_with(top.pc));
-        }
-    }
-
-    fn note_round_end(&mut self, machine: &Machine, from: u32, to: u32) {
-        let key = (machine.frames.len(), to, Reverse(from));
-        let code = &machine.program().routine(machine.frames[key.0 - 1].routine).code;
-        if self.round_end.as_ref().is_some_and(|it| it.0 <= key)
-            || code.ops[from as usize].jump().is_none()
-            || machine.is_cleaning_up()
-        {
-            return;
-        }
-        let end = match code.ops[to as usize] {
-            Op::ForIter(_) => Some(from),
-            // That is the loop of a `yield from`.
-            Op::Send(_) | Op::Yield => None,
-            _ => (to..=from).rfind(|pc| code.has_mark(Mark::LoopTest, *pc)),
-        };
-        if let Some(end) = end {
-            self.round_end = Some((key, machine.position_with(end)));
-        }
+        self.goal.is_some().then(|| CleanupLoop {
+            has_left_start: false,
+            trace: Box::default(),
+            ..self
+        })
     }
 }
 
@@ -128,11 +144,6 @@ impl Machine {
     fn position_in_cleanup(&self) -> Option<Position> {
         let last = self.frames.iter().position(|it| self.is_cleanup(it))?;
         Some(self.frames[..=last].iter().map(|it| it.pc).collect())
-    }
-
-    /// As if the top frame stood at `pc`.
-    fn position_with(&self, pc: u32) -> Position {
-        self.frames[..self.frames.len() - 1].iter().map(|it| it.pc).chain([pc]).collect()
     }
 
     fn is_at(&self, position: &Position) -> bool {

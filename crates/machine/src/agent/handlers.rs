@@ -2,14 +2,15 @@
 //!
 //! `end` is where each frame stands at the end of a round, and `wait` is where each stands now, in the next round.
 
+use super::cancel::is_matching;
 use crate::bytecode::{Code, Constant, Mark, Op, Origin};
 use crate::heap::{GeneratorState, Object};
 use crate::machine::Machine;
+use crate::program::Routine;
 use crate::stack::Frame;
-use crate::types::Type;
 use crate::value::{Unpacked, Value};
 
-/// How far an iterator or a manager is followed to a generator, as through `enumerate` or `yield from`.
+/// How far a manager is followed to a generator, as through `yield from`.
 const WRAPPERS_MAX: usize = 64;
 
 impl Machine {
@@ -20,24 +21,29 @@ impl Machine {
             || self.clauses_at(end) != self.clauses_at(wait)
     }
 
-    /// Whether it would miss a `with` that looks at its exception, or tell the loop's generator that a finished round has failed.
-    pub(super) fn misleads_a_manager(&self, end: &[u32], wait: &[u32]) -> bool {
-        (end.len() - 1..wait.len()).any(|index| {
-            let (frame, routine) =
-                (&self.frames[index], self.program().routine(self.frames[index].routine));
-            // The round of a `for` ends with a jump, and has the iterator on top.
+    /// How many `finally` blocks and managers around the cleanup that waits it would miss. That one's own counts if it could tell.
+    pub(super) fn blocks_missed(&self, end: &[u32], wait: &[u32]) -> usize {
+        let in_frame = |index: usize| {
+            let frame = &self.frames[index];
+            let routine @ Routine { code, .. } = self.program().routine(frame.routine);
+            let blocks_at = |pc: &u32| {
+                code.blocks_around(*pc)
+                    .filter(|it| code.is_cleanup(*it) && !is_matching(code, *it))
+                    .count()
+            };
+            let blocks =
+                blocks_at(&wait[index]).saturating_sub(end.get(index).map_or(0, blocks_at));
             let first = end.get(index).and_then(|pc| routine.slots_before(*pc));
-            let first = first.map_or(routine.code.locals.len(), |(op, slots)| {
-                let next = op.jump().map(|it| routine.code.ops[it.0 as usize]);
-                slots.saturating_sub(usize::from(matches!(next, Some(Op::ForIter(_)))))
-            });
+            let first = first.map_or(code.locals.len(), |(_, slots)| slots);
             let top =
                 self.frames.get(index + 1).map_or(self.stack.len(), |it| it.base as usize - 1);
-            (frame.base as usize + first..top).any(|at| self.looks_at_exception(self.stack[at]))
-        })
+            let mut operands = frame.base as usize + first..top;
+            blocks + usize::from(operands.any(|at| self.looks_at_exception(self.stack[at])))
+        };
+        (end.len() - 1..wait.len()).map(in_frame).sum()
     }
 
-    /// For an iterator, or an `__exit__`.
+    /// For an `__exit__`.
     fn looks_at_exception(&self, operand: Value) -> bool {
         let (heap, mut waiting) = (&self.heap, vec![operand]);
         (0..WRAPPERS_MAX).any(|_| {
@@ -45,10 +51,7 @@ impl Machine {
                 Some(Object::Generator(it)) if it.state == GeneratorState::Suspended => {
                     let code = &self.program().routine(it.routine).code;
                     waiting.extend(it.slots.iter().skip(code.locals.len()));
-                    return self.clauses_around(code, it.pc, &it.slots, &["Cancelled", "GeneratorExit"]) > 0;
-                }
-                Some(Object::Iterator(it)) if matches!(it.class, Type::Enumerate | Type::Zip | Type::Map | Type::Filter) => {
-                    waiting.extend(heap.items(it.source).unwrap_or(&[it.source]))
+                    return self.clauses_around(code, it.pc, &it.slots) > 0;
                 }
                 Some(Object::Method { function, receiver })
                     if let Some(Object::Function(exit)) = heap.peek(*function)
@@ -76,26 +79,21 @@ impl Machine {
     fn clauses_at(&self, position: &[u32]) -> usize {
         let count = |(frame, pc): (&Frame, &u32)| {
             let code = &self.program().routine(frame.routine).code;
-            self.clauses_around(code, *pc, &self.stack[frame.base as usize..], &["Cancelled"])
+            self.clauses_around(code, *pc, &self.stack[frame.base as usize..])
         };
         self.frames.iter().zip(position).map(count).sum()
     }
 
-    /// A `try` inside a cleanup does not count, since `Cancelled` is never raised there.
-    fn clauses_around(&self, code: &Code, pc: u32, slots: &[Value], classes: &[&str]) -> usize {
-        let outer =
-            |pc: &u32| code.handler_at(*pc).map(|it| it.target).filter(|target| target > pc);
-        std::iter::successors(outer(&pc), outer)
-            .filter(|it| !(code.is_cleanup(*it) && code.is_cleanup(it - 1)))
+    fn clauses_around(&self, code: &Code, pc: u32, slots: &[Value]) -> usize {
+        code.blocks_around(pc)
             .filter(|it| {
-                code.has_mark(Mark::CatchesCancelled, *it)
-                    || self.names_one_of(code, *it, slots, classes)
+                code.has_mark(Mark::CatchesCancelled, *it) || self.names_cancelled(code, *it, slots)
             })
             .count()
     }
 
-    /// Whether the head of one of the clauses that begin here has such a class, by any name, or in a tuple.
-    fn names_one_of(&self, code: &Code, mut pc: u32, slots: &[Value], classes: &[&str]) -> bool {
+    /// Whether the head of one of the clauses that begin here catches `Cancelled`, by any name, or in a tuple.
+    fn names_cancelled(&self, code: &Code, mut pc: u32, slots: &[Value]) -> bool {
         let (heap, mut named) = (&self.heap, Vec::new());
         loop {
             match code.ops[pc as usize..] {
@@ -117,7 +115,7 @@ impl Machine {
                 [Op::Const(at), ..]
                     if let Constant::Builtin(name) = &code.constants[at as usize] =>
                 {
-                    if classes.contains(&&**name) {
+                    if &**name == "Cancelled" {
                         return true;
                     }
                 }
@@ -131,7 +129,7 @@ impl Machine {
             !it.is_unbound()
                 && heap
                     .class_name(*it)
-                    .is_ok_and(|name| name == "BaseException" || classes.contains(&name))
+                    .is_ok_and(|name| name == "BaseException" || name == "Cancelled")
         };
         named.iter().any(|it| match heap.peek(*it) {
             Some(Object::Tuple(items)) => items.iter().any(is_one),
@@ -154,5 +152,19 @@ impl Machine {
             (_, Some(Object::Class(_))) => heap.class_attribute(of, name).ok()?,
             _ => None,
         }
+    }
+}
+
+impl Code {
+    /// The handlers that an exception at this op may reach, innermost first.
+    pub(super) fn handlers_around(&self, pc: u32) -> impl Iterator<Item = u32> {
+        let outer =
+            |pc: &u32| self.handler_at(*pc).map(|it| it.target).filter(|target| target > pc);
+        std::iter::successors(outer(&pc), outer)
+    }
+
+    /// The same without those of a `try` inside a cleanup, since `Cancelled` is never raised there.
+    fn blocks_around(&self, pc: u32) -> impl Iterator<Item = u32> {
+        self.handlers_around(pc).filter(|it| !(self.is_cleanup(*it) && self.is_cleanup(it - 1)))
     }
 }

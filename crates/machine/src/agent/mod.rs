@@ -16,6 +16,7 @@ mod help;
 mod hold;
 pub(crate) mod legacy;
 mod lending;
+mod lookahead;
 mod memory;
 mod natives;
 mod outside;
@@ -25,6 +26,7 @@ mod request;
 mod result;
 mod rows;
 mod saved;
+mod trace;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;

@@ -21,6 +21,7 @@ use crate::agent::post::{End, Post};
 use crate::agent::report::Report;
 use crate::agent::resident::{Boundary, Form, Resident, ResidentOption, Wait, Wakeup};
 use crate::common::version::VERSION_14;
+use crate::store::tables::written_key;
 
 /// The library enters a boundary within this many instructions of getting its handle.
 const ENTRY_INSTRUCTIONS_MAX: usize = 1000;
@@ -45,6 +46,13 @@ fn mark(resident: &mut Resident, cancellation: Cancellation) -> String {
         boundary.cancellation = Some(cancellation);
     }
     cancellation.describe().1.to_owned()
+}
+
+fn has_effect(request: &Request) -> bool {
+    match request {
+        Request::Table { operation, .. } => written_key(operation).is_some(),
+        _ => matches!(request, Request::Spawn { .. } | Request::Send { .. }),
+    }
 }
 
 impl AgentStep {
@@ -118,6 +126,11 @@ impl Run<'_> {
 
     /// Raises `Cancelled` in place of this request if it is due there, and returns whether it did.
     pub(super) fn interrupt(&mut self, request: &Request) -> Result<bool, Dropped> {
+        if let Some(cleanup_loop) = &mut self.meters.cleanup_loop
+            && has_effect(request)
+        {
+            cleanup_loop.note_effect(&self.machine);
+        }
         // The caller of `agent(f)` waits for `f`, and must not go on as if that had run.
         let is_wait = |_: &_| request.is_wait() || *request == Request::NewHandle;
         let Some(cancellation) = self.due_cancellation().filter(is_wait) else { return Ok(false) };

@@ -4,7 +4,7 @@ use serde_json::json;
 use waypoint_place::{Command, Limits};
 
 use crate::cleanup::{FORMS, MANAGERS};
-use crate::world::{A, HOME, World, failures, the_launch};
+use crate::world::{A, HOME, World, failures, result, the_launch};
 
 const PARTS: &str = "
 from waypoint import Cancelled
@@ -119,18 +119,163 @@ fn a_manager_or_a_generator_sees_the_cancellation_in_the_round_that_it_cuts() {
 }
 
 #[test]
-#[should_panic(expected = "the loop goes on")]
-fn known_issue_a_round_with_its_own_clause_is_cancelled_although_its_block_always_raises() {
+fn any_block_around_the_wait_sees_the_cancellation() {
+    let top = format!(
+        "{}
+from itertools import chain, islice
+def noting():
+    try: yield
+    except BaseException: note(); raise
+def orders():
+    while True: yield from noting()
+def flagged():
+    while True:
+        done = False
+        try: yield; done = True
+        finally: done or note()",
+        FORMS[3]
+    );
+    for body in [
+        "for _ in islice(orders(), 99): guarded()",
+        "for _ in chain(orders(), orders()): guarded()",
+        "for _ in flagged(): guarded()",
+        "[guarded() for _ in orders()]",
+        "source = orders()\nwhile True: next(source); guarded()",
+        "while True:\n  with ExitStack() as it: it.enter_context(contextmanager(noting)()); guarded()",
+        "while True:\n  with ExitStack() as it: it.callback(note); guarded(); it.pop_all()",
+        "while True:\n  done = False\n  try: guarded(); done = True\n  finally: done or note()",
+    ] {
+        assert_eq!(counts_after_cancelling(&top, body), [3, 3, 1], "{body}");
+    }
+}
+
+#[test]
+fn a_generators_block_around_its_whole_loop_cuts_no_round() {
+    let top = format!(
+        "{}\ndef lines():\n    try:\n        while True: yield\n    finally: note()",
+        FORMS[3]
+    );
+    assert_eq!(counts_after_cancelling(&top, "for _ in lines(): guarded(); note()"), [2, 2, 3]);
+}
+
+#[test]
+fn a_recursion_is_cancelled_like_a_loop() {
+    for form in forms() {
+        for body in [
+            "def rounds(): note(); guarded(); rounds()\nrounds()",
+            "def one(): note(); guarded(); other()\ndef other(): one()\none()",
+        ] {
+            assert_eq!(counts_after_cancelling(form, body), [2, 2, 2], "{form}\n{body}");
+        }
+    }
+}
+
+#[test]
+fn a_round_with_its_own_clause_is_cancelled_although_its_block_always_raises() {
     let body = "while True:\n  try: guarded()\n  except Cancelled: note(); raise";
-    assert_eq!(counts_after_cancelling(forms().next().unwrap(), body), [3, 3, 1]);
+    assert_eq!(counts_after_cancelling(forms().next().unwrap(), body), [2, 2, 1]);
+    let attempt = "def guarded():\n    try: raise OSError(stock.get('ready'))\n    finally: undo()";
+    assert_eq!(counts_after_cancelling(attempt, RETRIES), [0, 3, 1]);
+}
+
+#[test]
+fn a_loop_of_failing_attempts_reaches_its_manager_or_clause() {
+    let top = "
+@contextmanager
+def noting():
+    try: yield
+    except Cancelled: note(); raise
+def guarded():
+    try:
+        with Undo(): work(); raise OSError
+    except OSError: pass";
+    for body in [
+        "while True:\n  with noting(): guarded()",
+        "while True:\n  try: guarded()\n  except Cancelled: note(); raise",
+    ] {
+        assert_eq!(counts_after_cancelling(top, body), [2, 2, 1], "{body}");
+    }
+}
+
+#[test]
+fn an_exit_that_the_program_calls_early_is_a_cleanup() {
+    for form in [
+        "def guarded():\n    with ExitStack() as it: it.enter_context(Undo()); work(); it.close()",
+        "def guarded(): work(); Undo().__exit__(None, None, None)",
+    ] {
+        assert_eq!(counts_after_cancelling(form, "guarded(); guarded(); receive()"), [2, 2, 0]);
+        assert_eq!(counts_after_cancelling(form, "while note(): guarded()"), [2, 2, 2]);
+    }
+}
+
+#[test]
+fn a_generator_that_only_a_cancelled_agents_frames_hold_is_closed() {
+    let top = "def lease():\n    work()\n    try: yield\n    finally: undo()";
+    for body in ["[receive() for _ in lease()]", "it = lease(); next(it); receive()"] {
+        assert_eq!(counts_after_cancelling(top, body), [1, 1, 0], "{body}");
+    }
+}
+
+#[test]
+fn a_failed_agent_closes_its_own_generators_and_no_others() {
+    let source = "
+def lease(name):
+    try: yield
+    finally: stock.add(name, 1)
+def inner(lent):
+    own = lease('own')
+    next(lent), next(own)
+    raise OSError
+def main():
+    lent = lease('lent')
+    try: agent(inner, lent).join()
+    except AgentFailed: return stock.scan()
+";
+    assert_eq!(result(&World::run(Limits::default(), source)), json!([["own", 1]]));
+}
+
+const RETRIES: &str =
+    "while True:\n  try: guarded()\n  except OSError: pass\n  except Cancelled: note(); raise";
+
+#[test]
+#[should_panic(expected = "the loop goes on")]
+fn known_issue_a_round_is_cancelled_although_it_always_writes_and_raises_into_a_sibling_clause() {
+    counts_after_cancelling(
+        "def guarded():\n    try: work(); raise OSError\n    finally: undo()",
+        RETRIES,
+    );
+}
+
+#[test]
+fn a_round_undoes_what_the_round_before_has_done() {
+    for body in [
+        "work()\nwhile True:\n  with Undo(): pass\n  work()",
+        "job = work()\nwhile job:\n  try: pass\n  finally: undo()\n  note()\n  job = work()",
+        "job = work()\nwhile job:\n  with undoing(): pass\n  job = work()\n  note()",
+        "stock.add('reserved', 1)\nfor _ in range(99):\n  with undoing(): pass\n  stock.add('reserved', 1)",
+        "def serve(job):\n  while job:\n    with Undo(): pass\n    job = work()\nserve(work())",
+        "last = None\nfor it in range(1, 99):\n  try: pass\n  finally: last and undo()\n  work()\n  last = it",
+        "job = work()\nwhile job:\n  try:\n    with Undo(): raise OSError\n  except OSError: note()\n  job = work()",
+        "def serve(job):\n  with Undo(): pass\n  serve(work())\nserve(work())",
+    ] {
+        let [reserved, freed, _] = counts_after_cancelling("", body);
+        assert_eq!(reserved, freed, "an undo was missed: {body}");
+    }
 }
 
 #[test]
 #[should_panic(expected = "an undo was missed")]
-fn known_issue_a_round_undoes_what_the_round_before_has_done() {
-    let [reserved, freed, _] =
-        counts_after_cancelling("", "work()\nwhile True:\n  with Undo(): pass\n  work()");
+fn known_issue_a_round_undoes_what_the_round_before_has_done_although_nothing_shows_that() {
+    let body = "def serve():\n  while True:\n    with Undo(): pass\n    work()\nwork()\nserve()";
+    let [reserved, freed, _] = counts_after_cancelling("", body);
     assert_eq!(reserved, freed, "an undo was missed");
+}
+
+#[test]
+fn an_inner_loop_that_never_waits_is_not_cut() {
+    let body =
+        "while True:\n  work()\n  for _ in 'ab': pass\n  try: pass\n  finally: undo(); continue";
+    assert_eq!(counts_after_cancelling("", body), [2, 2, 0]);
 }
 
 #[test]
