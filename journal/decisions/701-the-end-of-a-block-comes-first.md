@@ -29,4 +29,4 @@ Our first version took the sum of `sum(... for ...)` for such a variable, which 
 Each has a test that is expected to fail.
 
 - A claim for which the loop's function shows neither sign is not undone.
-- A loop does not end if every round writes, and then raises into a sibling of its `except Cancelled`. The only point inside that `try` would replace an exception that may be on its way to a refund.
+- A loop does not end if every round writes, and then raises into a sibling of its `except Cancelled` that writes too. The only point inside that `try` would replace an exception that may be on its way to a refund.

@@ -83,6 +83,10 @@ impl Assembler {
         }
     }
 
+    pub fn ends_in_cleanup(&self) -> bool {
+        self.guards.last().is_some_and(|it| it.is_cleanup)
+    }
+
     pub fn label(&mut self) -> Label {
         self.targets.push(Target::default());
         Label(self.targets.len() as u32 - 1)

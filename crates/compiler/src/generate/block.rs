@@ -127,7 +127,11 @@ impl<'a> Generator<'a, '_> {
         let [may_catch_exit, may_catch_cancelled] = ["GeneratorExit", "Cancelled"]
             .map(|name| attempt.handlers.iter().any(|it| super::dropping::may_catch(it, name)));
         self.block(BlockKind::Try { may_catch_exit }, Some(raised), |this| {
-            this.body(&attempt.body)
+            this.body(&attempt.body);
+            // A manager may have swallowed an exception, and `Cancelled` must still be able to reach these clauses.
+            if this.frame.code.ends_in_cleanup() {
+                this.end_block();
+            }
         });
         self.body(&attempt.orelse);
         self.jump(Op::Jump, done);

@@ -52,11 +52,14 @@ impl Machine {
 
     /// Whether the frame is in a cleanup or an `except` clause, or an exception is on its way to one.
     pub(super) fn is_in_handler(&self, frame: &Frame) -> bool {
-        self.has_exception(frame) || self.is_unfinished(frame)
+        self.class_handled_by(frame).is_some() || self.is_unfinished(frame)
     }
 
-    pub(super) fn has_exception(&self, frame: &Frame) -> bool {
-        self.code_of(frame).handling.iter().any(|it| (it.start..it.end).contains(&frame.pc))
+    pub(super) fn class_handled_by(&self, frame: &Frame) -> Option<&str> {
+        let code = self.code_of(frame);
+        let handling = code.handling.iter().find(|it| (it.start..it.end).contains(&frame.pc))?;
+        let slot = frame.base as usize + code.locals.len() + handling.operand as usize;
+        Some(self.heap.bare_type_name(*self.stack.get(slot)?))
     }
 
     /// The report of an uncaught exception is the last cleanup of an agent.

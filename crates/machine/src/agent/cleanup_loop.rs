@@ -17,6 +17,8 @@ pub struct CleanupLoop {
     start: Position,
     /// The one whose cleanup that is.
     routine: RoutineId,
+    /// The class of the exception that was passing through it.
+    passing: Option<String>,
     has_left_start: bool,
     trace: Box<Trace>,
     /// Where the second run stops.
@@ -27,10 +29,13 @@ impl CleanupLoop {
     /// `None` unless the machine is in a cleanup.
     pub fn follow(machine: &Machine) -> Option<CleanupLoop> {
         let start = machine.position_in_cleanup()?;
-        let routine = machine.frames[start.len() - 1].routine;
+        let frame = &machine.frames[start.len() - 1];
+        let (routine, passing) =
+            (frame.routine, machine.class_handled_by(frame).map(str::to_owned));
         Some(CleanupLoop {
             start,
             routine,
+            passing,
             has_left_start: false,
             trace: Box::default(),
             goal: None,
@@ -94,6 +99,12 @@ impl CleanupLoop {
         let lookahead = round.and_then(|it| machine.lookahead_of(it, wait));
         let is_finished = lookahead.is_none()
             && !recursion.as_ref().is_some_and(|it| trace.has_effect_before(it));
+        // A `continue` in the cleanup has ended the round already. It would swallow `Cancelled`.
+        let continued =
+            trace.settled_at.clone().filter(|it| it.len() == self.start.len() && *it < self.start);
+        if continued.is_some() && block_end.is_some() {
+            return continued;
+        }
         let between =
             rated(round.map(|it| it.end.clone()).or(recursion), trace.open_generators.len());
         if block_end.is_some() {
@@ -101,15 +112,21 @@ impl CleanupLoop {
         }
         // The next block raises. Its exception may be on its way to an undo, so it is replaced only if the round has done nothing.
         let is_idle = is_finished && trace.effects == round.map_or(0, |it| it.effects);
-        let in_place_of_exception =
-            before_cleanup.filter(|_| is_idle && machine.has_exception(top)).map(|it| (0, it));
+        let passing = machine.class_handled_by(top);
+        let raised_at = before_cleanup.filter(|_| passing.is_some());
+        let in_place_of_exception = raised_at.clone().filter(|_| is_idle).map(|it| (0, it));
         let choices = [
             rated(lookahead, 0),
             between,
             in_place_of_exception,
             rated(trace.settled_at.clone(), 0),
         ];
-        Some(choices.into_iter().flatten().min_by_key(|it| it.0)?.1)
+        // Failing all that, the last round may have shown that such an exception leads to no undo.
+        let is_ignored = *wait == self.start
+            && passing == self.passing.as_deref()
+            && round.is_some_and(|it| it.effects == 0);
+        let best = choices.into_iter().flatten().min_by_key(|it| it.0);
+        best.map(|it| it.1).or(raised_at.filter(|_| is_ignored))
     }
 
     /// The call by which a function that was running at the start has been entered again, if that leads to the same cleanup.

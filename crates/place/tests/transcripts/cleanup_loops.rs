@@ -176,6 +176,9 @@ fn a_round_with_its_own_clause_is_cancelled_although_its_block_always_raises() {
     assert_eq!(counts_after_cancelling(forms().next().unwrap(), body), [2, 2, 1]);
     let attempt = "def guarded():\n    try: raise OSError(stock.get('ready'))\n    finally: undo()";
     assert_eq!(counts_after_cancelling(attempt, RETRIES), [0, 3, 1]);
+    assert_eq!(counts_after_cancelling(FAILING, RETRIES), [3, 3, 1]);
+    let body = "while True:\n  try:\n    with suppress(OSError): guarded()\n  except Cancelled: note(); raise";
+    assert_eq!(counts_after_cancelling(FAILING, body), [2, 2, 1]);
 }
 
 #[test]
@@ -234,16 +237,31 @@ def main():
     assert_eq!(result(&World::run(Limits::default(), source)), json!([["own", 1]]));
 }
 
+#[test]
+fn generators_that_are_dropped_together_are_all_closed() {
+    for cleanup in [
+        "try: yield\n    finally: undo()",
+        "with Undo(): yield",
+        "try: yield\n    except OSError: pass\n    finally: undo()",
+    ] {
+        let top = format!("def lease():\n    work()\n    {cleanup}");
+        for drop in ["del held", "for it in held: it.close()"] {
+            let body = format!(
+                "held = [lease() for _ in 'abc']\nlist(map(next, held))\n{drop}\nreceive()"
+            );
+            assert_eq!(counts_after_cancelling(&top, &body), [3, 3, 0], "{top}\n{body}");
+        }
+    }
+}
+
+const FAILING: &str = "def guarded():\n    try: work(); raise OSError\n    finally: undo()";
 const RETRIES: &str =
     "while True:\n  try: guarded()\n  except OSError: pass\n  except Cancelled: note(); raise";
 
 #[test]
 #[should_panic(expected = "the loop goes on")]
-fn known_issue_a_round_is_cancelled_although_it_always_writes_and_raises_into_a_sibling_clause() {
-    counts_after_cancelling(
-        "def guarded():\n    try: work(); raise OSError\n    finally: undo()",
-        RETRIES,
-    );
+fn known_issue_a_round_is_cancelled_although_it_always_raises_into_a_sibling_clause_that_writes() {
+    counts_after_cancelling(FAILING, &RETRIES.replace("pass", "note()"));
 }
 
 #[test]
@@ -273,9 +291,10 @@ fn known_issue_a_round_undoes_what_the_round_before_has_done_although_nothing_sh
 
 #[test]
 fn an_inner_loop_that_never_waits_is_not_cut() {
-    let body =
-        "while True:\n  work()\n  for _ in 'ab': pass\n  try: pass\n  finally: undo(); continue";
-    assert_eq!(counts_after_cancelling("", body), [2, 2, 0]);
+    let round = "\n  work()\n  for _ in 'ab': pass\n  try: pass\n  finally: undo(); continue";
+    for head in ["while True:", "for _ in range(99):"] {
+        assert_eq!(counts_after_cancelling("", &format!("{head}{round}")), [2, 2, 0], "{head}");
+    }
 }
 
 #[test]
