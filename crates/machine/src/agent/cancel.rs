@@ -4,7 +4,7 @@ use super::Request;
 use crate::bytecode::{Code, Op};
 use crate::machine::{Machine, Stop};
 use crate::program::{ModuleId, Program};
-use crate::stack::{Frame, Role};
+use crate::stack::Frame;
 
 impl Machine {
     /// Whether cleanup is running, or has called what is. See [`Code::is_cleanup`](crate::bytecode::Code::is_cleanup).
@@ -62,10 +62,15 @@ impl Machine {
         Some(self.heap.bare_type_name(*self.stack.get(slot)?))
     }
 
-    /// The report of an uncaught exception is the last cleanup of an agent.
     pub(super) fn is_cleanup(&self, frame: &Frame) -> bool {
-        let code = self.code_of(frame);
-        code.is_cleanup(frame.pc) || (frame.role == Role::Boundary && code.name == "_uncaught")
+        self.code_of(frame).is_cleanup(frame.pc) || self.is_all_cleanup(frame)
+    }
+
+    /// The prelude closes dropped generators, and reports an uncaught exception. Both would swallow `Cancelled`.
+    pub(super) fn is_all_cleanup(&self, frame: &Frame) -> bool {
+        let routine = self.program().routine(frame.routine);
+        routine.module == ModuleId::PRELUDE
+            && matches!(&*routine.code.name, "_close_dropped" | "_uncaught")
     }
 }
 

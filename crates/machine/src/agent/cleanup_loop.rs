@@ -113,7 +113,7 @@ impl CleanupLoop {
         // The next block raises. Its exception may be on its way to an undo, so it is replaced only if the round has done nothing.
         let is_idle = is_finished && trace.effects == round.map_or(0, |it| it.effects);
         let passing = machine.class_handled_by(top);
-        let raised_at = before_cleanup.filter(|_| passing.is_some());
+        let raised_at = before_cleanup.filter(|_| passing.is_some_and(|it| it != "GeneratorExit"));
         let in_place_of_exception = raised_at.clone().filter(|_| is_idle).map(|it| (0, it));
         let choices = [
             rated(lookahead, 0),

@@ -81,7 +81,7 @@ impl Machine {
             let code = &self.program().routine(frame.routine).code;
             self.clauses_around(code, *pc, &self.stack[frame.base as usize..])
         };
-        self.frames.iter().zip(position).map(count).sum()
+        self.frames.iter().zip(position).filter(|it| !self.is_all_cleanup(it.0)).map(count).sum()
     }
 
     fn clauses_around(&self, code: &Code, pc: u32, slots: &[Value]) -> usize {

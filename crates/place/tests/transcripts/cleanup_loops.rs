@@ -245,6 +245,8 @@ fn generators_that_are_dropped_together_are_all_closed() {
         "try: yield\n    except OSError: pass\n    finally: undo()",
     ] {
         let top = format!("def lease():\n    work()\n    {cleanup}");
+        let body = "while True:\n  for _ in lease(): break";
+        assert_eq!(counts_after_cancelling(&top, body), [2, 2, 0], "{top}");
         for drop in ["del held", "for it in held: it.close()"] {
             let body = format!(
                 "held = [lease() for _ in 'abc']\nlist(map(next, held))\n{drop}\nreceive()"
