@@ -10,6 +10,7 @@
 use std::time::Duration;
 
 use super::Leader;
+use super::time_order::Timed;
 use crate::host::{Context, Headroom, Room};
 use crate::ids::{Moment, Timestamp};
 use crate::record::Change;
@@ -86,6 +87,7 @@ impl Leader {
         let (memory_bytes, mut count, mut bytes) = (self.draft.state().memory_bytes(), 0, 0);
         let listed_bytes = self.loader.listed_bytes;
         while count < ROUSED_PER_TURN_MAX && bytes < bytes_max && self.is_any_overdue() {
+            self.mark_next_timeout();
             self.draft.change(Change::Rouse);
             self.load_due(context);
             count += 1;
@@ -94,6 +96,21 @@ impl Leader {
             bytes = bytes.max(bytes_max.min(self.loader.listed_bytes - listed_bytes));
         }
         bytes
+    }
+
+    /// A timeout shows that nothing has been sent until now, however late its agent's step is recorded.
+    /// But it cannot wait for a step that has locked the mark, and would starve that by overtaking it.
+    fn mark_next_timeout(&mut self) {
+        if self.draft.recent_writes.is_watching()
+            && let Some((_, launch)) = self.draft.state().overdue_receiver()
+        {
+            let time = self.clock.time_for_step();
+            let mark = || Timed::of_owner(launch, time);
+            if self.locks.forbidden_marks(None, launch, || Some(mark())).is_none() {
+                let mark = mark();
+                self.draft.recent_writes.marks.raise(&mark, time);
+            }
+        }
     }
 
     /// No wait ends in a paused cluster, so that a cancellation there finds each agent where the backup has it.

@@ -30,12 +30,16 @@ pub struct Timed {
 }
 
 impl Timed {
+    pub fn of_owner(launch: &LaunchKey, time: Timestamp) -> Timed {
+        let mut marks = Footprint::default();
+        marks.add_key(OWNER_MARKS, launch.owner());
+        Timed { time, marks }
+    }
+
     /// The marks that must be earlier than the step.
     pub fn needed_by(launch: &LaunchKey, reads: &Reads, effects: &Effects) -> Option<Timed> {
         effects.timed.filter(|it| it.contact == Contact::Acts)?;
-        let time = reads.times?.first;
-        let mut marks = Footprint::default();
-        marks.add_key(OWNER_MARKS, launch.owner());
+        let Timed { time, mut marks } = Timed::of_owner(launch, reads.times?.first);
         for writes in effects.writes.chunk_by(|one, next| one.table == next.table) {
             marks.add_key(TABLE_MARKS, &writes[0].table);
         }

@@ -14,7 +14,7 @@ use super::{Event, State};
 use crate::agent::resident::{Wait, Wakeup};
 use crate::common::version::VERSION_14;
 use crate::home::Home;
-use crate::ids::{LaunchKey, Name, ResidentId, Timestamp};
+use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Timestamp};
 use crate::record::Lifecycle;
 use crate::store::alarms::Alarms;
 
@@ -77,10 +77,16 @@ impl State {
         Some(())
     }
 
-    fn time_out_next_receiver(&mut self, events: &mut Vec<Event>) -> Option<()> {
+    /// The home and the launch of the receiver that the next `Change::Rouse` times out.
+    pub(crate) fn overdue_receiver(&self) -> Option<(PlaceId, &LaunchKey)> {
         let is_due = |home: &Home| home.next_timeout().is_some_and(|due| due <= self.clock);
-        let (&at, home) = self.homes.iter_mut().find(|(_, home)| is_due(home))?;
-        let (key, agent) = home.timeouts.pop()?;
+        let (&at, home) = self.homes.iter().find(|(_, home)| is_due(home))?;
+        Some((at, &home.timeouts.peek()?.0))
+    }
+
+    fn time_out_next_receiver(&mut self, events: &mut Vec<Event>) -> Option<()> {
+        let (at, _) = self.overdue_receiver()?;
+        let (key, agent) = self.homes.get_mut(&at)?.timeouts.pop()?;
         self.with_launch(at, &key, events, |launch, effects| launch.time_out(agent, effects));
         Some(())
     }

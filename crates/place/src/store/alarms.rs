@@ -24,6 +24,10 @@ impl<K: Key> Alarms<K> {
         self.earliest.as_ref().map(|(due, _)| *due)
     }
 
+    pub fn peek(&self) -> Option<&K> {
+        self.earliest.as_ref().map(|(_, key)| key)
+    }
+
     /// It must not be set already.
     pub fn set(&mut self, alarm: (Timestamp, K)) {
         if self.earliest.as_ref().is_none_or(|earliest| alarm < *earliest) {

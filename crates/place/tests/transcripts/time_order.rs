@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use serde_json::json;
+use waypoint_place::outside::AttemptResult;
 use waypoint_place::{Command, Kill, Limits};
 
+use crate::databases::transacting;
 use crate::gate::parked;
 use crate::world::{A, B, HOME, World, result, the_launch};
 
@@ -207,4 +209,82 @@ def main():
         world.pass(0.1);
         assert!(world.row(A, "done").is_some(), "{end}");
     }
+}
+
+/// Whether a bid counted as in time, although the auction's timeout had run out. The step after that timeout is long too.
+fn is_bid_missed(is_overtaken_first: bool) -> bool {
+    let pause = if is_overtaken_first { "sleep(0.01)" } else { "pass" };
+    let source = format!(
+        "
+def work():
+    for _ in range(60_000): pass
+def bid(to, deadline):
+    work()
+    if now() < deadline: send(to, 1)
+    return now() < deadline
+def main():
+    travel('home')
+    child = spawn(bid, me(), now() + 0.2)
+    {pause}
+    try: receive(timeout=0.2)
+    except TimeoutError: work(); return child.join()
+"
+    );
+    let mut world = World::new();
+    world.parks_steps = true;
+    world.launch(Limits::default(), &source);
+    world.pass(0.1);
+    if is_overtaken_first {
+        world.unpark_and_keep_parking(HOME);
+    }
+    world.pass(0.4);
+    world.unpark(HOME);
+    result(&world.finish()) == json!(true)
+}
+
+#[test]
+fn no_bid_is_sent_in_time_after_a_timeout_whose_step_is_still_running() {
+    assert!(!is_bid_missed(false));
+}
+
+#[test]
+#[should_panic(expected = "the bid was missed")]
+fn known_issue_no_bid_is_sent_in_time_after_a_timeout_during_its_second_attempt() {
+    assert!(!is_bid_missed(true), "the bid was missed");
+}
+
+#[test]
+#[should_panic(expected = "a message was overtaken")]
+fn known_issue_messages_for_another_place_keep_the_order() {
+    let source = "
+def tell(to, delay): sleep(delay); send(to, now())
+def main():
+    for delay in 1, 1.002: spawn(tell, me(), delay)
+    return receive() < receive()
+";
+    let mut world = World::new();
+    world.launch(Limits::default(), source);
+    world.pass(0.999);
+    world.severed = Some((A, HOME));
+    world.pass(0.002);
+    world.severed = None;
+    assert_eq!(result(&world.finish()), json!(true), "a message was overtaken");
+}
+
+#[test]
+#[should_panic(expected = "a message was overtaken")]
+fn known_issue_messages_of_a_transaction_block_keep_the_order() {
+    let mut world = transacting(
+        "
+def tell(to): sleep(1); send(to, now())
+def main():
+    spawn(tell, me())
+    with rebind('r').transaction() as db: send(me(), now()); db.execute('a')
+    return receive() < receive()
+",
+    );
+    let (exchange, receipt, _) = world.transact(1);
+    world.pass(2.0);
+    world.report(&exchange, AttemptResult::Ended(receipt.into()));
+    assert_eq!(result(&world.finish()), json!(true), "a message was overtaken");
 }
