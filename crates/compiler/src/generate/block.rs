@@ -79,7 +79,7 @@ impl<'a> Generator<'a, '_> {
     }
 
     /// Marks some ops as cleanup, which a cancellation does not interrupt.
-    fn cleanup(&mut self, generate: impl FnOnce(&mut Self)) {
+    pub fn cleanup(&mut self, generate: impl FnOnce(&mut Self)) {
         let outer = std::mem::replace(&mut self.frame.code.guard.is_cleanup, true);
         generate(self);
         self.frame.code.guard.is_cleanup = outer;
@@ -127,7 +127,11 @@ impl<'a> Generator<'a, '_> {
         let [may_catch_exit, may_catch_cancelled] = ["GeneratorExit", "Cancelled"]
             .map(|name| attempt.handlers.iter().any(|it| super::dropping::may_catch(it, name)));
         self.block(BlockKind::Try { may_catch_exit }, Some(raised), |this| {
-            this.body(&attempt.body)
+            this.body(&attempt.body);
+            // A manager may have swallowed an exception, and `Cancelled` must still be able to reach these clauses.
+            if this.frame.code.ends_in_cleanup() {
+                this.end_block();
+            }
         });
         self.body(&attempt.orelse);
         self.jump(Op::Jump, done);

@@ -4,7 +4,7 @@ use super::Request;
 use crate::bytecode::{Code, Op};
 use crate::machine::{Machine, Stop};
 use crate::program::{ModuleId, Program};
-use crate::stack::{Frame, Role};
+use crate::stack::Frame;
 
 impl Machine {
     /// Whether cleanup is running, or has called what is. See [`Code::is_cleanup`](crate::bytecode::Code::is_cleanup).
@@ -40,21 +40,42 @@ impl Machine {
     }
 
     fn is_unfinished(&self, frame: &Frame) -> bool {
-        let code = &self.program().routine(frame.routine).code;
+        let code = self.code_of(frame);
         self.is_cleanup(frame)
             || code.ops.get(frame.pc as usize) == Some(&Op::Reraise)
             || is_matching(code, frame.pc)
     }
 
-    /// The report of an uncaught exception is the last cleanup of an agent.
+    pub(super) fn code_of(&self, frame: &Frame) -> &Code {
+        &self.program().routine(frame.routine).code
+    }
+
+    /// Whether the frame is in a cleanup or an `except` clause, or an exception is on its way to one.
+    pub(super) fn is_in_handler(&self, frame: &Frame) -> bool {
+        self.class_handled_by(frame).is_some() || self.is_unfinished(frame)
+    }
+
+    pub(super) fn class_handled_by(&self, frame: &Frame) -> Option<&str> {
+        let code = self.code_of(frame);
+        let handling = code.handling.iter().find(|it| (it.start..it.end).contains(&frame.pc))?;
+        let slot = frame.base as usize + code.locals.len() + handling.operand as usize;
+        Some(self.heap.bare_type_name(*self.stack.get(slot)?))
+    }
+
     pub(super) fn is_cleanup(&self, frame: &Frame) -> bool {
-        let code = &self.program().routine(frame.routine).code;
-        code.is_cleanup(frame.pc) || (frame.role == Role::Boundary && code.name == "_uncaught")
+        self.code_of(frame).is_cleanup(frame.pc) || self.is_all_cleanup(frame)
+    }
+
+    /// The prelude closes dropped generators, and reports an uncaught exception. Both would swallow `Cancelled`.
+    pub(super) fn is_all_cleanup(&self, frame: &Frame) -> bool {
+        let routine = self.program().routine(frame.routine);
+        routine.module == ModuleId::PRELUDE
+            && matches!(&*routine.code.name, "_close_dropped" | "_uncaught")
     }
 }
 
 /// Whether the op is in the head of an `except` clause, which ends with the jump after `MatchException`.
-fn is_matching(code: &Code, pc: u32) -> bool {
+pub(super) fn is_matching(code: &Code, pc: u32) -> bool {
     let is_test = |at: &usize| code.ops[*at] == Op::MatchException;
     let Some(test) = (pc.saturating_sub(1) as usize..code.ops.len()).find(is_test) else {
         return false;
