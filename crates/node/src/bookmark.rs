@@ -19,10 +19,13 @@ use crate::writer::Writer;
 
 /// The lineage that this run continues (see `node/lineage.rs`), and the groups whose stored replicas are intact.
 pub fn inheritance(stored: &Stored) -> Option<(Incarnation, BTreeSet<GroupId>)> {
-    let reached = read::<Bookmark>(stored, BlobKey::Bookmark)
-        .zip(stored.bookmark)
-        .filter(|(found, kept)| found.run == kept.run && found.batch >= kept.batch);
-    Some((reached?.0.lineage, read(stored, BlobKey::Intact)?))
+    Some((reached(stored, stored.bookmark?)?.lineage, read(stored, BlobKey::Intact)?))
+}
+
+/// The disk's own bookmark, if it has got as far as the one that was kept.
+pub fn reached(stored: &Stored, kept: Bookmark) -> Option<Bookmark> {
+    read::<Bookmark>(stored, BlobKey::Bookmark)
+        .filter(|found| found.run == kept.run && found.batch >= kept.batch)
 }
 
 pub fn read<T: DeserializeOwned>(stored: &Stored, key: BlobKey) -> Option<T> {

@@ -141,6 +141,8 @@ pub struct Stored {
     pub spaces: BTreeSet<Space>,
     /// The last [`Output::Bookmark`](crate::Output::Bookmark), which the host adds too, if it still has it.
     pub bookmark: Option<Bookmark>,
+    /// Set by [`Stored::judge_copy`].
+    pub is_moved: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -187,9 +189,15 @@ impl Tail {
 }
 
 impl Stored {
-    /// Whether the bookmark shows that the disk has lost nothing, even if its files are copies.
-    pub fn has_reached_its_bookmark(&self) -> bool {
-        crate::bookmark::inheritance(self).is_some()
+    /// Files that are copies have lost nothing if they have reached the bookmark. They count as
+    /// [moved](crate::provenance::MOVED) if a clean stop sealed them, and nothing here shows that the node went further.
+    pub fn judge_copy(&mut self, is_sealed: bool, any_bookmark: Option<Bookmark>) {
+        let Some(watermark) = self.watermark.as_ref().filter(|it| it.is_copy) else { return };
+        let is_current = crate::bookmark::inheritance(self).is_some();
+        let is_outdated = watermark.is_ahead_of(self)
+            || any_bookmark.is_some_and(|it| crate::bookmark::reached(self, it).is_none());
+        self.is_moved = is_sealed && !is_current && !is_outdated && Watermark::of(self).has_peers;
+        self.watermark.iter_mut().for_each(|it| it.is_copy = !is_current && !self.is_moved);
     }
 
     pub(crate) fn watermark_that_shows_a_loss(&self) -> Option<&Watermark> {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use waypoint_map::{Configuration, NodeId, Position};
 
-use crate::provenance::{ANY_POSITION, Reach};
+use crate::provenance::{ANY_POSITION, MOVED, Reach};
 use crate::recovery::Answer;
 
 /// Why a group cannot go on.
@@ -42,10 +42,12 @@ pub fn find_halt(
     }
     // As in an election, a log that is no further than another has no committed entry that the other lacks.
     let best = answers.values().map(|answer| answer.position).max().unwrap_or_default();
-    let is_gone = |node: NodeId| {
-        removed.contains(&node)
-            || answers.get(&node).is_some_and(|it| it.lost(answers) > Some(best))
-    };
+    // Moved files are believed, unless a replica that has stayed has got further than all of them.
+    let is_moved = |answer: &Answer| answer.provenance.lost == Some(MOVED);
+    let are_outdated = !answers.values().any(|it| is_moved(it) && it.position == best);
+    let has_lost = |it: &Answer| it.lost(answers) > Some(best) || (is_moved(it) && are_outdated);
+    let is_gone =
+        |node: NodeId| removed.contains(&node) || answers.get(&node).is_some_and(has_lost);
     let halt = if best.index == 0 { Halt::NoCopy } else { Halt::MayBeBehind };
     configuration.has_lost_a_quorum(is_gone).then_some(halt)
 }

@@ -18,6 +18,10 @@ use waypoint_map::Position;
 /// A log that was lost may have reached any position, unless a watermark says where it ended.
 pub const ANY_POSITION: Position = Position { term: u64::MAX, index: u64::MAX };
 
+/// Stands in [`Provenance::lost`] for a copy of a cleanly stopped node's files. They have lost nothing if they were just moved,
+/// but look the same if they were put back later. It is below every entry, so by itself it counts as no loss.
+pub const MOVED: Position = Position { term: 0, index: 1 };
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Provenance {
     pub history: History,

@@ -28,7 +28,15 @@ pub struct BookmarkFile {
     /// `None` if the bookmark cannot be kept.
     file: Option<(PathBuf, File)>,
     run: RunId,
-    found: Option<Bookmark>,
+    found: Found,
+}
+
+/// What the last process on this machine left.
+#[derive(Clone, Copy, Default)]
+pub struct Found {
+    pub trusted: Option<Bookmark>,
+    /// Even one that cannot vouch for a disk shows that copied files are old, if they have not reached it.
+    pub any: Option<Bookmark>,
 }
 
 impl BookmarkFile {
@@ -40,12 +48,13 @@ impl BookmarkFile {
             Ok((path, file))
         };
         let file = open().inspect_err(|error| warn(root, error)).ok();
-        let found = file.as_ref().and_then(|(path, _)| decode(&fs::read(path).ok()?, last_run?));
+        let bytes = file.as_ref().and_then(|(path, _)| fs::read(path).ok()).unwrap_or_default();
+        let trusted = last_run.and_then(|run| decode(&bytes, run));
+        let found = Found { trusted, any: postcard::from_bytes(&bytes).ok() };
         BookmarkFile { file, run, found }
     }
 
-    /// What the last process left, if it can be trusted.
-    pub fn found(&self) -> Option<Bookmark> {
+    pub fn found(&self) -> Found {
         self.found
     }
 
@@ -125,7 +134,7 @@ mod tests {
     }
 
     fn is_found(root: &Path, name: &str, last_run: Option<u64>) -> bool {
-        BookmarkFile::open(root, name, last_run.map(RunId), RunId(9)).found().is_some()
+        BookmarkFile::open(root, name, last_run.map(RunId), RunId(9)).found().trusted.is_some()
     }
 
     #[test]

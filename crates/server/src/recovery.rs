@@ -8,8 +8,9 @@ use std::io;
 use std::sync::Arc;
 
 use waypoint_engine::Error::Damaged;
-use waypoint_node::{Bookmark, ClusterMap, Node, NodeId, Settings, StartError, Watermark};
+use waypoint_node::{ClusterMap, Node, NodeId, Settings, StartError, Watermark};
 
+use crate::bookmark::Found;
 use crate::clock::Clock;
 use crate::data_directory::DataDirectory;
 use crate::error::ServeError;
@@ -28,7 +29,7 @@ pub fn recover(
     map: &Arc<ClusterMap>,
     id: NodeId,
     data: &DataDirectory,
-    (watermark, bookmark): (&mut WatermarkFile, Option<Bookmark>),
+    (watermark, bookmark): (&mut WatermarkFile, Found),
     clock: &Clock,
     release: &str,
 ) -> Result<(Log<Directory>, DiskStore, Node), ServeError> {
@@ -58,7 +59,7 @@ fn start_from_log(
     map: &Arc<ClusterMap>,
     id: NodeId,
     data: &DataDirectory,
-    (watermark, bookmark): (&mut WatermarkFile, Option<Bookmark>),
+    (watermark, bookmark): (&mut WatermarkFile, Found),
     clock: &Clock,
     release: &str,
 ) -> Result<(Log<Directory>, DiskStore, Node), ServeError> {
@@ -90,9 +91,9 @@ fn start_from_log(
     stored.open_states(&store)?;
     // A log that has been set aside shows that the node has run, as well as the watermark does.
     stored.watermark = watermark.read().or(data.has_set_a_log_aside().then(Watermark::default));
-    stored.bookmark = bookmark;
-    let is_current = stored.has_reached_its_bookmark();
-    stored.watermark.iter_mut().for_each(|it| it.is_copy &= !is_current);
+    stored.bookmark = bookmark.trusted;
+    // No peer would correct a node that has a place's only copy.
+    stored.judge_copy(watermark.is_sealed() && data.copies().are_elsewhere(), bookmark.any);
     watermark.begin(stored.watermark.clone(), Watermark::of(&stored));
     match Node::new(settings.clone(), id, Arc::clone(map), stored, seed, clock.now()) {
         Err(StartError::OnlyCopyLost) => Err(ServeError::OnlyCopyLost {
@@ -158,7 +159,7 @@ mod tests {
                 &self.map,
                 NodeId(0),
                 &self.data,
-                (&mut WatermarkFile::new(&self.cluster, "n0", self.data.path()), None),
+                (&mut WatermarkFile::new(&self.cluster, "n0", self.data.path()), Found::default()),
                 &Clock::start(),
                 release,
             )

@@ -12,6 +12,10 @@
 //! which a file was made or last changed. So the watermark holds the times of its own making and writing, and the file
 //! `origin` in the data directory holds the time of its own making. It also holds its path, because a restore puts
 //! files back where they were. Files that are somewhere else have been moved, which loses nothing.
+//!
+//! `origin` is made anew as the log moves on, so an earlier one does not fit even if it is written over the original. A clean stop
+//! *seals* it. A copy of sealed files is all that the node had, unless the node has run again, and only its bookmark or its
+//! peers can show that (`node/src/halt.rs`).
 
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
@@ -40,11 +44,13 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const REFRESH_INTERVAL: Duration = Duration::from_millis(10);
 /// How far the file's time of change may be from the one in it, when the node itself wrote it.
 const WRITING_MILLIS_MAX: u64 = 250;
+/// A log that is never quiet renews the file `origin` this often.
+const ORIGIN_INTERVAL: Duration = Duration::from_secs(1);
 const NEVER_RETRACTED: u64 = 0;
 
 /// The cluster, the boot, when the file was made, the time of writing in milliseconds, and the watermark.
 type Contents = (String, Option<String>, Option<SystemTime>, i64, Watermark);
-/// When the file `origin` was made, and its path.
+/// When the file `origin` was made, and its path. The run that has sealed it follows, if any.
 type Origin = (SystemTime, Vec<u8>);
 
 /// Names one process of a node. It follows the watermark's checksum, for `bookmark.rs`.
@@ -70,6 +76,7 @@ pub struct WatermarkFile {
     /// Until the host sets this, the node counts as having the only copy.
     pub copies: CurrentCopies,
     origin_path: PathBuf,
+    origin_renewed_at: Instant,
     usual_path: PathBuf,
     usual: Arc<Mutex<Sink>>,
     /// Writes the usual file, unless the log would hang together with that anyway.
@@ -116,6 +123,7 @@ impl WatermarkFile {
             run,
             copies: Copies::OnlyHere.into(),
             origin_path: data.join("origin"),
+            origin_renewed_at: Instant::now(),
             usual: Arc::new(sink(usual_path.clone()).into()),
             usual_path,
             side_thread: None,
@@ -165,10 +173,22 @@ impl WatermarkFile {
 
     /// The process that last wrote the file, if that was since the machine booted.
     pub fn last_run(&self) -> Option<RunId> {
+        let (boot, run) = self.writer()?;
+        (boot.is_some() && boot == self.spare.boot).then_some(run)
+    }
+
+    fn writer(&self) -> Option<(Option<String>, RunId)> {
         let bytes = fs::read(self.path()).ok()?;
         let ((_, boot, ..), rest) = decode(&bytes)?;
-        let run = RunId(u64::from_le_bytes(*rest.first_chunk()?));
-        (boot.is_some() && boot == self.spare.boot).then_some(run)
+        Some((boot, RunId(u64::from_le_bytes(*rest.first_chunk()?))))
+    }
+
+    /// Whether the data is as a clean stop left it, and the watermark knows of no other run.
+    pub fn is_sealed(&self) -> bool {
+        let bytes = fs::read(&self.origin_path).unwrap_or_default();
+        postcard::from_bytes::<(Origin, Option<u64>)>(&bytes).is_ok_and(|(_, seal)| {
+            seal.is_some_and(|seal| self.writer().is_none_or(|(_, run)| run.0 == seal))
+        })
     }
 
     fn contents(&self) -> Option<Contents> {
@@ -179,7 +199,12 @@ impl WatermarkFile {
         let Some((_, _, made_at, written_at, _)) = self.contents() else { return false };
         fs::metadata(self.path()).is_ok_and(|file| {
             let changed_at = file.ctime() * 1000 + file.ctime_nsec() / 1_000_000;
-            file.created().ok() == made_at && changed_at.abs_diff(written_at) <= WRITING_MILLIS_MAX
+            // A write sets both times alike.
+            let is_backdated =
+                (file.mtime(), file.mtime_nsec()) != (file.ctime(), file.ctime_nsec());
+            !is_backdated
+                && file.created().ok() == made_at
+                && changed_at.abs_diff(written_at) <= WRITING_MILLIS_MAX
         })
     }
 
@@ -190,21 +215,29 @@ impl WatermarkFile {
     /// What the file `origin` holds, and what it would hold if it had been written where it is.
     fn origins(&self) -> Option<(Origin, Origin)> {
         let noted = postcard::from_bytes(&fs::read(&self.origin_path).ok()?).ok()?;
-        Some((noted, self.true_origin().ok()?))
+        Some((noted, self.true_origin(&self.origin_path).ok()?))
     }
 
-    fn true_origin(&self) -> io::Result<Origin> {
-        let path = fs::canonicalize(&self.origin_path)?;
-        Ok((fs::metadata(&path)?.created()?, path.into_os_string().into_encoded_bytes()))
+    fn true_origin(&self, file: &Path) -> io::Result<Origin> {
+        let path = fs::canonicalize(file)?.with_extension("");
+        Ok((fs::metadata(file)?.created()?, path.into_os_string().into_encoded_bytes()))
     }
 
-    /// Makes a new file, so that even a restore which overwrites files in place is noticed. A failure only
-    /// leaves the node unable to tell.
-    fn renew_origin(&self) -> io::Result<()> {
-        let _ = fs::remove_file(&self.origin_path);
-        let file = File::create(&self.origin_path)?;
-        let origin = postcard::to_stdvec(&self.true_origin()?);
-        file.write_all_at(&origin.map_err(io::Error::other)?, 0)
+    /// A failure only leaves the node unable to tell what has become of its files.
+    fn renew_origin(&mut self, seal: Option<RunId>) -> io::Result<()> {
+        self.origin_renewed_at = Instant::now();
+        let draft = self.origin_path.with_extension("new");
+        let file = File::create(&draft)?;
+        let origin = postcard::to_stdvec(&(self.true_origin(&draft)?, seal.map(|run| run.0)));
+        file.write_all_at(&origin.map_err(io::Error::other)?, 0)?;
+        fs::rename(draft, &self.origin_path)
+    }
+
+    /// Call this when the log takes no more writes. Files that no sync has vouched for stay as they were found.
+    pub fn seal(&mut self) {
+        if self.opened.is_none() {
+            let _ = self.renew_origin(Some(self.run));
+        }
     }
 
     fn read_file(&self) -> Option<Watermark> {
@@ -244,8 +277,13 @@ impl WatermarkFile {
         let is_first = self.opened.take().map(|opened| self.watermark = opened).is_some();
         let was_alone = !self.watermark.has_peers;
         let has_changed = writes.filter(|write| self.watermark.note(write)).count() > 0;
-        if is_first || (was_alone && self.watermark.has_peers) {
-            let _ = self.renew_origin();
+        if self.watermark.is_exact {
+            // The first commit after a quiet time does not wait for a new file.
+            self.origin_renewed_at = Instant::now();
+        }
+        let is_due = has_changed && self.origin_renewed_at.elapsed() >= ORIGIN_INTERVAL;
+        if is_first || is_due || (was_alone && self.watermark.has_peers) {
+            let _ = self.renew_origin(None);
         }
         let is_alone = !self.copies.are_elsewhere();
         if is_first || (has_changed && is_alone && self.side_thread.is_some()) {
@@ -265,6 +303,7 @@ impl WatermarkFile {
     pub fn catch_up(&mut self) {
         if self.is_behind() {
             self.write(true, Need::Written);
+            let _ = self.renew_origin(None);
         }
     }
 
@@ -490,6 +529,27 @@ mod tests {
             }
         }
         assert!(file.read().unwrap().is_copy);
+    }
+
+    #[test]
+    fn files_are_sealed_only_from_a_clean_stop_until_the_next_sync() {
+        let mut machine = Machine::new();
+        let data = machine.root.path().join("data");
+        fs::create_dir(&data).unwrap();
+        let mut file = machine.start();
+        file.seal();
+        assert!(!file.is_sealed());
+        file.note([&entry_of(1)].into_iter());
+        file.catch_up();
+        assert!(!file.is_sealed());
+        file.seal();
+        assert_eq!(machine.start().is_sealed(), fs::metadata(&data).unwrap().created().is_ok());
+
+        let sealed = fs::read(&file.origin_path).unwrap_or_default();
+        machine.run(entry_of(2), true);
+        assert!(!machine.start().is_sealed());
+        fs::write(&file.origin_path, sealed).unwrap();
+        assert!(!machine.start().is_sealed());
     }
 
     #[test]

@@ -13,6 +13,7 @@ use super::Node;
 use crate::disk::{BlobKey, GroupId, Stored, Watermark, Write};
 use crate::halt::Halt;
 use crate::now::Now;
+use crate::provenance::MOVED;
 use crate::writer::Writer;
 
 /// By this time the node's peers have excluded it, so it needs both of them to take part again in any case.
@@ -25,6 +26,16 @@ pub(super) fn find(stored: &Stored, writer: &mut Writer) -> Option<Watermark> {
     let data = postcard::to_stdvec(&watermark).expect("writing to a vector cannot fail");
     writer.write(Write::PutBlob { key: BlobKey::Loss, data: data.into() });
     Some(watermark.clone())
+}
+
+/// Each replica on moved files stores that fact until it has recovered.
+pub(super) fn mark_if_moved(stored: &mut Stored, writer: &mut Writer) {
+    for (&group, replica) in stored.groups.iter_mut().filter(|_| stored.is_moved) {
+        if replica.provenance.lost.is_none() && replica.last_position() > MOVED {
+            replica.provenance.lost = Some(MOVED);
+            writer.write(Write::Provenance { group, provenance: replica.provenance });
+        }
+    }
 }
 
 /// Whether a newer map shows that a disk dates from before one of its groups grew from a single replica.

@@ -178,6 +178,7 @@ impl Node {
             return Err(StartError::Removed(me));
         }
         let loss = losses::find(&stored, &mut writer);
+        losses::mark_if_moved(&mut stored, &mut writer);
         let has_peers = topology.map.nodes.len() > 1 || Watermark::of(&stored).has_peers;
         // A restored node halts instead, because the cluster may have grown since, and then its peers call.
         if loss.as_ref().is_some_and(|it| !it.is_copy) && !has_peers {

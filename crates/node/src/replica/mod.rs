@@ -109,6 +109,8 @@ pub struct Replica {
     talks: Talks,
     /// Why the last answers did not let recovery go on.
     halt: Option<Halt>,
+    /// Where the log ended when it was opened, if its files had been moved.
+    moved_at: Option<Position>,
     /// The peers that have said, since they last started, that their history is another.
     other_histories: BTreeMap<NodeId, History>,
     /// The barrier that this replica last proposed in its epoch.
@@ -197,6 +199,7 @@ impl Replica {
             is_intact: false,
             is_steady: false,
             halt: None,
+            moved_at: None,
             other_histories: BTreeMap::new(),
             ask_at: view.now,
             exclusion: Exclusion::new(stored.exclusion.clone()),

@@ -11,7 +11,7 @@ use super::view::View;
 use crate::disk::{StoredGroup, Write};
 use crate::halt::{Halt, find_halt};
 use crate::packet::{Item, RaftMessage};
-use crate::provenance::{ANY_POSITION, History, Provenance, Reach};
+use crate::provenance::{ANY_POSITION, History, MOVED, Provenance, Reach};
 use crate::recovery::{Answer, Recovery};
 
 impl Replica {
@@ -44,6 +44,7 @@ impl Replica {
         if configuration.members().eq([view.me]) && provenance.history.id != 0 {
             provenance.history.id = self.new_history_id();
         }
+        self.moved_at = (provenance.lost == Some(MOVED)).then(|| stored.last_position());
         self.outputs.provenance = stored.provenance;
         self.set_provenance(provenance);
         if !is_first_run {
@@ -77,6 +78,10 @@ impl Replica {
     pub(super) fn own_answer(&self, view: &View) -> Answer {
         // A learner cannot lead, so a peer might never be able to catch up with it.
         let (mut position, mut provenance) = (self.raft.last_position(), self.outputs.provenance);
+        // The first to recover must not pass for a replica that has stayed, and so outdate the others.
+        if self.moved_at == Some(position) {
+            provenance.lost = provenance.lost.or(Some(MOVED));
+        }
         if self.slots.configuration.learner() == Some(view.me) {
             (position, provenance.lost) = (Position::default(), Some(Position::default()));
         }

@@ -182,6 +182,7 @@ impl<F: Files> Writer<F> {
                 Ok(batch) => Some(batch),
                 Err(RecvTimeoutError::Timeout) => self.tidy()?,
                 Err(RecvTimeoutError::Disconnected) => {
+                    self.watermark.iter_mut().for_each(WatermarkFile::seal);
                     return unless_full(self.log.add_end_marker());
                 }
             };
