@@ -5,15 +5,24 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use waypoint_map::{Audit, ClusterMap, Edit};
 use waypoint_place::{
-    AuditCommand, ClosedBatches, Command, Directory, Era, Fact, Phase, PlaceId, Recollection,
-    Reply, Standing, VERSION_14,
+    AuditCommand, ClosedBatches, Command, Decided, Directory, Era, Fact, KnownLaunch, Phase,
+    PlaceId, Recollection, Reply, Sequence, Standing, VERSION_14,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct AuditTask {
     round: Round,
     place: PlaceId,
-    reconciles: bool,
+    /// It is `None` while the place is only asked what it remembers.
+    reconciles: Option<Gap>,
+}
+
+/// Why the facts may be incomplete. An agent that left an audited place may have gone on through a place that cannot say so.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Gap {
+    None,
+    LostIn(Era),
+    Forgotten,
 }
 
 /// The questions are asked again whenever this changes.
@@ -39,7 +48,11 @@ pub struct Auditor {
     closed: Vec<ClosedBatches>,
     /// The last phase of a loss recovery that every place must have finished.
     finished: (Era, Phase),
-    reconciled: BTreeSet<PlaceId>,
+    /// Each with the widest gap that it has been told of.
+    reconciled: BTreeMap<PlaceId, Gap>,
+    /// The places that have answered, and are known to remember all that they have passed on.
+    reliable: BTreeSet<PlaceId>,
+    has_one_forgotten: bool,
 }
 
 impl Auditor {
@@ -49,11 +62,12 @@ impl Auditor {
         if self.round != round {
             *self = Auditor { round, ..Auditor::default() };
         }
-        let reconciles = directory.living().all(|place| self.recalled.contains(&place));
+        let have_all_answered = directory.living().all(|place| self.recalled.contains(&place));
+        let reconciles = have_all_answered.then(|| self.gap(map));
         let task = |place, command| {
             (AuditTask { round, place, reconciles }, (place, Command::Audit(command)))
         };
-        if reconciles {
+        if have_all_answered {
             // These are repeated until the audit has ended, in case the edit that ends it is lost.
             let reconcile = |it: &PlaceId| task(*it, self.reconciliation(map, &directory, *it));
             return audit.places.iter().map(reconcile).collect();
@@ -64,7 +78,38 @@ impl Auditor {
             false => AuditCommand::Recall(audit.places.clone()),
         };
         let unasked = directory.living().filter(|place| !self.recalled.contains(place));
-        unasked.map(|place| task(place, recall.clone())).collect()
+        let recall_at = |place| match recall {
+            AuditCommand::Recall(_) if audit.places.contains(&place) => {
+                AuditCommand::Recall(directory.living().collect())
+            }
+            _ => recall.clone(),
+        };
+        unasked.map(|place| task(place, recall_at(place))).collect()
+    }
+
+    fn gap(&self, map: &ClusterMap) -> Gap {
+        match &map.loss_recovery {
+            _ if self.has_one_forgotten => Gap::Forgotten,
+            Some(it) if it.lost.iter().any(|lost| !self.reliable.contains(lost)) => {
+                Gap::LostIn(it.era)
+            }
+            _ => Gap::None,
+        }
+    }
+
+    /// Format 13 can tell a place only of its own offers. So its verdicts are checked here, and if it lacks one, it is
+    /// told of an offer that it cannot have made, at which every release halts.
+    fn as_offer(&self, fact: &Fact) -> Option<Decided> {
+        match *fact {
+            Fact::Offered(offer) => Some(offer),
+            Fact::Answered { latest: Decided { from, to, sequence }, .. } => {
+                let covers = |it: &Fact| matches!(it, Fact::Offered(it) if it.to == to && it.sequence >= sequence);
+                let is_remembered = self.facts.get(&from).is_some_and(|all| all.iter().any(covers));
+                let impossible = Decided { from: to, to: from, sequence: Sequence(u64::MAX) };
+                (!is_remembered).then_some(impossible)
+            }
+            _ => None,
+        }
     }
 
     fn reconciliation(
@@ -82,8 +127,7 @@ impl Auditor {
             _ => true,
         });
         if self.round.cluster_version < VERSION_14 {
-            let offer = |fact: &_| if let Fact::Offered(it) = fact { Some(*it) } else { None };
-            return AuditCommand::Reconcile(own.filter_map(offer).collect());
+            return AuditCommand::Reconcile(own.filter_map(|it| self.as_offer(it)).collect());
         }
         let is_counted = |it| map.loss_recovery.as_ref().is_none_or(|all| !all.lost.contains(&it));
         let counted = directory.losses().filter(|(lost, _)| is_counted(*lost));
@@ -98,7 +142,14 @@ impl Auditor {
         let closed = self.closed.iter().cloned().map(Fact::Closed);
         let tables = map.tables().into_iter().filter(|_| !directory.is_registry(place));
         let all = own.cloned().chain(of_map).chain(closed).chain(tables.map(Fact::Table));
-        AuditCommand::ReconcileAll(all.collect())
+        let unaccounted = match self.gap(map) {
+            Gap::None => None,
+            // No place is left where its agents could have gone on.
+            _ if directory.living().all(|it| it == place || directory.is_registry(it)) => None,
+            Gap::LostIn(era) => Some(Fact::Unaccounted { lost_in: Some(era) }),
+            Gap::Forgotten => Some(Fact::Unaccounted { lost_in: None }),
+        };
+        AuditCommand::ReconcileAll(all.chain(unaccounted).collect())
     }
 
     pub fn handle_reply(
@@ -111,11 +162,24 @@ impl Auditor {
         let audit = map.audit.as_ref().filter(is_current)?;
         match reply {
             Reply::Decided(decided) => {
-                self.note(task.place, decided.into_iter().map(|it| (it.from, Fact::Offered(it))))
+                let fact = |it: Decided| match it.from == task.place
+                    && it.to != task.place
+                    && audit.places.contains(&it.to)
+                {
+                    true => (it.to, Fact::Answered { latest: it, unsettled: BTreeSet::new() }),
+                    false => (it.from, Fact::Offered(it)),
+                };
+                self.note(task.place, decided.into_iter().map(fact))
             }
             Reply::Recollection(recollection) => {
                 let Recollection { facts, closed, reached: (era, phase) } = *recollection;
-                self.note(task.place, facts.into_iter());
+                // A mark in the same log as its launch is just as old, so it is no sign of a missed message.
+                let shares_log = |home| matches!(map.replicas(home), only @ [_] if only == map.replicas(task.place));
+                let is_idle = |fact: &Fact| matches!(*fact, Fact::Marked { home, mark: KnownLaunch::HAS_MAIL, .. } if shares_log(home));
+                self.note(task.place, facts.into_iter().filter(|(_, fact)| !is_idle(fact)));
+                if !audit.places.contains(&task.place) {
+                    self.reliable.insert(task.place);
+                }
                 if !self.closed.contains(&closed) {
                     self.closed.push(closed);
                 }
@@ -124,10 +188,19 @@ impl Auditor {
                 let earlier = earlier.take_while(|it| *it < phase);
                 self.finished = earlier.map(|it| (era, it)).fold(self.finished, Ord::max);
             }
-            Reply::Done if task.reconciles => drop(self.reconciled.insert(task.place)),
+            Reply::Done | Reply::DoneInPart if let Some(gap) = task.reconciles => {
+                let told = self.reconciled.entry(task.place).or_insert(gap);
+                *told = gap.max(*told);
+                match reply {
+                    Reply::Done => drop(self.reliable.insert(task.place)),
+                    _ => self.has_one_forgotten = true,
+                }
+            }
             _ => {}
         }
-        audit.places.is_subset(&self.reconciled).then_some(Edit::FinishAudit(audit.number))
+        let gap = self.gap(map);
+        let is_done = audit.places.iter().all(|it| self.reconciled.get(it) >= Some(&gap));
+        is_done.then_some(Edit::FinishAudit(audit.number))
     }
 
     fn note(&mut self, from: PlaceId, facts: impl Iterator<Item = (PlaceId, Fact)>) {

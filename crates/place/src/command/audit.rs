@@ -11,13 +11,14 @@ use crate::ids::{Era, LaunchKey, Name, PlaceId, Sequence};
 /// Each variant's comment begins with its reply. A cluster of format 13 has only the first two.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AuditCommand {
-    /// `Decided`, for the channels from these places.
+    /// `Decided`, for the channels from these places, and for the place's own channels to them.
     Recall(BTreeSet<PlaceId>),
     /// `Done`, once the place can no longer issue any of these numbers a second time.
     Reconcile(Vec<Decided>),
     /// `Recollection`, about these places: the audited ones, and those that they answer for.
     RecallAll(BTreeSet<PlaceId>),
-    /// `Done`, once the place agrees with all these facts, or has halted.
+    /// `Done`, once the place agrees with all these facts, or has halted. It is `DoneInPart` if the place may have
+    /// forgotten something that it sent, and with that where it came from.
     ReconcileAll(Vec<Fact>),
 }
 
@@ -64,4 +65,8 @@ pub enum Fact {
     },
     Closed(ClosedBatches),
     Table(Name),
+    /// Another place cannot say what it took from this one and passed on. That place has forgotten it, or was lost in this era.
+    Unaccounted {
+        lost_in: Option<Era>,
+    },
 }

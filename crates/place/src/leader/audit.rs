@@ -53,16 +53,21 @@ impl Leader {
         }
         let state = self.draft.state();
         match command {
-            AuditCommand::Recall(sources) => Reply::Decided(state.decided_from(&sources)),
+            AuditCommand::Recall(sources) => Reply::Decided(state.decided_with(&sources)),
             AuditCommand::RecallAll(places) => {
                 Reply::Recollection(Box::new(state.recollection_of(&places)))
             }
             AuditCommand::Reconcile(decided) => {
-                self.reconcile(decided.into_iter().map(Fact::Offered).collect())
+                self.reconcile(decided.into_iter().map(Fact::Offered).collect());
+                Reply::Done
             }
             // A late copy might bring back a table that has been dropped since.
             AuditCommand::ReconcileAll(_) if !self.is_audited => Reply::Rejected(Rejection::Busy),
-            AuditCommand::ReconcileAll(facts) => self.reconcile(facts),
+            AuditCommand::ReconcileAll(facts) => {
+                let has_gaps = facts.iter().any(|fact| state.may_have_passed_on(fact));
+                self.reconcile(facts);
+                if has_gaps { Reply::DoneInPart } else { Reply::Done }
+            }
         }
     }
 
@@ -74,7 +79,7 @@ impl Leader {
         !self.is_halted() && !self.is_audited && waiting.any(|from| sources.contains(from))
     }
 
-    fn reconcile(&mut self, facts: Vec<Fact>) -> Reply {
+    fn reconcile(&mut self, facts: Vec<Fact>) {
         if !self.is_halted() && facts.iter().any(|fact| self.draft.state().is_refuted_by(fact)) {
             self.draft.change(Change::Halt);
         }
@@ -82,7 +87,6 @@ impl Leader {
             facts.into_iter().for_each(|fact| self.learn_again(fact));
             self.doubt_waiting_requests();
         }
-        Reply::Done
     }
 
     fn learn_again(&mut self, fact: Fact) {
@@ -106,6 +110,7 @@ impl Leader {
             | Fact::Offered(_)
             | Fact::Answered { .. }
             | Fact::Recovered { .. }
+            | Fact::Unaccounted { .. }
             | Fact::Retirements(_) => {}
         }
     }

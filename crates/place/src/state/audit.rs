@@ -10,13 +10,20 @@ use crate::home::Known;
 use crate::ids::{Era, PlaceId, Sequence};
 
 impl State {
-    pub(crate) fn decided_from(&self, sources: &BTreeSet<PlaceId>) -> Vec<Decided> {
+    fn decided_from(&self, sources: &BTreeSet<PlaceId>) -> Vec<Decided> {
         let decided = self.homes_held().flat_map(|(&to, home)| {
             sources.iter().filter_map(move |&from| {
                 Some(Decided { from, to, sequence: home.inbound.latest(from)?.0 })
             })
         });
         decided.collect()
+    }
+
+    /// As much of a recollection as format 13 can carry.
+    pub(crate) fn decided_with(&self, places: &BTreeSet<PlaceId>) -> Vec<Decided> {
+        let others = places.iter().filter(|to| !self.homes.contains_key(to));
+        let answered = others.filter_map(|to| self.latest_answered_by(*to));
+        self.decided_from(places).into_iter().chain(answered).collect()
     }
 
     pub(crate) fn recollection_of(&self, places: &BTreeSet<PlaceId>) -> Recollection {
@@ -35,12 +42,16 @@ impl State {
         }
     }
 
-    fn answered_by(&self, to: PlaceId) -> Option<Fact> {
+    fn latest_answered_by(&self, to: PlaceId) -> Option<Decided> {
         let next = self.outbox.next.get(to);
         let mut issued = (Era::of(next).first_sequence().0..next.0).map(Sequence);
         let sequence = issued.rfind(|it| self.outbox.get(to, *it).is_none())?;
+        Some(Decided { from: self.id, to, sequence })
+    }
+
+    fn answered_by(&self, to: PlaceId) -> Option<Fact> {
+        let latest @ Decided { sequence, .. } = self.latest_answered_by(to)?;
         let unsettled = self.outbox.towards(to).map(|(it, _)| it).take_while(|it| *it < sequence);
-        let latest = Decided { from: self.id, to, sequence };
         Some(Fact::Answered { latest, unsettled: unsettled.collect() })
     }
 
@@ -60,8 +71,31 @@ impl State {
             Fact::Retirements(count) => self.retirements() < count,
             // Those launches have ended, and would run again with nobody to read their outcomes.
             Fact::Closed(ref closed) => closed.forgotten.iter().any(|it| self.running_in(&it) > 0),
+            Fact::Unaccounted { lost_in } => {
+                lost_in.is_none_or(|era| self.loss_recovery.era() < era) && self.has_work()
+            }
             Fact::Marked { .. } | Fact::Table(_) => false,
         }
+    }
+
+    /// Whether the fact shows that the place may have passed on something of which this state has no trace.
+    pub(crate) fn may_have_passed_on(&self, fact: &Fact) -> bool {
+        match fact {
+            Fact::Offered(_) | Fact::Recovered { .. } | Fact::Retirements(_) => {
+                self.is_refuted_by(fact)
+            }
+            Fact::Answered { .. }
+            | Fact::Marked { .. }
+            | Fact::Closed(_)
+            | Fact::Table(_)
+            | Fact::Unaccounted { .. } => false,
+        }
+    }
+
+    /// Whether anything here may have left since.
+    fn has_work(&self) -> bool {
+        let it = self.summary();
+        it.agents + it.in_doubt + it.servers + it.mailboxes + it.launches_waiting > 0
     }
 
     fn lacks_verdicts(&self, latest: Decided, unsettled: &BTreeSet<Sequence>) -> bool {

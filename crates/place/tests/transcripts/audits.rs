@@ -34,7 +34,12 @@ impl World {
         std::mem::take(&mut self.wire).iter().for_each(|late| self.deliver(late));
         for _ in 0..2 {
             let reconcile = Command::Audit(AuditCommand::ReconcileAll(facts.clone()));
-            assert_eq!(self.ask(at, reconcile), Reply::Done);
+            let reply = self.ask(at, reconcile);
+            let has_halted = self.summary(at).is_halted;
+            assert!(
+                reply == Reply::Done || (reply == Reply::DoneInPart && has_halted),
+                "{reply:?}"
+            );
         }
         self.set_audited(&[]);
         self.fail_over(at);
