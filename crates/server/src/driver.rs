@@ -50,6 +50,7 @@ const BLOCKED_STEPS_PER_THREAD: usize = 6;
 const CHECKPOINT_THREADS_MAX: usize = 2;
 /// So many clients' reads may wait for the disk at once.
 const READ_THREADS_MAX: usize = 16;
+const SET_ASIDE_THREADS_MAX: usize = 64;
 
 /// The thread pools that run the node's jobs.
 ///
@@ -115,7 +116,8 @@ impl Workers {
             checkpoints: Pool::new("checkpoint", checkpoint_threads_max, WORKER_NICENESS),
             reads: Pool::new("read", READ_THREADS_MAX, 0),
             handed_in: Arc::default(),
-            lost_replicas: Pool::new("lost replicas", 1, WORKER_NICENESS),
+            // One that waits for space must not hold up another that fits.
+            lost_replicas: Pool::new("lost replicas", SET_ASIDE_THREADS_MAX, WORKER_NICENESS),
         }
     }
 
@@ -368,8 +370,10 @@ impl Driver {
                 Output::Forked(map) => self.start_afresh(&map),
                 Output::ForeignMap(from) => tracing::warn!(
                     event = "foreign_map",
-                    "{from} has a map from another history of this cluster, so it is ignored. If \
-                     the other machines have been put back, stop {from}, and move its data aside"
+                    "{from} has a map from another history of this cluster, with other nodes, places or \
+                     replicas, so it is ignored. It may have writes that no other node has. To keep \
+                     them, start the machines that were put back on their latest disks. To give them \
+                     up, stop {from}, and move its data aside"
                 ),
                 Output::SetAside { place, state } => self.set_aside(place, state),
                 Output::Bookmark(bookmark) => halt_if_stale(self.bookmark.keep(bookmark)),

@@ -6,9 +6,11 @@
 //! lost/depot-3/copies/monday.jsonl      the same for the outcomes that it kept as a witness
 //! ```
 //!
-//! A place that has retired with `drop_tables` leaves only its tables, under `dropped/`.
+//! A place that has retired with `drop_tables` leaves only its tables, under `dropped/`. One that only an abandoned history
+//! of the cluster has goes under `abandoned/`.
 //!
-//! The node keeps the replica's state in its log until the files are durable, and never deletes them.
+//! The node keeps the replica's state in its log until the files are durable, and never deletes them. It begins
+//! them only when they fit. The operator gives them up by making their folder.
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
@@ -16,6 +18,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde_json::Value;
 use twox_hash::XxHash3_64;
 use waypoint_place::{Directory, Name, Outcome, PlaceId, Standing, State};
@@ -24,24 +27,51 @@ use crate::data_directory::create_durably;
 use crate::http::publish_outcome;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// The files leave the node's other places this much space, or as much as they take themselves.
+const SPARED_BYTES: u64 = 64 << 20;
 const FILE_NAME_BYTES_MAX: usize = 100;
+
+/// Places take turns to write, so that each sees how much space the others have left.
+static TURN: Mutex<()> = Mutex::new(());
 
 /// Returns once the files are durable, however long a full or failing disk delays that.
 pub fn set_aside(data_path: &Path, directory: &Directory, place: PlaceId, state: &State) {
     let name = directory.name(place);
-    let is_lost = matches!(directory.standing(place), Standing::Lost { .. });
-    let path = data_path.join(if is_lost { "lost" } else { "dropped" }).join(file_name(name));
+    let (folder, is_lost) = match directory.standing(place) {
+        Standing::Retired { .. } => ("dropped", false),
+        Standing::Lost { .. } => ("lost", true),
+        Standing::Open | Standing::Retiring | Standing::Registry => ("abandoned", true),
+    };
+    let path = data_path.join(folder).join(file_name(name));
     if state.summary().rows == 0 && outcomes_of(state, is_lost).next().is_none() {
         return;
     }
-    while let Err(error) = write_all(&path, directory, name, state, is_lost) {
-        // A draft that has filled the disk must not keep the node's other places from writing.
-        fs::remove_dir_all(path.with_added_extension("new")).ok();
-        let path = path.display();
-        tracing::error!("what is left of {name} cannot be written to {path} yet: {error}");
+    let lines = |emit: Emit<'_>| for_each_line(directory, name, state, is_lost, emit);
+    let size_bytes = size_of_lines(lines);
+    let needed_bytes = size_bytes + size_bytes.min(SPARED_BYTES);
+    loop {
+        let folder = path.display();
+        match write_if_it_fits(data_path, &path, needed_bytes, lines) {
+            Ok(true) => break,
+            Ok(false) => tracing::warn!(
+                event = "replica_awaits_space",
+                "this node keeps its replica of {name} until {} MiB are free for {folder}. Free some \
+                 space, or make that folder, empty, to give the data up",
+                needed_bytes.div_ceil(1 << 20)
+            ),
+            Err(error) => {
+                tracing::error!("what is left of {name} cannot be written to {folder} yet: {error}")
+            }
+        }
         std::thread::sleep(RETRY_INTERVAL);
+        if fs::read_dir(&path).is_ok_and(|mut files| files.next().is_none()) {
+            return;
+        }
     }
     let what = match is_lost {
+        true if folder == "abandoned" => {
+            "was added in a history that the cluster has abandoned. The rows and results"
+        }
         true => "has been declared lost. The rows and results",
         false => "has retired without saving its tables. The rows",
     };
@@ -62,34 +92,59 @@ fn outcomes_of(
     own.chain(copies).take_while(move |_| is_lost)
 }
 
-/// The directory appears under its name only when it is whole.
-fn write_all(
-    path: &Path,
+/// Takes a line, with its folder and the name of its table or batch.
+type Emit<'a> = &'a mut dyn FnMut(&'static str, &str, String) -> io::Result<()>;
+
+fn for_each_line(
     directory: &Directory,
     name: &str,
     state: &State,
     is_lost: bool,
+    emit: Emit<'_>,
 ) -> io::Result<()> {
-    if path.exists() {
-        return Ok(());
-    }
-    let draft = path.with_added_extension("new");
-    if draft.exists() {
-        fs::remove_dir_all(&draft)?;
-    }
-    let (mut files, place) = (Files { root: &draft, open: None }, Value::from(name));
+    let place = Value::from(name);
     state.for_each_row(|table, key, value| {
-        let (file, key) = (files.get("tables", table)?, Value::from(key));
-        writeln!(file, r#"{{"place":{place},"key":{key},"value":{value}}}"#)
+        let key = Value::from(key);
+        emit("tables", table, format!(r#"{{"place":{place},"key":{key},"value":{value}}}"#))
     })?;
     for (kind, batch, outcome) in outcomes_of(state, is_lost) {
         if let Ok(outcome) = publish_outcome(directory, &outcome) {
-            writeln!(files.get(kind, batch)?, "{}", serde_json::to_string(&outcome)?)?;
+            emit(kind, batch, serde_json::to_string(&outcome)?)?;
         }
     }
-    files.close()?;
+    Ok(())
+}
+
+fn size_of_lines(lines: impl Fn(Emit<'_>) -> io::Result<()>) -> u64 {
+    let (_turn, mut bytes) = (TURN.lock(), 0);
+    // The writing meets any error again.
+    let _ = lines(&mut |_, _, line| {
+        bytes += line.len() as u64 + 1;
+        Ok(())
+    });
+    bytes
+}
+
+/// Returns whether the directory is there. It appears under its name only when it is whole.
+fn write_if_it_fits(
+    data_path: &Path,
+    path: &Path,
+    needed_bytes: u64,
+    lines: impl Fn(Emit<'_>) -> io::Result<()>,
+) -> io::Result<bool> {
+    let (_turn, draft) = (TURN.lock(), path.with_added_extension("new"));
+    if draft.exists() {
+        fs::remove_dir_all(&draft)?;
+    }
+    if path.exists() || crate::store::free_bytes(data_path) < needed_bytes {
+        return Ok(path.exists());
+    }
+    let mut files = Files { root: &draft, open: None };
+    let written = lines(&mut |kind, name, line| writeln!(files.get(kind, name)?, "{line}"));
+    // A draft that has filled the disk must not keep the node's other places from writing.
+    written.and_then(|()| files.close()).inspect_err(|_| _ = fs::remove_dir_all(&draft))?;
     fs::rename(&draft, path)?;
-    path.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
+    path.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all()).map(|()| true)
 }
 
 /// Appends to files, of which one is open at a time.

@@ -112,8 +112,12 @@ impl DiskStore {
     }
 
     fn free_bytes(&self) -> u64 {
-        measure(&self.path).map_or(u64::MAX, |it| it.f_bavail.saturating_mul(it.f_frsize))
+        free_bytes(&self.path)
     }
+}
+
+pub fn free_bytes(path: &Path) -> u64 {
+    measure(path).map_or(u64::MAX, |it| it.f_bavail.saturating_mul(it.f_frsize))
 }
 
 /// A file system that has no fixed size reports none.
