@@ -23,7 +23,11 @@ impl Client {
         let started = Instant::now();
         loop {
             let status = self.status().await?;
-            match describe_problem(&status).or(unfinished_change(&self.map().await)) {
+            let (mut problem, map) = (describe_problem(&status), self.map().await);
+            if problem.is_none() {
+                problem = unfinished_change(&self.map_if_put_back().await.unwrap_or(map));
+            }
+            match problem {
                 Some(_) if started.elapsed() < REPORT_AFTER => {}
                 Some(awaited) => self.report_waiting(&awaited),
                 None => return self.wait_for_service().await.map(|()| status),

@@ -71,14 +71,27 @@ impl Client {
             timeout(REFRESH_TIMEOUT, async { while tries.next().await == Some(false) {} }).await;
     }
 
+    async fn confirmed_map(&self) -> Result<ClusterMap> {
+        let mut request = Request::new(Method::GET, &["map"]);
+        request.path += "?current=true";
+        self.call(&mut Route::anywhere(), &request).await
+    }
+
+    /// The map that the metadata group confirms, if that is behind the client's own. The cluster has then gone on from
+    /// old disks, and the client's map is from the history that it has abandoned.
+    pub async fn map_if_put_back(&self) -> Option<ClusterMap> {
+        let own = self.nodes.map_cache();
+        let confirmed = timeout(REFRESH_TIMEOUT, self.confirmed_map()).await.ok()?.ok()?;
+        (confirmed.version < own.map.version || confirmed.nodes.len() < own.map.nodes.len())
+            .then_some(confirmed)
+    }
+
     /// A directory that shows every change to the places that was complete before this call. It waits
     /// for as long as no node can confirm that.
     pub(crate) async fn current_directory(&self) -> Result<Arc<Directory>> {
-        let mut request = Request::new(Method::GET, &["map"]);
-        request.path += "?current=true";
         for _ in 0..DISAGREEMENTS_MAX {
             let before = self.nodes.map_cache();
-            let confirmed = MapCache::new(self.call(&mut Route::anywhere(), &request).await?)?;
+            let confirmed = MapCache::new(self.confirmed_map().await?)?;
             let agrees = confirmed.listings().eq(before.listings());
             self.nodes.adopt(confirmed);
             if agrees || !Arc::ptr_eq(&before, &self.nodes.map_cache()) {

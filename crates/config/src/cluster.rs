@@ -122,12 +122,21 @@ impl Cluster {
 
     /// Atomically replaces the map in `cluster.json`, if this one is newer. It takes a lock,
     /// because a node and a command may do this at the same time.
-    pub fn record_map(&mut self, mut map: ClusterMap) -> Result<(), Error> {
+    pub fn record_map(&mut self, map: ClusterMap) -> Result<(), Error> {
+        self.record_below(map.version, map)
+    }
+
+    /// Records a map although it is older, because the cluster has abandoned the other's history.
+    pub fn replace_map(&mut self, abandoned: &ClusterMap, map: ClusterMap) -> Result<(), Error> {
+        self.record_below(abandoned.version + 1, map)
+    }
+
+    fn record_below(&mut self, version: u64, mut map: ClusterMap) -> Result<(), Error> {
         let _lock = files::lock(self.dir())?;
         *self = Cluster::open(self.dir())?;
         // A node that is added again replaces its namesake, whose history may have got further.
         let has_namesake = map.node_ids().any(|node| map.has_namesake_in(self.map(), node));
-        if map.version <= self.map().version && !has_namesake {
+        if version <= self.map().version && !has_namesake {
             return Ok(());
         }
         // Most routes send the map without them.

@@ -88,7 +88,11 @@ async fn add(
 ) -> Result<NodeEntry, Error> {
     let _turn = cluster.lock_credentials()?;
     // This also reads what the command before this one has recorded.
-    cluster.record_map(client.map().await)?;
+    let known = client.map().await;
+    match client.map_if_put_back().await {
+        Some(current) => cluster.replace_map(&known, current)?,
+        None => cluster.record_map(known)?,
+    }
     let node = cluster.prepare_node(cluster.map(), host, region, port)?;
     let id = NodeId(cluster.map().nodes.len() as u32);
     // The certificate comes first, in case this command is interrupted. But one that is there already
