@@ -83,6 +83,8 @@ pub enum Edit {
     Outdate(u64),
     /// Takes back the leave to drop a retiring place's tables unsaved, unless it is too late.
     KeepTables(PlaceId),
+    /// Raises the version by one, unless it is past this one. An edit is repeated until it changes nothing.
+    Overtake(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -195,6 +197,8 @@ impl ClusterMap {
                 }
             }
             Edit::Outdate(version) => next.version += u64::from(self.version == version),
+            Edit::Overtake(version) if self.version > version => {}
+            Edit::Overtake(_) => next.directory_version = self.version + 1,
             Edit::KeepTables(place) => {
                 let is_handing_over = self.handover.is_some_and(|it| it.place == place);
                 next.entry_mut(place)?.drops_tables &=

@@ -20,9 +20,22 @@ use crate::{ClusterMap, METADATA_GROUP, NodeId, Survey};
 pub struct DiskId(pub u64);
 
 impl DiskId {
+    /// The bits that tell apart the runs of a disk that has had no map yet.
+    const RUN_MASK: u64 = (1 << 24) - 1;
+
+    /// The same disk in another run.
+    pub fn with_run_of(self, other: DiskId) -> DiskId {
+        DiskId(self.0 & !DiskId::RUN_MASK | other.0 & DiskId::RUN_MASK)
+    }
+
     /// It has only as many bits as survive in a JSON reader that takes every number for a float.
     pub fn from_random(bytes: [u8; 8]) -> DiskId {
         DiskId(u64::from_le_bytes(bytes) >> (u64::BITS - f64::MANTISSA_DIGITS))
+    }
+
+    /// The inverse of [`DiskId::from_random`].
+    pub fn to_bytes(self) -> [u8; 8] {
+        (self.0 << (u64::BITS - f64::MANTISSA_DIGITS)).to_le_bytes()
     }
 }
 
@@ -47,8 +60,8 @@ impl Founding {
         self.founders.get(&node).is_some_and(|it| it.disk == disk && it.groups.contains(&group))
     }
 
-    pub fn names(&self, node: NodeId, disk: DiskId) -> bool {
-        self.founders.get(&node).is_some_and(|founder| founder.disk == disk)
+    pub fn disk_of(&self, node: NodeId) -> Option<DiskId> {
+        self.founders.get(&node).map(|founder| founder.disk)
     }
 
     pub(super) fn name(&mut self, group: PlaceId, node: NodeId, disk: DiskId) {

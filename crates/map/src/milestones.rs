@@ -8,7 +8,7 @@
 use serde::{Deserialize, Serialize};
 use waypoint_place::VERSION_14;
 
-use crate::{ClusterMap, Edit, Incarnation, NodeId};
+use crate::{ClusterMap, Edit, Incarnation, METADATA_GROUP, NodeId};
 
 const MILESTONES_MAX: usize = 256;
 
@@ -18,6 +18,7 @@ struct Milestone {
     /// A random number of the process that made the edit. It tells the same edit in two histories apart.
     author: u32,
     nodes_before: u32,
+    places_before: u32,
 }
 
 /// Both lists have the oldest first. They are empty before format 14.
@@ -51,7 +52,8 @@ impl Milestones {
 impl ClusterMap {
     /// Records the edit that has made this map from `base`, if it is a milestone.
     pub fn note_milestone(&mut self, base: &ClusterMap, edit: &Edit, author: Incarnation) {
-        if self.cluster_version < VERSION_14 || matches!(edit, Edit::Arrange(_)) {
+        if self.cluster_version < VERSION_14 || matches!(edit, Edit::Arrange(_) | Edit::Overtake(_))
+        {
             return;
         }
         let [a, b, c, d, ..] = author.0;
@@ -59,6 +61,7 @@ impl ClusterMap {
             version: self.version,
             author: u32::from_le_bytes([a, b, c, d]),
             nodes_before: base.nodes.len() as u32,
+            places_before: base.places.len() as u32,
         };
         let Milestones { additions, others } = &mut self.milestones;
         if self.nodes.len() > base.nodes.len() {
@@ -82,6 +85,31 @@ impl ClusterMap {
     pub fn nodes_at_parting_from(&self, other: &ClusterMap) -> Option<u32> {
         let missed = self.milestones_missed_by(other).chain(other.milestones_missed_by(self));
         missed.map(|it| it.nodes_before).min()
+    }
+
+    /// How many places both maps have. Beyond that, a number may stand for another place in each history.
+    pub fn places_shared_with(&self, other: &ClusterMap) -> usize {
+        let missed = self.milestones_missed_by(other).chain(other.milestones_missed_by(self));
+        let listed = self.places.len().min(other.places.len());
+        missed.map(|it| it.places_before as usize).fold(listed, Ord::min)
+    }
+
+    /// Whether a node with the other map, which has parted from this one, could adopt this one and keep its replicas
+    /// of all the groups that they share.
+    pub fn keeps_replicas_of(&self, other: &ClusterMap) -> bool {
+        let keeps = |group| {
+            let (own, theirs) = (self.slot_assignment(group), other.slot_assignment(group));
+            own.founded == theirs.founded
+                && own.epoch >= theirs.epoch
+                && other.members(group).all(|node| self.members(group).any(|it| it == node))
+        };
+        let shared = self.places_shared_with(other);
+        self.listings().take(shared).eq(other.listings().take(shared))
+            && other
+                .node_ids()
+                .all(|it| self.node(it).is_some() && !self.has_namesake_in(other, it))
+            && other.removed().is_subset(&self.removed())
+            && other.place_ids().take(shared).chain([METADATA_GROUP]).all(keeps)
     }
 
     /// Whether each of the two maps has a node of this name, and they were added in different histories.
@@ -147,6 +175,25 @@ mod tests {
     fn the_same_addition_in_two_histories_makes_two_nodes() {
         let (one, other) = (with_node(&first(), 1), with_node(&first(), 2));
         assert!(one.has_namesake_in(&other, N3) && !one.has_namesake_in(&other, NodeId(1)));
+    }
+
+    #[test]
+    fn a_history_that_only_made_edits_keeps_its_replicas_but_not_one_that_added_a_node() {
+        let own = edited(&first(), 1, 1);
+        assert!(own.keeps_replicas_of(&edited(&first(), 5, 2)));
+        assert!(!own.keeps_replicas_of(&with_node(&first(), 2)));
+        assert!(!with_node(&own, 1).keeps_replicas_of(&with_node(&first(), 2)));
+    }
+
+    #[test]
+    fn a_place_that_both_histories_have_added_is_not_shared() {
+        let with_place = |author| {
+            let mut map = edited(&first(), 1, author);
+            map.places.push(map.places[0].clone());
+            map
+        };
+        assert_eq!(with_place(1).places_shared_with(&with_place(2)), 1);
+        assert_eq!(with_place(1).places_shared_with(&edited(&with_place(1), 3, 2)), 2);
     }
 
     #[test]

@@ -4,19 +4,23 @@
 //! A map that continues this node's own, from a node that it knows, is believed at once. There are two other cases.
 //!
 //! - **The maps have parted.** A sender that was added since is refused. Otherwise this node's own map may be the
-//!   abandoned one, so it asks the metadata group.
+//!   abandoned one, so it asks the metadata group. If the group's map stands, and has a slot for every replica of the other
+//!   history, the group raises its version past the sender's. The sender then adopts it, and rejoins with its data.
 //! - **The sender is a stranger.** This node may have been away while the cluster grew, or the whole cluster may have
 //!   been put back. So it has the metadata group outdate its map. That does nothing if the group has moved on. If it has
 //!   not, the edit is a milestone, from which every node can tell for good that the two have parted.
 //!
 //! If the group does not answer, it may have moved to nodes that only the offered map lists, so that is believed.
+//!
+//! A node that leaves an abandoned history first sets aside its replicas of the places that only that history has.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use waypoint_map::{ClusterMap, Edit, METADATA_GROUP, NodeId};
-use waypoint_place::{Moment, VERSION_14};
+use waypoint_place::{Moment, PlaceId, VERSION_14};
 
 use super::Node;
 use crate::interface::Output;
@@ -26,6 +30,16 @@ pub struct ForeignMaps {
     /// The version that each node offered when it was last refused.
     refused: BTreeMap<NodeId, u64>,
     doubt: Option<Doubt>,
+    /// The highest refused version whose nodes can rejoin once the map has passed it.
+    to_overtake: Option<u64>,
+    /// The node's places that a newer map lacks, and whether each has been set aside.
+    abandoned: BTreeMap<PlaceId, bool>,
+}
+
+impl ForeignMaps {
+    pub fn note_set_aside(&mut self, place: PlaceId) {
+        self.abandoned.entry(place).and_modify(|is_done| *is_done = true);
+    }
 }
 
 /// The metadata group has been asked, because of an offered map.
@@ -54,7 +68,11 @@ impl Node {
             && (!is_shared
                 || (is_refuted && doubt.is_some_and(|it| it.offered_version == offered.version)))
         {
-            if self.foreign_maps.refused.insert(from, offered.version).is_none() {
+            let is_news = self.foreign_maps.refused.insert(from, offered.version).is_none();
+            if is_shared && own.keeps_replicas_of(&offered) {
+                self.foreign_maps.to_overtake =
+                    self.foreign_maps.to_overtake.max(Some(offered.version));
+            } else if is_news {
                 self.outputs.push(Output::ForeignMap(from));
             }
             return;
@@ -99,6 +117,39 @@ impl Node {
         if let (Edit::Nothing, Some(doubt)) = (edit, &mut self.foreign_maps.doubt) {
             doubt.is_refuted = true;
         }
+    }
+
+    /// Deletes the replicas of places that the newer map does not know, once they have been set aside. Returns whether the
+    /// node may adopt it. If not, it is offered again. No replica may be running.
+    pub(super) fn give_up_places_unknown_to(&mut self, map: &ClusterMap) -> bool {
+        let own = Arc::clone(&self.topology.map);
+        let unknown = own.place_ids().skip(own.places_shared_with(map));
+        let unknown = Vec::from_iter(unknown.filter(|it| self.scheduler.contains((*it).into())));
+        for &place in &unknown {
+            if let Entry::Vacant(entry) = self.foreign_maps.abandoned.entry(place)
+                && let Some(replica) = self.scheduler.lock(place.into())
+            {
+                let (state, tail) = replica.contents();
+                let state = state.with_records(tail.credible.iter().map(|entry| &entry.data));
+                self.outputs
+                    .push(Output::SetAside { place, state: Box::new(state.into_current()) });
+                entry.insert(false);
+            }
+        }
+        if unknown.iter().any(|it| self.foreign_maps.abandoned.get(it) != Some(&true)) {
+            return false;
+        }
+        self.foreign_maps.abandoned.clear();
+        unknown.into_iter().for_each(|place| self.close_group(&self.view(), place.into()));
+        true
+    }
+
+    /// The edit that lets refused nodes rejoin, for as long as it is needed.
+    pub(super) fn overtaking_edit(&self) -> Option<Edit> {
+        self.foreign_maps
+            .to_overtake
+            .filter(|it| *it >= self.topology.map.version)
+            .map(Edit::Overtake)
     }
 
     /// Call this whenever the node adopts a map.

@@ -16,24 +16,45 @@ pub struct OwnDisk {
     written: WriteNumber,
     /// Whether this process drew the id, and has neither deleted a replica nor been suspended since.
     pub is_fresh: bool,
+    /// Whether the disk has yet to get its first map.
+    is_unused: bool,
 }
 
 impl OwnDisk {
     /// A disk that has just been found to have lost data gets a new id, and so is no founder any more. The first
-    /// release stored something longer under this key.
+    /// release stored something longer under this key. An unused disk draws a part of its id again, so that a map which
+    /// has the whole id is known to have been made during this run.
     pub fn recover(stored: &Stored, random: &mut Random, writer: &mut Writer) -> OwnDisk {
         let bytes = stored.blobs.get(&BlobKey::DiskId).and_then(|it| it[..].try_into().ok());
-        if let Some(bytes) = bytes.filter(|_| stored.watermark_that_shows_a_loss().is_none()) {
-            return OwnDisk {
-                id: DiskId::from_random(bytes),
-                written: WriteNumber::default(),
-                is_fresh: false,
-            };
-        }
-        let bytes = random.bytes();
-        let write = Write::PutBlob { key: BlobKey::DiskId, data: bytes.to_vec().into() };
-        OwnDisk { id: DiskId::from_random(bytes), written: writer.write(write), is_fresh: true }
+        let kept = bytes.filter(|_| stored.watermark_that_shows_a_loss().is_none());
+        let is_unused = stored.groups.is_empty() && !stored.blobs.contains_key(&BlobKey::Map);
+        let id = match kept.map(DiskId::from_random) {
+            Some(id) if is_unused => id.with_run_of(DiskId::from_random(random.bytes())),
+            Some(id) => {
+                return OwnDisk { id, written: WriteNumber::default(), is_fresh: false, is_unused };
+            }
+            None => DiskId::from_random(random.bytes()),
+        };
+        OwnDisk { id, written: store(id, writer), is_fresh: true, is_unused }
     }
+
+    /// Whether the id is this disk's, perhaps from an earlier run.
+    fn had(&self, id: DiskId) -> bool {
+        id == if self.is_unused { self.id.with_run_of(id) } else { self.id }
+    }
+
+    /// Call this with the id that a new map has for the node. A disk that was named in an earlier run is still a
+    /// founder, but may be an image from before the founding.
+    pub fn answer_to(&mut self, named: Option<DiskId>, writer: &mut Writer) {
+        if let Some(id) = named.filter(|id| *id != self.id && self.had(*id)) {
+            (self.id, self.written, self.is_fresh) = (id, store(id, writer), false);
+        }
+        self.is_unused = false;
+    }
+}
+
+fn store(id: DiskId, writer: &mut Writer) -> WriteNumber {
+    writer.write(Write::PutBlob { key: BlobKey::DiskId, data: id.to_bytes().to_vec().into() })
 }
 
 impl Node {
@@ -42,7 +63,8 @@ impl Node {
         // An unused ticket may have come back with an image of the operator's machine.
         let had_replicas =
             first_map.is_none() && self.loss.as_ref().is_some_and(Watermark::has_logs);
-        if let Some(map) = first_map.filter(|map| map.founding.names(self.me, self.disk.id))
+        if let Some(map) = first_map
+            .filter(|map| map.founding.disk_of(self.me).is_some_and(|id| self.disk.had(id)))
             && self.topology.map.is_placeholder()
         {
             self.handle_map(&map.encode());

@@ -81,7 +81,7 @@ impl Node {
         }
     }
 
-    fn close_group(&mut self, view: &View, id: GroupId) {
+    pub(super) fn close_group(&mut self, view: &View, id: GroupId) {
         let Some(mut replica) = self.scheduler.lock(id) else { return };
         let (state, tail) = replica.contents();
         replica.close(view);

@@ -109,6 +109,7 @@ impl Node {
                 _ => {}
             }
         }
+        self.begin_own_edit(self.overtaking_edit());
         self.confirm_map_after_start();
         if self.freshness.poll_ping(self.now.moment) {
             self.start_task(Task::ConfirmMap, METADATA_GROUP, Command::Ping);
@@ -217,13 +218,14 @@ impl Node {
         self.drain_replicas();
         if self.is_forked_from(&map) {
             self.outputs.push(Output::Forked(Arc::new(map)));
-        } else if self.leave_placeholder_for(&map) {
+        } else if self.give_up_places_unknown_to(&map) && self.leave_placeholder_for(&map) {
             self.replace_map(Arc::new(map), bytes);
         }
     }
 
     /// Adopts a newer map. No replica may be running.
     fn replace_map(&mut self, map: Arc<ClusterMap>, bytes: &Bytes) {
+        self.disk.answer_to(map.founding.disk_of(self.me), &mut self.writer);
         let number = self.writer.write(Write::PutBlob { key: BlobKey::Map, data: bytes.clone() });
         self.writer.hold(number, Held::MapVersion(map.version));
         let old = &self.topology.map;
@@ -235,7 +237,8 @@ impl Node {
             (self.topology.directory.clone(), self.topology.removed.clone());
         self.adopt(map, removed_earlier.clone());
         self.outputs.push(Output::Map(self.topology.map.clone()));
-        let ended = earlier.living().map(|place| (place, self.topology.directory.resolve(place)));
+        let listed = earlier.living().filter(|it| self.topology.directory.listing(*it).is_some());
+        let ended = listed.map(|place| (place, self.topology.directory.resolve(place)));
         for (place, successor) in
             ended.filter(|(place, successor)| place != successor).collect::<Vec<_>>()
         {

@@ -95,8 +95,9 @@ impl Salvage {
         Salvage { remains: blobs.iter().filter_map(decode).collect(), ..Salvage::default() }
     }
 
+    /// Whether the cluster needs nothing of it. Tables that were dropped do not count.
     pub fn is_empty(&self) -> bool {
-        self.remains.is_empty() && self.retired.is_empty()
+        self.remains.is_empty()
     }
 
     /// The code that the failed agents' states need.
@@ -109,6 +110,7 @@ impl Node {
     /// Reports that the files of an [`Output::SetAside`] are durable.
     pub fn handle_set_aside(&mut self, now: Now, place: PlaceId) {
         self.note_input(now);
+        self.foreign_maps.note_set_aside(place);
         self.salvage.remains.entry(place).and_modify(|remains| remains.is_set_aside = true);
         if self.salvage.retired.remove(&place) {
             self.delete_group(place.into());
