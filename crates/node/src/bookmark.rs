@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use waypoint_map::Incarnation;
 
-use crate::disk::{BlobKey, Bookmark, GroupId, Stored, Write, WriteNumber};
+use crate::disk::{BlobKey, Bookmark, GroupId, Stored, Watermark, Write, WriteNumber};
 use crate::writer::Writer;
 
 /// The lineage that this run continues (see `node/lineage.rs`), and the groups whose stored replicas are intact.
@@ -89,5 +89,18 @@ impl IntactGroups {
             false => self.groups.remove(&group),
         };
         self.is_stored &= !has_changed;
+    }
+}
+
+impl Stored {
+    /// Files that are copies have lost nothing if they have reached the bookmark. They count as
+    /// [moved](crate::provenance::MOVED) if a clean stop sealed them, and nothing here shows that the node went further.
+    pub fn judge_copy(&mut self, is_sealed: bool, any_bookmark: Option<Bookmark>) {
+        let Some(watermark) = self.watermark.as_ref().filter(|it| it.is_copy) else { return };
+        let is_current = inheritance(self).is_some();
+        let is_outdated = watermark.is_ahead_of(self)
+            || any_bookmark.is_some_and(|it| reached(self, it).is_none());
+        self.is_moved = is_sealed && !is_current && !is_outdated && Watermark::of(self).has_peers;
+        self.watermark.iter_mut().for_each(|it| it.is_copy = !is_current && !self.is_moved);
     }
 }
