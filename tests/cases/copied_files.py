@@ -89,6 +89,8 @@ def put_back_in_place(nodes):
 def cold_copies_beside_a_later_disk():
     with Machines(3, 1) as site:
         site.copy_cold("n0", "n1")
+        site.stop("n2")
+        site.heal()  # A restart shows that it has caught up.
         site.kill("n2")
         site.load("inventory", [("depot-0", "late", 1)], timeout_s=60)
         site.put_back()
