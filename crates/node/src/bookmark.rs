@@ -14,15 +14,18 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use waypoint_map::Incarnation;
 
-use crate::disk::{BlobKey, Bookmark, GroupId, Stored, Write, WriteNumber};
+use crate::disk::{BlobKey, Bookmark, GroupId, Stored, Watermark, Write, WriteNumber};
 use crate::writer::Writer;
 
 /// The lineage that this run continues (see `node/lineage.rs`), and the groups whose stored replicas are intact.
 pub fn inheritance(stored: &Stored) -> Option<(Incarnation, BTreeSet<GroupId>)> {
-    let reached = read::<Bookmark>(stored, BlobKey::Bookmark)
-        .zip(stored.bookmark)
-        .filter(|(found, kept)| found.run == kept.run && found.batch >= kept.batch);
-    Some((reached?.0.lineage, read(stored, BlobKey::Intact)?))
+    Some((reached(stored, stored.bookmark?)?.lineage, read(stored, BlobKey::Intact)?))
+}
+
+/// The disk's own bookmark, if it has got as far as the one that was kept.
+pub fn reached(stored: &Stored, kept: Bookmark) -> Option<Bookmark> {
+    read::<Bookmark>(stored, BlobKey::Bookmark)
+        .filter(|found| found.run == kept.run && found.batch >= kept.batch)
 }
 
 pub fn read<T: DeserializeOwned>(stored: &Stored, key: BlobKey) -> Option<T> {
@@ -90,8 +93,14 @@ impl IntactGroups {
 }
 
 impl Stored {
-    /// Whether the bookmark shows that the disk has lost nothing, even if its files are copies.
-    pub fn has_reached_its_bookmark(&self) -> bool {
-        inheritance(self).is_some()
+    /// Files that are copies have lost nothing if they have reached the bookmark. They count as
+    /// [moved](crate::provenance::MOVED) if a clean stop sealed them, and nothing here shows that the node went further.
+    pub fn judge_copy(&mut self, is_sealed: bool, any_bookmark: Option<Bookmark>) {
+        let Some(watermark) = self.watermark.as_ref().filter(|it| it.is_copy) else { return };
+        let is_current = inheritance(self).is_some();
+        let is_outdated = watermark.is_ahead_of(self)
+            || any_bookmark.is_some_and(|it| reached(self, it).is_none());
+        self.is_moved = is_sealed && !is_current && !is_outdated && Watermark::of(self).has_peers;
+        self.watermark.iter_mut().for_each(|it| it.is_copy = !is_current && !self.is_moved);
     }
 }

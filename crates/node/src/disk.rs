@@ -141,6 +141,8 @@ pub struct Stored {
     pub spaces: BTreeSet<Space>,
     /// The last [`Output::Bookmark`](crate::Output::Bookmark), which the host adds too, if it still has it.
     pub bookmark: Option<Bookmark>,
+    /// Set by [`Stored::judge_copy`].
+    pub is_moved: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
