@@ -293,6 +293,7 @@ class Episodes:
             nodes.note("tokens replaced")
             nodes.growth = [now(), NEVER]
         if self.operate("node", "add", "--no-start", *flags, is_alone=is_alone)["status"] == 0:
+            nodes.read_authority()
             with nodes._lock:
                 nodes.nodes.append(node)
                 nodes.restart(node)

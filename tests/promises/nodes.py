@@ -81,8 +81,7 @@ class Nodes(Fleet):
             else ["init", self._config, *sizes]
         )
         succeeded(harness.waypoint("cluster", *making, "--hosts", hosts))
-        self._tls = ssl.create_default_context(cafile=self._config / "credentials" / "ca.pem")
-        self._tls.check_hostname = False
+        self.read_authority()
         sources = Path(__file__).resolve().parent.glob("*.c")
         succeeded(
             harness.execute(["cc", "-shared", "-fPIC", "-o", self.folder / "shims.so", *sources])
@@ -95,6 +94,12 @@ class Nodes(Fleet):
         if not self.settings["is_upgraded"]:
             self.ask_unfounded()
         self.command("status", "--wait-healthy", timeout_s=120)
+
+    def read_authority(self):
+        """`ca.pem` vouches only for the hosts that there are, so `node add` rewrites it."""
+        context = ssl.create_default_context(cafile=self._config / "credentials" / "ca.pem")
+        context.check_hostname = False
+        self._tls = context
 
     def ask_unfounded(self):
         for node in self.nodes[:3]:
