@@ -108,6 +108,20 @@ class KnownLimits(Episodes):
 
         self.lasting.tolerate("death beside a restart", fault(), what="bookmark")
 
+    def commands_beside_a_mute_node(self):
+        """There are so many that one would ask it five times in a row, if each try went to any node."""
+
+        def list_tables():
+            self.nodes.run("extra table", "table", "list", parse=str.splitlines)
+
+        def work():
+            commands = []
+            while len(commands) < 800 and not crew.aborted.wait(0.02):
+                commands.append(crew.start(list_tables))
+            crew.finish(commands, CALM_S)
+
+        self.lasting.tolerate("mute node", self.storm.mute("n1", "drop"), work=work)
+
     def disk_hung(self):
         self.lasting.tolerate("hung disk", self.storm.hang_disk(self._replicas()[0]), what="disk")
 

@@ -99,6 +99,7 @@ PROFILES = {
     "known-first-node": KNOWN | {"known_limits": ["first_node_restored"], "nodes": 1},
     "known-disks": KNOWN
     | {"known_limits": ["disk_hung", "disk_full", "disk_damaged"], "power_cuts": True, "nodes": 4},
+    "known-clients": KNOWN | {"known_limits": ["commands_beside_a_mute_node"], "nodes": 3},
     "known-bookmark": KNOWN | {"known_limits": ["restart_beside_a_death"]},
     "known-halt": KNOWN | {"known_limits": ["two_disks_missing"], "nodes": 3},
     # The requests behind past bugs, under the usual faults, and under many short ones.

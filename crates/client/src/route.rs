@@ -33,6 +33,8 @@ pub struct Route {
     /// How many nodes have been skipped because they could not reach the place, and when the last
     /// was.
     detour: Option<(usize, Instant)>,
+    /// The nodes that have answered `unavailable` since the last success, with the latest last.
+    unavailable: Vec<NodeId>,
     /// The number of failed attempts since the last success.
     failed_attempts: u32,
     timeouts: u32,
@@ -59,6 +61,7 @@ impl Route {
         Route {
             place: None,
             detour: None,
+            unavailable: Vec::new(),
             failed_attempts: 0,
             timeouts: 0,
             held_up_since: None,
@@ -93,8 +96,21 @@ impl Route {
         let living = self.place.map(|place| map_cache.directory.resolve(place));
         let replicas = living.map_or(&[][..], |place| map_cache.map.replicas(place));
         let own = replicas.iter().copied().skip(self.passed_over() % (replicas.len() + 1));
-        let alive = own.chain(nodes.shuffled()).find(|node| nodes.seems_alive(*node));
+        let alive = own.chain(self.in_turn(nodes.shuffled())).find(|it| nodes.seems_alive(*it));
         alive.or_else(|| nodes.shuffled().next()).expect("a cluster has a node")
+    }
+
+    /// A node that is cut off from its peers answers probes, and each try there costs a longer timeout. So it comes
+    /// after all those that have not been tried since.
+    fn in_turn(&self, nodes: impl Iterator<Item = NodeId>) -> impl Iterator<Item = NodeId> {
+        nodes.filter(|it| !self.unavailable.contains(it)).chain(self.unavailable.iter().copied())
+    }
+
+    fn note_unavailable(&mut self, node: NodeId) {
+        self.detour = Some((self.passed_over() + 1, Instant::now()));
+        self.timeouts = self.timeouts.saturating_add(1);
+        self.unavailable.retain(|it| *it != node);
+        self.unavailable.push(node);
     }
 
     pub fn timeout(&self) -> Duration {
@@ -104,6 +120,7 @@ impl Route {
     pub fn succeed(&mut self) {
         (self.failed_attempts, self.timeouts, self.held_up_since) = (0, 0, None);
         self.unanswered_at = None;
+        self.unavailable.clear();
     }
 
     /// Records a failed attempt. Returns how long to pause before the next, or the error if it is
@@ -121,8 +138,7 @@ impl Route {
             }
             RetryReason::Refused(problem) => {
                 if problem.code == Code::Unavailable {
-                    self.detour = Some((self.passed_over() + 1, Instant::now()));
-                    self.timeouts = self.timeouts.saturating_add(1);
+                    self.note_unavailable(node);
                 }
                 problem.message
             }
@@ -272,6 +288,17 @@ impl Client {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_that_was_unavailable_is_asked_again_only_after_every_other() {
+        let mut route = Route::anywhere();
+        let asked = [(); 7].map(|()| {
+            let node = route.in_turn([2, 0, 1].into_iter().map(NodeId)).next().unwrap();
+            route.note_unavailable(node);
+            node.0
+        });
+        assert_eq!(asked, [2, 0, 1, 2, 0, 1, 2]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_forced_report_passes_the_rate_limit_and_delays_the_next_regular_one() {
