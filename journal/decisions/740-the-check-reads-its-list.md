@@ -10,7 +10,7 @@ The check passed on ca691e6b, in which independent testers (models) then found a
 The other 23 name tests. A history could show parts of P82, P92, P104, P119 and P152, and none does yet.
 
 On ca691e6b with no fault, the new loads break twelve checks, and their clients do not all end. They meet CL1, CL3, CN1, CN9, KN18, LA1, LA2, LA4, PR5, SP2, SP3 and bugs of CSV. In the same two runs they did not meet SP1, US3 or TB6, at which checks 132, 134 and 135 aim. Those three are shown to fail only on falsified histories.
-On today's code they found [CK3](../bugs/CK3-a-drop-failed-a-retirement.md).
+On today's code the check found [CK3](../bugs/CK3-a-drop-failed-a-retirement.md), [CK4](../bugs/CK4-a-save-waited-for-other-programs.md) and [CK5](../bugs/CK5-a-command-kept-asking-a-cut-off-node.md).
 
 ## Options
 

@@ -137,7 +137,8 @@ class Episodes:
 
     def declare_lost(self, place):
         while refusals.is_in_doubt(done := self.operate("place", "declare-lost", place)):
-            pass
+            if crew.aborted.wait(0.2):
+                return
         if flags := refusals.flags_asked_for(done):
             self.operate("place", "declare-lost", place, *flags)
 
