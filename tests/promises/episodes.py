@@ -137,7 +137,8 @@ class Episodes:
 
     def declare_lost(self, place):
         while refusals.is_in_doubt(done := self.operate("place", "declare-lost", place)):
-            pass
+            if crew.aborted.wait(0.2):
+                return
         if flags := refusals.flags_asked_for(done):
             self.operate("place", "declare-lost", place, *flags)
 
@@ -293,6 +294,7 @@ class Episodes:
             nodes.note("tokens replaced")
             nodes.growth = [now(), NEVER]
         if self.operate("node", "add", "--no-start", *flags, is_alone=is_alone)["status"] == 0:
+            nodes.read_authority()
             with nodes._lock:
                 nodes.nodes.append(node)
                 nodes.restart(node)
