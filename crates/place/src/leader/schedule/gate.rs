@@ -32,8 +32,8 @@ use crate::step::{Effects, MapUse, Reads, SeriesId};
 use crate::store::footprint::{ABSENT_TABLES, Footprint};
 
 /// A leader that finds itself too small for an agent's step waits this long for a larger one to take
-/// over, before it fails the agent.
-const LARGER_HOST_PATIENCE: Duration = Duration::from_secs(30);
+/// over, before it fails the agent. The wait begins again whenever one of the place's nodes is down.
+pub(super) const LARGER_HOST_PATIENCE: Duration = Duration::from_secs(30);
 
 /// A step that has reached its agent's next wait, or its end.
 pub struct Finished<'a> {
@@ -98,6 +98,7 @@ impl Leader {
         context: Context<'_>,
         step: Finished<'_>,
     ) -> Result<(), Discarded> {
+        self.shortage.pace.observe(context.now, || self.draft.state().size_bytes());
         self.check(context, &step)?;
         self.draft.counters().long_steps += u64::from(step.is_from_worker());
         if step.is_heavy() {
@@ -277,8 +278,10 @@ impl Leader {
                 lane.steps.push_back((retry.rank, id));
             }
             Discarded::Blocked(reason) => {
-                if let Blocked::Map(_) = reason {
-                    self.outputs.push_back(Output::ConfirmMap);
+                match reason {
+                    Blocked::Map(_) => self.outputs.push_back(Output::ConfirmMap),
+                    Blocked::Room(_) => self.shortage.pace.end_pass(id),
+                    _ => {}
                 }
                 self.blocked.insert(context.now, id, reason);
             }
