@@ -6,7 +6,7 @@
 
 **Cause.** The node and the client both have only what they had before the growth.
 
-**Fix.** None is possible. Shut down a cluster of one, and make an image. In one future it is started again, and must serve with no operator. In the other it grows, and the image is later started where no peer reaches it. The disk, the clock and every request are the same in both, so the node does the same in both. A mark on the machine is part of the image, and a mark at a client is already used: a newer directory or token is refused. Only a node that waited for the operator after every reboot would be safe.
+**Fix.** None is possible as long as a cluster of one restarts with no operator, which is our choice. Shut down a cluster of one, and make an image. In one future it is started again, and must serve with no operator. In the other it grows, and the image is later started where no peer reaches it. The disk, the clock and every request are the same in both, so the node does the same in both. A mark on the machine is part of the image, and a mark at a client is already used: a newer directory or token is refused. Only a node that waited for the operator after every reboot would be safe.
 
 **Test.** `old_disks:image-and-an-old-client` is expected to fail.
 

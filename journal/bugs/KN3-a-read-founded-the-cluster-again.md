@@ -8,7 +8,7 @@
 
 **Fix.** Commands that only read data found nothing, unless there is a backup to load. A node with such a watermark answers that the cluster has been founded.
 
-`status`, or a command that changes something, still founds again if the nodes have lost their watermarks too. Every file is then as it was before the first founding, so nothing can tell.
+`status`, or a command that changes something, still founds again if the nodes have lost their watermarks too. Every file is then as it was before the first founding, so no file can tell. We chose to keep founding implicit: a command of its own, or a ticket that expires, would close this.
 
 **Test.** The last two tests of `crates/cli/tests/cluster/founding.rs`.
 

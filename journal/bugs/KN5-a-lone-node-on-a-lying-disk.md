@@ -6,7 +6,7 @@
 
 **Cause.** The watermark was written for every commit, but not synced, so the same cut put it back too.
 
-**Fix.** A node that has a place's only copy syncs the watermark before it confirms, if that is on another file system. This follows the current map, so it also covers a node that once had a peer. On the same disk a sync would be dropped with the log's, and all that is left is a true earlier state, so no fix is possible there.
+**Fix.** A node that has a place's only copy syncs the watermark before it confirms, if that is on another file system. This follows the current map, so it also covers a node that once had a peer. On the same disk a sync would be dropped with the log's, and all that is left is a true earlier state, so no fix is possible there. Two partitions of one disk are no better. If the other file system takes over 500 ms, the node confirms without it, and is unprotected meanwhile.
 
 **Test.** `write_caches:lone-node-on-a-lying-disk`. `write_caches:control-without-flushes` shows the loss with one disk.
 
