@@ -116,9 +116,9 @@ impl Workers {
             isolated_steps: Pool::new("isolated step", 1, STEP_NICENESS),
             checkpoints: Pool::new("checkpoint", checkpoint_threads_max, WORKER_NICENESS),
             reads: Pool::new("read", READ_THREADS_MAX, 0),
-            handed_in: Arc::new(HandedIn::new(node_bytes)),
             // One that waits for space must not hold up another that fits.
             lost_replicas: Pool::new("lost replicas", SET_ASIDE_THREADS_MAX, WORKER_NICENESS),
+            handed_in: Arc::new(HandedIn::new(node_bytes)),
         }
     }
 
