@@ -16,4 +16,10 @@
 For a service that is ten of its binding's timeouts, and at least a minute, so the operator can make it longer. It begins again if the service is found to be down. For a function it is a minute.
 The counts are in one node's memory, so a failover also begins them again. A service that sends no head at all has not answered, and is tried without limit.
 
-The test that had marked the first case as open wanted an end within 16 requests, which take about 21 s. No fix could meet both that and TE7, so it was replaced by one with five kinds of response that never finish.
+## The test that was replaced
+
+The test that had marked the first case as open wanted an end within 16 requests. But its service did not always state too great a length: it recovered at the 17th, after about 21 s. So the test demanded that a short outage fail a call, which is TE7.
+We first thought that no fix could meet both. Longer pauses could have, but only by giving up within the test's two minutes on a binding whose timeout is ten.
+
+Its replacement has five kinds of response that never finish. A second reader (a model) found it less strict: it limited neither the requests nor, but for the harness, the time, and it timed only the slowest call.
+Each call must now last for the whole patience, make no repeat after a failure beyond it, and make no more requests than the pauses allow. A second test does the same for ten timeouts.

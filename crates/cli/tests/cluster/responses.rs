@@ -2,8 +2,8 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use rustls::{ServerConfig, ServerConnection, StreamOwned};
@@ -191,9 +191,20 @@ fn an_early_response_that_a_reset_ends_does_not_pass_for_a_whole_one() {
 
 #[test]
 fn a_call_ends_although_its_service_never_finishes_a_response() {
-    let requests = AtomicUsize::new(0);
+    unfinished_responses_are_asked_for(Duration::from_secs(60), 2, "");
+}
+
+#[test]
+fn unfinished_responses_are_asked_for_during_ten_of_the_bindings_timeouts() {
+    unfinished_responses_are_asked_for(Duration::from_secs(70), 7, "timeout=2");
+}
+
+fn unfinished_responses_are_asked_for(patience: Duration, timeout: u32, options: &str) {
+    const KINDS: usize = 5;
+    let (requests, (arrived, arrivals)) = (AtomicUsize::new(0), mpsc::channel());
     let port = serve(move |mut stream| {
         let (number, count) = (number_asked(&stream)?, requests.fetch_add(1, SeqCst) + 1);
+        arrived.send((number % KINDS, Instant::now())).ok()?;
         let chunk = format!("{count:x}\r\n{}\r\n", "x".repeat(count));
         let rests = [
             "Content-Length: 9\r\n\r\nok",
@@ -202,14 +213,31 @@ fn a_call_ends_although_its_service_never_finishes_a_response() {
             &format!("Transfer-Encoding: chunked\r\n\r\n{chunk}"),
             &format!("Transfer-Encoding: chunked\r\n\r\n{chunk}nuts"),
         ];
-        stream.write_all(format!("HTTP/1.1 200 OK\r\n{}", rests[number]).as_bytes()).ok()?;
+        let rest = rests.get(number).unwrap_or(&"Connection: close\r\n\r\nended");
+        stream.write_all(format!("HTTP/1.1 200 OK\r\n{rest}").as_bytes()).ok()?;
         // The first keeps its connection open.
         (number == 0).then(|| _ = stream.read(&mut [0]))
     });
-    let cluster = cluster_with(json!({"http": format!("http://127.0.0.1:{port}"), "timeout": 2}));
-    let began = Instant::now();
-    assert_eq!(results(&cluster, 5, "text(service.get, str(number))"), ["ValueError"; 5]);
-    assert!(began.elapsed() >= Duration::from_secs(60), "an outage would have failed them");
+    let cluster =
+        cluster_with(json!({"http": format!("http://127.0.0.1:{port}"), "timeout": timeout}));
+    // The second call tells the service when the first has ended.
+    let calls = format!(
+        "text(service.get, str(number), {options}), text(service.get, str(number + {KINDS}), timeout=600)"
+    );
+    assert_eq!(results(&cluster, KINDS, &calls), vec![json!(["ValueError", "ended"]); KINDS]);
+    let arrivals = Vec::from_iter(arrivals.try_iter());
+    for kind in 0..KINDS {
+        let times = Vec::from_iter(arrivals.iter().filter(|it| it.0 == kind).map(|it| it.1));
+        let [first, second, .., last_but_one, _, end] = times[..] else {
+            panic!("{kind}: {times:?}")
+        };
+        assert!(end - first >= patience, "{kind}: a shorter outage would have failed it");
+        // The node's count begins between the first two requests, however slow the machine is.
+        assert!(last_but_one - second < patience, "{kind}: it was repeated after its time was up");
+        // Seven short pauses take over 3 s, and each later one 2 s.
+        let repeats = times.len() as u64 - 2;
+        assert!(repeats <= 7 + (patience.as_secs() - 3).div_ceil(2), "{kind}: {repeats} repeats");
+    }
 }
 
 #[test]
