@@ -10,4 +10,4 @@
 
 **Cost.** An outage that cuts every response short for five minutes now fails the call.
 
-**What is left.** Crashes are not counted if the postmaster restarts with each, as with `restart_after_crash = off`, because power cuts look the same. Nor is a 40001 that a foreign server, or a language other than PL/pgSQL, always raises.
+**What is left.** Crashes are not counted if the postmaster restarts with each, as with `restart_after_crash = off`, because power cuts look the same. Nor is a 40001 that a language other than PL/pgSQL always raises. For foreign servers, see [CN10d](CN10d-a-foreign-conflict-never-ended.md).

@@ -29,5 +29,5 @@ A cursor `with hold` now makes a second check, because a commit runs its query a
 
 ## What still goes by words
 
-The early refusals of transaction control ([730](730-asking-for-a-statements-kind.md)) and of the schema's name are only conveniences.
+Transaction control is refused by a statement's first words ([735](735-transaction-control-goes-by-words.md)). The early refusal of the schema's name is only a convenience.
 Words can also close a session that would otherwise be reset and reused (TE6), but never the reverse.

@@ -1,5 +1,7 @@
 # 730: Asking the server for a statement's kind
 
+**This was undone** before any release had it: see [735](735-transaction-control-goes-by-words.md).
+
 ## The problem
 
 An agent's own `commit` would commit without the slot, so the transaction could be repeated. Only our reading of the statement's first words prevented that. No mistake in it was known, but it is a second lexer beside the server's.

@@ -32,7 +32,7 @@ We read the passages below in the manual of PostgreSQL 15, in `pgbouncer(5)` of 
 |---|---|
 | A service may answer 409 to a repeat while it works on the first request. | [OU9](../bugs/OU9-a-repeat-returned-its-own-conflict.md) |
 | Pooling by transaction gives each transaction another session. `bind` accepted that, and 211 of 1,500 launches then committed within the time that we watched. | `bind` refuses it if two connections get one session. |
-| A block may rely on `lock` coming before its snapshot. | [730](730-asking-for-a-statements-kind.md) keeps that. |
+| A block may rely on `lock` coming before its snapshot. | A test checks that. See also [735](735-transaction-control-goes-by-words.md). |
 | `track_activities` and `track_counts` can be off. | The guide asks for both. Nothing checks them. |
 | `restart_after_crash` can be off. | [CN10c](../bugs/CN10c-more-calls-that-never-ended.md) states the limit. |
 | `tcp_user_timeout` does nothing on a Unix socket. | Nothing. The next fence ends a frozen node's transaction. |

@@ -766,7 +766,7 @@ fn a_functions_seed_reaches_no_later_transaction() {
 }
 
 #[test]
-fn asking_for_a_statements_kind_does_not_run_it() {
+fn a_statement_without_columns_runs_once() {
     let setup = "create sequence runs; create table notes (n int); \
         create procedure note(int) language sql as 'insert into notes values (nextval($$runs$$))'";
     let program = r#"
@@ -910,4 +910,83 @@ fn a_conflict_that_a_function_raises_for_a_while_is_waited_out() {
     end = value("(now() + '25 s')::text")
     return block(f"do $$ begin if now() < '{end}' then raise serialization_failure; end if; end $$")"#;
     assert_eq!(Site::new(1, "").result(program), Value::Null);
+}
+
+#[test]
+fn a_block_stays_in_the_transaction_that_has_taken_its_lock() {
+    let site = Site::new(1, "create table stock (); create table gate ()");
+    let (postgres, waiting) = (&site.postgres, "select count(*) from pg_locks where not granted");
+    let program = "
+    with db.transaction():
+        db.execute('lock stock')
+        db.execute('set local app.clerk = 7')
+        return db.execute('table stock')";
+    std::thread::scope(|scope| {
+        scope.spawn(|| sql(postgres, &format!("lock stock; {WAIT_AT_GATE}")));
+        wait_until("the table is locked", || sleepers(postgres) == 1);
+        site.launch("b", program);
+        wait_until("the block waits", || sql(postgres, waiting) == 1);
+        scope.spawn(|| sql(postgres, "insert into stock default values"));
+        wait_until("a writer waits behind it", || sql(postgres, waiting) == 2);
+        sql(postgres, "insert into gate default values");
+    });
+    assert_eq!(site.cluster.results("b"), [0]);
+}
+
+#[test]
+fn a_write_needs_no_right_to_a_language() {
+    let setup = "create table stock (); create role clerk login password 'a'; grant insert on stock to clerk";
+    let site = Site::new(1, setup);
+    sql(&site.postgres, "grant usage on schema waypoint to clerk");
+    site.bind(&site.url_of("clerk"), 600);
+    site.result("value('1')");
+    sql(&site.postgres, "revoke usage on language plpgsql from public");
+    assert_eq!(site.result("return db.execute('insert into stock default values')"), 1);
+}
+
+#[test]
+fn whatever_the_server_takes_for_transaction_control_is_refused() {
+    let site = Site::new(1, include_str!("programs/transaction_control.sql"));
+    let program = "
+    texts = [row['sql'] for row in db.query('table controls')]
+    assert {'abort', 'end', '/*/**/*/commit', '--\\rcommit', ';commit', \"prepare/**/transaction 'a'\"} <= set(texts)
+    def is_refused(sql):
+        try:
+            block(sql)
+        except RuntimeError:
+            return True
+    return [sql for sql in texts if not is_refused(sql)]";
+    assert_eq!(site.result(program), json!([]));
+}
+
+#[test]
+fn a_foreign_servers_conflict_reaches_the_program_only_if_a_function_keeps_raising_it() {
+    let site = Site::new(
+        1,
+        "create extension dblink; create table gate (); create table hot as select 0 as n",
+    );
+    make_foreign_ledger(&site.postgres);
+    let url = site.postgres.url();
+    // An amount of 3 meets a real conflict until the gate is open.
+    let setup = format!(
+        "create function conflict() returns trigger language plpgsql set search_path = public as $$ begin \
+            if new.amount = tg_argv[0]::int then raise serialization_failure; end if; \
+            if new.amount = 3 and not exists (table gate) then \
+                perform dblink_exec('{url}', 'update hot set n = n + 1'); update hot set n = 0; end if; \
+            return null; end $$; \
+        create trigger early after insert on entries for each row execute function conflict(1); \
+        create constraint trigger late after insert on entries initially deferred for each row execute function conflict(2)"
+    );
+    sql(&site.postgres, &setup);
+    let conflicts = || sql(&site.postgres, "select n from hot").as_u64().unwrap();
+    site.launch("real", "return block('insert into ledger values (3)')");
+    wait_until("the real conflicts have begun", || conflicts() > 12);
+    site.launch("early", "return block('insert into ledger values (1)')");
+    site.launch("late", "return block('insert into ledger values (2)')");
+    let linked = format!("select dblink_exec('{url}', 'insert into entries values (1)')");
+    site.launch("linked", &format!("return block({linked:?})"));
+    assert_eq!(["early", "late", "linked"].map(|it| site.cluster.results(it)), [["40001"]; 3]);
+    sql(&site.postgres, "insert into gate default values");
+    assert_eq!(site.cluster.results("real"), [Value::Null]);
+    assert_eq!(sql(&site.postgres, "select json_agg(amount) from entries"), json!([3]));
 }

@@ -4,14 +4,13 @@
 //! connection (`lease.rs`), and runs a transaction again after a conflict. `statement.rs` runs one statement, whose values
 //! `parameters.rs` and `values.rs` convert. `inspection.rs` asks the server what a transaction has done, and `activity.rs`
 //! ends those that have lost their node. `slots.rs` makes fences, and notices a restore.
-//! `control.rs` keeps statements from ending their transaction, `intents.rs` guards writes to foreign servers, and `catalogs.rs` does without hidden catalogs.
+//! `intents.rs` guards writes to foreign servers, and `catalogs.rs` does without hidden catalogs.
 //! `delays.rs` watches slow statements, `crashes.rs` finds those that crash the server, and `certificates.rs` checks its identity.
 
 mod activity;
 mod catalogs;
 mod certificates;
 mod connection;
-mod control;
 mod crashes;
 mod delays;
 mod inspection;
@@ -41,7 +40,7 @@ use self::session::Session;
 pub use self::slots::Fence;
 pub use self::transaction::Warrant;
 use self::transaction::{
-    Ending, Suspicions, Transaction, answer_to, answer_to_crashes, is_raised, next_cue,
+    Ending, Suspicions, Transaction, answer_to, answer_to_crashes, is_raised_anywhere, next_cue,
 };
 use crate::pool::Pool;
 use crate::{Advance, CONNECT_TIMEOUT};
@@ -191,7 +190,7 @@ impl Database {
                 Ok(Ending::Interrupted(error)) => {
                     return Ok(AttemptResult::Unanswered(error.message().to_owned()));
                 }
-                Err(Failure::Conflict(error)) if !is_raised(&error) => {
+                Err(Failure::Conflict(error)) if !is_raised_anywhere(&error) => {
                     suspicions.note_conflict(&error);
                     conflict = error.message().to_owned();
                 }

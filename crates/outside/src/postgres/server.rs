@@ -10,7 +10,6 @@ use tokio_postgres::{Client, Config, Connection, Socket};
 use waypoint_place::outside::Binding;
 
 use super::certificates::{Check, client_config};
-use super::control::Cleared;
 use super::delays::Watcher;
 use super::login::Connector;
 use super::stream::Stream;
@@ -31,7 +30,6 @@ pub struct Server {
     tls: Connector,
     pub statement_timeout: Duration,
     pub watcher: Watcher,
-    pub cleared: Cleared,
     pub raised_conflicts: Flaws,
     pub first_turn: FirstTurn,
 }
@@ -110,7 +108,6 @@ impl Server {
             tls,
             statement_timeout: binding.timeout,
             watcher: Watcher::default(),
-            cleared: Cleared::default(),
             raised_conflicts: Flaws::new(PATIENCE_MIN),
             first_turn: FirstTurn::default(),
         })

@@ -9,7 +9,6 @@ use futures_util::TryStreamExt;
 use waypoint_machine::{Answer, Problem, Statement};
 use waypoint_place::outside::BYTES_MAX;
 
-use super::control::Guard;
 use super::parameters::Parameter;
 use super::server::Failure;
 use super::session::Session;
@@ -31,7 +30,6 @@ impl Session {
     pub async fn perform(
         &self,
         statement: &Statement,
-        guard: &mut Guard<'_>,
         bytes_max: usize,
         ambiguity: &mut Option<String>,
     ) -> Result<Answer, Failure> {
@@ -56,7 +54,6 @@ impl Session {
         }
         let mut numbered = parameters.iter().zip(prepared.params()).zip(1..);
         *ambiguity = numbered.find_map(|((it, of), number)| it.ambiguity_as(of, number));
-        guard.admit(self, &statement.sql, !prepared.columns().is_empty()).await?;
         if !statement.wants_rows {
             let count = self.client.execute_raw(&prepared, parameters).await?;
             return Ok(Answer::Json(count.to_string()));

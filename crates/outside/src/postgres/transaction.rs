@@ -15,7 +15,6 @@ use waypoint_place::outside::{
 };
 use waypoint_place::{Baseline, Consent, Cue, Rehearsal, Script};
 
-use super::control::Guard;
 use super::delays::watch;
 use super::inspection::{Effect, Finding, TOUCHED_AT_COMMIT};
 use super::intents::{Doubt, TRANSACTION_ID, may_be_half_done};
@@ -101,6 +100,17 @@ fn is_about_encoding(error: &DbError) -> bool {
 /// Whether it comes from a function's `raise`, and not from the server.
 pub fn is_raised(error: &DbError) -> bool {
     error.routine() == Some("exec_stmt_raise")
+}
+
+/// Whether it comes from a function's `raise`, here or at a foreign server.
+pub fn is_raised_anywhere(error: &DbError) -> bool {
+    // postgres_fdw and dblink pass on an error's context, but not its routine. No translation changes these two words.
+    let innermost = error.where_().and_then(|it| it.lines().next()).unwrap_or_default();
+    let is_foreign =
+        error.routine().is_some_and(|it| it.starts_with("pgfdw_") || it.starts_with("dblink_"));
+    let mut words = innermost.split(|it: char| !it.is_ascii_graphic());
+    let is_raise = innermost.contains("PL/pgSQL") && words.any(|it| it == "RAISE");
+    is_raised(error) || is_foreign && is_raise
 }
 
 pub enum Ending {
@@ -199,12 +209,9 @@ impl<'a> Transaction<'a> {
         if !self.session.knows_schema() {
             self.server.in_time(self.session.look_at_schema()).await?;
         }
-        let mut guard = Guard::new(self.server, self.unsent_begin.as_deref().unwrap_or_default());
         loop {
             match cue {
-                Cue::Statement(statement) => {
-                    rehearsal.answer(self.perform(&statement, &mut guard).await?)
-                }
+                Cue::Statement(statement) => rehearsal.answer(self.perform(&statement).await?),
                 Cue::Commit => return self.finish(rehearsal).await,
                 Cue::RollBack => return Ok(Ending::Ended(rehearsal.into_receipt(None))),
                 Cue::TooLong => return Ok(Ending::TooLong),
@@ -214,17 +221,13 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    async fn perform(
-        &mut self,
-        statement: &Statement,
-        guard: &mut Guard<'_>,
-    ) -> Result<Answer, Failure> {
+    async fn perform(&mut self, statement: &Statement) -> Result<Answer, Failure> {
         let (session, begin) = (self.session, self.unsent_begin.take());
         if may_outlast_a_reset(&statement.sql) {
             session.retire();
         }
         let (bytes_max, mut ambiguity) = (BYTES_MAX.saturating_sub(self.read_bytes), None);
-        let performing = session.perform(statement, guard, bytes_max, &mut ambiguity);
+        let performing = session.perform(statement, bytes_max, &mut ambiguity);
         let performed = self.for_program(async {
             let Some(begin) = begin else { return performing.await };
             let (begun, performed) = join(session.begin(&begin), performing).await;
@@ -317,7 +320,8 @@ impl<'a> Transaction<'a> {
     /// Counts a conflict, and returns whether a function has kept raising them for too long.
     fn always_raises(&self, conflict: &DbError) -> bool {
         let Server { raised_conflicts, statement_timeout, .. } = self.server;
-        is_raised(conflict) && raised_conflicts.is_lasting(self.key, None, *statement_timeout)
+        is_raised_anywhere(conflict)
+            && raised_conflicts.is_lasting(self.key, None, *statement_timeout)
     }
 
     async fn has_lock_timeout(&self) -> Result<bool, Failure> {

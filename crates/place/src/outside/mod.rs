@@ -17,7 +17,7 @@ pub(crate) use self::history::{FormerDatabase, History};
 pub use self::http::is_about_the_connection;
 pub(crate) use self::receipt::{BlockStart, input_bytes};
 pub use self::receipt::{Divergence, Receipt, Slot, SlotRow, aborts, sql_error};
-pub use self::sql::{may_outlast_a_reset, schema_refusal, takes_no_snapshot};
+pub use self::sql::{may_outlast_a_reset, schema_refusal};
 
 /// Of a request, and of its answer. Each is stored in a record.
 pub const BYTES_MAX: usize = 16 << 20;

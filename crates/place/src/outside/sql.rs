@@ -1,7 +1,8 @@
 //! The statements that are refused before they are sent. The server refuses a text that has several statements.
 //!
-//! These refusals only come sooner than the driver's, and no safety rests on them. The driver asks the server what kind
-//! a statement is (`outside/src/postgres/control.rs`), and what it has done (`inspection.rs` there).
+//! By SQL's grammar, the first words give a statement's kind. Only this refusal keeps an agent's own `commit` from committing
+//! without its slot, so a test compares it with the server's parser (`transaction_control.sql` in `cli/tests`).
+//! What a statement has done, the driver asks the server (`outside/src/postgres/inspection.rs`).
 
 use waypoint_machine::{Answer, Problem};
 
@@ -15,8 +16,6 @@ const TRANSACTION_CONTROL: [&str; 8] =
     ["abort", "begin", "commit", "end", "release", "rollback", "savepoint", "start"];
 const PLAIN: [&str; 8] =
     ["select", "insert", "update", "delete", "with", "values", "merge", "table"];
-const WITHOUT_SNAPSHOT: [&str; 8] =
-    ["lock", "set", "reset", "show", "notify", "listen", "unlisten", "checkpoint"];
 
 /// No reset takes back that a custom setting exists, and the server lists no such names.
 /// So the driver closes a session after a statement that visibly may have made one. It resets all others.
@@ -24,12 +23,6 @@ pub fn may_outlast_a_reset(sql: &str) -> bool {
     let sql = sql.to_ascii_lowercase();
     let tokens = tokens(&sql);
     !is_plain(&tokens) || tokens.contains(&"set_config")
-}
-
-/// Whether a transaction that has made only such statements still sees what others commit.
-pub fn takes_no_snapshot(sql: &str) -> bool {
-    let is_listed = |word: &&str| WITHOUT_SNAPSHOT.iter().any(|it| it.eq_ignore_ascii_case(word));
-    tokens(sql).first().is_some_and(is_listed)
 }
 
 /// The exception for a statement that agents may not make.
