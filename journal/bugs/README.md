@@ -603,3 +603,63 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [TP6](TP6-a-limit-burns-fuel.md) | A raised recursion limit burned a step's fuel |
 | [TP7](TP7-a-childs-first-step.md) | A child's first step had no recursion limit |
 | [TP8](TP8-an-except-in-the-cleanup.md) | A bare `except` inside a cleanup made `cancel` cut a round, or never end the loop |
+| [CK1](CK1-an-outage-failed-a-large-agent.md) | An outage of its place's largest node failed a correct agent. |
+| [CK3](CK3-a-drop-failed-a-retirement.md) | Dropping or creating any table failed a retirement's save, or began it again. |
+| [CK4](CK4-a-save-waited-for-other-programs.md) | A retirement's save waited for everything that other programs had written. |
+| [CK5](CK5-a-command-kept-asking-a-cut-off-node.md) | A command kept asking the one node that was cut off. |
+| [CN10c](CN10c-more-calls-that-never-ended.md) | A response that always ended early, and a deferred trigger that crashed the database or ended its session, were tried for ever. |
+| [CN10d](CN10d-a-foreign-conflict-never-ended.md) | A conflict that a function at a foreign server always raised was tried for ever. |
+| [G1c](G1c-places-waited-for-each-others-disks.md) | Places overfilled their disks together, and then waited for each other. |
+| [KN12b](KN12b-another-input-with-the-same-first-id.md) | Another input with the same first id stood for an unfinished launcher |
+| [OU9](OU9-a-repeat-returned-its-own-conflict.md) | An idempotent call returned 409 although it had its effect. |
+| [OU10](OU10-a-set-was-sent-as-its-repr.md) | A set, a range or a dict's view in `params=` was sent as its `repr`, and `Response.json()` raised a plain `ValueError`. |
+| [RM1](RM1-steps-ran-beside-a-huge-record.md) | Steps ran in vain beside the copies of a huge record. |
+| [RM2](RM2-small-sleepers-woke-unpaced.md) | Small sleepers woke at all places at once. |
+| [TE6b](TE6b-what-a-session-keeps.md) | A function's `setseed` fixed the random numbers of the next agent on its connection. |
+| [TG3b](TG3b-large-blocks-shared-their-turns.md) | Blocks of over 16 MiB that waited for one database held up such blocks on all others. |
+| [TL1](TL1-an-agent-ahead-of-its-place.md) | An agent that was ahead of its place hid later rows |
+| [TL2](TL2-a-message-out-of-time-order.md) | A long step that only sent took effect out of order |
+| [TL3](TL3-clocks-that-differ.md) | Rows appeared behind later ones if hosts' clocks differed |
+| [TL7](TL7-stuck-gave-false-causes.md) | `stuck` gave false causes |
+| [TM1](TM1-a-cell-of-two-lines-was-refused.md) | A cell of two lines before the place's column was refused |
+| [TM2](TM2-an-address-was-refused.md) | A places file with an address of two lines was refused |
+| [TM3](TM3-ditto-marks-hid-places.md) | Ditto marks hid places in a file with short rows |
+| [TM8](TM8-a-held-main-hid-a-failed-child.md) | The console hid a failed child while `main` was held |
+| [TM11](TM11-done-with-a-failed-child.md) | The console called a batch `done` although a child had failed |
+| [TM12](TM12-an-old-error-after-a-retry.md) | After a retry, the console showed the old error as Live |
+| [TM14](TM14-rows-passed-for-a-title.md) | Rows above a second header passed for a title |
+| [TN9](TN9-verify-read-the-page-cache.md) | `backup --verify` read the page cache |
+| [TO3b](TO3b-status-with-one-node.md) | `status` showed every node as down while one answered |
+| [TO6](TO6-no-host-could-join-after-going-back.md) | After a rotation and going back, no new host could join |
+| [TQ2, TQ3](TQ2-small-changes-fetched-large-values.md) | Small changes fetched large values with no bound. |
+| [TQ4](TQ4-a-retry-kept-every-state.md) | `retry --code` kept every state that it had read. |
+| [TQ5](TQ5-a-kill-waited-for-room.md) | `cancel --kill` waited for room. |
+| [TQ6](TQ6-removed-nodes-kept-their-memory.md) | Removed nodes kept their share of a host's memory. |
+| [TQ7, TQ8](TQ7-sleepers-waited-behind-an-overdraft.md) | Sleepers waited for an overdraft that could not end. |
+| [TR1](TR1-a-foreign-write-still-committed-twice.md) | A foreign write committed twice if the database was cut off, or the node killed, just after the foreign server's commit. |
+| [TR2](TR2-json-values-changed-in-lists-and-other-agents.md) | JSON's `null`, and strings such as `"7"`, changed when they went back in a list, or when another agent had read them. |
+| [TR3](TR3-one-json-null-failed-later-statements.md) | After one JSON `null` in any result, correct statements with a `None` failed. |
+| [TR7 to TR9](TR7-handlers-that-a-cancelled-loop-missed.md) | A cancelled loop of cleanups missed handlers, and a recursion went on |
+| [TR10](TR10-a-live-launcher-was-given-up.md) | A live launcher that reached only one node was given up |
+| [TR11](TR11-two-long-cells-were-refused.md) | A row with a cell of two lines on each side of its place was refused |
+| [TR12](TR12-ditto-marks-beside-a-quoted-comma.md) | Ditto marks beside a quoted comma lost a row |
+| [TR13](TR13-short-lock-waits-still-failed.md) | Short waits for locks still made a statement time out, if they came early, if no connection was free, or if `timeout` was over 384 s. |
+| [TR14](TR14-a-failed-foreign-write-had-committed.md) | A foreign write whose commit was cancelled raised `SqlError`, although the foreign server had committed. |
+| [TR15](TR15-a-short-conflict-failed-an-agent.md) | A function that asked for a retry for 13 s failed its agent. |
+| [TR16](TR16-restricted-roles-stopped-working.md) | Three kinds of restricted role that worked with ca691e6b hung, or could not connect. |
+| [TR17](TR17-an-exit-that-close-calls.md) | `cancel` cut an `__exit__` that `ExitStack.close()` had called |
+| [TR18](TR18-a-cancelled-loop-of-failing-attempts.md) | A cancelled loop of failing attempts missed its handler, or never ended |
+| [TR19](TR19-a-failed-agents-generators.md) | An agent that an exception ended left its generators open |
+| [TR20](TR20-python-status-said-that-no-node-answers.md) | Python's `status()` said that no node answers, while three did |
+| [TS1](TS1-files-put-back-in-place.md) | Files that were written over the originals were believed |
+| [TS2 and TS7](TS2-a-move-halted-the-cluster.md) | Moving a stopped cluster halted it, and then failed launches |
+| [TS3 and TS10](TS3-sound-nodes-of-an-abandoned-history.md) | Sound nodes were shut out, or deleted a place unsaved |
+| [TS4](TS4-dropped-tables-filled-the-disks.md) | Dropped tables filled three disks every 10 s |
+| [TS5](TS5-a-description-of-an-abandoned-history.md) | The operator's `cluster.json` blocked `node add` after the nodes were put back |
+| [TS6](TS6-a-restart-before-the-founding.md) | A founding stalled if a node had restarted before it |
+| [TS8](TS8-two-places-forgot-one-agent.md) | An agent ran twice after two places had forgotten it |
+| [TS9](TS9-an-audit-in-format-13.md) | Before `upgrade finalize`, an audit let an agent vanish |
+| [TT1](TT1-a-block-lost-its-lock.md) | A block lost the lock that it had taken, and its next `set local` raised 55P03. |
+| [TT2](TT2-writes-needed-plpgsql.md) | A plain `insert` raised "permission denied for language plpgsql". |
+| [TT3 to TT5](TT3-gaps-in-the-order-of-times.md) | Gaps in the order of `now()` |
+| [TT6](TT6-a-sorted-csv-still-lost-rows.md) | A sorted CSV file still lost rows |

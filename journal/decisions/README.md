@@ -330,3 +330,15 @@
 | [661](661-intents-for-foreign-writes.md) | Intents for foreign writes |
 | [662](662-whose-database-is-empty.md) | Whose database is empty |
 | [670](670-comparing-whole-runs.md) | Comparing a correction across functions |
+| [700](700-a-step-takes-effect-at-the-times-it-has-seen.md) | A step takes effect at the times that its agent has seen |
+| [701](701-the-end-of-a-block-comes-first.md) | In a loop of cleanups, the end of a block comes first |
+| [710](710-many-places-on-one-disk.md) | Many places on one small disk |
+| [711](711-weighing-what-a-change-fetches.md) | Weighing what a change fetches |
+| [720](720-fingerprints-of-inputs.md) | A repeat must begin with the same ids |
+| [730](730-asking-for-a-statements-kind.md) | Asking the server for a statement's kind |
+| [731](731-when-only-time-can-tell.md) | When only time can tell |
+| [732](732-rows-remember-their-nulls.md) | Rows remember their JSON nulls |
+| [733](733-what-the-drivers-assume.md) | What the drivers assume |
+| [735](735-transaction-control-goes-by-words.md) | Transaction control goes by words |
+| [740](740-the-check-reads-its-list.md) | The promise check reads its list, and runs in CI |
+| [750](750-sealed-files.md) | A clean stop seals a node's files |
