@@ -9,7 +9,8 @@
 **Fix:** The first fix compared whole lines. It missed a renaming whose lines were rewritten too, a renamed key of a dict, and a global that was set back to its first value.
 Now each edited store that the agent may have run is paired with the new store that resembles it most, and state under a name that has moved is refused.
 So is a new first value for anything that the agent may have assigned. [Entry 640](../decisions/640-what-an-agent-may-have-stored.md) has the design.
+That still missed a numeric key, and a renaming beside a new store that resembled the old one. The lines that read the name now show both ([entry 761](../decisions/761-what-shows-a-renaming.md)).
 
-**Test:** `misplaced.rs`, two tests in `doubts.rs`, and the last piece of `features.txt`, in `crates/conformance/tests/migration`.
+**Test:** `misplaced.rs`, two tests in `doubts.rs`, and pieces of `features.txt`, in `crates/conformance/tests/migration`.
 
-**Cost:** A loop's whole body counts as run, so some safe corrections in it are refused. Resemblance is evidence, and no proof.
+**Cost:** After its first round, a loop's whole body counts as run, so some safe corrections in it are refused. Resemblance is evidence, and no proof.

@@ -148,7 +148,7 @@ class Audit:\n    def __init__(self): self.n, self.bad = 0, []\n    def summary(
         ("pass", "[audit.summary()['count']]"),
     ] {
         let main = format!(
-            "sums, seen, bad, audit = {{'qty': 0, 'bad': []}}, set(), [], Audit(); for n in 0, 1:;   sleep(0);   if n: {fix}; return {end}"
+            "sums, seen, bad, audit = {{'qty': 0, 'bad': []}}, set(), [], Audit(); for n in 0, 1:;   if n: sleep(0);   if n: {fix}; return {end}"
         );
         gives("[1]", &program(top, &main));
     }
@@ -200,17 +200,62 @@ fn a_function_counts_as_run_however_it_may_have_been_reached() {
 }
 
 #[test]
-#[should_panic(expected = "Ok(")]
-fn known_issue_a_renaming_is_found_although_a_new_use_of_the_name_resembles_the_old() {
+fn a_renaming_is_found_although_a_new_use_of_the_name_resembles_the_old() {
     let main = "«¦B.extend([5]); »A.append(«5¦1»); sleep(0); return «A¦B»";
     refuses("changed `A`", &program("A, B = [], []", main));
+    refuses("renamed `A`", &program("", &format!("A, B = [], []; {main}")));
 }
 
 #[test]
-#[should_panic(expected = "Ok(")]
-fn known_issue_a_value_is_not_left_under_a_renumbered_key() {
-    refuses(
-        "it holds the key",
-        &program("", "sums = {«1¦2»: 5}; sleep(0); return sums.get(«1¦2», 0)"),
-    );
+fn a_value_is_not_left_under_a_renumbered_key() {
+    for (before, after) in [
+        ("sums = {«1¦2»: 5}", "sums.get(«1¦2», 0)"),
+        ("SUMS[«0¦1»] += 5", "SUMS[«0¦1»]"),
+        ("all = [[], []]; all[«0¦1»].append(5)", "all[«0¦1»]"),
+        ("row = («3, 1990¦1990, 3»)", "row[«0¦1»]"),
+        ("rows = [(«qty, cents¦cents, qty»)]", "[a for «a, b¦b, a» in rows]"),
+        ("row = [«¦'kg', »qty, cents]", "row[«0¦1»], row[«1¦2»]"),
+    ] {
+        let main = format!("qty, cents = 3, 1990; {before}; sleep(0); return {after}");
+        refuses("under the index or key", &program("SUMS = [0, 0]", &main));
+    }
+    for main in [
+        "row = qty, 9; sleep(0); return row[«1¦0»]",
+        "all = [1, 2]; sleep(0); row = «qty, 9¦9, qty»; return row[«0¦1»]",
+    ] {
+        gives("3", &program("qty = 3", main));
+    }
+}
+
+#[test]
+fn a_line_that_follows_the_wait_has_not_run_in_a_loops_first_round() {
+    let main = |head: &str, wait: &str| {
+        program("", &format!("a, b = [], []; {head}:;   {wait};   «a¦b».append(n); return «a¦b»"))
+    };
+    for head in [
+        "for n in 0, 1",
+        "for n in range(2)",
+        "for _, n in enumerate([0, 1])",
+        "for n, _ in {0: 0, 1: 0}.items()",
+    ] {
+        gives("[0,1]", &main(head, "sleep(0)"));
+        refuses("renamed `a`", &main(head, "if n: sleep(0)"));
+    }
+    refuses("renamed `a`", &main("for n in range(-1, 2)", "if not n: sleep(0)"));
+    for outer in ["for m in 0, 1", "m = -1; while (m := m + 1) < 2"] {
+        refuses("renamed `a`", &main(&format!("{outer}:;  for n in 0, 1"), "if m: sleep(0)"));
+    }
+}
+
+#[test]
+fn one_branch_may_store_elsewhere_if_another_still_stores_under_the_name() {
+    let main = "found, missing = [], []; for n in 1, 0:;   n or sleep(0);   if n: found.append(n);   else: «found.append('a' + n)¦missing.append(n)»; return";
+    gives("[[1],[0]]", &program("", &format!("{main} found, missing")));
+    refuses("renamed `found`", &program("", &format!("{main} «found¦missing»")));
+}
+
+#[test]
+fn a_function_that_reads_a_qualified_name_is_checked_as_any_other() {
+    let main = "print(main.__qualname__); «A¦B».append(5); sleep(0); return «A¦B»";
+    refuses("changed `A`", &program("A, B = [], []", main));
 }

@@ -158,3 +158,25 @@ fn a_loop_over_a_tuple_is_not_confused_by_an_equal_one() {
         gives(result, &program("A = (1, 2)\nB = (1, 2«¦, 3»)", &main));
     }
 }
+
+#[test]
+fn a_message_may_give_way_to_another_on_the_other_side_of_the_wait() {
+    let top =
+        "import logging\nLOG, BOOKED = logging.getLogger('job'), []\ndef book(n): BOOKED.append(n)";
+    for (say, what) in [
+        ("print", "n"),
+        ("print", "len(BOOKED), n.real"),
+        ("LOG.info", "n"),
+        ("logging.debug", "str(n)"),
+    ] {
+        let main = format!(
+            "for n in 1, 2:;   «{say}('to %s', {what})¦»;   sleep(0);   «¦{say}('at %s', {what})»; return 1"
+        );
+        gives("1", &program(top, &main));
+    }
+    for (before, after) in
+        [("print('to', book(1))", "print('at', book(1))"), ("print(1)", "print(1)")]
+    {
+        refuses("on the other side", &program(top, &format!("«{before}; ¦»sleep(0)«¦; {after}»")));
+    }
+}

@@ -74,3 +74,62 @@ fn a_call_under_way_does_not_keep_a_default_that_is_corrected() {
         gives("102", &program(&format!("{gross}\n{till}"), &format!("return {call}")));
     }
 }
+
+#[test]
+fn a_default_counts_however_the_call_has_come_by_it_or_used_it() {
+    let base =
+        "class Base:\n    def __init__(self, at=0, vat=«2¦20»): at and sleep(0); self.vat = vat
+    def gross(self, vat=«2¦20»): return sleep(0) or 100 + vat\nclass Till(Base): pass";
+    for body in [
+        "vat = str(vat); sleep(0); return vat",
+        "vat -= 1; sleep(0); return vat",
+        "rate = vat / 100; sleep(0); return rate",
+        "def less():;   nonlocal vat;   vat -= 1; less(); sleep(0); return vat",
+    ] {
+        let top = format!("def gross(vat=«2¦20»):; {body}").replace("; ", "\n    ");
+        refuses("`vat` may have come from the defaults", &program(&top, "gross()"));
+        gives("null", &program(&top, "gross(2)"));
+    }
+    for main in [
+        "it = Till(); Base.gross(it)",
+        "it = Till(); type(it).gross(it)",
+        "Base.gross(Till())",
+        "for it in [Base]: it.gross(Till())",
+        "it = Till(); Base.__init__(it, 1)",
+    ] {
+        refuses("`vat` may have come from the defaults", &program(base, main));
+    }
+    for call in [
+        "Base.gross(it, 2)",
+        "it.gross(+it.vat)",
+        "Till().gross(+it.vat)",
+        "[it][0].gross(2)",
+        "100 + Till(1, 2).vat",
+    ] {
+        gives("102", &program(base, &format!("it = Till(); return {call}")));
+    }
+}
+
+#[test]
+fn a_call_under_way_does_not_keep_an_argument_of_a_corrected_partial() {
+    let top = "from functools import *\ndef gross(vat): return sleep(0) or vat\ndef rates(vat): yield vat
+by_name, by_position = partial(gross, vat=«2¦20»), partial(gross, «2¦20»)\nlazy, same = partial(rates, «2¦20»), partial(gross, 2)
+class Till:\n    def gross(self, vat): return sleep(0) or vat\n    usual = partialmethod(gross, «2¦20»)";
+    for main in ["by_name()", "by_position()", "for _ in lazy(): sleep(0)", "Till().usual()"] {
+        refuses("a `partial` that the new code changes", &program(top, main));
+    }
+    for main in ["return gross(2), by_name()", "return same(), by_name()"] {
+        gives("[2,20]", &program(top, main));
+    }
+}
+
+#[test]
+fn an_argument_does_not_stay_in_a_parameter_that_has_moved() {
+    let top = "def less(«a, b=1¦b, a=1»): return sleep(0) or a - b
+def more(a, «¦c=0, »b=1): return sleep(0) or a + b";
+    for call in ["less(9, 2)", "less(*[9, 2])", "more(5, 2)"] {
+        refuses("", &program(top, call));
+    }
+    gives("7", &program(top, "return more(5, b=2)"));
+    gives("7", &program(top, "return more(6)"));
+}

@@ -2,7 +2,7 @@
 
 use foldhash::{HashMap, HashSet};
 
-use super::escapes::{holds_new_objects, is_only_read};
+use super::escapes::is_only_read;
 use super::operands::{Operand, hash};
 use super::position::Outline;
 use crate::bytecode::{BinaryOp, Code, Constant, Op};
@@ -27,6 +27,7 @@ pub type Name<'a> = (Kind, &'a str);
 pub struct Access<'a> {
     pub name: Name<'a>,
     pub at: Position,
+    pub line: u32,
     /// It assigns to the name, or changes what the name leads to.
     pub is_write: bool,
     /// Sorted hashes of the ops around it, apart from the name, and of the function and the branch that it is in.
@@ -37,24 +38,6 @@ pub struct Access<'a> {
     pub method: Option<&'a str>,
     /// A hash of all the keys of the display, if it is a key in one.
     pub display: Option<u64>,
-}
-
-/// An op that may give a global, an attribute or a key a value which does not depend on the one before.
-pub struct Assignment {
-    pub at: Position,
-    pub target: Target,
-    /// If that is always the same.
-    pub value: Option<Value>,
-}
-
-pub enum Target {
-    Global(u32),
-    Attribute(String),
-    /// Each is `None` if it could be any.
-    Item {
-        key: Option<Value>,
-        container: Option<Value>,
-    },
 }
 
 pub fn name_in<'a>(program: &'a Program, code: &'a Code, op: Op) -> Option<Name<'a>> {
@@ -94,13 +77,10 @@ struct Path<'a> {
     global: Option<Value>,
     /// Whether its last name leads to it, or to the receiver of its method, with no further step.
     is_exact: bool,
-    /// Whether it is a variable that holds no object of a top level, or a method of one.
-    is_new: bool,
 }
 
 pub struct Accesses<'a> {
     pub all: Vec<Access<'a>>,
-    pub assignments: Vec<Assignment>,
     program: &'a Program,
     outline: Outline<'a>,
     at: Position,
@@ -109,29 +89,18 @@ pub struct Accesses<'a> {
     paths: HashMap<u64, Path<'a>>,
     /// The ops that push a string which serves as a key at once.
     keys: HashSet<usize>,
-    new_variables: HashMap<u32, bool>,
 }
 
 impl<'a> Accesses<'a> {
     pub fn of(program: &'a Program, routine: RoutineId) -> Accesses<'a> {
         let (outline, at) = (Outline::of(program, routine), Position { routine, pc: 0 });
-        let (code, (all, assignments, paths, keys, new_variables)) =
-            (outline.code, Default::default());
-        let mut found = Accesses {
-            all,
-            assignments,
-            program,
-            outline,
-            at,
-            branch: 0,
-            paths,
-            keys,
-            new_variables,
-        };
+        let (code, (all, paths, keys)) = (outline.code, Default::default());
+        let mut found = Accesses { all, program, outline, at, branch: 0, paths, keys };
         for (nth, name) in code.locals[..code.parameters.positional as usize].iter().enumerate() {
             found.all.push(Access {
                 name: (Kind::Local, name),
                 at,
+                line: 0,
                 is_write: true,
                 shape: vec![nth as u64],
                 owner: None,
@@ -158,34 +127,21 @@ impl<'a> Accesses<'a> {
     fn note(&mut self, pc: usize, operands: &[Operand]) {
         let (code, line) = (self.outline.code, self.line_around(pc));
         let op = code.ops[pc];
-        let (mut written, mut target) = (Vec::new(), None);
+        let mut written = Vec::new();
         match op {
-            Op::StoreLocal(_) | Op::StoreCell(_) => written.extend(name_in(self.program, code, op)),
-            Op::StoreGlobal(slot) => {
-                written.extend(name_in(self.program, code, op));
-                target = Some(Target::Global(slot));
+            Op::StoreLocal(_) | Op::StoreCell(_) | Op::StoreGlobal(_) => {
+                written.extend(name_in(self.program, code, op))
             }
-            Op::SetAttr(name) => {
+            Op::SetAttr(_) => {
                 written = self.path(&operands[1]).names;
                 written.extend(name_in(self.program, code, op));
-                let is_new = matches!(&*code.name, "__init__" | "__post_init__")
-                    && matches!(written[..], [(Kind::Local, "self"), _]);
-                target =
-                    text(code, name).filter(|_| !is_new).map(|it| Target::Attribute(it.to_owned()));
             }
             Op::SetItem => {
-                let container = self.path(&operands[1]);
-                written = [container.names, self.key(pc, operands, 2)].concat();
-                target = Some(Target::Item { key: operands[2].fixed, container: container.global });
+                written = [self.path(&operands[1]).names, self.key(pc, operands, 2)].concat();
             }
             // A method whose value is dropped is called for its effect.
-            Op::Pop
-                if let Path { names, method: Some(method), global, .. } =
-                    self.path(&operands[0]) =>
-            {
+            Op::Pop if let Path { names, method: Some(_), .. } = self.path(&operands[0]) => {
                 written = names;
-                target = matches!(method, "add" | "update")
-                    .then_some(Target::Item { key: None, container: global });
             }
             Op::CallMethod(1..) if self.path(&operands[0]).method == Some("setdefault") => {
                 written = self.key(pc, operands, 2);
@@ -218,17 +174,6 @@ impl<'a> Accesses<'a> {
             _ => {}
         }
         written.into_iter().for_each(|name| self.add(name, true, line.clone()));
-        // Amounts that add up to nothing do so from any first value.
-        let last = code.ops[..pc].iter().rfind(|it| !matches!(it, Op::Swap(_)));
-        let is_amount = matches!(last, Some(Op::InPlace(BinaryOp::Add | BinaryOp::Subtract)));
-        let is_new = match op {
-            Op::SetAttr(_) | Op::SetItem => self.path(&operands[1]).is_new,
-            Op::Pop => self.path(&operands[0]).is_new,
-            _ => false,
-        };
-        if let Some(target) = target.filter(|_| !is_amount && !is_new) {
-            self.assignments.push(Assignment { at: self.at, target, value: operands[0].fixed });
-        }
     }
 
     /// Notes the path of the op's value.
@@ -243,13 +188,8 @@ impl<'a> Accesses<'a> {
             && operands[1].fixed.is_some()
             && !self.literals(&operands[1]).is_empty();
         path.is_exact = name.is_some() || has_named_key || is_same && path.is_exact;
-        path.is_new &= is_same;
         match op {
-            Op::LoadLocal(slot) => {
-                let is_new = || holds_new_objects(self.program, &self.outline, slot);
-                path.is_new = *self.new_variables.entry(slot).or_insert_with(is_new);
-            }
-            Op::LoadCell(_) | Op::Const(_) => {}
+            Op::LoadLocal(_) | Op::LoadCell(_) | Op::Const(_) => {}
             Op::LoadGlobal(slot) => path.global = Some(self.program.globals[slot as usize]),
             Op::GetAttr(_) => (path.method, path.global) = (None, None),
             Op::LoadMethod(at) => path.method = text(code, at),
@@ -322,6 +262,7 @@ impl<'a> Accesses<'a> {
             .and_then(|it| it.method);
         let keys = operands.iter().step_by(2).take(REACH_OPS).map(|it| it.meaning);
         let display = matches!(op, Op::BuildDict(_)).then(|| keys.fold(0, u64::wrapping_add));
-        self.all.push(Access { name, at: self.at, is_write, shape, owner, method, display });
+        let (at, line) = (self.at, code.lines[self.at.pc as usize]);
+        self.all.push(Access { name, at, line, is_write, shape, owner, method, display });
     }
 }

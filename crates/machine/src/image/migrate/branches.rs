@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use super::operands::{hash, successors};
 use super::position::Outline;
 use super::statements::{Statement, callee};
-use crate::bytecode::{Comparison, Op};
+use crate::bytecode::{Code, Comparison, Op};
 
 /// What is tested, and whether it is true.
 type Test = (u64, bool);
@@ -69,26 +69,30 @@ pub fn check_branch<'a>(
     Ok(())
 }
 
+/// For each op, whether one round of a loop, or one call without a loop, can run both it and this one.
+pub fn on_one_path(code: &Code, at: usize) -> Vec<bool> {
+    let count = code.ops.len();
+    let onward = |pc| successors(code, pc).filter(move |it| (pc + 1..count).contains(it));
+    let mut is_on_path = vec![false; count];
+    is_on_path[at] = true;
+    for pc in (0..at).rev() {
+        is_on_path[pc] = onward(pc).any(|next| is_on_path[next]);
+    }
+    for pc in at..count {
+        if is_on_path[pc] {
+            onward(pc).for_each(|next| is_on_path[next] = true);
+        }
+    }
+    is_on_path
+}
+
 fn calls(outline: &Outline) -> impl Iterator<Item = usize> {
     (0..outline.code.ops.len()).filter(|pc| callee(outline, *pc).is_some())
 }
 
 impl<'a> Branch<'a> {
     fn of(outline: &'a Outline<'a>, at: usize) -> Branch<'a> {
-        let count = outline.code.ops.len();
-        let onward =
-            |pc| successors(outline.code, pc).filter(move |it| (pc + 1..count).contains(it));
-        let mut is_on_path = vec![false; count];
-        is_on_path[at] = true;
-        for pc in (0..at).rev() {
-            is_on_path[pc] = onward(pc).any(|next| is_on_path[next]);
-        }
-        for pc in at..count {
-            if is_on_path[pc] {
-                onward(pc).for_each(|next| is_on_path[next] = true);
-            }
-        }
-        Branch { outline, pc: at, is_on_path }
+        Branch { outline, pc: at, is_on_path: on_one_path(outline.code, at) }
     }
 
     /// Those of which only one outcome leads to the call.

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use foldhash::HashMap;
 
 use super::accesses::looked_up;
+use super::escapes::only_reports;
 use super::names::{is_class_body, own_functions};
 use super::position::Outline;
 use super::renamings::{COMPARISONS_MAX, count_common};
@@ -37,6 +38,7 @@ struct Placed {
     /// Whether it may change more than a variable of its function.
     has_effect: bool,
     can_be_repeated: bool,
+    only_reports: bool,
     reads_parameter: bool,
 }
 
@@ -107,6 +109,10 @@ fn likeness(was: &Placed, is: &Placed) -> (bool, usize) {
 }
 
 fn could_have_become(was: &Placed, is: &Placed, waits: &[Wait]) -> bool {
+    // A message is nothing but its words, so one with other words is another.
+    if was.only_reports && is.only_reports && was.statement.meaning != is.statement.meaning {
+        return false;
+    }
     let common = |nth: usize| count_common(&was.ops[nth], &is.ops[nth]);
     let extends = |nth: usize| {
         was.has_effect && is.has_effect && common(nth) == was.ops[nth].len().min(is.ops[nth].len())
@@ -222,6 +228,7 @@ impl Placed {
             ops,
             has_effect,
             can_be_repeated,
+            only_reports: only_reports(program, outline, statement.start..statement.pc),
             reads_parameter,
         }
     }

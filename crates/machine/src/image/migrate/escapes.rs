@@ -1,10 +1,15 @@
 //! Values that a function's code shows to be new, or to be kept nowhere.
 
+use std::ops::Range;
+
 use super::accesses::looked_up;
+use super::anatomy::owner;
 use super::position::Outline;
+use super::statements::callee;
 use crate::bytecode::{Constant, Op};
 use crate::heap::Object;
-use crate::program::Program;
+use crate::program::{ModuleId, Program};
+use crate::value::Unpacked;
 
 /// Whether the variable only ever holds objects that the function has made, and so none of a top level.
 pub fn holds_new_objects(program: &Program, outline: &Outline, slot: u32) -> bool {
@@ -35,24 +40,18 @@ pub fn holds_new_objects(program: &Program, outline: &Outline, slot: u32) -> boo
         }
         _ => false,
     };
-    let is_jumped_to =
-        |pc: usize| code.ops.iter().any(|it| it.jump().is_some_and(|it| it.0 as usize == pc));
     let stores =
         Vec::from_iter((1..code.ops.len()).filter(|pc| code.ops[*pc] == Op::StoreLocal(slot)));
     slot >= code.parameters.positional + code.parameters.keyword_only
-        && stores
-            .iter()
-            .all(|pc| outline.operands[*pc].is_none() || makes_new(pc - 1) && !is_jumped_to(*pc))
+        && stores.iter().all(|pc| {
+            outline.operands[*pc].is_none() || makes_new(pc - 1) && !outline.is_jumped_to(*pc)
+        })
 }
 
 /// Whether the value that this op makes is only an argument of a function that keeps no reference to it.
 pub fn is_only_read(program: &Program, outline: &Outline, made: usize) -> bool {
     let (ops, depth) = (&outline.code.ops, outline.split(made).0.len());
-    let Some(pc) =
-        (made + 1..ops.len()).take(ARGUMENT_OPS_MAX).find(|pc| outline.split(*pc).0.len() <= depth)
-    else {
-        return false;
-    };
+    let Some(pc) = consumer(outline, made) else { return false };
     let (beneath, operands) = outline.split(pc);
     let (Op::Call(_), Some(nth)) = (ops[pc], depth.checked_sub(beneath.len() + 1)) else {
         return false;
@@ -82,6 +81,73 @@ pub fn is_only_read(program: &Program, outline: &Outline, made: usize) -> bool {
         }
     }
 }
+
+/// Whether the value that this op makes is only looked into, or written to, by the op that takes it.
+pub fn is_used_in_place(program: &Program, outline: &Outline, made: usize) -> bool {
+    use Op::*;
+    let Some(pc) = consumer(outline, made).filter(|_| !outline.is_jumped_to(made + 1)) else {
+        return false;
+    };
+    let (code, nth) = (outline.code, outline.split(made).0.len() - outline.split(pc).0.len());
+    match code.ops[pc..] {
+        [SetItem | SetAttr(_), ..] => nth == 1,
+        [GetItem | DeleteItem | GetAttr(_) | LoadMethod(_) | GetIter | Contains(_), ..] => true,
+        [Format(_) | Compare(_) | Binary(_) | Not | JumpIfTrue(_) | JumpIfFalse(_), ..] => true,
+        [Copy(1), Copy(1), GetItem, ..] | [Copy(0), GetAttr(_), ..] => true,
+        [Call(_) | CallMethod(_) | CallKeywords(_), ..] if nth > 0 => {
+            let called = outline.split(pc).1[0].fixed;
+            called_name(program, outline, pc).is_some_and(|it| READERS.contains(&it))
+                // The compiler calls this for a `**`.
+                || called.is_some() && called == program.global(ModuleId::PRELUDE, "_merge_keywords")
+        }
+        _ => false,
+    }
+}
+
+/// Whether the statement with these ops only prints or logs something.
+pub fn only_reports(program: &Program, outline: &Outline, ops: Range<usize>) -> bool {
+    let is_logger = || {
+        let Op::LoadGlobal(slot) = outline.code.ops[ops.start] else { return false };
+        let value = program.globals[slot as usize];
+        let module =
+            match (value.unpack(), value.as_object().map(|it| &program.objects[it.index()])) {
+                (Unpacked::Module(it), _) => Some(it),
+                (_, Some(Object::Instance(it))) => {
+                    it.class.as_object().map(|it| owner(program, it))
+                }
+                _ => None,
+            };
+        module.is_some_and(|it| program.module(it).name == "logging")
+    };
+    let calls = ops.clone().filter(|pc| callee(outline, *pc).is_some());
+    let mut names = calls.rev().map(|pc| called_name(program, outline, pc).unwrap_or_default());
+    let is_level =
+        |it| matches!(it, "debug" | "info" | "warning" | "error" | "exception" | "critical");
+    outline.code.ops[ops.end] == Op::Pop
+        && names.next().is_some_and(|it| it == "print" || is_level(it) && is_logger())
+        && names.all(|it| READERS.contains(&it) || it == "get")
+}
+
+/// The last name of what the op calls, as `dumps` is of `json.dumps`.
+pub fn called_name<'a>(program: &'a Program, outline: &Outline<'a>, pc: usize) -> Option<&'a str> {
+    let first = if let Op::CallMethod(_) = outline.code.ops[pc] { 2 } else { 1 };
+    let last = outline.start_of_operand(pc, first).checked_sub(1)?;
+    looked_up(program, outline.code, outline.code.ops[last])
+}
+
+/// The op that takes the value which this one makes.
+pub fn consumer(outline: &Outline, made: usize) -> Option<usize> {
+    let (later, depth) = (made + 1..outline.code.ops.len(), outline.split(made).0.len());
+    later.take(ARGUMENT_OPS_MAX).find(|pc| outline.split(*pc).0.len() <= depth)
+}
+
+/// These functions and methods of the library neither change an argument nor keep it.
+#[rustfmt::skip]
+const READERS: [&str; 27] = [
+    "len", "dict", "list", "set", "tuple", "sorted", "sum", "min", "max", "str", "repr", "print",
+    "getattr", "hasattr", "isinstance", "vars", "dumps", "format_map", "substitute", "eval",
+    "int", "float", "round", "format", "join", "here", "now",
+];
 
 /// So that a long display costs no more for each item than a short one.
 const ARGUMENT_OPS_MAX: usize = 64;

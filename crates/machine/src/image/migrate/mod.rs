@@ -5,9 +5,10 @@
 //! for certain is a [`Mismatch`].
 //!
 //! - `routines` pairs the two programs' code. `candidates` and `counterparts` pair their frozen objects, with the help of
-//!   `anatomy`, `digests` and `growth`. `names` and `renamings` find what may have been renamed, and `replacements`
-//!   the code that something else stands in for.
-//! - `accesses` lists where code stores things, less what `escapes` rules out, and `past` says which of that an agent may have run.
+//!   `anatomy`, `digests` and `growth`. `names`, `renamings` and `renumberings` find what may have been renamed, and
+//!   `replacements` and `partials` the code that something else stands in for.
+//! - `accesses` and `assignments` list where code stores things, less what `escapes` rules out. `past` says which of that an
+//!   agent may have run.
 //! - `operands` says what each operand of a frame means, and `position` uses that to find the call that the frame waits in.
 //!   `branches` and `statements` check that no other call could be meant, and `crossings` that nothing has moved past it.
 //! - `variables` moves a frame's variables to their new slots, and `captures` follows those of closures through a renaming.
@@ -17,6 +18,7 @@
 mod accesses;
 mod anatomy;
 mod aside;
+mod assignments;
 mod branches;
 mod caches;
 mod candidates;
@@ -29,9 +31,11 @@ mod growth;
 mod keys;
 mod names;
 mod operands;
+mod partials;
 mod past;
 mod position;
 mod renamings;
+mod renumberings;
 mod replacements;
 mod routines;
 mod statements;
@@ -44,16 +48,17 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 
-use self::accesses::{Accesses, Assignment};
+use self::assignments::Assignments;
 use self::counterparts::Counterparts;
 use self::crossings::check_crossings;
 use self::digests::Digests;
-use self::names::{Names, own_functions};
+use self::names::Names;
 use self::past::Past;
 use self::position::Relocation;
 use self::renamings::Renamings;
+use self::renumberings::{Renumbering, renumberings};
 use self::routines::Routines;
-use self::translate::{Translator, Use};
+use self::translate::{LibraryState, Translator, Use};
 use super::ImageError;
 use crate::error::Interrupt;
 use crate::heap::{Heap, Id, Object, Position};
@@ -72,7 +77,11 @@ pub struct Migration {
     counterparts: Counterparts,
     names: Names,
     renamings: Renamings,
-    assignments: OnceLock<Vec<Assignment>>,
+    renumberings: Vec<Renumbering>,
+    corrected_partials: Vec<(RoutineId, Id)>,
+    /// Those of the old program's own files, and those of its installed packages.
+    assignments: [OnceLock<Assignments>; 2],
+    library_state: OnceLock<LibraryState>,
     uses: OnceLock<[Vec<Use>; 2]>,
     caches: HashSet<Id>,
     /// Each old frozen instance, by the dict of its attributes.
@@ -116,6 +125,7 @@ impl Migration {
             .iter()
             .filter_map(|(was, is)| old.known_identity(*was).zip(new.known_identity(*is)));
         let ids = identities.flat_map(|(was, is)| [(was.id, is.id), (was.hash, is.hash)]);
+        let edited = routines.edited(&programs);
         Migration {
             ids: ids
                 .filter(|(was, is)| was != is)
@@ -124,9 +134,12 @@ impl Migration {
             instances: instances.collect(),
             caches: caches::frozen_caches(old),
             renamings: Renamings::find(&programs, &routines, &Past::of_build(old)),
-            assignments: OnceLock::new(),
+            assignments: Default::default(),
+            library_state: OnceLock::new(),
             uses: OnceLock::new(),
-            edited: routines.edited(&programs),
+            renumberings: renumberings(&programs, &edited),
+            corrected_partials: partials::corrected_partials(&routines, &counterparts, heaps),
+            edited,
             crossings: Mutex::default(),
             programs,
             routines,
@@ -158,14 +171,6 @@ impl Migration {
         let mut translator = Translator::new(self, &source, heaps.each_ref())?;
         let value = translator.value(value)?;
         Ok(translator.finish(value)?.capture_task(value)?.bytes)
-    }
-
-    /// Those in the functions of the old program's own files.
-    fn assignments(&self) -> &[Assignment] {
-        let old = &self.programs.old;
-        let functions = own_functions(old).filter(|it| old.module_of(*it).is_own);
-        self.assignments
-            .get_or_init(|| functions.flat_map(|it| Accesses::of(old, it).assignments).collect())
     }
 
     fn digests<'a>(&'a self, heaps: [&'a Heap; 2]) -> [Digests<'a>; 2] {

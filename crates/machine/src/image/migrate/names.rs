@@ -97,9 +97,9 @@ pub fn own_functions(program: &Program) -> impl Iterator<Item = RoutineId> {
     own_routines(program).filter(|id| program.module_of(*id).top_level != *id)
 }
 
+/// Its one parameter is the class's namespace.
 pub fn is_class_body(program: &Program, routine: RoutineId) -> bool {
-    let mut constants = program.routine(routine).code.constants.iter();
-    constants.any(|it| matches!(it, Constant::Str(name) if name == "__qualname__"))
+    program.routine(routine).code.locals.first().is_some_and(|it| it == ".class")
 }
 
 fn frozen_functions(program: &Program) -> BTreeMap<RoutineId, Vec<Id>> {
@@ -149,7 +149,7 @@ fn library_fields(heaps: [&Heap; 2], classes: [Id; 2]) -> Option<LibraryFields> 
 }
 
 /// This goes by the class's own functions, since several modules of the library have classes of one name.
-fn assigned_to_self(heap: &Heap, class: Value) -> BTreeSet<String> {
+pub fn assigned_to_self(heap: &Heap, class: Value) -> BTreeSet<String> {
     let mut names = BTreeSet::new();
     let classes = ancestors(heap, class).filter_map(|it| heap.class(it).ok()?);
     for (_, method) in classes.flat_map(|it| it.attributes.iter()) {
@@ -168,7 +168,7 @@ fn assigned_to_self(heap: &Heap, class: Value) -> BTreeSet<String> {
 }
 
 /// Each function, with each global that it assigns.
-fn assignments(program: &Program) -> BTreeSet<(RoutineId, u32)> {
+pub fn global_stores(program: &Program) -> BTreeSet<(RoutineId, u32)> {
     let of = |id| {
         let ops = program.routine(id).code.ops.iter();
         ops.filter_map(
@@ -180,9 +180,9 @@ fn assignments(program: &Program) -> BTreeSet<(RoutineId, u32)> {
 
 fn doubtful_globals(programs: &Programs, routines: &Routines) -> HashSet<u32> {
     let Programs { old, new } = programs;
-    let (mut gained, mut doubtful) = (assignments(new), HashSet::default());
+    let (mut gained, mut doubtful) = (global_stores(new), HashSet::default());
     let (mut lost, mut assigned_before) = (Vec::new(), HashSet::default());
-    for (routine, slot) in assignments(old) {
+    for (routine, slot) in global_stores(old) {
         assigned_before.extend(programs.global(slot));
         if !routines.get(routine).zip(programs.global(slot)).is_some_and(|it| gained.remove(&it)) {
             lost.push((routines.get(routine), slot));

@@ -2,6 +2,7 @@
 //!
 //! No image records that. So it is every op that leads to where a frame stands, and every function that those can reach,
 //! also by way of the library's state. A method counts once something that may have run has named it.
+//! The rest of a loop's body counts too, unless its iterator shows that this is the first round.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,6 +11,7 @@ use foldhash::HashSet;
 use super::accesses::looked_up;
 use super::anatomy::{ancestors, is_programs, owner};
 use super::names::own_routines;
+use super::operands::successors;
 use super::position::Outline;
 use super::renamings::is_built;
 use super::replacements::Route;
@@ -19,6 +21,7 @@ use crate::bytecode::{Constant, Op};
 use crate::heap::{Class, Heap, Id, Object, Position, Region};
 use crate::machine::Machine;
 use crate::program::{ModuleId, Program, RoutineId};
+use crate::types::Type;
 use crate::value::{Unpacked, Value};
 
 /// With one of these, code can find any function of the program.
@@ -47,13 +50,19 @@ impl Past {
         }
         let (heap, mut search) = (&machine.heap, Search::new(&machine.heap));
         let callees = frames.iter().skip(1).map(|it| Some(it.routine)).chain([None]);
-        let mut only_called = BTreeMap::new();
+        let (mut only_called, mut loops) = (BTreeMap::new(), BTreeMap::new());
         for (frame, callee) in frames.iter().zip(callees) {
             let (at, code) = (frame.position(), &program.routine(frame.routine).code);
-            let called =
-                *only_called.entry((at, callee)).or_insert_with(|| search.frame(at, callee));
+            let loops = loops.entry(at).or_insert_with(|| Loop::all_around(program, at));
+            let slots = &machine.stack[frame.base as usize..];
+            let is_first_round = loops
+                .as_ref()
+                .is_some_and(|all| all.iter().all(|it| it.is_in_first_round(heap, slots)));
+            let called = *only_called
+                .entry((at, callee, is_first_round))
+                .or_insert_with(|| search.frame(at, callee, is_first_round));
             for slot in first_captured(code)..code.locals.len() {
-                let cell = machine.stack[frame.base as usize + slot];
+                let cell = slots[slot];
                 let is_callee = matches!(heap.peek(cell), Some(Object::Cell(it)) if search.is_function(*it, callee));
                 search.values.extend((called != Some(slot as u32) || !is_callee).then_some(cell));
             }
@@ -100,6 +109,52 @@ impl Past {
     }
 }
 
+/// A `for` loop around a frame's position.
+struct Loop {
+    /// That of its iterator.
+    slot: usize,
+    /// Whether it is over `range(n)`. The iterator does not keep a range's start.
+    counts_from_zero: bool,
+}
+
+impl Loop {
+    /// Returns `None` if any other jump leads back past the position.
+    fn all_around(program: &Program, at: Position) -> Option<Vec<Loop>> {
+        is_programs(program, program.routine(at.routine).module).then_some(())?;
+        let (outline, pc) = (Outline::of(program, at.routine), at.pc as usize);
+        let code = outline.code;
+        let heads = (pc..code.ops.len()).flat_map(|it| successors(code, it)).filter(|it| *it <= pc);
+        let of = |head: usize| {
+            (head < pc && matches!(code.ops[head], Op::ForIter(_))).then_some(())?;
+            let (beneath, iterator) = outline.split(head);
+            let counts_from_zero = code.ops[..head].ends_with(&[Op::Call(1), Op::GetIter])
+                && !outline.is_jumped_to(head - 1)
+                && outline.split(head - 2).1[0].fixed.and_then(Value::as_type) == Some(Type::Range);
+            // A `break` or a `return` may have dropped it.
+            (outline.split(pc).0.get(beneath.len())? == iterator.first()?)
+                .then_some(Loop { slot: code.locals.len() + beneath.len(), counts_from_zero })
+        };
+        heads.map(of).collect()
+    }
+
+    /// See `library/container/iterate.rs` for what an iterator's fields mean.
+    fn is_in_first_round(&self, heap: &Heap, slots: &[Value]) -> bool {
+        let iterator =
+            |value| if let Object::Iterator(it) = heap.peek(value)? { Some(it) } else { None };
+        let inner = iterator(slots[self.slot]).and_then(|it| {
+            if it.class == Type::Enumerate { iterator(it.source) } else { Some(it) }
+        });
+        inner.is_some_and(|it| match it.class {
+            Type::ListIterator | Type::TupleIterator => it.position == 1,
+            Type::RangeIterator => self.counts_from_zero && it.position == 1,
+            Type::DictKeyIterator | Type::DictValueIterator | Type::DictItemIterator => {
+                it.position >> 32 == 1
+            }
+            _ => false,
+        })
+    }
+}
+
 struct Search<'a> {
     program: &'a Program,
     heap: &'a Heap,
@@ -132,12 +187,21 @@ impl<'a> Search<'a> {
     }
 
     /// Returns the cell that has only been read for the call which is under way, if there is one.
-    fn frame(&mut self, at: Position, callee: Option<RoutineId>) -> Option<u32> {
+    fn frame(
+        &mut self,
+        at: Position,
+        callee: Option<RoutineId>,
+        is_first_round: bool,
+    ) -> Option<u32> {
         let (program, pc) = (self.program, at.pc as usize);
         is_programs(program, program.routine(at.routine).module).then_some(())?;
         let outline = Outline::of(program, at.routine);
         let [mut before, after] = [true, false].map(|back| reachable(outline.code, pc, back));
-        let is_in_loop = (0..before.len()).any(|it| it != pc && before[it] && after[it]);
+        if is_first_round {
+            before[pc + 1..].fill(false);
+        }
+        let is_in_loop =
+            !is_first_round && (0..before.len()).any(|it| it != pc && before[it] && after[it]);
         let (called, load) =
             (outline.split(pc).1.first().and_then(|it| it.fixed), outline.start_of_operand(pc, 0));
         // Of a call that is made only once, the next frame shows how far it has come.

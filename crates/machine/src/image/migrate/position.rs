@@ -3,6 +3,8 @@
 //! It must be the same call with the same arguments, amid the same unfinished expressions, loops and `with` blocks. If a
 //! function has several such calls, their order and the lines around them must agree on which one it is.
 
+use foldhash::HashSet;
+
 use super::branches::check_branch;
 use super::operands::{Operand, hash, meanings, operands};
 use super::statements::{Surroundings, surroundings};
@@ -33,6 +35,7 @@ pub struct Outline<'a> {
     pub code: &'a Code,
     pub meanings: Vec<u64>,
     pub operands: Vec<Option<Vec<Operand>>>,
+    jump_targets: HashSet<usize>,
 }
 
 impl Relocation {
@@ -67,7 +70,13 @@ impl<'a> Outline<'a> {
     pub fn of(program: &'a Program, routine: RoutineId) -> Outline<'a> {
         let meanings = meanings(program, routine);
         let operands = operands(program, routine, &meanings);
-        Outline { code: &program.routine(routine).code, meanings, operands }
+        let code = &program.routine(routine).code;
+        let jump_targets = code.ops.iter().filter_map(|it| Some(it.jump()?.0 as usize)).collect();
+        Outline { code, meanings, operands, jump_targets }
+    }
+
+    pub fn is_jumped_to(&self, pc: usize) -> bool {
+        self.jump_targets.contains(&pc)
     }
 
     /// The operands beneath those of the op, and its own.

@@ -2,14 +2,17 @@
 //!
 //! Accesses that both versions have are set aside. An edited one has moved to another name if a new access of that name
 //! resembles it more than any new one of its own name does, and more than it resembles any old one of that name.
+//! So has a store, however little it resembles the new one, if a line that read its name now reads the other.
 //! The agent's state is in the wrong place only if it may have run the old access.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::{HashMap, HashSet};
 
 use super::Programs;
 use super::accesses::{Access, Accesses, Kind, Name, name_in};
+use super::branches::on_one_path;
 use super::names::{is_class_body, own_routines};
 use super::operands::routine_meaning;
 use super::past::Past;
@@ -113,6 +116,8 @@ impl Renamings {
         let is_too_many = lost.len() * gained.len() > COMPARISONS_MAX;
         let gained = gained.iter().filter(|_| !is_too_many);
         let gained = Vec::from_iter(gained.map(|it| (*it, best(it, &lost_by_name))));
+        let taken_over =
+            if is_too_many { Default::default() } else { reads_taken_over(&lost, &gained) };
         for was in lost {
             let (kind, name) = was.name;
             let mut successors = BTreeSet::new();
@@ -123,6 +128,8 @@ impl Renamings {
                 // A display that is still there with all its keys has not become another.
                 let mut namesakes = gained_by_name.get(&was.name).into_iter().flatten();
                 let display = was.display.filter(|_| namesakes.any(|it| it.display == was.display));
+                let has_sibling =
+                    LazyCell::new(|| is_stored_in_another_branch(program, was, &same));
                 for (is, had) in gained.iter().filter(|it| {
                     it.0.name.0 == kind
                         && it.0.name.1 != name
@@ -144,7 +151,12 @@ impl Renamings {
                         (Kind::Global, false) => !is_kept,
                         (Kind::Local | Kind::Attribute, false) => false,
                     };
-                    if is_evidence && Some(percent) > stays.max(*had) {
+                    let is_read_instead = is_write && taken_over.contains(&(was.name, is.name));
+                    let is_redirected =
+                        || is_write && had.is_none() && kept.contains(&is.name) && *has_sibling;
+                    if is_read_instead
+                        || is_evidence && Some(percent) > stays.max(*had) && !is_redirected()
+                    {
                         successors.insert((is.name.1, is_write));
                     }
                 }
@@ -160,6 +172,30 @@ impl Renamings {
             }
         }
     }
+}
+
+/// The old and the new name of each line that stores under neither, and differs only in which of them it reads.
+fn reads_taken_over<'a>(
+    lost: &[&Access<'a>],
+    gained: &[(&Access<'a>, Option<usize>)],
+) -> HashSet<(Name<'a>, Name<'a>)> {
+    let gained = Vec::from_iter(gained.iter().map(|it| it.0));
+    let [lost, gained] = [lost, &gained].map(|all| {
+        let line = |it: &Access<'a>| (it.name, it.at.routine.0, it.line);
+        let writes = HashSet::from_iter(all.iter().filter(|it| it.is_write).map(|it| line(it)));
+        Vec::from_iter(
+            all.iter().filter(|it| it.name.0 != Kind::Key && !writes.contains(&line(it))),
+        )
+    });
+    let pairs = lost.iter().flat_map(|was| gained.iter().map(move |is| (was, is)));
+    pairs.filter(|(was, is)| was.shape == is.shape).map(|(was, is)| (was.name, is.name)).collect()
+}
+
+/// A renaming changes every branch that stores under the name. To change only one is to send other things elsewhere.
+fn is_stored_in_another_branch(program: &Program, was: &Access, unchanged: &[&Access]) -> bool {
+    let is_on_path = on_one_path(&program.routine(was.at.routine).code, was.at.pc as usize);
+    let mut stores = unchanged.iter().filter(|it| it.is_write && it.name == was.name);
+    stores.any(|it| it.at.routine == was.at.routine && !is_on_path[it.at.pc as usize])
 }
 
 /// A string that a top level only puts in a global matters once the agent has read that, or an imported copy.

@@ -1,9 +1,10 @@
-//! Checking that what the agent may have stored is where the new code will look for it, and is not taken for a first value.
+//! Checking that what the agent may have stored is where the new code will look for it.
 
-use super::super::accesses::{Kind, Name, Target};
-use super::super::anatomy::{is_programs, owner, values_in};
+use super::super::accesses::{Kind, Name};
+use super::super::anatomy::{is_programs, values_in};
 use super::super::past::Past;
 use super::super::renamings::Renaming;
+use super::super::renumberings::Renumbering;
 use super::super::{Mismatch, Programs, Result};
 use super::Translator;
 use crate::heap::{Dict, Id, Object};
@@ -56,6 +57,24 @@ impl Translator<'_> {
             && self.renamings((Kind::Global, name), None).iter().any(|it| !is_alias(&it.to))
     }
 
+    pub(super) fn check_numbers(&self) -> Result<()> {
+        let (old, heap) = (&self.programs.old, &self.source.heap);
+        let has = |id: &Id, number: i64| match heap.peek(Value::object(*id)) {
+            Some(Object::Dict(it)) => it.keys().any(|it| it == Value::int(number)),
+            _ => heap.items(Value::object(*id)).is_ok_and(|it| number < it.len() as i64),
+        };
+        let stored = self.migration.renumberings.iter().find(|it| {
+            self.past().may_have_run(it.at)
+                && self.objects.keys().chain(&self.copies).any(|id| has(id, it.from))
+        });
+        let Some(Renumbering { at, from, to }) = stored else { return Ok(()) };
+        Err(Mismatch(format!(
+            "it may have stored something under the index or key {from} ({}, line {}), for which the new code uses {to}",
+            old.module_of(at.routine).file,
+            old.routine(at.routine).code.lines[at.pc as usize]
+        )))
+    }
+
     pub(super) fn check_keys(&self, table: &Dict, keys: impl Iterator<Item = Value>) -> Result<()> {
         if !self.migration.renamings.has_keys() {
             return Ok(());
@@ -79,79 +98,6 @@ impl Translator<'_> {
             }
         }
         Ok(())
-    }
-
-    /// An image does not show that a global was given back its first value, which the new first value must then not replace.
-    pub(super) fn check_first_values(&mut self) -> Result<()> {
-        let Programs { old, new } = self.programs;
-        for (slot, &first) in (0..).zip(&old.globals) {
-            let (module, name) = old.owner_of_global(slot);
-            if is_programs(old, module)
-                && !first.is_unbound()
-                && !name.ends_with("__")
-                && self.source.heap.global(slot) == first
-                && let Some(kept) = self.programs.global(slot)
-                && self.built[0].of(first) != self.built[1].of(new.globals[kept as usize])
-                && let Some(line) = self.line_that_may_assign(first, |target| match target {
-                    Target::Global(it) => *it == slot,
-                    Target::Attribute(it) => it == name && module != old.main,
-                    Target::Item { .. } => false,
-                })
-            {
-                return Err(Mismatch(format!(
-                    "it may have assigned `{name}` ({line}), to which the new code gives another first value"
-                )));
-            }
-        }
-        Ok(())
-    }
-
-    /// The same for an entry of a top-level object that the agent has written to.
-    pub(super) fn check_first_entry(&self, table: Id, (key, first): (Value, Value)) -> Result<()> {
-        let (old, heap) = (&self.programs.old, self.heaps[0]);
-        let has_attributes = self.migration.instances.contains_key(&table)
-            || matches!(old.objects[table.index()], Object::Class(_));
-        let could_be = |container: Value| match heap.peek(container) {
-            Some(Object::Instance(it)) => it.payload == Value::object(table),
-            other => other.is_none() || container == Value::object(table),
-        };
-        let hits = |target: &Target| match *target {
-            Target::Global(_) => false,
-            Target::Attribute(ref name) => {
-                has_attributes && heap.str(&key).is_ok_and(|it| it == name)
-            }
-            Target::Item { key: fixed, container } => {
-                !has_attributes
-                    && fixed.is_none_or(|it| self.are_equal(it, key))
-                    && container.is_none_or(could_be)
-            }
-        };
-        let line =
-            is_programs(old, owner(old, table)).then(|| self.line_that_may_assign(first, hits));
-        let Some(line) = line.flatten() else { return Ok(()) };
-        let name = self.describe_entry(table, Some(key));
-        Err(Mismatch(format!(
-            "it may have assigned {name} in {line}, and the new code changes that too"
-        )))
-    }
-
-    fn line_that_may_assign(&self, value: Value, hits: impl Fn(&Target) -> bool) -> Option<String> {
-        let mut all = self.migration.assignments().iter().filter(|it| hits(&it.target));
-        let found = all.find(|it| {
-            it.value.is_none_or(|it| self.are_equal(it, value)) && self.past().may_have_run(it.at)
-        })?;
-        let (old, at) = (&self.programs.old, found.at);
-        Some(format!(
-            "{}, line {}",
-            old.module_of(at.routine).file,
-            old.routine(at.routine).code.lines[at.pc as usize]
-        ))
-    }
-
-    /// For two values of the old program.
-    fn are_equal(&self, one: Value, other: Value) -> bool {
-        let [mut digests, _] = self.migration.digests(self.heaps);
-        digests.of(one) == digests.of(other)
     }
 }
 

@@ -1,18 +1,20 @@
 //! Copying a machine's objects, module state and frames into a machine of the new program.
 
+mod arguments;
 mod calls;
-mod defaults;
+mod first_values;
 mod homes;
 mod instances;
 mod iterators;
 mod misplaced;
 mod module_state;
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeSet;
 
 use foldhash::{HashMap, HashSet};
 
+pub use self::first_values::LibraryState;
 pub use self::homes::Use;
 use super::accesses::Kind;
 use super::caches::cache_of;
@@ -53,6 +55,7 @@ pub struct Translator<'a> {
     /// The target's instances that still have the fields of an older library.
     outdated: Vec<Value>,
     past: OnceCell<Past>,
+    leaked: RefCell<HashMap<Value, bool>>,
     /// The source's copies of frozen objects.
     copies: HashSet<Id>,
     /// Where the source's frames stand, with those of its generators.
@@ -69,7 +72,7 @@ impl<'a> Translator<'a> {
         let target = Machine::new(programs.new.clone(), NO_LIMITS);
         let digests = |heaps| migration.digests(heaps);
         let (built, [held, _]) = (digests(heaps), digests([&source.heap, heaps[1]]));
-        let (objects, waiting, caches, tables, past, copies, positions, outdated) =
+        let (objects, waiting, caches, tables, past, leaked, copies, positions, outdated) =
             Default::default();
         let mut translator = Translator {
             migration,
@@ -84,6 +87,7 @@ impl<'a> Translator<'a> {
             caches,
             tables,
             past,
+            leaked,
             copies,
             positions,
             outdated,
@@ -159,7 +163,7 @@ impl<'a> Translator<'a> {
                 self.frame(frame.position(), &stack[frame.base as usize..end])?;
             let caller = frames[..index].last();
             self.check_call(caller, frame)?;
-            self.check_defaults(
+            self.check_arguments(
                 frame.position(),
                 &stack[frame.base as usize..end],
                 caller.zip(Some(frame)),
@@ -258,6 +262,7 @@ impl<'a> Translator<'a> {
         }
         self.migration.check_crossings(&self.positions)?;
         self.check_homes()?;
+        self.check_numbers()?;
         self.identities();
         self.target.heap.forget_classes();
         aside::convert(&mut self.target, &self.outdated, kept)?;
@@ -359,7 +364,7 @@ impl<'a> Translator<'a> {
             let at = Position { routine: *routine, pc: *pc };
             let moved = self.frame(at, slots)?;
             self.check_generator(at)?;
-            self.check_defaults(at, slots, None)?;
+            self.check_arguments(at, slots, None)?;
             (Position { routine: *routine, pc: *pc }, *slots) = moved;
         } else {
             *routine = self.migration.routines.require(self.programs, *routine)?;

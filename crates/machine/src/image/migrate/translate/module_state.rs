@@ -7,6 +7,7 @@ use foldhash::{HashMap, HashSet};
 
 use super::super::accesses::Kind;
 use super::super::anatomy::{has_identity, is_programs, owner, values_in};
+use super::super::assignments::Effect;
 use super::super::caches::settings_of;
 use super::super::{Mismatch, Programs, Result};
 use super::Translator;
@@ -223,9 +224,15 @@ impl Translator<'_> {
                 if own != Some(*value) {
                     return Err(self.conflict(id, Some(*key)));
                 }
-                self.check_first_entry(id, (*key, *value))?;
+                self.check_first_entry(id, (*key, *value), new.is_some())?;
             }
         }
+        let is_new = |it: &u64| !in_old.contains_key(it) && !in_own.contains_key(it);
+        self.check_changed_keys(
+            id,
+            Effect::Removes,
+            &new_keys.iter().copied().filter(is_new).collect(),
+        )?;
         let mut entries = Vec::new();
         for (digest, (key, value)) in is {
             let value = match (in_old.get(&digest), in_own.get(&digest)) {
