@@ -20,7 +20,7 @@ which is to have been put in a variable or a container, or passed to a function.
 
 ## What stays a judgement
 
-The library's functions that write to an argument, such as `parse_args`, are listed by name. A setting that the library keeps in a global of its own is not checked.
+The library's functions that write to an argument, such as `parse_args`, are listed by name. A setting that the library keeps in a plain global of its own is not checked. One in a list of one item, as `csv.field_size_limit` has it, stays the agent's.
 
 ## What failed
 

@@ -13,7 +13,7 @@
 | **Ask what a renaming must do: change every store of a name, and its reads with them** | Chosen, beside resemblance. |
 
 - If a line differs only in reading another name, and the stores of both names were edited, that is a renaming, however little those resemble each other.
-- If an index or a numeric key changes in the same way in a store and in a read, that is one too. An item's position in a tuple or a list counts as its index.
+- If an index, a numeric key or an enum's member changes in the same way in a store and in a read, that is one too. An item's position in a tuple or a list counts as its index.
 - If another branch of the function still stores under the old name, and the new name was already in use, it is none.
 
 Resemblance still decides where no read has changed, as when the result is `vars(it)`.

@@ -210,6 +210,8 @@ fn a_renaming_is_found_although_a_new_use_of_the_name_resembles_the_old() {
 fn a_value_is_not_left_under_a_renumbered_key() {
     for (before, after) in [
         ("sums = {«1¦2»: 5}", "sums.get(«1¦2», 0)"),
+        ("sums = {}; sums[Kind.«NET¦VAT»] = 5", "sums[Kind.«NET¦VAT»]"),
+        ("SUMS[QTY] = 5", "SUMS[QTY]"),
         ("SUMS[«0¦1»] += 5", "SUMS[«0¦1»]"),
         ("all = [[], []]; all[«0¦1»].append(5)", "all[«0¦1»]"),
         ("row = («3, 1990¦1990, 3»)", "row[«0¦1»]"),
@@ -217,9 +219,11 @@ fn a_value_is_not_left_under_a_renumbered_key() {
         ("row = [«¦'kg', »qty, cents]", "row[«0¦1»], row[«1¦2»]"),
     ] {
         let main = format!("qty, cents = 3, 1990; {before}; sleep(0); return {after}");
-        refuses("under the index or key", &program("SUMS = [0, 0]", &main));
+        let top = "import enum\nSUMS, QTY, Kind = [0, 0], «0¦1», enum.Enum('Kind', 'NET VAT')";
+        refuses("under the index or key", &program(top, &main));
     }
     for main in [
+        "it = [3, 3]; row = «it[0], it[1]¦it[1], it[0]»; sleep(0); return max(row)",
         "row = qty, 9; sleep(0); return row[«1¦0»]",
         "all = [1, 2]; sleep(0); row = «qty, 9¦9, qty»; return row[«0¦1»]",
     ] {

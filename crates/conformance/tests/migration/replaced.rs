@@ -89,6 +89,7 @@ fn a_default_counts_however_the_call_has_come_by_it_or_used_it() {
         let top = format!("def gross(vat=«2¦20»):; {body}").replace("; ", "\n    ");
         refuses("`vat` may have come from the defaults", &program(&top, "gross()"));
         gives("null", &program(&top, "gross(2)"));
+        gives("null", &program(&top, "[gross][0](2)"));
     }
     for main in [
         "it = Till(); Base.gross(it)",
@@ -132,4 +133,21 @@ def more(a, «¦c=0, »b=1): return sleep(0) or a + b";
     }
     gives("7", &program(top, "return more(5, b=2)"));
     gives("7", &program(top, "return more(6)"));
+}
+
+#[test]
+fn a_dataclass_does_not_keep_a_field_that_the_new_class_would_fill_otherwise() {
+    let with = |fields: &str, arguments: &str| {
+        let top = format!("import dataclasses\n@dataclasses.dataclass\nclass Order: {fields}");
+        program(&top, &format!("it = Order({arguments}); sleep(0); return it.qty"))
+    };
+    let (default, order) = ("qty: int = «1¦2»", "«qty: int; cents: int¦cents: int; qty: int»");
+    refuses("by its default", &with(default, ""));
+    gives("3", &with(default, "3"));
+    for arguments in ["1990, 3", "*[1990, 3]"] {
+        refuses("by its position", &with(order, arguments));
+    }
+    for arguments in ["qty=3, cents=1990", "«3, 1990¦1990, 3»", "**dict(qty=3, cents=1990)"] {
+        gives("3", &with(order, arguments));
+    }
 }

@@ -63,6 +63,8 @@ fn a_setting_that_the_library_keeps_is_not_overwritten() {
     ] {
         refuses("it may have assigned", &program(top, &format!("{before}; sleep(0)")));
     }
+    let main = "csv.field_size_limit(100); sleep(0); return csv.field_size_limit()";
+    gives("100", &program("import csv\ncsv.field_size_limit(«100¦200»)", main));
 }
 
 #[test]
@@ -90,6 +92,7 @@ fn a_setting_that_nothing_can_have_assigned_is_corrected() {
         ("import types\nIT = types.SimpleNamespace(fee=«0¦5», n=0)", "IT.n += 1", "IT.fee"),
         (&format!("import parts\n{order}"), "fill(Order(), 'fee')", "parts.fee"),
         (&format!("fee = «0¦5»\n{order}"), "globals()['fill'](Order(), 'fee')", "fee"),
+        ("import functools\nfee = functools.cache(lambda _: «0¦5»)\nfee(1)", "fee(2)", "fee(1)"),
         ("fee = «0¦5»", "'{main}'.format(**globals())", "fee"),
     ] {
         gives("5", &(program(top, &format!("{before}; sleep(0); return {end}")) + FILES));

@@ -125,7 +125,6 @@ impl Migration {
             .iter()
             .filter_map(|(was, is)| old.known_identity(*was).zip(new.known_identity(*is)));
         let ids = identities.flat_map(|(was, is)| [(was.id, is.id), (was.hash, is.hash)]);
-        let edited = routines.edited(&programs);
         Migration {
             ids: ids
                 .filter(|(was, is)| was != is)
@@ -137,9 +136,9 @@ impl Migration {
             assignments: Default::default(),
             library_state: OnceLock::new(),
             uses: OnceLock::new(),
-            renumberings: renumberings(&programs, &edited),
+            renumberings: renumberings(&routines, heaps),
             corrected_partials: partials::corrected_partials(&routines, &counterparts, heaps),
-            edited,
+            edited: routines.edited(&programs),
             crossings: Mutex::default(),
             programs,
             routines,

@@ -61,8 +61,9 @@ impl Past {
             let called = *only_called
                 .entry((at, callee, is_first_round))
                 .or_insert_with(|| search.frame(at, callee, is_first_round));
-            for slot in first_captured(code)..code.locals.len() {
-                let cell = slots[slot];
+            for (slot, &cell) in
+                slots[..code.locals.len()].iter().enumerate().skip(first_captured(code))
+            {
                 let is_callee = matches!(heap.peek(cell), Some(Object::Cell(it)) if search.is_function(*it, callee));
                 search.values.extend((called != Some(slot as u32) || !is_callee).then_some(cell));
             }

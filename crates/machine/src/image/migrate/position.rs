@@ -102,7 +102,7 @@ impl<'a> Outline<'a> {
         hash((self.meanings[pc], Vec::from_iter(counted.map(|operand| operand.meaning))))
     }
 
-    fn all_with(&self, signature: u64) -> Vec<usize> {
+    pub fn all_with(&self, signature: u64) -> Vec<usize> {
         let reachable = (0..self.meanings.len()).filter(|pc| self.operands[*pc].is_some());
         reachable.filter(|pc| self.signature(*pc) == signature).collect()
     }

@@ -1,6 +1,6 @@
 //! Checking that the new code would give each call that is under way the same arguments, in the same parameters.
 
-use super::super::accesses::{Kind, looked_up, name_in};
+use super::super::accesses::looked_up;
 use super::super::anatomy::attribute;
 use super::super::position::Outline;
 use super::super::replacements::Route;
@@ -40,13 +40,16 @@ impl<'a> Translator<'a> {
         }
         let routine = migration.relocation(at)?.to.routine;
         let (was, is) = (&old.routine(at.routine).code, &new.routine(routine).code);
+        // Only its source shows the defaults of a function that the agent has made.
+        let has_other_defaults = migration.names.changed_defaults.contains(&at.routine)
+            && was.qualified_name.contains("<locals>");
         for (slot, name) in parameter_names(was).iter().enumerate() {
             let Some(new_slot) = parameter_names(is).iter().position(|it| it == name) else {
                 continue;
             };
             let held = Some(self.contents(slots[slot])).filter(|it| !it.is_unbound());
             let corrected = self.corrected_defaults([at.routine, routine], name);
-            let may_be_default = migration.names.changed_defaults.contains(&at.routine)
+            let may_be_default = has_other_defaults
                 || corrected.iter().any(|it| {
                     held.is_none_or(|held| held == *it) || may_have_assigned(old, at, slot)
                 });
@@ -91,34 +94,18 @@ impl<'a> Translator<'a> {
 
     /// Returns `None` if the caller's source does not show it.
     fn passed(&self, caller: &Frame, frame: &Frame) -> Option<Passed<'a>> {
-        let (old, heap, pc) = (&self.programs.old, self.heaps[0], caller.pc as usize);
-        let (routine, called) = (old.routine(caller.routine), &old.routine(frame.routine).code);
-        let outline = Outline::of(old, caller.routine);
-        let (count, keywords) = match routine.code.ops[..=pc] {
-            _ if frame.role == Role::Answer => return None,
-            [.., Op::Call(count) | Op::CallMethod(count)] => (count, &[][..]),
-            [.., Op::Const(labels), Op::CallKeywords(count)] => {
-                (count, heap.items(routine.constants[labels as usize]).ok()?)
-            }
-            _ => return None,
-        };
-        let count = count as usize - keywords.len();
-        let load = routine.code.ops[outline.start_of_operand(pc, 0)];
-        let positional = if self.is_called_by_name(Some(caller), frame)
-            || name_in(old, &routine.code, load) == Some((Kind::Local, &called.name))
-                && !has_receiver(old, frame.routine)
-        {
-            [count; 2]
+        matches!(frame.role, Role::Call | Role::Initializer).then_some(())?;
+        let old = &self.programs.old;
+        let (count, keywords) = arguments_of(self.heaps[0], caller.position())?;
+        let is_bound = if !has_receiver(old, frame.routine) {
+            Some(false)
+        } else if count == 0 {
+            Some(true)
         } else {
-            (has_receiver(old, frame.routine) && frame.role != Role::Generator).then_some(())?;
-            let is_bound =
-                if count == 0 { Some(true) } else { self.is_bound(&outline, caller, frame) };
-            is_bound.map_or([count, count + 1], |it| [count + usize::from(it); 2])
+            self.is_bound(&Outline::of(old, caller.routine), caller, frame)
         };
-        Some(Passed {
-            positional,
-            keywords: keywords.iter().filter_map(|it| heap.str(it).ok()).collect(),
-        })
+        let positional = is_bound.map_or([count, count + 1], |it| [count + usize::from(it); 2]);
+        Some(Passed { positional, keywords })
     }
 
     /// Whether a method has got its receiver beside the arguments, and not as the first, as in `Base.method(self)`.
@@ -165,6 +152,22 @@ impl<'a> Translator<'a> {
         };
         Some(value).filter(|it| !it.is_unbound())
     }
+}
+
+/// How many arguments a call gives by position, and the names of the others, unless it spreads some.
+pub fn arguments_of(heap: &Heap, call: Position) -> Option<(usize, Vec<&str>)> {
+    let routine = heap.program().routine(call.routine);
+    let (count, keywords) = match routine.code.ops[..=call.pc as usize] {
+        [.., Op::Call(count) | Op::CallMethod(count)] => (count, &[][..]),
+        [.., Op::Const(labels), Op::CallKeywords(count)] => {
+            (count, heap.items(routine.constants[labels as usize]).ok()?)
+        }
+        _ => return None,
+    };
+    Some((
+        count as usize - keywords.len(),
+        keywords.iter().filter_map(|it| heap.str(it).ok()).collect(),
+    ))
 }
 
 fn has_receiver(program: &Program, routine: RoutineId) -> bool {

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use foldhash::{HashMap, HashSet};
 
-use super::super::anatomy::{ancestors, has_identity, is_programs, owner, values_in};
+use super::super::anatomy::{ancestors, has_identity, inherits, is_programs, owner, values_in};
 use super::super::assignments::{Assignment, Assignments, Effect, Part, Target};
 use super::super::names::{assigned_to_self, own_functions};
 use super::super::{Mismatch, Programs, Result};
@@ -22,8 +22,8 @@ impl<'a> Translator<'a> {
         let Programs { old, new } = self.programs;
         for (slot, &first) in (0..).zip(&old.globals) {
             let (module, name) = old.owner_of_global(slot);
-            if !is_programs(old, module)
-                || first.is_unbound()
+            if first.is_unbound()
+                || !is_programs(old, module)
                 || name.ends_with("__")
                 || self.source.heap.global(slot) != first
                 || self.programs.global(slot).is_none_or(|kept| {
@@ -219,6 +219,10 @@ fn library_state(heap: &Heap) -> LibraryState {
             continue;
         };
         let fields = fields_by_class.entry(instance.class).or_insert_with(|| {
+            // A cache adds only what it lacks, and can add it again.
+            if inherits(heap, instance.class, "_lru_cache_wrapper") {
+                return HashSet::default();
+            }
             let of_library = ancestors(heap, instance.class).filter(|it| {
                 it.as_object().is_some_and(|it| !is_programs(program, owner(program, it)))
             });

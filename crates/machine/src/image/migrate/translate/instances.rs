@@ -16,7 +16,7 @@ impl Translator<'_> {
         self.migration.counterparts.get(old.as_object()?).map(Value::object)
     }
 
-    fn misfit(&self, instance: &Instance, reason: &str) -> Mismatch {
+    pub(super) fn misfit(&self, instance: &Instance, reason: &str) -> Mismatch {
         let name = self.source.heap.class_name(instance.class).unwrap_or_default();
         Mismatch(format!("it holds an instance of `{name}`, {reason}"))
     }
@@ -30,6 +30,7 @@ impl Translator<'_> {
             checked => checked?,
         }
         self.check_attributes(instance)?;
+        self.check_dataclass(id, instance)?;
         let (class, attributes) = (self.value(instance.class)?, self.value(instance.attributes)?);
         Ok(Instance { class, attributes, payload: self.payload(instance)? })
     }

@@ -4,7 +4,7 @@ use super::super::accesses::{Kind, Name};
 use super::super::anatomy::{is_programs, values_in};
 use super::super::past::Past;
 use super::super::renamings::Renaming;
-use super::super::renumberings::Renumbering;
+use super::super::renumberings::{Renumbering, label};
 use super::super::{Mismatch, Programs, Result};
 use super::Translator;
 use crate::heap::{Dict, Id, Object};
@@ -59,13 +59,15 @@ impl Translator<'_> {
 
     pub(super) fn check_numbers(&self) -> Result<()> {
         let (old, heap) = (&self.programs.old, &self.source.heap);
-        let has = |id: &Id, number: i64| match heap.peek(Value::object(*id)) {
-            Some(Object::Dict(it)) => it.keys().any(|it| it == Value::int(number)),
-            _ => heap.items(Value::object(*id)).is_ok_and(|it| number < it.len() as i64),
+        let has = |id: &Id, key: &str| match heap.peek(Value::object(*id)) {
+            Some(Object::Dict(it)) => it.keys().any(|it| label(heap, it).as_deref() == Some(key)),
+            _ => heap
+                .items(Value::object(*id))
+                .is_ok_and(|it| key.parse().is_ok_and(|at: usize| at < it.len())),
         };
         let stored = self.migration.renumberings.iter().find(|it| {
             self.past().may_have_run(it.at)
-                && self.objects.keys().chain(&self.copies).any(|id| has(id, it.from))
+                && self.objects.keys().chain(&self.copies).any(|id| has(id, &it.from))
         });
         let Some(Renumbering { at, from, to }) = stored else { return Ok(()) };
         Err(Mismatch(format!(

@@ -2,6 +2,7 @@
 
 mod arguments;
 mod calls;
+mod dataclasses;
 mod first_values;
 mod homes;
 mod instances;
@@ -14,6 +15,7 @@ use std::collections::BTreeSet;
 
 use foldhash::{HashMap, HashSet};
 
+use self::dataclasses::ChangedField;
 pub use self::first_values::LibraryState;
 pub use self::homes::Use;
 use super::accesses::Kind;
@@ -56,6 +58,8 @@ pub struct Translator<'a> {
     outdated: Vec<Value>,
     past: OnceCell<Past>,
     leaked: RefCell<HashMap<Value, bool>>,
+    /// By the old class.
+    changed_fields: HashMap<Value, Vec<ChangedField>>,
     /// The source's copies of frozen objects.
     copies: HashSet<Id>,
     /// Where the source's frames stand, with those of its generators.
@@ -88,6 +92,7 @@ impl<'a> Translator<'a> {
             tables,
             past,
             leaked,
+            changed_fields: HashMap::default(),
             copies,
             positions,
             outdated,

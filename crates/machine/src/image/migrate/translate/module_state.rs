@@ -183,14 +183,19 @@ impl Translator<'_> {
             | (Object::Set(was), Object::Set(own), Object::Set(is)) => {
                 self.merge_tables(id, [was, own, is])
             }
-            // The library's lists are registries and counters, which any new import may add to.
+            // The library's lists are registries and counters, which any new import may add to. One of a single item may
+            // be a setting, as is that of `csv.field_size_limit`.
             (Object::List(was), Object::List(own), Object::List(is))
                 if !is_programs(old, owner(old, id)) =>
             {
-                Ok(own.strip_prefix(&was[..]).map_or(Merged::Agents, |added| {
-                    let added = added.iter().copied().map(Part::Agents);
-                    Merged::Items(is.iter().copied().map(Part::New).chain(added).collect())
-                }))
+                let is_setting = [was, own, is].iter().all(|it| it.len() == 1);
+                Ok(own.strip_prefix(&was[..]).filter(|_| !is_setting).map_or(
+                    Merged::Agents,
+                    |added| {
+                        let added = added.iter().copied().map(Part::Agents);
+                        Merged::Items(is.iter().copied().map(Part::New).chain(added).collect())
+                    },
+                ))
             }
             _ => Err(self.conflict(id, None)),
         }
