@@ -82,6 +82,8 @@ pub struct Migration {
     /// Those of the old program's own files, and those of its installed packages.
     assignments: [OnceLock<Assignments>; 2],
     library_state: OnceLock<LibraryState>,
+    /// The objects and modules that the old frozen objects hold.
+    parts: OnceLock<HashSet<Value>>,
     uses: OnceLock<[Vec<Use>; 2]>,
     caches: HashSet<Id>,
     /// Each old frozen instance, by the dict of its attributes.
@@ -135,6 +137,7 @@ impl Migration {
             renamings: Renamings::find(&programs, &routines, &Past::of_build(old)),
             assignments: Default::default(),
             library_state: OnceLock::new(),
+            parts: OnceLock::new(),
             uses: OnceLock::new(),
             renumberings: renumberings(&routines, heaps),
             corrected_partials: partials::corrected_partials(&routines, &counterparts, heaps),

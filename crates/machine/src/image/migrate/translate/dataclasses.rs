@@ -11,7 +11,7 @@ use super::super::{Programs, Result};
 use super::Translator;
 use super::arguments::arguments_of;
 use crate::bytecode::Op;
-use crate::heap::{Heap, Id, Instance, Object, Position, Region};
+use crate::heap::{Heap, Id, Instance, Position, Region};
 use crate::value::Value;
 
 /// A field that the new class fills in another way, with its old default if that is the only difference.

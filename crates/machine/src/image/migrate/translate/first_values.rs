@@ -12,6 +12,7 @@ use super::super::names::{assigned_to_self, own_functions};
 use super::super::{Mismatch, Programs, Result};
 use super::Translator;
 use crate::heap::{Changed, Heap, Id, Object};
+use crate::program::Program;
 use crate::value::{Unpacked, Value};
 
 /// The tables that the library's methods write to, each with a key if it is an instance's attributes.
@@ -152,25 +153,11 @@ impl<'a> Translator<'a> {
 
     /// Whether an op that does not name this module or table may have come to it.
     fn has_leaked(&self, value: Value) -> bool {
-        if let Some(known) = self.leaked.borrow().get(&value) {
-            return *known;
-        }
         let old = &self.programs.old;
-        let leaks = |it: Value| {
-            let is_installed =
-                matches!(it.unpack(), Unpacked::Module(it) if !old.module(it).is_own);
-            let all = self.assignments(is_installed || it.as_object().is_some());
-            all.filter_map(|all| all.leaks.get(&it))
-                .flatten()
-                .any(|at| self.past().may_have_run(*at))
-        };
-        // The library lists the program's modules.
-        let holds_it = |(index, object): (usize, &Object)| {
-            (value.as_object().is_some() || is_programs(old, owner(old, Id::frozen(index))))
-                && values_in(object).contains(&value)
-        };
-        let has_leaked = leaks(value) || old.objects.iter().enumerate().any(holds_it);
-        *self.leaked.borrow_mut().entry(value).or_insert(has_leaked)
+        let is_own_module = matches!(value.unpack(), Unpacked::Module(it) if old.module(it).is_own);
+        let leaks = self.assignments(!is_own_module).filter_map(|all| all.leaks.get(&value));
+        self.migration.parts.get_or_init(|| parts_of_objects(old)).contains(&value)
+            || leaks.flatten().any(|at| self.past().may_have_run(*at))
     }
 
     /// Those of the program's own files, and perhaps of its installed packages, which may take long to find.
@@ -205,6 +192,19 @@ impl<'a> Translator<'a> {
         let [mut digests, _] = self.migration.digests(self.heaps);
         digests.of(old)
     }
+}
+
+/// The objects and modules that a frozen object holds. The library only lists the program's modules.
+fn parts_of_objects(program: &Program) -> HashSet<Value> {
+    let mut parts = HashSet::default();
+    for (index, object) in program.objects.iter().enumerate() {
+        object.for_each_value(|part| match part.unpack() {
+            Unpacked::Module(_) if !is_programs(program, owner(program, Id::frozen(index))) => {}
+            Unpacked::Module(_) | Unpacked::Object(_) => _ = parts.insert(part),
+            _ => {}
+        });
+    }
+    parts
 }
 
 /// The attributes that the library's classes assign to their instances, and the containers that they keep there.

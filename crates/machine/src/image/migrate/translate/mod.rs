@@ -10,7 +10,7 @@ mod iterators;
 mod misplaced;
 mod module_state;
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 use foldhash::{HashMap, HashSet};
@@ -57,7 +57,6 @@ pub struct Translator<'a> {
     /// The target's instances that still have the fields of an older library.
     outdated: Vec<Value>,
     past: OnceCell<Past>,
-    leaked: RefCell<HashMap<Value, bool>>,
     /// By the old class.
     changed_fields: HashMap<Value, Vec<ChangedField>>,
     /// The source's copies of frozen objects.
@@ -76,7 +75,7 @@ impl<'a> Translator<'a> {
         let target = Machine::new(programs.new.clone(), NO_LIMITS);
         let digests = |heaps| migration.digests(heaps);
         let (built, [held, _]) = (digests(heaps), digests([&source.heap, heaps[1]]));
-        let (objects, waiting, caches, tables, past, leaked, copies, positions, outdated) =
+        let (objects, waiting, caches, tables, past, copies, positions, outdated) =
             Default::default();
         let mut translator = Translator {
             migration,
@@ -91,7 +90,6 @@ impl<'a> Translator<'a> {
             caches,
             tables,
             past,
-            leaked,
             changed_fields: HashMap::default(),
             copies,
             positions,
