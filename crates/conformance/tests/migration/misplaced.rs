@@ -263,3 +263,10 @@ fn a_function_that_reads_a_qualified_name_is_checked_as_any_other() {
     let main = "print(main.__qualname__); «A¦B».append(5); sleep(0); return «A¦B»";
     refuses("changed `A`", &program("A, B = [], []", main));
 }
+
+#[test]
+#[should_panic(expected = "Ok(")]
+fn known_issue_a_renaming_is_found_although_its_reads_are_rewritten_and_its_name_is_used_alike() {
+    let main = "«¦B.extend([5]); »A.append(«5¦1»); sleep(0); return «A¦B + A[:0]»";
+    refuses("changed `A`", &program("A, B = [], []", main));
+}
