@@ -24,7 +24,7 @@ HARNESS_RUNS = {
     4: ("--nodes 5 --places 20 --fanouts 2", 8),
 }
 # The history of `calm` is also falsified, to show that each judge can fail.
-PROMISE_PROFILES = ("calm", "churn", "power", "losses")
+PROMISE_PROFILES = ("calm", "requests", "power", "losses")
 # The other crates whose tests are the first to notice a mistake in each crate.
 TESTED_THROUGH = {
     "compiler": ["conformance"],
@@ -66,6 +66,7 @@ def all_stages() -> Iterator[Stage]:
     yield Stage("format", "cargo fmt --all --check", needs=("tools",))
     yield Stage("lint-python", '"$WORK/venv/bin/python" -B .ci/lint_python.py', needs=("venv",))
     yield Stage("patches", "crates/sim/planted/run --check")
+    yield Stage("promise-list", "tests/promises/run --list")
     # With a directory of its own, it need not wait for the debug build.
     yield clippy('--workspace --target-dir "$WORK/clippy"')
     yield Stage("build-debug", "cargo test --locked --no-run", priority=Priority.LOW)
@@ -93,14 +94,14 @@ def all_stages() -> Iterator[Stage]:
         yield on_debug_build(f"harness-{seed}", f"{run} --seed {seed} {flags}", cores=cores)
     disks = as_root(f"{cargo_test('nodes')} -- --ignored warnings::")
     yield on_debug_build("disks", disks, "tools")
-    waves = f"{cargo_test('nodes')} -- --ignored full_size_waves_do_not_grow"
-    yield on_debug_build("waves", waves)
     yield promises()
 
     for share in ("sim", "rest"):
         yield Stage(
             f"test-{share}", cargo_test(share), needs=("build-debug",), priority=Priority.LOW
         )
+    slots = f"{cargo_test('rest')} -- --ignored slots::"
+    yield Stage("slots", slots, needs=("build-debug",), priority=Priority.LOW)
     seeds = '"$BUILT/quick/waypoint-sim" suite'
     yield Stage("seeds", seeds, needs=("build-quick",), priority=Priority.IDLE)
     yield Stage("planted", "crates/sim/planted/run", after=BUILDS, priority=Priority.IDLE)
@@ -117,7 +118,8 @@ def promises() -> Stage:
         'WAYPOINT="$BUILT/quick/waypoint" tests/promises/run --out "$LOGS/promises" --seed 1 '
         f"--minutes 0 --seconds 30 --cores-each {cores_each} --profiles {','.join(PROMISE_PROFILES)}"
     )
-    return Stage("promises", script, needs=("tools", "build-quick"), after=BUILDS, cores=CORES)
+    builds = (*BUILDS, "build-trial", "build-release")
+    return Stage("promises", script, needs=("tools", "build-quick"), after=builds, cores=CORES)
 
 
 def on_debug_build(name: str, script: str, *needs: str, cores: float = 2) -> Stage:

@@ -5,9 +5,10 @@ use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use futures_util::TryStreamExt;
+use futures_util::StreamExt;
 use tempfile::NamedTempFile;
 use waypoint_client::Client;
+use waypoint_client::api::Code;
 use waypoint_server::file_name;
 
 use crate::error::Error;
@@ -29,14 +30,19 @@ pub async fn save(
         ))
     };
     fs::create_dir_all(&folder).map_err(failed)?;
-    for table in tables {
+    'tables: for table in tables {
         let path = folder.join(file_name(table) + ".jsonl");
         // If another command saves the table meanwhile, only a new dump is sure to be the later one.
         loop {
             let before = inode_of(&path);
             let mut draft = BufWriter::new(NamedTempFile::new_in(&folder).map_err(failed)?);
             let mut rows = client.dump(table, Some(place));
-            while let Some(row) = rows.try_next().await? {
+            while let Some(row) = rows.next().await {
+                let row = match row {
+                    // It has been dropped since it was listed.
+                    Err(error) if error.code() == Some(Code::NoSuchTable) => continue 'tables,
+                    row => row?,
+                };
                 draft.write_all(output::json_line(&row)?.as_bytes()).map_err(failed)?;
             }
             let draft = draft.into_inner().map_err(|it| failed(it.into_error()))?;
@@ -48,9 +54,21 @@ pub async fn save(
             }
         }
     }
-    // Any of the folders above it may be new too.
-    File::open(&folder).and_then(|it| Ok(rustix::fs::syncfs(it)?)).map_err(failed)?;
+    sync_with_parents(&folder).map_err(failed)?;
     Ok(folder)
+}
+
+/// Any of them may be new. A sync of the whole file system would wait for what other programs have written.
+fn sync_with_parents(folder: &Path) -> io::Result<()> {
+    let device = folder.metadata()?.dev();
+    for path in folder.canonicalize()?.ancestors() {
+        match File::open(path) {
+            Ok(file) if file.metadata()?.dev() == device => file.sync_all()?,
+            Err(error) if error.kind() != io::ErrorKind::PermissionDenied => return Err(error),
+            _ => break,
+        }
+    }
+    Ok(())
 }
 
 fn inode_of(path: &Path) -> Option<u64> {
@@ -60,8 +78,10 @@ fn inode_of(path: &Path) -> Option<u64> {
 /// The file may be the only copy of what another retirement has dropped.
 fn move_aside(path: &Path) -> io::Result<()> {
     let (folder, name) = path.parent().zip(path.file_name()).expect("it is a file in a folder");
-    let aside = tempfile::Builder::new().prefix("earlier-").tempdir_in(folder)?.keep().join(name);
+    let earlier = tempfile::Builder::new().prefix("earlier-").tempdir_in(folder)?.keep();
+    let aside = earlier.join(name);
     fs::rename(path, &aside)?;
+    File::open(earlier)?.sync_all()?;
     output::note(&format!("kept an earlier file as {}", aside.display()));
     Ok(())
 }
