@@ -12,7 +12,7 @@
 | Refuse every redirected store in a loop | It was the rule. An image cannot show which branches earlier rounds took, but the same holds for every other fix of a loop's body, and those are accepted. |
 | **Ask what a renaming must do: change every store of a name, and its reads with them** | Chosen, beside resemblance. |
 
-- If a line differs only in reading another name, and the stores of both names were edited, that is a renaming, however little those resemble each other.
+- If a line differs only in reading another name, or nothing reads the old one any more, and the stores of both names were edited, that is a renaming, however little those resemble each other.
 - If an index, a numeric key or an enum's member changes in the same way in a store and in a read, that is one too. An item's position in a tuple or a list counts as its index.
 - If another branch of the function still stores under the old name, and the new name was already in use, it is none.
 

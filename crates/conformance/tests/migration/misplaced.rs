@@ -203,6 +203,7 @@ fn a_function_counts_as_run_however_it_may_have_been_reached() {
 fn a_renaming_is_found_although_a_new_use_of_the_name_resembles_the_old() {
     let main = "«¦B.extend([5]); »A.append(«5¦1»); sleep(0); return «A¦B»";
     refuses("changed `A`", &program("A, B = [], []", main));
+    refuses("changed `A`", &program("A, B = [], []", &main.replace("¦B»", "¦sorted(B)»")));
     refuses("renamed `A`", &program("", &format!("A, B = [], []; {main}")));
 }
 
@@ -266,7 +267,7 @@ fn a_function_that_reads_a_qualified_name_is_checked_as_any_other() {
 
 #[test]
 #[should_panic(expected = "Ok(")]
-fn known_issue_a_renaming_is_found_although_its_reads_are_rewritten_and_its_name_is_used_alike() {
+fn known_issue_a_renaming_is_found_although_the_old_name_is_still_stored_alike_and_read() {
     let main = "«¦B.extend([5]); »A.append(«5¦1»); sleep(0); return «A¦B + A[:0]»";
     refuses("changed `A`", &program("A, B = [], []", main));
 }

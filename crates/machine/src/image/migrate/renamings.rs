@@ -117,7 +117,7 @@ impl Renamings {
         let gained = gained.iter().filter(|_| !is_too_many);
         let gained = Vec::from_iter(gained.map(|it| (*it, best(it, &lost_by_name))));
         let taken_over =
-            if is_too_many { Default::default() } else { reads_taken_over(&lost, &gained) };
+            if is_too_many { Default::default() } else { reads_taken_over(&lost, &gained, &kept) };
         for was in lost {
             let (kind, name) = was.name;
             let mut successors = BTreeSet::new();
@@ -175,9 +175,11 @@ impl Renamings {
 }
 
 /// The old and the new name of each line that stores under neither, and differs only in which of them it reads.
+/// If nothing reads the old name any more, any new read may have taken its place.
 fn reads_taken_over<'a>(
     lost: &[&Access<'a>],
     gained: &[(&Access<'a>, Option<usize>)],
+    kept: &HashSet<Name<'a>>,
 ) -> HashSet<(Name<'a>, Name<'a>)> {
     let gained = Vec::from_iter(gained.iter().map(|it| it.0));
     let [lost, gained] = [lost, &gained].map(|all| {
@@ -187,8 +189,12 @@ fn reads_taken_over<'a>(
             all.iter().filter(|it| it.name.0 != Kind::Key && !writes.contains(&line(it))),
         )
     });
+    let still_read = HashSet::from_iter(gained.iter().map(|it| it.name));
     let pairs = lost.iter().flat_map(|was| gained.iter().map(move |is| (was, is)));
-    pairs.filter(|(was, is)| was.shape == is.shape).map(|(was, is)| (was.name, is.name)).collect()
+    let pairs = pairs.filter(|(was, is)| {
+        was.shape == is.shape || !still_read.contains(&was.name) && !kept.contains(&was.name)
+    });
+    pairs.map(|(was, is)| (was.name, is.name)).collect()
 }
 
 /// A renaming changes every branch that stores under the name. To change only one is to send other things elsewhere.
