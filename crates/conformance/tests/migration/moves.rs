@@ -120,6 +120,8 @@ fn an_attribute_is_not_left_behind_by_another_class_or_by_a_property() {
             "both = Trip(), Bill(); both[«0¦1»].cost += 5; sleep(0); return both[«0¦1»].cost",
         ),
     );
+    let main = "trip = Trip(); «trip¦Trip».cost += 5; sleep(0); return «trip¦Trip».cost";
+    refuses("may have moved", &program("class Trip: cost = 0", main));
     let property =
         "_qty = 0; qty = property(lambda it: it._qty, lambda it, to: setattr(it, '_qty', to))";
     refuses(

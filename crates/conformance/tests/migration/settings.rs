@@ -8,6 +8,7 @@ const SETTINGS: &str = "class Settings:
     def count(self): self.calls += 1
 IT = Settings()";
 const TABLE: &str = "import operator\nIT = {'fee': «0¦5», 'calls': 0}";
+const COUNTER: &str = "IT = collections.Counter(fee=«1¦5»)";
 const FILES: &str = "\n# parts.py\nfee = «0¦5»\n# installed.py\nmode = 0
 def put(table, key): table[key] = 0\ndef choose(it):\n    global mode\n    mode = it";
 
@@ -35,6 +36,8 @@ fn a_setting_that_equals_its_first_value_is_not_overwritten() {
         ("import installed\ninstalled.choose(«1¦5»)", "installed.choose(1)"),
         ("IT = {«'fee': 0¦»}", "IT.setdefault('fee', 0); IT[1] = 1"),
         ("IT = {1«, 2¦»}", "IT.add(2)"),
+        (COUNTER, "it = IT; it['fee'] = 1"),
+        (&format!("{COUNTER}\nALL = [IT]"), "ALL[0]['fee'] = 1"),
         ("fee = «0¦5»", "globals()['fee'] = 0"),
         ("fee = «0¦5»", "globals().update(fee=0)"),
         ("fee = «0¦5»", "global fee; fee -= min(fee, 9)"),
@@ -88,6 +91,7 @@ fn a_setting_that_nothing_can_have_assigned_is_corrected() {
     for (top, before, end) in [
         (SETTINGS, "IT.count(); print(vars(IT), f'{IT.__dict__}')", "IT.fee"),
         (TABLE, "IT['calls'] += len(IT); [{}][0].update(fee=0)", "IT['fee']"),
+        (COUNTER, "IT['calls'] += 1; [{}][0].update(fee=1)", "IT['fee']"),
         (TABLE, "IT['calls'] += IT.setdefault('fee', 0)", "IT['fee']"),
         ("import types\nIT = types.SimpleNamespace(fee=«0¦5», n=0)", "IT.n += 1", "IT.fee"),
         (&format!("import parts\n{order}"), "fill(Order(), 'fee')", "parts.fee"),

@@ -68,6 +68,12 @@ pub fn tuple_fields(heap: &Heap, class: Value) -> Option<Vec<&str>> {
     heap.items(names).ok()?.iter().map(|name| heap.str(name).ok()).collect()
 }
 
+/// The dict of a `Counter`, say. No method of the program's has that as its `self`.
+pub fn library_payload(program: &Program, frozen: Value) -> Option<Value> {
+    let Object::Instance(it) = &program.objects[frozen.as_object()?.index()] else { return None };
+    (!is_programs(program, owner(program, it.class.as_object()?))).then_some(it.payload)
+}
+
 pub fn values_in(object: &Object) -> Vec<Value> {
     let mut values = Vec::new();
     object.for_each_value(|value| values.push(value));

@@ -7,7 +7,7 @@
 use foldhash::{HashMap, HashSet};
 
 use super::accesses::looked_up;
-use super::anatomy::is_programs;
+use super::anatomy::{is_programs, library_payload};
 use super::escapes::{consumer, holds_new_objects, is_used_in_place};
 use super::names::global_stores;
 use super::operands::Operand;
@@ -277,7 +277,8 @@ impl<'a> Search<'a> {
     }
 
     fn leak(&mut self, value: Value) {
-        self.found.leaks.entry(value).or_default().push(self.at);
+        let table = library_payload(self.program, value).unwrap_or(value);
+        self.found.leaks.entry(table).or_default().push(self.at);
         self.leak_globals_of(value);
     }
 
@@ -290,7 +291,7 @@ impl<'a> Search<'a> {
             let values =
                 program.module(module).globals.values().map(|it| program.globals[*it as usize]);
             for value in values.filter(|it| it.as_object().is_some()) {
-                self.found.leaks.entry(value).or_default().push(self.at);
+                self.leak(value);
             }
         }
     }

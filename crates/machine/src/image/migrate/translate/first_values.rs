@@ -6,7 +6,9 @@ use std::collections::BTreeSet;
 
 use foldhash::{HashMap, HashSet};
 
-use super::super::anatomy::{ancestors, has_identity, inherits, is_programs, owner, values_in};
+use super::super::anatomy::{
+    ancestors, has_identity, inherits, is_programs, library_payload, owner, values_in,
+};
 use super::super::assignments::{Assignment, Assignments, Effect, Part, Target};
 use super::super::names::{assigned_to_self, own_functions};
 use super::super::{Mismatch, Programs, Result};
@@ -198,9 +200,13 @@ impl<'a> Translator<'a> {
 fn parts_of_objects(program: &Program) -> HashSet<Value> {
     let mut parts = HashSet::default();
     for (index, object) in program.objects.iter().enumerate() {
+        let payload = library_payload(program, Value::object(Id::frozen(index)));
         object.for_each_value(|part| match part.unpack() {
+            _ if Some(part) == payload => {}
             Unpacked::Module(_) if !is_programs(program, owner(program, Id::frozen(index))) => {}
-            Unpacked::Module(_) | Unpacked::Object(_) => _ = parts.insert(part),
+            Unpacked::Module(_) | Unpacked::Object(_) => {
+                _ = parts.insert(library_payload(program, part).unwrap_or(part))
+            }
             _ => {}
         });
     }

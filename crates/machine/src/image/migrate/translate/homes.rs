@@ -95,13 +95,17 @@ impl Translator<'_> {
     }
 }
 
-/// A write of the new code in another module or class, if it no longer writes in one in which the old code did.
+/// A write of the new code in another module or class, if it no longer writes in one, or in an instance, as the old code did.
 fn with_other_owner<'a>(old: &[&'a Use], new: &[&'a Use]) -> Option<&'a Use> {
     let only_in = |own: &[&'a Use], other: &[&'a Use]| {
         let known = BTreeSet::from_iter(other.iter().map(|it| &it.owner));
         own.iter().copied().find(|it| it.owner.is_some() && !known.contains(&it.owner))
     };
-    only_in(old, new).and(only_in(new, old))
+    let in_instances = |all: &[&Use]| {
+        all.iter().filter(|it| it.kind == Kind::Attribute && it.owner.is_none()).count()
+    };
+    let has_left_one = only_in(old, new).is_some() || in_instances(old) > in_instances(new);
+    only_in(new, old).filter(|_| has_left_one)
 }
 
 fn homes<'a>(uses: &'a [Use], past: &Past) -> Homes<'a> {
