@@ -120,6 +120,8 @@ fn an_attribute_is_not_left_behind_by_another_class_or_by_a_property() {
             "both = Trip(), Bill(); both[«0¦1»].cost += 5; sleep(0); return both[«0¦1»].cost",
         ),
     );
+    let main = "trip = Trip(); «trip¦Trip».cost += 5; sleep(0); return «trip¦Trip».cost";
+    refuses("may have moved", &program("class Trip: cost = 0", main));
     let property =
         "_qty = 0; qty = property(lambda it: it._qty, lambda it, to: setattr(it, '_qty', to))";
     refuses(
@@ -156,5 +158,27 @@ fn a_loop_over_a_tuple_is_not_confused_by_an_equal_one() {
     for (stops, result) in [("A", "[1,2]"), ("(1, 2)", "[1,2]"), ("B", "[1,2,3]")] {
         let main = format!("return [sleep(0) or it for it in {stops}]");
         gives(result, &program("A = (1, 2)\nB = (1, 2«¦, 3»)", &main));
+    }
+}
+
+#[test]
+fn a_message_may_give_way_to_another_on_the_other_side_of_the_wait() {
+    let top =
+        "import logging\nLOG, BOOKED = logging.getLogger('job'), []\ndef book(n): BOOKED.append(n)";
+    for (say, what) in [
+        ("print", "n"),
+        ("print", "len(BOOKED), n.real"),
+        ("LOG.info", "n"),
+        ("logging.debug", "str(n)"),
+    ] {
+        let main = format!(
+            "for n in 1, 2:;   «{say}('to %s', {what})¦»;   sleep(0);   «¦{say}('at %s', {what})»; return 1"
+        );
+        gives("1", &program(top, &main));
+    }
+    for (before, after) in
+        [("print('to', book(1))", "print('at', book(1))"), ("print(1)", "print(1)")]
+    {
+        refuses("on the other side", &program(top, &format!("«{before}; ¦»sleep(0)«¦; {after}»")));
     }
 }

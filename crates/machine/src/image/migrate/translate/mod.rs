@@ -1,7 +1,9 @@
 //! Copying a machine's objects, module state and frames into a machine of the new program.
 
+mod arguments;
 mod calls;
-mod defaults;
+mod dataclasses;
+mod first_values;
 mod homes;
 mod instances;
 mod iterators;
@@ -13,6 +15,8 @@ use std::collections::BTreeSet;
 
 use foldhash::{HashMap, HashSet};
 
+use self::dataclasses::ChangedField;
+pub use self::first_values::LibraryState;
 pub use self::homes::Use;
 use super::accesses::Kind;
 use super::caches::cache_of;
@@ -53,6 +57,8 @@ pub struct Translator<'a> {
     /// The target's instances that still have the fields of an older library.
     outdated: Vec<Value>,
     past: OnceCell<Past>,
+    /// By the old class.
+    changed_fields: HashMap<Value, Vec<ChangedField>>,
     /// The source's copies of frozen objects.
     copies: HashSet<Id>,
     /// Where the source's frames stand, with those of its generators.
@@ -84,6 +90,7 @@ impl<'a> Translator<'a> {
             caches,
             tables,
             past,
+            changed_fields: HashMap::default(),
             copies,
             positions,
             outdated,
@@ -159,7 +166,7 @@ impl<'a> Translator<'a> {
                 self.frame(frame.position(), &stack[frame.base as usize..end])?;
             let caller = frames[..index].last();
             self.check_call(caller, frame)?;
-            self.check_defaults(
+            self.check_arguments(
                 frame.position(),
                 &stack[frame.base as usize..end],
                 caller.zip(Some(frame)),
@@ -258,6 +265,7 @@ impl<'a> Translator<'a> {
         }
         self.migration.check_crossings(&self.positions)?;
         self.check_homes()?;
+        self.check_numbers()?;
         self.identities();
         self.target.heap.forget_classes();
         aside::convert(&mut self.target, &self.outdated, kept)?;
@@ -359,7 +367,7 @@ impl<'a> Translator<'a> {
             let at = Position { routine: *routine, pc: *pc };
             let moved = self.frame(at, slots)?;
             self.check_generator(at)?;
-            self.check_defaults(at, slots, None)?;
+            self.check_arguments(at, slots, None)?;
             (Position { routine: *routine, pc: *pc }, *slots) = moved;
         } else {
             *routine = self.migration.routines.require(self.programs, *routine)?;

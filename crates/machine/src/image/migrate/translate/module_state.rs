@@ -7,6 +7,7 @@ use foldhash::{HashMap, HashSet};
 
 use super::super::accesses::Kind;
 use super::super::anatomy::{has_identity, is_programs, owner, values_in};
+use super::super::assignments::Effect;
 use super::super::caches::settings_of;
 use super::super::{Mismatch, Programs, Result};
 use super::Translator;
@@ -182,14 +183,19 @@ impl Translator<'_> {
             | (Object::Set(was), Object::Set(own), Object::Set(is)) => {
                 self.merge_tables(id, [was, own, is])
             }
-            // The library's lists are registries and counters, which any new import may add to.
+            // The library's lists are registries and counters, which any new import may add to. One of a single item may
+            // be a setting, as is that of `csv.field_size_limit`.
             (Object::List(was), Object::List(own), Object::List(is))
                 if !is_programs(old, owner(old, id)) =>
             {
-                Ok(own.strip_prefix(&was[..]).map_or(Merged::Agents, |added| {
-                    let added = added.iter().copied().map(Part::Agents);
-                    Merged::Items(is.iter().copied().map(Part::New).chain(added).collect())
-                }))
+                let is_setting = [was, own, is].iter().all(|it| it.len() == 1);
+                Ok(own.strip_prefix(&was[..]).filter(|_| !is_setting).map_or(
+                    Merged::Agents,
+                    |added| {
+                        let added = added.iter().copied().map(Part::Agents);
+                        Merged::Items(is.iter().copied().map(Part::New).chain(added).collect())
+                    },
+                ))
             }
             _ => Err(self.conflict(id, None)),
         }
@@ -223,9 +229,15 @@ impl Translator<'_> {
                 if own != Some(*value) {
                     return Err(self.conflict(id, Some(*key)));
                 }
-                self.check_first_entry(id, (*key, *value))?;
+                self.check_first_entry(id, (*key, *value), new.is_some())?;
             }
         }
+        let is_new = |it: &u64| !in_old.contains_key(it) && !in_own.contains_key(it);
+        self.check_changed_keys(
+            id,
+            Effect::Removes,
+            &new_keys.iter().copied().filter(is_new).collect(),
+        )?;
         let mut entries = Vec::new();
         for (digest, (key, value)) in is {
             let value = match (in_old.get(&digest), in_own.get(&digest)) {
