@@ -3,6 +3,7 @@
 
 import contextlib
 import os
+import socket
 import sys
 import time
 from pathlib import Path
@@ -115,6 +116,24 @@ def shared_limit():
         return story
 
 
+def bystander_elsewhere():
+    """The operator's agents overdraw the memory while their service is down. Bob's large agent wakes at another place."""
+    with Hosts() as hosts, socket.socket() as deaf:
+        deaf.bind(("127.0.0.1", 0))
+        *crowded, other = hosts.places
+        address = f"http://127.0.0.1:{deaf.getsockname()[1]}"
+        hosts.command("resource", "bind", "carrier", "--no-check", stdin=to_lines({"place": it, "http": address} for it in crowded))
+        launch(hosts, "caller.py", "rest", 1, "--token", hosts.bob, places=[other])
+        launch(hosts, "caller.py", "call", 110, places=crowded)
+        wait_for_total(hosts, "ready", 111)
+        hosts.load("scratch", [(place, "open", 1) for place in crowded])
+        wait_for_total(hosts, "awake", 68)
+        hosts.load("scratch", [(other, "open", 1)])
+        done = hosts.attempt("results", "b", "--wait", "--token", hosts.bob, timeout_s=15)
+        require(done.returncode == 0, "Bob's agent has not woken in 15 s")
+        return "Bob's agent has ended"
+
+
 def full_ring():
     """Two full places each hold an agent that keeps trying to go to the other."""
     with Stage(1, 2) as stage:
@@ -143,6 +162,7 @@ CASES = {
     "remote_reads": lambda: talk("read", 300),
     "pairs": lambda: talk("trade", 500),
     "corrections": correct_together,
+    "bystander_elsewhere": bystander_elsewhere,
     "full_ring": full_ring,
     "shared_limit": shared_limit,
 }

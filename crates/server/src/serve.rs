@@ -283,3 +283,25 @@ fn network_runtime(cores: usize) -> io::Result<Runtime> {
             .build(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use waypoint_node::Membership;
+
+    use super::*;
+
+    #[test]
+    fn a_removed_node_takes_no_share_of_its_host() {
+        let entry = |number| NodeEntry {
+            name: format!("n{number}"),
+            host: "depot".to_owned(),
+            peer_address: String::new(),
+            http_address: String::new(),
+            membership: Membership::Member,
+            region: None,
+        };
+        let mut map = ClusterMap::new((0..4).map(entry).collect(), 1, 1);
+        map.nodes[0].membership = Membership::Removed;
+        assert_eq!(nodes_on_host(&map, NodeId(1)), 3);
+    }
+}

@@ -119,7 +119,7 @@ pub struct Room {
     pub holds_backlog: bool,
     /// The same for the steps that need [leave to grow](crate::Place::growth_paused_until).
     pub holds_growth: bool,
-    /// How many places count on the same room.
+    /// How many places count on the same room, or zero if that is not known.
     pub places: u32,
     /// Whether a commit needs a disk that is nearly full, so that any record may be the place's last.
     pub has_short_disk: bool,

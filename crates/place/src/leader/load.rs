@@ -172,11 +172,10 @@ fn doublings(state: &State, context: Context<'_>, due: &Due) -> u32 {
     let Some(Headroom { free_mib, whole_mib }) = context.room.memory else { return 0 };
     let own_bytes = state.usage_of(due.launch.owner()).working_bytes;
     let of_others = state.usage().working_bytes.saturating_sub(own_bytes);
-    let spare_bytes =
-        (u64::from(whole_mib) << 20) / BYSTANDER_FRACTION / u64::from(context.room.places.max(1));
+    let spare_bytes = (u64::from(whole_mib) << 20) / BYSTANDER_FRACTION;
+    let part_bytes = spare_bytes.checked_div(context.room.places.into()).unwrap_or(0);
     let is_bystander = own_bytes < due.bytes.min(context.room.share_bytes)
-        && of_others > 0
-        && due.bytes <= of_others.max(spare_bytes);
+        && due.bytes <= of_others.max(part_bytes);
     if is_bystander {
         0
     } else {

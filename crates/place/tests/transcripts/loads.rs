@@ -252,3 +252,12 @@ fn one_owners_overdraft_keeps_no_agent_of_another_asleep() {
     world.pass(120.0);
     assert_eq!((world.summary(A).agents, world.summary(A).launches_running), (11, 0));
 }
+
+#[test]
+fn an_overdraft_at_other_places_keeps_agents_asleep_only_if_one_at_each_would_be_too_much() {
+    let among_few = |at, bytes| Room { places: 10, ..with_free_mib::<-160>(at, bytes) };
+    let among_many = |at, bytes| Room { places: 1000, ..with_free_mib::<-160>(at, bytes) };
+    let source = "def main():\n    cargo = bytes(1_000_000)\n    sleep(100)\n    return len(cargo)";
+    assert_eq!(after_100_seconds(source, among_few).summary(A).agents, 0);
+    assert_eq!(after_100_seconds(source, among_many).summary(A).agents, 1);
+}
