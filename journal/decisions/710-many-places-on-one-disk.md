@@ -39,4 +39,4 @@ Disks of 250 MB, with a load of about 180 on 32 cores. Every run ended.
 | 3 | 6 | 16 of 15 MB | 76 |
 | 6 | 48 | 300 of 2 MB | 65 to 86, in 3 runs |
 
-Garbage still filled each disk for a moment, 2 to 13 times in a run, until a flush had freed it.
+Garbage still filled each disk for a moment, 2 to 13 times in a run, until a flush had freed it. With a load of about 60, the first row took 6 to 9 s in 7 runs.

@@ -258,6 +258,11 @@ fn an_overdraft_at_other_places_keeps_agents_asleep_only_if_one_at_each_would_be
     let among_few = |at, bytes| Room { places: 10, ..with_free_mib::<-160>(at, bytes) };
     let among_many = |at, bytes| Room { places: 1000, ..with_free_mib::<-160>(at, bytes) };
     let source = "def main():\n    cargo = bytes(1_000_000)\n    sleep(100)\n    return len(cargo)";
-    assert_eq!(after_100_seconds(source, among_few).summary(A).agents, 0);
-    assert_eq!(after_100_seconds(source, among_many).summary(A).agents, 1);
+    let agents_left = |room: fn(PlaceId, u64) -> Room| {
+        let mut world = after_100_seconds(source, room);
+        // The usual pause is two seconds.
+        world.pass(5.0);
+        world.summary(A).agents
+    };
+    assert_eq!((agents_left(among_few), agents_left(among_many)), (0, 1));
 }
