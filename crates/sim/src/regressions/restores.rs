@@ -87,9 +87,13 @@ fn a_restored_cluster_that_has_not_changed_its_map_refuses_that_of_a_later_machi
         async |sim| {
             restore_to_before_n3(sim).await?;
             // The first meeting makes an edit, by which the two histories part.
-            let before = write(sim, PLACE).await;
+            let (version, before) = (sim.map().version, write(sim, PLACE).await);
             sim.world().start(N3)?;
+            require!(status(sim, N3).map_version > version + 1, "n3 is not far enough ahead");
             sim.sleep(20 * SECOND).await;
+            for node in [N0, N1, N2] {
+                require!(status(sim, node).map_version <= version + 1, "{node} has the map of n3");
+            }
             require!(write(sim, PLACE).await > before, "a write was lost");
             sim.world().stop(N3, Stop::Killed)?;
             check_that_n3_changes_nothing(sim).await
