@@ -663,3 +663,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [TT2](TT2-writes-needed-plpgsql.md) | A plain `insert` raised "permission denied for language plpgsql". |
 | [TT3 to TT5](TT3-gaps-in-the-order-of-times.md) | Gaps in the order of `now()` |
 | [TT6](TT6-a-sorted-csv-still-lost-rows.md) | A sorted CSV file still lost rows |
+| [RE1](RE1-a-function-taken-for-a-class.md) | A function that named `__qualname__` was not checked for renamings |
+| [RE2](RE2-a-total-moves-to-its-class.md) | A total that moved from an instance to its class was reset |
+| [TR4](TR4-a-setting-is-overwritten.md) | New code overwrote a setting that the agent had chosen |
+| [TR5](TR5-more-forgotten-defaults.md) | A corrected default was still ignored |
+| [TR6](TR6-harmless-corrections-refused.md) | Harmless corrections were refused |

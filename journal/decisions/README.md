@@ -342,3 +342,5 @@
 | [735](735-transaction-control-goes-by-words.md) | Transaction control goes by words |
 | [740](740-the-check-reads-its-list.md) | The promise check reads its list, and runs in CI |
 | [750](750-sealed-files.md) | A clean stop seals a node's files |
+| [760](760-writes-that-leave-no-trace.md) | Writes that leave no trace |
+| [761](761-what-shows-a-renaming.md) | What shows a renaming |
