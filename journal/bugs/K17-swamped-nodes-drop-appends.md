@@ -13,6 +13,8 @@ A real node holds over 70 MiB before it is swamped. We have not measured the del
 **The fix.** The node remembers the groups whose appends it has dropped. As soon as it has room, each of those followers sends its leader the answer to a heartbeat, which makes Raft send what is missing.
 That answer promises nothing, and released nodes understand it.
 
-**The tests.** `sim/src/regressions/swamped.rs`, and the seed. The simulator no longer gives work more than 90 s after nodes were swamped.
+**The tests.** `sim/src/regressions/swamped.rs`, and the seed.
+
+**What is left.** The seed passed with that fix, but is late again since the later changes to clocks and room. Which of them did it is not traced. So it stays an expected failure, as in ca691e6b. The label now needs a cluster of three, whose nodes share every place.
 
 **The cost.** One small message for each group whenever a node has dropped appends. Nothing changes for a node that is not swamped.

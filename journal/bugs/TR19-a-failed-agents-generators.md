@@ -6,8 +6,10 @@
 
 **Cause.** An exception keeps the generators of the frames that it has left, as a traceback does. CPython closes them when it exits. We did not, for any uncaught exception.
 
-**Fix.** Before an agent reports such an exception, it closes the generators that nothing else holds.
+**What was tried.** Before an agent reported such an exception, it closed the generators that nothing else held. Another independent tester (a model) found three worse bugs in that, so it was undone:
 
-**Test.** `a_generator_that_only_a_cancelled_agents_frames_hold_is_closed` and the next test in `crates/place/tests/transcripts/cleanup_loops.rs`.
+- TV4: a generator was closed before the one that still wrote to it, and a launch ended as `done` with 0 stored instead of 12.
+- TV1: under `--on-failure hold`, a cleanup that waited made the failing step commit.
+- TV6: a failure was never reported if a cleanup joined a waiting child.
 
-**Cost.** The report shows those generators as finished. If their cleanup waits, the failure is final, also under `--on-failure hold`.
+**Test.** The first two `known_issue_` tests in `crates/place/tests/transcripts/cleanup_loops.rs` are expected to fail.

@@ -21,3 +21,5 @@ The narrower K6d showed that nothing has to move in seed 21000006. A new place t
 ## What can still hide
 
 K2 does not ask why a replica is recovering, so a broken bookmark could pass for it in a seed.
+
+The check of exclusions also leaves out registries, groups with an arrival, and times when a lane is slow. Seed 130500040 showed the last: its control packets took up to 1.2 s each, which is a second fault, and the check allows 2 s for all of them.

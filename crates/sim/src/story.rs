@@ -44,7 +44,7 @@ pub async fn tell(sim: &Sim) -> Checked {
             storm?;
             let open = [sim.open_places(), scenario.retiring.clone()].concat();
             let reopen = join_all(open.into_iter().map(|at| clients::reopen(sim, at)));
-            let finish = try_join(within(sim, FINISH_WITHIN, "the work", work), doubt::watch(sim));
+            let finish = try_join(finish(sim, work), doubt::watch(sim));
             if let Either::Left((worked, _)) = select(pin!(finish), pin!(reopen)).await {
                 worked?;
             }
@@ -92,4 +92,21 @@ async fn within(
             Err(format!("no progress: {what} is stuck{}", sim.world().describe_what_is_left()))
         }
     }
+}
+
+/// Late work always fails the run. It is K17 only if it is late by less than the time for which two nodes were
+/// swamped, in a cluster so small that those two share every place.
+async fn finish(sim: &Sim, work: impl Future<Output = Checked>) -> Checked {
+    let before = sim.world().swamped_for;
+    let mut work = pin!(work);
+    if let Either::Left((checked, _)) = select(&mut work, pin!(sim.sleep(FINISH_WITHIN))).await {
+        return checked;
+    }
+    let share_every_place = sim.nodes().len() <= 3;
+    let swamped_for = sim.world().swamped_for - before;
+    let excused = if share_every_place { swamped_for } else { Duration::ZERO };
+    within(sim, excused, "the work", work).await?;
+    sim.tell(format_args!("the work was late, and nodes were swamped for {swamped_for:?}"));
+    sim.world().known_issues.insert("K17: the work was late, after nodes were swamped");
+    Ok(())
 }

@@ -201,7 +201,7 @@ impl Machine {
             false => vec![book, Value::bool(entry == "_launch")],
             true => vec![Value::bool(entry == "_enclose")],
         };
-        let mut arguments =
+        let arguments =
             [vec![self.heap.new_list(chain)?, state, self.heap.new_tuple(flat)?], last].concat();
         let reporter = match self.helper("_uncaught") {
             Err(error) if matches!(*error.0, Cause::Fault(_)) => {
@@ -211,13 +211,6 @@ impl Machine {
             }
             reporter => reporter?,
         };
-        // The library of an earlier release has no such parameter.
-        if let Some(crate::heap::Object::Function(it)) = self.heap.peek(reporter)
-            && self.program().routine(it.routine).code.parameters.positional as usize
-                > arguments.len()
-        {
-            arguments.push(self.take_generators_of_failed_agent()?);
-        }
         // The frames are put aside, so that the recursion limit cannot refuse the new one.
         let (old, frames) = (self.frame(), std::mem::take(&mut self.frames));
         let entered = self.enter(reporter, &arguments, &[], Role::Boundary, self.anchor(old));

@@ -320,24 +320,6 @@ impl Machine {
         Ok(())
     }
 
-    /// For when an exception has reached its boundary: the open generators that only the agent's frames held.
-    /// CPython closes those as it exits.
-    pub(crate) fn take_generators_of_failed_agent(&mut self) -> Result<Value> {
-        let open = self.open_generators(Watch::Loose);
-        if open.is_empty() {
-            return Ok(Value::NONE);
-        }
-        self.heap.forget_proof();
-        let unheld = self.heap.unheld(None, &open, &self.stack)?;
-        self.heap.forget_proof();
-        self.heap
-            .identities
-            .get_mut()
-            .generators
-            .remove_all(&HashSet::from_iter(unheld.iter().copied()));
-        self.heap.new_list(unheld.into_iter().map(Value::object).collect())
-    }
-
     /// The slot of the top frame that stands for the frame in the exceptions that it has caught.
     fn caught_slot(&self) -> Option<usize> {
         let frame = self.frame();

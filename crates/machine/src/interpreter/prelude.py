@@ -345,7 +345,7 @@ def _run_finalizers(is_main):
                 pass
 
 
-def _uncaught(chain, state, frames, book, is_main, generators=None):
+def _uncaught(chain, state, frames, book, is_main):
     # `frames` is not used here: the host reads it from this frame to save the agent's whole state.
     _check_dropped_generators()
     messages, parting = [], None
@@ -355,8 +355,6 @@ def _uncaught(chain, state, frames, book, is_main, generators=None):
         except BaseException:
             messages.append("<exception str() failed>")
     try:
-        if generators:
-            _close_dropped(generators, False)
         if book and None in book:
             parting = _modules["waypoint"]._parting(book, None) or _modules["waypoint"]._NOTHING_CHANGED
         if _has_finalizers(is_main):

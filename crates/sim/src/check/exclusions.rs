@@ -9,6 +9,7 @@ use waypoint_place::PlaceId;
 
 use super::{Checked, require};
 use crate::sim::Sim;
+use crate::world::network::Weather;
 
 const POLL_EVERY: Duration = Duration::from_millis(20);
 /// For the messages and syncs of an exclusion, once it is due.
@@ -43,7 +44,10 @@ fn is_free_to_exclude(sim: &Sim, group: PlaceId, dead: NodeId) -> bool {
                 && others.iter().all(|other| !it.unreachable.contains(other))
         })
     };
+    let is_slow = |it: &Weather| matches!(it, Weather::SlowLane { .. });
+    let has_slow_lane = sim.world().network.weather.iter().any(is_slow);
     others.len() == 2
+        && !has_slow_lane
         && map.founding.is_born(group)
         && !sim.world().network.cut_off_places.contains(&group)
         && map.configuration(group).arrival.is_none()

@@ -51,6 +51,9 @@ pub struct World {
     pub agreed_losses: Vec<PlaceId>,
     /// The known issues that the run has met.
     pub known_issues: BTreeSet<&'static str>,
+    /// For how long two or more nodes have been swamped at once.
+    pub swamped_for: Duration,
+    swamped: BTreeSet<NodeId>,
     /// By version.
     pub maps: BTreeMap<u64, Arc<ClusterMap>>,
     /// The maps that a restore of the cluster has left behind. A node may still start with one.
@@ -142,6 +145,8 @@ impl World {
             abandoned_maps: Vec::new(),
             agreed_losses: Vec::new(),
             known_issues: BTreeSet::new(),
+            swamped_for: Duration::ZERO,
+            swamped: BTreeSet::new(),
             settings: scenario.settings.clone(),
             pace: scenario.pace,
             random,
@@ -168,6 +173,10 @@ impl World {
     pub fn take_next_event(&mut self) -> Checked {
         let ((now, _), event) =
             self.event_queue.events.pop_first().ok_or("nothing is left to happen")?;
+        self.swamped.retain(|node| self.hosts[node.0 as usize].life().is_some());
+        if self.swamped.len() >= 2 {
+            self.swamped_for += now - self.now();
+        }
         (self.event_queue.now, self.log.now) = (now, now);
         match event {
             Event::Alarm(alarm) => drop(alarm.send(())),

@@ -106,6 +106,8 @@ impl World {
             }
         }
         node.advance(now);
+        self.swamped.remove(&id);
+        self.swamped.extend(node.is_swamped().then_some(id));
         let outputs: Vec<Output> = std::iter::from_fn(|| node.poll_output()).collect();
         let wait = node.next_deadline().map(|due| host.clock.time_until(self.event_queue.now, due));
         let is_idle = !had_inputs && outputs.is_empty() && wait == Some(Duration::ZERO);
