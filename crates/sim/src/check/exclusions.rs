@@ -9,7 +9,7 @@ use waypoint_place::PlaceId;
 
 use super::{Checked, require};
 use crate::sim::Sim;
-use crate::world::network::Weather;
+use crate::world::Weather;
 
 const POLL_EVERY: Duration = Duration::from_millis(20);
 /// For the messages and syncs of an exclusion, once it is due.
