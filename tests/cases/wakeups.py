@@ -48,9 +48,12 @@ def wake_together(kind, count=400, fails_over=False):
     with Hosts() as hosts:
         launch(hosts, "waiter.py", kind, count, "--on-failure", "hold")
         wait_for_total(hosts, "ready", count)
+        if kind == "retry":
+            # `retry` resumes only the launches that are held by then, and only if it runs to its end.
+            hosts.attempt("results", "b", "--wait", timeout_s=180)
         hosts.load("scratch", [(place, "open", 1) for place in hosts.places])
         if kind in ("retry", "cancel"):
-            hosts.attempt(kind, "b")
+            hosts.attempt(kind, "b", timeout_s=180 if kind == "retry" else None)
         if fails_over:
             wait_for_total(hosts, "awake", 1)
             hosts.kill("n0")
