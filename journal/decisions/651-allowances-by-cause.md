@@ -6,8 +6,8 @@ A review found that four known issues were recognised by their symptoms, so that
 
 | issue | was given if | now |
 |---|---|---|
-| [K17](../bugs/K17-swamped-nodes-drop-appends.md) | any two nodes had been swamped | The bug is fixed, and the allowance is gone. |
-| [K4d](../bugs/K4d-leaders-return-after-a-minute.md) | the audit waited for anything once the places were empty | The same. |
+| [K17](../bugs/K17-swamped-nodes-drop-appends.md) | any two nodes had been swamped | The bug is partly fixed, and the allowance needs a cluster of three. |
+| [K4d](../bugs/K4d-leaders-return-after-a-minute.md) | the audit waited for anything once the places were empty | The bug is fixed, and the allowance is gone. |
 | K2 | a removal was forced while any node was recovering | A member of the very group must be recovering. |
 | K2c | any other removal was forced | A member of the very group must have stored that the dead node is its ally. |
 | K6d | any group had a slot to move, and any had a cut-off replica | One group must have a cut-off replica, and a slot to move or fill. |
@@ -22,4 +22,4 @@ The narrower K6d showed that nothing has to move in seed 21000006. A new place t
 
 K2 does not ask why a replica is recovering, so a broken bookmark could pass for it in a seed.
 
-The check of exclusions also leaves out registries, groups with an arrival, and times when a lane is slow. Seed 130500040 showed the last: its control packets took up to 1.2 s each, which is a second fault, and the check allows 2 s for all of them.
+The check of exclusions also leaves out registries and groups with an arrival. After a slow control lane it allows four such delays more. Seed 130500040 showed why: its control packets took up to 1.2 s each, which is a second fault, and the check allows 2 s for all of them.

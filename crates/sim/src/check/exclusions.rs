@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use waypoint_node::NodeId;
+use waypoint_node::{Lane, NodeId};
 use waypoint_place::PlaceId;
 
 use super::{Checked, require};
@@ -14,17 +14,26 @@ use crate::world::Weather;
 const POLL_EVERY: Duration = Duration::from_millis(20);
 /// For the messages and syncs of an exclusion, once it is due.
 const AGREED_WITHIN: Duration = Duration::from_secs(2);
+/// A slow control lane delays each of these: two round trips.
+const MESSAGES: u32 = 4;
 
 /// Fails if a group that no second fault disturbs does not exclude the dead node in time. Otherwise it never returns.
 pub async fn watch(sim: &Sim, dead: NodeId) -> Checked {
     let mut free_since = BTreeMap::new();
+    let mut delay_max = Duration::ZERO;
     loop {
+        for weather in &sim.world().network.weather {
+            if let Weather::SlowLane { lane: Lane::Control, delay_max_ms } = *weather {
+                delay_max = delay_max.max(Duration::from_millis(delay_max_ms));
+            }
+        }
+        let patience = sim.scenario.settings.exclude_after + AGREED_WITHIN + MESSAGES * delay_max;
         let map = sim.map();
         let free = map.groups_at(dead).filter(|group| is_free_to_exclude(sim, *group, dead));
         let since = |group| (group, free_since.get(&group).copied().unwrap_or(sim.now()));
         free_since = free.map(since).collect::<BTreeMap<PlaceId, Duration>>();
         for (group, since) in &free_since {
-            let is_due = sim.now() > *since + sim.scenario.settings.exclude_after + AGREED_WITHIN;
+            let is_due = sim.now() > *since + patience;
             require!(!is_due, "{group:?} has not excluded {dead}, and could since {since:?}");
         }
         sim.sleep(POLL_EVERY).await;
@@ -44,10 +53,7 @@ fn is_free_to_exclude(sim: &Sim, group: PlaceId, dead: NodeId) -> bool {
                 && others.iter().all(|other| !it.unreachable.contains(other))
         })
     };
-    let is_slow = |it: &Weather| matches!(it, Weather::SlowLane { .. });
-    let has_slow_lane = sim.world().network.weather.iter().any(is_slow);
     others.len() == 2
-        && !has_slow_lane
         && map.founding.is_born(group)
         && !sim.world().network.cut_off_places.contains(&group)
         && map.configuration(group).arrival.is_none()
