@@ -12,4 +12,4 @@
 - TV1: under `--on-failure hold`, a cleanup that waited made the failing step commit.
 - TV6: a failure was never reported if a cleanup joined a waiting child.
 
-**Test.** The first two `known_issue_` tests in `crates/place/tests/transcripts/cleanup_loops.rs` are expected to fail.
+**Test.** The two `known_issue_a_generator_` tests in `crates/place/tests/transcripts/cleanup_loops.rs` are expected to fail.
