@@ -24,7 +24,9 @@ HARNESS_RUNS = {
     4: ("--nodes 5 --places 20 --fanouts 2", 8),
 }
 # The history of `calm` is also falsified, to show that each judge can fail.
-PROMISE_PROFILES = ("calm", "requests", "power", "losses")
+PROMISE_PROFILES = ("calm", "requests", "churn", "power", "losses")
+# Nothing here starts a node or depends on a clock, so a busy machine cannot fail it.
+QUICK = ["format", "lint-python", "patches", "promise-list", "clippy", "test-sim", "test-rest"]
 # The other crates whose tests are the first to notice a mistake in each crate.
 TESTED_THROUGH = {
     "compiler": ["conformance"],
@@ -45,7 +47,7 @@ WHEEL = """
 export CARGO_TARGET_DIR="$WORK/trial" MATURIN_PEP517_ARGS="--profile dev"
 python3 -m pip --python "$WORK/venv/bin/python" install --quiet .
 """
-LAST_RELEASE = "ca691e6b"
+LAST_RELEASE = "b09fd284"
 NEEDS_HISTORY = f"""
 git cat-file -e {LAST_RELEASE} ||
     {{ echo 'WARNING: this checkout lacks the commit {LAST_RELEASE}, so this is SKIPPED.'; exit; }}
@@ -79,7 +81,7 @@ def all_stages() -> Iterator[Stage]:
     yield on_debug_build("test-nodes", test_nodes, cores=max(2, CORES / 4))
     trial = 'cargo build --locked -p waypoint --features trial-version --target-dir "$WORK/trial"'
     yield Stage("wheel", WHEEL, needs=("venv",), priority=Priority.LOW)
-    yield Stage("build-trial", trial, after=("wheel",), priority=Priority.LOW)
+    yield Stage("build-trial", trial, after=("wheel",), priority=Priority.IDLE)
     upgrade = f"{cargo_test('nodes')} -- --ignored rolling::"
     to_trial = f'WAYPOINT_TRIAL="$WORK/trial/debug/waypoint" {upgrade}to_'
     yield on_debug_build("upgrade", to_trial, "build-trial")
@@ -94,16 +96,19 @@ def all_stages() -> Iterator[Stage]:
         yield on_debug_build(f"harness-{seed}", f"{run} --seed {seed} {flags}", cores=cores)
     disks = as_root(f"{cargo_test('nodes')} -- --ignored warnings::")
     yield on_debug_build("disks", disks, "tools")
+    waves = f"{cargo_test('nodes')} -- --ignored full_size_waves_do_not_grow"
+    yield on_debug_build("waves", waves)
     yield promises()
 
     for share in ("sim", "rest"):
         yield Stage(
-            f"test-{share}", cargo_test(share), needs=("build-debug",), priority=Priority.LOW
+            f"test-{share}", cargo_test(share), needs=("build-debug",), priority=Priority.IDLE
         )
     slots = f"{cargo_test('rest')} -- --ignored slots::"
-    yield Stage("slots", slots, needs=("build-debug",), priority=Priority.LOW)
+    yield Stage("slots", slots, needs=("build-debug",), priority=Priority.IDLE)
     seeds = '"$BUILT/quick/waypoint-sim" suite'
-    yield Stage("seeds", seeds, needs=("build-quick",), priority=Priority.IDLE)
+    # Even at idle priority it slows the cases, which move much memory. The later stages leave cores free.
+    yield Stage("seeds", seeds, needs=("build-quick",), after=("cases",), priority=Priority.IDLE)
     yield Stage("planted", "crates/sim/planted/run", after=BUILDS, priority=Priority.IDLE)
 
 
@@ -163,13 +168,16 @@ def main() -> int:
     only = f"run only these, and what they need: {', '.join(stages)}"
     parser.add_argument("names", nargs="*", metavar="STAGE", help=only)
     parser.add_argument("--crate", choices=crates, help="run what a change to this crate needs")
+    parser.add_argument("--quick", action="store_true", help=f"run only {', '.join(QUICK)}")
     options = parser.parse_args()
     if unknown := set(options.names) - stages.keys():
         parser.error(f"there is no stage {min(unknown)}. The stages are {', '.join(stages)}.")
-    if options.crate and options.names:
-        parser.error("name either stages or a crate")
+    if sum(map(bool, (options.crate, options.names, options.quick))) > 1:
+        parser.error("give only one of stages, --crate and --quick")
     if options.crate:
         chosen = stages_for_crate(options.crate, stages)
+    elif options.quick:
+        chosen = with_needs(QUICK, stages)
     else:
         chosen = with_needs(options.names or list(stages), stages)
         # Its caches take gigabytes, and nothing is built twice.

@@ -15,7 +15,7 @@ from collections import abc as _abc
 
 __all__ = [
     "AgentFailed", "Cancelled", "Deadlock", "Gone", "Handle", "Moved", "NoSuchResource",
-    "InDoubt", "Reference", "Refusal", "Response", "SqlError",
+    "InDoubt", "Json", "Reference", "Refusal", "Response", "SqlError",
     "Refused", "Table", "agent", "copy", "go", "here", "me", "move", "now", "places", "randbytes",
     "random", "rebind", "receive", "ref", "resource", "send", "sleep", "sleep_until", "spawn",
     "travel",
@@ -175,7 +175,7 @@ def sleep_until(t: float | _datetime.datetime) -> None:
 
 
 def now() -> float:
-    """The time of day at this place, in seconds since 1970, to a microsecond."""
+    """The time of day at this place, in seconds since 1970. It stands still until the next wait."""
     raise _only_in_an_agent("now")
 
 
@@ -251,6 +251,18 @@ class SqlError(Exception):
     sqlstate: str
 
 
+class Json:
+    """Marks a statement's parameter as this JSON value, even if it is a `str` or `None`."""
+
+    value: object
+
+    def __init__(self, value: object, /) -> None:
+        self.value = value
+
+    def __repr__(self) -> str:
+        return f"Json({self.value!r})"
+
+
 class Response:
     """What an HTTP service has answered. Any status is an answer."""
 
@@ -258,10 +270,16 @@ class Response:
     headers: dict[str, str]
     """Its keys are in lower case, and it finds them in any case."""
     content: bytes
+    """The body, decompressed. Reading it raises `ValueError` if that was impossible."""
+
+    @property
+    def raw(self) -> bytes:
+        """The same as `content`, or else the bytes that could not be decompressed."""
+        raise _only_in_an_agent("Response.raw")
 
     @property
     def text(self) -> str:
-        """The content, decoded by the charset that it names, or else as UTF-8."""
+        """The content, decoded by the charset that it names if that is known, or else as UTF-8."""
         raise _only_in_an_agent("Response.text")
 
     def json(self) -> _typing.Any:

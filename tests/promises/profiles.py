@@ -91,6 +91,7 @@ PROFILES = {
     "known-links": KNOWN | {"known_limits": ["large_packets_lost", "cut_and_restarts"]},
     "known-answers": KNOWN | {"known_limits": ["suspended_launch", "revoked_then_restored"]},
     "known-places": KNOWN | {"known_limits": ["added_while_cut_off"], "nodes": 7},
+    "known-mail": KNOWN | {"known_limits": ["home_lost_with_messages"]},
     "known-clock": KNOWN | {"known_limits": ["restart_with_a_wrong_clock"], "wrong_clocks": True},
     "known-tokens": KNOWN | {"known_limits": ["machine_replaced"], "grants_share": 0},
     "known-removal": KNOWN | {"known_limits": ["old_disk_and_removal"]},
@@ -101,7 +102,8 @@ PROFILES = {
     | {"known_limits": ["disk_hung", "disk_full", "disk_damaged"], "power_cuts": True, "nodes": 4},
     "known-clients": KNOWN | {"known_limits": ["commands_beside_a_mute_node"], "nodes": 3},
     "known-bookmark": KNOWN | {"known_limits": ["restart_beside_a_death"]},
-    "known-halt": KNOWN | {"known_limits": ["two_disks_missing"], "nodes": 3},
+    "known-halt": KNOWN
+    | {"known_limits": ["two_disks_missing"], "nodes": 3, "has_extra_loads": True},
     # The requests behind past bugs, under the usual faults, and under many short ones.
     "requests": REQUESTS,
     "rapid-requests": REQUESTS
@@ -233,7 +235,8 @@ PROFILES = {
     | {"always": ["retire", "retire", "add_place", "add_place"], "acts": DISKS + PLACES},
     # Places are declared lost, among everything else.
     "losses": BRISK
-    | {"nodes": 7, "always": ["lose_place", "add_place"], "acts": BASE["acts"] + LOSSES},
+    | {"nodes": 7, "always": ["lose_place", "add_place"], "acts": BASE["acts"] + LOSSES}
+    | {"has_extra_loads": True},
     # Backups in every storm. One of them is restored at the end.
     "backups": {
         "always": ["back_up"],

@@ -93,6 +93,29 @@ pub struct Bearer {
     pub token: String,
 }
 
+/// A node's proof that it knows a token's hash.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Proofs {
+    /// One for each of the node's certificates.
+    pub proofs: Vec<String>,
+    /// Why there are none, if so.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<Problem>,
+}
+
+/// Passes with which a console can carry on at other nodes.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct OnwardPasses {
+    pub passes: Vec<OnwardPass>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct OnwardPass {
+    /// The one node that accepts it.
+    pub node: String,
+    pub token: String,
+}
+
 /// How far a committed change has spread.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Spread {
@@ -150,4 +173,7 @@ pub struct Identity {
     pub owner: Option<String>,
     /// It is false for a reader.
     pub may_change: bool,
+    /// The token's label, if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub label: Option<String>,
 }

@@ -35,6 +35,7 @@ mod members;
 mod names;
 mod nodes;
 mod program;
+mod proof;
 mod removed;
 mod request;
 mod resource;
@@ -57,7 +58,7 @@ pub use backup::Copied;
 pub use certificates::{Handshake, shake_hands};
 pub use error::{Error, Result};
 pub use launch::Acknowledged;
-pub use launcher::Launcher;
+pub use launcher::{Comparison, Launcher};
 pub use members::Removed;
 use nodes::Nodes;
 use parking_lot::Mutex;
@@ -76,6 +77,7 @@ pub struct Client {
     sessions: Arc<Mutex<Sessions>>,
     reporter: Option<Arc<Reporter>>,
     ticket_holder: founding::TicketHolder,
+    is_cluster_new: bool,
     on_loading: founding::LoadingHook,
 }
 
@@ -95,6 +97,7 @@ impl Client {
         Ok(Client {
             nodes: Arc::new(Nodes::new(&cluster, &token, names)?),
             ticket_holder: Arc::new(is_directorys.then_some(cluster).into()),
+            is_cluster_new: false,
             on_loading: Arc::new(|_| ()),
             token: Arc::new(token),
             sessions: Arc::default(),

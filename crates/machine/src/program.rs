@@ -52,6 +52,8 @@ pub struct Program {
     pub(crate) frozen_streams: OnceLock<Box<[Id]>>,
     /// What holds each frozen object on a shortest path from a global. The first agent that needs them finds them.
     pub(crate) first_holders: OnceLock<Box<[Option<Changed>]>>,
+    /// For each module, if an earlier release has built the program. The first agent that waits finds them.
+    pub(crate) unmarked_cleanups: OnceLock<Box<[crate::agent::CleanupLines]>>,
     /// Whether any generator of the program's has [`Code::cleanups`].
     pub(crate) has_cleanups: bool,
     /// Whether its own code, or a package's, can get a `memoryview`.
@@ -172,6 +174,11 @@ impl Program {
     /// which are stored, must still finish.
     pub(crate) fn refuses_guesses(&self) -> bool {
         self.global(ModuleId::PRELUDE, "_collect_cycles").is_some()
+    }
+
+    /// Whether release 0.3 or an earlier one built it. Their `now()` moved within a step, so a stored agent may wait for that.
+    pub fn may_poll_the_time(&self) -> bool {
+        self.global(ModuleId::PRELUDE, "_time_stands_still").is_none()
     }
 
     /// The module that has a global slot, and the global's name. The slot must exist.

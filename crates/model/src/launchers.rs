@@ -14,7 +14,12 @@ pub const WHOLE_SHARES: &str =
     "a reader succeeds with all of a launcher's input, or with its repeat's";
 pub const NOTHING_LATER: &str =
     "no launcher that a reader knew of adds a launch after it has succeeded";
+pub const SAME_IDS: &str =
+    "a reader closes a launcher only if its repeat has all the launches that it has seen";
 
+/// An attempt is so many times its round, plus the number of launches that the launcher has read. Only launches carry that
+/// number here, which is the worst case, and keeps the states few.
+const ROUND: u32 = 16;
 const KEEPERS: usize = 2;
 const REGISTRAR: usize = 2;
 const HOME: usize = 3;
@@ -42,6 +47,8 @@ pub enum Flaw {
     NoTags,
     /// The reader does not gather the facts again after it has read the outcomes.
     NoSecondLook,
+    /// A repeat stands for as many of its namesake's launches as it has itself, however few it has compared.
+    NoLimit,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -61,7 +68,7 @@ pub struct State {
 struct Sender {
     stage: Stage,
     attempt: u32,
-    /// The attempt of the other launcher that it has noted.
+    /// The attempt of the other launcher that it has noted, and once it has finished, the one that it has replaced.
     replaces: Option<u32>,
     sent: usize,
 }
@@ -96,7 +103,7 @@ pub enum Phase {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {
     Report { launcher: usize, keeper: usize },
-    Finish { launcher: usize, keeper: usize },
+    Finish { launcher: usize, keeper: usize, is_answered: bool },
     Send { launcher: usize },
     Claim((u8, usize, u32)),
     Accept((u8, usize, u32)),
@@ -126,7 +133,19 @@ impl Launchers {
             sender.replaces = other.map(|it| it.launcher.tag.attempt);
         }
         sender.stage = Stage::Sending;
-        sender.attempt += u32::from(facts.launchers[IDS[launcher]].launcher.is_replaced());
+        sender.attempt += ROUND * u32::from(facts.launchers[IDS[launcher]].launcher.is_replaced());
+    }
+
+    /// The count in an attempt stands for the fingerprint that goes with it. Without an answer, no launcher is replaced.
+    fn compare(&self, state: &mut State, launcher: usize, is_answered: bool) {
+        let (own, other) = (self.input(launcher), self.input(1 - launcher));
+        let known = state.facts.iter().filter_map(|it| it.launchers.get(IDS[1 - launcher]));
+        let count = known.map(|it| (it.launcher.tag.attempt % ROUND) as usize).max();
+        let count = count.filter(|it| is_answered && own.starts_with(&other[..*it]));
+        let count = count.map(|it| if self.flaw == Some(Flaw::NoLimit) { own.len() } else { it });
+        let sender = &mut state.senders[launcher];
+        sender.replaces =
+            sender.replaces.zip(count).map(|(noted, count)| noted - noted % ROUND + count as u32);
     }
 
     fn finish(&self, state: &mut State, launcher: usize, keeper: usize) {
@@ -222,7 +241,13 @@ impl Model for Launchers {
             if sender.stage == Stage::Sending && sender.sent < input.len() {
                 actions.push(Action::Send { launcher });
             } else if sender.stage == Stage::Sending && is_acknowledged {
-                actions.extend((0..KEEPERS).map(|keeper| Action::Finish { launcher, keeper }));
+                for is_answered in [true, false] {
+                    actions.extend((0..KEEPERS).map(|keeper| Action::Finish {
+                        launcher,
+                        keeper,
+                        is_answered,
+                    }));
+                }
             }
         }
         actions.extend(state.in_flight.iter().copied().map(Action::Claim));
@@ -235,13 +260,16 @@ impl Model for Launchers {
         let mut state = state.clone();
         match action {
             Action::Report { launcher, keeper } => self.report(&mut state, launcher, keeper),
-            Action::Finish { launcher, keeper } => self.finish(&mut state, launcher, keeper),
+            Action::Finish { launcher, keeper, is_answered } => {
+                self.compare(&mut state, launcher, is_answered);
+                self.finish(&mut state, launcher, keeper)
+            }
             Action::Send { launcher } => {
                 let sender = &mut state.senders[launcher];
                 state.in_flight.insert((
                     self.input(launcher)[sender.sent],
                     launcher,
-                    sender.attempt,
+                    sender.attempt + sender.sent as u32 + 1,
                 ));
                 sender.sent += 1;
             }
@@ -273,6 +301,12 @@ impl Model for Launchers {
         vec![
             Property::<Self>::always(WHOLE_SHARES, |model, state| {
                 state.reader.phase != Phase::Succeeded || model.has_whole_shares(state)
+            }),
+            Property::<Self>::always(SAME_IDS, |model, State { reader, .. }| {
+                (0..IDS.len()).filter(|it| is_closed(&reader.roll, *it)).all(|launcher| {
+                    let count = reader.roll.launchers[IDS[launcher]].launcher.tag.attempt % ROUND;
+                    model.input(1 - launcher).starts_with(&model.input(launcher)[..count as usize])
+                })
             }),
             Property::<Self>::always(NOTHING_LATER, |_, State { reader, launched, .. }| {
                 let mut later = launched.iter().filter(|(id, _)| !reader.printed.contains_key(id));

@@ -3,6 +3,7 @@
 //! It uses hyper's single connections, and not its pooling client. Only those can tell, at a timeout too, whether
 //! a request has left.
 
+mod codings;
 mod reading;
 mod socket;
 
@@ -15,9 +16,10 @@ use bytes::Bytes;
 use http_body_util::Full;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper::header::{
-    AUTHORIZATION, CONTENT_LENGTH, HOST, HeaderMap, HeaderName, HeaderValue, USER_AGENT,
+    ACCEPT_ENCODING, AUTHORIZATION, CONTENT_LENGTH, HOST, HeaderMap, HeaderName, HeaderValue,
+    USER_AGENT,
 };
-use hyper::{Method, Request, StatusCode, Uri};
+use hyper::{Method, Request, Uri};
 use hyper_util::rt::TokioIo;
 use percent_encoding::percent_decode_str;
 use rustls::pki_types::ServerName;
@@ -32,14 +34,13 @@ use waypoint_place::outside::{AttemptResult, Binding, is_about_the_connection};
 use self::reading::{Room, Unread};
 use crate::flaws::Flaws;
 use crate::pool::{IDLE_TIME_MAX, Pool};
-use crate::{connect_in_time, describe, tls};
+use crate::postgres::certificates::{Check, client_config};
+use crate::{connect_in_time, describe};
 
 /// For all of a node's places together. Each place has its own limit.
 const CONNECTIONS_MAX: usize = 1024;
 /// A server may be closing an older connection just as a request leaves, which would put the request in doubt.
 const IDLE_TIME_FOR_EFFECTS_MAX: Duration = Duration::from_millis(500);
-/// A service may begin responses and finish none for so many of its binding's timeouts.
-const PATIENCE_IN_TIMEOUTS: u32 = 10;
 /// Of a response. hyper also limits them to about 400 KiB.
 const HEADERS_MAX: usize = 4096;
 /// Of the bound URL and headers.
@@ -69,7 +70,8 @@ impl Service {
         let (tls, usual_port) = match url.scheme_str() {
             Some("http") => (None, 80),
             Some("https") => {
-                let connector = Arc::new(tls::verifying(binding.ca.as_deref())?).into();
+                let connector =
+                    Arc::new(client_config(Check::IssuerAndName, binding.ca.as_deref())?).into();
                 (Some((connector, host.clone().try_into().map_err(|_| malformed())?)), 443)
             }
             _ => return Err(malformed()),
@@ -82,7 +84,7 @@ impl Service {
             url,
             timeout: binding.timeout,
             pool: Pool::new(CONNECTIONS_MAX),
-            flaws: Flaws::new(binding.timeout.saturating_mul(PATIENCE_IN_TIMEOUTS)),
+            flaws: Flaws::new(binding.patience()),
             room: Room::new(),
         })
     }
@@ -104,7 +106,6 @@ impl Service {
         &self,
         request: &HttpRequest,
         idempotency_key: u128,
-        is_repeat: bool,
         has_effect: bool,
         consent: &Consent,
     ) -> Result<AttemptResult, String> {
@@ -120,15 +121,6 @@ impl Service {
         let deadline = Instant::now() + limit;
         let timed_out = || format!("it timed out after {limit:?}");
         let read = match timeout_at(deadline, connection.try_send_request(request)).await {
-            // A service answers so while it is still at work on a request with the same key.
-            Ok(Ok(response))
-                if is_repeat
-                    && response.status() == StatusCode::CONFLICT
-                    && !self.flaws.is_lasting(idempotency_key, None, limit) =>
-            {
-                let why = "it answers 409, perhaps because an earlier attempt is still under way";
-                return Ok(AttemptResult::Unanswered(why.to_owned()));
-            }
             Ok(Ok(response)) => self.room.read(response, deadline).await,
             Ok(Err(error)) if error.message().is_some() => {
                 return Err(describe(&error.into_error()));
@@ -174,6 +166,8 @@ impl Service {
         let headers = built.headers_mut();
         headers.entry("idempotency-key").or_insert(format!("{key:032x}").try_into()?);
         headers.entry(USER_AGENT).or_insert(HeaderValue::from_static("waypoint"));
+        // Without this header, any coding would do. With a compressed one, many services change their ETags.
+        headers.entry(ACCEPT_ENCODING).or_insert(HeaderValue::from_static("identity"));
         headers.extend(may_have_body.then(|| (CONTENT_LENGTH, request.body.len().into())));
         headers.extend(self.headers.clone());
         Ok(built)

@@ -55,7 +55,7 @@ impl Driver {
         match self {
             Driver::Http(service) => service.pool.close_idle() | service.flaws.forget_old(),
             Driver::Postgres(database) => {
-                database.pool.close_idle()
+                database.sessions.close_idle()
                     | database.crashes.forget_old()
                     | database.server.raised_conflicts.forget_old()
             }
@@ -64,27 +64,15 @@ impl Driver {
 }
 
 impl Drivers {
-    /// `had_commits` is awaited only if a fence would create the schema of a database. It says whether any place has committed
-    /// there, if that is known.
-    pub async fn attempt(
-        &self,
-        exchange: &Exchange,
-        advance: &Advance,
-        had_commits: impl Future<Output = Option<bool>>,
-    ) -> AttemptResult {
+    pub async fn attempt(&self, exchange: &Exchange, advance: &Advance) -> AttemptResult {
         tokio::select! {
             biased;
             () = exchange.consent.withdrawal() => AttemptResult::withdrawn(),
-            result = self.carry_out(exchange, advance, had_commits) => result,
+            result = self.carry_out(exchange, advance) => result,
         }
     }
 
-    async fn carry_out(
-        &self,
-        exchange: &Exchange,
-        advance: &Advance,
-        had_commits: impl Future<Output = Option<bool>>,
-    ) -> AttemptResult {
+    async fn carry_out(&self, exchange: &Exchange, advance: &Advance) -> AttemptResult {
         let driver = match self.find(&exchange.binding) {
             Ok(driver) => driver,
             Err(why) => return AttemptResult::Unreachable(why),
@@ -93,30 +81,29 @@ impl Drivers {
             (Driver::Http(service), Task::Probe) => {
                 service.probe().await.map(|()| AttemptResult::Reachable)
             }
-            (Driver::Http(service), Task::Http { request, idempotency_key, is_repeat }) => {
-                service
-                    .call(
-                        request,
-                        *idempotency_key,
-                        *is_repeat,
-                        exchange.is_marked,
-                        &exchange.consent,
-                    )
-                    .await
+            (Driver::Http(service), Task::Http { request, idempotency_key }) => {
+                service.call(request, *idempotency_key, exchange.is_marked, &exchange.consent).await
             }
             (
                 Driver::Postgres(database),
                 Task::Fence { identity, slots, may_create, is_resumed, baseline },
             ) => {
-                let awaits_dump =
-                    async { if *is_resumed { Some(false) } else { had_commits.await } };
-                let fence = Fence { identity: *identity, slots, may_create: *may_create, baseline };
-                database.fence(fence, awaits_dump).await.map(AttemptResult::Fenced)
+                let fence = Fence {
+                    identity: *identity,
+                    slots,
+                    may_create: *may_create,
+                    is_resumed: *is_resumed,
+                    baseline,
+                };
+                database.fence(fence).await.map(AttemptResult::Fenced)
             }
-            (Driver::Postgres(database), Task::Transact { identity, slot, baseline, script }) => {
+            (
+                Driver::Postgres(database),
+                Task::Transact { identity, slot, baseline, script, owner },
+            ) => {
                 let (identity, slot, consent) = (*identity, *slot, &*exchange.consent);
                 database
-                    .transact(Warrant { identity, slot, baseline, consent }, script, advance)
+                    .transact(Warrant { identity, slot, baseline, consent }, owner, script, advance)
                     .await
             }
             _ => unreachable!("a task is for its own kind of resource"),
@@ -152,18 +139,27 @@ pub fn address_of(binding: &Binding) -> Result<String, String> {
     }
 }
 
-/// Checks that this host can use the resource. A database that `replaces` one with commits gets its schema from that one's dump.
-pub async fn check(binding: &Binding, replaces: impl Future<Output = bool>) -> Result<(), String> {
+/// The form in which a new binding is stored. It may ask a database on this host whether it offers TLS.
+pub async fn to_store(binding: Binding) -> Result<Binding, String> {
+    match binding.kind {
+        Kind::Http => Ok(binding),
+        Kind::Postgres => Ok(Binding { url: postgres::url_to_store(&binding).await?, ..binding }),
+    }
+}
+
+/// Checks that this host can use the resource. It creates a database's schema, unless the place `has_commits`, which a dump is to bring back.
+pub async fn check(binding: &Binding, has_commits: bool) -> Result<(), String> {
     match Driver::new(binding)? {
         Driver::Http(service) => service.probe().await,
-        Driver::Postgres(database) => database.check(replaces).await,
+        Driver::Postgres(database) => database.check(has_commits).await,
     }
 }
 
 /// A plain connection to a database, for tools that fill or check it.
 pub async fn connect_to_database(url: &str) -> Result<tokio_postgres::Client, String> {
-    let server = postgres::Server::new(&Binding::new(Kind::Postgres, url.to_owned()))?;
-    let (client, socket) = server.connect().await.map_err(|failure| failure.to_string())?;
+    let binding = to_store(Binding::new(Kind::Postgres, url.to_owned())).await?;
+    let server = postgres::Server::new(&binding)?;
+    let (client, socket, _) = server.connect().await.map_err(|failure| failure.to_string())?;
     tokio::spawn(socket);
     Ok(client)
 }

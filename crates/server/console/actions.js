@@ -1,10 +1,14 @@
 // The buttons that retry and cancel a batch or one launch. Each asks before it acts.
 
-import { fill, h } from "./dom.js";
+import { fill, h, prose } from "./dom.js";
+import { pause } from "./feed.js";
 import { plural } from "./format.js";
 import { Silence, get, me, post } from "./session.js";
 
 const REFUSALS_SHOWN_MAX = 5;
+/** How long the node waits for a place, in each try. */
+const CANCEL_WAIT_SECONDS = 5;
+const CANCEL_PAUSE_MS = 1000;
 
 export class Actions {
   element = h("div.actions");
@@ -51,7 +55,7 @@ export class Actions {
   }
 
   #draw() {
-    const report = h("span.report", { role: "status" }, this.#isBusy ? "Working…" : this.#report);
+    const report = h("span.report", { role: "status" }, this.#report ?? (this.#isBusy && "Working…"));
     fill(this.element, me.may_change && [!this.#isBusy && this.#controls(), report]);
   }
 
@@ -82,7 +86,7 @@ export class Actions {
 
   async #retry(type) {
     const { retried, refused, refusals, error } = await post(["batches", this.#batch, "retry"], { id: this.#id, error: type });
-    const reasons = refusals.slice(0, REFUSALS_SHOWN_MAX).map(({ id, reason }) => ` ${id}: ${reason}.`);
+    const reasons = refusals.slice(0, REFUSALS_SHOWN_MAX).map(({ id, reason }) => [` ${id}: `, prose(`${reason}.`)]);
     return [
       `${plural(retried, "launch", "launches")} retried. `,
       refused > 0 && h("span.error", `${plural(refused, "stays", "stay")} held.`, reasons),
@@ -90,9 +94,27 @@ export class Actions {
     ];
   }
 
+  /** Each place that answers acts at once, so a failure does not mean that nothing was cancelled. */
+  async #repeatCancel(route) {
+    const what = this.#id ? "The launch may be cancelled already" : "Part of the batch may be cancelled already";
+    for (;;) {
+      try {
+        return await post([...route, "cancel"], undefined, CANCEL_WAIT_SECONDS);
+      } catch (error) {
+        if (!(error instanceof Silence || error.code === "unavailable")) throw error;
+        const why = error instanceof Silence ? "the node does not answer" : error.message;
+        const rest = "This page repeats the cancel until it is. If you leave, cancel again later.";
+        this.#report = h("span.attention", `${what}, for good, but the cancel is not complete: ${why}. ${rest}`);
+        this.#draw();
+      }
+      await pause(CANCEL_PAUSE_MS);
+      if (!this.element.isConnected) throw new Silence();
+    }
+  }
+
   async #cancel() {
     const route = ["batches", this.#batch, ...(this.#id ? ["launches", this.#id] : [])];
-    await post([...route, "cancel"]);
+    await this.#repeatCancel(route);
     // A cancel also succeeds if it comes too late, so only the outcome tells what it did.
     const launch = this.#id ? await get([...route, "agents"]).catch(() => null) : null;
     if (launch?.status === "done") return "The launch was not stopped: it is done.";
@@ -100,11 +122,11 @@ export class Actions {
       const { type } = launch.outcome.error;
       return type === "Cancelled" ? "Cancelled." : `The launch has ended with ${type}.`;
     }
-    return "Whatever had not ended is cancelled. Agents may still run their `finally` blocks.";
+    return prose("Whatever had not ended is cancelled. Agents may still run their `finally` blocks.");
   }
 }
 
 function complaint(error) {
   const text = error instanceof Silence ? "The node did not answer, so it may have been done or not" : error.message;
-  return h("span.error", `${text}.`);
+  return h("span.error", prose(`${text}.`));
 }

@@ -1,9 +1,9 @@
 // Says how far the page can be trusted: whether it is live, partial or stale, and why.
 
-import { badge, fill, h } from "./dom.js";
+import { badge, fill, h, prose } from "./dom.js";
 import { clock, duration, names } from "./format.js";
 import { headline } from "./headline.js";
-import { Silence, get, split } from "./session.js";
+import { Silence, get, onwardPass, signOutEverywhere } from "./session.js";
 import { amended } from "./links.js";
 
 const OTHER_NODES_MAX = 8;
@@ -45,11 +45,11 @@ export function showNotices(feeds) {
 
   let notice = null;
   if (isSilent) notice = ["bad", `${thisNode()} does not answer.`, age, otherNodes()];
-  else if (refusals.length > 0) notice = ["bad", "Cannot refresh:", `${refusals[0].message}.`, age];
+  else if (refusals.length > 0) notice = ["bad", "Cannot refresh:", prose(`${refusals[0].message}.`), age];
   else if (trouble) notice = [...trouble, gaps.join(" ")];
   else if (gaps.length > 0) notice = ["warn", "This view is partial.", gaps.join(" ")];
   const [tone, title, ...rest] = notice ?? [];
-  const element = notice && h(`p.notice.${tone}`, h("b", title), " ", rest);
+  const element = notice && h(`p.notice.${tone}`, h("b", prose(title)), " ", rest);
   fill(document.querySelector("#notices"), element);
 
   let state = answered.some((feed) => !feed.isStopped) && badge("good", "Live");
@@ -63,15 +63,18 @@ function thisNode() {
   return nodes.find(isThisNode)?.name ?? location.host;
 }
 
-/** Buttons, since a link could not take the token along. */
+/** Buttons, since the address of a link could be copied with its pass. */
 function otherNodes() {
   const others = nodes.filter((node) => !isThisNode(node) && !down.includes(node.name));
+  others.sort((one, other) => !onwardPass(one.name) - !onwardPass(other.name));
   const button = (node) => h("button", { value: node.http_address, click: moveTo }, node.name);
   return others.length > 0 && [" Carry on at", others.slice(0, OTHER_NODES_MAX).map(button)];
 }
 
+/** Nothing at the other node could sign this browser out here, so that is done now. */
 function moveTo({ target }) {
-  const fragment = amended({ half: split() });
+  const fragment = amended({ token: onwardPass(target.textContent) });
+  signOutEverywhere(`The session has moved to ${target.textContent}.`);
   location.assign(`${location.protocol}//${target.value}/console/${fragment}`);
 }
 

@@ -36,7 +36,18 @@ SKIPPED_SECONDS_MAX = 100 * 365 * 86_400
 READY_POLL_SECONDS = 0.02
 # These waits end only through time, the test or another agent. Any other ends by itself in a
 # moment, unless its place is down or its resource is in trouble.
-RESTING_CAUSES = {"timer", "message", "join", "reply", "inner", "call", "held", "refused", "credit"}
+RESTING_CAUSES = {
+    "timer",
+    "message",
+    "join",
+    "reply",
+    "inner",
+    "call",
+    "held",
+    "refused",
+    "credit",
+    "cleanup",
+}
 
 
 class Undo:
@@ -92,9 +103,17 @@ class Run:
         """Sends a value to `main`, which gets it from `receive()`."""
         self._cluster.client.send(self.batch, self.id, value)
 
-    def retry(self, code: ProgramLike | None = None, *, limits: Limits = Limits()) -> None:
+    def retry(
+        self,
+        code: ProgramLike | None = None,
+        *,
+        keep_values: bool = False,
+        limits: Limits = Limits(),
+    ) -> None:
         """Resumes its held agents: see `Client.retry`."""
-        self._cluster.client.retry(self.batch, self.id, code=code, limits=limits)
+        self._cluster.client.retry(
+            self.batch, self.id, code=code, keep_values=keep_values, limits=limits
+        )
 
     def cancel(self, *, kill: bool = False) -> None:
         self._cluster.client.cancel(self.batch, self.id, kill=kill)
@@ -291,7 +310,7 @@ class Cluster:
         """Founds the cluster. A node that cannot start is reported at once, in its own words."""
         command: Sequence[str | Path] = [
             *("env", "-u", "WAYPOINT_TOKEN"),
-            *(self.binary, "status", "--wait", "--cluster", self.directory),
+            *(self.binary, "cluster", "found", "--cluster", self.directory),
         ]
         log = self._sweeper.directory / "found.log"
         with log.open("wb") as output:

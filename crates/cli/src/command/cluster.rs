@@ -12,6 +12,7 @@ use waypoint_map::{ClusterMap, Membership};
 use super::backup::open_and_verify;
 use crate::connection::{self, ClusterOption};
 use crate::error::Error;
+use crate::local_path::local_path;
 use crate::output::{count, note};
 use crate::places_file;
 
@@ -24,6 +25,11 @@ const READY_POLL: Duration = Duration::from_millis(25);
 pub enum Cluster {
     /// Write a new cluster's configuration and credentials
     Init(Layout),
+    /// Let a new or restored cluster begin on its nodes' empty disks, and wait until every place serves
+    ///
+    /// Any first command does that, unless this machine has rebooted since `init`. Give this one only if the
+    /// cluster has never served: otherwise it would begin again, without its data.
+    Found,
     /// Start this machine's nodes, after `init` if DIR is new, and wait until every place serves
     Up(Layout),
     /// Stop this machine's nodes. Their data stays
@@ -39,12 +45,13 @@ pub enum Cluster {
         #[command(flatten)]
         machines: Machines,
         /// The directory that `waypoint backup` wrote
-        #[arg(long, value_name = "DEST")]
+        #[arg(long, value_name = "DEST", value_parser = local_path())]
         from: PathBuf,
     },
     /// Let the agents of a restored cluster run. Stop the original cluster first
     ///
-    /// Whatever they did after the backup happens again.
+    /// Whatever they did after the backup happens again. An HTTP call may then have the same Idempotency-Key
+    /// as before and another body.
     Resume,
     /// Replace the certificate authority and every node's key, in three steps
     RotateCertificates {
@@ -64,6 +71,9 @@ pub struct Layout {
     /// A place prefers to be led on its host. Without --hosts and --nodes, each host of the file gets one node.
     #[arg(long, value_name = "FILE", conflicts_with = "places")]
     places_file: Option<PathBuf>,
+    /// The line of that file that has the header. Whatever is above it is skipped
+    #[arg(long, value_name = "N", requires = "places_file")]
+    header_line: Option<u64>,
     #[arg(long, value_name = "C", help = defaulted("Agents that fill a place", DEFAULT_CAPACITY))]
     capacity: Option<u64>,
 }
@@ -71,7 +81,7 @@ pub struct Layout {
 #[derive(clap::Args)]
 pub struct Machines {
     /// The cluster's directory
-    #[arg(value_name = "DIR")]
+    #[arg(value_name = "DIR", value_parser = local_path())]
     directory: PathBuf,
     #[arg(long, value_name = "N", help = defaulted("How many nodes: n0, n1, …", DEFAULT_NODES))]
     nodes: Option<u32>,
@@ -93,12 +103,21 @@ impl Cluster {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
         match self {
             Cluster::Init(layout) => layout.init().map(drop),
-            Cluster::Up(layout) => up(&layout.open_or_init()?),
+            Cluster::Found => found(named),
+            Cluster::Up(layout) => {
+                let is_new = !waypoint_config::Cluster::exists(&layout.machines.directory);
+                up(&layout.open_or_init()?, is_new)
+            }
             Cluster::Down { directory } => down(&waypoint_config::Cluster::open(&directory)?),
             Cluster::Restore { machines, from } => machines.restore(&from),
             Cluster::RotateCertificates { step } => step.run(named),
             Cluster::Resume => named.with_client(async |client| {
                 client.resume().await?;
+                note(
+                    "warning: the agents repeat what they did after the backup. An HTTP call may have the same \
+                     Idempotency-Key as before and another body, and a service that compares only keys then drops \
+                     it: check those services' records",
+                );
                 super::resource::name_blanks(&client).await;
                 Ok(())
             }),
@@ -137,7 +156,7 @@ impl Layout {
             ..self.machines.options()
         };
         if let Some(file) = &self.places_file {
-            options.planned_places = places_file::read(file)?;
+            options.planned_places = places_file::read(file, self.header_line)?;
             options.places = options.planned_places.len() as u32;
             if options.hosts.is_empty() {
                 options.hosts = places_file::hosts_of(&options.planned_places);
@@ -163,8 +182,10 @@ impl Layout {
             let remedy = "leave out --nodes and --places, or name a new directory";
             return Err(Error::Input(format!("{directory} already has {}: {remedy}", size(map))));
         }
-        let (planned, known) =
-            (self.places_file.as_deref().map(places_file::read), map.directory());
+        let (planned, known) = (
+            self.places_file.as_deref().map(|it| places_file::read(it, self.header_line)),
+            map.directory(),
+        );
         if let Some(new) =
             planned.transpose()?.iter().flatten().find(|it| known.find(&it.name).is_none())
         {
@@ -179,10 +200,31 @@ impl Layout {
     }
 }
 
-fn up(cluster: &waypoint_config::Cluster) -> Result<(), Error> {
+fn found(named: &ClusterOption) -> Result<(), Error> {
+    let cluster = waypoint_config::Cluster::open(named.required_directory()?)?;
+    connection::block_on(async {
+        let token = named.token()?;
+        let may_found =
+            cluster.ticket()?.is_some() && token.as_ref().is_none_or(|it| cluster.has_token(it));
+        let client = connection::connect_as(cluster.dir(), token).await?.of_a_new_cluster();
+        if !may_found && !client.status().await?.nodes.iter().any(|node| node.up) {
+            return Err(Error::Work(
+                "no node serves, and this command cannot found the cluster. That can be done only once, with the \
+                 operator's token and the very directory that `cluster init` made. If it has been done, start the \
+                 nodes on their right disks. Otherwise use that directory, or run `cluster init` again"
+                    .to_owned(),
+            ));
+        }
+        client.wait_for_service().await?;
+        note("the cluster is founded, and every place serves");
+        Ok(())
+    })
+}
+
+fn up(cluster: &waypoint_config::Cluster, is_new: bool) -> Result<(), Error> {
     let local = local_nodes(cluster.map())?;
     let mut nodes = Detached::find(cluster.dir())?;
-    let places = match start(&mut nodes, cluster.dir(), &local) {
+    let places = match start(&mut nodes, cluster.dir(), &local, is_new) {
         Ok(places) => places,
         Err(error) => {
             nodes.undo();
@@ -195,20 +237,30 @@ fn up(cluster: &waypoint_config::Cluster) -> Result<(), Error> {
 }
 
 /// Returns how many places serve.
-fn start(nodes: &mut Detached, directory: &Path, local: &[String]) -> Result<usize, Error> {
+fn start(
+    nodes: &mut Detached,
+    directory: &Path,
+    local: &[String],
+    is_new: bool,
+) -> Result<usize, Error> {
     let binary = connection::this_binary()?;
     nodes.start(&binary, local)?;
     connection::block_on(async {
         tokio::select! {
-            ready = wait_until_ready(directory, local) => ready,
+            ready = wait_until_ready(directory, local, is_new) => ready,
             error = connection::watch(|| nodes.check(&binary)) => Err(error),
         }
     })
 }
 
 /// Places can serve without one of their nodes, so that alone would hide a node that fails to start.
-async fn wait_until_ready(directory: &Path, local: &[String]) -> Result<usize, Error> {
+async fn wait_until_ready(
+    directory: &Path,
+    local: &[String],
+    is_new: bool,
+) -> Result<usize, Error> {
     let client = connection::connect(directory).await?;
+    let client = if is_new { client.of_a_new_cluster() } else { client };
     client.wait_for_service().await.map_err(|error| match error {
         waypoint_client::Error::Refused(problem) if problem.code == Code::WrongCluster => {
             let remedy = "stop that one, or make this one in a new directory with a --base-port";

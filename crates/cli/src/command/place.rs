@@ -9,6 +9,7 @@ use waypoint_client::api::AtRisk;
 
 use crate::connection::ClusterOption;
 use crate::error::Error;
+use crate::local_path::local_path;
 use crate::{output, saved_tables};
 
 #[derive(clap::Subcommand)]
@@ -42,7 +43,7 @@ pub enum Place {
         #[arg(long)]
         drop_tables: bool,
         /// Where to put retired/ [default: the cluster's directory]
-        #[arg(long, value_name = "DIR", requires = "drop_tables")]
+        #[arg(long, value_name = "DIR", requires = "drop_tables", value_parser = local_path())]
         save: Option<PathBuf>,
     },
     /// Let places that have halted, because most of their disks lost data, go on from the copy that is left
@@ -129,17 +130,12 @@ async fn accept_loss(client: &Client, named: AtRisk, force: bool) -> Result<(), 
         let message = "only what has halted and has a copy left can go on: see `waypoint status`";
         return Err(Error::Input(message.to_owned()));
     }
-    let others = match client.map().await.cluster_version >= waypoint_place::VERSION_14 {
-        true => "At the others, running launches that were sent a message may fail",
-        false => {
-            "Until `waypoint upgrade finalize` that check is partial, and an agent may vanish or run \
-             again, so finalize first if you can"
-        }
-    };
     let places = (!lose.places.is_empty()).then(|| {
         format!(
             "the last writes, launches and hops at {} may be lost, and a place that turns out to lack \
-             a launch or a hop halts again, and must be declared lost. {others}",
+             a launch or a hop halts again, and must be declared lost. At the others, running \
+             launches that were sent a message may fail. Steps may run again, so HTTP calls and SQL \
+             transactions may be repeated, and dropped tables may come back",
             lose.places.join(", ")
         )
     });

@@ -3,7 +3,7 @@
 use serde_json::json;
 use waypoint_local::Postgres;
 
-use crate::harness::{Cluster, launches};
+use crate::harness::{Cluster, launches, wait_until};
 use crate::tokens::Owner;
 
 const LAUNCH: [&str; 6] = ["launch", "job.py", "--batch", "b", "--on-failure", "hold"];
@@ -32,11 +32,22 @@ fn a_refusal_is_the_same_in_a_dry_run_and_leaves_the_launch_for_a_better_correct
     cluster.write("job.py", &fixed.replace("total", "net"));
     let dry = cluster
         .run(&[&RETRY[..], &["--dry-run"]].concat(), "")
-        .fails(1, "a0: it has assigned `total`");
-    assert_eq!(cluster.run(&RETRY, "").fails(1, "`total`").stderr, dry.stderr);
+        .fails(1, "a0: line 5 of the new job.py may have run, and now stores to other names");
+    assert_eq!(cluster.run(&RETRY, "").fails(1, "`global total`").stderr, dry.stderr);
     cluster.write("job.py", &fixed);
     cluster.run(&RETRY, "").succeeds();
     assert_eq!(cluster.results("b"), [json!(105)]);
+}
+
+#[test]
+fn a_writer_and_its_reader_change_only_with_keep_values() {
+    let cluster = Cluster::start(1, 1);
+    hold(&cluster, COUNTER);
+    cluster.write("job.py", &COUNTER.replace("100", "1").replace("+ '5'", "* 100"));
+    cluster.run(&RETRY, "").fails(1, "is not the only edit: line 7 of the new job.py is another");
+    cluster.run(&["retry", "b", "--keep-values"], "").fails(2, "--code");
+    cluster.run(&[&RETRY[..], &["--keep-values"]].concat(), "").succeeds();
+    assert_eq!(cluster.results("b"), [json!(10_000)]);
 }
 
 #[test]
@@ -74,4 +85,19 @@ fn new_code_gets_no_more_than_its_token_has() {
     let ann = replace_token(&["inventory,manifests", "--fuel", "50000"]);
     ann.run(&RETRY, "").succeeds();
     assert_eq!(ann.run(&WAIT, "").succeeds().lines()[0]["error"]["type"], "BudgetExceeded");
+}
+
+#[test]
+fn new_code_gets_no_table_of_a_token_that_has_expired() {
+    let cluster = Cluster::start(1, 1);
+    cluster.write("job.py", COUNTER);
+    let wide = ["ann", "--tables", "inventory,manifests", "--expires", "8s"];
+    Owner::admit(&cluster, &wide).run(&LAUNCH, &launches(1, "depot-0")).succeeds();
+    // An owner's valid tokens all have the same tables.
+    let narrow = ["token", "create", "ann", "--tables", "inventory"];
+    wait_until("the token has expired", || cluster.run(&narrow, "").status == Some(0));
+    let ann = Owner::admit(&cluster, &narrow[2..]);
+    assert_eq!(ann.run(&WAIT, "").succeeds().lines()[0]["status"], "held");
+    cluster.write("job.py", &COUNTER.replace("'5'", "5"));
+    ann.run(&RETRY, "").fails(1, "may use tables that this token may not");
 }

@@ -17,10 +17,11 @@ use crate::services::{Requests, answer};
 const PORT_TIMEOUTS_MAX: usize = 10;
 const FIRST: &str = "f37bc3b1";
 const SECOND: &str = "ca691e6b";
+pub const THIRD: &str = "b09fd284";
 
-struct Saved {
+pub struct Saved {
     release: &'static str,
-    cluster: Cluster,
+    pub cluster: Cluster,
     source: String,
     /// What was sent to the release, and what must come of it.
     facts: Value,
@@ -41,7 +42,7 @@ fn matches(found: &Value, expected: &Value) -> bool {
 
 impl Saved {
     /// Unpacks a cluster, and waits for the ports that its stored map names. No node is started.
-    fn unpack(release: &'static str, scene: &str, nodes: usize) -> Saved {
+    pub fn unpack(release: &'static str, scene: &str, nodes: usize) -> Saved {
         let mut cluster = Cluster::stopped(nodes, 1);
         // They may be the very ones that this scene, or another, waits for.
         cluster.nodes.release_ports();
@@ -64,12 +65,12 @@ impl Saved {
         self.facts[name].as_str().unwrap()
     }
 
-    fn format_of(&self, node: usize) -> Value {
+    pub fn format_of(&self, node: usize) -> Value {
         read_json(&self.cluster.directory().join(format!("n{node}/identity.json")))["format"].take()
     }
 
     /// Lets all the work end, and checks every answer, both before and after a restart.
-    fn finish(mut self) {
+    pub fn finish(mut self) {
         self.cluster.start_nodes(0..self.cluster.nodes.node_count());
         self.cluster.wait_until_serving();
         self.let_the_work_end();
@@ -99,6 +100,9 @@ impl Saved {
         if self.facts["batches"].get("cancelling").is_some() {
             self.cluster.run(&["cancel", "cancelling"], "").succeeds();
         }
+        if self.facts["batches"].get("tidying").is_some() {
+            self.cluster.run(&["cancel", "tidying"], "").succeeds();
+        }
         for batch in ["unfinished", "ended", "waiting", "moving"] {
             let input = self.facts["batches"][batch]["input"].as_str().unwrap();
             self.cluster.run(&["launch", "agents.py", "--batch", batch], input).succeeds();
@@ -116,6 +120,9 @@ impl Saved {
             let binding = json!({"place": "depot-2", "postgres": postgres.url()});
             self.cluster.run(&["resource", "bind", "ledger"], &binding.to_string()).succeeds();
             self.cluster.outcomes("cancelling");
+            if self.facts["batches"].get("copying").is_some() {
+                self.cluster.outcomes("copying");
+            }
         }
     }
 
@@ -123,13 +130,16 @@ impl Saved {
         let (listener, requests) =
             (TcpListener::bind(("127.0.0.1", port)).unwrap(), Requests::default());
         listener.set_nonblocking(true).unwrap();
-        wait_until("both calls arrive", || {
+        let arrived = poll(|| {
             while let Ok((stream, _)) = listener.accept() {
                 let requests = requests.clone();
                 std::thread::spawn(move || answer(&stream, &requests));
             }
-            requests.lock().unwrap().len() == 2
+            (requests.lock().unwrap().len() == 2).then_some(())
         });
+        let outcomes = || self.cluster.run(&["results", "calling"], "");
+        assert!(arrived.is_some(), "only {requests:?} arrived: {:?}", outcomes());
+        assert!(requests.lock().unwrap().values().all(|keys| keys.len() == 1), "{requests:?}");
     }
 
     fn check(&self) {
@@ -193,7 +203,9 @@ pub fn post(cluster: &Cluster, path: &str, body: &str) -> String {
 }
 
 fn finish_in_each_release(scene: &str, nodes: usize) {
-    [FIRST, SECOND].into_iter().for_each(|release| Saved::unpack(release, scene, nodes).finish());
+    for release in [FIRST, SECOND, THIRD] {
+        Saved::unpack(release, scene, nodes).finish();
+    }
 }
 
 #[test]
@@ -209,23 +221,101 @@ fn holds_calls_and_tokens_go_on_whether_or_not_the_upgrade_is_finalized() {
         if finalizes {
             saved.cluster.run(&["upgrade", "finalize"], "").succeeds();
         }
-        assert_eq!(saved.cluster.status()["format"] == 13, !finalizes);
+        assert_eq!(saved.cluster.status()["format"], 15);
         saved.cluster.kill_nodes(0..5);
         saved.finish();
     }
 }
 
 #[test]
-fn a_backup_is_restored_in_its_own_format() {
-    let mut saved = Saved::unpack(SECOND, "running", 5);
+fn cleanups_clocks_and_json_values_keep_their_meaning_whether_or_not_the_upgrade_is_finalized() {
+    for finalizes in [false, true] {
+        let mut saved = Saved::unpack(THIRD, "running", 5);
+        saved.cluster.start_nodes(0..5);
+        saved.cluster.run(&["status", "--wait-healthy"], "").succeeds();
+        if finalizes {
+            saved.cluster.run(&["upgrade", "finalize"], "").succeeds();
+        }
+        assert_eq!(saved.cluster.status()["format"], if finalizes { 15 } else { 14 });
+        saved.cluster.kill_nodes(0..5);
+        saved.finish();
+    }
+}
+
+#[test]
+fn an_old_cluster_raises_itself_as_its_nodes_start_one_by_one() {
+    let mut saved = Saved::unpack(THIRD, "unfinalized", 5);
+    for node in 1..5 {
+        saved.cluster.start_nodes([node]);
+        wait_until("it has raised its data", || saved.format_of(node) == 15);
+    }
+    saved.cluster.start_nodes([0]);
+    saved.cluster.run(&["status", "--wait-healthy"], "").succeeds();
+    assert_eq!(saved.cluster.status()["format"], 15);
+    saved.cluster.run(&["upgrade", "finalize"], "").succeeds();
+    saved.cluster.kill_nodes(0..5);
+    saved.finish();
+}
+
+#[test]
+fn work_that_an_earlier_upgrade_has_carried_goes_on() {
+    Saved::unpack(THIRD, "finalized", 5).finish();
+}
+
+#[test]
+fn a_backup_of_format_13_is_restored_in_the_newest() {
+    restore_and_finish(SECOND, 15);
+}
+
+#[test]
+fn a_backup_of_the_last_release_is_restored_in_its_own_format() {
+    restore_and_finish(THIRD, 14);
+}
+
+fn restore_and_finish(release: &'static str, format: u8) {
+    let mut saved = Saved::unpack(release, "running", 5);
     saved.cluster = Cluster::restored(3, &saved.cluster.directory().join("backup"));
     saved.cluster.write("agents.py", &saved.source);
     saved.cluster.start_nodes(0..3);
+    // Its backups leave out a binding that has a header.
+    if release == THIRD {
+        let url = format!("http://127.0.0.1:{}", saved.facts["service_port"]);
+        let shop = json!({"place": "depot-2", "http": url, "headers": {"X-Key": "sesame"}});
+        saved
+            .cluster
+            .run(&["resource", "bind", "shop", "--no-check"], &shop.to_string())
+            .succeeds();
+    }
     saved.cluster.run(&["cluster", "resume"], "").succeeds();
-    assert_eq!(saved.cluster.status()["format"], 13);
+    assert_eq!(saved.cluster.status()["format"], format);
     saved.let_the_work_end();
     saved.check_outcomes();
     saved.check_rows();
+}
+
+/// A program carries its own library, and its corrected version has today's.
+#[test]
+fn held_agents_take_new_code_inside_their_library_and_with_its_objects() {
+    for release in [SECOND, THIRD] {
+        let Saved { mut cluster, facts, _ports, .. } = Saved::unpack(release, "correcting", 1);
+        cluster.start_nodes([0]);
+        cluster.write("late.py", &fs::read_to_string(cluster.directory().join("late.py")).unwrap());
+        for (batch, source) in facts["sources"].as_object().unwrap() {
+            cluster.write("job.py", &source.as_str().unwrap().replace("// 0", "// 1"));
+            let retry = cluster.run(&["retry", batch, "--code", "job.py"], "");
+            // The others have a loop or an object of a library that today's builds differently.
+            if release == SECOND && !["limit", "late", "method", "travel"].contains(&&**batch) {
+                retry.fails(1, "retry it without --code");
+                let error = || cluster.outcomes(batch)[0]["error"]["message"].clone();
+                let before = error();
+                cluster.run(&["retry", batch], "").succeeds();
+                assert!(before.is_string() && error() == before, "{batch}");
+                continue;
+            }
+            retry.succeeds();
+            assert_eq!(cluster.results(batch), [4], "{batch} of {release}");
+        }
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Rolling upgrades between real binaries with different formats: from the last release, which `WAYPOINT_RELEASED`
 //! names, and to the one that `WAYPOINT_TRIAL` names.
 
+mod from_format_13;
 mod from_its_library;
 
 use std::path::{Path, PathBuf};
@@ -23,6 +24,12 @@ fn roll(cluster: &mut Cluster, binary: &Path, nodes: std::ops::Range<usize>) {
     }
 }
 
+/// The first command founds a cluster only if it is of the release that made the directory.
+fn found(cluster: &Cluster, binary: &Path) {
+    let mut status = Command::new(binary);
+    run(status.args(["status", "--wait", "--cluster"]).arg(cluster.directory()), "").succeeds();
+}
+
 fn upgrade(cluster: &mut Cluster, old: &Path, new: &Path) {
     let formats = |status: Value| (status["format"].as_u64(), status["next_format"].as_u64());
     let old_format = formats(cluster.status()).0;
@@ -34,7 +41,7 @@ fn upgrade(cluster: &mut Cluster, old: &Path, new: &Path) {
     for binary in [old, new] {
         let mut restored = Cluster::of(Throwaway::restore(binary, 1, backup.path()).unwrap());
         restored.start_nodes([0]);
-        restored.wait_until_serving();
+        found(&restored, binary);
         assert_eq!(formats(restored.status()).0, old_format);
     }
     roll(cluster, old, 0..3);
@@ -46,7 +53,6 @@ fn upgrade(cluster: &mut Cluster, old: &Path, new: &Path) {
     cluster.run(&["upgrade", "finalize"], "").succeeds();
     roll(cluster, new, 0..3);
     assert_eq!(formats(cluster.status()), (new_format, None));
-    // ca691e6b takes any backup that it has written itself for one of its own format.
     for writer in [new, THIS.as_ref()] {
         let backup = back_up(cluster, writer);
         run(Command::new(old).args(["backup", "--verify"]).arg(backup.path()), "")
@@ -104,7 +110,7 @@ fn run_nights_through_an_upgrade_its_undoing_and_its_finalization(
     let shape = Shape { nodes: 3, places: 6, capacity: None };
     let mut cluster = Cluster::of(Throwaway::init(old, shape).unwrap());
     cluster.start_nodes(0..3);
-    cluster.wait_until_serving();
+    found(&cluster, old);
     let directory = cluster.directory();
     std::thread::scope(|scope| {
         let upgrading = scope.spawn(|| upgrade(&mut cluster, old, new));

@@ -1,6 +1,7 @@
 //! Boundaries, `go` and the binding rules, in the machine alone.
 
 mod aliases;
+mod corners;
 mod json;
 mod lending;
 mod lifetimes;
@@ -8,6 +9,7 @@ mod module_state;
 mod oracle;
 mod scans;
 mod shipping;
+mod unmarked_cleanups;
 
 use std::sync::Arc;
 

@@ -7,16 +7,13 @@
 mod cancel;
 mod changes;
 mod clause;
-mod cleanup_loop;
 mod departure;
 mod exact_sum;
-mod handlers;
 mod held;
 mod help;
 mod hold;
 pub(crate) mod legacy;
 mod lending;
-mod lookahead;
 mod memory;
 mod natives;
 mod outside;
@@ -26,15 +23,15 @@ mod request;
 mod result;
 mod rows;
 mod saved;
-mod trace;
+mod unmarked;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 
+pub(crate) use cancel::HostsWord;
 pub use clause::{Clause, Tags};
-pub use cleanup_loop::CleanupLoop;
 pub use memory::{Extent, Holder, MemoryReport};
 pub use natives::NATIVES;
 pub use outside::{HttpRequest, Isolation, OutsideRequest, Statement};
@@ -47,6 +44,7 @@ pub use request::{
 pub use result::ResultCopy;
 pub use rows::Rows;
 pub use saved::{Encoding, SavedState};
+pub(crate) use unmarked::CleanupLines;
 
 use crate::error::{Result, fault, raise};
 use crate::heap::{Fuel, View};
@@ -145,6 +143,21 @@ impl Machine {
         self.heap.fuel.left()
     }
 
+    /// Whether the module `time` has begun to count the agent's fuel, for `perf_counter` and `process_time`.
+    pub fn counts_fuel(&self) -> bool {
+        self.heap.known(Known::FuelSeconds).and_then(Value::as_float).is_some_and(|it| it > 0.0)
+    }
+
+    /// Adds to that count, if the agent has imported the module.
+    pub fn count_fuel(&mut self, seconds: f64) {
+        if let Some(before) = self.heap.known(Known::FuelSeconds).and_then(Value::as_float)
+            && let Some(slot) = self.heap.program().known[Known::FuelSeconds as usize]
+            && let Ok(count) = self.heap.global_mut(slot)
+        {
+            *count = Value::float(before + seconds);
+        }
+    }
+
     /// The handles of the boundaries on the stack, outermost first. Only the last one runs.
     pub fn handles(&self) -> Vec<Bytes> {
         let boundaries = self.frames.iter().filter(|frame| frame.role == Role::Boundary);
@@ -197,6 +210,12 @@ impl Machine {
     pub(crate) fn accept(&mut self, answer: Result<Answer>) -> Result<()> {
         let was_waiting = std::mem::take(&mut self.is_waiting);
         let value = match answer? {
+            // An agent that was stopped runs no `__exit__`, so its caller must leave the blocks that have changed their shared state.
+            Answer::Ended if self.is_in_with_block() => {
+                let unfinished = self.unfinished(&[]);
+                self.leave_boundary()?;
+                self.list_unfinished(unfinished)?
+            }
             Answer::Ended => self.leave_boundary()?,
             Answer::Unwound(message) => {
                 self.leave_boundary()?;

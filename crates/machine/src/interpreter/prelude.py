@@ -16,6 +16,8 @@ _property_docs = {}
 _collector = {"runs": 0, "spared": [], "owes_a_generator": False, "is_running": False, "is_enabled": True}  # What `gc.collect` has done, and would have to do.
 _awaited = {}  # By the id of an object, the boxes of those weak references to it that have callbacks.
 _at_exit = []  # What `atexit` has registered.
+_sorting = None  # While `list.sort` calls the program: the list, this value from before, and whether the list has been emptied.
+_has_lost_a_payload = False  # Whether a NaN with a payload has been unpacked. A float keeps none.
 _finders = []  # This is `sys.meta_path`.
 _Cancelled = _native("Cancelled")  # A host raises it only in a program that has this name.
 
@@ -280,6 +282,10 @@ def _throw_onward(iterator, error):
     return None, error
 
 
+# The programs of earlier releases lack this. See `agent/unmarked.rs`.
+_MARKS_EVERY_CLEANUP = True
+
+
 # The ends of an agent. Each of these is the frame that marks a boundary. That frame travels, so it
 # lets go of its variables as it makes the call, by `(name, name := None)[0]`: an argument that the
 # agent has dropped must not be captured. The machine keeps the agent's loans in its variable `book`.
@@ -347,6 +353,9 @@ def _run_finalizers(is_main):
 
 def _uncaught(chain, state, frames, book, is_main):
     # `frames` is not used here: the host reads it from this frame to save the agent's whole state.
+    if not chain:
+        # The exception has been dropped: see `after_failure.rs`.
+        _collect_cycles(True)
     _check_dropped_generators()
     messages, parting = [], None
     for error in chain:

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use waypoint_map::{ClusterMap, Edit, METADATA_GROUP};
-use waypoint_place::{Command, Document, Moment, PlaceId, Reply};
+use waypoint_place::{Command, Document, Moment, PlaceId, Reply, VERSION_14};
 
 use super::Node;
 use super::first_map::outgrown_groups;
@@ -109,7 +109,8 @@ impl Node {
                 _ => {}
             }
         }
-        self.begin_own_edit(self.overtaking_edit());
+        self.begin_own_edit(self.overtaking_edit().or(self.parting_edit()));
+        self.begin_own_edit(self.raising_edit());
         self.confirm_map_after_start();
         if self.freshness.poll_ping(self.now.moment) {
             self.start_task(Task::ConfirmMap, METADATA_GROUP, Command::Ping);
@@ -121,6 +122,13 @@ impl Node {
         if self.survey_deadline().is_some_and(|due| due <= self.now.moment) {
             self.survey();
         }
+    }
+
+    /// Any edit raises an old cluster. This one does nothing else, nor anything if only this node's map is old.
+    fn raising_edit(&self) -> Option<Edit> {
+        (self.topology.map.awaits_raising()
+            && self.scheduler.led().contains(&METADATA_GROUP.into()))
+        .then_some(Edit::RaiseVersion(VERSION_14))
     }
 
     fn publish_first_map(&mut self) {
@@ -176,10 +184,14 @@ impl Node {
     fn continue_edit(&mut self, edit: Edit, client: Option<RequestId>, reply: Option<Reply>) {
         let response = match reply {
             Some(Reply::Published(current)) if self.handle_document(&current) => {
-                // This node's own map is newer only if the group is new, or has moved on meanwhile.
+                // This node's own map is newer if the group is new, has moved on meanwhile, or has gone back.
+                let own = &self.topology.map;
                 let published = ClusterMap::decode(&current.bytes).map(Arc::new);
-                let published = published.filter(|it| it.version >= self.topology.map.version);
-                let base = published.unwrap_or_else(|| self.topology.map.clone());
+                let published = published.filter(|it| {
+                    it.version >= own.version
+                        || (it.nodes_at_parting_from(own).is_some() && !own.has_refounded(it))
+                });
+                let base = published.unwrap_or_else(|| own.clone());
                 match base.edited(&edit) {
                     Ok(Some(mut next)) => {
                         next.note_milestone(&base, &edit, self.peers.incarnation());
@@ -197,8 +209,9 @@ impl Node {
             }
             _ => Response::Reply(Reply::Rejected(waypoint_place::Rejection::Busy)),
         };
-        if let Some(client) = client {
-            self.outputs.respond(client, response);
+        match client {
+            Some(client) => self.outputs.respond(client, response),
+            None => self.forget_doubt(),
         }
     }
 

@@ -5,16 +5,17 @@
 //! stream that it returns, encrypted or not, fails if the server's first message is that request.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicI32;
 
-use bytes::BytesMut;
 use futures_util::future::BoxFuture;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_postgres::config::{SslMode, SslNegotiation};
 use tokio_postgres::tls::{MakeTlsConnect, TlsConnect};
 use tokio_postgres::{Config, Socket};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_util::either::Either;
 
+use super::hosts::ask_for_tls;
 use super::stream::Stream;
 
 #[derive(Clone)]
@@ -24,6 +25,8 @@ pub struct Connector {
     mode: SslMode,
     negotiation: SslNegotiation,
     host: String,
+    /// The id of the session's process, as the login gives it.
+    announced_process: Arc<AtomicI32>,
 }
 
 impl Connector {
@@ -32,29 +35,54 @@ impl Connector {
         let mode = if verifies { SslMode::Require } else { config.get_ssl_mode() };
         let (tls, negotiation) = (MakeRustlsConnect::new(tls), config.get_ssl_negotiation());
         config.ssl_mode(SslMode::Require).ssl_negotiation(SslNegotiation::Direct);
-        Connector { tls, verifies, mode, negotiation, host: String::new() }
+        Connector {
+            tls,
+            verifies,
+            mode,
+            negotiation,
+            host: String::new(),
+            announced_process: Arc::default(),
+        }
+    }
+
+    /// A copy for one connection, which notes the id that the login gives its process.
+    pub fn noting(&self, announced_process: Arc<AtomicI32>) -> Connector {
+        Connector { announced_process, ..self.clone() }
     }
 
     async fn negotiate(mut self, mut socket: Socket) -> io::Result<Stream> {
         let has_tls = match (self.mode, self.negotiation) {
             (SslMode::Disable, _) => false,
             (_, SslNegotiation::Direct) => true,
-            _ => {
-                let mut request = BytesMut::new();
-                postgres_protocol::message::frontend::ssl_request(&mut request);
-                socket.write_all(&request).await?;
-                socket.read_u8().await? == b'S'
-            }
+            _ => ask_for_tls(&mut socket).await?,
         };
         let inner = if has_tls {
             let tls = MakeTlsConnect::<Socket>::make_tls_connect(&mut self.tls, &self.host);
-            Either::Right(tls.map_err(io::Error::other)?.connect(socket).await?)
+            Either::Right(
+                tls.map_err(io::Error::other)?.connect(socket).await.map_err(with_advice)?,
+            )
         } else if self.mode == SslMode::Require {
-            return Err(io::Error::other("server does not support TLS"));
+            return Err(io::Error::other(
+                "server does not support TLS: turn it on there, or accept the risk with `sslmode=disable`",
+            ));
         } else {
             Either::Left(socket)
         };
-        Ok(Stream::new(inner, self.verifies || self.mode == SslMode::Disable))
+        Ok(Stream::new(
+            inner,
+            self.verifies || self.mode == SslMode::Disable,
+            self.announced_process,
+        ))
+    }
+}
+
+fn with_advice(error: io::Error) -> io::Error {
+    match error.get_ref().and_then(|it| it.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(_)) => io::Error::other(format!(
+            "{error}. Use the name that the certificate has, and give it or its issuer's as the binding's `ca`, or accept the risk \
+            with `sslmode=require`"
+        )),
+        _ => error,
     }
 }
 

@@ -12,22 +12,25 @@ use waypoint_place::outside::Slot;
 
 use super::catalogs::Hidden;
 use super::connection::Connection;
+use super::crashes::SERVER_RUN;
 use super::inspection::OWN_PATH;
 use super::server::{Failure, Server};
 
 /// How often the server hears from a session whose program is computing.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
-pub const BEGIN_OWN: &str =
-    "begin isolation level read committed read write; set local synchronous_commit = on";
+/// Follows the `begin` of the driver's own writes. Only `remote_apply` waits for more than `on` does.
+pub const DURABLY: &str = "select pg_catalog.set_config('synchronous_commit', 'on', true) \
+    where pg_catalog.textne(pg_catalog.current_setting('synchronous_commit'), 'remote_apply')";
 
 pub struct Session {
     pub client: Client,
     /// The id of the server's process. A pooler gives a client another one when it connects.
     pub process: i32,
+    pub is_pooled: bool,
     /// The function that lists its connections through `dblink`, if the database has one.
     links: Option<String>,
-    /// See [`SERVER_RUN`](super::crashes::SERVER_RUN).
+    /// See [`SERVER_RUN`].
     pub opened_in_run: Vec<u8>,
     pub(super) hidden: Hidden,
     pub(super) connection: Connection,
@@ -61,10 +64,11 @@ pub fn tag(identity: u128, slot: &Slot) -> String {
 
 impl Session {
     pub async fn open(server: &Server) -> Result<Session, Failure> {
-        let (client, socket) = server.connect().await?;
+        let (client, socket, announced_process) = server.connect().await?;
         let mut session = Session {
             client,
             process: 0,
+            is_pooled: false,
             links: None,
             opened_in_run: Vec::new(),
             hidden: Hidden::default(),
@@ -82,6 +86,7 @@ impl Session {
             server.in_time(try_join3(setting, session.last_value(&hidden), process)).await?;
         (session.hidden, session.process) =
             (Hidden(hidden.unwrap_or_default()), process.try_get(0)?);
+        session.is_pooled = session.process != announced_process;
         let links = if session.hidden.has("pg_proc") { LINKS_WITHOUT_PG_PROC } else { LINKS };
         let links = format!("{OWN_PATH}; {links}");
         ((), session.links, session.opened_in_run) = server
@@ -123,6 +128,15 @@ impl Session {
         if *state == from {
             *state = to;
         }
+    }
+
+    /// The session counts as used until this work of the driver's has succeeded, since it may be left in a transaction.
+    pub async fn occupy<T>(
+        &self,
+        work: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        self.pass(State::Clean, State::Used);
+        work.await.inspect(|_| self.pass(State::Used, State::Clean))
     }
 
     /// Begins an agent's transaction.
@@ -202,10 +216,7 @@ impl Session {
         Ok(self.client.query_one(&self.own(sql).await?, parameters).await?)
     }
 
-    /// Creates the schema unless it exists, and checks that this role may use it.
-    pub async fn install(&self) -> Result<(), Failure> {
-        let (schema, check) = (include_str!("schema.sql"), "select waypoint.commits('')");
-        let sql = format!("{BEGIN_OWN}; {schema}; commit; {check}");
-        Ok(self.client.batch_execute(&sql).await?)
+    pub(super) async fn server_run(&self) -> Result<Vec<u8>, Failure> {
+        Ok(self.ask(SERVER_RUN, &[]).await?.try_get(0)?)
     }
 }

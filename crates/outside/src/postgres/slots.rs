@@ -5,7 +5,7 @@ use waypoint_place::Baseline;
 use waypoint_place::outside::{Slot, SlotRow};
 
 use super::server::Failure;
-use super::session::{BEGIN_OWN, Session, tag};
+use super::session::{DURABLY, Session, tag};
 
 /// It changes if another server answers, if the server restarts, or if the database or the table of slots is made anew.
 /// It is null if there is no such table. No setting of a session affects it.
@@ -26,12 +26,15 @@ pub const USE_SLOT: &str = concat!(
     ") then $3::bigint end, $4, $5, true)"
 );
 const FENCE: &str = "select waypoint.* from waypoint.fence($1, $2, $3, $4) as waypoint";
+const NO_SCHEMA: &str = "the database lacks the schema `waypoint`. Unless its dump is still to be loaded, \
+    `waypoint resource resume` creates the schema";
 
 /// See [`Task::Fence`](waypoint_place::Task::Fence).
 pub struct Fence<'a> {
     pub identity: u128,
     pub slots: &'a [Slot],
     pub may_create: bool,
+    pub is_resumed: bool,
     pub baseline: &'a Baseline,
 }
 
@@ -40,20 +43,24 @@ impl Session {
     /// transactions are ended only once the new epoch has committed, when none of them can commit any more.
     pub async fn fence(
         &self,
-        Fence { identity, slots, may_create, baseline }: Fence<'_>,
+        Fence { identity, slots, may_create, is_resumed, baseline }: Fence<'_>,
     ) -> Result<Vec<SlotRow>, Failure> {
         let tags = Vec::from_iter(slots.iter().map(|slot| tag(identity, slot)));
         self.end_stalled_slot_holders(&tags).await?;
-        if may_create {
+        if is_resumed {
             self.install().await?;
         } else if self.incarnation().await?.is_none() {
+            if may_create {
+                return Err(Failure::Lost(NO_SCHEMA.to_owned()));
+            }
             let missing = |it: &Slot| SlotRow {
                 slot: Slot { number: it.number, epoch: 0, count: 0 },
                 ..SlotRow::default()
             };
             return Ok(slots.iter().map(missing).collect());
         }
-        self.client.batch_execute(BEGIN_OWN).await?;
+        // Even reading needs a fence, so a role that is read-only by default must get one. An epoch is not data: no dump needs it.
+        self.client.batch_execute(&format!("begin read write; {DURABLY}")).await?;
         // Tagged, so that the next fence can end this one if its node freezes.
         self.client
             .execute("select set_config('application_name', $1, true)", &[&tags.first()])

@@ -3,10 +3,8 @@
 //! However a run ends, its session has then been reset or closed.
 
 use std::pin::pin;
-use std::time::Instant;
 
-use futures_util::TryFutureExt;
-use futures_util::future::{join, join3, try_join};
+use futures_util::future::{OptionFuture, join, join3, try_join};
 use tokio_postgres::error::{DbError, SqlState};
 use tokio_postgres::types::ToSql;
 use waypoint_machine::{Answer, Problem, Statement};
@@ -16,23 +14,23 @@ use waypoint_place::outside::{
 use waypoint_place::{Baseline, Consent, Cue, Rehearsal, Script};
 
 use super::delays::watch;
-use super::inspection::{Effect, Finding, TOUCHED_AT_COMMIT};
-use super::intents::{Doubt, TRANSACTION_ID, may_be_half_done};
+use super::foreign::{FOREIGN_AT_COMMIT, doubt_refusal, write_refusal};
+use super::inspection::{Finding, TOUCHED_AT_COMMIT};
 use super::server::{Failure, Server};
 use super::session::{Session, tag};
 use super::slots::USE_SLOT;
-use super::statement::too_much;
+use super::statement::{is_about_types, may_want_json, too_much};
 use crate::Advance;
 
 /// What a transaction that writes has read is stored with it.
 const WRITER_READ_BYTES_MAX: usize = 256 << 10;
 /// A statement that times out while it cannot be watched gets so many more runs.
 const UNWATCHED_TIMEOUTS_MAX: u32 = 2;
+const HELD_UP: &str = "a statement has waited for a lock, or for its node, and runs again";
 const MESSAGE_CHARACTERS_MAX: usize = 2000;
 
 const HAS_WRITTEN: &str = "select pg_catalog.pg_current_xact_id_if_assigned() is not null";
 pub const COMMIT: &str = "commit";
-const HALF_DONE: &str = "the commit has failed or was cut off, so the transaction is rolled back, but a foreign server may have committed its part";
 
 /// What the leader has given a transaction to commit with.
 #[derive(Clone, Copy)]
@@ -52,7 +50,7 @@ pub struct Transaction<'a> {
     consent: &'a Consent,
     suspicions: &'a Suspicions,
     key: u128,
-    /// It leaves together with the first statement.
+    /// It leaves together with the first statement's text.
     unsent_begin: Option<String>,
     read_bytes: usize,
     /// Why it may not commit a write: a parameter may have been taken for another value than the one that was read.
@@ -62,10 +60,9 @@ pub struct Transaction<'a> {
 /// The failures of earlier runs that the transaction may have brought on itself, and that would then never pass.
 #[derive(Default)]
 pub struct Suspicions {
-    pub sets_lock_timeout: bool,
     pub ends_its_session: bool,
     pub crashes_the_server: bool,
-    /// How many runs have ended in a timeout that may have been others' doing.
+    /// How many runs have ended in a timeout that nobody could watch.
     pub timeouts: u32,
     /// What the program gets instead of one more commit. A commit that fails so is in doubt, and cannot raise this itself.
     pub lasting_commit_failure: Option<Answer>,
@@ -73,13 +70,24 @@ pub struct Suspicions {
     pub has_unreadable_messages: bool,
     /// The error for a prepared statement's name that was taken, perhaps by the driver. No later session has those names.
     pub taken_name: Option<String>,
+    /// Its refusal may have come from the past of the session, so each further run gets a new one.
+    pub needs_new_session: bool,
+    /// The server has found a parameter's type wrong, and may want JSON there.
+    pub seeks_json: bool,
 }
 
 impl Suspicions {
+    /// A *trial* has a lock timeout, to show whether the last run was waiting for a lock. A function could catch that error,
+    /// so nothing that a trial does or learns is kept.
+    fn is_trial(&self) -> bool {
+        self.timeouts == 1
+    }
+
     pub fn note_conflict(&mut self, error: &DbError) {
-        self.sets_lock_timeout |= *error.code() == SqlState::LOCK_NOT_AVAILABLE;
         self.timeouts += u32::from(*error.code() == SqlState::QUERY_CANCELED);
         self.has_unreadable_messages |= is_about_encoding(error);
+        self.seeks_json |= is_about_types(error);
+        self.needs_new_session |= *error.code() == SqlState::READ_ONLY_SQL_TRANSACTION;
         if *error.code() == SqlState::DUPLICATE_PSTATEMENT {
             self.taken_name = Some(error.message().to_owned());
         }
@@ -92,13 +100,17 @@ fn has_a_name_like_ours(error: &DbError) -> bool {
     words.any(|it| it.strip_prefix('s').is_some_and(|number| number.parse::<u64>().is_ok()))
 }
 
+fn is_lock_timeout(error: &DbError) -> bool {
+    *error.code() == SqlState::LOCK_NOT_AVAILABLE
+}
+
 fn is_about_encoding(error: &DbError) -> bool {
     [SqlState::CHARACTER_NOT_IN_REPERTOIRE, SqlState::UNTRANSLATABLE_CHARACTER]
         .contains(error.code())
 }
 
 /// Whether it comes from a function's `raise`, and not from the server.
-pub fn is_raised(error: &DbError) -> bool {
+fn is_raised(error: &DbError) -> bool {
     error.routine() == Some("exec_stmt_raise")
 }
 
@@ -118,6 +130,8 @@ pub enum Ending {
     TooLong,
     /// An administrator has changed the schema `waypoint`, which hides whether this run has too. It was rolled back.
     Unchecked,
+    /// It was rolled back. See [`Suspicions::needs_new_session`].
+    NeedsNewSession,
     /// It may have committed, or the slot was not as expected.
     InDoubt(String),
     /// The server has ended the session in the middle of the commit, which it may have made.
@@ -166,8 +180,9 @@ impl<'a> Transaction<'a> {
         } else {
             ""
         };
+        let patient = if suspicions.is_trial() { "" } else { "; set local lock_timeout = 0" };
         let unsent_begin = Some(format!(
-            "begin isolation level {level} read write; set local application_name = '{tag}'{quiet}"
+            "begin isolation level {level}; set local application_name = '{tag}'{patient}{quiet}"
         ));
         Transaction {
             server,
@@ -212,6 +227,9 @@ impl<'a> Transaction<'a> {
         loop {
             match cue {
                 Cue::Statement(statement) => rehearsal.answer(self.perform(&statement).await?),
+                Cue::Commit | Cue::RollBack if self.suspicions.is_trial() => {
+                    return Err(Failure::Lost(HELD_UP.to_owned()));
+                }
                 Cue::Commit => return self.finish(rehearsal).await,
                 Cue::RollBack => return Ok(Ending::Ended(rehearsal.into_receipt(None))),
                 Cue::TooLong => return Ok(Ending::TooLong),
@@ -227,13 +245,34 @@ impl<'a> Transaction<'a> {
             session.retire();
         }
         let (bytes_max, mut ambiguity) = (BYTES_MAX.saturating_sub(self.read_bytes), None);
-        let performing = session.perform(statement, bytes_max, &mut ambiguity);
+        let seeks_json = self.suspicions.seeks_json;
         let performed = self.for_program(async {
-            let Some(begin) = begin else { return performing.await };
-            let (begun, performed) = join(session.begin(&begin), performing).await;
-            begun.map_err(|failure| Failure::Lost(failure.to_string())).and(performed)
+            let beginning = OptionFuture::from(begin.as_ref().map(|it| session.begin(it)));
+            let (begun, parsed) = join(beginning, session.parse(statement, seeks_json)).await;
+            // If the `begin` has failed, the statement would commit by itself.
+            begun.transpose().map_err(|failure| Failure::Lost(failure.to_string()))?;
+            match parsed {
+                Ok(Ok(parsed)) => {
+                    ambiguity = parsed.ambiguity();
+                    session.run(parsed, bytes_max).await
+                }
+                Ok(Err(message)) => Ok(Answer::Error(Problem::TypeError, message)),
+                Err(Failure::Refused(error)) if !seeks_json && may_want_json(statement, &error) => {
+                    Err(Failure::Conflict(error))
+                }
+                Err(failure) => Err(failure),
+            }
         });
-        let (Ok(answer) | Err(answer)) = performed.await?;
+        let (Ok(answer) | Err(answer)) = match performed.await {
+            // The program's own, unless this is a trial.
+            Err(Failure::Conflict(error)) if is_lock_timeout(&error) => Err(answer_to(&error)),
+            performed => performed?,
+        };
+        // The server would garble the next statement's text, and could find a `commit` in what we take for a comment.
+        if session.connection.has_other_encoding() {
+            let message = "an agent's text is always UTF-8, so SQL cannot change `client_encoding`: use `convert_to` or `convert_from`";
+            return Ok(sql_error(SqlState::FEATURE_NOT_SUPPORTED.code(), message));
+        }
         self.ambiguity = self.ambiguity.take().or(ambiguity);
         if let (Answer::Json(rows), true) = (&answer, statement.wants_rows) {
             self.read_bytes += super::values::read_bytes(rows);
@@ -251,15 +290,18 @@ impl<'a> Transaction<'a> {
         &self,
         work: impl Future<Output = Result<T, Failure>>,
     ) -> Result<Result<T, Answer>, Failure> {
-        let has_own_timeout = self.suspicions.sets_lock_timeout && self.has_lock_timeout().await?;
-        let began = Instant::now();
         let (done, was_held_up) =
             watch(self.server, self.session.process, self.server.in_time(work)).await;
-        let was_held_up = was_held_up.unwrap_or(self.suspicions.timeouts < UNWATCHED_TIMEOUTS_MAX);
         match done {
+            // Even an answer may come from a function that has caught the timeout.
+            Ok(_) | Err(Failure::Refused(_)) if was_held_up == Some(true) => {
+                Err(Failure::Lost(HELD_UP.to_owned()))
+            }
             Ok(done) => Ok(Ok(done)),
             Err(Failure::Refused(error))
-                if was_held_up && *error.code() == SqlState::QUERY_CANCELED =>
+                if *error.code() == SqlState::QUERY_CANCELED
+                    && was_held_up.is_none()
+                    && self.suspicions.timeouts < UNWATCHED_TIMEOUTS_MAX =>
             {
                 Err(Failure::Conflict(error))
             }
@@ -271,14 +313,6 @@ impl<'a> Transaction<'a> {
                 Ok(Err(answer_to(&error)))
             }
             Err(Failure::Refused(error)) => Ok(Err(answer_to(&error))),
-            // A function's own setting shows only in how soon the wait ends.
-            Err(Failure::Conflict(error))
-                if *error.code() == SqlState::LOCK_NOT_AVAILABLE
-                    && (has_own_timeout
-                        || began.elapsed() < self.server.lock_timeout() * 9 / 10) =>
-            {
-                Ok(Err(answer_to(&error)))
-            }
             Err(Failure::Fatal(error)) if self.suspicions.ends_its_session => {
                 self.session.close();
                 Ok(Err(answer_to(&error)))
@@ -302,10 +336,15 @@ impl<'a> Transaction<'a> {
 
     /// Whether another run, on another session, may be spared this error.
     fn may_be_the_drivers(&self, error: &DbError) -> bool {
-        let Suspicions { taken_name, has_unreadable_messages, .. } = self.suspicions;
-        match *error.code() == SqlState::DUPLICATE_PSTATEMENT {
-            true => has_a_name_like_ours(error) && taken_name.as_deref() != Some(error.message()),
-            false => {
+        let Suspicions { taken_name, has_unreadable_messages, needs_new_session, .. } =
+            self.suspicions;
+        match *error.code() {
+            SqlState::DUPLICATE_PSTATEMENT => {
+                has_a_name_like_ours(error) && taken_name.as_deref() != Some(error.message())
+            }
+            // A session keeps the default that its database had when it began.
+            SqlState::READ_ONLY_SQL_TRANSACTION => !needs_new_session,
+            _ => {
                 is_about_encoding(error)
                     && !has_unreadable_messages
                     && !self.session.connection.is_utf8()
@@ -324,11 +363,6 @@ impl<'a> Transaction<'a> {
             && raised_conflicts.is_lasting(self.key, None, *statement_timeout)
     }
 
-    async fn has_lock_timeout(&self) -> Result<bool, Failure> {
-        let shown = self.server.in_time(self.session.last_value("show lock_timeout")).await?;
-        Ok(shown != Some(format!("{}ms", self.server.lock_timeout().as_millis())))
-    }
-
     /// The server may not know that the connection is lost, so this ends the transaction from another one.
     /// Returns whether its statement had outrun the timeout.
     async fn abandon(&self) -> Result<bool, Failure> {
@@ -345,10 +379,10 @@ impl<'a> Transaction<'a> {
     }
 
     /// Asks the server about a late commit. No timeout applies to its triggers, so this cancels them.
-    async fn is_still_committing(&self, effect: &Effect) -> Result<bool, Failure> {
+    async fn is_still_committing(&self, has_triggers: bool) -> Result<bool, Failure> {
         let (tag, other) = (tag(self.identity, &self.slot), Session::open(self.server).await?);
         let is_overdue = self.server.in_time(other.is_overdue(&tag, self.session.process)).await?;
-        if is_overdue && effect.before_triggers.is_some() && effect.foreign_servers == 0 {
+        if is_overdue && has_triggers {
             self.server.in_time(other.cancel_triggers(&tag, self.session.process)).await?;
         }
         Ok(is_overdue)
@@ -375,19 +409,44 @@ impl<'a> Transaction<'a> {
                     false => Ok(Ending::Unchecked),
                 };
             }
+            Ok(Finding::ForeignWrite) => return refuse(write_refusal()),
+            Ok(Finding::ForeignDoubt) => {
+                // The other server may have been counting an earlier transaction's writes, which were rolled back.
+                self.session.retire();
+                return match self.suspicions.needs_new_session {
+                    true => refuse(doubt_refusal()),
+                    false => Ok(Ending::NeedsNewSession),
+                };
+            }
             Ok(Finding::NoEffect) => self.commit_reads(receipt).await,
-            Ok(Finding::Effect(effect))
-                if self.ambiguity.is_some()
-                    && (effect.foreign_servers > 0 || self.has_written().await?) =>
+            Ok(Finding::Effect { .. })
+                if self.ambiguity.is_some() && self.has_written().await? =>
             {
                 let why = self.ambiguity.clone().unwrap_or_default();
                 return refuse(Answer::Error(Problem::TypeError, why));
             }
-            Ok(Finding::Effect(effect)) => self.commit(receipt, &effect).await,
+            Ok(Finding::Effect { before_triggers: None }) => self.commit(receipt, None).await,
+            // Triggers run with the program's own lock timeout.
+            Ok(Finding::Effect { before_triggers: Some(sql) }) => {
+                self.commit(receipt, Some(&sql)).await.map_err(|failure| match failure {
+                    Failure::Conflict(error) if is_lock_timeout(&error) => Failure::Refused(error),
+                    other => other,
+                })
+            }
         };
         match committed {
             Err(Failure::Refused(error)) if error.message().contains(TOUCHED_AT_COMMIT) => {
                 refuse(schema_refusal())
+            }
+            Err(Failure::Refused(error)) if error.message().contains(FOREIGN_AT_COMMIT) => {
+                refuse(doubt_refusal())
+            }
+            Err(Failure::Refused(error))
+                if *error.code() == SqlState::READ_ONLY_SQL_TRANSACTION
+                    && self.may_be_the_drivers(&error) =>
+            {
+                self.session.retire();
+                Err(Failure::Conflict(error))
             }
             Err(Failure::Refused(error)) => refuse(answer_to(&error)),
             Err(Failure::Conflict(error)) if self.always_raises(&error) => {
@@ -403,52 +462,15 @@ impl<'a> Transaction<'a> {
         Ok(Ending::Ended(receipt.without_writes()))
     }
 
-    /// An attempt that may leave a live intent ends in doubt, so that a fence comes before its slot's next use.
-    async fn commit(&self, receipt: Receipt, effect: &Effect) -> Result<Ending, Failure> {
-        if effect.foreign_servers == 0 {
-            return self.commit_with_slot(receipt, effect).await;
-        }
-        let transaction = self.server.in_time(self.session.last_value(TRANSACTION_ID)).await;
-        let transaction = transaction.map_err(|failure| Failure::Lost(failure.to_string()))?;
-        let doubt = Doubt {
-            transaction: transaction.unwrap_or_default(),
-            receipt: receipt.clone().ending_with(Answer::Text(HALF_DONE.to_owned())),
-        };
-        let other = Session::open(self.server).await.map_err(|failure| {
-            Failure::Lost(format!(
-                "a write to a foreign table needs a second connection: {failure}"
-            ))
-        })?;
-        let write = |other: Session, doubt| {
-            self.server
-                .in_time(async move { other.write_intent(self.identity, self.slot, doubt).await })
-        };
-        self.consent.obtain().await;
-        let withdraw = || Session::open(self.server).and_then(|other| write(other, None));
-        if let Err(failure) = self.session.with_heartbeats(write(other, Some(doubt))).await {
-            // This spares the program its `InDoubt`, unless the intent is still on its way.
-            let _ = withdraw().await;
-            return Ok(Ending::InDoubt(failure.to_string()));
-        }
-        let has_notified = self.session.connection.may_have_notified();
-        match self.commit_with_slot(receipt, effect).await {
-            Err(Failure::Conflict(error) | Failure::Refused(error))
-                if may_be_half_done(effect, &error, has_notified) =>
-            {
-                Ok(Ending::InDoubt(error.message().to_owned()))
-            }
-            Err(failure) => match withdraw().await {
-                Ok(()) => Err(failure),
-                Err(failure) => Ok(Ending::InDoubt(failure.to_string())),
-            },
-            ending => ending,
-        }
-    }
-
-    async fn commit_with_slot(&self, receipt: Receipt, effect: &Effect) -> Result<Ending, Failure> {
+    async fn commit(
+        &self,
+        receipt: Receipt,
+        before_triggers: Option<&str>,
+    ) -> Result<Ending, Failure> {
+        let has_triggers = before_triggers.is_some();
         let client = &self.session.client;
         let before_triggers = async {
-            let Some(sql) = &effect.before_triggers else { return Ok(()) };
+            let Some(sql) = before_triggers else { return Ok(()) };
             client.batch_execute(sql).await
         };
         let use_slot = self.server.in_time(self.session.own(USE_SLOT)).await;
@@ -465,7 +487,7 @@ impl<'a> Transaction<'a> {
             client.batch_execute(COMMIT),
             self.session.reset(self.server),
         ));
-        // Ending a commit that waits for a foreign server or a replica could leave it half done.
+        // Ending a commit that waits for a replica would show its rows too soon.
         let (used, committed, _) = loop {
             match self.server.in_time(async { Ok(all.as_mut().await) }).await {
                 Ok(answers) => break answers,
@@ -473,7 +495,7 @@ impl<'a> Transaction<'a> {
                 Err(late) if self.consent.is_unwanted() => {
                     return Ok(Ending::InDoubt(late.to_string()));
                 }
-                Err(_) if self.is_still_committing(effect).await.unwrap_or(false) => {}
+                Err(_) if self.is_still_committing(has_triggers).await.unwrap_or(false) => {}
                 Err(late) => return Ok(Ending::InDoubt(late.to_string())),
             }
         };

@@ -6,6 +6,8 @@
 //! A series that holds a lock gives way only to the locks of older steps, so the oldest always commits. No lock is
 //! taken on a row that a writer waits for, and the series in its way end early, so writers get their turn too.
 //!
+//! Clients go first: their writes wait only in a lane that has had a conflict, as it does once one of them has overtaken a step.
+//!
 //! A lock *lapses* after a few seconds: from then on it holds back only its own tenant's writes, so that no owner
 //! can make another wait for long. A step that has twice been overtaken in that way gets a lock that does not lapse,
 //! or it might never commit.
@@ -21,11 +23,10 @@ use waypoint_machine::TableOperation;
 
 use super::Input;
 use super::fair::Tenant;
-use super::time_order::Timed;
 use crate::command::Command;
 use crate::handoff::letter::Letter;
 use crate::handoff::message::{Body, Cargo, Message};
-use crate::ids::{LaunchKey, Moment, ResidentId, Timestamp};
+use crate::ids::{LaunchKey, Moment, ResidentId};
 use crate::step::SeriesId;
 use crate::store::footprint::Footprint;
 use crate::store::tables::{Write, written_key};
@@ -40,8 +41,6 @@ pub struct Lock {
     /// The rows of the series' lane, which are among `rows`.
     pub contested: Footprint,
     pub rows: Footprint,
-    /// The time of day that the series' first step was given.
-    pub starts_at: Timestamp,
     pub lapses_at: Option<Moment>,
     pub has_lapsed: bool,
     pub gives_way: Arc<AtomicBool>,
@@ -55,12 +54,15 @@ pub struct Claimant {
     pub rank: u64,
     /// Whether it is expected to write the rows, and not only to read them.
     pub is_exclusive: bool,
+    /// Whether a conflict over the rows is only expected, and none has happened yet.
+    pub is_foreseen: bool,
 }
 
 impl Lock {
     /// A client has no tenant.
     fn binds(&self, writer: Option<Tenant>) -> bool {
-        !self.has_lapsed || writer == Some(self.claimant.tenant)
+        let yields = self.has_lapsed || (self.claimant.is_foreseen && writer.is_none());
+        !yields || writer == Some(self.claimant.tenant)
     }
 }
 
@@ -172,21 +174,6 @@ impl Locks {
         older
             .filter(|lock| lock.binds(writer) && lock.rows.overlaps(&extent))
             .find_map(|lock| writes.iter().find(|it| lock.rows.has(&it.table, &it.key)))
-    }
-
-    /// The marks that a step would raise, if it must wait because that would overtake a series which has locked one.
-    pub fn forbidden_marks(
-        &self,
-        series: Option<SeriesId>,
-        launch: &LaunchKey,
-        raised: impl FnOnce() -> Option<Timed>,
-    ) -> Option<Footprint> {
-        let mut older = self.older_than(series).peekable();
-        older.peek()?;
-        let (writer, Timed { time, marks }) = (Some(Tenant::of(launch)), raised()?);
-        older
-            .any(|lock| lock.binds(writer) && lock.starts_at <= time && lock.rows.overlaps(&marks))
-            .then_some(marks)
     }
 
     fn older_than(&self, series: Option<SeriesId>) -> impl Iterator<Item = &Lock> {

@@ -36,6 +36,7 @@ mod sent;
 pub mod session;
 mod sizes;
 mod swap;
+mod switch;
 pub mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -322,7 +323,7 @@ impl State {
             self.drop_tally();
         }
         match change {
-            Change::Version(version) => self.version = version,
+            Change::Version(version) => self.switch_to(version, events),
             #[cfg(feature = "trial-version")]
             Change::Trial => {}
             Change::Clock(clock) => self.clock = self.clock.max(clock),
@@ -406,9 +407,7 @@ impl State {
             Change::Forget(batch) => self.forget(batch),
             Change::TellAddedPlaces(places) => self.tell_added_places(&places, events),
             Change::Announce(places) => self.announce(&places, events),
-            Change::StopSleeper { id, cancellation } => {
-                self.wake(id, Wakeup::Cancelled(cancellation), events)
-            }
+            Change::StopSleeper { id, cancellation } => self.stop_sleeper(id, cancellation, events),
             Change::Retire(lifecycle) => self.set_lifecycle(lifecycle, events),
             Change::HandOver => self.hand_over(events),
             Change::EndHandover { from, is_taken_over } => {

@@ -2,22 +2,22 @@
 
 use bytes::Bytes;
 use waypoint_machine::{
-    Answer, BUDGET_EXCEEDED, Budget, CleanupLoop, Ending, Failure, ImageError, Machine, Output,
-    Problem, RefusalReason, Request, SavedState, Stop, TableOperation,
+    Answer, BUDGET_EXCEEDED, Budget, Ending, Failure, ImageError, Machine, Output, Problem,
+    RefusalReason, Request, SavedState, Stop, TableOperation,
 };
 
 use super::block::{self, Block};
-use super::cancel::raise_in;
+use super::cancel::{note_origin, raise_in};
 use super::clock::AgentClock;
 use super::failure::{SAVED_BYTES_MAX, dropped};
 use super::join::Joins;
 use super::pause::{Paused, Pending};
-use super::{AgentStep, Dropped, Effects, MapUse, Reads, TableCall, Tier};
+use super::{AgentStep, Dropped, Effects, MapUse, Reads, TableCall, Tier, TimedContact};
 use crate::agent::post::{Awaited, End, Post};
 use crate::agent::report::Report;
 use crate::agent::resident::{Boundary, Form, Resident, Wait, Wakeup};
 use crate::common::directory::Standing;
-use crate::common::version::VERSION_14;
+use crate::common::version::VERSION_15;
 use crate::ids::{AgentId, Timestamp};
 use crate::store::footprint::ABSENT_TABLES;
 use crate::store::tables::{
@@ -55,13 +55,14 @@ pub(super) struct Meters {
     pub fuel_given: u64,
     pub fuel_withheld: u64,
     pub joins: Joins,
-    clock: AgentClock,
+    pub clock: AgentClock,
     pub posted_bytes: usize,
     /// The whole states of the agents that have failed in this step.
     saved_bytes: usize,
     pub random: Option<blake3::OutputReader>,
     pub block: Option<Box<Block>>,
-    pub cleanup_loop: Option<CleanupLoop>,
+    /// How many posts there were when `main` failed, if it has gone on to close generators.
+    pub posts_before_failure: Option<usize>,
 }
 
 pub(super) enum Next {
@@ -100,14 +101,11 @@ pub(super) fn run(
         Ok(None) => {
             run.post_passed_joins();
             let mut effects = Effects { writes: run.transaction.into_writes(), ..run.effects };
-            run.meters.clock.note_contact(step, run.reads, &mut effects);
+            effects.timed = TimedContact::of(step, run.reads, &effects);
             Ok(effects)
         }
         Ok(Some(pending)) => Err(run.pause(pending)),
         Err(_) if step.is_stopped() => Err(Dropped::Unfinished),
-        Err(_) if run.meters.cleanup_loop.as_ref().is_some_and(CleanupLoop::must_run_again) => {
-            run_again(run, fuel_spent)
-        }
         Err(_) if run.machine.fuel_left() == 0 && run.meters.fuel_withheld > 0 => {
             Err(Dropped::Unfinished)
         }
@@ -115,7 +113,7 @@ pub(super) fn run(
             run.meters.joins.passed_max = run.meters.joins.passed.len();
             run_again(run, fuel_spent)
         }
-        Err(dropped) => Err(dropped),
+        Err(dropped) => Err(run.explain_polling(dropped)),
     }
 }
 
@@ -125,9 +123,6 @@ fn run_again(earlier: Run<'_>, fuel_spent: &mut u64) -> Result<Effects, Dropped>
     let Run { step, tier, reads, meters, .. } = { earlier };
     let mut again = Box::new(begin(step)?);
     again.meters.joins.passed_max = meters.joins.passed_max;
-    if let Some(restarted) = meters.cleanup_loop.and_then(CleanupLoop::restarted) {
-        again.meters.cleanup_loop = Some(restarted);
-    }
     run(step, Some(again), tier, reads, fuel_spent)
 }
 
@@ -135,28 +130,22 @@ fn run_again(earlier: Run<'_>, fuel_spent: &mut u64) -> Result<Effects, Dropped>
 pub(super) fn begin(step: &AgentStep) -> Result<Paused, Dropped> {
     let mut effects = step.no_effects();
     let mut machine = Box::new(start(step, &mut effects.resident, step.budget(0))?);
+    let pending = step.unfinished_wait(&machine, &mut effects);
     let mut meters = Meters {
         fuel_given: 0,
         joins: Joins { passed: Vec::new(), passed_max: usize::MAX },
         fuel_withheld: step.resident.terms.limits.fuel,
-        clock: AgentClock::new(step.starts_at, effects.resident.last_reading),
+        clock: AgentClock::default(),
         posted_bytes: 0,
         saved_bytes: 0,
         random: None,
         block: None,
-        cleanup_loop: step.cancellation.and_then(|_| CleanupLoop::follow(&machine)),
+        posts_before_failure: None,
     };
     if let Wait::Over(Wakeup::Receipt(receipt)) = &step.resident.wait {
         block::resume(&mut machine, &mut meters, receipt);
     }
-    Ok(Paused {
-        machine,
-        effects,
-        buffer: Buffer::default(),
-        meters,
-        pending: Pending::Nothing,
-        bytes: 0,
-    })
+    Ok(Paused { machine, effects, buffer: Buffer::default(), meters, pending, bytes: 0 })
 }
 
 fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Machine, Dropped> {
@@ -174,12 +163,16 @@ fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Ma
             .map_err(|error| step.unrestorable(error))?,
     };
     machine.refuel(budget.fuel);
+    note_origin(resident, &mut machine);
     match std::mem::replace(&mut resident.wait, Wait::Over(Wakeup::Start)) {
         Wait::Over(Wakeup::Answer(answer)) => machine.resume(answer),
         Wait::Over(Wakeup::Ends(ends)) => machine.resume(ends.answer.clone()),
         Wait::Over(Wakeup::Stayed) => machine.resume(Answer::Arrived),
         Wait::Over(Wakeup::Parted(_)) => machine.resume(Answer::Departed),
         Wait::Over(Wakeup::Cancelled(reason)) => machine.resume(raise_in(resident, reason)),
+        Wait::Over(Wakeup::Interrupted(reason, _)) if !machine.is_cleaning_up() => {
+            machine.resume(raise_in(resident, reason))
+        }
         Wait::Over(Wakeup::Messages(messages))
             if let Some(reason) = step.cancellation_before(&messages, &machine) =>
         {
@@ -295,11 +288,13 @@ impl Run<'_> {
 
     fn suspend(&mut self, wait: Wait) -> Result<(), Dropped> {
         if !matches!(wait, Wait::Hop { traveller: None, .. }) {
+            self.count_fuel_if_wanted();
             self.effects.resident.form = Form::Image(self.image_to_store()?);
         }
         if let Wait::Sleep { .. } = wait {
             self.effects.resident.options.extend(self.step.options_for(&self.machine));
         }
+        self.tell_home_of_failure();
         self.effects.resident.wait = wait;
         Ok(())
     }
@@ -334,15 +329,25 @@ impl Run<'_> {
         if !self.meters.joins.passed.is_empty() || !failure.is_exception {
             return Err(Dropped::Failed(Box::new(failure)));
         }
-        if self.holds_exception() {
+        let is_reported = self.machine.has_dropped_exception();
+        if !is_reported && self.holds_exception() {
             return Err(Dropped::Held(Box::new(failure)));
         }
-        let mut failure = self.as_cancelled(failure)?;
+        // A node of format 14 could not end an agent that has dropped its exception.
+        let has_generators = self.step.directory.cluster_version >= VERSION_15
+            && self.machine.exception_holds_generators();
+        let mut failure = if has_generators { failure } else { self.as_cancelled(failure)? };
         if self.tier.is_inline() && self.meters.saved_bytes > INLINE_SAVED_BYTES_MAX {
             return Err(Dropped::Unfinished);
         }
-        if self.meters.saved_bytes <= SAVED_BYTES_MAX || !self.machine.has_caller() {
+        if is_reported {
+            // It may have been retried with new code since, and the old may be gone.
+            failure.saved.take_if(|it| it.program != self.step.resident.terms.program);
+        } else if self.meters.saved_bytes <= SAVED_BYTES_MAX || !self.machine.has_caller() {
             failure.saved = self.save_failed_agent(&failure).map(Box::new);
+        }
+        if has_generators {
+            return self.drop_exception(&failure);
         }
         let report = Report::new(failure, self.step.place, self.innermost()?);
         self.meters.saved_bytes += report.saved_bytes();
@@ -373,7 +378,8 @@ impl Run<'_> {
     }
 
     pub(super) fn end(&mut self, end: End) -> Result<Next, Dropped> {
-        let has_unwound = matches!(end, End::Failed(_)) && self.innermost()?.cancellation.is_some();
+        let has_unwound =
+            matches!(end, End::Failed(_)) && self.innermost()?.known_cancellation().is_some();
         let post = Post::ended(self.innermost()?, end, None);
         let bulk_bytes = post.bulk_bytes();
         self.post(post);
@@ -398,7 +404,7 @@ impl Run<'_> {
         if let Some(next) = self.divert(&request)? {
             return Ok(next);
         }
-        if self.interrupt(&request)? {
+        if self.interrupt(&request) {
             return Ok(Next::Continue);
         }
         self.note_request(&request)?;
@@ -410,7 +416,7 @@ impl Run<'_> {
                 Answer::Json(self.step.directory.open_names_json().to_owned())
             }
             Request::Now => Answer::Number(self.now().seconds_since_1970()),
-            Request::SteadyClock => self.steady_clock(),
+            Request::SteadyClock => self.steady_clock_with_fuel(),
             Request::Random { bytes } => Answer::Bytes(self.random(bytes)),
             Request::Table { name, operation } => return Ok(self.table(name, operation)),
             Request::NewHandle => {
@@ -441,9 +447,9 @@ impl Run<'_> {
             }
             Request::Sleep { seconds } => {
                 self.effects.resident.note_sleep(|| self.machine.fingerprint_of_calls());
-                self.note_timer(seconds, true);
+                self.note_timer(seconds);
                 return Ok(Next::Wait(Wait::Sleep {
-                    until: self.step.clock.after_seconds(seconds),
+                    until: self.effects.clock.after_seconds(seconds),
                     is_time_of_day: false,
                 }));
             }
@@ -452,7 +458,7 @@ impl Run<'_> {
                 return Ok(Next::Wait(Wait::Sleep { until, is_time_of_day: true }));
             }
             Request::Receive { timeout_seconds } => {
-                timeout_seconds.inspect(|seconds| self.note_timer(*seconds, false));
+                timeout_seconds.inspect(|seconds| self.note_timer(*seconds));
                 // The agent's clock may be slightly ahead, and by that too the timeout must not be early.
                 let reading = self.effects.resident.last_reading.unwrap_or_default();
                 let lead = reading.0.saturating_sub(self.step.time_of_day.0);
@@ -492,19 +498,6 @@ impl Run<'_> {
 
     fn charge(&mut self, fuel: u64) {
         self.machine.spend_fuel(fuel);
-    }
-
-    /// It keeps up with `now`, or a long step would look like a jump of the time of day.
-    pub(super) fn steady_clock(&self) -> Answer {
-        let of_place = self.step.clock.max(self.effects.earliest_end).0 as f64;
-        Answer::Number((of_place + self.step.resident.steady_lead_micros as f64) / 1e6)
-    }
-
-    pub(super) fn now(&mut self) -> Timestamp {
-        let reading = self.meters.clock.read(self.fuel_spent());
-        self.reads.add_time(reading);
-        self.effects.earliest_end.0 = self.step.clock.0 + self.meters.clock.duration_min_micros();
-        *self.effects.resident.last_reading.insert(reading)
     }
 
     fn random(&mut self, count: usize) -> Bytes {
@@ -560,14 +553,6 @@ impl Run<'_> {
         let Some(place) = self.step.directory.find(place).filter(|_| self.may_use(&table)) else {
             return Next::Wait(Wait::Over(Wakeup::Answer(no_such_table(&table))));
         };
-        let operation = match operation {
-            TableOperation::Page { prefix, after, limit }
-                if self.step.directory.cluster_version < VERSION_14 =>
-            {
-                TableOperation::Scan { prefix, after, limit }
-            }
-            operation => operation,
-        };
         self.effects.table_call = Some(TableCall { place, table, operation });
         Next::Wait(Wait::Table { place })
     }
@@ -584,13 +569,7 @@ impl Run<'_> {
             ));
         }
         self.post(Post::Born { agent, is_server });
-        self.tick();
         Ok(agent)
-    }
-
-    pub(super) fn tick(&mut self) {
-        let reading = &mut self.effects.resident.last_reading;
-        *reading = reading.map(|reading| self.meters.clock.tick(reading));
     }
 
     fn spawn(&mut self, task: Bytes, is_server: bool) -> Result<AgentId, Dropped> {
@@ -647,7 +626,11 @@ impl Run<'_> {
         if !is_here && self.step.directory.standing(to) != Standing::Open {
             return refused(RefusalReason::Retired);
         }
+        self.count_fuel_if_wanted();
         let has_caller = self.machine.has_caller();
+        if has_caller {
+            self.mark_traveller()?;
+        }
         let image = match has_caller {
             true => self.machine.capture_traveller(),
             false => Some(self.whole_image()?),

@@ -16,7 +16,6 @@ use super::body::{Done, Payload, done, json, on_a_thread};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 use super::tables::new_session;
-use crate::shared_databases::is_replacement;
 
 type ResourcePath = Path<(String, String)>;
 
@@ -79,15 +78,15 @@ pub async fn bind(
     let (id, binding) = (call.place(&place).await?, binding.lower()?);
     let binding = on_a_thread(|| address_of(&binding).map(|_| binding)).await?;
     let session = Order::session(&call, id, &headers).await?;
+    let storing = waypoint_outside::to_store(binding).await;
+    let binding = storing.map_err(|why| Problem::new(Code::Invalid, why))?;
     if check != Some(false) {
         let unusable =
             |why| Problem::new(Code::ResourceUnusable, format!("`{name}` at {place}: {why}"));
         let question = OutsideCommand::HasCommits(name.as_str().into()).into();
-        let has_commits = call.gateway.node.map().cluster_version >= waypoint_place::VERSION_14
-            && call.ask(id, question).await? == Reply::Outside(OutsideReply::HasCommits(true));
-        let node = &call.gateway.node;
-        let replaces = async { has_commits || is_replacement(node, id, &name, &binding).await };
-        waypoint_outside::check(&binding, replaces).await.map_err(unusable)?;
+        let has_commits =
+            call.ask(id, question).await? == Reply::Outside(OutsideReply::HasCommits(true));
+        waypoint_outside::check(&binding, has_commits).await.map_err(unusable)?;
     }
     set(&call, id, &name, Some(binding), session).await?;
     Ok(done())
@@ -158,7 +157,7 @@ pub async fn list(call: Call) -> Answered {
     found.retain(|(_, status)| call.caller.check_table(&status.name).is_ok());
     found.sort_by_key(|(place, status)| (status.name.clone(), *place));
     let publishing =
-        move || found.into_iter().map(|(place, it)| publish(&call, place, it)).collect();
+        move || Ok(found.into_iter().map(|(place, it)| publish(&call, place, it)).collect());
     Ok(json(&BoundResources { resources: on_a_thread(publishing).await?, unreachable, error }))
 }
 
@@ -181,10 +180,15 @@ fn address_of(binding: &outside::Binding) -> Result<String, Problem> {
     waypoint_outside::address_of(binding).map_err(|why| Problem::new(Code::Invalid, why))
 }
 
-fn publish(call: &Call, place: PlaceId, status: ResourceStatus) -> Result<BoundResource, Problem> {
+fn publish(call: &Call, place: PlaceId, status: ResourceStatus) -> BoundResource {
     let ResourceStatus { name, binding, calls, trouble } = status;
-    let address = if call.caller.owner().is_some() { String::new() } else { address_of(&binding)? };
-    Ok(BoundResource {
+    // An earlier release may have stored a URL that could never be used, and that is refused now.
+    let address = if call.caller.owner().is_some() {
+        String::new()
+    } else {
+        address_of(&binding).unwrap_or_default()
+    };
+    BoundResource {
         name: name.into(),
         place: call.directory().name(place).to_owned(),
         http: (binding.kind == Kind::Http).then(|| address.clone()),
@@ -195,5 +199,5 @@ fn publish(call: &Call, place: PlaceId, status: ResourceStatus) -> Result<BoundR
         connections: binding.connections,
         calls,
         trouble,
-    })
+    }
 }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use futures_util::future::join;
 use waypoint_node::{AccessEdit, BackupEdit, TokenHash};
-use waypoint_place::{BASE_VERSION, VERSION};
+use waypoint_place::{VERSION, VERSION_14};
 
 use super::*;
 use crate::clients::backups::{restore, take_backup};
@@ -65,7 +65,9 @@ async fn overlap(sim: &Sim, operation: &Edit, lead_ms: i64) -> Checked {
         edit(restored, Edit::Backup(BackupEdit::Resume)).await?;
         let outcome = run_agent(restored, HOME, &code, "[0]").await;
         require!(outcome == ended, "{ended:?} has become {outcome:?}");
-        restored.sleep(30 * SECOND).await;
+        let leader_may_need = |node| restored.world().host(node).clock.time_to_count(30 * SECOND);
+        let wait = restored.nodes().into_iter().map(leader_may_need).max().unwrap_or_default();
+        restored.sleep(wait).await;
         let results = Command::Results { batch: "later".into(), from: 0, wait: false };
         let reply = Client::new(restored).command(PLACE, results).await;
         require!(reply.has_outcomes(), "the sleeper has not ended: {reply:?}");
@@ -83,7 +85,7 @@ fn a_backup_beside_any_operation_on_the_map_can_be_restored() {
             let (mut scenario, is_old) =
                 (cluster(4, 3), matches!(operation, Edit::RaiseVersion(_)));
             Arc::make_mut(&mut scenario.map).cluster_version =
-                if is_old { BASE_VERSION } else { VERSION };
+                if is_old { VERSION_14 } else { VERSION };
             Scenario { retiring: vec![HOME], ..scenario }
         };
         for lead_ms in [-100, -8, 0, 100] {

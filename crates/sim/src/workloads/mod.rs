@@ -6,6 +6,7 @@
 
 mod failures;
 mod messages;
+mod stampers;
 mod stocktake;
 mod travel;
 
@@ -48,8 +49,14 @@ pub const TELLERS: Workload = messages::tellers;
 /// Agents that undo their work when they are cancelled.
 pub const BORROWERS: Workload = failures::borrowers;
 
+/// Agents that are nearly always in a cleanup when they are cancelled.
+pub const TIDIERS: Workload = failures::tidiers;
+
 /// Agents whose steps run side by side, and want the same rows.
 pub const STOCKTAKE: Workload = stocktake::stocktake;
+
+/// Agents whose steps read the time, and act.
+pub const STAMPERS: Workload = stampers::stampers;
 
 /// Agents that are held when they fail, until their owner retries them.
 pub const STUMBLERS: Workload = failures::stumblers;

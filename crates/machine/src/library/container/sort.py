@@ -20,8 +20,10 @@ def _sorted_list(items, key, reverse):
 
 def _list_sort(target, key, reverse):
     # As in CPython, the list looks empty while it is sorted, and what is put in it then is lost.
+    global _sorting
     items = target.copy()
     target.clear()
+    _sorting = [target, _sorting, False]
     try:
         keys = items if key is None else [key(item) for item in items]
         try:
@@ -32,9 +34,20 @@ def _list_sort(target, key, reverse):
             raise
         was_changed = len(target) > 0
     finally:
+        was_emptied = _end_sort(target)
         target[:] = items
-    if was_changed:
+    if was_changed or was_emptied:
         raise ValueError("list modified during sort")
+
+
+def _end_sort(target):
+    # An inner agent may have left in the middle of a later sort.
+    global _sorting
+    while _sorting is not None:
+        latest, _sorting, was_emptied = _sorting
+        if latest is target:
+            return was_emptied
+    return False
 
 
 def _sorted_by_program(items, keys, reverse):

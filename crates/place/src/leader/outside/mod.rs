@@ -9,12 +9,13 @@
 //!
 //! | an attempt | what happens to its call |
 //! |---|---|
-//! | is answered | The answer wakes the agent. |
+//! | is answered | The answer wakes the agent, unless it says nothing about an earlier attempt (`repeats.rs`). |
 //! | cannot connect | It is unmarked. The resource's calls wait until a probe connects, and make no records meanwhile. |
 //! | gets no answer | It is tried again if it is a `GET` or the service is idempotent. Otherwise it raises `InDoubt`. |
 //! | was marked by an earlier leader | It counts as unanswered once its host has stopped saying that it is under way. |
 //!
-//! So a change of leader puts nothing in doubt, unless the old leader's node is dead, frozen or cut off.
+//! So a change of leader puts nothing in doubt, unless the old leader's node is dead, frozen or cut off. A new leader
+//! probes before it marks a call that it has inherited, so no crash puts in doubt a call that waits out an outage.
 //! A call on a database needs no marks, because the database can be asked (`slots.rs`).
 //!
 //! An attempt stays its leader's until the request or the commit is sent. `withdraw.rs` takes back those that nobody wants.
@@ -22,6 +23,7 @@
 mod commands;
 mod identity;
 mod lane;
+mod repeats;
 mod results;
 mod slots;
 mod withdraw;
@@ -78,6 +80,7 @@ struct Tracked {
     identity: u128,
     stage: Stage,
     failures: u32,
+    withheld: Option<repeats::Streak>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -225,14 +228,27 @@ impl Leader {
             let lane =
                 self.dispatcher.lanes.entry(identity).or_insert_with(|| Lane::new(name.clone()));
             lane.calls += 1;
-            self.dispatcher
-                .calls
-                .insert(id, Tracked { identity, stage: Stage::Queued, failures: 0 });
+            self.dispatcher.calls.insert(
+                id,
+                Tracked { identity, stage: Stage::Queued, failures: 0, withheld: None },
+            );
             match pending.mark {
                 Some(_) => self.dispatcher.set_stage(id, Stage::inherited(context, false)),
+                None if id < self.dispatcher.first_own => self.queue_inherited(context.now, id),
                 None => self.queue_call(id),
             }
         }
+    }
+
+    /// An earlier leader may have found the service down. Marking the call to learn that again would let a crash put it in doubt.
+    fn queue_inherited(&mut self, now: Moment, id: CallId) {
+        let Pending { call, has_left, .. } = self.pending(id);
+        let identity = self.dispatcher.calls[&id].identity;
+        let bound = self.bound(&call.resource, identity);
+        if call.needs_marks() && !has_left && bound.is_some_and(|it| !it.binding.is_idempotent) {
+            self.dispatcher.lane(identity).require_probe(now);
+        }
+        self.queue_call(id);
     }
 
     fn queue_call(&mut self, id: CallId) {
@@ -301,11 +317,11 @@ impl Leader {
     }
 
     fn task_for(&mut self, context: Context<'_>, identity: u128, id: CallId) -> Task {
-        let Pending { call, reply_to, has_left, .. } = self.pending(id).clone();
+        let Pending { call, reply_to, .. } = self.pending(id).clone();
         let script = match call.request.clone() {
             OutsideRequest::Http(request) => {
                 let idempotency_key = digest(&[&identity.to_le_bytes(), &call.key.to_le_bytes()]);
-                return Task::Http { request, idempotency_key, is_repeat: has_left };
+                return Task::Http { request, idempotency_key };
             }
             OutsideRequest::Sql(statement) => Script::of_statement(call.key, statement),
             OutsideRequest::Transaction(isolation) => {

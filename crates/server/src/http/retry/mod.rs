@@ -48,6 +48,10 @@ pub async fn retry(call: Call, Path(batch): Path<String>, mut payload: Payload) 
     let request: Retry =
         if payload.bytes.is_empty() { Retry::default() } else { payload.parse().await? };
     budgets::of_launch(request.limits, call.caller.owner())?;
+    if request.keep_values && request.program.is_none() {
+        let message = "`keep_values` is only for a retry that has a `program`";
+        return Err(Problem::new(Code::Invalid, message).into());
+    }
     let mut selection = match &request.id {
         Some(id) => call.launch_key(&batch, id)?.into(),
         None => Selection { batch: call.batch_name(&batch)?, ..Selection::default() },
@@ -62,7 +66,9 @@ pub async fn retry(call: Call, Path(batch): Path<String>, mut payload: Payload) 
     let (limits, is_dry_run) = (request.limits, request.dry_run);
     let is_repeatable = request.once.is_some() && !is_dry_run;
     let translator = match &request.program {
-        Some(name) => Some(Translator::new(&call, programs::parse_name(&call, name)?).await?),
+        Some(name) => Some(
+            Translator::new(&call, programs::parse_name(&call, name)?, request.keep_values).await?,
+        ),
         None => None,
     };
     let retrier = Retrier {
@@ -126,9 +132,7 @@ impl Retrier {
             }
             next = page.next;
         }
-        if self.is_repeatable
-            && self.call.gateway.node.map().cluster_version >= waypoint_place::VERSION_14
-        {
+        if self.is_repeatable {
             self.call.ask_about_holds(place, HoldCommand::Finish(self.selection.clone())).await?;
         }
         Ok(())
