@@ -135,7 +135,9 @@ pub use common::directory::{BackupOrder, Directory, Listing, Restoration, Standi
 pub use common::encoding::Malformed;
 pub use common::ledger::Usage;
 pub use common::tenant::{OwnerCounts, Tenant};
-pub use common::version::{BASE_VERSION, Options, SUPPORTED_VERSIONS, VERSION, VERSION_14};
+pub use common::version::{
+    BASE_VERSION, Options, SUPPORTED_VERSIONS, VERSION, VERSION_14, VERSION_15,
+};
 pub use handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 pub use home::Verdict;
 pub use host::baseline::Baseline;

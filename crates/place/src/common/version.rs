@@ -15,7 +15,10 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 /// The newest version that this binary has, and that of a new cluster.
-pub const VERSION: u8 = if cfg!(feature = "trial-version") { 15 } else { VERSION_14 };
+pub const VERSION: u8 = if cfg!(feature = "trial-version") { 16 } else { VERSION_15 };
+
+/// What this version added is used only where the place's state, or the cluster map, has at least this version.
+pub const VERSION_15: u8 = 15;
 
 /// What this version added is used only where the place's state, or the cluster map, has at least this version.
 pub const VERSION_14: u8 = 14;
