@@ -66,8 +66,8 @@ pub use table::{
     Transaction,
 };
 pub use token::{
-    AuditEntry, AuditLog, Bearer, DEFAULT_CEILINGS, Grant, Identity, ListedToken, RevokedToken,
-    Role, Spread, Tokens, full_batch_name, owner_of_batch,
+    AuditEntry, AuditLog, Bearer, DEFAULT_CEILINGS, Grant, Identity, ListedToken, OnwardPass,
+    OnwardPasses, RevokedToken, Role, Spread, Tokens, full_batch_name, owner_of_batch,
 };
 pub use trace::{Happening, Note, Site, Trace};
 pub use upgrade::Finalized;

@@ -93,6 +93,19 @@ pub struct Bearer {
     pub token: String,
 }
 
+/// Passes with which a console can carry on at other nodes.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct OnwardPasses {
+    pub passes: Vec<OnwardPass>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct OnwardPass {
+    /// The one node that accepts it.
+    pub node: String,
+    pub token: String,
+}
+
 /// How far a committed change has spread.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Spread {
@@ -150,4 +163,7 @@ pub struct Identity {
     pub owner: Option<String>,
     /// It is false for a reader.
     pub may_change: bool,
+    /// The token's label, if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub label: Option<String>,
 }

@@ -106,7 +106,7 @@ impl Cluster {
         Ok(client_builder().with_root_certificates(self.roots(authorities)?).with_no_client_auth())
     }
 
-    fn roots(&self, authorities: Authorities) -> Result<Arc<RootCertStore>, Error> {
+    pub(crate) fn roots(&self, authorities: Authorities) -> Result<Arc<RootCertStore>, Error> {
         let path = self.layout.authority_certificate();
         let mut roots = RootCertStore::empty();
         for certificate in authorities.0 {
@@ -117,7 +117,7 @@ impl Cluster {
         Ok(Arc::new(roots))
     }
 
-    fn identity(
+    pub(crate) fn identity(
         &self,
         node: NodeId,
     ) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), Error> {
@@ -139,7 +139,7 @@ impl Cluster {
 
 /// AES-128 comes first: it has fewer rounds than AES-256, and matches the strength of the keys.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is quick to build")]
-fn provider() -> Arc<CryptoProvider> {
+pub(crate) fn provider() -> Arc<CryptoProvider> {
     let cipher_suites = vec![
         ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
         ring::cipher_suite::TLS13_AES_256_GCM_SHA384,

@@ -78,7 +78,7 @@ impl Api {
         let address = cluster.http_listen_address(me)?;
         let listener =
             listen(address).map_err(|source| ServeError::HttpPort { address, source })?;
-        Ok(Api { listener, cluster: cluster.id(), trust: Trust::read(cluster)?, tls })
+        Ok(Api { listener, cluster: cluster.id(), trust: Trust::read(cluster, me)?, tls })
     }
 
     /// Runs until it is dropped, which closes every connection.

@@ -141,6 +141,8 @@ fn routes() -> Vec<Route> {
         routes!(tokens::revoke),
         routes!(passes::issue),
         routes!(passes::redeem),
+        routes!(passes::end),
+        routes!(passes::onward),
         routes!(programs::upload),
         routes!(programs::compile),
         routes!(programs::compile_files),

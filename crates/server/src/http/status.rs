@@ -112,7 +112,9 @@ pub async fn status(Call { gateway, .. }: Call) -> Answered {
     tag = "cluster", responses((status = OK, body = Identity)))]
 pub async fn me(Call { caller, .. }: Call) -> Answered {
     let owner = caller.owner().map(|owner| owner.name.to_string());
-    Ok(json(&Identity { owner, may_change: caller.check_may_change().is_ok() }))
+    let (may_change, label) =
+        (caller.check_may_change().is_ok(), caller.holder.terms.label.clone());
+    Ok(json(&Identity { owner, may_change, label }))
 }
 
 /// Read what this node's process has used since it started.
