@@ -1,13 +1,10 @@
 """What the person on call sees, and can do."""
 
-import os
-import subprocess
 import unittest
-from pathlib import Path
-from unittest import mock
 
 from browser import ENTER, Browser
 from cluster import Cluster
+from tls import trusting_browser
 
 JOB = """\
 from waypoint import rebind, sleep
@@ -84,13 +81,4 @@ class OnCallTest(unittest.TestCase):
 
 class OverTlsTest(OnCallTest):
     def setUp(self):
-        # It leads to the loopback, but does not count as that, so the nodes speak only HTTPS.
-        self.cluster = self.enterContext(Cluster(3, 4, "--hosts", "::ffff:127.0.0.1"))
-        assert self.cluster.link().startswith("https://")
-        trusted = Path(self.cluster.scratch, ".pki/nssdb")
-        trusted.mkdir(parents=True)
-        authority = self.cluster.directory / "credentials/ca.pem"
-        for action in (["-N", "--empty-password"], ["-A", "-n", "ca", "-t", "C,,", "-i", authority]):
-            subprocess.run(["certutil", "-d", f"sql:{trusted}", *action], check=True)
-        with mock.patch.dict(os.environ, HOME=self.cluster.scratch):
-            self.browser = self.enterContext(Browser())
+        self.cluster, self.browser = trusting_browser(self, 3, 4)

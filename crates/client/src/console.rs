@@ -8,8 +8,8 @@ use serde::de::IgnoredAny;
 use waypoint_config::is_loopback;
 use waypoint_map::{NodeEntry, NodeId};
 
-use crate::api::{Bearer, Code};
-use crate::request::Request;
+use crate::api::Bearer;
+use crate::request::{Request, RetryReason};
 use crate::{Client, Result};
 
 const REQUESTS_MAX: usize = 64;
@@ -17,7 +17,7 @@ const PASS_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Client {
     /// Returns a link to the console at the first node that answers, if any does. Its fragment has a
-    /// pass, which signs one browser in with the client's token.
+    /// pass, which signs one browser in as the holder of the client's token.
     pub async fn console_link(&self) -> Result<Option<String>> {
         self.nodes.outwait_lone_node().await;
         let map_cache = self.nodes.map_cache();
@@ -29,7 +29,7 @@ impl Client {
         let mut answers = stream::iter(map_cache.map.node_ids()).map(ask).buffered(REQUESTS_MAX);
         while let Some(answer) = answers.try_next().await? {
             if let Some(node) = answer {
-                let Some(pass) = self.pass_at(node).await else { continue };
+                let Some(pass) = self.pass_at(node).await? else { continue };
                 let NodeEntry { host, http_address, .. } = &map_cache.map.nodes[node.0 as usize];
                 // A browser does not trust the cluster's authority unless it is told to.
                 let scheme = if is_loopback(host) { "http" } else { "https" };
@@ -39,12 +39,14 @@ impl Client {
         Ok(None)
     }
 
-    async fn pass_at(&self, node: NodeId) -> Option<String> {
+    async fn pass_at(&self, node: NodeId) -> Result<Option<String>> {
         let request = Request::new(Method::POST, &["passes"]);
         match self.nodes.send(node, &request, PASS_TIMEOUT).await {
-            Ok(response) => response.whole().await.ok().map(|Bearer { token }| token),
-            // The page of a node that has yet to be upgraded asks for the token.
-            Err(reason) => (reason.code() == Some(Code::NoSuchRoute)).then(String::new),
+            Ok(response) => Ok(response.whole().await.ok().map(|Bearer { token }| token)),
+            Err(RetryReason::Refused(problem)) if !problem.code.is_transient() => {
+                Err(problem.into())
+            }
+            Err(_) => Ok(None),
         }
     }
 }

@@ -1,10 +1,14 @@
 // The buttons that retry and cancel a batch or one launch. Each asks before it acts.
 
 import { fill, h } from "./dom.js";
+import { pause } from "./feed.js";
 import { plural } from "./format.js";
 import { Silence, get, me, post } from "./session.js";
 
 const REFUSALS_SHOWN_MAX = 5;
+/** How long the node waits for a place, in each try. */
+const CANCEL_WAIT_SECONDS = 5;
+const CANCEL_PAUSE_MS = 1000;
 
 export class Actions {
   element = h("div.actions");
@@ -51,7 +55,7 @@ export class Actions {
   }
 
   #draw() {
-    const report = h("span.report", { role: "status" }, this.#isBusy ? "Working…" : this.#report);
+    const report = h("span.report", { role: "status" }, this.#report ?? (this.#isBusy && "Working…"));
     fill(this.element, me.may_change && [!this.#isBusy && this.#controls(), report]);
   }
 
@@ -90,9 +94,27 @@ export class Actions {
     ];
   }
 
+  /** Each place that answers acts at once, so a failure does not mean that nothing was cancelled. */
+  async #repeatCancel(route) {
+    const what = this.#id ? "The launch may be cancelled already" : "Part of the batch may be cancelled already";
+    for (;;) {
+      try {
+        return await post([...route, "cancel"], undefined, CANCEL_WAIT_SECONDS);
+      } catch (error) {
+        if (!(error instanceof Silence || error.code === "unavailable")) throw error;
+        const why = error instanceof Silence ? "the node does not answer" : error.message;
+        const rest = "This page repeats the cancel until it is. If you leave, cancel again later.";
+        this.#report = h("span.attention", `${what}, for good, but the cancel is not complete: ${why}. ${rest}`);
+        this.#draw();
+      }
+      await pause(CANCEL_PAUSE_MS);
+      if (!this.element.isConnected) throw new Silence();
+    }
+  }
+
   async #cancel() {
     const route = ["batches", this.#batch, ...(this.#id ? ["launches", this.#id] : [])];
-    await post([...route, "cancel"]);
+    await this.#repeatCancel(route);
     // A cancel also succeeds if it comes too late, so only the outcome tells what it did.
     const launch = this.#id ? await get([...route, "agents"]).catch(() => null) : null;
     if (launch?.status === "done") return "The launch was not stopped: it is done.";

@@ -45,8 +45,7 @@ export class Feed {
       this.#dueAt = Date.now() + pauseMs;
       // On its own, so that a page that cannot draw one answer still gets the next.
       queueMicrotask(() => onChange(this));
-      await new Promise((resolve) => setTimeout(resolve, pauseMs));
-      await visible();
+      await pause(pauseMs);
     }
   }
 }
@@ -55,7 +54,9 @@ function accepted(data) {
   return { data, answeredAt: Date.now(), error: null };
 }
 
-async function visible() {
+/** Waits this long, and then until the tab is visible. */
+export async function pause(ms) {
+  await new Promise((resolve) => setTimeout(resolve, ms));
   while (document.hidden) {
     await new Promise((resolve) => {
       document.addEventListener("visibilitychange", resolve, { once: true });

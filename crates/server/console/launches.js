@@ -71,7 +71,7 @@ async function list(batch, wanted, words) {
   let [read, problem] = [0, null];
   const isWhole = await readLines(["batches", batch, "results"], (line) => {
     if (line.id === undefined) problem = line.error;
-    else if ([line.status, "any"].includes(wanted)) rows.push(...matching(batch, line, words));
+    else if (hasStatus(line, wanted)) rows.push(...matching(batch, line, words));
     return ++read < READ_MAX && rows.length < LISTED_MAX;
   });
   return [
@@ -79,6 +79,11 @@ async function list(batch, wanted, words) {
     !isWhole && h("p.soft", `Only the first ${count(read)} were looked at. \`waypoint results\` gives them all.`),
     rows.length > 0 ? table(["Launch", "Status", "Error", "Place"], rows) : empty("None matches."),
   ];
+}
+
+/** One that is done, but whose child failed, is both. */
+function hasStatus({ status, failures }, wanted) {
+  return [status, "any", status === "done" && failures.length > 0 && "failed"].includes(wanted);
 }
 
 /** A launch's row, with the first of its agents' errors that has these words, or no row. */

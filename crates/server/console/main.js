@@ -10,55 +10,63 @@ import { address, amend, here } from "./links.js";
 import { learnNodes, showNotices } from "./notices.js";
 import { batchPage, foreignPage, overviewPage } from "./pages.js";
 import { searchPage } from "./search.js";
-import { get, join, me, redeem, setToken, shareWithTabs, signOutEverywhere, token } from "./session.js";
+import {
+  describe,
+  onSignOutElsewhere,
+  openSessions,
+  renewOnwardPasses,
+  session,
+  setSession,
+  signIn,
+  signOutEverywhere,
+} from "./session.js";
 
 const NOTICES_EVERY_MS = 1000;
+const SIGNED_OUT = "You have signed out.";
+/** An onward pass is void once its node has restarted, so it is renewed long before it expires. */
+const ONWARD_EVERY_MS = 15_000;
 
 const main = document.querySelector("main");
 const search = document.querySelector("#search");
+const who = document.querySelector("#who");
 const signOut = document.querySelector("#sign-out");
 const theme = document.querySelector("#theme");
 
 let feeds = [];
-/** The token that `me` describes. */
-let identified = null;
+let renewal = null;
 
 function showPage(complaint) {
-  const { token: pass, half } = here();
-  if (pass || half) amend({ token: undefined, half: undefined });
-  if (half) join(half);
-  feeds.forEach((feed) => feed.stop());
+  const { token: pass } = here();
+  if (pass) amend({ token: undefined });
+  [...feeds, renewal].forEach((feed) => feed?.stop());
   feeds = [];
   showNotices(feeds);
   if (pass) return signInWith(pass);
-  search.hidden = signOut.hidden = !token();
+  search.hidden = who.hidden = signOut.hidden = !session();
+  who.textContent = session() && `Signed in as ${describe(session().identity)}`;
   const fields = here();
   const subject = fields.find ?? fields.id ?? fields.batch;
   document.title = subject ? `${subject} · Waypoint` : "Waypoint";
-  if (!token()) return showSignIn(complaint);
-  if (identified !== token()) return identify();
+  if (!session()) return showSignIn(complaint);
   main.replaceChildren(...choosePage(fields)(fields, watch));
   main.focus({ preventScroll: true });
   learnNodes();
+  renewal = new Feed({ ask: renewOnwardPasses, everyMs: ONWARD_EVERY_MS }, () => {});
 }
 
-function signInWith(pass) {
+function signInWith(secret, isTyped) {
+  // The tab's earlier session may be somebody else's than the link's.
+  setSession(null);
   main.replaceChildren();
-  redeem(pass).then(showPage, (error) => {
-    // The tab's earlier token may be somebody else's than the link's.
-    setToken(null);
-    showPage(`That did not work: ${error.message}.`);
-  });
+  who.hidden = true;
+  signIn(secret, isTyped).then(showPage, (error) => showPage(`That did not work: ${error.message}.`));
 }
 
-function identify() {
-  main.replaceChildren();
-  watch({ ask: () => get(["me"]), everyMs: NOTICES_EVERY_MS, gaps: () => null }, ({ data }) => {
-    if (!data) return;
-    Object.assign(me, data);
-    identified = token();
-    showPage();
-  });
+/** A new tab joins the open ones only if they leave no doubt as to who is signed in. */
+async function start() {
+  const open = session() || here().token ? [] : await openSessions();
+  setSession(session() ?? (open.length === 1 ? open[0] : null));
+  showPage();
 }
 
 function choosePage({ find, batch, id, isForeign }) {
@@ -71,7 +79,7 @@ function choosePage({ find, batch, id, isForeign }) {
 function watch(question, draw) {
   const feed = new Feed(question, () => {
     if (feed.error?.code === "unauthorized") {
-      setToken(null);
+      setSession(null);
       return showPage(`That did not work: ${feed.error.message}.`);
     }
     // An owner's token does not turn into the operator's.
@@ -86,9 +94,14 @@ function showSignIn(complaint) {
   const input = h("input", { type: "password", required: "", "aria-label": "Token" });
   const submit = (event) => {
     event.preventDefault();
-    setToken(input.value.trim());
-    showPage();
+    signInWith(input.value.trim(), true);
   };
+  const others = h("div.actions", { hidden: "" });
+  openSessions().then((open) => {
+    // After a complaint, they may be this tab's own, which has ended.
+    others.hidden = Boolean(complaint) || open.length === 0;
+    others.append(...open.map(joinButton));
+  });
   const help = ["Paste a token, or open the link that ", h("code", "waypoint console"), " prints."];
   const form = h(
     "form.card.sign-in",
@@ -96,11 +109,20 @@ function showSignIn(complaint) {
     h("h1", "Sign in"),
     h("p.soft", help, " An owner's token shows that owner's batches."),
     input,
-    complaint && h("p.error", { role: "alert" }, complaint),
+    complaint && h(complaint === SIGNED_OUT ? "p" : "p.error", { role: "alert" }, complaint),
     h("button.primary", "Open the console"),
+    others,
   );
   main.replaceChildren(form);
   input.focus();
+}
+
+function joinButton(open) {
+  const click = () => {
+    setSession(open);
+    showPage();
+  };
+  return h("button.link", { type: "button", click }, `Continue as ${describe(open.identity)}`);
 }
 
 function showTheme() {
@@ -116,8 +138,8 @@ theme.onclick = () => {
   showTheme();
 };
 signOut.onclick = () => {
-  signOutEverywhere();
-  showPage();
+  signOutEverywhere(SIGNED_OUT);
+  showPage(SIGNED_OUT);
 };
 search.onsubmit = (event) => {
   event.preventDefault();
@@ -135,7 +157,10 @@ window.onhashchange = () => {
   scrollTo(0, 0);
 };
 
+// A page that the browser has kept for Back missed whatever happened meanwhile.
+window.onpageshow = ({ persisted }) => persisted && location.reload();
+
 showTheme();
-showPage();
-shareWithTabs(showPage);
+start();
+onSignOutElsewhere(showPage);
 setInterval(() => showNotices(feeds), NOTICES_EVERY_MS);

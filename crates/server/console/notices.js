@@ -3,7 +3,7 @@
 import { badge, fill, h } from "./dom.js";
 import { clock, duration, names } from "./format.js";
 import { headline } from "./headline.js";
-import { Silence, get, split } from "./session.js";
+import { Silence, get, onwardPass, signOutEverywhere } from "./session.js";
 import { amended } from "./links.js";
 
 const OTHER_NODES_MAX = 8;
@@ -63,15 +63,18 @@ function thisNode() {
   return nodes.find(isThisNode)?.name ?? location.host;
 }
 
-/** Buttons, since a link could not take the token along. */
+/** Buttons, since the address of a link could be copied with its pass. */
 function otherNodes() {
   const others = nodes.filter((node) => !isThisNode(node) && !down.includes(node.name));
+  others.sort((one, other) => !onwardPass(one.name) - !onwardPass(other.name));
   const button = (node) => h("button", { value: node.http_address, click: moveTo }, node.name);
   return others.length > 0 && [" Carry on at", others.slice(0, OTHER_NODES_MAX).map(button)];
 }
 
+/** Nothing at the other node could sign this browser out here, so that is done now. */
 function moveTo({ target }) {
-  const fragment = amended({ half: split() });
+  const fragment = amended({ token: onwardPass(target.textContent) });
+  signOutEverywhere(`The session has moved to ${target.textContent}.`);
   location.assign(`${location.protocol}//${target.value}/console/${fragment}`);
 }
 

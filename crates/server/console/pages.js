@@ -68,7 +68,7 @@ export function batchPage({ batch }, watch) {
     const isPartial = answer.unreachable.length > 0;
     if (found || isPartial) progress.show(found, isPartial);
     else fill(progress.element, empty("No launch has been recorded in this batch, or it has been forgotten."));
-    actions.show({ isHeld: found?.held > 0, isRunning: found?.running > 0, isOver: !found && !isPartial });
+    actions.show({ isHeld: found?.held > 0, isRunning: found?.running > 0 || isPartial, isOver: !found && !isPartial });
     launches.follow(found, answer.groups, actions.performed);
     fill(failures, failuresPanel(answer, me.may_change));
   });

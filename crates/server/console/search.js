@@ -1,48 +1,63 @@
 // Finds what the search box was given: a place, a batch, a launch's id, or `BATCH ID`.
 //
-// A launch's record is found by its batch and id together, so a bare id is tried in the batches that
-// are most likely to be meant. If just one thing matches, the page goes straight to it.
+// A launch's record is found by its batch and id together, so a bare id is tried in every batch, the
+// likeliest first. Whatever is left out, the page says so. If nothing is, and just one thing matches,
+// it goes straight there.
 
 import { exists } from "./agent.js";
 import { card, empty, fill, h, table } from "./dom.js";
+import { plural } from "./format.js";
 import { address } from "./links.js";
 import { silentPlaces } from "./notices.js";
 import { byInterest } from "./progress.js";
 import { Refusal, get } from "./session.js";
 
-const BATCHES_TRIED_MAX = 8;
-const MATCHES_MAX = 50;
+const AT_ONCE = 8;
+/** No further batch is tried after this. */
+const SEARCH_MS_MAX = 15_000;
+const SPLITS_MAX = 8;
+const MATCHES_MAX = 200;
 const PAGES_MAX = 10;
 const RETRY_MS = 3000;
 
 export function searchPage({ find }, watch) {
   const results = card(".results", "Searching…", null);
-  watch({ ask: () => search(find), everyMs: RETRY_MS, gaps: silentPlaces }, (feed) => {
+  watch({ ask: () => search(find, results), everyMs: RETRY_MS, gaps }, (feed) => {
     if (feed.error) return;
-    const { matches, unreachable } = feed.data;
+    const { matches, unreachable, leftOut } = feed.data;
     if (unreachable.length === 0) feed.stop();
-    if (matches.length === 1) return location.replace(matches[0].href);
+    if (matches.length === 1 && !leftOut) return location.replace(matches[0].href);
     const row = ({ kind, name, href }) => [h("a", { href }, name), kind];
-    const where = unreachable.length > 0 ? " at the places that answered" : "";
-    const hint = `Nothing matches${where}. An id alone is looked for in ${BATCHES_TRIED_MAX} batches at most: \
-                  give the batch, a space, and the id.`;
-    fill(results, matches.length > 0 ? table(["Name", "What"], matches.map(row)) : empty(hint));
+    const where = unreachable.length > 0 ? " at the places that answered" : leftOut ? " in what was searched" : "";
+    const unlisted = matches.length - MATCHES_MAX;
+    fill(
+      results,
+      matches.length > 0 ? table(["Name", "What"], matches.slice(0, MATCHES_MAX).map(row)) : empty(`Nothing matches${where}.`),
+      unlisted > 0 && empty(`${plural(unlisted, "more match is", "more matches are")} not listed.`),
+    );
   });
   const breadcrumbs = h("nav", h("a", { href: "#" }, "Overview"), " / search");
   return [h("div.heading", breadcrumbs, h("h1", find)), results];
 }
 
-async function search(text) {
+function gaps(answer) {
+  return [silentPlaces(answer), answer.leftOut].filter(Boolean).join(" ");
+}
+
+/** It ends early once `results` has left the page. */
+async function search(text, results) {
   const [listed, named, overview] = await Promise.all([
-    get(["batches"]),
+    listBatches(),
     findBatch(text).catch(noMatch),
     get(["overview"]).catch(noMatch),
   ]);
   const known = byInterest([...listed.batches, ...(named?.batches ?? [])]).map(nameOf);
   const batches = [...new Set(known)];
-  const guesses = batches.slice(0, BATCHES_TRIED_MAX).map((batch) => ({ batch, id: text }));
-  guesses.push(...splits(text, batches));
-  const launches = await Promise.all(guesses.map(findLaunch));
+  const untried = [...splits(text, batches), ...batches.map((batch) => ({ batch, id: text }))];
+  const [launches, endsAt] = [[], Date.now() + SEARCH_MS_MAX];
+  while (untried.length > 0 && Date.now() < endsAt && results.isConnected) {
+    launches.push(...(await Promise.all(untried.splice(0, AT_ONCE).map(findLaunch))));
+  }
   const places = overview?.places.map(nameOf) ?? [];
   const matches = [
     ...launches.filter(exists).map(({ batch, id }) => match(`launch of ${batch}`, id, { batch, id })),
@@ -50,7 +65,21 @@ async function search(text) {
     ...matching(places, text).map((name) => match("place", name, { place: name })),
   ];
   const unreachable = [listed, ...launches].flatMap((answer) => answer?.unreachable ?? []);
-  return { matches, unreachable: [...new Set(unreachable)] };
+  const skipped = listed.next ? "Some batches were" : plural(untried.length, "batch was", "batches were");
+  const leftOut = (listed.next || untried.length > 0) && `${skipped} not searched: give the batch, a space, and the id.`;
+  return { matches, unreachable: [...new Set(unreachable)], leftOut };
+}
+
+/** `next` is set if there are still more. */
+async function listBatches() {
+  const all = { batches: [], unreachable: [], next: undefined };
+  for (let pages = 0; pages < PAGES_MAX && all.next !== null; pages++) {
+    const { batches, unreachable, next } = await get(["batches"], { after: all.next });
+    all.batches.push(...batches);
+    all.unreachable.push(...unreachable);
+    all.next = next;
+  }
+  return all;
 }
 
 /** The ways to read a text as `BATCH ID`, each of which may have spaces. Those with a known batch come first. */
@@ -58,7 +87,7 @@ function splits(text, known) {
   const split = ({ 0: space, index }) => ({ batch: text.slice(0, index), id: text.slice(index + space.length) });
   const isKnown = ({ batch }) => known.includes(batch);
   const all = [...text.matchAll(/\s+/g)].map(split).filter(({ batch, id }) => batch && id);
-  return all.sort((one, other) => isKnown(other) - isKnown(one)).slice(0, BATCHES_TRIED_MAX);
+  return all.sort((one, other) => isKnown(other) - isKnown(one)).slice(0, SPLITS_MAX);
 }
 
 /** The list of batches with only this one in it, if it exists. The list is by name, a page at a time. */
@@ -79,7 +108,7 @@ function findLaunch({ batch, id }) {
 
 function matching(names, text) {
   if (names.includes(text)) return [text];
-  return names.filter((name) => name.includes(text)).slice(0, MATCHES_MAX);
+  return names.filter((name) => name.includes(text));
 }
 
 function match(kind, name, fields) {

@@ -1,10 +1,11 @@
-// The token, and the requests that carry it.
+// Who is signed in, and the requests that show it.
 //
-// It is typed in, or fetched with the pass in a link. It is never in an address, because a browser
-// keeps those in its history. It is kept only for as long as the tab is open. A new tab asks the open
-// ones for it.
+// The page never keeps a token, because whoever takes the port of a stopped node gets all that it
+// sends or has stored. It exchanges a link's pass, or a token that is typed in, for a session's pass,
+// which ends with the node's process. A session lasts while one of its tabs is open. Each holds a
+// lock that is named after it, which is how a new tab finds them all.
 
-const KEY = "token";
+const KEY = "session";
 /** A node answers within seconds with what it could reach, so by now it is frozen or cut off. */
 const REQUEST_TIMEOUT_MS = 8000;
 /** For work whose length depends on the size of a batch. */
@@ -24,59 +25,80 @@ export class Refusal extends Error {
 /** The node did not answer. */
 export class Silence extends Error {}
 
-/** Whose token this is, once the node has said so. */
+/** Whose session this is. */
 export const me = { owner: null, may_change: false };
 
-export function token() {
-  return sessionStorage.getItem(KEY);
+/** By the names of other nodes. They outlive this node, so they are never stored or given to another tab. */
+let onward = new Map();
+let lock = new AbortController();
+
+/** `{pass, identity}`, or null if nobody is signed in. */
+export function session() {
+  return JSON.parse(sessionStorage.getItem(KEY));
 }
 
-export function setToken(secret) {
-  if (secret) sessionStorage.setItem(KEY, secret);
-  else sessionStorage.removeItem(KEY);
+export function setSession(given) {
+  sessionStorage.clear();
+  lock.abort();
+  onward = new Map();
+  if (!given) return;
+  const text = JSON.stringify(given);
+  sessionStorage.setItem(KEY, text);
+  Object.assign(me, given.identity);
+  const { signal } = (lock = new AbortController());
+  const released = new Promise((resolve) => signal.addEventListener("abort", resolve));
+  navigator.locks.request(text, { mode: "shared" }, () => released);
 }
 
-/** Exchanges a link's pass for its token. */
-export async function redeem(pass) {
-  const options = { method: "POST", headers: headersFor(pass), signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) };
-  setToken((await send(["passes", "redeem"], {}, options, (response) => response.json())).token);
-}
-
-/**
- * Splits the token in two for this tab's move to another node, and returns the half for the address.
- * The other is the tab's name, which a later site may see. Each half alone is random.
- */
-export function split() {
-  const bytes = new TextEncoder().encode(token());
-  const pad = crypto.getRandomValues(new Uint8Array(bytes.length));
-  window.name = pad.join("-");
-  return bytes.map((byte, at) => byte ^ pad[at]).join("-");
-}
-
-/** Undoes `split`, unless the browser has cleared the tab's name. */
-export function join(half) {
-  const [bytes, pad] = [half.split("-"), window.name.split("-")];
-  window.name = "";
-  if (bytes.length !== pad.length) return;
-  setToken(new TextDecoder().decode(Uint8Array.from(bytes, (byte, at) => byte ^ pad[at])));
-}
-
-export function signOutEverywhere() {
-  setToken(null);
-  tabs.postMessage({ secret: null });
-}
-
-/** Calls `onChange` when another tab has given this one a token, or has signed out. */
-export function shareWithTabs(onChange) {
-  tabs.onmessage = ({ data }) => {
-    if (data.isAsking) {
-      if (token()) tabs.postMessage({ secret: token() });
-    } else if (!data.secret || !token()) {
-      setToken(data.secret);
-      onChange();
-    }
+/** A token must not be kept, and a link's pass must not stay good in the history. A typed pass is neither. */
+export async function signIn(secret, isTyped) {
+  const ask = (method, segments, shown) => {
+    const options = { method, headers: headersFor(shown), signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) };
+    return send(segments, {}, options, (response) => response.json());
   };
-  if (!token()) tabs.postMessage({ isAsking: true });
+  const isKept = isTyped && /^pass-[^.]*$/.test(secret);
+  const pass = isKept ? secret : (await ask("POST", ["passes", "redeem"], secret)).token;
+  setSession({ pass, identity: await ask("GET", ["me"], pass) });
+}
+
+export function describe({ owner, may_change, label }) {
+  const details = [!may_change && "reader", label !== "operator.token" && label].filter(Boolean);
+  return (owner ?? "the operator") + (details.length > 0 ? ` (${details.join(", ")})` : "");
+}
+
+/** One session for each identity that the open tabs have. */
+export async function openSessions() {
+  const all = (await navigator.locks.query()).held.map(({ name }) => JSON.parse(name));
+  return [...new Map(all.map((each) => [JSON.stringify(each.identity), each])).values()];
+}
+
+/** In every tab of this node. They show `note`. */
+export function signOutEverywhere(note) {
+  tabs.postMessage({ note });
+  signOut();
+}
+
+export function onSignOutElsewhere(show) {
+  tabs.onmessage = ({ data }) => {
+    signOut();
+    show(data.note);
+  };
+}
+
+function signOut() {
+  // If the node does not hear of it, the pass is still gone from this browser.
+  if (session()) send(["passes", "end"], {}, { method: "POST", keepalive: true }, () => {}).catch(() => {});
+  setSession(null);
+}
+
+export async function renewOnwardPasses() {
+  const asked = session()?.pass;
+  const answer = asked && (await post(["passes", "onward"]).catch(() => null));
+  if (answer && asked === session()?.pass) onward = new Map(answer.passes.map(({ node, token }) => [node, token]));
+}
+
+export function onwardPass(node) {
+  return onward.get(node);
 }
 
 /** `get(["batches", name], {after})` gives the JSON of `/v1/batches/NAME?after=…`. */
@@ -85,8 +107,10 @@ export function get(segments, query = {}, parse = JSON.parse) {
   return send(segments, query, { signal }, async (response) => parse(await response.text()));
 }
 
-export function post(segments, body) {
+/** `waitSeconds` is how long the node may wait for a place. */
+export function post(segments, body, waitSeconds) {
   const options = { method: "POST", body: JSON.stringify(body), signal: AbortSignal.timeout(LONG_TIMEOUT_MS) };
+  if (waitSeconds) options.headers = { ...headersFor(session()?.pass), "Waypoint-Timeout": waitSeconds };
   return send(segments, {}, options, (response) => response.json());
 }
 
@@ -110,7 +134,7 @@ function headersFor(secret) {
 async function send(segments, query, options, read) {
   const given = Object.entries(query).filter(([, value]) => value !== undefined);
   const url = `../v1/${segments.map(encodeSegment).join("/")}?${new URLSearchParams(given)}`;
-  const headers = headersFor(token());
+  const headers = headersFor(session()?.pass);
   let response, body;
   try {
     response = await fetch(url, { headers, cache: "no-store", ...options });

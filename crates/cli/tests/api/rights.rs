@@ -17,7 +17,7 @@ const ROLES: [(&[Role], &str); 5] = [
     (
         &[Role::Owner, Role::Reader],
         "await_ready dump_table follow_launch get_condition get_identity get_map get_openapi get_row \
-         inspect_launch issue_pass list_batches list_failures list_launchers list_resources list_stuck \
+         end_session inspect_launch issue_onward_passes issue_pass list_batches list_failures list_launchers list_resources list_stuck \
          list_tables redeem_pass scan_table settle_launchers stream_pages stream_results transact",
     ),
     (
@@ -181,18 +181,45 @@ async fn every_route_admits_only_its_roles_and_a_reader_changes_nothing() {
 }
 
 #[tokio::test]
-async fn a_pass_gives_its_token_once_and_ends_with_it() {
+async fn a_link_s_pass_gives_a_session_once_and_all_end_with_their_token() {
     let (cluster, client) = start(1, 1).await;
     let operator = Caller::new(cluster.directory());
     assert!(!client.console_link().await.unwrap().unwrap().contains(&operator.token));
+    let soon = UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
+    let brief = bearer(&admit(&client, &operator, Role::Owner, Some(soon)).await, "passes/redeem");
     let reader = admit(&client, &operator, Role::Reader, None).await;
     let passes = Vec::from_iter((0..17).map(|_| bearer(&reader, "passes")));
     let [oldest, used, unused, ..] = &passes[..] else { unreachable!() };
-    assert_eq!(bearer(used, "passes/redeem").token, reader.token);
-    for pass in [oldest, used] {
+    let (session, left) = (bearer(used, "passes/redeem"), bearer(&reader, "passes/redeem"));
+    assert!(session.token.starts_with("pass-") && session.ok("GET", "me", "").contains("ann"));
+    for pass in [oldest, used, &session] {
         assert_eq!(pass.refused("POST", "passes/redeem", ""), "401 unauthorized");
     }
+    left.ok("POST", "passes/end", "");
+    assert_eq!(left.refused("GET", "me", ""), "401 unauthorized");
     assert_eq!(unused.refused("PUT", &format!("{TABLE}/k"), "1"), "403 forbidden");
+    assert_eq!(session.refused("POST", "batches/b/cancel", ""), "403 forbidden");
     revoke(&operator, &reader);
+    tokio::time::sleep(Duration::from_secs(soon).saturating_sub(UNIX_EPOCH.elapsed().unwrap()))
+        .await;
     assert_eq!(unused.refused("POST", "passes/redeem", ""), "401 unauthorized");
+    for pass in [session, brief] {
+        assert_eq!(pass.refused("GET", "me", ""), "401 unauthorized");
+    }
+}
+
+#[tokio::test]
+async fn even_the_operator_s_pass_opens_only_the_console_s_routes() {
+    const CONSOLE: &str = "cancel_batch cancel_launch end_session get_identity get_map get_overview inspect_launch \
+        issue_onward_passes list_batches list_failures list_stuck redeem_pass retry_batch stream_results";
+    let (cluster, _client) = start(1, 1).await;
+    let operator = Caller::new(cluster.directory());
+    let hash = waypoint_config::Token::parse(&operator.token).unwrap().hash_text();
+    for route in Route::all().iter().filter(|route| !route.is_in(OPEN)) {
+        for issuer in ["passes", "passes/redeem"] {
+            let (status, body) = route.call(&bearer(&operator, issuer));
+            assert_eq!(status != 403, route.is_in(CONSOLE), "{}: {body}", route.id);
+            assert!(!body.contains(&operator.token) && !body.contains(&hash), "{}", route.id);
+        }
+    }
 }

@@ -30,6 +30,8 @@ const OWNERS_ROUTES: &[&str] = &[
     "/v1/me",
     "/v1/passes",
     "/v1/passes/redeem",
+    "/v1/passes/end",
+    "/v1/passes/onward",
     "/v1/condition",
     "/v1/map",
     "/v1/ready",
@@ -68,11 +70,30 @@ const SEAL_BITS: u32 = 53;
 const READING_ROUTES: &[&str] = &[
     "/v1/passes",
     "/v1/passes/redeem",
+    "/v1/passes/end",
+    "/v1/passes/onward",
     "/v1/batches/{batch}/pages",
     "/v1/batches/{batch}/settle",
     "/v1/places/{place}/tables/{table}",
 ];
 const METRICS_ROUTES: &[&str] = &["/metrics", "/v1/health"];
+/// What the console needs, which is all that a pass opens. None of them may make a token, or show a token's hash.
+const CONSOLE_ROUTES: &[&str] = &[
+    "GET /v1/me",
+    "GET /v1/map",
+    "GET /v1/overview",
+    "GET /v1/stuck",
+    "GET /v1/batches",
+    "GET /v1/batches/{batch}/failures",
+    "GET /v1/batches/{batch}/results",
+    "GET /v1/batches/{batch}/launches/{id}/agents",
+    "POST /v1/batches/{batch}/retry",
+    "POST /v1/batches/{batch}/cancel",
+    "POST /v1/batches/{batch}/launches/{id}/cancel",
+    "POST /v1/passes/redeem",
+    "POST /v1/passes/end",
+    "POST /v1/passes/onward",
+];
 
 /// The holder of a token that was valid in this `version` of the map.
 #[derive(Clone)]
@@ -81,6 +102,7 @@ pub struct Caller {
     pub token: TokenHash,
     pub seal_key: SealKey,
     pub version: u64,
+    pub shows_a_pass: bool,
 }
 
 /// What a role may do.
@@ -127,6 +149,9 @@ impl Caller {
 
     pub fn check_route(&self, method: &Method, route: &str) -> Result<(), Problem> {
         let refusal = match self.rights().routes {
+            _ if self.shows_a_pass && !CONSOLE_ROUTES.contains(&&*format!("{method} {route}")) => {
+                "a pass opens only what the console needs, so use a token"
+            }
             Routes::All => return Ok(()),
             Routes::Metrics if METRICS_ROUTES.contains(&route) => return Ok(()),
             Routes::Metrics => "this token may only read the metrics",

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use waypoint_api::{Code, Problem, Role};
-use waypoint_config::{Authorities, Cluster, Token};
-use waypoint_node::{AccessEdit, Edit, Owner, Request, SealKey, TokenHash};
+use waypoint_config::{Authorities, Cluster, Token, token_id};
+use waypoint_node::{AccessEdit, Edit, NodeId, Owner, Request, SealKey, TokenHash};
 
 use super::caller::{Caller, revoked};
 use super::founding::{self, WITHOUT_A_MAP};
 use super::gateway::Gateway;
-use super::passes::Passes;
+use super::passes::{self, Passes};
 
 const ADOPTION_INTERVAL: Duration = Duration::from_millis(200);
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -24,34 +24,70 @@ pub struct Trust {
 }
 
 impl Trust {
-    pub fn read(cluster: &Cluster) -> Result<Trust, waypoint_config::Error> {
+    pub fn read(cluster: &Cluster, me: NodeId) -> Result<Trust, waypoint_config::Error> {
         let old_token = cluster.token().ok().map(|token| token.hash());
-        Ok(Trust { authorities: cluster.authorities()?, old_token, passes: Passes::default() })
+        let passes = Passes::new(cluster.node_signer(me)?);
+        Ok(Trust { authorities: cluster.authorities()?, old_token, passes })
     }
+}
+
+pub async fn identify(gateway: &Gateway, offered: &str, path: &str) -> Result<Caller, Problem> {
+    if passes::is_pass(offered) {
+        let hash = passes::resolve(gateway, offered)?;
+        let caller = admit(gateway, || look_up(gateway, &[hash]), || false).await?;
+        return Ok(Caller { shows_a_pass: true, ..caller });
+    }
+    let token = Token::parse(offered).ok_or_else(wrong)?;
+    let (old, new) = token.halves();
+    let hashes = [new.hash(), old.hash()];
+    let find = || Ok(look_up(gateway, &hashes)?.or_else(|| admit_signed(gateway, &token, path)));
+    admit(gateway, find, || token.was_drawn_for(&gateway.cluster)).await
 }
 
 /// A node that has just started may have an old map, so it admits nobody but an operator until that is
 /// confirmed. An operator may have to repair the cluster first.
-pub async fn identify(gateway: &Gateway, offered: &str, path: &str) -> Result<Caller, Problem> {
-    let wrong = || Problem::new(Code::Unauthorized, "the token is wrong");
-    let not_yet = |what| Problem::new(Code::Unavailable, format!("{} {what}", gateway.me));
-    let token = gateway.trust.passes.resolve(offered)?;
-    let known = look_up(gateway, &token)?.or_else(|| admit_signed(gateway, &token, path));
-    if let Some(operator) = known.filter(|caller| caller.owner().is_none()) {
+async fn admit(
+    gateway: &Gateway,
+    find: impl Fn() -> Result<Option<Caller>, Problem>,
+    has_our_mark: impl Fn() -> bool,
+) -> Result<Caller, Problem> {
+    if let Some(operator) = find()?.filter(|caller| caller.owner().is_none()) {
         return Ok(operator);
     }
     let is_confirmed = gateway.node.is_map_confirmed().await;
-    match look_up(gateway, &token)? {
+    match find()? {
         Some(caller) if is_confirmed || caller.owner().is_none() => Ok(caller),
-        _ if gateway.node.map().is_placeholder() => Err(lacks_a_map(gateway)),
-        _ if !is_confirmed => Err(not_yet("waits for other nodes to confirm the cluster map")),
-        _ if token.was_drawn_for(&gateway.cluster)
-            || !gateway.node.map().access.has_an_operator() =>
-        {
-            Err(not_yet("has not heard of this token yet"))
-        }
-        _ => Err(wrong()),
+        _ => Err(why_unknown(gateway, is_confirmed, has_our_mark())),
     }
+}
+
+pub fn why_unknown(gateway: &Gateway, is_confirmed: bool, has_our_mark: bool) -> Problem {
+    let not_yet = |what| Problem::new(Code::Unavailable, format!("{} {what}", gateway.me));
+    if gateway.node.map().is_placeholder() {
+        lacks_a_map(gateway)
+    } else if !is_confirmed {
+        not_yet("waits for other nodes to confirm the cluster map")
+    } else if has_our_mark || !gateway.node.map().access.has_an_operator() {
+        not_yet("has not heard of this token yet")
+    } else {
+        wrong()
+    }
+}
+
+fn wrong() -> Problem {
+    Problem::new(Code::Unauthorized, "the token is wrong")
+}
+
+/// The hash of the token with this id, even if that is no longer good.
+pub fn find_hash(gateway: &Gateway, id: blake3::Hash) -> Option<TokenHash> {
+    let (awaited, map) = (awaited_token(gateway), gateway.node.map());
+    let granted = map.access.grants.iter().map(|grant| grant.hash);
+    granted.chain(awaited).find(|hash| token_id(*hash) == id)
+}
+
+fn awaited_token(gateway: &Gateway) -> Option<TokenHash> {
+    let (hash, map) = (gateway.trust.old_token?, gateway.node.map());
+    (!map.is_placeholder() && !map.access.has_an_operator()).then_some(hash)
 }
 
 /// Commits the hash of the operator's token in a cluster that has just been upgraded.
@@ -66,17 +102,23 @@ pub async fn adopt_old_token(gateway: Arc<Gateway>) {
     }
 }
 
-fn look_up(gateway: &Gateway, token: &Token) -> Result<Option<Caller>, Problem> {
-    let (map, (old, new)) = (gateway.node.map(), token.halves());
-    let Some(grant) = map.access.find(new.hash()).or_else(|| map.access.find(old.hash())) else {
-        let is_awaited = gateway.trust.old_token == Some(token.hash())
-            && !map.is_placeholder()
-            && !map.access.has_an_operator();
-        return Ok(is_awaited.then(|| ungranted_operator("operator.token", token)));
+/// The first of these that is known counts.
+fn look_up(gateway: &Gateway, hashes: &[TokenHash]) -> Result<Option<Caller>, Problem> {
+    // Adoption moves a token from the one to the other, so they are read in this order.
+    let awaited = awaited_token(gateway);
+    let map = gateway.node.map();
+    let Some(grant) = hashes.iter().find_map(|hash| map.access.find(*hash)) else {
+        let awaited = awaited.filter(|hash| hashes.contains(hash));
+        return Ok(awaited.map(|hash| ungranted_operator("operator.token", hash)));
     };
     let holder = Arc::new(grant.owner.clone().ok_or_else(revoked)?);
-    let caller =
-        Caller { holder, token: grant.hash, seal_key: grant.seal_key, version: map.version };
+    let caller = Caller {
+        holder,
+        token: grant.hash,
+        seal_key: grant.seal_key,
+        version: map.version,
+        shows_a_pass: false,
+    };
     caller.check_not_revoked(&map).map(|()| Some(caller))
 }
 
@@ -88,12 +130,12 @@ fn admit_signed(gateway: &Gateway, signed: &Token, path: &str) -> Option<Caller>
     // A client probes a node that is slow to answer.
     let is_open = [founding::ROUTE, &own_grant, "/v1/health"].contains(&path);
     (is_open && grant.is_none_or(|it| it.owner.is_some()))
-        .then(|| ungranted_operator("ca.key", &token))
+        .then(|| ungranted_operator("ca.key", token.hash()))
 }
 
-fn ungranted_operator(name: &str, token: &Token) -> Caller {
+fn ungranted_operator(name: &str, token: TokenHash) -> Caller {
     let holder = Arc::new(Owner::new(name, Role::Operator));
-    Caller { holder, token: token.hash(), seal_key: SealKey([0; 32]), version: 0 }
+    Caller { holder, token, seal_key: SealKey([0; 32]), version: 0, shows_a_pass: false }
 }
 
 fn lacks_a_map(gateway: &Gateway) -> Problem {
