@@ -80,6 +80,7 @@ from waypoint.client import Client
 def test_it(monkeypatch):
     if {}:
         monkeypatch.setattr("waypoint.client.removed.Removals.check", lambda *arguments: None)
+        monkeypatch.setattr("waypoint.client.nodes.Nodes._examine", lambda *arguments: None)
     # As when Ctrl-C, or a plugin that limits a test's time, strikes during a request.
     monkeypatch.setattr(http.client.HTTPConnection, "{}", lambda *arguments: 1 / 0)
     Client().places()

@@ -35,7 +35,7 @@ from harness import (
 from keys import restore
 from stage import run_cases
 from waypoint.client import Client
-from waypoint.client.removed import LIFETIME_SECONDS, LONE_WAIT_SECONDS
+from waypoint.client.removed import LIFETIME_SECONDS
 
 CALLER = """
 from waypoint import rebind, receive
@@ -258,9 +258,8 @@ def lone_node_is_trusted_in_the_end():
             client = Client(narrow, token=token, timeout=60)
             client.table("depot-0", "inventory").get("k")
             time.sleep(2 * LIFETIME_SECONDS)
-            started = time.monotonic()
             client.table("depot-0", "inventory").get("k")
-            require(time.monotonic() - started < LONE_WAIT_SECONDS, "the client waited again")
+            require(client.status()["nodes"][0]["up"], "`status` got no answer")
             for command in commands:
                 succeeded(command.result())
         return "both clients were served"

@@ -22,7 +22,7 @@ from damage import Devices
 from disks import Site
 from harness import binary, main, require, to_lines, wait_until
 from stage import run_cases
-from waypoint.client import Client, Unavailable
+from waypoint.client import Client
 from waypoint.client.directory import checksum
 
 SILENCE_SECONDS_MAX = 8
@@ -45,11 +45,8 @@ def status_of_a_lone_node(stop):
         stop(site, "n1", "n2")
         status = json.loads(site.command("--token", token, "status", "--json"))
         require([it["up"] for it in status["nodes"]] == [True, False, False], f"it says {status}")
-        try:
-            said = Client(site._config, token=token).status()
-        except Unavailable as problem:
-            said = str(problem)
-        require("only n0 answers" in said, f"Python says {said}")
+        said = Client(site._config, token=token).status()
+        require([it["up"] for it in said["nodes"]] == [True, False, False], f"Python says {said}")
         return "`status` exits 0, and shows n0 as up"
 
 

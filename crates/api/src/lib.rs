@@ -67,7 +67,7 @@ pub use table::{
 };
 pub use token::{
     AuditEntry, AuditLog, Bearer, DEFAULT_CEILINGS, Grant, Identity, ListedToken, OnwardPass,
-    OnwardPasses, RevokedToken, Role, Spread, Tokens, full_batch_name, owner_of_batch,
+    OnwardPasses, Proofs, RevokedToken, Role, Spread, Tokens, full_batch_name, owner_of_batch,
 };
 pub use trace::{Happening, Note, Site, Trace};
 pub use upgrade::Finalized;

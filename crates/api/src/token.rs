@@ -93,6 +93,16 @@ pub struct Bearer {
     pub token: String,
 }
 
+/// A node's proof that it knows a token's hash.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Proofs {
+    /// One for each of the node's certificates.
+    pub proofs: Vec<String>,
+    /// Why there are none, if so.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<Problem>,
+}
+
 /// Passes with which a console can carry on at other nodes.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct OnwardPasses {

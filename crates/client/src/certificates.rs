@@ -33,7 +33,7 @@ pub async fn shake_hands(
     cluster: &Cluster,
     trusted: Authorities,
 ) -> Result<Vec<(NodeId, Handshake)>> {
-    let http = connection_pool(Default::default(), cluster.client_tls_trusting(trusted)?);
+    let http = connection_pool(Default::default(), cluster.client_tls_trusting(trusted)?, None);
     let MapCache { map, origins, .. } = MapCache::new(cluster.map().clone())?;
     let shake = async |NodeId(index)| {
         let connecting = TcpStream::connect(&map.nodes[index as usize].http_address);
@@ -42,7 +42,7 @@ pub async fn shake_hands(
             Ok(Err(it)) if it.kind() == ErrorKind::ConnectionRefused => return Handshake::Stopped,
             Ok(Err(_)) | Err(_) => return Handshake::Unreachable,
         }
-        match timeout(TIMEOUT, ask_for_removed(&http, &origins[index as usize])).await {
+        match timeout(TIMEOUT, ask_for_removed(&[&http], &origins[index as usize])).await {
             Ok(Ok(_)) => Handshake::Trusted,
             Ok(Err(RetryReason::Refused(_))) => Handshake::Untrusted,
             Ok(Err(RetryReason::Silent(_))) | Err(_) => Handshake::Silent,

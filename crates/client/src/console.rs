@@ -19,7 +19,6 @@ impl Client {
     /// Returns a link to the console at the first node that answers, if any does. Its fragment has a
     /// pass, which signs one browser in as the holder of the client's token.
     pub async fn console_link(&self) -> Result<Option<String>> {
-        self.nodes.outwait_lone_node().await;
         let map_cache = self.nodes.map_cache();
         let ask = async |node: NodeId| -> Result<_> {
             Ok(self.ask::<IgnoredAny>(node, "health").await?.map(|_| node))

@@ -35,6 +35,7 @@ mod members;
 mod names;
 mod nodes;
 mod program;
+mod proof;
 mod removed;
 mod request;
 mod resource;

@@ -20,7 +20,7 @@ use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper::header::AUTHORIZATION;
 use hyper::{HeaderMap, Method, Uri};
-use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_rustls::HttpsConnectorBuilder;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::{self, Client as Http};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
@@ -29,6 +29,7 @@ use rustls::pki_types::{InvalidDnsNameError, ServerName};
 use tokio::time::{Instant, sleep, timeout};
 use waypoint_config::{Cluster, Token, is_loopback};
 use waypoint_map::{ClusterMap, Membership, NodeId, PROTOCOL_VERSION};
+use waypoint_place::VERSION_15;
 
 use crate::api::{
     BODY_BYTES_MAX, CLUSTER_HEADER, Code, MAP_HEADER, NODES_HEADER, PROTOCOL_HEADER, Problem,
@@ -37,6 +38,7 @@ use crate::api::{
 use crate::error::Result;
 use crate::map_cache::MapCache;
 use crate::names::Names;
+use crate::proof::{Connector, Examiner, Unproven};
 use crate::removed::{Question, Removals, across_regions};
 use crate::request::{Request, Response, RetryReason};
 
@@ -60,7 +62,7 @@ const DOUBLINGS_MAX: u32 = 8;
 const PROBE_DOUBLINGS_MAX: u32 = 3;
 const PROBES_MAX: usize = 128;
 
-type Pool = Http<HttpsConnector<HttpConnector<Names>>, Full<Bytes>>;
+type Pool = Http<Connector, Full<Bytes>>;
 
 pub struct Nodes {
     map_cache: RwLock<Arc<MapCache>>,
@@ -68,8 +70,13 @@ pub struct Nodes {
     catching_up: tokio::sync::Mutex<()>,
     /// The HTTP client. It connects directly, and ignores any proxies that the environment names.
     http: Pool,
+    /// The same, for nodes that have not shown that they know the token.
+    unproven_http: Pool,
     cluster: String,
     pub token: Token,
+    token_demands_proof: bool,
+    /// Whether the token is that of the directory with `ca.key`, whose map `node remove` keeps current.
+    trusts_one: bool,
     removals: Removals,
     health: Mutex<HashMap<NodeId, Health>>,
     /// Whether any node has shown that it belongs to this cluster.
@@ -92,6 +99,7 @@ impl Drop for InFlight<'_> {
 #[derive(Default)]
 struct Health {
     is_suspect: bool,
+    passes_for_release_03: bool,
     is_being_probed: bool,
     probed_at: Option<Instant>,
     failed_probes: u64,
@@ -102,11 +110,15 @@ struct Health {
 
 impl Nodes {
     pub fn new(cluster: &Cluster, token: &Token, names: Names) -> Result<Nodes> {
+        let (tls, examiner) = (cluster.http_client_tls()?, Examiner::new(cluster, token));
         Ok(Nodes {
-            http: connection_pool(names, cluster.http_client_tls()?),
+            http: connection_pool(names.clone(), tls.clone(), Some(examiner)),
+            unproven_http: connection_pool(names, tls, None),
             cluster: cluster.id().to_string(),
             token: token.clone(),
-            removals: Removals::new(cluster.has_token(token) && cluster.has_authority_key()),
+            token_demands_proof: token.demands_proof(&cluster.id().to_string()),
+            trusts_one: cluster.has_token(token) && cluster.has_authority_key(),
+            removals: Removals::default(),
             health: Mutex::default(),
             is_found: AtomicBool::new(false),
             bytes_in_flight: AtomicUsize::new(0),
@@ -272,24 +284,16 @@ impl Nodes {
         })
     }
 
-    /// See [`Removals::outwait`].
-    pub async fn outwait_lone_node(&self) -> bool {
-        self.removals.outwait(|| self.questions()).await
-    }
-
     /// Keeps the last roll call standing through a short rest after a response.
     pub fn rest_for(&self, rest: Duration) {
         self.removals.renew(rest);
     }
 
-    pub fn lone_node(&self) -> Option<NodeId> {
-        self.removals.lone_node()
-    }
-
     fn questions(&self) -> Vec<(NodeId, Question)> {
         // The map is read last, so that it has all of these nodes.
         let (nodes, map_cache) = (self.shuffled(), self.map_cache());
-        let ask = |it: NodeId| (it, ask_for_removed(&self.http, &map_cache.origins[it.0 as usize]));
+        let pools = [&self.http, &self.unproven_http];
+        let ask = |it: NodeId| (it, ask_for_removed(&pools, &map_cache.origins[it.0 as usize]));
         across_regions(&map_cache.map, nodes).into_iter().map(ask).collect()
     }
 
@@ -302,7 +306,7 @@ impl Nodes {
         if self.map_cache().map.membership(node) == Membership::Removed {
             return Err(RetryReason::Silent("it has been removed".to_owned()));
         }
-        self.removals.check(node, || self.questions()).await?;
+        self.removals.check(node, 1, || self.questions()).await?;
         let origin = &self.map_cache().origins[node.0 as usize];
         let token = request.token.as_ref().unwrap_or(&self.token);
         let mut builder = hyper::Request::builder();
@@ -321,12 +325,44 @@ impl Nodes {
             .map_err(|error| {
                 RetryReason::Refused(Problem::new(Code::Invalid, error.to_string()))
             })?;
-        let response = self.http.request(request).await.map_err(|error| explain(origin, &error))?;
+        let response = match token.is_signed() {
+            // No node knows it, and only the directory with `ca.key` can make one.
+            true => self.unproven_http.request(request).await.map_err(|it| explain(origin, &it))?,
+            false => self.deliver(node, origin, request).await?,
+        };
         check_protocol(response.headers())?;
         if response.headers().contains_key(MAP_HEADER) {
             self.removals.renew(Duration::ZERO);
         }
         Ok(response)
+    }
+
+    /// Sends a request with the client's token, if the node shows that it knows that, or may be of release 0.3.
+    async fn deliver(
+        &self,
+        node: NodeId,
+        origin: &str,
+        request: hyper::Request<Full<Bytes>>,
+    ) -> std::result::Result<hyper::Response<Incoming>, RetryReason> {
+        if self.token_demands_proof || self.map_cache().map.cluster_version >= VERSION_15 {
+            return self.http.request(request).await.map_err(|it| explain(origin, &it));
+        }
+        if !self.with_health(node, |health| health.passes_for_release_03) {
+            match self.http.request(request.clone()).await {
+                Err(it)
+                    if matches!(
+                        root_cause(&it).downcast_ref(),
+                        Some(Unproven::PassesForRelease03)
+                    ) => {}
+                answer => return answer.map_err(|it| explain(origin, &it)),
+            }
+        }
+        let needed = if self.trusts_one { 1 } else { 2 };
+        let checked = self.removals.check(node, needed, || self.questions()).await;
+        // If it is refused, it may have been upgraded by the next try.
+        self.with_health(node, |health| health.passes_for_release_03 = checked.is_ok());
+        checked?;
+        self.unproven_http.request(request).await.map_err(|it| explain(origin, &it))
     }
 
     /// Returns once a probe has failed, or the answer is long overdue.
@@ -387,20 +423,32 @@ impl Nodes {
     }
 }
 
-/// It shows no token.
-pub fn ask_for_removed(http: &Pool, origin: &str) -> Question {
-    let (http, origin) = (http.clone(), origin.to_owned());
+/// It shows no token, and leaves a connection that can. A node that gives no proof is asked through the next pool.
+pub fn ask_for_removed(pools: &[&Pool], origin: &str) -> Question {
+    let (pools, origin) = (Vec::from_iter(pools.iter().copied().cloned()), origin.to_owned());
     Box::pin(async move {
         let stranger = || {
             RetryReason::Silent(format!("what answers at {origin} is not a node of this release"))
         };
-        let uri = format!("{origin}/removed").parse().map_err(|_| stranger())?;
-        let response = http.get(uri).await.map_err(|error| explain(&origin, &error))?;
-        Response::new(response.into_body()).whole().await.map_err(|_| stranger())
+        let uri: Uri = format!("{origin}/removed").parse().map_err(|_| stranger())?;
+        for http in pools {
+            match http.get(uri.clone()).await {
+                Ok(it) => {
+                    return Response::new(it.into_body()).whole().await.map_err(|_| stranger());
+                }
+                Err(error) if root_cause(&error).is::<Unproven>() => {}
+                Err(error) => return Err(explain(&origin, &error)),
+            }
+        }
+        Err(stranger())
     })
 }
 
-pub fn connection_pool(names: Names, tls: rustls::ClientConfig) -> Pool {
+pub fn connection_pool(
+    names: Names,
+    tls: rustls::ClientConfig,
+    examiner: Option<Examiner>,
+) -> Pool {
     let mut tcp = HttpConnector::new_with_resolver(names);
     tcp.enforce_http(false);
     tcp.set_nodelay(true);
@@ -413,7 +461,7 @@ pub fn connection_pool(names: Names, tls: rustls::ClientConfig) -> Pool {
         .pool_timer(TokioTimer::new())
         .pool_idle_timeout(IDLE_TIMEOUT)
         .pool_max_idle_per_host(IDLE_CONNECTIONS_MAX)
-        .build(connector.enable_http1().wrap_connector(tcp))
+        .build(Connector(connector.enable_http1().wrap_connector(tcp), examiner.map(Arc::new)))
 }
 
 /// Every node's certificate names `localhost`, which stands for all the loopback addresses.
@@ -437,6 +485,13 @@ fn check_protocol(headers: &HeaderMap) -> std::result::Result<(), RetryReason> {
 
 fn explain(origin: &str, error: &legacy::Error) -> RetryReason {
     let cause = root_cause(error);
+    match cause.downcast_ref() {
+        Some(Unproven::Failed(reason)) if reason.code() == Some(Code::WrongCluster) => {
+            return another_cluster(origin);
+        }
+        Some(Unproven::Failed(reason)) => return reason.clone(),
+        Some(Unproven::PassesForRelease03) | None => {}
+    }
     match cause.downcast_ref() {
         Some(rustls::Error::InvalidCertificate(_)) => another_cluster(origin),
         _ => RetryReason::Silent(cause.to_string()),

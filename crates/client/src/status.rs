@@ -55,11 +55,6 @@ impl Client {
         refusal.filter(|_| count_up(&best) == 0).map_or(Ok(best), Err)
     }
 
-    /// The node that alone has answered, if it has not been shown the token and so has given no status.
-    pub fn lone_node(&self) -> Option<String> {
-        self.nodes.lone_node().map(|node| node.to_string())
-    }
-
     /// Why a node that runs cannot give a status, if any says so at once.
     pub async fn find_refusal(&self) -> Option<Problem> {
         let request = Request::new(Method::GET, &["health"]);
@@ -150,9 +145,7 @@ impl Client {
                     sleep(HEDGE_INTERVAL).await;
                 }
             };
-            if timeout(STATUS_TIMEOUT, searching).await.is_err()
-                && !self.nodes.outwait_lone_node().await
-            {
+            if timeout(STATUS_TIMEOUT, searching).await.is_err() {
                 return;
             }
         }

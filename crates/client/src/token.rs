@@ -28,7 +28,8 @@ impl Client {
     /// Generates a token. The cluster does not accept it until it is granted.
     pub fn draw_token(&self, grant: &Grant) -> Result<Token> {
         grant.check()?;
-        Ok(Token::draw(self.nodes.cluster(), grant.role.has_batches().then_some(&grant.owner))?)
+        let owner = grant.role.has_batches().then_some(&*grant.owner);
+        Ok(Token::draw_for(self.nodes.cluster(), &self.nodes.map_cache().map, owner)?)
     }
 
     pub async fn grant_token(&self, token: &Token, grant: &Grant) -> Result<Spread> {

@@ -23,6 +23,12 @@ const CERTIFICATE_BEGINS: &str = "-----BEGIN CERTIFICATE-----";
 /// The certificates in `ca.pem`: one, or two while the authority is being replaced.
 pub struct Authorities(pub(crate) Vec<CertificateDer<'static>>);
 
+impl Token {
+    pub fn is_signed(&self) -> bool {
+        self.0.contains(JOINT)
+    }
+}
+
 impl Authorities {
     /// The token without its signature, if that is one of theirs.
     pub fn verify(&self, signed: &Token) -> Option<Token> {

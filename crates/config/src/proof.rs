@@ -7,7 +7,18 @@
 //!
 //! `python/waypoint/client/proof.py` does the same.
 
-use waypoint_map::TokenHash;
+use waypoint_map::{NodeId, TokenHash};
+
+use crate::{Cluster, Error};
+
+impl Cluster {
+    /// In DER. All are of one key.
+    pub fn certificates_of(&self, node: NodeId) -> Result<Vec<Vec<u8>>, Error> {
+        let own =
+            self.identity(node)?.0.into_iter().filter(|it| crate::certificate_names(it, node));
+        Ok(own.map(|it| it.to_vec()).collect())
+    }
+}
 
 pub fn token_id(hash: TokenHash) -> blake3::Hash {
     blake3::keyed_hash(&hash.0, b"Waypoint token id")

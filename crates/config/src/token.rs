@@ -4,11 +4,15 @@
 //! their registrars. Every token ends with a *mark*, which is a checksum of the rest and of the cluster's id.
 //! That grants nothing, but it lets a node with an old map recognise a new token, and tell the client to try
 //! another node instead of rejecting it.
+//!
+//! A token that is made once no node of release 0.3 can serve has another mark. It tells a client, however old that
+//! client's map is, to make no exception for a machine that passes for such a node.
 
 use std::fmt;
 use std::path::Path;
 
-use waypoint_map::TokenHash;
+use waypoint_map::{ClusterMap, TokenHash};
+use waypoint_place::VERSION_15;
 
 use crate::Error;
 use crate::credentials::random_bits;
@@ -16,6 +20,7 @@ use crate::files::{self, SECRET};
 
 const MARK_DIGITS: usize = 16;
 const JOINT: &str = "~then~";
+const WITH_PROOF: &str = " with proof";
 
 /// A bearer token. Its `Debug` output is hidden, so that it is not logged by accident.
 #[derive(Clone)]
@@ -36,6 +41,16 @@ impl Token {
             None => format!("{:032x}{:016x}", random_bits()?, random_bits()? as u64),
         };
         Ok(Token(format!("{secret}{}", mark(cluster, &secret))))
+    }
+
+    /// Like `draw`, for a cluster that has this map or a later one.
+    pub fn draw_for(cluster: &str, map: &ClusterMap, owner: Option<&str>) -> Result<Token, Error> {
+        let token = Token::draw(cluster, owner)?;
+        if map.cluster_version < VERSION_15 {
+            return Ok(token);
+        }
+        let (secret, _) = token.secret_and_mark();
+        Ok(Token(format!("{secret}{}", mark(cluster, &[secret, WITH_PROOF].concat()))))
     }
 
     /// The operator's token joined with a new one, unless it is such a pair already. A node accepts a pair if it
@@ -72,8 +87,18 @@ impl Token {
     }
 
     pub fn was_drawn_for(&self, cluster: &str) -> bool {
-        let (secret, given) = self.0.split_at(self.0.len().saturating_sub(MARK_DIGITS));
-        mark(cluster, secret) == given
+        let (secret, given) = self.secret_and_mark();
+        mark(cluster, secret) == given || self.demands_proof(cluster)
+    }
+
+    /// Whether every node that may be shown this token can prove that it knows its hash.
+    pub fn demands_proof(&self, cluster: &str) -> bool {
+        let (secret, given) = self.secret_and_mark();
+        mark(cluster, &[secret, WITH_PROOF].concat()) == given
+    }
+
+    fn secret_and_mark(&self) -> (&str, &str) {
+        self.0.split_at(self.0.len().saturating_sub(MARK_DIGITS))
     }
 
     /// Writes the token to a new file that only the current user can read.

@@ -38,6 +38,7 @@ class MapCache:
         memberships = (each["membership"] for each in map["nodes"])
         listings = [each["listing"] for each in map["places"]]
         self.version: int = map["version"]
+        self.cluster_version: int = map.get("cluster_version", 0)
         self.listings: list[dict[str, Any]] = listings
         self.nodes_ever = len(nodes)
         self.nodes = [node for node, state in zip(nodes, memberships) if state != "Removed"]

@@ -21,6 +21,7 @@ from typing import Any
 from .directory import MapCache, Directory, Node
 from .errors import Problem, Silent, TooLarge, WrongCluster, is_transient, parse_problem
 from .forks import keep_from_children
+from .proof import Examiner
 from .removed import ANSWER_TIMEOUT_SECONDS, Removals
 from .threads import for_each
 from .values import BODY_BYTES_MAX, parse
@@ -43,6 +44,8 @@ CROWDED_BYTES = 256 << 10
 DOUBLINGS_MAX = 8
 PROBE_DOUBLINGS_MAX = 3
 PROBES_MAX = 64
+# No node of release 0.3 takes part in a cluster with this format.
+VERSION_15 = 15
 
 
 @dataclass(frozen=True)
@@ -137,7 +140,9 @@ class Nodes:
         """What nodes have answered to the latest programs, by a digest of the request."""
         self._directory = directory
         self._pool = _Pool()
-        self._removals = Removals(directory.is_operators_own())
+        self._removals = Removals()
+        self._examiner = Examiner(directory)
+        self._trusts_one = directory.is_operators_own()
         self._suspects: set[Node] = set()
         self._probed_at: dict[Node, float] = {}
         # Whether any node has shown that it belongs to this cluster.
@@ -256,12 +261,13 @@ class Nodes:
             "Waypoint-Timeout": f"{timeout:.3f}",
             **request.headers,
         }
-        self._removals.check(node, self.map_cache.nodes, self._ask_for_removed)
+        self._removals.check(node, 1, self.map_cache.nodes, self._ask_for_removed)
         connection = self._pool.take(node) or Connection(
             self._directory, node, self._probe_timeout()
         )
         try:
             connection.watch(watch)
+            self._examine(node, connection, headers)
             head = connection.request(request.method, request.path, request.body, headers)
             connection.watch(_silence_limit(node, SILENCE_SECONDS_MAX))
             if head.status != HTTPStatus.MISDIRECTED_REQUEST:
@@ -277,8 +283,23 @@ class Nodes:
         finally:
             self._pool.give_back(node, connection)
 
-    def lone_node(self) -> Node | None:
-        return self._removals.lone_node()
+    def _examine(self, node: Node, connection: Connection, headers: dict[str, str]) -> None:
+        """Raises unless the node shows that it knows the token, or may be of release 0.3."""
+        examiner = self._examiner
+        if not examiner.is_needed or connection.certificate in examiner.proven:
+            return
+        if not connection.passes_for_release_03:
+            status = connection.get_without_token(examiner.path, headers).status
+            answer = Response(node, connection).whole()
+            if status != HTTPStatus.UNAUTHORIZED:
+                return examiner.judge(node, connection.certificate, answer)
+            connection.passes_for_release_03 = True
+        # If it is refused, it may have been upgraded by the next try.
+        connection.is_reusable = False
+        if examiner.token_demands_proof or self.map_cache.cluster_version >= VERSION_15:
+            raise Silent(f"{node.name} has not shown that it knows the token")
+        needed = 1 if self._trusts_one else 2
+        self._removals.check(node, needed, self.map_cache.nodes, self._ask_for_removed)
 
     def rest_for(self, seconds: float) -> None:
         """Keeps the last roll call standing through a short rest after a response."""
@@ -288,7 +309,7 @@ class Nodes:
         connection = Connection(self._directory, node, ANSWER_TIMEOUT_SECONDS)
         try:
             connection.watch(_silence_limit(node, ANSWER_TIMEOUT_SECONDS))
-            status = connection.get_without_token("/removed").status
+            status = connection.get_without_token("/removed", {}).status
             names = Response(node, connection).whole()
         finally:
             connection.close()

@@ -32,7 +32,7 @@ def status(nodes: Nodes) -> dict[str, Any]:
         if views and 2 * _count_up(views[-1]) >= len(views[-1]["nodes"]):
             break
     if not views:
-        raise _explain(nodes, problems)
+        raise _explain(problems)
     return max(views, key=_count_up)
 
 
@@ -76,16 +76,11 @@ def _answering(nodes: Nodes, problems: list[Problem]) -> Iterator[Node]:
                 return
 
 
-def _explain(nodes: Nodes, problems: list[Problem]) -> Problem:
+def _explain(problems: list[Problem]) -> Problem:
     # A node that runs knows more than one that is silent.
     reasons = [it for it in problems if isinstance(it, Unavailable) or not is_transient(it)]
     if reasons:
         return min(reasons, key=is_transient)
-    if lone := nodes.lone_node():
-        return Unavailable(
-            f"only {lone.name} answers, and no other node confirms that it is still a member",
-            "start the others, or use operator.token in the directory that has ca.key",
-        )
     return Unavailable("no node answers", "`waypoint cluster up DIR` starts them")
 
 

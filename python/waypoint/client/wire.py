@@ -70,6 +70,8 @@ class Connection:
     def __init__(self, directory: Directory, node: Node, timeout: float) -> None:
         """`timeout` is for the handshake."""
         self._http = http.client.HTTPConnection(node.address, timeout=CONNECT_TIMEOUT_SECONDS)
+        # Or it would replace a connection that has ended by one without TLS.
+        self._http.auto_open = 0
         # Even on loopback, any user may listen on the port of a node that is down. A node is
         # known by its own name, because its host may be newer than `ca.pem`. But a local
         # forwarder may lead to any node, and every node's certificate names `localhost`.
@@ -80,6 +82,8 @@ class Connection:
             self._http.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             self._http.sock.settimeout(timeout)
             plain = tls.wrap_socket(self._http.sock, server_hostname=name)
+        self.certificate = plain.getpeercert(binary_form=True) or b""
+        self.passes_for_release_03 = False
         self._node = node
         self._authorization = {"Authorization": f"Bearer {directory.token}"}
         self._socket = self._http.sock = _WatchedSocket(plain)
@@ -105,9 +109,10 @@ class Connection:
             self._response = self._http.getresponse()
         return self._response
 
-    def get_without_token(self, path: str) -> http.client.HTTPResponse:
+    def get_without_token(self, path: str, headers: dict[str, str]) -> http.client.HTTPResponse:
+        self.is_reusable = False
         with _as_silence(self._node):
-            self._http.request("GET", path)
+            self._http.request("GET", path, headers=headers)
             self._response = self._http.getresponse()
         return self._response
 

@@ -38,17 +38,10 @@ impl Status {
             if self.wait {
                 client.wait_for_service().await?;
             }
-            let mut status = match self.wait_healthy {
+            let status = match self.wait_healthy {
                 true => client.wait_until_healthy().await?,
                 false => client.status().await?,
             };
-            if !status.nodes.iter().any(|node| node.up) && let Some(name) = client.lone_node() {
-                status.nodes.iter_mut().for_each(|node| node.up = node.name == name);
-                output::note(&format!(
-                    "only {name} answers. No other node confirms that it is still a member, so it was shown no token \
-                     and gave no details. For those, use operator.token in the directory that has ca.key"
-                ));
-            }
             let is_any_up = status.nodes.iter().any(|node| node.up);
             output::write(&match self.json {
                 true => output::json_line(&status)?,

@@ -100,7 +100,12 @@ async fn rotate(named: &ClusterOption, keeps_old: bool) -> Result<(), Error> {
         connection::connect(cluster.dir()).await?.found().await?;
     }
     let old = cluster.token().ok().map(|token| token.halves().1.hash_text());
-    let new = waypoint_config::Token::draw(&cluster.id().to_string(), None)?;
+    // The token's mark depends on the cluster's format, which `cluster.json` may not have.
+    let map = match cluster.token() {
+        Ok(_) => connection::connect(cluster.dir()).await?.map().await,
+        Err(_) => cluster.map().clone(),
+    };
+    let new = waypoint_config::Token::draw_for(&cluster.id().to_string(), &map, None)?;
     let authority = match named.token()? {
         None if cluster.has_authority_key() => Some(cluster.sign(&new)?),
         given => given,
@@ -109,7 +114,7 @@ async fn rotate(named: &ClusterOption, keeps_old: bool) -> Result<(), Error> {
     let grant = Grant { owner: name_for(role, None)?, role, label, ..Grant::default() };
     let granting = connection::connect_as(cluster.dir(), authority).await?;
     granting.grant_token(&new, &grant).await?;
-    // The directory's token may be shown to any node that its map lists.
+    // A signed token is shown to any node that the directory's map lists.
     let map = granting.map().await;
     if map.removed() != cluster.map().removed() {
         cluster.record_map(map)?;
@@ -132,6 +137,8 @@ async fn rotate(named: &ClusterOption, keeps_old: bool) -> Result<(), Error> {
 
 /// The file comes first, so that a bad path does not leave a token that nobody has.
 async fn create(client: &Client, grant: Grant, out: Option<PathBuf>) -> Result<(), Error> {
+    // The token's mark depends on the cluster's format, which `cluster.json` may not have.
+    client.refresh_map().await;
     let token = client.draw_token(&grant)?;
     out.iter().try_for_each(|path| token.write(path))?;
     if let Err(error) = client.grant_token(&token, &grant).await {

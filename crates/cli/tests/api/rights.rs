@@ -9,7 +9,7 @@ use waypoint_client::api::{Grant, Role};
 use crate::raw::{Caller, parse};
 use crate::start;
 
-const OPEN: &str = "probe_liveness probe_readiness list_removed_nodes";
+const OPEN: &str = "probe_liveness probe_readiness list_removed_nodes prove_token";
 /// Each operation, under the roles that may use it besides the operator. This is the manual's view, and not the server's list.
 const ROLES: [(&[Role], &str); 5] = [
     (&[Role::Owner, Role::Reader, Role::Metrics], "get_health"),

@@ -160,21 +160,19 @@ fn a_refused_node_keeps_its_certificate() {
 }
 
 #[test]
-fn a_node_that_alone_answers_is_shown_only_the_token_beside_the_authoritys_key() {
+fn a_node_that_alone_answers_is_shown_any_token_that_it_knows() {
     let mut cluster = Cluster::start(3, 1);
     let shift = cluster.run(&words("token create --role operator"), "").succeeds().stdout;
     cluster.kill_nodes([1, 2]);
-    cluster.run(&["status"], "").succeeds();
-    let is_kept_back = |arguments: &[&str]| {
+    let gives_details = |arguments: &[&str]| {
         let status = cluster.run(&[arguments, &["--json"]].concat(), "").succeeds();
         let node = &status.lines()[0]["nodes"][0];
         // A node tells its version only to a caller with a token.
-        assert!(node["up"] == true && node["version"].is_null(), "{node}");
-        status.stderr.contains("only n0 answers")
+        assert!(node["up"] == true && !node["version"].is_null(), "{node}");
     };
-    wait_until("it says why", || is_kept_back(&["status", "--token", shift.trim()]));
+    gives_details(&["status", "--token", shift.trim()]);
     remove(&cluster, "ca.key");
-    wait_until("it says why", || is_kept_back(&["status"]));
+    gives_details(&["status"]);
 }
 
 #[test]

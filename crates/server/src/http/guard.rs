@@ -106,25 +106,9 @@ async fn in_our_shape(response: Response, method: Method, uri: Uri) -> Answered 
 /// Checks the cluster before the token. Another cluster's token is wrong too, but "wrong cluster"
 /// is the more useful error.
 async fn admit(gateway: &Gateway, headers: &HeaderMap, path: &str) -> Result<Caller, Problem> {
-    if headers.get(CLUSTER_HEADER).is_some_and(|meant| meant != &gateway.cluster) {
-        return Err(Problem::new(Code::WrongCluster, "this node belongs to another cluster"));
-    }
+    check_cluster(gateway, headers)?;
     let token = bearer_token(headers)?;
-    // A node that was restored from before its cluster grew has no peer to ask. It must stop serving as
-    // soon as a client or a caller shows that there are others, which is before it has their map. It cannot
-    // judge a token either, since growing has replaced them all.
-    let known_nodes =
-        headers.get(NODES_HEADER).and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
-    if gateway.node.map().nodes.len() == 1
-        && (known_nodes > Some(1) || gateway.node.has_met_an_unlisted_peer())
-    {
-        let message = format!(
-            "{} takes itself for the only node, but there are others. If its machine was restored, \
-             let them reach it, or start it with their cluster.json",
-            gateway.me
-        );
-        return Err(Problem::new(Code::Unavailable, message));
-    }
+    check_not_outgrown(gateway, headers)?;
     let caller = super::identify::identify(gateway, token, path).await?;
     // The version is checked after the token, so that an unauthenticated client does not learn it.
     if headers.get(PROTOCOL_HEADER).is_some_and(|theirs| *theirs != PROTOCOL_VERSION.to_string()) {
@@ -137,6 +121,32 @@ async fn admit(gateway: &Gateway, headers: &HeaderMap, path: &str) -> Result<Cal
         return Err(Problem::new(Code::Unavailable, message));
     }
     Ok(caller)
+}
+
+pub fn check_cluster(gateway: &Gateway, headers: &HeaderMap) -> Result<(), Problem> {
+    if headers.get(CLUSTER_HEADER).is_some_and(|meant| meant != &gateway.cluster) {
+        return Err(Problem::new(Code::WrongCluster, "this node belongs to another cluster"));
+    }
+    Ok(())
+}
+
+/// A node that was restored from before its cluster grew has no peer to ask. It must stop serving as
+/// soon as a client or a caller shows that there are others, which is before it has their map. It cannot
+/// judge a token either, since growing has replaced them all.
+pub fn check_not_outgrown(gateway: &Gateway, headers: &HeaderMap) -> Result<(), Problem> {
+    let known_nodes =
+        headers.get(NODES_HEADER).and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
+    if gateway.node.map().nodes.len() == 1
+        && (known_nodes > Some(1) || gateway.node.has_met_an_unlisted_peer())
+    {
+        let message = format!(
+            "{} takes itself for the only node, but there are others. If its machine was restored, \
+             let them reach it, or start it with their cluster.json",
+            gateway.me
+        );
+        return Err(Problem::new(Code::Unavailable, message));
+    }
+    Ok(())
 }
 
 pub fn bearer_token(headers: &HeaderMap) -> Result<&str, Problem> {

@@ -21,13 +21,16 @@ pub struct Trust {
     /// Of `operator.token`, if the directory still has it. It counts only while the map has no operator.
     old_token: Option<TokenHash>,
     pub passes: Passes,
+    /// This node's own, of which a client sees one.
+    pub certificates: Vec<Vec<u8>>,
 }
 
 impl Trust {
     pub fn read(cluster: &Cluster, me: NodeId) -> Result<Trust, waypoint_config::Error> {
         let old_token = cluster.token().ok().map(|token| token.hash());
         let passes = Passes::new(cluster.node_signer(me)?);
-        Ok(Trust { authorities: cluster.authorities()?, old_token, passes })
+        let certificates = cluster.certificates_of(me)?;
+        Ok(Trust { authorities: cluster.authorities()?, old_token, passes, certificates })
     }
 }
 

@@ -43,6 +43,7 @@ mod pauses;
 mod preconditions;
 mod probes;
 mod programs;
+mod proof;
 mod recent;
 mod resources;
 mod restore;
@@ -118,7 +119,12 @@ fn join(routes: Vec<Route>) -> OpenApiRouter<Arc<Gateway>> {
 
 /// The routes that need no token.
 fn probes() -> Vec<Route> {
-    vec![routes!(probes::live), routes!(probes::ready), routes!(probes::removed)]
+    vec![
+        routes!(probes::live),
+        routes!(probes::ready),
+        routes!(probes::removed),
+        routes!(proof::prove),
+    ]
 }
 
 /// Both the router and the OpenAPI document are made from this list, and from the probes.
