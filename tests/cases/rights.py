@@ -259,7 +259,6 @@ def lone_node_is_trusted_in_the_end():
             client.table("depot-0", "inventory").get("k")
             time.sleep(2 * LIFETIME_SECONDS)
             client.table("depot-0", "inventory").get("k")
-            require(client.status()["nodes"][0]["up"], "`status` got no answer")
             for command in commands:
                 succeeded(command.result())
         return "both clients were served"

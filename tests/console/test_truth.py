@@ -42,11 +42,17 @@ class TruthTest(unittest.TestCase):
         self.cluster.run("close", "monday")
         browser.wait_for(".progress header", "done")
 
-    def test_a_timed_night_has_no_share_and_no_time_left(self):
-        self.start("night", "--seconds", 600, "--rate", 200)
-        self.browser.open(self.cluster.link())
-        shown = self.browser.wait_for(".progress", "an unknown number of launches are still coming")
-        self.assertNotRegex(shown, "%|left")
+    def test_a_timed_night_has_no_share_and_stays_in_front_with_its_time_left(self):
+        browser, cluster = self.browser, self.cluster
+        # At this rate it seldom has a launch running.
+        self.start("night", "--seconds", 7200, "--rate", 20)
+        browser.open(cluster.link())
+        browser.wait_for(".progress", "night-")
+        cluster.launch("def main():\n    pass\n", "newer", {"a": []})
+        browser.wait_for(".batches", "newer")
+        shown = browser.texts(".progress")[0]
+        self.assertRegex(shown, r"night-.*(2 h 0|1 h \d+) minof launching left")
+        self.assertNotIn("%", shown)
 
     def test_an_outage_invents_no_launch_and_no_home_and_marks_the_counts(self):
         browser, cluster = self.browser, self.cluster

@@ -39,7 +39,7 @@ impl Batches {
     ) -> Result<(), Error> {
         let mut tasks = JoinSet::new();
         while !launcher.is_done() {
-            let batch = self.begin(launcher.agents_left());
+            let batch = self.begin(&launcher);
             let (launching, launched) = oneshot::channel::<()>();
             let outcomes = self.client.results_while(&batch, async { drop(launched.await) });
             let collecting = collector.clone().run(outcomes);
@@ -64,11 +64,12 @@ impl Batches {
         batch
     }
 
-    /// The console reads a batch's size from the end of its name, to tell the time left before all is
-    /// launched.
-    fn begin(&self, agents_left: Option<u64>) -> String {
-        let size = agents_left.map(|left| format!("-of-{}", left.min(self.size)));
-        let batch = new_name("night") + &size.unwrap_or_default();
+    /// The console reads a batch's size or duration from the end of its name, to tell the time left before
+    /// all is launched.
+    fn begin(&self, launcher: &Launcher) -> String {
+        let time = launcher.time_left().map(|left| format!("-for-{}s", left.as_secs_f64().ceil()));
+        let size = launcher.agents_left().map(|left| format!("-of-{}", left.min(self.size)));
+        let batch = new_name("night") + &size.or(time).unwrap_or_default();
         self.open.lock().push(batch.clone());
         batch
     }

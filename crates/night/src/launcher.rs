@@ -115,6 +115,10 @@ impl Launcher {
         self.time_limit.is_none().then(|| self.workload.agents - self.timing.launched())
     }
 
+    pub fn time_left(&self) -> Option<Duration> {
+        Some(self.time_limit?.saturating_sub(self.timing.started().elapsed()))
+    }
+
     /// Launches the next agents, so many at most, and returns when all have been acknowledged.
     pub async fn run(
         &self,

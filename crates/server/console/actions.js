@@ -1,6 +1,6 @@
 // The buttons that retry and cancel a batch or one launch. Each asks before it acts.
 
-import { fill, h } from "./dom.js";
+import { fill, h, prose } from "./dom.js";
 import { pause } from "./feed.js";
 import { plural } from "./format.js";
 import { Silence, get, me, post } from "./session.js";
@@ -86,7 +86,7 @@ export class Actions {
 
   async #retry(type) {
     const { retried, refused, refusals, error } = await post(["batches", this.#batch, "retry"], { id: this.#id, error: type });
-    const reasons = refusals.slice(0, REFUSALS_SHOWN_MAX).map(({ id, reason }) => ` ${id}: ${reason}.`);
+    const reasons = refusals.slice(0, REFUSALS_SHOWN_MAX).map(({ id, reason }) => [` ${id}: `, prose(`${reason}.`)]);
     return [
       `${plural(retried, "launch", "launches")} retried. `,
       refused > 0 && h("span.error", `${plural(refused, "stays", "stay")} held.`, reasons),
@@ -122,11 +122,11 @@ export class Actions {
       const { type } = launch.outcome.error;
       return type === "Cancelled" ? "Cancelled." : `The launch has ended with ${type}.`;
     }
-    return "Whatever had not ended is cancelled. Agents may still run their `finally` blocks.";
+    return prose("Whatever had not ended is cancelled. Agents may still run their `finally` blocks.");
   }
 }
 
 function complaint(error) {
   const text = error instanceof Silence ? "The node did not answer, so it may have been done or not" : error.message;
-  return h("span.error", `${text}.`);
+  return h("span.error", prose(`${text}.`));
 }

@@ -2,7 +2,7 @@
 // A launch that has ended shows its outcome, and a failed one the stack that it failed with.
 
 import { Actions } from "./actions.js";
-import { badge, card, empty, facts, fill, h, table } from "./dom.js";
+import { badge, card, empty, facts, fill, h, prose, table } from "./dom.js";
 import { UNKNOWN, bytes, count, jsonAt, plural } from "./format.js";
 import { statusBadge } from "./launches.js";
 import { address, batchLink } from "./links.js";
@@ -57,7 +57,7 @@ export function agentPage({ batch, id, agent }, watch) {
       feed.data = null;
       fill(status);
       actions.show({ isOver: true });
-      return fill(body, h("section.card", empty(feed.error.message)));
+      return fill(body, h("section.card", empty(prose(feed.error.message))));
     }
     launch = feed.data;
     if (hasEnded(launch) && launch.unreachable.length === 0) feed.stop();
@@ -238,7 +238,7 @@ function failedAgents(failures, unlisted) {
 
 function report({ agent, error, place, state }) {
   const aside = agent && h("span.soft", `agent ${agent}`);
-  const help = error.help && h("p.help", h("b", "Help: "), error.help);
+  const help = error.help && h("p.help", h("b", "Help: "), prose(error.help));
   // An outcome has no `agent`, and its frames are shown as a stack.
   const frames = agent === undefined ? [] : (state?.frames ?? []);
   const unfolding = (frame) => h("details.variables", h("summary", `Variables of ${frame.function}`), variables(frame));
@@ -247,7 +247,7 @@ function report({ agent, error, place, state }) {
 
 function block(text) {
   const isCut = text.length > TEXT_CHARACTERS_MAX;
-  const rest = isCut && h("i", "\n… `waypoint results` prints the whole.");
+  const rest = isCut && h("i", prose("\n… `waypoint results` prints the whole."));
   return h("pre.block", { tabindex: 0 }, text.slice(0, TEXT_CHARACTERS_MAX), rest);
 }
 

@@ -2,11 +2,26 @@
 // policy makes the browser refuse `innerHTML`, so nothing that an agent says can become markup.
 
 const SVG = "http://www.w3.org/2000/svg";
+const RIGHT_TO_LEFT = String.raw`[\u0590-\u08ff\u200f\ufb1d-\ufdff\ufe70-\ufefc\u{10800}-\u{10fff}\u{1e800}-\u{1efff}]`;
+/** Such words with the spaces between them, or one character that would turn round the text after it. */
+const TURNING = new RegExp(String.raw`(${RIGHT_TO_LEFT}(?:[ \u200c\u200d]*${RIGHT_TO_LEFT})*|[\u202a-\u202e\u2066-\u2069])`, "u");
 
 /** `h("a.quiet", {href}, "text")`. Children that are null or false are left out. */
 export function h(selector, ...contents) {
   const [tag, ...classes] = selector.split(".");
-  return build(document.createElement(tag), classes, contents);
+  const isCode = tag === "code" || tag === "pre";
+  return build(document.createElement(tag), classes, isCode ? contents.map(inOrder) : contents);
+}
+
+/** For a value or a line of code: right-to-left words read as they should, and move no quote, comma or number. */
+export function inOrder(text) {
+  if (typeof text !== "string") return text;
+  return text.split(TURNING).flatMap((piece, at) => (at % 2 === 1 ? [h("bdi", piece)] : piece ? [piece] : []));
+}
+
+/** For Waypoint's own messages, which put commands and names in backticks. */
+export function prose(text) {
+  return text.split(/`([^`]+)`/).map((piece, at) => (at % 2 === 1 ? h("code", piece) : piece));
 }
 
 export function svg(selector, ...contents) {

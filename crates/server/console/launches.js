@@ -1,9 +1,9 @@
 // A batch's launches that have ended or are held, filtered. Reading outcomes is real work for the cluster, so
 // the first list must be asked for, goes only so far, and is refreshed sparingly.
 
-import { badge, card, empty, fill, h, table } from "./dom.js";
+import { badge, card, empty, fill, h, inOrder, prose, table } from "./dom.js";
 import { count } from "./format.js";
-import { launchLink } from "./links.js";
+import { amend, launchLink } from "./links.js";
 import { readLines } from "./session.js";
 
 const STATUS_TONES = { running: "plain", held: "warn", done: "good", failed: "bad" };
@@ -25,20 +25,27 @@ export class Launches {
   #note = h("div");
   #body = h("div.scroll", empty("Lists the launches that have ended or are held."));
   #counts = null;
+  #whenFollowed = null;
   /** The newest reading: its filter, the batch's counts when it began, and its times. */
   #reading = null;
 
-  constructor(batch) {
+  /** The address keeps the filter, so that Back brings the list back. */
+  constructor(batch, { status: wanted, filter = "" }) {
     this.#batch = batch;
-    const statuses = ["any", "held", "failed", "done"].map((name) => h("option", name));
+    const statuses = ["any", "held", "failed", "done"].map((name) => h("option", { selected: name === wanted && "" }, name));
     const status = h("select", { "aria-label": "Status" }, statuses);
-    const words = h("input", { type: "search", "aria-label": "Filter", placeholder: "Id, error or place" });
-    const submit = (event) => {
-      event.preventDefault();
+    const words = h("input", { type: "search", "aria-label": "Filter", placeholder: "Id, error or place", value: filter });
+    const show = () => {
       this.#button.disabled = true;
       fill(this.#body, empty("Reading…"));
       this.#read([status.value, words.value.trim()]);
     };
+    const submit = (event) => {
+      event.preventDefault();
+      amend({ status: status.value, filter: words.value.trim() || undefined });
+      show();
+    };
+    if (wanted || filter) this.#whenFollowed = show;
     const form = h("form.actions", { submit }, status, words, this.#button);
     this.element = card(".launches", "Launches", form, this.#note, this.#body);
   }
@@ -46,7 +53,7 @@ export class Launches {
   /** Takes the batch's newest progress, if it has any, and reads a list again if that or any of the other `signs` has changed. */
   follow(progress, ...signs) {
     this.#counts = JSON.stringify([progress?.held, progress?.done, progress?.failed, signs]);
-    if (!this.#reading) return;
+    if (!this.#reading) return this.#whenFollowed?.();
     const { filter, counts, atMs, nextAtMs } = this.#reading;
     const hasChanged = counts !== this.#counts;
     const isOld = progress?.held > 0 && performance.now() - atMs > HELD_EVERY_MS;
@@ -57,7 +64,7 @@ export class Launches {
   async #read(filter) {
     const reading = { filter, counts: this.#counts, atMs: performance.now(), nextAtMs: Infinity };
     this.#reading = reading;
-    const shown = await list(this.#batch, ...filter).catch(({ message }) => h("p.error", message));
+    const shown = await list(this.#batch, ...filter).catch(({ message }) => h("p.error", prose(message)));
     if (reading !== this.#reading) return;
     reading.nextAtMs = performance.now() + PAUSE_PER_READ * (performance.now() - reading.atMs);
     if (reading.counts === this.#counts) fill(this.#note);
@@ -75,8 +82,8 @@ async function list(batch, wanted, words) {
     return ++read < READ_MAX && rows.length < LISTED_MAX;
   });
   return [
-    problem && h("p.error", `The list may lack some: ${problem.message}.`),
-    !isWhole && h("p.soft", `Only the first ${count(read)} were looked at. \`waypoint results\` gives them all.`),
+    problem && h("p.error", prose(`The list may lack some: ${problem.message}.`)),
+    !isWhole && h("p.soft", prose(`Only the first ${count(read)} were looked at. \`waypoint results\` gives them all.`)),
     rows.length > 0 ? table(["Launch", "Status", "Error", "Place"], rows) : empty("None matches."),
   ];
 }
@@ -90,7 +97,7 @@ function hasStatus({ status, failures }, wanted) {
 function matching(batch, { id, status, error, place, failures }, words) {
   const reports = [{ error, place }, ...failures].filter((report) => report.error);
   const causes = reports.map((report) => [`${report.error.type}: ${report.error.message}`, report.place ?? ""]);
-  const found = [...causes, ["", ""]].filter((texts) => [id, ...texts].some((text) => text.includes(words)));
-  const row = ([cause, where]) => [launchLink(batch, id), statusBadge(status, failures), h("span.clipped", { title: cause }, cause), where];
+  const found = [...causes, ["", ""]].filter((texts) => [id, ...texts].some((text) => text.toLowerCase().includes(words.toLowerCase())));
+  const row = ([cause, where]) => [launchLink(batch, id), statusBadge(status, failures), h("span.clipped", { title: cause }, inOrder(cause)), where];
   return found.slice(0, 1).map(row);
 }

@@ -4,7 +4,7 @@
 // returns its elements, and fills them as answers come. Leaving the page stops its feeds.
 
 import { agentPage } from "./agent.js";
-import { h } from "./dom.js";
+import { h, prose } from "./dom.js";
 import { Feed } from "./feed.js";
 import { address, amend, here } from "./links.js";
 import { learnNodes, showNotices } from "./notices.js";
@@ -109,7 +109,7 @@ function showSignIn(complaint) {
     h("h1", "Sign in"),
     h("p.soft", help, " An owner's token shows that owner's batches."),
     input,
-    complaint && h(complaint === SIGNED_OUT ? "p" : "p.error", { role: "alert" }, complaint),
+    complaint && h(complaint === SIGNED_OUT ? "p" : "p.error", { role: "alert" }, prose(complaint)),
     h("button.primary", "Open the console"),
     others,
   );

@@ -1,6 +1,6 @@
 // Says how far the page can be trusted: whether it is live, partial or stale, and why.
 
-import { badge, fill, h } from "./dom.js";
+import { badge, fill, h, prose } from "./dom.js";
 import { clock, duration, names } from "./format.js";
 import { headline } from "./headline.js";
 import { Silence, get, onwardPass, signOutEverywhere } from "./session.js";
@@ -45,11 +45,11 @@ export function showNotices(feeds) {
 
   let notice = null;
   if (isSilent) notice = ["bad", `${thisNode()} does not answer.`, age, otherNodes()];
-  else if (refusals.length > 0) notice = ["bad", "Cannot refresh:", `${refusals[0].message}.`, age];
+  else if (refusals.length > 0) notice = ["bad", "Cannot refresh:", prose(`${refusals[0].message}.`), age];
   else if (trouble) notice = [...trouble, gaps.join(" ")];
   else if (gaps.length > 0) notice = ["warn", "This view is partial.", gaps.join(" ")];
   const [tone, title, ...rest] = notice ?? [];
-  const element = notice && h(`p.notice.${tone}`, h("b", title), " ", rest);
+  const element = notice && h(`p.notice.${tone}`, h("b", prose(title)), " ", rest);
   fill(document.querySelector("#notices"), element);
 
   let state = answered.some((feed) => !feed.isStopped) && badge("good", "Live");

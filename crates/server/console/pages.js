@@ -55,11 +55,11 @@ export function overviewPage(_fields, watch) {
   ];
 }
 
-export function batchPage({ batch }, watch) {
+export function batchPage({ batch, ...fields }, watch) {
   const progress = new Progress();
   const failures = loading(".failures", "Failures");
   const actions = new Actions(batch);
-  const launches = new Launches(batch);
+  const launches = new Launches(batch, fields);
   failures.onclick = ({ target }) => {
     if (target.dataset.error) actions.propose({ action: "retry", error: target.dataset.error });
   };

@@ -2,15 +2,16 @@
 //
 // The cluster knows only of launches that it has acknowledged, and a long batch is launched as it
 // runs. So the whole is taken from a name that ends in `-of-N`, or from the reader. Without either,
-// no share and no time left are shown while there may be more launches.
+// no share is shown while there may be more launches, and no time left unless the name ends in
+// `-for-Ns`, which says for how long they come.
 
 import { badge, card, empty, facts, fill, h, svg, table } from "./dom.js";
 import { UNKNOWN, atLeast, clock, count, duration } from "./format.js";
 import { batchLink } from "./links.js";
 
-/** The pace is taken over this long, once the page has watched for the shorter time. */
 const PACE_WINDOW_MS = 60_000;
-const PACE_WINDOW_MIN_MS = 10_000;
+/** A pace no longer holds once so many launches should have ended, and none has. */
+const OVERDUE_MAX = 5;
 const LAUNCHING_WINDOW_MS = 15_000;
 const LISTED_MAX = 100;
 
@@ -18,7 +19,7 @@ const LISTED_MAX = 100;
 export class Progress {
   element = card(".progress", "Progress", null, empty("Loading…"));
   #name = null;
-  /** Complete answers only, oldest first. */
+  /** The answers since the last partial one, oldest first. */
   #seen = [];
 
   show(batch, isPartial) {
@@ -26,9 +27,10 @@ export class Progress {
       const none = isPartial ? "No batch at the places that answered." : "Nothing has been launched.";
       return fill(this.element, h("header", h("h2", "Progress")), empty(none));
     }
-    if (!isPartial) this.#remember(batch);
+    if (isPartial) this.#seen = [];
+    else this.#remember(batch);
     const isLaunching = this.#isLaunching(batch);
-    const asksForSize = (isLaunching || batch.launchers_stopped > 0) && !namedSize(batch);
+    const asksForSize = (isLaunching || batch.launchers_stopped > 0) && !namedSize(batch) && !namedSeconds(batch);
     const left = isPartial ? [h("b", UNKNOWN), "some places do not answer"] : this.#left(batch);
     fill(
       this.element,
@@ -70,30 +72,38 @@ export class Progress {
       return [h("b", "Ended"), `at ${clock(1000 * (batch.began + batch.seconds))}`];
     }
     if (!isSizeKnown(batch, false, isLaunching)) {
+      const seconds = namedSeconds(batch) - batch.seconds;
+      if (seconds > 0) return estimate(seconds, "of launching left");
       return [h("b", "No estimate"), "an unknown number of launches are still coming"];
     }
-    const { perSecond, isAverage } = this.#pace(batch);
-    const seconds = Math.ceil((expected(batch) - ended(batch) - batch.held) / perSecond);
+    if (this.#seen.length < 2) return [h("b", "Measuring"), "the pace"];
+    const seconds = (expected(batch) - ended(batch) - batch.held) / this.#pace(batch);
     if (!Number.isFinite(seconds)) return [h("b", "No estimate"), "no launch has ended lately"];
-    const until = `left, until about ${clock(Date.now() + 1000 * seconds).slice(0, 5)}`;
-    return [h("b", duration(seconds)), isAverage ? "left, at its average pace" : until];
+    return estimate(seconds, "left at this pace");
   }
 
+  /** Launches a second. The recent pace flatters a batch that catches up, and the average one whose quick part is over. */
   #pace(batch) {
-    const spanMs = Date.now() - this.#seen[0].at;
-    const isAverage = spanMs < PACE_WINDOW_MIN_MS;
-    const lately = (1000 * (ended(batch) - ended(this.#seen[0]))) / spanMs;
-    return { perSecond: isAverage ? ended(batch) / batch.seconds : lately, isAverage };
+    const secondsSince = ({ at }) => (Date.now() - at) / 1000;
+    const lately = (ended(batch) - ended(this.#seen[0])) / secondsSince(this.#seen[0]);
+    const pace = Math.max(0, Math.min(lately, ended(batch) / batch.seconds));
+    const unchanged = this.#seen.find((seen) => ended(seen) === ended(batch));
+    return pace * secondsSince(unchanged) < OVERDUE_MAX ? pace : 0;
   }
 }
 
-/** Those that run come first, and then the newest. */
+function estimate(seconds, what) {
+  const until = clock(Date.now() + 1000 * seconds).slice(0, 5);
+  return [h("b", duration(Math.ceil(seconds))), `${what}, until about ${until}`];
+}
+
+/** Those that run or are being launched come first, the largest in front, and then the newest. */
 export function byInterest(batches) {
-  const isRunning = (batch) => batch.running > 0;
+  const isActive = (batch) => batch.running + batch.launchers_sending > 0;
   return batches.toSorted(
     (one, other) =>
-      isRunning(other) - isRunning(one) ||
-      (isRunning(one) ? other.acknowledged - one.acknowledged : other.began - one.began),
+      isActive(other) - isActive(one) ||
+      (isActive(one) ? other.acknowledged - one.acknowledged : other.began - one.began),
   );
 }
 
@@ -120,6 +130,10 @@ function ended(batch) {
 
 function namedSize(batch) {
   return Number(batch.name.match(/-of-(\d{1,12})$/)?.[1] ?? 0);
+}
+
+function namedSeconds(batch) {
+  return Number(batch.name.match(/-for-(\d{1,10})s$/)?.[1] ?? 0);
 }
 
 function givenSize(batch) {

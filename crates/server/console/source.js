@@ -1,6 +1,6 @@
 // A Python file, coloured, with the lines of a stack marked.
 
-import { h } from "./dom.js";
+import { h, inOrder } from "./dom.js";
 
 /** On each side of the current line. A generated file can have a million. */
 const LINES_AROUND_MAX = 1000;
@@ -27,7 +27,7 @@ export function listing(text, current, callers) {
     const number = first + offset;
     const mark = number === current ? ".current" : callers.includes(number) ? ".caller" : "";
     const attributes = { "data-line": number, "aria-current": number === current && "location" };
-    const code = pieces.map(([kind, piece]) => (kind ? h(`span.${kind}`, piece) : piece));
+    const code = pieces.map(([kind, piece]) => (kind ? h(`span.${kind}`, inOrder(piece)) : inOrder(piece)));
     return h(`div.line${mark}`, attributes, h("code", code));
   });
 }

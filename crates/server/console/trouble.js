@@ -1,6 +1,6 @@
 // What needs a look: the longest waits by cause, and the launches that have failed.
 
-import { badge, empty, h, table } from "./dom.js";
+import { badge, empty, h, inOrder, prose, table } from "./dom.js";
 import { atLeast, count, duration, plural, sum } from "./format.js";
 import { batchLink, launchLink } from "./links.js";
 
@@ -27,7 +27,7 @@ function shortageLine({ node, lacks, places }) {
 
 function waitRow({ title, count: agents, wait, needs_attention, advice, examples }, isPartial) {
   return [
-    [h(needs_attention ? "b.attention" : "span", title), advice && h("p.soft.advice", advice)],
+    [h(needs_attention ? "b.attention" : "span", title), advice && h("p.soft.advice", prose(advice))],
     atLeast(agents, isPartial),
     `${wait.at_least ? "≥ " : ""}${duration(wait.seconds)}`,
     h("div.examples", examples.slice(0, EXAMPLES_MAX).map(({ batch, id }) => launchLink(batch, id))),
@@ -51,7 +51,7 @@ export function failuresPanel({ groups, unlisted, unreachable }, mayRetry) {
 }
 
 function causeRow({ batch, type, file, line, held, failed, failed_children, example }, isPartial, mayRetry) {
-  const error = h("span.clipped", { title: `${type}: ${example.message}` }, h("b", type), " ", example.message);
+  const error = h("span.clipped", { title: `${type}: ${example.message}` }, h("b", type), " ", inOrder(example.message));
   const retry = held > 0 && type !== OTHER_CAUSES && h("button.link", { "data-error": type }, `Retry each ${type}`);
   return [
     [error, file && h("p.soft.advice", `${file}:${line}`)],
