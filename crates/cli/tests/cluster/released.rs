@@ -123,13 +123,16 @@ impl Saved {
         let (listener, requests) =
             (TcpListener::bind(("127.0.0.1", port)).unwrap(), Requests::default());
         listener.set_nonblocking(true).unwrap();
-        wait_until("both calls arrive", || {
+        let arrived = poll(|| {
             while let Ok((stream, _)) = listener.accept() {
                 let requests = requests.clone();
                 std::thread::spawn(move || answer(&stream, &requests));
             }
-            requests.lock().unwrap().len() == 2
+            (requests.lock().unwrap().len() == 2).then_some(())
         });
+        let outcomes = || self.cluster.run(&["results", "calling"], "");
+        assert!(arrived.is_some(), "only {requests:?} arrived: {:?}", outcomes());
+        assert!(requests.lock().unwrap().values().all(|keys| keys.len() == 1), "{requests:?}");
     }
 
     fn check(&self) {

@@ -106,10 +106,28 @@ fn a_call_that_never_left_waits_through_failovers_and_a_late_report_cannot_free_
     let probe = world.next_exchange();
     assert!(matches!(probe.task, Task::Probe));
     world.fail_over(A);
+    let probe = world.next_exchange();
+    world.report(&probe, AttemptResult::Reachable);
     let second = world.next_exchange();
     world.report(&first, refused);
     world.pass(10.0);
     assert!(world.exchanges.is_empty());
+    world.report(&second, created());
+    assert_eq!(result(&world.finish()), 201);
+}
+
+#[test]
+fn no_crash_puts_in_doubt_a_call_that_waits_for_its_service() {
+    let mut world = calling(false, POSTER);
+    let first = world.next_exchange();
+    world.report(&first, AttemptResult::Unreachable("no".into()));
+    for _ in 0..3 {
+        assert!(matches!(world.next_exchange().task, Task::Probe));
+        world.fail_over(A);
+    }
+    let probe = world.next_exchange();
+    world.report(&probe, AttemptResult::Reachable);
+    let second = world.next_exchange();
     world.report(&second, created());
     assert_eq!(result(&world.finish()), 201);
 }

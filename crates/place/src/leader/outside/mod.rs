@@ -14,7 +14,8 @@
 //! | gets no answer | It is tried again if it is a `GET` or the service is idempotent. Otherwise it raises `InDoubt`. |
 //! | was marked by an earlier leader | It counts as unanswered once its host has stopped saying that it is under way. |
 //!
-//! So a change of leader puts nothing in doubt, unless the old leader's node is dead, frozen or cut off.
+//! So a change of leader puts nothing in doubt, unless the old leader's node is dead, frozen or cut off. A new leader
+//! probes before it marks a call that it has inherited, so no crash puts in doubt a call that waits out an outage.
 //! A call on a database needs no marks, because the database can be asked (`slots.rs`).
 //!
 //! An attempt stays its leader's until the request or the commit is sent. `withdraw.rs` takes back those that nobody wants.
@@ -230,9 +231,21 @@ impl Leader {
                 .insert(id, Tracked { identity, stage: Stage::Queued, failures: 0 });
             match pending.mark {
                 Some(_) => self.dispatcher.set_stage(id, Stage::inherited(context, false)),
+                None if id < self.dispatcher.first_own => self.queue_inherited(context.now, id),
                 None => self.queue_call(id),
             }
         }
+    }
+
+    /// An earlier leader may have found the service down. Marking the call to learn that again would let a crash put it in doubt.
+    fn queue_inherited(&mut self, now: Moment, id: CallId) {
+        let Pending { call, has_left, .. } = self.pending(id);
+        let identity = self.dispatcher.calls[&id].identity;
+        let bound = self.bound(&call.resource, identity);
+        if call.needs_marks() && !has_left && bound.is_some_and(|it| !it.binding.is_idempotent) {
+            self.dispatcher.lane(identity).require_probe(now);
+        }
+        self.queue_call(id);
     }
 
     fn queue_call(&mut self, id: CallId) {

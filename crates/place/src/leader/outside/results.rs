@@ -57,7 +57,10 @@ impl Leader {
             AttemptResult::Aborted(_) => self.back_off(context, id),
             AttemptResult::Unreachable(_) | AttemptResult::Reachable | AttemptResult::Fenced(_) => {
                 self.unmark(id, false);
-                self.queue_call(id);
+                match is_own {
+                    true => self.queue_call(id),
+                    false => self.queue_inherited(context.now, id),
+                }
             }
         }
         Ok(())
