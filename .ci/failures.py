@@ -1,7 +1,9 @@
 """Picks the failing tests and their messages out of a stage's log."""
 
 import re
+import time
 from collections.abc import Iterator
+from pathlib import Path
 
 LINE_CHARACTERS_MAX = 400
 MESSAGE_LINES_MAX = 8
@@ -14,6 +16,25 @@ PANIC = re.compile(
     r"(?ms)^thread '[^\n]* (panicked at .*?)(?=^stack backtrace:|^note: run with|\Z)"
 )
 NOISE = re.compile(r"\s*$|test .* \.\.\. (ok|ignored.*)$|\S+ \(\d+ s\) holds")
+# As `cargo test`, and then the cases, announce one.
+FAILURE = re.compile(r"(?m)^test (\S+) \.\.\. FAILED$|^(\S+) \(\d+ s\) FAILS")
+
+
+class Watch:
+    """Notes when each failure appears in a growing log, on the monotonic clock."""
+
+    def __init__(self, log: Path) -> None:
+        self._log = log
+        self._read_bytes = 0
+        self.times: dict[str, float] = {}
+
+    def look(self) -> None:
+        with open(self._log, "rb") as log:
+            log.seek(self._read_bytes)
+            lines, newline, _ = log.read().rpartition(b"\n")
+        self._read_bytes += len(lines + newline)
+        for test, case in FAILURE.findall(lines.decode(errors="replace")):
+            self.times[test or case] = time.monotonic()
 
 
 def excerpt(log: str) -> list[str]:

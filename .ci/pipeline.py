@@ -12,11 +12,14 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import failures
+from starvation import Monitor
 
 CORES = len(os.sched_getaffinity(0))
 POLL_EVERY_S = 0.2
 GRACE_S = 10
 FAILURE_LINES = 60
+# Most waits of a test of real processes give up within this time.
+LOOK_BACK_S = 180
 SUMMARY = re.compile(r"test result: \w+\. [1-9]|test .*FAILED")
 
 
@@ -57,6 +60,8 @@ class Pipeline:
         self._started_s: dict[str, float] = {}
         self._took_s: dict[str, float] = {}
         self._cpu_s: dict[str, float] = {}
+        self._monitor = Monitor()
+        self._failures: dict[str, failures.Watch] = {}
 
     def run(self) -> bool:
         self._logs.mkdir(parents=True, exist_ok=True)
@@ -75,6 +80,7 @@ class Pipeline:
 
     def _advance(self, stage: Stage) -> None:
         if process := self._running.get(stage.name):
+            self._failures[stage.name].look()
             cpu_s_before = _cpu_s_of_ended_children()
             if process.poll() is not None:
                 self._cpu_s[stage.name] = _cpu_s_of_ended_children() - cpu_s_before
@@ -100,9 +106,11 @@ class Pipeline:
                 command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=0
             )
         self._started_s[stage.name] = self._now_s()
+        self._failures[stage.name] = failures.Watch(self._log(stage.name))
 
     def _finish(self, name: str, passed: bool) -> None:
         _signal_group(self._running.pop(name), signal.SIGKILL)
+        self._failures[name].look()
         self._verdicts[name] = Verdict.PASSED if passed else Verdict.FAILED
         self._took_s[name] = self._now_s() - self._started_s[name]
         self._say(f"{name} {self._verdicts[name].value} in {_clock(self._took_s[name])}")
@@ -129,12 +137,25 @@ class Pipeline:
             if verdict == Verdict.FAILED:
                 troubles.append(f"{name} FAILED. See {self._log(name)}")
                 log = self._log(name).read_text(errors="replace")
-                troubles += [f"    {line}" for line in failures.excerpt(log)]
+                excerpt = failures.excerpt(log)
+                troubles += [f"    {line}" for line in excerpt + self._starvation(name, excerpt)]
             elif verdict == Verdict.BLOCKED:
                 troubles.insert(0, f"{name} was NOT RUN.")
         print(f"\nIt took {_clock(self._now_s())} on {CORES} cores. The logs are in {self._logs}.")
         print("\n".join(troubles) or "Every stage passed.")
         return not troubles
+
+    def _starvation(self, name: str, excerpt: list[str]) -> list[str]:
+        """How long processes waited before each failure of real processes that the excerpt names."""
+        if not self._stages[name].cores:
+            return []
+        began = self._began + self._started_s[name]
+        windows = {
+            test: (max(began, at - LOOK_BACK_S), at)
+            for test, at in self._failures[name].times.items()
+            if any(test in line for line in excerpt)
+        } or {name: (began, began + self._took_s[name])}
+        return [f"{test} failed: {self._monitor.describe(*it)}" for test, it in windows.items()]
 
     def _log(self, name: str) -> Path:
         return self._logs / f"{name}.log"

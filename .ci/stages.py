@@ -25,6 +25,8 @@ HARNESS_RUNS = {
 }
 # The history of `calm` is also falsified, to show that each judge can fail.
 PROMISE_PROFILES = ("calm", "requests", "power", "losses")
+# Nothing here starts a node or depends on a clock, so a busy machine cannot fail it.
+QUICK = ["format", "lint-python", "patches", "promise-list", "clippy", "test-sim", "test-rest"]
 # The other crates whose tests are the first to notice a mistake in each crate.
 TESTED_THROUGH = {
     "compiler": ["conformance"],
@@ -163,13 +165,16 @@ def main() -> int:
     only = f"run only these, and what they need: {', '.join(stages)}"
     parser.add_argument("names", nargs="*", metavar="STAGE", help=only)
     parser.add_argument("--crate", choices=crates, help="run what a change to this crate needs")
+    parser.add_argument("--quick", action="store_true", help=f"run only {', '.join(QUICK)}")
     options = parser.parse_args()
     if unknown := set(options.names) - stages.keys():
         parser.error(f"there is no stage {min(unknown)}. The stages are {', '.join(stages)}.")
-    if options.crate and options.names:
-        parser.error("name either stages or a crate")
+    if sum(map(bool, (options.crate, options.names, options.quick))) > 1:
+        parser.error("give only one of stages, --crate and --quick")
     if options.crate:
         chosen = stages_for_crate(options.crate, stages)
+    elif options.quick:
+        chosen = with_needs(QUICK, stages)
     else:
         chosen = with_needs(options.names or list(stages), stages)
         # Its caches take gigabytes, and nothing is built twice.
