@@ -1,6 +1,7 @@
 //! What the tests of this crate share: the corpus of programs, and the ways to run one.
 //!
 //! - `tests/language.rs` holds the language to CPython's output.
+//! - `tests/launched.rs` does so for the results of whole launches.
 //! - `tests/tiers.rs` holds the fast tier to the general path.
 //! - `tests/agents/` runs agents that move, on a host in which nothing fails.
 //! - `tests/pinned.rs` wakes an agent that an earlier binary saved.
