@@ -71,19 +71,20 @@ impl Client {
             timeout(REFRESH_TIMEOUT, async { while tries.next().await == Some(false) {} }).await;
     }
 
-    async fn confirmed_map(&self) -> Result<ClusterMap> {
+    async fn map_that_is(&self, quality: &str) -> Result<ClusterMap> {
         let mut request = Request::new(Method::GET, &["map"]);
-        request.path += "?current=true";
+        request.path += &format!("?{quality}=true");
         self.call(&mut Route::anywhere(), &request).await
     }
 
-    /// The map that the metadata group confirms, if that is behind the client's own. The cluster has then gone on from
-    /// old disks, and the client's map is from the history that it has abandoned.
+    /// The metadata group's own map, if that is behind the client's. The cluster has then gone on from old disks,
+    /// and the client's map is from the history that it has abandoned. No other node's map could show that, because
+    /// an edit may still be on its way there.
     pub async fn map_if_put_back(&self) -> Option<ClusterMap> {
         let own = self.nodes.map_cache();
-        let confirmed = timeout(REFRESH_TIMEOUT, self.confirmed_map()).await.ok()?.ok()?;
-        (confirmed.version < own.map.version || confirmed.nodes.len() < own.map.nodes.len())
-            .then_some(confirmed)
+        let latest = timeout(REFRESH_TIMEOUT, self.map_that_is("latest")).await.ok()?.ok()?;
+        (latest.version < own.map.version || latest.nodes.len() < own.map.nodes.len())
+            .then_some(latest)
     }
 
     /// A directory that shows every change to the places that was complete before this call. It waits
@@ -91,7 +92,7 @@ impl Client {
     pub(crate) async fn current_directory(&self) -> Result<Arc<Directory>> {
         for _ in 0..DISAGREEMENTS_MAX {
             let before = self.nodes.map_cache();
-            let confirmed = MapCache::new(self.confirmed_map().await?)?;
+            let confirmed = MapCache::new(self.map_that_is("current").await?)?;
             let agrees = confirmed.listings().eq(before.listings());
             self.nodes.adopt(confirmed);
             if agrees || !Arc::ptr_eq(&before, &self.nodes.map_cache()) {

@@ -12,7 +12,9 @@ use utoipa::IntoParams;
 use waypoint_api::{
     Capacity, Code, Condition, Identity, NodeStatus, PlaceStatus, Problem, Status, Totals, Usage,
 };
-use waypoint_node::{ClusterMap, Counters, LedPlace, METADATA_GROUP, NodeId, Request, Response};
+use waypoint_node::{
+    ClusterMap, Counters, Edit, LedPlace, METADATA_GROUP, NodeId, Request, Response,
+};
 use waypoint_place::{Command, PlaceId, SessionId, Standing};
 
 use super::body::{Done, Payload, done, json};
@@ -56,6 +58,9 @@ pub struct MapOptions {
     /// Wait only until it lists every place whose addition has been confirmed, which any one place can show.
     #[serde(default)]
     complete: bool,
+    /// Wait for the metadata group's own copy, which has every confirmed edit. `current` may lack a new node.
+    #[serde(default)]
+    latest: bool,
 }
 
 /// Read this node's copy of the cluster map.
@@ -64,7 +69,9 @@ pub struct MapOptions {
 #[utoipa::path(get, path = "/v1/map", operation_id = "get_map",
     tag = "cluster", params(MapOptions), responses((status = OK, body = Map)))]
 pub async fn map(call: Call, options: Query<MapOptions>) -> Answered {
-    if options.current {
+    if options.latest {
+        call.edit_map(Edit::Nothing).await?;
+    } else if options.current {
         call.current_directory().await?;
     } else if options.complete {
         call.hear_from_any_place().await?;
