@@ -24,7 +24,7 @@ HARNESS_RUNS = {
     4: ("--nodes 5 --places 20 --fanouts 2", 8),
 }
 # The history of `calm` is also falsified, to show that each judge can fail.
-PROMISE_PROFILES = ("calm", "requests", "power", "losses")
+PROMISE_PROFILES = ("calm", "requests", "churn", "power", "losses")
 # Nothing here starts a node or depends on a clock, so a busy machine cannot fail it.
 QUICK = ["format", "lint-python", "patches", "promise-list", "clippy", "test-sim", "test-rest"]
 # The other crates whose tests are the first to notice a mistake in each crate.
@@ -96,6 +96,8 @@ def all_stages() -> Iterator[Stage]:
         yield on_debug_build(f"harness-{seed}", f"{run} --seed {seed} {flags}", cores=cores)
     disks = as_root(f"{cargo_test('nodes')} -- --ignored warnings::")
     yield on_debug_build("disks", disks, "tools")
+    waves = f"{cargo_test('nodes')} -- --ignored full_size_waves_do_not_grow"
+    yield on_debug_build("waves", waves)
     yield promises()
 
     for share in ("sim", "rest"):

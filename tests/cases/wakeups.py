@@ -53,7 +53,7 @@ def wake_together(kind, count=400, fails_over=False):
             hosts.attempt("results", "b", "--wait", timeout_s=180)
         hosts.load("scratch", [(place, "open", 1) for place in hosts.places])
         if kind in ("retry", "cancel"):
-            hosts.attempt(kind, "b", timeout_s=180 if kind == "retry" else None)
+            hosts.attempt(kind, "b")
         if fails_over:
             wait_for_total(hosts, "awake", 1)
             hosts.kill("n0")

@@ -101,7 +101,8 @@ PROFILES = {
     | {"known_limits": ["disk_hung", "disk_full", "disk_damaged"], "power_cuts": True, "nodes": 4},
     "known-clients": KNOWN | {"known_limits": ["commands_beside_a_mute_node"], "nodes": 3},
     "known-bookmark": KNOWN | {"known_limits": ["restart_beside_a_death"]},
-    "known-halt": KNOWN | {"known_limits": ["two_disks_missing"], "nodes": 3},
+    "known-halt": KNOWN
+    | {"known_limits": ["two_disks_missing"], "nodes": 3, "has_extra_loads": True},
     # The requests behind past bugs, under the usual faults, and under many short ones.
     "requests": REQUESTS,
     "rapid-requests": REQUESTS
@@ -233,7 +234,8 @@ PROFILES = {
     | {"always": ["retire", "retire", "add_place", "add_place"], "acts": DISKS + PLACES},
     # Places are declared lost, among everything else.
     "losses": BRISK
-    | {"nodes": 7, "always": ["lose_place", "add_place"], "acts": BASE["acts"] + LOSSES},
+    | {"nodes": 7, "always": ["lose_place", "add_place"], "acts": BASE["acts"] + LOSSES}
+    | {"has_extra_loads": True},
     # Backups in every storm. One of them is restored at the end.
     "backups": {
         "always": ["back_up"],

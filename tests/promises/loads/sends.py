@@ -3,6 +3,8 @@
 import itertools
 import json
 
+from nodes import NEVER
+
 from . import batches
 
 
@@ -29,7 +31,9 @@ def keep_running(clerks, stop):
         batch = batches.Batch(nodes, name, "listener.py", [launch])
         if batch.ids:
             for number, value in enumerate(values):
-                if number % 3:
+                # The growth of a lone node may refuse a command after a try that took effect, and only a request can be repeated.
+                may_grow = nodes.settings["nodes"] == 1 and nodes.growth[1] == NEVER
+                if number % 3 and not may_grow:
                     send("send", name, value)
                 else:
                     post_twice(name, number, value)

@@ -8,7 +8,7 @@ use std::time::Instant;
 use serde_json::{Value, json};
 use sysinfo::{Pid, ProcessesToUpdate, System};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, wait_until};
 use crate::storm::{Storm, launches_of, wait_until_nothing_is_left};
 
 const PAIRS: &str = include_str!("programs/pairs.py");
@@ -122,25 +122,25 @@ fn full_size_waves_in_a_storm() {
     println!("five waves, {} kills", storm.kills);
 }
 
-// This repeats a full-size run of journal/decisions/23-mailboxes.md. Its gain over a small run was not
-// measured. It is off for its size. Run it with `--ignored` after a change to references.
 /// No node is killed here, because a new process would hide what the old one had leaked.
 #[test]
-#[ignore = "full size"]
+#[ignore = "it takes minutes: run `.ci/run waves`"]
 fn full_size_waves_do_not_grow_memory_or_disk() {
     let mut cluster = Cluster::start(3, 4);
-    let mut footprints = Vec::new();
-    for number in 1..=5 {
+    let footprints = [1, 2, 3, 4, 5].map(|number| {
         wave(&mut cluster, number, 500, None);
         // A node tidies up when it has been idle for a while.
         std::thread::sleep(std::time::Duration::from_secs(15));
-        let footprint = [memory_bytes(&cluster), disk_bytes(&cluster.directory())];
+        let footprint = (memory_bytes(&cluster), disk_bytes(&cluster.directory()));
         println!("after wave {number}: {footprint:?} bytes of memory and disk");
-        footprints.push(footprint);
-    }
-    for (second, fifth) in footprints[1].into_iter().zip(footprints[4]) {
-        assert!(fifth <= second + second / 10, "{footprints:?}");
-    }
+        footprint
+    });
+    // A busy machine may tidy up later. That must neither raise the bound, nor pass for a leak.
+    let (memory, disk) = (footprints[1].0, footprints[0].1.min(footprints[1].1));
+    assert!(footprints[4].0 <= memory + memory / 10, "{footprints:?}");
+    wait_until("the disks are as small as before", || {
+        disk_bytes(&cluster.directory()) <= disk + disk / 10
+    });
 }
 
 fn memory_bytes(cluster: &Cluster) -> u64 {
