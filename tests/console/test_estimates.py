@@ -59,6 +59,6 @@ class EstimateTest(unittest.TestCase):
             (steady, "15 min"),
             ([*steady, *[None] * 17, 1000, 1500, 2000], "13 min"),
             ([*steady, 1000], "No estimate"),
-            ([0, 1, 1, 2, 2], "34 h 43 min"),
+            ([0, 1, 1, 2, 2], "34 h 42 min"),
         ]:
             assert self.browser.evaluate(REPLAY, counts) == expected

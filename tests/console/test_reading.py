@@ -42,7 +42,7 @@ class ReadingTest(unittest.TestCase):
         self.browser.open(self.cluster.link(batch="monday", id="a"))
         self.browser.wait_for(".variables", "שלום")
         expected = "['{}', '{}', 12, 34]".format("שלום עולם"[::-1], "مرحبا"[::-1])
-        for selector in ".variables dd:has(bdi)", ".line[data-line='4']":
+        for selector in ".variables dl div:last-child dd", ".line[data-line='4']":
             assert expected in self.browser.evaluate(AS_SEEN, selector)
 
     def test_the_filter_ignores_case_and_outlasts_back(self):

@@ -36,7 +36,7 @@ function build(element, classes, contents) {
     if (typeof value === "function") element.addEventListener(name, value);
     else if (isPresent(value)) element.setAttribute(name, value);
   }
-  element.append(...contents.flat(Infinity).filter(isPresent));
+  for (const child of contents.flat(Infinity).filter(isPresent)) element.append(child);
   return element;
 }
 
