@@ -117,6 +117,18 @@ class StoppedPortTest(unittest.TestCase):
         browser.wait_for(".sign-in .error", "its session has ended")
 
 
+class InsecurePageTest(unittest.TestCase):
+    def test_it_works_where_the_browser_has_no_locks(self):
+        cluster, browser = self.enterContext(Cluster(1, 1)), self.enterContext(Browser())
+        browser.devtools("Page.addScriptToEvaluateOnNewDocument", source="delete Navigator.prototype.locks")
+        link = cluster.link()
+        browser.open(link.split("#")[0])
+        browser.wait_for(".sign-in")
+        browser.open(link)
+        browser.wait_for("#freshness", "Live")
+        assert browser.errors() == []
+
+
 class SessionOverTlsTest(SessionTest):
     def setUp(self):
         self.cluster, self.browser = trusting_browser(self, 3, 2)

@@ -47,7 +47,8 @@ export function setSession(given) {
   Object.assign(me, given.identity);
   const { signal } = (lock = new AbortController());
   const released = new Promise((resolve) => signal.addEventListener("abort", resolve));
-  navigator.locks.request(text, { mode: "shared" }, () => released);
+  // A browser has no locks for plain HTTP at a name other than the loopback's. Each tab then signs in by itself.
+  navigator.locks?.request(text, { mode: "shared" }, () => released);
 }
 
 /** A token must not be kept, and a link's pass must not stay good in the history. A typed pass is neither. */
@@ -68,7 +69,7 @@ export function describe({ owner, may_change, label }) {
 
 /** One session for each identity that the open tabs have. */
 export async function openSessions() {
-  const all = (await navigator.locks.query()).held.map(({ name }) => JSON.parse(name));
+  const all = (await navigator.locks?.query())?.held.map(({ name }) => JSON.parse(name)) ?? [];
   return [...new Map(all.map((each) => [JSON.stringify(each.identity), each])).values()];
 }
 
