@@ -43,10 +43,13 @@ fn document() -> Value {
         // OpenAPI has no way to say that a name may have slashes in it.
         document["paths"][route.replace("{*", "{")] = item.take();
     }
-    for (route, item) in entries(&mut json!(super::join(super::probes()).into_openapi())["paths"]) {
+    let mut open = json!(super::join(super::probes()).into_openapi());
+    for (route, item) in entries(&mut open["paths"]) {
         document["paths"][route] = item.take();
     }
-    for (name, schema) in entries(&mut own["components"]["schemas"]) {
+    for (name, schema) in
+        [&mut own, &mut open].into_iter().flat_map(|it| entries(&mut it["components"]["schemas"]))
+    {
         let known = &mut document["components"]["schemas"][name];
         if known.is_null() {
             *known = schema.take();
