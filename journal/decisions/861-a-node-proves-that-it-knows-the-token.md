@@ -7,12 +7,14 @@ With two of three nodes killed, `status` with a second operator's token gave ful
 
 | question | options, of which only the last was built |
 |---|---|
-| What is the proof bound to? | A TLS exporter: Python's `ssl` has none for TLS 1.3, and each connection would need its own proof. The node's name: a local forwarder may lead to any node. **The certificate:** one proof serves all later connections, and the handshake is the challenge. |
+| What is the proof bound to? | A TLS exporter: Python's `ssl` has none for TLS 1.3, and each connection would need its own proof. The node's name: a local forwarder may lead to any node. **The certificate:** one proof serves later connections, and the handshake is the challenge. |
 | Which hash? | SHA-256 is in Python's library, but the map has only the BLAKE3 of a token, so Python needs that in any case. A package would be the client's first dependency, and has a C extension. **Sixty lines of Python,** at 1 ms for a certificate, which a test compares with the nodes' for tokens of up to five chunks. |
 | Drop the roll call? | A removed machine's disk has the hashes of all older tokens, and would then get those at once, even beside living nodes. **It stays, but one answer is enough.** |
 | Full SCRAM, with no token sent? | With the stored hash, a node can work out the token from the client's proof, so it would gain nothing. |
 
 So the protection of *older* tokens is weaker than it was: a machine that still has the map gets one if no other node answers within a second, where it had to wait for 15 s. In return, replacing a token is now a complete remedy.
+
+A proof was at first remembered for the client's life. `rights:removed-machine-gets-no-token` passed once, and then failed: an idle client sent its token to a stand-in that had only the key of a node that it had examined earlier. So each roll call now forgets the proofs.
 
 The Rust client's roll call goes through the connections that have been proved, so a command makes one more round trip and no more handshakes. The proof does not wait for a node to confirm its map, because founding would then wait too.
 

@@ -6,6 +6,7 @@ import shutil
 import ssl
 import subprocess
 import threading
+import time
 from contextlib import ExitStack, closing, contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -14,6 +15,7 @@ from waypoint.client import Client
 from waypoint.client.blake3 import blake3
 from waypoint.client.directory import checksum
 from waypoint.client.errors import Unauthorized, Unavailable
+from waypoint.client.removed import LIFETIME_SECONDS
 from waypoint.testing.binary import find_binary
 from waypoint.testing.ports import claim_ports
 
@@ -126,6 +128,24 @@ def test_a_machine_that_has_not_heard_of_a_token_does_not_make_it_wrong(director
     with led_to_a_stand_in(directory, tmp_path, lambda path: (200, unknown)) as heard:
         assert who_sends(tmp_path, token, heard) == [False, False]
         assert "has not heard of this token" in attempt(tmp_path, "--token", token, "status").stderr
+
+
+def test_an_idle_client_does_not_rely_on_an_earlier_proof(directory, tmp_path):
+    token, answers = waypoint(directory, "token", "create", "ann"), [True]
+
+    def pass_on(path):
+        return 200, ask_n0(directory, path) if answers else b"{}"
+
+    with led_to_a_stand_in(directory, tmp_path, pass_on, "n0") as heard:
+        client = Client(tmp_path, token=token)
+        for is_sent in True, False:
+            with pytest.raises(Unavailable):
+                client.status()
+            assert any(shown for _, shown in heard) == is_sent
+            client._nodes.close()
+            time.sleep(1.5 * LIFETIME_SECONDS)
+            answers.clear()
+            heard.clear()
 
 
 def test_a_new_token_works_at_once_and_a_bad_one_is_explained(directory):

@@ -72,6 +72,7 @@ pub struct Nodes {
     http: Pool,
     /// The same, for nodes that have not shown that they know the token.
     unproven_http: Pool,
+    examiner: Arc<Examiner>,
     cluster: String,
     pub token: Token,
     token_demands_proof: bool,
@@ -110,9 +111,10 @@ struct Health {
 
 impl Nodes {
     pub fn new(cluster: &Cluster, token: &Token, names: Names) -> Result<Nodes> {
-        let (tls, examiner) = (cluster.http_client_tls()?, Examiner::new(cluster, token));
+        let (tls, examiner) = (cluster.http_client_tls()?, Arc::new(Examiner::new(cluster, token)));
         Ok(Nodes {
-            http: connection_pool(names.clone(), tls.clone(), Some(examiner)),
+            http: connection_pool(names.clone(), tls.clone(), Some(examiner.clone())),
+            examiner,
             unproven_http: connection_pool(names, tls, None),
             cluster: cluster.id().to_string(),
             token: token.clone(),
@@ -289,7 +291,9 @@ impl Nodes {
         self.removals.renew(rest);
     }
 
+    /// Begins a roll call.
     fn questions(&self) -> Vec<(NodeId, Question)> {
+        self.examiner.forget_proofs();
         // The map is read last, so that it has all of these nodes.
         let (nodes, map_cache) = (self.shuffled(), self.map_cache());
         let pools = [&self.http, &self.unproven_http];
@@ -447,7 +451,7 @@ pub fn ask_for_removed(pools: &[&Pool], origin: &str) -> Question {
 pub fn connection_pool(
     names: Names,
     tls: rustls::ClientConfig,
-    examiner: Option<Examiner>,
+    examiner: Option<Arc<Examiner>>,
 ) -> Pool {
     let mut tcp = HttpConnector::new_with_resolver(names);
     tcp.enforce_http(false);
@@ -461,7 +465,7 @@ pub fn connection_pool(
         .pool_timer(TokioTimer::new())
         .pool_idle_timeout(IDLE_TIMEOUT)
         .pool_max_idle_per_host(IDLE_CONNECTIONS_MAX)
-        .build(Connector(connector.enable_http1().wrap_connector(tcp), examiner.map(Arc::new)))
+        .build(Connector(connector.enable_http1().wrap_connector(tcp), examiner))
 }
 
 /// Every node's certificate names `localhost`, which stands for all the loopback addresses.

@@ -1,7 +1,8 @@
 //! Lets a connection carry the client's token only once its node has shown that it knows the token's hash.
 //!
 //! A removed machine keeps its certificate, but never learns of a token that is made afterwards. `waypoint_config`'s
-//! module `proof` has the exchange. It takes one round trip on the first connection to each node, and none later.
+//! module `proof` has the exchange. It takes one round trip on the first connection to each node, and again on the first
+//! new one after a roll call.
 
 use std::collections::HashSet;
 use std::error::Error as StdError;
@@ -83,6 +84,11 @@ impl Examiner {
             cluster: id,
             proven: Mutex::default(),
         }
+    }
+
+    /// While the client heard nothing, a node's key may have passed into other hands.
+    pub fn forget_proofs(&self) {
+        self.proven.lock().clear();
     }
 
     async fn examine(&self, stream: &mut Stream, uri: &Uri) -> Result<(), Unproven> {

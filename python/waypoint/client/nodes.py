@@ -286,13 +286,16 @@ class Nodes:
     def _examine(self, node: Node, connection: Connection, headers: dict[str, str]) -> None:
         """Raises unless the node shows that it knows the token, or may be of release 0.3."""
         examiner = self._examiner
-        if not examiner.is_needed or connection.certificate in examiner.proven:
+        connection.is_proven |= connection.certificate in examiner.proven
+        if connection.is_proven or not examiner.is_needed:
             return
         if not connection.passes_for_release_03:
             status = connection.get_without_token(examiner.path, headers).status
             answer = Response(node, connection).whole()
             if status != HTTPStatus.UNAUTHORIZED:
-                return examiner.judge(node, connection.certificate, answer)
+                examiner.judge(node, connection.certificate, answer)
+                connection.is_proven = True
+                return
             connection.passes_for_release_03 = True
         # If it is refused, it may have been upgraded by the next try.
         connection.is_reusable = False
@@ -306,6 +309,8 @@ class Nodes:
         self._removals.renew(seconds)
 
     def _ask_for_removed(self, node: Node) -> list[str]:
+        # While the client heard nothing, a node's key may have passed into other hands.
+        self._examiner.proven.clear()
         connection = Connection(self._directory, node, ANSWER_TIMEOUT_SECONDS)
         try:
             connection.watch(_silence_limit(node, ANSWER_TIMEOUT_SECONDS))

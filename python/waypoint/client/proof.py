@@ -24,7 +24,7 @@ class Examiner:
         self.token_demands_proof = _has_mark(directory, " with proof")
         self._has_the_clusters_mark = self.token_demands_proof or _has_mark(directory, "")
         self.proven: set[bytes] = set()
-        """The certificates whose holders have given the proof."""
+        """The certificates whose holders have given the proof since the last roll call."""
 
     def judge(self, node: Node, certificate: bytes, answer: Any) -> None:
         """Raises unless the answer to `path` has the proof."""

@@ -83,7 +83,7 @@ class Connection:
             self._http.sock.settimeout(timeout)
             plain = tls.wrap_socket(self._http.sock, server_hostname=name)
         self.certificate = plain.getpeercert(binary_form=True) or b""
-        self.passes_for_release_03 = False
+        self.is_proven = self.passes_for_release_03 = False
         self._node = node
         self._authorization = {"Authorization": f"Bearer {directory.token}"}
         self._socket = self._http.sock = _WatchedSocket(plain)
