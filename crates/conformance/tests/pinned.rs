@@ -14,6 +14,8 @@ use waypoint_machine::{Answer, Budget, Ending, Machine, Module, Program, Request
 const SOURCE: &str = include_str!("../../formats/pinned/sleeper.py");
 /// Its modules, and then its image.
 const SAVED: &str = "crates/formats/pinned/sleeper.bin";
+/// The same, which repinning leaves alone.
+const RELEASED: &str = "crates/formats/released/b09fd284/sleeper.bin";
 
 fn link(modules: &[Module]) -> Arc<Program> {
     Arc::new(Program::link(modules).unwrap_or_else(|error| panic!("{error}. {}", advice())))
@@ -47,6 +49,9 @@ fn a_pinned_agent_wakes_to_the_same_result_as_a_new_one() {
     if is_repinning() {
         std::fs::write(&path, postcard::to_stdvec(&new).unwrap()).unwrap();
     }
-    let pinned = postcard::from_bytes(&std::fs::read(path).unwrap()).unwrap();
-    assert_eq!(wake(pinned), wake(new), "{}", advice());
+    let expected = wake(new);
+    for path in [path, repository_path(RELEASED)] {
+        let saved = postcard::from_bytes(&std::fs::read(path).unwrap()).unwrap();
+        assert_eq!(wake(saved), expected, "{}", advice());
+    }
 }

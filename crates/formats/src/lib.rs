@@ -21,8 +21,8 @@ use serde::Deserialize;
 // like damage (journal/decisions/51-upgrades.md). Set it for one run, after a deliberate change.
 const REPIN_VARIABLE: &str = "WAYPOINT_REPIN";
 
-/// The folder of `released/` for the binary that this one can share a cluster with.
-const LAST_RELEASE: &str = "ca691e6b";
+/// The folders of `released/` whose formats today's only add to. The first release's have readers of their own.
+const EXTENDED_RELEASES: [&str; 2] = ["ca691e6b", "b09fd284"];
 
 /// A line for each fact that another binary relies on.
 #[derive(Default)]
@@ -42,9 +42,11 @@ impl Format {
         self
     }
 
-    /// Panics unless it is what `pinned/NAME.txt` says, and only adds to what the last release had.
+    /// Panics unless it is what `pinned/NAME.txt` says, and only adds to what the releases had.
     pub fn assert_pinned(self, name: &str) {
-        self.assert_reads_released(&format!("{LAST_RELEASE}/{name}"));
+        for release in EXTENDED_RELEASES {
+            self.assert_reads_released(&format!("{release}/{name}"));
+        }
         let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("pinned/{name}.txt"));
         if is_repinning() {
             let text: String = self.lines.iter().map(|line| format!("{line}\n")).collect();
