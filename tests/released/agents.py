@@ -1,5 +1,8 @@
 """The agents of the saved clusters. Most stop at a gate, which only the test opens."""
 
+import time
+from contextlib import contextmanager
+
 from waypoint import (
     AgentFailed,
     agent,
@@ -172,8 +175,89 @@ def pay(number):
         ledger.execute("select 1")
 
 
+@contextmanager
+def reservation(number):
+    travel(f"depot-{number}")
+    stock.add("reserved", 1)
+    try:
+        yield
+    finally:
+        gate()
+        travel(f"depot-{number}")
+        stock.add("reserved", -1)
+
+
+def unwind(number):
+    """It is cancelled before the cluster is saved, and is then in its `__exit__`."""
+    with reservation(number):
+        stock.add("asleep", 1)
+        sleep(1e6)
+
+
+def tidy(number):
+    """It is cancelled after the upgrade, while it sleeps in its `__exit__`."""
+    with reservation(number):
+        pass
+    receive()
+
+
+def tidy_by_child(number):
+    """The same, while it joins in its `finally`."""
+    stock.add("reserved", 1)
+    child = spawn(gate)
+    try:
+        sleep(0)
+    finally:
+        try:
+            child.join()
+        except AgentFailed:
+            pass
+        stock.add("reserved", -1)
+    receive()
+
+
+def tidy_late(number):
+    """It has yet to enter its `finally`."""
+    stock.add("reserved", 1)
+    try:
+        receive()
+    finally:
+        sleep(0.1)
+        stock.add("reserved", -1)
+
+
+def poll(number):
+    clock = [now, time.time, time.monotonic, time.perf_counter][number]
+    gate()
+    began = clock()
+    while clock() - began < 0.01:
+        pass
+    return "through"
+
+
+def stopwatch(number):
+    clock = [now, time.time, time.monotonic, time.perf_counter][number]
+    began = clock()
+    gate()
+    return clock() >= began
+
+
+def copy_json(number):
+    """Carries JSON values from one database to another."""
+    travel("depot-3")
+    [row] = resource("archive").query("""select jsonb '{"a": [1, null]}' as a, jsonb '"7"' as b""")
+    gate()
+    travel("depot-2")
+    with resource("ledger").transaction() as ledger:
+        ledger.execute(f"create table copy_{number} (position int, doc jsonb)")
+        for position, value in enumerate([*row.values(), None, '{"b": 2}']):
+            ledger.execute(f"insert into copy_{number} values ($1, $2)", position, value)
+        return [it["doc"] for it in ledger.query(f"select doc::text from copy_{number} order by position")]
+
+
 KINDS = [quick, fail, walk, call, nap, time_out, mail, listen, join, serve, nest, carry, knock, idle, stay]
 KINDS += [stumble, undo, approve, appointment, order, pay]
+KINDS += [unwind, tidy, tidy_by_child, tidy_late, poll, stopwatch, copy_json]
 
 
 def main(kind, number):

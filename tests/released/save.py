@@ -1,5 +1,9 @@
-"""Saves killed clusters of a release: `save.py BINARY FOLDER [SCENE...]`. See README.md."""
+"""Saves killed clusters of a release: `save.py BINARY FOLDER [SCENE...]`. See README.md.
 
+The scenes that begin under the release before need its binary in WAYPOINT_RELEASED.
+"""
+
+import contextlib
 import itertools
 import json
 import os
@@ -12,12 +16,16 @@ import time
 import urllib.request
 from pathlib import Path
 
+import corrections
+
 HERE = Path(__file__).parent
 # The stored map names the ports. Each scene has one of the blocks that `crates/local/src/ports.rs` hands out.
 FIRST_PORT = 13760
 PORTS_PER_BLOCK = 32
-RELEASES = ["f37bc3b1", "ca691e6b"]
+RELEASES = ["f37bc3b1", "ca691e6b", "b09fd284"]
+BLOCKS_PER_RELEASE = 7
 GATED = ["mail", "listen", "join", "serve", "nest", "carry"]
+ALSO_GATED = ["stay", "approve", "unwind", "tidy", "tidy_by_child", "poll", "stopwatch", "copy_json"]
 
 
 def done(result, output=()):
@@ -52,6 +60,13 @@ def outcome_of(kind, number):
         "order": done(f"/{number}"),
         "appointment": failed("Cancelled"),
         "pay": failed("Cancelled"),
+        "unwind": failed("Cancelled"),
+        "tidy": failed("Cancelled"),
+        "tidy_by_child": failed("Cancelled"),
+        "tidy_late": failed("Cancelled"),
+        "poll": done("through"),
+        "stopwatch": done(True),
+        "copy_json": done(['{"a": [1, null]}', '"7"', None, '{"b": 2}']),
     }[kind]
 
 
@@ -100,17 +115,26 @@ class Cluster:
         outcomes = {row["id"]: outcome_of(*row["args"]) for row in rows}
         self.facts["batches"][batch] = {"input": lines(rows), "outcomes": outcomes}
         self.facts["visits"] += 20 * sum(kind == "walk" for kind, _, _ in agents)
-        self.gated += sum(kind in [*GATED, "stay"] for kind, _, _ in agents)
+        self.gated += sum(kind in GATED + ALSO_GATED for kind, _, _ in agents)
         return lines(rows)
 
     def launch(self, batch, agents, *options):
         name = batch.split("/")[-1]
         self.run("launch", "agents.py", "--batch", name, *options, text=self.plan(batch, agents))
 
-    def await_the_gate(self):
-        read = {"operations": [{"get": {"key": "at the gate"}}]}
-        while self.call("places/depot-0/tables/inventory", read)["answers"] != [{"value": self.gated}]:
+    def await_row(self, place, key, value):
+        read = {"operations": [{"get": {"key": key}}]}
+        while self.call(f"places/{place}/tables/inventory", read)["answers"] != [{"value": value}]:
             time.sleep(0.05)
+
+    def await_the_gate(self):
+        self.await_row("depot-0", "at the gate", self.gated)
+
+    def restart_with(self, binary):
+        self.run("cluster", "down", self.root)
+        self.binary = binary
+        self.run("cluster", "up", self.root)
+        self.run("status", "--wait-healthy")
 
     def kill(self, nodes):
         for node in list(nodes):
@@ -248,8 +272,8 @@ def losing(cluster):
     cluster.run("place", "declare-lost", "depot-7", "--force")
 
 
-def running(cluster):
-    """What format 13 added, and a backup of it all. The binary must be ca691e6b."""
+def reach_outside(cluster):
+    """What format 13 added."""
     settle(cluster)
     port = cluster.facts["service_port"] = cluster.service_port
     shop = {"http": f"http://127.0.0.1:{port}", "headers": {"X-Key": "sesame"}}
@@ -264,19 +288,92 @@ def running(cluster):
     for message in ['"first"', '"second"']:
         cluster.run("send", "approving", "approve-0-4", message)
     cluster.facts["readers_token"] = cluster.run("token", "create", "ann", "--role", "reader").strip()
+
+
+@contextlib.contextmanager
+def database(port):
+    """A PostgreSQL server that trusts this machine. It refuses to run as root."""
+    programs = max(Path("/usr/lib/postgresql").iterdir()) / "bin"
+    with tempfile.TemporaryDirectory() as data:
+        shutil.chown(data, "nobody")
+
+        def run(program, *arguments):
+            subprocess.run([programs / program, "-D", data, *arguments], user="nobody", cwd=data, check=True)
+
+        run("initdb", "-Upostgres", "-Atrust", "-EUTF8", "--no-locale")
+        run("pg_ctl", "start", "-o", f"-p {port} -k ''")
+        try:
+            yield f"postgres://postgres@127.0.0.1:{port}/postgres"
+        finally:
+            run("pg_ctl", "stop", "-mimmediate")
+
+
+def rely_on_the_library(cluster):
+    """Agents whose meaning a later release has changed for new programs: cleanups, clocks and JSON in SQL."""
+    cluster.launch("unwinding", [("unwind", 3, home) for home in [1, 3]])
+    cluster.await_row("depot-3", "asleep", 2)
+    cluster.run("cancel", "unwinding")
+    tidiers = ["tidy", "tidy_by_child", "tidy_late"]
+    cluster.launch("tidying", [(kind, 4, home) for kind in tidiers for home in [0, 2]])
+    cluster.launch("timing", [(kind, number, 1) for kind in ["poll", "stopwatch"] for number in range(4)])
+    with database(cluster.service_port - 2) as url:
+        cluster.run("resource", "bind", "archive", text=lines([{"place": "depot-3", "postgres": url}]))
+        cluster.launch("copying", [("copy_json", 0, 1)])
+        cluster.await_the_gate()
+
+
+def back_up_in_motion(cluster):
     checkpoint(cluster)
     stir(cluster)
     cluster.run("backup", cluster.root / "backup")
 
 
-SCENES = [logs, checkpoints, alone, retiring, losing, handing_over, running]
+def running(cluster):
+    reach_outside(cluster)
+    if cluster.release != "ca691e6b":
+        rely_on_the_library(cluster)
+    back_up_in_motion(cluster)
+
+
+def unfinalized(cluster):
+    reach_outside(cluster)
+    cluster.restart_with(cluster.newest_binary)
+    back_up_in_motion(cluster)
+
+
+def finalized(cluster):
+    reach_outside(cluster)
+    cluster.restart_with(cluster.newest_binary)
+    cluster.run("upgrade", "finalize")
+    back_up_in_motion(cluster)
+
+
+def correcting(cluster):
+    cluster.run("place", "set", "depot-1", "--capacity", "0")
+    (cluster.root / "late.py").write_text(corrections.LATE)
+    cluster.facts["sources"] = {}
+    for batch, body in corrections.BODIES.items():
+        # Only ca691e6b ignores the limit, and so reaches the division.
+        if batch == "limit" and cluster.release != "ca691e6b":
+            continue
+        source = cluster.facts["sources"][batch] = corrections.SOURCE.format(body=body)
+        (cluster.root / "job.py").write_text(source)
+        launch = lines([{"id": "0", "place": "depot-0", "args": [0]}])
+        cluster.run("launch", cluster.root / "job.py", "--batch", batch, "--on-failure", "hold", text=launch)
+        assert json.loads(cluster.run("results", batch, "--wait"))["status"] == "held", batch
+
+
+BEGUN_EARLIER = [unfinalized, finalized]
+SCENES = [logs, checkpoints, alone, retiring, losing, handing_over, running, *BEGUN_EARLIER, correcting]
 
 
 def save(binary, folder, scene):
     with tempfile.TemporaryDirectory() as temporary:
         root = Path(temporary) / "cluster"
-        cluster = Cluster(binary, root, 1 if scene is alone else 5)
-        block = len(SCENES) * RELEASES.index(folder.name) + SCENES.index(scene)
+        first_binary = os.environ["WAYPOINT_RELEASED"] if scene in BEGUN_EARLIER else binary
+        cluster = Cluster(first_binary, root, 1 if scene in (alone, correcting) else 5)
+        cluster.release, cluster.newest_binary = folder.name, binary
+        block = BLOCKS_PER_RELEASE * RELEASES.index(folder.name) + SCENES.index(scene)
         cluster.start(FIRST_PORT + PORTS_PER_BLOCK * block)
         try:
             scene(cluster)

@@ -17,6 +17,7 @@ use crate::services::{Requests, answer};
 const PORT_TIMEOUTS_MAX: usize = 10;
 const FIRST: &str = "f37bc3b1";
 const SECOND: &str = "ca691e6b";
+const THIRD: &str = "b09fd284";
 
 struct Saved {
     release: &'static str,
@@ -99,6 +100,9 @@ impl Saved {
         if self.facts["batches"].get("cancelling").is_some() {
             self.cluster.run(&["cancel", "cancelling"], "").succeeds();
         }
+        if self.facts["batches"].get("tidying").is_some() {
+            self.cluster.run(&["cancel", "tidying"], "").succeeds();
+        }
         for batch in ["unfinished", "ended", "waiting", "moving"] {
             let input = self.facts["batches"][batch]["input"].as_str().unwrap();
             self.cluster.run(&["launch", "agents.py", "--batch", batch], input).succeeds();
@@ -116,6 +120,9 @@ impl Saved {
             let binding = json!({"place": "depot-2", "postgres": postgres.url()});
             self.cluster.run(&["resource", "bind", "ledger"], &binding.to_string()).succeeds();
             self.cluster.outcomes("cancelling");
+            if self.facts["batches"].get("copying").is_some() {
+                self.cluster.outcomes("copying");
+            }
         }
     }
 
@@ -196,7 +203,9 @@ pub fn post(cluster: &Cluster, path: &str, body: &str) -> String {
 }
 
 fn finish_in_each_release(scene: &str, nodes: usize) {
-    [FIRST, SECOND].into_iter().for_each(|release| Saved::unpack(release, scene, nodes).finish());
+    for release in [FIRST, SECOND, THIRD] {
+        Saved::unpack(release, scene, nodes).finish();
+    }
 }
 
 #[test]
@@ -219,16 +228,78 @@ fn holds_calls_and_tokens_go_on_whether_or_not_the_upgrade_is_finalized() {
 }
 
 #[test]
+fn cleanups_clocks_and_json_values_keep_their_meaning_whether_or_not_the_upgrade_is_finalized() {
+    for finalizes in [false, true] {
+        let mut saved = Saved::unpack(THIRD, "running", 5);
+        saved.cluster.start_nodes(0..5);
+        saved.cluster.run(&["status", "--wait-healthy"], "").succeeds();
+        if finalizes {
+            saved.cluster.run(&["upgrade", "finalize"], "").succeeds();
+        }
+        assert_eq!(saved.cluster.status()["format"], if finalizes { 15 } else { 14 });
+        saved.cluster.kill_nodes(0..5);
+        saved.finish();
+    }
+}
+
+#[test]
+fn work_that_an_earlier_upgrade_has_carried_goes_on() {
+    for scene in ["unfinalized", "finalized"] {
+        Saved::unpack(THIRD, scene, 5).finish();
+    }
+}
+
+#[test]
 fn a_backup_is_restored_in_its_own_format() {
-    let mut saved = Saved::unpack(SECOND, "running", 5);
+    restore_and_finish(SECOND, 13);
+}
+
+#[test]
+fn a_backup_of_the_last_release_is_restored_in_its_own_format() {
+    restore_and_finish(THIRD, 14);
+}
+
+fn restore_and_finish(release: &'static str, format: u8) {
+    let mut saved = Saved::unpack(release, "running", 5);
     saved.cluster = Cluster::restored(3, &saved.cluster.directory().join("backup"));
     saved.cluster.write("agents.py", &saved.source);
     saved.cluster.start_nodes(0..3);
+    // Its backups leave out a binding that has a header.
+    if release == THIRD {
+        let url = format!("http://127.0.0.1:{}", saved.facts["service_port"]);
+        let shop = json!({"place": "depot-2", "http": url, "headers": {"X-Key": "sesame"}});
+        saved
+            .cluster
+            .run(&["resource", "bind", "shop", "--no-check"], &shop.to_string())
+            .succeeds();
+    }
     saved.cluster.run(&["cluster", "resume"], "").succeeds();
-    assert_eq!(saved.cluster.status()["format"], 13);
+    assert_eq!(saved.cluster.status()["format"], format);
     saved.let_the_work_end();
     saved.check_outcomes();
     saved.check_rows();
+}
+
+/// A program carries its own library, and its corrected version has today's.
+#[test]
+fn held_agents_take_new_code_inside_their_library_and_with_its_objects() {
+    for release in [SECOND, THIRD] {
+        let Saved { mut cluster, facts, _ports, .. } = Saved::unpack(release, "correcting", 1);
+        cluster.start_nodes([0]);
+        cluster.write("late.py", &fs::read_to_string(cluster.directory().join("late.py")).unwrap());
+        for (batch, source) in facts["sources"].as_object().unwrap() {
+            cluster.write("job.py", &source.as_str().unwrap().replace("// 0", "// 1"));
+            let retry = cluster.run(&["retry", batch, "--code", "job.py"], "");
+            // See docs/known-issues.md.
+            if (release, batch.as_str()) == (SECOND, "walk") {
+                assert!(retry.status != Some(0), "{retry:?}");
+                assert!(format!("{retry:?}").contains("in `Element.iter`"), "{retry:?}");
+                continue;
+            }
+            retry.succeeds();
+            assert_eq!(cluster.results(batch), [4], "{batch} of {release}");
+        }
+    }
 }
 
 #[test]
