@@ -47,7 +47,7 @@ WHEEL = """
 export CARGO_TARGET_DIR="$WORK/trial" MATURIN_PEP517_ARGS="--profile dev"
 python3 -m pip --python "$WORK/venv/bin/python" install --quiet .
 """
-LAST_RELEASE = "ca691e6b"
+LAST_RELEASE = "b09fd284"
 NEEDS_HISTORY = f"""
 git cat-file -e {LAST_RELEASE} ||
     {{ echo 'WARNING: this checkout lacks the commit {LAST_RELEASE}, so this is SKIPPED.'; exit; }}

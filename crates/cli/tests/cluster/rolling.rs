@@ -46,7 +46,6 @@ fn upgrade(cluster: &mut Cluster, old: &Path, new: &Path) {
     cluster.run(&["upgrade", "finalize"], "").succeeds();
     roll(cluster, new, 0..3);
     assert_eq!(formats(cluster.status()), (new_format, None));
-    // ca691e6b takes any backup that it has written itself for one of its own format.
     for writer in [new, THIS.as_ref()] {
         let backup = back_up(cluster, writer);
         run(Command::new(old).args(["backup", "--verify"]).arg(backup.path()), "")
