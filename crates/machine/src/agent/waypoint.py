@@ -87,14 +87,27 @@ def travel(place, timeout=None):
 
 
 def _try_for_all_of(place, timeout, verdict):
+    # Nothing calls this. An agent of release 0.3 may be held in it, and can take new code only if that has it unchanged.
     deadline = now() + timeout
     try:
         _keep_trying(place, timeout, verdict)
     except Refused as refused:
-        # While the agent's clock is ahead of its place's, it has not counted the time that the hops took.
         if not refused.permanent and 0 < (left := deadline - now()) <= min(timeout, _LEAD_MAX_SECONDS):
             sleep(left)
         raise
+
+
+def _try_for_all_of(place: str, timeout: float, verdict: str) -> None:  # noqa: F811
+    deadline = now() + timeout
+    try:
+        return _keep_trying(place, timeout, verdict)
+    except Refused as refused:
+        refusal = refused.refusal
+    # While the agent's clock is ahead of its place's, it has not counted the time that the hops took.
+    # This waits outside the `except`, because an exception that has crossed a wait cannot be held.
+    if not refusal.permanent and 0 < (left := deadline - now()) <= min(timeout, _LEAD_MAX_SECONDS):
+        sleep(left)
+    raise Refused(refusal)
 
 
 def _keep_trying(place, timeout, verdict):
