@@ -170,6 +170,11 @@ pub struct Features {
     /// Adds launches whose agents undo their work when they are cancelled.
     #[arg(long, conflicts_with = "losses")]
     pub unwinding: bool,
+    // It checks that a cancellation cuts no cleanup short (journal/decisions/820-cancelled-only-outside-cleanups.md).
+    // It is off to keep plain seeds as they are. Use it after a change to cancellation.
+    /// Adds launches that are cancelled while their agents, and the agents that those start, clean up.
+    #[arg(long, conflicts_with = "losses")]
+    pub cleanups: bool,
     // It checks that a held step leaves nothing, and that a retry repeats nothing
     // (journal/decisions/230-holding-a-failed-agent.md). It is off to keep plain seeds as they are. Use it after a
     // change to holds, or to how a step fails.
@@ -224,6 +229,7 @@ impl Features {
         scenario.uses_outside = self.outside;
         scenario.kills_callers = self.killed_callers;
         scenario.workloads.extend([workloads::BORROWERS; 3].iter().filter(|_| self.unwinding));
+        scenario.workloads.extend([workloads::TIDIERS; 3].iter().filter(|_| self.cleanups));
         scenario.workloads.extend([workloads::STUMBLERS; 3].iter().filter(|_| self.holds));
         scenario.allows_known_issues = self.known_issues;
         if self.timed {

@@ -120,8 +120,14 @@ impl Launched<'_> {
             let left: Vec<_> = marks.map(|mark| (mark.label, mark.place.to_owned())).collect();
             let meant = &self.plan.trails[actor];
             if let Ending::Unwinds { is_killed } = self.plan.ending {
+                let is_in_debt = left.last().is_some_and(|it| it.0 == "lend");
+                require!(
+                    is_killed || !is_in_debt,
+                    "the cleanup of {actor} was cut short: {left:?}"
+                );
                 let (out, back) = left.split_at(left.partition_point(|it| it.0 != "return"));
                 let owed = Vec::from_iter(out.iter().rev().map(|it| ("return", it.1.clone())));
+                let owed = if meant.iter().any(|it| it.0 == "repay") { Vec::new() } else { owed };
                 let has_returned = back == owed || (is_killed && owed.starts_with(back));
                 require!(meant.starts_with(out) && has_returned, "{actor} left {left:?}");
                 continue;

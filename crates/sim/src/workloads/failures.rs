@@ -59,6 +59,18 @@ pub fn borrowers(draw: &mut Draw<'_>) -> Plan {
     plan
 }
 
+pub fn tidiers(draw: &mut Draw<'_>) -> Plan {
+    let routes = Vec::from_iter((0..draw.random.number(1..=3)).map(|_| draw.route(12)));
+    let ending = Ending::Unwinds { is_killed: draw.random.percent(20) };
+    let arguments = json!([routes, draw.random.number(0..=19)]);
+    let mut plan = Plan::new(source!("tidiers"), arguments, ending);
+    for (actor, route) in routes.iter().enumerate() {
+        let round = |at: &String| ["lend", "repay"].map(|label| (label, at.clone()));
+        plan.trails.insert(actor.to_string(), route.iter().flat_map(round).collect());
+    }
+    plan
+}
+
 pub fn stumblers(draw: &mut Draw<'_>) -> Plan {
     let routes = draw.routes(3, 3);
     let mut how = || draw.random.pick(&["", "", "", "exception", "exception", "fuel"]);

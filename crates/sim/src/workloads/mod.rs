@@ -48,6 +48,9 @@ pub const TELLERS: Workload = messages::tellers;
 /// Agents that undo their work when they are cancelled.
 pub const BORROWERS: Workload = failures::borrowers;
 
+/// Agents that are nearly always in a cleanup when they are cancelled.
+pub const TIDIERS: Workload = failures::tidiers;
+
 /// Agents whose steps run side by side, and want the same rows.
 pub const STOCKTAKE: Workload = stocktake::stocktake;
 
