@@ -196,7 +196,12 @@ class Falsehoods:
             (each["batch"] for each in self.events["errand"] if each["kind"] == kind), kind
         )
         outcome = first(
-            (done["out"][0] for done in self.events["results"] if done["batch"] == batch), kind
+            (
+                min(done["out"], key=lambda each: each["id"])
+                for done in self.events["results"]
+                if done["batch"] == batch
+            ),
+            kind,
         )
         return outcome, f"errand/{outcome['id']}"
 
@@ -209,6 +214,8 @@ class Falsehoods:
             "unwinding",
             self.with_rows("depot-0", {f"{self.errand('killed')[1]}/main/1/repaid": 1}),
         )
+        for promise, kind, row in (("killed", "killed", "9999"), ("cleanup", "tidier", "9999/lent")):
+            yield promise, self.with_rows("depot-0", {f"{self.errand(kind)[1]}b/{row}": 1})
         yield (
             "dropped step",
             self.with_rows("depot-0", {f"{self.errand('stumbler')[1]}/dropped": 1}),

@@ -7,6 +7,8 @@ from waves import AGENTS
 
 KINDS = ["unwound", "relay", "crowd", "killed", "stumbler", "tidier"]
 CANCELLED = ("unwound", "killed", "tidier")
+# The batch of such a kind has as many launches again of another.
+COMPANIONS = {"tidier": "delegator", "killed": "toiler"}
 SIZE = 4
 MAILBOX = 12
 
@@ -29,6 +31,12 @@ def keep_running(waves, stop):
             }
             for name in ids
         ]
+        # A cleanup's agents are spared only once the cluster has this release's format.
+        if kind in COMPANIONS and not (kind == "tidier" and waves.settings["is_upgraded"]):
+            for launch in launches[:SIZE]:
+                name, route = f"{launch['id']}b", launch["args"][2]
+                launches.append(launch | {"id": name, "args": [name, COMPANIONS[kind], route]})
+                ids.append(name)
         waves.history.write("errand", batch=batch, kind=kind, launches=launches)
         command = ["launch", AGENTS / "errand.py", "--batch", batch, "--max-mailbox", MAILBOX]
         waves.send("launch", batch, command, launches)

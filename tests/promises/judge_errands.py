@@ -43,6 +43,10 @@ def was_killed(outcome, _route, rows):
     return kind_of(outcome) == "Cancelled" and not counts(rows, "repaid")
 
 
+def has_stopped_at_its_report(outcome: dict, _route: list, rows: dict) -> bool:
+    return kind_of(outcome) == "Cancelled" and rows == dict.fromkeys(outcome["output"], 1)
+
+
 def has_dropped_its_step(outcome, _route, rows):
     return kind_of(outcome) == "Unsupported" and rows == {"kept": 1} and not outcome["output"]
 
@@ -62,6 +66,8 @@ def has_counted_to_the_end(outcome, route, _rows):
 RULES = {
     "unwound": ("unwinding", has_unwound),
     "tidier": ("cleanup", has_unwound),
+    "delegator": ("cleanup", has_unwound),
+    "toiler": ("killed", has_stopped_at_its_report),
     "killed": ("unwinding", was_killed),
     "stumbler": ("dropped step", has_dropped_its_step),
     "crowd": ("senders wait", has_heard_all),

@@ -82,6 +82,7 @@ CHECKS = {
     "time order": (131, "A place's steps take effect in the order of their now()"),
     "drops": (132, "A drop without --force loses no row"),
     "late copies": (133, "A late copy of a drop or a creation undoes nothing"),
+    "killed": (170, "No step commits after a killed launch has its outcome"),
     "cleanup": (134, "A cancellation cuts no cleanup short, and unwinds a held agent"),
     "retry once": (135, "A repeat of a retry, or a dry run, resumes nothing"),
     "bad input": (136, "Bad input is refused and does nothing, and earlier lines stand"),

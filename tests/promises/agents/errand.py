@@ -1,6 +1,6 @@
 """Small agents that each show one rule of the language. Their rows begin with `errand/NAME/`."""
 
-from waypoint import go, me, rebind, receive, send, sleep, spawn, travel
+from waypoint import agent, go, me, rebind, receive, send, sleep, spawn, travel
 
 board = rebind("manifests")
 
@@ -36,6 +36,40 @@ def tidier(name, route):
             travel(route[index - 2])
             travel(place)
             board.add(f"errand/{name}/{index}/repaid", 1)
+    sleep(3600)
+
+
+def repay(name: str, index: int, route: list) -> None:
+    travel(route[index - 2])
+    sleep(0.02)
+    travel(route[index])
+    board.add(f"errand/{name}/{index}/repaid", 1)
+
+
+def repay_by_child(name: str, index: int, route: list) -> None:
+    travel(route[index - 3])
+    spawn(repay, name, index, route).join()
+
+
+def delegator(name: str, route: list) -> None:
+    """Like `tidier`, but its cleanups leave the work to the agents that they start."""
+    route *= 20
+    for index, place in enumerate(route):
+        travel(place)
+        board.add(f"errand/{name}/{index}/lent", 1)
+        try:
+            travel(route[index - 1])
+        finally:
+            [agent, spawn][index % 2]([repay, repay_by_child][index // 2 % 2], name, index, route).join()
+    sleep(3600)
+
+
+def toiler(name: str, route: list) -> None:
+    """Each step writes a row and prints its number, so a step that commits after the launch's end leaves a row too many."""
+    for index, place in enumerate(route * 40):
+        travel(place)
+        board.add(f"errand/{name}/{index}", 1)
+        print(index)
     sleep(3600)
 
 
@@ -88,5 +122,5 @@ def relay(name, route):
 
 def main(name, kind, route):
     errands = {"unwound": borrowers, "killed": borrowers, "stumbler": stumbler, "crowd": crowd, "relay": relay}
-    errands["tidier"] = tidier
+    errands |= {"tidier": tidier, "delegator": delegator, "toiler": toiler}
     return errands[kind](name, route)
