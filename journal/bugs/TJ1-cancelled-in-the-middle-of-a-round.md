@@ -10,6 +10,6 @@
 Now it comes between two rounds, unless that would miss a handler ([641](../decisions/641-cancelling-a-loop-of-cleanups.md)).
 That missed the last undo of a loop whose round undoes the work of the round before. [Decision 701](../decisions/701-the-end-of-a-block-comes-first.md) mends most such loops, and says which two shapes are left.
 
-**Test.** `crates/place/tests/transcripts/cleanup_loops.rs`. Its two `known_issue` tests are expected to fail.
+[Decision 820](../decisions/820-cancelled-only-outside-cleanups.md) replaced all of that: such a loop now goes on.
 
-**Cost.** A cancelled agent's step that begins in a cleanup runs an instruction at a time.
+**Test.** `crates/place/tests/transcripts/cleanup_loops.rs`.

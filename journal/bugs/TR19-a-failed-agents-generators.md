@@ -12,4 +12,8 @@
 - TV1: under `--on-failure hold`, a cleanup that waited made the failing step commit.
 - TV6: a failure was never reported if a cleanup joined a waiting child.
 
-**Test.** The two `known_issue_a_generator_` tests in `crates/place/tests/transcripts/cleanup_loops.rs` are expected to fail.
+**Fix.** The report is made as before. The host then decides on a hold (TV1). If the failure is final, the machine keeps the report in the boundary's frame, and drops the exception as the end of an `except` clause does.
+The usual watch on dropped generators then closes them in CPython's order (TV4). The first attempt had closed them in the order of their addresses. If that waits and the agent is `main`, the home is told of the failure first (TV6).
+It needs no new library, so stored agents of 0.2 and 0.3 get it too. It needs format 15, because an older node could not end such an agent.
+
+**Test.** `crates/place/tests/transcripts/failed_generators.rs`.
