@@ -255,6 +255,9 @@ pub struct Waiting {
     pub id: String,
     pub place: String,
     pub seconds: f64,
+    /// For a cancelled launch that is still cleaning up: where one of its agents stands, such as "loan.py, line 7, in main".
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub line: Option<String>,
 }
 
 /// A length of time for people, in two units at most.

@@ -56,7 +56,7 @@ pub use agent::{
     MemoryReport, Problem, ROW_BYTES_MAX, RefusalReason, Request, ResultCopy, Rows, SavedState,
     Site, TableOperation, Tags, add_json, row_bytes,
 };
-pub use agent::{CleanupLoop, HttpRequest, Isolation, OutsideRequest, Statement};
+pub use agent::{HttpRequest, Isolation, OutsideRequest, Statement};
 pub use cpython::cpython_module_lacks;
 pub use heap::{fuel_spent_in_this_process, fuel_spent_on_this_thread};
 pub use image::{ImageError, Migration, Mismatch, program_named_in};

@@ -44,6 +44,7 @@ pub struct Machine {
     pub(crate) unwound: Unwound,
     pub(crate) output: Vec<Output>,
     pub(crate) pages: Option<Box<crate::agent::Pages>>,
+    pub(crate) hosts_word: crate::agent::HostsWord,
 }
 
 /// What the machine has produced for a reader. The host takes it away at each stop.
@@ -89,6 +90,7 @@ impl Machine {
             unwound: Unwound::default(),
             output: Vec::new(),
             pages: None,
+            hosts_word: Default::default(),
         }
     }
 

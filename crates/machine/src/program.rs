@@ -52,6 +52,8 @@ pub struct Program {
     pub(crate) frozen_streams: OnceLock<Box<[Id]>>,
     /// What holds each frozen object on a shortest path from a global. The first agent that needs them finds them.
     pub(crate) first_holders: OnceLock<Box<[Option<Changed>]>>,
+    /// For each module, if an earlier release has built the program. The first agent that waits finds them.
+    pub(crate) unmarked_cleanups: OnceLock<Box<[crate::agent::CleanupLines]>>,
     /// Whether any generator of the program's has [`Code::cleanups`].
     pub(crate) has_cleanups: bool,
     /// Whether its own code, or a package's, can get a `memoryview`.

@@ -87,12 +87,18 @@ fn describe_failed_children(children: &[FailedChild]) -> String {
 }
 
 fn describe_held_up(group: &WaitGroup) -> String {
-    let agents = output::count(group.count as usize, "agent");
+    let agents = match group.wait.cause {
+        api::Cause::Cleanup => output::launches(group.count),
+        _ => output::count(group.count as usize, "agent"),
+    };
     let time = if group.count == 1 { "for" } else { "the longest for" };
     let mut text = format!("{agents} {}, {time} {}\n", group.title, longest(group));
-    for Waiting { batch, id, place, seconds } in &group.examples {
+    for Waiting { batch, id, place, seconds, line } in &group.examples {
         let time = describe_seconds(*seconds);
-        text += &format!("    waypoint inspect {}  # at {place}, {time}\n", arguments(batch, id));
+        // An owner chooses a file's name, and a line break in it would end the comment.
+        let at =
+            line.as_ref().map_or_else(|| place.clone(), |it| it.replace(char::is_control, " "));
+        text += &format!("    waypoint inspect {}  # at {at}, {time}\n", arguments(batch, id));
     }
     text.extend(
         group.advice.iter().map(|advice| format!("  → {}\n", advice.replace('\n', "\n    "))),

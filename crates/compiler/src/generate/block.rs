@@ -85,7 +85,7 @@ impl<'a> Generator<'a, '_> {
         self.frame.code.guard.is_cleanup = outer;
     }
 
-    /// Gives a block that has a cleanup a last op of its own, at which `Cancelled` can be raised.
+    /// Gives a block that has a cleanup a last op of its own, at which a held agent can get `Cancelled`.
     fn end_block(&mut self) {
         self.push(Constant::None);
         self.frame.code.mark(Mark::BlockEnd);
@@ -124,8 +124,8 @@ impl<'a> Generator<'a, '_> {
             return self.body(&attempt.body);
         }
         let (raised, done) = (self.frame.code.handler(self.depth()), self.label());
-        let [may_catch_exit, may_catch_cancelled] = ["GeneratorExit", "Cancelled"]
-            .map(|name| attempt.handlers.iter().any(|it| super::dropping::may_catch(it, name)));
+        let may_catch_exit =
+            attempt.handlers.iter().any(|it| super::dropping::may_catch(it, "GeneratorExit"));
         self.block(BlockKind::Try { may_catch_exit }, Some(raised), |this| {
             this.body(&attempt.body);
             // A manager may have swallowed an exception, and `Cancelled` must still be able to reach these clauses.
@@ -136,9 +136,6 @@ impl<'a> Generator<'a, '_> {
         self.body(&attempt.orelse);
         self.jump(Op::Jump, done);
         self.bind(raised);
-        if may_catch_cancelled {
-            self.frame.code.mark(Mark::CatchesCancelled);
-        }
         if attempt.is_star {
             self.star_clauses(&attempt.handlers);
             return self.bind(done);
@@ -159,13 +156,17 @@ impl<'a> Generator<'a, '_> {
         self.bind(done);
     }
 
+    /// A clause that lets the exception go on is there to undo something, so the rest of its block is cleanup.
+    fn begin_clause(&mut self, clause: &ast::ExceptHandlerExceptHandler) {
+        self.frame.code.guard.is_cleanup |= clause.body.last().is_some_and(Stmt::is_raise_stmt);
+    }
+
     /// Goes to `done` if it handles the exception on top, and else leaves that to what follows.
     fn except_clause(&mut self, clause: &'a ast::ExceptHandlerExceptHandler, done: Label) {
         let (unmatched, depth) = (self.label(), self.depth());
         let raised = self.frame.code.handler(depth - 1);
         self.block(BlockKind::Handling, None, |this| {
-            // A clause that lets the exception go on is there to undo something.
-            this.frame.code.guard.is_cleanup |= clause.body.last().is_some_and(Stmt::is_raise_stmt);
+            this.begin_clause(clause);
             if let Some(classes) = &clause.type_ {
                 this.expression(classes);
                 this.emit(Op::MatchException);
@@ -215,6 +216,7 @@ impl<'a> Generator<'a, '_> {
         self.emit(Op::Call(2));
         let ended = self.jump_if_none();
         self.block(BlockKind::Handling, Some(raised), |this| {
+            this.begin_clause(clause);
             if let Some(name) = &clause.name {
                 this.emit(Op::Copy(0));
                 this.store(name);

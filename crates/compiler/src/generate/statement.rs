@@ -2,7 +2,7 @@
 
 use ruff_python_ast::{self as ast, Expr, Stmt};
 use ruff_text_size::Ranged;
-use waypoint_machine::bytecode::{Mark, Op, Origin};
+use waypoint_machine::bytecode::{Op, Origin};
 
 use super::block::{BlockKind, Loop};
 use super::{Generator, OPS_MAX};
@@ -97,7 +97,6 @@ impl<'a> Generator<'a, '_> {
         let kind = BlockKind::Loop(Loop { next, done, has_iterator: false, drops: false });
         self.block(kind, None, |this| this.body(&repeat.body));
         self.bind(next);
-        self.frame.code.mark(Mark::LoopTest);
         self.branch(&repeat.test, true, top);
         self.bind(exhausted);
         self.body(&repeat.orelse);

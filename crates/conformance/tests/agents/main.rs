@@ -8,6 +8,7 @@ mod module_state;
 mod oracle;
 mod scans;
 mod shipping;
+mod unmarked_cleanups;
 
 use std::sync::Arc;
 

@@ -1,20 +1,75 @@
 //! What a host must know to raise `Cancelled` in an agent.
 
 use super::Request;
-use crate::bytecode::{Code, Op};
+use crate::bytecode::{Code, Op, Origin};
+use crate::error::Result;
+use crate::heap::Object;
 use crate::machine::{Machine, Stop};
 use crate::program::{ModuleId, Program};
 use crate::stack::Frame;
+use crate::value::Value;
+
+/// The variable `args` of `_perform`, in `waypoint.py`.
+const PERFORMED_ARGS_SLOT: usize = 2;
+
+/// What the host says in each step, because no image has it.
+#[derive(Default)]
+pub struct HostsWord {
+    is_part_of_cleanup: bool,
+    is_cancellation_due: bool,
+}
 
 impl Machine {
-    /// Whether cleanup is running, or has called what is. See [`Code::is_cleanup`](crate::bytecode::Code::is_cleanup).
+    /// Says that a cleanup has started the outermost agent, which makes all that the machine runs a part of that.
+    pub fn count_as_cleanup(&mut self) {
+        self.hosts_word.is_part_of_cleanup = true;
+    }
+
+    /// Says whether the host will answer the next wait outside every cleanup with `Cancelled`.
+    pub fn expect_cancellation(&mut self, is_due: bool) {
+        self.hosts_word.is_cancellation_due = is_due;
+    }
+
+    /// Whether cleanup is running, or has called or started what is. See [`Code::is_cleanup`].
     pub fn is_cleaning_up(&self) -> bool {
-        self.frames.iter().any(|frame| self.is_cleanup(frame))
+        self.is_cleanup_among(&self.frames)
+    }
+
+    /// Whether a cleanup has started the innermost agent.
+    pub fn is_called_by_cleanup(&self) -> bool {
+        self.is_cleanup_among(&self.frames[..self.innermost_boundary()])
+    }
+
+    fn is_cleanup_among(&self, frames: &[Frame]) -> bool {
+        self.hosts_word.is_part_of_cleanup || frames.iter().any(|frame| self.is_cleanup(frame))
+    }
+
+    /// Packs the `(name, args, keywords)` of a call on a server.
+    ///
+    /// A cleanup's call has its `args` in a list, which tells the server that its method is part of that cleanup. The library
+    /// of every release takes a list as it takes a tuple, and keeps it in the frame of `_perform`.
+    pub(super) fn pack_call(&mut self, call: Value) -> Result<bytes::Bytes> {
+        self.require_agent()?;
+        if self.is_cleaning_up()
+            && let [name, args, keywords] = *self.heap.items(call)?
+        {
+            let args = self.heap.new_list(self.heap.items(args)?.to_vec())?;
+            let call = self.heap.new_tuple(&[name, args, keywords][..])?;
+            return self.pack(call);
+        }
+        match self.hosts_word.is_cancellation_due {
+            // The call will not be made, so the caller keeps what was to go by `move`.
+            true => Ok(self.capture_value(call)?.bytes),
+            false => self.pack(call),
+        }
     }
 
     /// Like [`Machine::run`], but returns `None` between two instructions once no cleanup is running and no exception
     /// is on its way to a handler.
     pub fn finish_cleanup(&mut self) -> Option<Stop> {
+        if self.hosts_word.is_part_of_cleanup {
+            return Some(self.run());
+        }
         self.heap.join_thread();
         let mut outermost = 0;
         loop {
@@ -31,7 +86,7 @@ impl Machine {
         }
     }
 
-    pub(super) fn step_or_stop(&mut self) -> Option<Stop> {
+    fn step_or_stop(&mut self) -> Option<Stop> {
         if self.heap.fuel.is_pause_due() {
             return Some(Stop::Paused);
         }
@@ -46,36 +101,28 @@ impl Machine {
             || is_matching(code, frame.pc)
     }
 
-    pub(super) fn code_of(&self, frame: &Frame) -> &Code {
+    fn code_of(&self, frame: &Frame) -> &Code {
         &self.program().routine(frame.routine).code
     }
 
-    /// Whether the frame is in a cleanup or an `except` clause, or an exception is on its way to one.
-    pub(super) fn is_in_handler(&self, frame: &Frame) -> bool {
-        self.class_handled_by(frame).is_some() || self.is_unfinished(frame)
-    }
-
-    pub(super) fn class_handled_by(&self, frame: &Frame) -> Option<&str> {
-        let code = self.code_of(frame);
-        let handling = code.handling.iter().find(|it| (it.start..it.end).contains(&frame.pc))?;
-        let slot = frame.base as usize + code.locals.len() + handling.operand as usize;
-        Some(self.heap.bare_type_name(*self.stack.get(slot)?))
-    }
-
-    pub(super) fn is_cleanup(&self, frame: &Frame) -> bool {
-        self.code_of(frame).is_cleanup(frame.pc) || self.is_all_cleanup(frame)
-    }
-
-    /// The prelude closes dropped generators, and reports an uncaught exception. Both would swallow `Cancelled`.
-    pub(super) fn is_all_cleanup(&self, frame: &Frame) -> bool {
+    fn is_cleanup(&self, frame: &Frame) -> bool {
         let routine = self.program().routine(frame.routine);
-        routine.module == ModuleId::PRELUDE
-            && matches!(&*routine.code.name, "_close_dropped" | "_uncaught")
+        let is_library = || self.program().module(routine.module).origin == Origin::Library;
+        let args = || self.heap.peek(*self.stack.get(frame.base as usize + PERFORMED_ARGS_SLOT)?);
+        match &*routine.code.name {
+            // The prelude closes dropped generators, and reports an uncaught exception. Both would swallow `Cancelled`.
+            "_close_dropped" | "_uncaught" if routine.module == ModuleId::PRELUDE => true,
+            "_perform" if is_library() => matches!(args(), Some(Object::List(_))),
+            _ => {
+                routine.code.is_cleanup(frame.pc)
+                    || self.program().is_unmarked_cleanup(routine, frame.pc)
+            }
+        }
     }
 }
 
 /// Whether the op is in the head of an `except` clause, which ends with the jump after `MatchException`.
-pub(super) fn is_matching(code: &Code, pc: u32) -> bool {
+fn is_matching(code: &Code, pc: u32) -> bool {
     let is_test = |at: &usize| code.ops[*at] == Op::MatchException;
     let Some(test) = (pc.saturating_sub(1) as usize..code.ops.len()).find(is_test) else {
         return false;

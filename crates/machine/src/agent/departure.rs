@@ -43,6 +43,16 @@ impl Machine {
             .collect()
     }
 
+    /// Whether the program's frames inside the innermost boundary hold an `__exit__`.
+    pub(super) fn is_in_with_block(&self) -> bool {
+        let own = self.live_frames().filter(|(at, _)| self.is_visible(*at));
+        own.flat_map(|(_, slots)| slots).any(|slot| {
+            matches!(self.heap.peek(*slot), Some(Object::Method { function, .. })
+                if matches!(self.heap.peek(*function), Some(Object::Function(it))
+                    if self.program().routine(it.routine).code.name == "__exit__"))
+        })
+    }
+
     /// A list with a tuple for each: the generator, the positions, the bound methods in the slots, all the objects
     /// there, and the empty loops. Among the methods is the `__exit__` of each `with` block that is open.
     /// Only the programs of [`super::legacy`] read the last two.

@@ -7,16 +7,13 @@
 mod cancel;
 mod changes;
 mod clause;
-mod cleanup_loop;
 mod departure;
 mod exact_sum;
-mod handlers;
 mod held;
 mod help;
 mod hold;
 pub(crate) mod legacy;
 mod lending;
-mod lookahead;
 mod memory;
 mod natives;
 mod outside;
@@ -26,15 +23,15 @@ mod request;
 mod result;
 mod rows;
 mod saved;
-mod trace;
+mod unmarked;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 
+pub(crate) use cancel::HostsWord;
 pub use clause::{Clause, Tags};
-pub use cleanup_loop::CleanupLoop;
 pub use memory::{Extent, Holder, MemoryReport};
 pub use natives::NATIVES;
 pub use outside::{HttpRequest, Isolation, OutsideRequest, Statement};
@@ -47,6 +44,7 @@ pub use request::{
 pub use result::ResultCopy;
 pub use rows::Rows;
 pub use saved::{Encoding, SavedState};
+pub(crate) use unmarked::CleanupLines;
 
 use crate::error::{Result, fault, raise};
 use crate::heap::{Fuel, View};
@@ -197,6 +195,12 @@ impl Machine {
     pub(crate) fn accept(&mut self, answer: Result<Answer>) -> Result<()> {
         let was_waiting = std::mem::take(&mut self.is_waiting);
         let value = match answer? {
+            // An agent that was stopped runs no `__exit__`, so its caller must leave the blocks that have changed their shared state.
+            Answer::Ended if self.is_in_with_block() => {
+                let unfinished = self.unfinished(&[]);
+                self.leave_boundary()?;
+                self.list_unfinished(unfinished)?
+            }
             Answer::Ended => self.leave_boundary()?,
             Answer::Unwound(message) => {
                 self.leave_boundary()?;

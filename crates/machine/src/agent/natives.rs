@@ -281,7 +281,7 @@ fn join(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 fn call(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [server, call] = args.exactly()?;
-    let (server, call) = (machine.bytes(server)?, machine.pack(call)?);
+    let (server, call) = (machine.bytes(server)?, machine.pack_call(call)?);
     machine.request(Request::Call { server, call })
 }
 

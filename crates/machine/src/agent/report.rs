@@ -211,9 +211,36 @@ impl Machine {
             }
             reporter => reporter?,
         };
+        self.replace_boundary(reporter, &arguments)
+    }
+
+    /// Starts `_uncaught` afresh, with no exceptions and a finished report. Returns the slots that still hold the frames which
+    /// the exception has left, and the exceptions. The caller must empty those.
+    pub(crate) fn enter_reporter_again(&mut self, report: Value) -> Result<[usize; 2]> {
+        let base = self.frame().base as usize;
+        let Some(&[chain, _, frames, book, is_main]) = self.stack.get(base..base + 5) else {
+            return Err(fault("the agent has not failed with an exception"));
+        };
+        let none = self.heap.new_list(Vec::new())?;
+        self.replace_boundary(self.helper("_uncaught")?, &[none, report, frames, book, is_main])?;
+        // It is the first variable that is not a parameter, and is set before it is read.
+        *self.stack.get_mut(base + 5).ok_or_else(|| fault("`_uncaught` has no variables"))? = chain;
+        Ok([base + 2, base + 5])
+    }
+
+    /// Whether the innermost agent has failed for good, and only closes generators. See [`Machine::drop_exception`].
+    pub fn has_dropped_exception(&self) -> bool {
+        self.live_frames().next().is_some_and(|(at, slots)| {
+            !self.is_visible(at)
+                && self.program().routine(at.routine).code.name == "_uncaught"
+                && slots.first().is_some_and(|it| self.heap.items(*it).is_ok_and(<[_]>::is_empty))
+        })
+    }
+
+    fn replace_boundary(&mut self, reporter: Value, arguments: &[Value]) -> Result<()> {
         // The frames are put aside, so that the recursion limit cannot refuse the new one.
         let (old, frames) = (self.frame(), std::mem::take(&mut self.frames));
-        let entered = self.enter(reporter, &arguments, &[], Role::Boundary, self.anchor(old));
+        let entered = self.enter(reporter, arguments, &[], Role::Boundary, self.anchor(old));
         let new = std::mem::replace(&mut self.frames, frames).pop();
         entered?;
         let new = new.expect("it was just entered");
@@ -376,15 +403,18 @@ impl Machine {
     }
 }
 
-/// `fail(chain, messages, state)`: the uncaught exception first, then those that led to it.
+/// `fail(chain, messages, state)`: the uncaught exception first, then those that led to it. If there are none, `state` is
+/// the whole failure.
 pub(super) fn fail(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [chain, messages, state, parting] = args.exactly()?;
     let parting = (!parting.is_none()).then(|| machine.pack(parting)).transpose()?;
     let heap = &machine.heap;
-    let frames = match heap.view(&state)? {
-        View::Bytes(state) => postcard::from_bytes(state).unwrap_or_default(),
-        _ => Vec::new(),
-    };
+    let state = if let View::Bytes(state) = heap.view(&state)? { state } else { &[] };
+    if heap.items(chain)?.is_empty() {
+        let failure = postcard::from_bytes(state).map_err(|_| fault("the report is damaged"))?;
+        return Err(Cause::Stop(Stop::Failed(Box::new(Failure { parting, ..failure }))).into());
+    }
+    let frames = postcard::from_bytes(state).unwrap_or_default();
     let mut failure = Failure { frames, is_exception: true, parting, ..Failure::default() };
     let latest_first = heap.items(chain)?.iter().zip(heap.items(messages)?);
     for (exception, message) in latest_first.take(CHAIN_LENGTH_MAX).rev() {

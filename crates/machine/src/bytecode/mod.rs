@@ -79,16 +79,12 @@ pub struct Code {
 /// It is beyond any op's position.
 const CLEANUP_EDGE: u32 = 1 << 31;
 
-/// What an op is to a cancellation. Each is beyond any op's position, and is added to it.
+/// What an op is to a cancellation. It is added to the op's position. Stored code also has `1 << 29` and `3 << 29`, which nothing reads.
 #[derive(Clone, Copy)]
 #[repr(u32)]
 pub enum Mark {
-    /// It begins the test that follows a round of a `while` loop.
-    LoopTest = 1 << 29,
     /// It ends a `try` or `with` block, whose cleanup comes next.
     BlockEnd = 2 << 29,
-    /// It begins the clauses of a `try`, of which one is bare, or names `Cancelled` or `BaseException`.
-    CatchesCancelled = 3 << 29,
 }
 
 impl Code {

@@ -5,6 +5,7 @@
 //! itself, and between any two instructions the whole state is in the machine's fields.
 //! `fast` runs the common cases of the same instructions, to the same effect.
 
+mod after_failure;
 mod arithmetic;
 mod assign;
 mod attribute;

@@ -280,6 +280,10 @@ def _throw_onward(iterator, error):
     return None, error
 
 
+# The programs of earlier releases lack this. See `agent/unmarked.rs`.
+_MARKS_EVERY_CLEANUP = True
+
+
 # The ends of an agent. Each of these is the frame that marks a boundary. That frame travels, so it
 # lets go of its variables as it makes the call, by `(name, name := None)[0]`: an argument that the
 # agent has dropped must not be captured. The machine keeps the agent's loans in its variable `book`.

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use waypoint_machine::BUDGET_EXCEEDED;
 
-use crate::ids::{AgentId, LaunchKey, Name, PlaceId};
+use crate::ids::{AgentId, LaunchKey, Name, PlaceId, Timestamp};
 
 /// The version that counts as heard from a lost place, so that no list of its own is heard again.
 const LAST_VERSION: u64 = u64::MAX;
@@ -54,6 +54,18 @@ pub enum Cancellation {
     KilledWithMain,
     /// `WaitsForStoppedAgent`, as a kill.
     KilledWithStoppedAgent,
+    /// Not a reason. Only a [`Boundary`](super::resident::Boundary) has it, to say that a cleanup has started its agent, in which
+    /// `Cancelled` is therefore never raised. It needs format 15.
+    PartOfCleanup,
+}
+
+/// A wait that a cancellation has ended. If the step finds that it is a cleanup's, it goes on. That happens only to a wait
+/// that an earlier release has begun, since any other says beforehand that it is a cleanup's.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum InterruptedWait {
+    Sleep { until: Timestamp, is_time_of_day: bool },
+    Receive { seconds_left: Option<f64> },
+    Join(AgentId),
 }
 
 /// What an owner kills.
@@ -90,7 +102,7 @@ impl Cancellation {
     /// The type and the message of the report.
     pub fn describe(self) -> (&'static str, &'static str) {
         match self {
-            Cancellation::Requested | Cancellation::Killed => {
+            Cancellation::Requested | Cancellation::Killed | Cancellation::PartOfCleanup => {
                 ("Cancelled", "the launch was cancelled by its owner")
             }
             Cancellation::MainFailed | Cancellation::KilledWithMain => {

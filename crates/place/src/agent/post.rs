@@ -92,6 +92,8 @@ pub enum Post {
     Joined(Vec<AgentId>),
     /// Comes before the `Await` of an agent that is in the middle of a cleanup. It needs format 14.
     InCleanup(AgentId),
+    /// A cleanup goes on with a wait that the home has interrupted, so its machine will forget the cancellation. It needs format 15.
+    WaitsOn,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

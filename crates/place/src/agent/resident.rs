@@ -8,12 +8,13 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use waypoint_machine::{Answer, Encoding, SavedState};
 
-use crate::agent::cancellation::Cancellation;
+use crate::agent::cancellation::{Cancellation, InterruptedWait};
 use crate::agent::credit::Spent;
 use crate::agent::joins::Ends;
 use crate::agent::launch::{NewLaunch, Terms};
 use crate::agent::trail::Trail;
 use crate::common::sizes;
+use crate::common::version::VERSION_15;
 use crate::ids::{AgentId, PlaceId, Timestamp};
 
 /// Two hosts' clocks are taken to agree if they are no further apart than this.
@@ -96,7 +97,7 @@ pub struct Boundary {
     pub children: u64,
     /// Messages that the mailbox has handed over ahead of need.
     pub inbox: VecDeque<Bytes>,
-    /// The cancellation for which `Cancelled` has been raised in it, or after which a server was born.
+    /// The cancellation for which `Cancelled` has been raised in it, or after which a server was born. Or [`Cancellation::PartOfCleanup`].
     pub cancellation: Option<Cancellation>,
     pub outside_calls: u64,
 }
@@ -160,6 +161,8 @@ pub enum Wakeup {
     /// A transaction in an outside database has ended. See `step/block.rs`.
     Receipt(Arc<crate::outside::Receipt>),
     Ends(Arc<Ends>),
+    /// `Cancelled`, unless the machine turns out to be in a cleanup. It needs format 15.
+    Interrupted(Cancellation, Box<InterruptedWait>),
 }
 
 /// An agent on its way to a place.
@@ -205,9 +208,30 @@ impl Boundary {
             cancellation: None,
         }
     }
+
+    pub fn is_part_of_cleanup(&self) -> bool {
+        self.cancellation == Some(Cancellation::PartOfCleanup)
+    }
+
+    /// The cancellation that the agent has been told of.
+    pub fn known_cancellation(&self) -> Option<Cancellation> {
+        self.cancellation.filter(|_| !self.is_part_of_cleanup())
+    }
 }
 
 impl Wakeup {
+    /// How a cancellation ends a wait, at a place of this version.
+    pub(crate) fn interrupting(
+        wait: Option<InterruptedWait>,
+        by: Cancellation,
+        version: u8,
+    ) -> Wakeup {
+        match wait.filter(|_| version >= VERSION_15 && !by.kills()) {
+            Some(wait) => Wakeup::Interrupted(by, Box::new(wait)),
+            None => Wakeup::Cancelled(by),
+        }
+    }
+
     pub fn messages(&self) -> &[Bytes] {
         match self {
             Wakeup::Messages(messages) => messages,
@@ -215,6 +239,7 @@ impl Wakeup {
             | Wakeup::Answer(_)
             | Wakeup::Parted(_)
             | Wakeup::Cancelled(_)
+            | Wakeup::Interrupted(..)
             | Wakeup::Stranded
             | Wakeup::Stayed
             | Wakeup::Retry(_)
@@ -294,9 +319,11 @@ impl Resident {
 
     /// The cancellation that the machine itself has been told of.
     pub fn cancellation(&self) -> Option<Cancellation> {
-        let raised = || self.boundaries.iter().find_map(|boundary| boundary.cancellation);
+        let raised = || self.boundaries.iter().find_map(Boundary::known_cancellation);
         match self.wait {
-            Wait::Over(Wakeup::Cancelled(cancellation)) => Some(cancellation),
+            Wait::Over(Wakeup::Cancelled(cancellation) | Wakeup::Interrupted(cancellation, _)) => {
+                Some(cancellation)
+            }
             _ => self.cancellation_after_cleanup().or_else(raised),
         }
     }

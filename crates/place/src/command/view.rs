@@ -211,6 +211,8 @@ pub enum Cause {
     Inner,
     /// It is a server with nothing to do.
     Call,
+    /// It is a whole launch, which has been cancelled and is waiting for its cleanups and handlers to end.
+    Cleanup,
 }
 
 /// Waits that have one cause, and one place that they wait for.

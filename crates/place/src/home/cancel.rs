@@ -1,11 +1,12 @@
 //! A launch record's part in a cancellation: ending the waits that it holds, and closing the servers.
 
-use super::launch::{Effects, Launch};
+use super::launch::{Effects, Launch, LaunchOption};
 use super::mailbox::{Member, Wants};
 use super::parts::LaunchMut;
-use crate::agent::cancellation::Cancellation;
+use crate::agent::cancellation::{Cancellation, InterruptedWait};
 use crate::agent::resident::Wakeup;
-use crate::ids::AgentId;
+use crate::common::version::VERSION_15;
+use crate::ids::{AgentId, Timestamp};
 
 impl Launch {
     pub fn is_cancelled(&self) -> bool {
@@ -15,6 +16,14 @@ impl Launch {
     /// Whether none of its agents may run again.
     pub fn is_killed(&self) -> bool {
         self.cancellation.is_some_and(Cancellation::kills)
+    }
+
+    /// It is `None` if an earlier release has cancelled it.
+    pub fn cancelled_at(&self) -> Option<Timestamp> {
+        self.options.iter().find_map(|option| match *option {
+            LaunchOption::CancelledAt(time) => Some(time),
+            LaunchOption::RetriedBy(_) => None,
+        })
     }
 
     pub fn owners_cancellation(&self) -> Option<Cancellation> {
@@ -41,6 +50,9 @@ impl LaunchMut<'_> {
             return;
         }
         self.cancellation = Some(cancellation);
+        if effects.version >= VERSION_15 && !cancellation.kills() {
+            self.options.push(LaunchOption::CancelledAt(effects.clock));
+        }
         // A hold or a wait for credit is not the program's, so its agent may go on without raising `Cancelled`.
         let has_askers = self.credit_waiters() > 0 || self.is_held();
         let is_everyone = self.interrupt_waiters(effects) == self.live() && !has_askers;
@@ -64,6 +76,25 @@ impl LaunchMut<'_> {
         })
     }
 
+    /// Ends the agent's wait, which is for the end of `joined` if it is a `join`.
+    pub(super) fn interrupt(
+        &mut self,
+        agent: AgentId,
+        joined: Option<AgentId>,
+        by: Cancellation,
+        effects: &mut Effects,
+    ) {
+        let wait = match self.members().get(agent).and_then(Member::wants) {
+            Some(Wants::Message { due }) => {
+                let seconds_left = due.map(|it| it.since(effects.clock).as_secs_f64());
+                Some(InterruptedWait::Receive { seconds_left })
+            }
+            Some(Wants::Other | Wants::Ends(_)) => joined.map(InterruptedWait::Join),
+            Some(Wants::Call | Wants::Credit | Wants::Retry(_)) | None => None,
+        };
+        self.wake(agent, Wakeup::interrupting(wait, by, effects.version), effects);
+    }
+
     /// Returns how many waits it has ended.
     fn interrupt_waiters(&mut self, effects: &mut Effects) -> u64 {
         let interrupted = Vec::from_iter(self.members().iter().filter_map(|(agent, member)| {
@@ -74,8 +105,8 @@ impl LaunchMut<'_> {
             Some((agent, self.interruption_of(agent, self.is_calling(waiter.machine))?))
         }));
         for (agent, cancellation) in &interrupted {
-            self.wake(*agent, Wakeup::Cancelled(*cancellation), effects);
-            self.members_mut().update(*agent, |member| member.joins = None);
+            let joins = self.members_mut().update(*agent, |member| member.joins.take());
+            self.interrupt(*agent, joins.flatten(), *cancellation, effects);
         }
         // A join that was interrupted must not answer a handler's later wait.
         let goes_on = |it: &AgentId| interrupted.binary_search_by_key(it, |each| each.0).is_err();

@@ -208,7 +208,8 @@ impl LaunchMut<'_> {
             && version >= VERSION_14
         {
             if self.options.len() >= EARLIER_REQUESTS_MAX {
-                let LaunchOption::RetriedBy(_oldest) = self.options.remove(0);
+                let is_request = |it: &mut _| matches!(it, LaunchOption::RetriedBy(_));
+                let _oldest = self.options.extract_if(.., is_request).next();
             }
             self.options.push(LaunchOption::RetriedBy(earlier));
         }

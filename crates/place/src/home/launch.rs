@@ -109,6 +109,8 @@ pub struct Launch {
 pub enum LaunchOption {
     /// A request that has retried the launch, before the last one. It needs version 14.
     RetriedBy(u64),
+    /// When it was cancelled, for display. It needs version 15.
+    CancelledAt(Timestamp),
 }
 
 /// A machine, as its home knows it.
@@ -616,6 +618,7 @@ impl LaunchMut<'_> {
                 self.hear_of_cancellation(reason, unwinding, effects)
             }
             Post::InCleanup(agent) => self.spare_next_wait(agent),
+            Post::WaitsOn => effects.cancellations.extend(self.cancellation.map(|it| (None, it))),
             Post::CannotUnwind => self.hear_that_it_cannot_unwind(effects),
             Post::Joined(agents) => agents.into_iter().for_each(|it| self.note_joined(it)),
             Post::OutOfRoom => self.cancel(Cancellation::OutOfRoom, effects),

@@ -153,7 +153,7 @@ impl Member {
         matches!(self.end, Some(Answer::Error(Problem::AgentFailed, _)))
     }
 
-    fn wants(&self) -> Option<Wants> {
+    pub(super) fn wants(&self) -> Option<Wants> {
         self.waiter.as_ref().map(|waiter| waiter.wants)
     }
 }
@@ -275,12 +275,12 @@ impl LaunchMut<'_> {
             self.note_progress(agent);
             self.interruption_of(agent, matches!(awaited, Awaited::Reply { .. }))
         };
-        let joins = match awaited {
-            _ if interruption.is_some() => None,
+        let joined = match awaited {
             Awaited::End { agent: other } => Some(other),
             Awaited::Ends(siblings) => Some(agent.child(siblings.number)),
             _ => None,
         };
+        let joins = joined.filter(|_| interruption.is_none());
         let wants = match awaited {
             Awaited::Message { timeout_seconds } => {
                 Wants::Message { due: timeout_seconds.map(|it| effects.clock.after_seconds(it)) }
@@ -308,7 +308,7 @@ impl LaunchMut<'_> {
         if let Some(cancellation) =
             interruption.or(has_overflowed.then_some(Cancellation::MailboxFull))
         {
-            return self.wake(agent, Wakeup::Cancelled(cancellation), effects);
+            return self.interrupt(agent, joined, cancellation, effects);
         }
         match awaited {
             Awaited::Message { .. } | Awaited::Call => self.hand_over(agent, effects),

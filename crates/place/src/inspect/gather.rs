@@ -87,7 +87,10 @@ impl<'a> Inspector<'a> {
             let is_counted_elsewhere = !is_blocked
                 && matches!(wait.cause, Cause::Home | Cause::Held)
                 && matches!(bookmark, Bookmark::Resident(_) | Bookmark::Parked(..));
-            let is_of_note = wait.cause != Cause::Call && wait.length >= Some(older_than);
+            // An earlier release has not noted when it cancelled a launch.
+            let is_old = wait.length >= Some(older_than)
+                || (wait.cause == Cause::Cleanup && wait.is_at_least);
+            let is_of_note = wait.cause != Cause::Call && is_old;
             if !is_of_note || is_counted_elsewhere || !launch.batch.starts_with(prefix) {
                 return;
             }

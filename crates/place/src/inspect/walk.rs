@@ -7,7 +7,10 @@ use super::Inspector;
 use crate::agent::post::{Post, Posts};
 use crate::agent::resident::{Resident, Wait};
 use crate::command::view::{Bookmark, Cause, Example, Seen, Undelivered, Waited};
+use crate::common::version::VERSION_15;
 use crate::handoff::letter::Letter;
+use crate::home::Home;
+use crate::home::launch::Launch;
 use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId, Sequence};
 use crate::state::{Item, Queued};
 use crate::store::map::Value;
@@ -88,6 +91,8 @@ impl<'a> Inspector<'a> {
                 let is_resumed = first_key.as_ref() == Some(&key);
                 let first = if is_resumed { first_agent } else { AgentId(0) };
                 let itself = (Bookmark::Mailbox(id, key.clone(), first), None);
+                let unwinding = self.unwinding(&launch, home).filter(|_| !is_resumed);
+                let unwinding = unwinding.map(|it| (itself.0.clone(), Some((key.clone(), it))));
                 let weight =
                     if is_resumed { 0 } else { 1 + launch.memory_bytes() / BYTES_PER_STOP };
                 let mut next = Some(first);
@@ -101,9 +106,21 @@ impl<'a> Inspector<'a> {
                         seen.map(|it| (key.clone(), it)),
                     ))
                 });
-                std::iter::repeat_n(itself, weight).chain(members)
+                unwinding.into_iter().chain(std::iter::repeat_n(itself, weight)).chain(members)
             })
         })
+    }
+
+    /// Describes a cancelled launch as a whole, because a loop that waits only in cleanups need never wait long.
+    fn unwinding(self, launch: &Launch, home: &Home) -> Option<Seen> {
+        let now = home.clock(self.now);
+        let wait = match launch.cancelled_at() {
+            Some(time) => Waited::new(Cause::Cleanup, Some(time), now),
+            None => Waited::at_least(Cause::Cleanup, Duration::ZERO),
+        };
+        let is_shown =
+            launch.is_cancelled() && !launch.is_killed() && self.state.version >= VERSION_15;
+        is_shown.then(|| Seen::new(AgentId::FIRST, self.state.id, wait))
     }
 
     /// Describes the resident's innermost agent, which is the only one that can wait for anything

@@ -19,6 +19,7 @@ impl Leader {
         reason: Cancellation,
     ) -> CommandResult {
         progress(self.draft.state(), home, &launch, u64::MAX, u64::MAX)?;
+        self.draft.change(Change::Clock(self.clock.now()));
         self.draft.change(Change::Cancel { home, launch: launch.clone(), reason });
         Ok(unheard(self.draft.state(), context, home, &launch, reason).unwrap_or(Reply::Done))
     }

@@ -2,10 +2,10 @@
 
 use super::rouse::Sweep;
 use super::{Event, Item, State};
-use crate::agent::cancellation::{Cancellation, Target};
+use crate::agent::cancellation::{Cancellation, InterruptedWait, Target};
 use crate::agent::resident::{Resident, Wait, Wakeup};
 use crate::handoff::letter::Letter;
-use crate::ids::{AgentId, LaunchKey, Name, PlaceId};
+use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId};
 
 impl State {
     pub(super) fn cancel(
@@ -91,7 +91,27 @@ impl State {
     pub(super) fn interruption_of(&self, resident: &Resident) -> Option<Wakeup> {
         let Wait::Sleep { .. } = resident.wait else { return None };
         let cancellation = self.cancellation_of(resident)?;
-        resident.is_interrupted_by(cancellation).then_some(Wakeup::Cancelled(cancellation))
+        resident.is_interrupted_by(cancellation).then(|| self.end_of_sleep(resident, cancellation))
+    }
+
+    fn end_of_sleep(&self, resident: &Resident, by: Cancellation) -> Wakeup {
+        let wait = match resident.wait {
+            Wait::Sleep { until, is_time_of_day } => {
+                Some(InterruptedWait::Sleep { until, is_time_of_day })
+            }
+            _ => None,
+        };
+        Wakeup::interrupting(wait, by, self.version)
+    }
+
+    pub(super) fn stop_sleeper(
+        &mut self,
+        id: ResidentId,
+        by: Cancellation,
+        events: &mut Vec<Event>,
+    ) {
+        let wakeup = self.residents.get(id).map(|it| self.end_of_sleep(it, by));
+        self.wake(id, wakeup.unwrap_or(Wakeup::Cancelled(by)), events);
     }
 
     pub(super) fn hear_of_cancellations(

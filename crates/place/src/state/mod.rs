@@ -406,9 +406,7 @@ impl State {
             Change::Forget(batch) => self.forget(batch),
             Change::TellAddedPlaces(places) => self.tell_added_places(&places, events),
             Change::Announce(places) => self.announce(&places, events),
-            Change::StopSleeper { id, cancellation } => {
-                self.wake(id, Wakeup::Cancelled(cancellation), events)
-            }
+            Change::StopSleeper { id, cancellation } => self.stop_sleeper(id, cancellation, events),
             Change::Retire(lifecycle) => self.set_lifecycle(lifecycle, events),
             Change::HandOver => self.hand_over(events),
             Change::EndHandover { from, is_taken_over } => {

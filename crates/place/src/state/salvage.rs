@@ -346,6 +346,7 @@ fn mail_in(machine: AgentId, posts: &[Post]) -> impl Iterator<Item = Leftover> {
         | Post::Interrupted
         | Post::CannotUnwind
         | Post::Joined(_)
+        | Post::WaitsOn
         | Post::InCleanup(_) => Vec::new(),
     })
 }

@@ -1,12 +1,11 @@
 //! The steps of a cancelled launch.
 //!
-//! `Cancelled` is raised in one of three ways. The place wakes a sleeper with [`Wakeup::Cancelled`], and so does
-//! the home an agent in `receive` or `join`. The caller of `agent(f)` gets it when `f` has ended by it. Any other
-//! agent goes on as usual, and gets it as the answer to its next request to wait.
+//! **`Cancelled` is raised only at a wait outside every cleanup,** such as a `finally` block, because otherwise it would skip the rest
+//! of an undo. An agent that a cleanup has started is part of that cleanup, wherever it goes.
 //!
-//! It is never raised inside a *cleanup*, such as a `finally` block, because that would skip the rest of an undo. Only
-//! the machine knows that one is running, so the step tells whoever could interrupt its wait. A loop that waits
-//! nowhere else is ended by [`CleanupLoop`](waypoint_machine::CleanupLoop).
+//! The place wakes a sleeper for it, and so does the home an agent in `receive` or `join`. The caller of `agent(f)` gets it when
+//! `f` has ended by it. Any other agent goes on as usual, and gets it as the answer to its next request to wait.
+//! Only the machine knows that a cleanup is running, so the step tells whoever could interrupt its wait.
 
 use bytes::Bytes;
 use waypoint_machine::{
@@ -14,14 +13,15 @@ use waypoint_machine::{
 };
 
 use super::failure::dropped;
+use super::pause::Pending;
 use super::run::{Next, Run};
 use super::{AgentStep, Dropped, Effects};
-use crate::agent::cancellation::Cancellation;
+use crate::agent::cancellation::{Cancellation, InterruptedWait};
 use crate::agent::post::{End, Post};
 use crate::agent::report::Report;
 use crate::agent::resident::{Boundary, Form, Resident, ResidentOption, Wait, Wakeup};
-use crate::common::version::VERSION_14;
-use crate::store::tables::written_key;
+use crate::common::version::{VERSION_14, VERSION_15};
+use crate::ids::AgentId;
 
 /// The library enters a boundary within this many instructions of getting its handle.
 const ENTRY_INSTRUCTIONS_MAX: usize = 1000;
@@ -48,10 +48,10 @@ fn mark(resident: &mut Resident, cancellation: Cancellation) -> String {
     cancellation.describe().1.to_owned()
 }
 
-fn has_effect(request: &Request) -> bool {
-    match request {
-        Request::Table { operation, .. } => written_key(operation).is_some(),
-        _ => matches!(request, Request::Spawn { .. } | Request::Send { .. }),
+/// Tells a machine that has just been restored what its image cannot.
+pub(super) fn note_origin(resident: &Resident, machine: &mut Machine) {
+    if resident.boundaries.first().is_some_and(Boundary::is_part_of_cleanup) {
+        machine.count_as_cleanup();
     }
 }
 
@@ -73,6 +73,39 @@ impl AgentStep {
                 && messages.first().is_some_and(|it| program_named_in(it).is_none())
                 && !machine.is_cleaning_up()
         })
+    }
+
+    /// What the boundary of an agent that a cleanup has started must have, to be spared. Format 14 can only say that the
+    /// agent has had its `Cancelled`.
+    fn mark_of_cleanup(&self) -> Option<Cancellation> {
+        let is_known = self.directory.cluster_version >= VERSION_15;
+        if is_known { Some(Cancellation::PartOfCleanup) } else { self.cancellation }
+    }
+
+    /// Makes the step begin by asking again for a cleanup's wait that has been interrupted, if that is how it was woken.
+    pub(super) fn unfinished_wait(&self, machine: &Machine, effects: &mut Effects) -> Pending {
+        let wait = match &self.resident.wait {
+            Wait::Over(Wakeup::Interrupted(_, wait)) if machine.is_cleaning_up() => **wait,
+            _ => return Pending::Nothing,
+        };
+        if !matches!(wait, InterruptedWait::Sleep { .. }) {
+            effects.posts.push(Post::WaitsOn);
+        }
+        // Format 13 has moved the reading on to the end of the sleep already.
+        let reading = &mut effects.resident.last_reading;
+        *reading = reading.map(|it| it.min(self.time_of_day));
+        Pending::Stop(Stop::Request(match wait {
+            InterruptedWait::Sleep { until, is_time_of_day: false } => {
+                Request::Sleep { seconds: until.since(self.clock).as_secs_f64() }
+            }
+            InterruptedWait::Sleep { until, is_time_of_day: true } => {
+                Request::SleepUntil { seconds_since_1970: until.seconds_since_1970() }
+            }
+            InterruptedWait::Receive { seconds_left } => {
+                Request::Receive { timeout_seconds: seconds_left }
+            }
+            InterruptedWait::Join(agent) => Request::Join { agent: agent.to_handle() },
+        }))
     }
 
     /// For a resident that sleeps, or is held, with this machine's image.
@@ -101,55 +134,39 @@ impl Run<'_> {
     }
 
     pub(super) fn run_machine(&mut self) -> Stop {
-        if let Some(cancellation) = self.due_cancellation().filter(|_| self.meters.block.is_none())
+        // A held step would only fail again, so no more of it runs than its cleanup.
+        if let Some(cancellation) = self.due_cancellation()
+            && self.meters.block.is_none()
+            && self.step.resident.cancellation_after_cleanup().is_some()
         {
-            if let Some(stop) = self.run_until_cancelled() {
+            if let Some(stop) = self.machine.finish_cleanup() {
                 return stop;
             }
             self.refuel();
             self.machine.resume(raise_in(&mut self.effects.resident, cancellation));
         }
+        self.machine.expect_cancellation(self.due_cancellation().is_some());
         self.machine.run()
     }
 
-    /// Returns `None` if `Cancelled` is due between two instructions.
-    fn run_until_cancelled(&mut self) -> Option<Stop> {
-        // A held step would only fail again, so no more of it runs than its cleanup.
-        if self.step.resident.cancellation_after_cleanup().is_some() {
-            return self.machine.finish_cleanup();
-        }
-        match &mut self.meters.cleanup_loop {
-            Some(cleanup_loop) => cleanup_loop.run(&mut self.machine),
-            None => Some(self.machine.run()),
-        }
-    }
-
     /// Raises `Cancelled` in place of this request if it is due there, and returns whether it did.
-    pub(super) fn interrupt(&mut self, request: &Request) -> Result<bool, Dropped> {
-        if let Some(cleanup_loop) = &mut self.meters.cleanup_loop
-            && has_effect(request)
-        {
-            cleanup_loop.note_effect(&self.machine);
-        }
+    pub(super) fn interrupt(&mut self, request: &Request) -> bool {
         // The caller of `agent(f)` waits for `f`, and must not go on as if that had run.
-        let is_wait = |_: &_| request.is_wait() || *request == Request::NewHandle;
-        let Some(cancellation) = self.due_cancellation().filter(is_wait) else { return Ok(false) };
-        if self.machine.is_cleaning_up() {
-            if self.meters.cleanup_loop.as_mut().is_some_and(|it| it.has_come_round(&self.machine))
-            {
-                return Err(Dropped::Unfinished);
-            }
-            return Ok(false);
-        }
+        let is_wait = request.is_wait() || *request == Request::NewHandle;
+        let is_due = |_: &_| is_wait && !self.machine.is_cleaning_up();
+        let Some(cancellation) = self.due_cancellation().filter(is_due) else { return false };
         // After the wait, the handlers would have had a step's fuel to themselves.
         self.refuel();
         self.machine.resume(raise_in(&mut self.effects.resident, cancellation));
-        Ok(true)
+        true
     }
 
     /// How the caller of `agent(f)` goes on, now that `f` has ended. `has_unwound` is set if `Cancelled` ended it.
     pub(super) fn answer_to_caller(&mut self, has_unwound: bool) -> Answer {
-        match self.due_cancellation().filter(|_| has_unwound) {
+        match self
+            .due_cancellation()
+            .filter(|_| has_unwound && !self.machine.is_called_by_cleanup())
+        {
             Some(cancellation) => Answer::Unwound(mark(&mut self.effects.resident, cancellation)),
             None => Answer::Ended,
         }
@@ -159,6 +176,12 @@ impl Run<'_> {
     /// because a handler may need it.
     pub(super) fn birth_of(&mut self, boundary: Boundary) -> (Boundary, Wakeup) {
         let cancellation = self.step.cancellation;
+        if !boundary.is_server && self.machine.is_cleaning_up() {
+            return (
+                Boundary { cancellation: self.step.mark_of_cleanup(), ..boundary },
+                Wakeup::Start,
+            );
+        }
         if !boundary.is_server {
             return (boundary, cancellation.map_or(Wakeup::Start, Wakeup::Cancelled));
         }
@@ -170,13 +193,35 @@ impl Run<'_> {
 
     /// Decides the fate of the boundary that `agent(f)` has just been given a handle for.
     pub(super) fn admit_inner(&mut self) -> Result<Next, Dropped> {
-        let Some(cancellation) = self.step.cancellation else { return Ok(Next::Continue) };
-        if !self.machine.is_cleaning_up() {
-            return self.end_inner_unrun(cancellation);
+        match self.step.cancellation.filter(|_| !self.machine.is_cleaning_up()) {
+            Some(cancellation) => self.end_inner_unrun(cancellation),
+            None => Ok(Next::Continue),
         }
-        // It is part of the cleanup, wherever it goes.
-        mark(&mut self.effects.resident, cancellation);
+    }
+
+    /// For an inner agent that is about to hop. Only its caller's frames show that it is part of a cleanup, and those stay behind.
+    pub(super) fn mark_traveller(&mut self) -> Result<(), Dropped> {
+        if self.machine.is_called_by_cleanup() {
+            self.innermost()?.cancellation = self.step.mark_of_cleanup();
+        }
+        Ok(())
+    }
+
+    /// Lets an agent whose failure is final close the generators that the exception holds.
+    pub(super) fn drop_exception(&mut self, failure: &Failure) -> Result<Next, Dropped> {
+        if self.innermost()?.agent == AgentId::FIRST && self.step.cancellation.is_none() {
+            self.meters.posts_before_failure = Some(self.effects.posts.len());
+        }
+        self.machine.drop_exception(failure);
         Ok(Next::Continue)
+    }
+
+    /// For a step that ends in a wait. If `main` has failed, its generators may wait for an agent that only its failure ends.
+    pub(super) fn tell_home_of_failure(&mut self) {
+        if let Some(position) = self.meters.posts_before_failure {
+            let post = Post::Cancelled { reason: Cancellation::MainFailed, unwinding: None };
+            self.effects.posts.insert(position, post);
+        }
     }
 
     /// Ends the boundary that `agent(f)` has just been given a handle for, before it calls `f`.
@@ -199,7 +244,7 @@ impl Run<'_> {
 
     /// Reports any exception that ends an unwinding agent with its cancellation's type.
     pub(super) fn as_cancelled(&mut self, mut failure: Failure) -> Result<Failure, Dropped> {
-        let Some(cancellation) = self.innermost()?.cancellation else { return Ok(failure) };
+        let Some(cancellation) = self.innermost()?.known_cancellation() else { return Ok(failure) };
         let (kind, message) = cancellation.describe();
         if failure.kind != "Cancelled" {
             // It stays an exception, so that it counts as a failure which the owner should look at.

@@ -175,6 +175,7 @@ impl AgentStep {
         }
         let mut machine =
             Machine::restore(self.program.clone(), image.clone(), self.budget(u64::MAX)).ok()?;
+        super::cancel::note_origin(&self.resident, &mut machine);
         match self.resident.wait {
             Wait::Over(Wakeup::Parted(_)) => machine.resume(Answer::Departed),
             Wait::Over(Wakeup::Answer(Answer::Ended | Answer::Unwound(_))) => {

@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use waypoint_machine::{
-    Answer, BUDGET_EXCEEDED, Budget, CleanupLoop, Ending, Failure, ImageError, Machine, Output,
-    Problem, RefusalReason, Request, SavedState, Stop, TableOperation,
+    Answer, BUDGET_EXCEEDED, Budget, Ending, Failure, ImageError, Machine, Output, Problem,
+    RefusalReason, Request, SavedState, Stop, TableOperation,
 };
 
 use super::block::{self, Block};
-use super::cancel::raise_in;
+use super::cancel::{note_origin, raise_in};
 use super::clock::AgentClock;
 use super::failure::{SAVED_BYTES_MAX, dropped};
 use super::join::Joins;
@@ -17,7 +17,7 @@ use crate::agent::post::{Awaited, End, Post};
 use crate::agent::report::Report;
 use crate::agent::resident::{Boundary, Form, Resident, Wait, Wakeup};
 use crate::common::directory::Standing;
-use crate::common::version::VERSION_14;
+use crate::common::version::{VERSION_14, VERSION_15};
 use crate::ids::{AgentId, Timestamp};
 use crate::store::footprint::ABSENT_TABLES;
 use crate::store::tables::{
@@ -61,7 +61,8 @@ pub(super) struct Meters {
     saved_bytes: usize,
     pub random: Option<blake3::OutputReader>,
     pub block: Option<Box<Block>>,
-    pub cleanup_loop: Option<CleanupLoop>,
+    /// How many posts there were when `main` failed, if it has gone on to close generators.
+    pub posts_before_failure: Option<usize>,
 }
 
 pub(super) enum Next {
@@ -105,9 +106,6 @@ pub(super) fn run(
         }
         Ok(Some(pending)) => Err(run.pause(pending)),
         Err(_) if step.is_stopped() => Err(Dropped::Unfinished),
-        Err(_) if run.meters.cleanup_loop.as_ref().is_some_and(CleanupLoop::must_run_again) => {
-            run_again(run, fuel_spent)
-        }
         Err(_) if run.machine.fuel_left() == 0 && run.meters.fuel_withheld > 0 => {
             Err(Dropped::Unfinished)
         }
@@ -125,9 +123,6 @@ fn run_again(earlier: Run<'_>, fuel_spent: &mut u64) -> Result<Effects, Dropped>
     let Run { step, tier, reads, meters, .. } = { earlier };
     let mut again = Box::new(begin(step)?);
     again.meters.joins.passed_max = meters.joins.passed_max;
-    if let Some(restarted) = meters.cleanup_loop.and_then(CleanupLoop::restarted) {
-        again.meters.cleanup_loop = Some(restarted);
-    }
     run(step, Some(again), tier, reads, fuel_spent)
 }
 
@@ -135,6 +130,7 @@ fn run_again(earlier: Run<'_>, fuel_spent: &mut u64) -> Result<Effects, Dropped>
 pub(super) fn begin(step: &AgentStep) -> Result<Paused, Dropped> {
     let mut effects = step.no_effects();
     let mut machine = Box::new(start(step, &mut effects.resident, step.budget(0))?);
+    let pending = step.unfinished_wait(&machine, &mut effects);
     let mut meters = Meters {
         fuel_given: 0,
         joins: Joins { passed: Vec::new(), passed_max: usize::MAX },
@@ -144,19 +140,12 @@ pub(super) fn begin(step: &AgentStep) -> Result<Paused, Dropped> {
         saved_bytes: 0,
         random: None,
         block: None,
-        cleanup_loop: step.cancellation.and_then(|_| CleanupLoop::follow(&machine)),
+        posts_before_failure: None,
     };
     if let Wait::Over(Wakeup::Receipt(receipt)) = &step.resident.wait {
         block::resume(&mut machine, &mut meters, receipt);
     }
-    Ok(Paused {
-        machine,
-        effects,
-        buffer: Buffer::default(),
-        meters,
-        pending: Pending::Nothing,
-        bytes: 0,
-    })
+    Ok(Paused { machine, effects, buffer: Buffer::default(), meters, pending, bytes: 0 })
 }
 
 fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Machine, Dropped> {
@@ -174,12 +163,16 @@ fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Ma
             .map_err(|error| step.unrestorable(error))?,
     };
     machine.refuel(budget.fuel);
+    note_origin(resident, &mut machine);
     match std::mem::replace(&mut resident.wait, Wait::Over(Wakeup::Start)) {
         Wait::Over(Wakeup::Answer(answer)) => machine.resume(answer),
         Wait::Over(Wakeup::Ends(ends)) => machine.resume(ends.answer.clone()),
         Wait::Over(Wakeup::Stayed) => machine.resume(Answer::Arrived),
         Wait::Over(Wakeup::Parted(_)) => machine.resume(Answer::Departed),
         Wait::Over(Wakeup::Cancelled(reason)) => machine.resume(raise_in(resident, reason)),
+        Wait::Over(Wakeup::Interrupted(reason, _)) if !machine.is_cleaning_up() => {
+            machine.resume(raise_in(resident, reason))
+        }
         Wait::Over(Wakeup::Messages(messages))
             if let Some(reason) = step.cancellation_before(&messages, &machine) =>
         {
@@ -300,6 +293,7 @@ impl Run<'_> {
         if let Wait::Sleep { .. } = wait {
             self.effects.resident.options.extend(self.step.options_for(&self.machine));
         }
+        self.tell_home_of_failure();
         self.effects.resident.wait = wait;
         Ok(())
     }
@@ -334,15 +328,25 @@ impl Run<'_> {
         if !self.meters.joins.passed.is_empty() || !failure.is_exception {
             return Err(Dropped::Failed(Box::new(failure)));
         }
-        if self.holds_exception() {
+        let is_reported = self.machine.has_dropped_exception();
+        if !is_reported && self.holds_exception() {
             return Err(Dropped::Held(Box::new(failure)));
         }
-        let mut failure = self.as_cancelled(failure)?;
+        // A node of format 14 could not end an agent that has dropped its exception.
+        let has_generators = self.step.directory.cluster_version >= VERSION_15
+            && self.machine.exception_holds_generators();
+        let mut failure = if has_generators { failure } else { self.as_cancelled(failure)? };
         if self.tier.is_inline() && self.meters.saved_bytes > INLINE_SAVED_BYTES_MAX {
             return Err(Dropped::Unfinished);
         }
-        if self.meters.saved_bytes <= SAVED_BYTES_MAX || !self.machine.has_caller() {
+        if is_reported {
+            // It may have been retried with new code since, and the old may be gone.
+            failure.saved.take_if(|it| it.program != self.step.resident.terms.program);
+        } else if self.meters.saved_bytes <= SAVED_BYTES_MAX || !self.machine.has_caller() {
             failure.saved = self.save_failed_agent(&failure).map(Box::new);
+        }
+        if has_generators {
+            return self.drop_exception(&failure);
         }
         let report = Report::new(failure, self.step.place, self.innermost()?);
         self.meters.saved_bytes += report.saved_bytes();
@@ -373,7 +377,8 @@ impl Run<'_> {
     }
 
     pub(super) fn end(&mut self, end: End) -> Result<Next, Dropped> {
-        let has_unwound = matches!(end, End::Failed(_)) && self.innermost()?.cancellation.is_some();
+        let has_unwound =
+            matches!(end, End::Failed(_)) && self.innermost()?.known_cancellation().is_some();
         let post = Post::ended(self.innermost()?, end, None);
         let bulk_bytes = post.bulk_bytes();
         self.post(post);
@@ -398,7 +403,7 @@ impl Run<'_> {
         if let Some(next) = self.divert(&request)? {
             return Ok(next);
         }
-        if self.interrupt(&request)? {
+        if self.interrupt(&request) {
             return Ok(Next::Continue);
         }
         self.note_request(&request)?;
@@ -648,6 +653,9 @@ impl Run<'_> {
             return refused(RefusalReason::Retired);
         }
         let has_caller = self.machine.has_caller();
+        if has_caller {
+            self.mark_traveller()?;
+        }
         let image = match has_caller {
             true => self.machine.capture_traveller(),
             false => Some(self.whole_image()?),

@@ -258,8 +258,8 @@ def rounds():
             let counts = ["reserved", "freed"].map(|key| world.row(A, key).unwrap());
             assert_eq!(counts, [effects; 2], "{case}");
         };
-        // The second loop waits only in its cleanup.
-        for (work, way_back) in [("travel('b'); sleep(1)", "travel('a')"), ("pass", "sleep(1)")] {
+        for (work, way_back) in [("travel('b'); sleep(1)", "travel('a')"), ("sleep(0)", "sleep(1)")]
+        {
             let undo =
                 format!("def undo():\n    {way_back}\n    {call}\n    stock.add('freed', 1)");
             at_each_event(&format!("{rounds}\ndef work(): {work}\n{undo}\n"), Some(kind), check);

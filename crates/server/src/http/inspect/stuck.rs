@@ -14,7 +14,7 @@ use utoipa::IntoParams;
 use waypoint_api::{self as api, Code, Problem, Stuck, Waiting};
 use waypoint_node::NodeId;
 use waypoint_place::{
-    Cause, Example, InspectQuery, PlaceId, Shortfall, Undelivered, View, WaitGroup, Waited,
+    Cause, Example, InspectQuery, PlaceId, Seen, Shortfall, Undelivered, View, WaitGroup, Waited,
 };
 
 use super::{Sweep, waits};
@@ -28,6 +28,8 @@ const DEFAULT_OLDER_THAN_SECONDS: f64 = 5.0;
 /// Any further groups of a cause are shown as one.
 const GROUPS_PER_CAUSE_MAX: usize = 5;
 const FAILED_CHILDREN_MAX: usize = 100;
+/// The places answer at different moments, so one search may miss an agent that keeps moving.
+const SEARCHES_MAX: usize = 6;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -68,8 +70,12 @@ pub async fn list(call: Call, Query(threshold): Query<Threshold>) -> Answered {
     {
         troubles.halts = find_halts(&call).await;
     }
-    let groups = rank(groups, &troubles).into_iter();
-    let groups = groups.filter_map(|ranked| publish(&call, ranked, &troubles)).collect();
+    let mut published = Vec::new();
+    for ranked in rank(groups, &troubles) {
+        let lines = find_lines(&call, &ranked, &troubles).await;
+        published.extend(publish(&call, ranked, lines, &troubles));
+    }
+    let groups = published;
     let error = super::incomplete(&unreachable);
     Ok(json(&Stuck { older_than: seconds, groups, shortages, failed_children, unreachable, error }))
 }
@@ -192,15 +198,54 @@ fn rank(groups: BTreeMap<Key, WaitGroup>, troubles: &Troubles) -> Vec<Ranked> {
     ranked
 }
 
-fn publish(call: &Call, ranked: Ranked, troubles: &Troubles) -> Option<api::WaitGroup> {
+/// For each example of a group of cancelled launches, the line at which one of its agents stands.
+async fn find_lines(call: &Call, ranked: &Ranked, troubles: &Troubles) -> Vec<Option<String>> {
+    let silent = Vec::from_iter(troubles.silent.iter().copied());
+    let examples = ranked.group.longest.iter().filter(|_| ranked.key.0 == Cause::Cleanup);
+    join_all(examples.map(|it| find_line(call, it, &silent))).await
+}
+
+async fn find_line(call: &Call, example: &Example, silent: &[PlaceId]) -> Option<String> {
+    let query = |from| InspectQuery::Agents { launch: example.launch.clone(), only: None, from };
+    for _ in 0..SEARCHES_MAX {
+        let views = call.sweep_everywhere(silent, query).await.ok()?.views;
+        let agents = views.iter().flat_map(|(_, view)| match view {
+            View::Agents { agents, .. } => &agents[..],
+            _ => &[],
+        });
+        let standing = agents.filter_map(|it| Some((it, it.dump.as_ref()?.frames.last()?)));
+        // An agent that only waits for another is not the one that goes on.
+        let rank = |it: &Seen| {
+            (
+                it.wait.cause == Cause::Call,
+                it.wait.cause == Cause::Inner,
+                it.wait.cause == Cause::Home,
+                it.agent,
+            )
+        };
+        if let Some((_, frame)) = standing.min_by_key(|(it, _)| rank(it)) {
+            return Some(format!("{}, line {}, in {}", frame.file, frame.line, frame.function));
+        }
+    }
+    None
+}
+
+fn publish(
+    call: &Call,
+    ranked: Ranked,
+    lines: Vec<Option<String>>,
+    troubles: &Troubles,
+) -> Option<api::WaitGroup> {
     let Ranked { key: (cause, towards, _), needs_attention, group } = ranked;
     let directory = call.directory();
     let name = towards.map(|place| directory.name(place));
+    let mut lines = lines.into_iter();
     let example = |Example { launch, place, wait }: &Example| Waiting {
         batch: call.own_name(&launch.batch),
         id: launch.id.to_string(),
         place: directory.name(*place).to_owned(),
         seconds: wait.length.unwrap_or_default().as_secs_f64(),
+        line: lines.next().flatten(),
     };
     Some(api::WaitGroup {
         wait: waits::publish(&directory, Waited { towards, ..group.longest.first()?.wait.clone() }),
@@ -210,6 +255,7 @@ fn publish(call: &Call, ranked: Ranked, troubles: &Troubles) -> Option<api::Wait
         trouble: group.trouble.clone(),
         advice: match cause {
             Cause::Held => Some(HELD_ADVICE.to_owned()),
+            Cause::Cleanup => Some(CLEANUP_ADVICE.to_owned()),
             Cause::Credit => Some(CREDIT_ADVICE.to_owned()),
             Cause::Outside if !towards.is_some_and(|it| troubles.silent.contains(&it)) => Some(
                 group.trouble.iter().map(|it| format!("{it}\n")).collect::<String>()
@@ -224,6 +270,8 @@ fn publish(call: &Call, ranked: Ranked, troubles: &Troubles) -> Option<api::Wait
 const OUTSIDE_ADVICE: &str = "These go on when it answers. `waypoint resource list` shows what it is bound to, and \
     `waypoint resource bind` changes that";
 const HELD_ADVICE: &str = "`waypoint batches --failures BATCH` gives the causes.\nMend them, and then `waypoint retry`, or give up with `waypoint cancel`";
+const CLEANUP_ADVICE: &str = "`cancel` never interrupts a cleanup or a handler, so a loop that waits only in those goes on.\n\
+    If it will never end: `waypoint cancel --kill`, which leaves the rest of its undo undone";
 const CREDIT_ADVICE: &str = "a mailbox that they send to is full, or their launch has no room for more messages or \
     children.\nThey go on when the messages are received, or children end. If that will never happen: `waypoint cancel`";
 
@@ -235,7 +283,7 @@ impl Troubles {
             (Cause::NotStarted, Some(start)) => {
                 [&self.silent, &self.full, &self.short_of_room].iter().any(|it| it.contains(&start))
             }
-            (Cause::Credit | Cause::Held, _) => true,
+            (Cause::Credit | Cause::Held | Cause::Cleanup, _) => true,
             _ => towards.is_some(),
         }
     }

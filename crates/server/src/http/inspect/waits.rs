@@ -60,6 +60,7 @@ pub fn title(wait: &Waited, towards: Option<&str>) -> String {
         Cause::Message => "waiting for a message".to_owned(),
         Cause::Timer => "asleep".to_owned(),
         Cause::Inner => "waiting for the agent inside it to leave or end".to_owned(),
+        Cause::Cleanup => "cancelled, and still cleaning up".to_owned(),
         Cause::Call => "waiting for a call".to_owned(),
     }
 }
