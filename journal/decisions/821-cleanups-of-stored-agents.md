@@ -22,6 +22,8 @@ A test runs the stored programs of 0.2 beside today's build of their sources, an
 | Run the waiting instruction again | My first plan, since it needs no format. But a waiting call has popped its arguments. |
 | **The wakeup says which wait it has ended** | Chosen. The step has the machine, and asks again for what is left of the wait if that is a cleanup's. Nothing is converted until it is cancelled. |
 
+A hold is the same: the record that cancels it keeps the answer of its last wait, and the step decides.
+
 A home that has woken all of a launch's agents announces nothing. An agent that goes back to waiting would forget the cancellation, so it asks the home to announce it after all.
 
 With real processes, 21 launches of each of 0.2 and 0.3 (seven kinds of cleanup, in `sleep`, `receive` and `join`) were upgraded and cancelled. Every undo was whole, and every wait lasted its 25 s.

@@ -36,7 +36,18 @@ SKIPPED_SECONDS_MAX = 100 * 365 * 86_400
 READY_POLL_SECONDS = 0.02
 # These waits end only through time, the test or another agent. Any other ends by itself in a
 # moment, unless its place is down or its resource is in trouble.
-RESTING_CAUSES = {"timer", "message", "join", "reply", "inner", "call", "held", "refused", "credit"}
+RESTING_CAUSES = {
+    "timer",
+    "message",
+    "join",
+    "reply",
+    "inner",
+    "call",
+    "held",
+    "refused",
+    "credit",
+    "cleanup",
+}
 
 
 class Undo:

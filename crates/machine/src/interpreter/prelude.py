@@ -351,6 +351,9 @@ def _run_finalizers(is_main):
 
 def _uncaught(chain, state, frames, book, is_main):
     # `frames` is not used here: the host reads it from this frame to save the agent's whole state.
+    if not chain:
+        # The exception has been dropped: see `after_failure.rs`.
+        _collect_cycles(True)
     _check_dropped_generators()
     messages, parting = [], None
     for error in chain:

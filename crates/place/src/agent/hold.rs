@@ -77,12 +77,26 @@ impl Resident {
         }
     }
 
-    /// If it was retried and has not run since, the cancellation ends its hold after all.
-    pub(crate) fn cancel_retry(&mut self, cancellation: Cancellation) {
-        if self.options.contains(&ResidentOption::Retried) {
-            self.options.retain(|it| *it != ResidentOption::Retried);
-            self.cancel_hold(cancellation);
+    /// For a hold that has just ended. An earlier release may not have said that it was in a cleanup, and only a step can see
+    /// that. So a cancellation waits for the step, as it does after a retry.
+    pub(crate) fn leave_cancellation_to_step(&mut self) {
+        if let Wait::Over(Wakeup::Cancelled(reason)) = self.wait
+            && !reason.kills()
+            && !self.is_in_cleanup()
+        {
+            self.options
+                .extend([ResidentOption::Retried, ResidentOption::CancelledInCleanup(reason)]);
+            self.wait = Wait::Over(Wakeup::Start);
         }
+    }
+
+    /// If it was retried and has not run since, the cancellation ends its hold after all.
+    pub(crate) fn cancel_retry(&mut self, cancellation: Cancellation, is_in_cleanup: bool) {
+        self.options.retain(|it| {
+            !matches!(it, ResidentOption::Retried | ResidentOption::CancelledInCleanup(_))
+        });
+        self.options.extend(is_in_cleanup.then_some(ResidentOption::InCleanup));
+        self.cancel_hold(cancellation);
     }
 
     fn release(&mut self, Release { limits, code }: Release) {

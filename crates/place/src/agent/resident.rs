@@ -55,7 +55,7 @@ pub enum ResidentOption {
     CancelledInCleanup(Cancellation),
     /// What `last_reading` becomes if its sleep or its timeout runs to the end.
     ReadingAtAlarm(Timestamp),
-    /// A retry has ended its hold. Until the step has run, a cancellation still treats it as held.
+    /// A retry has ended its hold, or a cancellation that only the step can apply. Until the step has run, a cancellation still treats it as held.
     Retried,
 }
 

@@ -275,6 +275,9 @@ impl State {
         if matches!(resident.wait, Wait::Over(Wakeup::Retry(_))) && self.version >= VERSION_14 {
             Arc::make_mut(&mut resident).options.push(ResidentOption::Retried);
         }
+        if resident.held.is_some() && self.version >= crate::common::version::VERSION_15 {
+            Arc::make_mut(&mut resident).leave_cancellation_to_step();
+        }
         self.put(id, resident, events);
     }
 

@@ -7,14 +7,26 @@ use waypoint_machine::{Answer, Failure};
 
 use super::run::Run;
 use super::{AgentStep, Effects};
+use crate::agent::cancellation::Cancellation;
 use crate::agent::hold::{Hold, OnFailure};
 use crate::agent::post::{Awaited, Post};
 use crate::agent::report::Report;
-use crate::agent::resident::{Form, Wait, Wakeup};
+use crate::agent::resident::{Form, ResidentOption, Wait, Wakeup};
 
 impl AgentStep {
     pub(super) fn holds_failures(&self) -> bool {
         self.resident.terms.on_failure == OnFailure::Hold && self.cancellation.is_none()
+    }
+
+    /// See [`Resident::cancel_retry`](crate::agent::resident::Resident::cancel_retry).
+    pub(super) fn cancel_retry(&mut self, cancellation: Cancellation) {
+        if self.resident.options.contains(&ResidentOption::Retried) {
+            let look = || {
+                !cancellation.kills() && self.machine_before().is_some_and(|it| it.is_cleaning_up())
+            };
+            let is_in_cleanup = catch_unwind(AssertUnwindSafe(look)).unwrap_or(false);
+            self.resident.cancel_retry(cancellation, is_in_cleanup);
+        }
     }
 
     /// The effects of a step that is dropped, and whose machine then waits to be retried.

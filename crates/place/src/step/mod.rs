@@ -183,7 +183,7 @@ impl AgentStep {
             return Some(Effects { only_stops: true, ..self.stranded() });
         }
         if let Some(cancellation) = self.cancellation.filter(|_| self.paused.is_none()) {
-            self.resident.cancel_retry(cancellation);
+            self.cancel_retry(cancellation);
         }
         if let Some(cancellation) = self.cancellation
             && ends_unrun(cancellation, &self.resident, &self.program)

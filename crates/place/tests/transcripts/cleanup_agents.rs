@@ -186,3 +186,21 @@ def main():
         }
     }
 }
+
+#[test]
+fn an_agent_that_was_held_in_a_cleanup_in_format_13_finishes_it() {
+    let mut world = World::new();
+    world.edit_directory(|it| it.cluster_version = 13);
+    let source =
+        "def main():\n    try: pass\n    finally: travel('b'); stock.add('freed', 1)\n    1 / 0";
+    let mut launch = world.new_launch(Limits::default(), source, "[]");
+    std::sync::Arc::make_mut(&mut launch.terms).on_failure = OnFailure::Hold;
+    assert_eq!(world.submit(launch), Reply::Done);
+    world.pass(5.0);
+    world.edit_directory(|it| it.cluster_version = 15);
+    world.pass(5.0);
+    assert_eq!(world.row(B, "freed"), None);
+    world.ask(HOME, Command::Cancel(the_launch()));
+    assert_eq!(failures(&world.finish()), ["Cancelled"]);
+    assert_eq!(world.row(B, "freed"), Some(json!(1)));
+}

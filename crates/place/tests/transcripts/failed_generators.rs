@@ -1,7 +1,7 @@
 //! An agent that an exception ends closes the generators that only its frames have held.
 
 use serde_json::json;
-use waypoint_place::{Cause, Command, InspectQuery, Limits, Reply, View};
+use waypoint_place::{Command, InspectQuery, Limits, Reply, View};
 
 use crate::holds::{held, holding};
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
@@ -160,30 +160,15 @@ def main():
 }
 
 #[test]
-fn a_travel_that_times_out_is_held_although_the_agents_clock_is_ahead() {
-    let mut world = holding(
-        "def main():\n    sleep(1)\n    for _ in range(200_000): pass\n    now()\n    travel('b', timeout=0.5)",
-    );
-    world.set_capacity(B, 0);
-    world.pass(10.0);
-    assert_eq!(crate::credits::causes(&mut world), [Cause::Held]);
-}
-
-#[test]
-fn tmp_old_travel() {
-    let mut world = holding(
-        "import waypoint as w
-def old(place, timeout, verdict):
-    deadline = now() + timeout
-    try:
-        w._keep_trying(place, timeout, verdict)
-    except w.Refused as refused:
-        if not refused.permanent and 0 < (left := deadline - now()) <= min(timeout, 2):
-            sleep(left)
-        raise
-def main():\n    sleep(1)\n    for _ in range(200_000): pass\n    now()\n    old('b', 0.5, w._go('b'))",
-    );
-    world.set_capacity(B, 0);
-    world.pass(10.0);
-    assert_eq!(failures(&world.finish()), ["Refused"]);
+fn a_generator_that_a_cycle_holds_is_closed() {
+    let mut world = run("
+class Reader:
+    def rows(self): yield from lease('freed')
+def main():
+    reader = Reader()
+    reader.open = reader.rows()
+    next(reader.open)
+    raise OSError");
+    assert_eq!(failures(&world.finish()), ["OSError"]);
+    assert_eq!(world.row(A, "freed"), Some(json!(1)));
 }

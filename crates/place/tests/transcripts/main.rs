@@ -36,6 +36,7 @@ mod large_launches;
 mod launchers;
 mod launches;
 mod leftovers;
+mod library_waits;
 mod loads;
 mod messages;
 mod outcome_copies;
