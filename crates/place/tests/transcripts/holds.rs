@@ -44,7 +44,7 @@ fn ask(world: &mut World, command: HoldCommand) -> HoldReply {
     *reply
 }
 
-fn listed(world: &mut World, request: Option<u64>) -> Option<HeldLaunch> {
+pub fn listed(world: &mut World, request: Option<u64>) -> Option<HeldLaunch> {
     let (selection, from) = (selection(request), Default::default());
     let HoldReply::Page(mut page) =
         ask(world, HoldCommand::List { selection, from, detail: Detail::Reports })
