@@ -8,6 +8,7 @@ loosen_unless_in_with = _loosen_unless_in_with
 close_when_dropped, leave_unclosed = _close_when_dropped, _leave_unclosed
 close_wrapper_when_dropped = _close_wrapper_when_dropped
 own_id = _own_id
+own_handle = _native("agent.me")
 slots_of = _slots_of
 
 
