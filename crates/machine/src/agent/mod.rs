@@ -145,6 +145,21 @@ impl Machine {
         self.heap.fuel.left()
     }
 
+    /// Whether the module `time` has begun to count the agent's fuel, for `perf_counter` and `process_time`.
+    pub fn counts_fuel(&self) -> bool {
+        self.heap.known(Known::FuelSeconds).and_then(Value::as_float).is_some_and(|it| it > 0.0)
+    }
+
+    /// Adds to that count, if the agent has imported the module.
+    pub fn count_fuel(&mut self, seconds: f64) {
+        if let Some(before) = self.heap.known(Known::FuelSeconds).and_then(Value::as_float)
+            && let Some(slot) = self.heap.program().known[Known::FuelSeconds as usize]
+            && let Ok(count) = self.heap.global_mut(slot)
+        {
+            *count = Value::float(before + seconds);
+        }
+    }
+
     /// The handles of the boundaries on the stack, outermost first. Only the last one runs.
     pub fn handles(&self) -> Vec<Bytes> {
         let boundaries = self.frames.iter().filter(|frame| frame.role == Role::Boundary);

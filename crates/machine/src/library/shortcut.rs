@@ -57,6 +57,7 @@ known! {
     NextOr "builtins" "_next_or",
     RecursionLimit "sys" "_recursion_limit",
     IsRecursionLimitSet "sys" "_is_recursion_limit_set",
+    FuelSeconds "time" "_fuel_seconds",
     FieldGetter "_records" "_FIELD_GETTER",
     QuickInitializer "dataclasses" "_QUICK_INITIALIZER",
     RecordEquality "dataclasses" "_EQUALITY",

@@ -16,6 +16,10 @@ _steady_clock = _native("agent.steady_clock")
 _latest = [(0.0, 0.0, None)]
 # A smaller difference need not be a jump, because an agent's time may be this far ahead of its place's.
 _JUMP_SECONDS_MIN = 2.0
+# All the fuel that the agent has spent since the step in which it first read the steady clock. Its host keeps this.
+_fuel_seconds = 0.0
+# The last readings of `perf_counter`, `process_time`, the steady clock and `_fuel_seconds`.
+_counted = [None]
 
 
 def tzset():
@@ -42,8 +46,42 @@ def monotonic_ns():
     return round(monotonic() * 1e6) * 1000
 
 
-perf_counter, perf_counter_ns = monotonic, monotonic_ns
-process_time = thread_time = _stub_getattr("time")("process_time")
+def _count():
+    before = _fuel_seconds
+    steady = _steady_clock()
+    elapsed, worked, last_steady, last_fuel = _counted[0] or (steady, 0.0, steady, 0.0)
+    work = _fuel_seconds - last_fuel
+    if _fuel_seconds == before:
+        # No fuel is counted in a transaction block, or by a node of release 0.3. Such a node keeps the steady clock
+        # running through hops only for an agent that has read the time.
+        time()
+        work += 1e-6
+    _counted[0] = elapsed + max(steady - last_steady, work), worked + work, max(steady, last_steady), _fuel_seconds
+    return _counted[0]
+
+
+def perf_counter():
+    return _count()[0]
+
+
+def process_time():
+    return _count()[1]
+
+
+def thread_time():
+    return _count()[1]
+
+
+def perf_counter_ns():
+    return round(perf_counter() * 1e9)
+
+
+def process_time_ns():
+    return round(process_time() * 1e9)
+
+
+def thread_time_ns():
+    return round(thread_time() * 1e9)
 
 
 class struct_time(tuple):
