@@ -175,7 +175,7 @@ def sleep_until(t: float | _datetime.datetime) -> None:
 
 
 def now() -> float:
-    """The time of day at this place, in seconds since 1970, to a microsecond."""
+    """The time of day at this place, in seconds since 1970. It stands still until the next wait."""
     raise _only_in_an_agent("now")
 
 

@@ -174,6 +174,11 @@ impl Program {
         self.global(ModuleId::PRELUDE, "_collect_cycles").is_some()
     }
 
+    /// Whether release 0.3 or an earlier one built it. Their `now()` moved within a step, so a stored agent may wait for that.
+    pub fn may_poll_the_time(&self) -> bool {
+        self.global(ModuleId::PRELUDE, "_time_stands_still").is_none()
+    }
+
     /// The module that has a global slot, and the global's name. The slot must exist.
     pub(crate) fn owner_of_global(&self, slot: u32) -> (ModuleId, &str) {
         let name = &self.global_names[slot as usize];

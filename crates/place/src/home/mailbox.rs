@@ -184,6 +184,10 @@ impl<R: Deref<Target = Launch>, P: Deref<Target = Parts>> Whole<R, P> {
         self.members().starting_at(first).map(|(agent, _)| agent)
     }
 
+    pub fn address_of_waiter(&self, agent: AgentId) -> Option<Address> {
+        Some(self.members().get(agent)?.waiter.as_ref()?.address)
+    }
+
     /// The messages that wait, each with the agent that it is for.
     pub fn messages(&self) -> impl Iterator<Item = (AgentId, Bytes)> {
         let all = self.parts.messages.group(self.counts.number, Default::default());

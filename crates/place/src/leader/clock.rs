@@ -18,21 +18,22 @@
 
 use std::time::Duration;
 
-use crate::agent::resident::Clocks;
+use super::time_order::Tickets;
+use crate::agent::resident::{Clocks, Resident};
 use crate::host::Context;
 use crate::ids::{Moment, Timestamp};
 use crate::record::{Anchor, Change};
 use crate::state::State;
 use crate::step::{
-    CONTACT_LEAD_MAX_MICROS, Effects, LEAD_MAX_MICROS, Reads, STEPS_LEAD_MAX_MICROS,
+    Effects, FOLLOWED_LEAD_MAX_MICROS, LEAD_MAX_MICROS, Reads, STEPS_LEAD_MAX_MICROS, TimeTicket,
 };
 
 /// While an alarm is set, a jump of the wall clock is noticed and recorded within this time.
 const CHECK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// A smaller change in the difference between the two clocks is not worth a record.
 const UNRECORDED_OFFSET_MAX_MICROS: u64 = 100_000;
-/// A recorded step that has contact knows no time that is further ahead of the state's time of day.
-const UNRECORDED_LEAD_MAX_MICROS: u64 = 2 * CONTACT_LEAD_MAX_MICROS;
+/// A recorded step that has contact knows no time that is further ahead of the host's time of day, or the state's.
+const UNRECORDED_LEAD_MAX_MICROS: u64 = 2 * FOLLOWED_LEAD_MAX_MICROS;
 
 /// A place's steady clock, as one host keeps it.
 #[derive(Clone, Copy, Debug)]
@@ -54,8 +55,7 @@ impl SteadyClock {
 pub struct Clock {
     steady: SteadyClock,
     wall: Timestamp,
-    /// The time of day that the latest step was given, or a later one that a recorded step has read.
-    last_step: Timestamp,
+    pub tickets: Tickets,
     floor: Option<Timestamp>,
     /// The state's steady clock when this leader began.
     inherited: Timestamp,
@@ -86,7 +86,7 @@ impl Clock {
         Clock {
             steady: SteadyClock { reading, read_at: context.now },
             wall: context.wall_clock,
-            last_step: Timestamp::default(),
+            tickets: Tickets::default(),
             floor: has_past.then_some(Timestamp(floor)),
             inherited: committed.clock,
         }
@@ -105,58 +105,79 @@ impl Clock {
         self.wall
     }
 
-    /// The time of day for a new step. The steps of one turn each get a microsecond of their own, so that
-    /// agents which seed a generator or make an id from the time do not all get the same.
-    pub fn time_for_step(&mut self) -> Timestamp {
-        self.last_step = self.wall.max(Timestamp(self.last_step.0.saturating_add(1)));
-        self.last_step
+    /// A ticket for the resident's next step, which is to happen so long from now.
+    pub fn ticket_for(&mut self, resident: &Resident, lead_micros: u64) -> TimeTicket {
+        let known = resident.reading_at_wakeup().filter(|it| !self.is_wrong(*it));
+        self.tickets.issue(self.wall, lead_micros, known, TimeTicket::width_micros(resident))
     }
 
-    /// New steps get a later time than this, unless the host's clock is put back.
-    pub fn latest_of_steps(&self) -> Timestamp {
-        self.last_step
+    /// Whether an agent's reading is so far ahead that the place takes no notice of it.
+    pub fn is_wrong(&self, reading: Timestamp) -> bool {
+        self.is_behind(reading, LEAD_MAX_MICROS)
+    }
+
+    /// The turn that a finished step waits for. It has none if the host's clock has been put back since it began.
+    pub fn turn_of(&self, effects: &Effects) -> Option<Timestamp> {
+        let lead_micros = effects.clock.0.saturating_sub(self.now().0);
+        let turn = effects.timed?.turn()?;
+        (!self.is_behind(turn, UNRECORDED_LEAD_MAX_MICROS + lead_micros)).then_some(turn)
+    }
+
+    pub fn is_before_turn_of(&self, effects: &Effects) -> bool {
+        self.turn_of(effects).is_some_and(|turn| self.tickets.has_any_before(turn))
+    }
+
+    /// The time of day at this reading of the steady clock.
+    pub fn time_of_day_at(&self, reading: Timestamp) -> Timestamp {
+        Timestamp(reading.0.saturating_add_signed(self.offset_micros()))
+    }
+
+    /// When the steady clock reaches this reading, or the present if it has.
+    pub fn moment_of(&self, reading: Timestamp) -> Moment {
+        self.steady.read_at + reading.since(self.now())
     }
 
     /// When a step should run again, if the host's clock is too far behind for it to be recorded now.
     pub fn delay_for(&self, reads: &Reads, effects: &Effects) -> Option<Moment> {
-        let reached_at = |time: Timestamp| {
-            self.steady.read_at.0 + time.0.saturating_sub(self.wall.0).min(LEAD_MAX_MICROS)
-        };
         if let Some(floor) = self.floor
-            && reads.times.is_some_and(|it| it.first <= floor)
+            && reads.first_time.is_some_and(|it| it <= floor)
         {
-            return Some(Moment(reached_at(floor) + 1));
+            return Some(Moment(self.reaches(floor).0 + 1));
         }
-        let time = effects.timed?.time;
+        let timed = effects.timed?;
+        self.delay_before(timed.time, timed.ticket.is_ahead)
+    }
+
+    /// Until when the place may not be closed at this time. With `is_ahead`, that would overtake tickets in the line.
+    pub fn delay_before(&self, time: Timestamp, is_ahead: bool) -> Option<Moment> {
         // Rounding lets the leader review many blocked steps at once.
-        let due = Moment(reached_at(time) / CONTACT_LEAD_MAX_MICROS * CONTACT_LEAD_MAX_MICROS);
-        self.is_behind(time, CONTACT_LEAD_MAX_MICROS).then_some(due)
+        let due = self.reaches(time).0 / FOLLOWED_LEAD_MAX_MICROS * FOLLOWED_LEAD_MAX_MICROS;
+        let lead_max_micros = if is_ahead { 0 } else { UNRECORDED_LEAD_MAX_MICROS };
+        self.is_behind(time, lead_max_micros).then_some(Moment(due))
+    }
+
+    fn reaches(&self, time: Timestamp) -> Moment {
+        Moment(self.steady.read_at.0 + time.0.saturating_sub(self.wall.0).min(LEAD_MAX_MICROS))
     }
 
     fn is_behind(&self, time: Timestamp, by_more_than_micros: u64) -> bool {
         time.0.saturating_sub(self.wall.0) > by_more_than_micros
     }
 
-    /// Makes new steps start after one that is being recorded. Returns the change that later leaders need to do the same.
-    pub fn pass(&mut self, state: &State, effects: &Effects) -> Option<Change> {
-        let Some(timed) = effects.timed else {
-            // A series may have given it a later start, which must stay its own.
-            if !self.is_behind(effects.starts_at, CONTACT_LEAD_MAX_MICROS) {
-                self.last_step = self.last_step.max(effects.starts_at);
-            }
-            return None;
-        };
-        self.last_step = self.last_step.max(timed.time);
+    /// Closes the place up to this time. Returns the change that later leaders need to keep it closed.
+    pub fn close(&mut self, state: &State, time: Timestamp) -> Option<Change> {
+        self.tickets.close(time);
         let recorded = self.now().0.saturating_add_signed(state.wall_offset_micros);
-        (timed.time.0.saturating_sub(recorded) > UNRECORDED_LEAD_MAX_MICROS)
+        (time.0.saturating_sub(recorded) > UNRECORDED_LEAD_MAX_MICROS)
             .then(|| Change::WallOffset { micros: self.offset_micros() })
     }
 
     pub fn observe(&mut self, context: Context<'_>) {
         self.steady = SteadyClock { reading: self.steady.at(context.now), read_at: context.now };
         self.wall = context.wall_clock;
-        if self.is_behind(self.last_step, STEPS_LEAD_MAX_MICROS) {
-            self.floor = self.floor.max(Some(std::mem::take(&mut self.last_step)));
+        if self.is_behind(self.tickets.latest(), STEPS_LEAD_MAX_MICROS) {
+            self.floor = self.floor.max(Some(self.tickets.latest()));
+            self.tickets.forget_times();
         }
         let wait_max_micros =
             LEAD_MAX_MICROS + UNRECORDED_OFFSET_MAX_MICROS + UNRECORDED_LEAD_MAX_MICROS;

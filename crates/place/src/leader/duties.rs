@@ -108,6 +108,7 @@ impl Leader {
             && !self.owes_answers()
             && self.loader.is_empty()
             && self.backlog_paused_until().is_none()
+            && !self.has_overdue_timeout()
             && !self.dispatcher.has_calls()
     }
 

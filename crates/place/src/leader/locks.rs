@@ -21,11 +21,10 @@ use waypoint_machine::TableOperation;
 
 use super::Input;
 use super::fair::Tenant;
-use super::time_order::Timed;
 use crate::command::Command;
 use crate::handoff::letter::Letter;
 use crate::handoff::message::{Body, Cargo, Message};
-use crate::ids::{LaunchKey, Moment, ResidentId, Timestamp};
+use crate::ids::{LaunchKey, Moment, ResidentId};
 use crate::step::SeriesId;
 use crate::store::footprint::Footprint;
 use crate::store::tables::{Write, written_key};
@@ -40,8 +39,6 @@ pub struct Lock {
     /// The rows of the series' lane, which are among `rows`.
     pub contested: Footprint,
     pub rows: Footprint,
-    /// The time of day that the series' first step was given.
-    pub starts_at: Timestamp,
     pub lapses_at: Option<Moment>,
     pub has_lapsed: bool,
     pub gives_way: Arc<AtomicBool>,
@@ -172,21 +169,6 @@ impl Locks {
         older
             .filter(|lock| lock.binds(writer) && lock.rows.overlaps(&extent))
             .find_map(|lock| writes.iter().find(|it| lock.rows.has(&it.table, &it.key)))
-    }
-
-    /// The marks that a step would raise, if it must wait because that would overtake a series which has locked one.
-    pub fn forbidden_marks(
-        &self,
-        series: Option<SeriesId>,
-        launch: &LaunchKey,
-        raised: impl FnOnce() -> Option<Timed>,
-    ) -> Option<Footprint> {
-        let mut older = self.older_than(series).peekable();
-        older.peek()?;
-        let (writer, Timed { time, marks }) = (Some(Tenant::of(launch)), raised()?);
-        older
-            .any(|lock| lock.binds(writer) && lock.starts_at <= time && lock.rows.overlaps(&marks))
-            .then_some(marks)
     }
 
     fn older_than(&self, series: Option<SeriesId>) -> impl Iterator<Item = &Lock> {

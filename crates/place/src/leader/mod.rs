@@ -609,7 +609,7 @@ impl Leader {
             start.filter(|_| self.can_work() && self.may_run_agents()),
             self.cutter.next_deadline(),
             self.transmitter.next_deadline(now),
-            self.next_early_end(),
+            self.deadline_of_line(),
             self.next_duty(now),
         ];
         deadlines.into_iter().flatten().min()

@@ -6,11 +6,14 @@
 //! The waking never stops, because the agents that are awake may be waiting for the others.
 //!
 //! Agents that are in memory do not count, so a crowd that takes short sleeps holds up no other owner's timers.
+//!
+//! A timeout shows that nothing was sent before its deadline, so it takes its turn like a step (`time_order.rs`). The other
+//! alarms wait with it.
 
 use std::time::Duration;
 
 use super::Leader;
-use super::time_order::Timed;
+use super::time_order::PATIENCE;
 use crate::host::{Context, Headroom, Room};
 use crate::ids::{Moment, Timestamp};
 use crate::record::Change;
@@ -44,6 +47,14 @@ impl Rousing {
     }
 }
 
+struct Timeout {
+    /// The time of day that it shows to have passed.
+    time: Timestamp,
+    is_early_until: Option<Moment>,
+    /// By the steady clock.
+    patient_until: Timestamp,
+}
+
 /// The part of the memory that counts as in use, at the place's fullest node.
 fn fullness(room: Room) -> f64 {
     let free = |it: Headroom| f64::from(it.free_mib) / f64::from(it.whole_mib.max(1));
@@ -68,7 +79,7 @@ impl Leader {
         *has_backlog = is_any_overdue && (*has_backlog || (*has_read && is_scarce));
         *lacks_leave = *has_backlog && context.room.holds_backlog;
         let bytes_max = if *has_backlog && !is_scarce { MANY_BYTES } else { FEW_BYTES };
-        if !is_any_overdue || *lacks_leave || !self.can_work() {
+        if !is_any_overdue || *lacks_leave || !self.can_work() || !self.close_for_timeout() {
             return;
         }
         let bytes = self.rouse_up_to(context, bytes_max);
@@ -87,7 +98,9 @@ impl Leader {
         let (memory_bytes, mut count, mut bytes) = (self.draft.state().memory_bytes(), 0, 0);
         let listed_bytes = self.loader.listed_bytes;
         while count < ROUSED_PER_TURN_MAX && bytes < bytes_max && self.is_any_overdue() {
-            self.mark_next_timeout();
+            if !self.close_for_timeout() {
+                break;
+            }
             self.draft.change(Change::Rouse);
             self.load_due(context);
             count += 1;
@@ -98,19 +111,38 @@ impl Leader {
         bytes
     }
 
-    /// A timeout shows that nothing has been sent until now, however late its agent's step is recorded.
-    /// But it cannot wait for a step that has locked the mark, and would starve that by overtaking it.
-    fn mark_next_timeout(&mut self) {
-        if self.draft.recent_writes.is_watching()
-            && let Some((_, launch)) = self.draft.state().overdue_receiver()
-        {
-            let time = self.clock.time_for_step();
-            let mark = || Timed::of_owner(launch, time);
-            if self.locks.forbidden_marks(None, launch, || Some(mark())).is_none() {
-                let mark = mark();
-                self.draft.recent_writes.marks.raise(&mark, time);
-            }
+    /// Returns whether the next `Change::Rouse` may be made.
+    fn close_for_timeout(&mut self) -> bool {
+        let Some(timeout) = self.overdue_timeout() else { return true };
+        if timeout.is_early_until.is_some() {
+            return false;
         }
+        if timeout.patient_until <= self.clock.now() {
+            self.clock.tickets.pass_over(timeout.time);
+        }
+        let is_its_turn = !self.clock.tickets.has_any_before(timeout.time);
+        if is_its_turn {
+            self.close_time(timeout.time);
+        }
+        is_its_turn
+    }
+
+    fn overdue_timeout(&self) -> Option<Timeout> {
+        let (due, reading) = self.draft.state().overdue_timeout(self.clock.now())?;
+        // The receiver's deadline is the later one if this host's clock is behind the one that it has read.
+        let reading = reading.filter(|it| !self.clock.is_wrong(*it)).unwrap_or_default();
+        let time = self.clock.time_of_day_at(due).max(reading);
+        Some(Timeout {
+            time,
+            is_early_until: self.clock.delay_before(time, false),
+            patient_until: due.after_seconds(PATIENCE.as_secs_f64()),
+        })
+    }
+
+    /// Whether there is an alarm that the end of any step may let through.
+    pub(super) fn has_overdue_timeout(&self) -> bool {
+        let mut dues = self.draft.state().homes.values().filter_map(|home| home.next_timeout());
+        self.next_alarm().is_some() && dues.any(|due| due <= self.clock.now())
     }
 
     /// No wait ends in a paused cluster, so that a cancellation there finds each agent where the backup has it.
@@ -124,6 +156,17 @@ impl Leader {
 
     pub(super) fn deadline_of_rousing(&self) -> Option<Moment> {
         let alarm = self.next_alarm().filter(|_| !self.rousing.lacks_leave)?;
-        Some(self.clock.next_deadline(alarm).max(self.rousing.paused_until))
+        let due = match self.overdue_timeout() {
+            Some(Timeout { is_early_until: Some(due), .. }) => due,
+            Some(it) if self.clock.tickets.has_any_before(it.time) => {
+                // Once it has passed over the running steps, only the line can end its wait.
+                self.clock
+                    .tickets
+                    .has_running_before(it.time)
+                    .then(|| self.clock.moment_of(it.patient_until))?
+            }
+            _ => self.clock.next_deadline(alarm),
+        };
+        Some(due.max(self.rousing.paused_until))
     }
 }

@@ -1,81 +1,159 @@
-//! Keeps the steps that call `now()` in the order of their times.
+//! Keeps the steps of a place in the order of their times.
 //!
-//! The rule is that a step which others can notice ([`Contact`]) takes effect at the times that its agent has really seen:
+//! Each attempt at a step gets a *ticket*: a few microseconds of its own, within which its `now()` stays. The place is
+//! *closed* up to one time. Recording a step that others can notice (`step/contact.rs`) closes it up to the latest time
+//! that the step's agent knows, and a timeout closes it up to its deadline.
 //!
-//! - **Not before them.** It is blocked until the place's clock can pass them, and every new step then starts later (`clock.rs`).
-//!   It does not matter what has put it ahead: its fuel, its children, or another host's clock.
-//! - **Not after them.** A step on a worker passes the gate some time after it began. If a step with a later time has passed
-//!   meanwhile, an event would appear behind a follower's cursor, or a bid after its auction was closed. So the older step runs again.
+//! - **Safety.** A step that has read the time and acts is *late* if the place is closed at that time. It runs again.
+//!   New tickets are always later than the closed time.
+//! - **Speed.** So that few are late, steps and timeouts wait for their *turn*: until no earlier ticket is held. Short
+//!   steps hold theirs, so they run side by side and are recorded in order (`schedule/line.rs`). Nobody waits longer than
+//!   [`PATIENCE`] for one that is still running.
+//! - **Progress.** A late step gets its next ticket in the future, further ahead than it took. It waits for that time, and
+//!   keeps nobody waiting until then.
 //!
-//! Clients read without the leader's knowledge, so it cannot tell whether anybody has noticed. It keeps a *mark* for each table and each
-//! owner instead: the latest time known to an agent that has used the table, or that has acted or witnessed for the owner.
-//! A step that acts must be later than the marks of its owner and of the tables that it writes. Owners that share no table never undo each other's steps.
-//!
-//! Marks are the rows of a table that does not exist, so that lanes and locks can protect them like any others.
+//! A ticket is also later than any time that its agent has seen. If another host's clock has put the agent far ahead, its
+//! ticket is outside the line, and `clock.rs` keeps the step from being noticed until the place has caught up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
-use crate::ids::{LaunchKey, Name, Timestamp};
-use crate::step::{Contact, Effects, Reads, TimedContact};
-use crate::store::footprint::Footprint;
+use crate::ids::{Moment, Timestamp};
+use crate::step::{FOLLOWED_LEAD_MAX_MICROS, TimeTicket};
 
-/// No table can have these names.
-const TABLE_MARKS: &str = "\0tables";
-const OWNER_MARKS: &str = "\0owners";
+pub const PATIENCE: Duration = Duration::from_millis(100);
 
-/// A time, and the marks that it concerns.
-pub struct Timed {
-    pub time: Timestamp,
-    pub marks: Footprint,
-}
-
-impl Timed {
-    pub fn of_owner(launch: &LaunchKey, time: Timestamp) -> Timed {
-        let mut marks = Footprint::default();
-        marks.add_key(OWNER_MARKS, launch.owner());
-        Timed { time, marks }
-    }
-
-    /// The marks that must be earlier than the step.
-    pub fn needed_by(launch: &LaunchKey, reads: &Reads, effects: &Effects) -> Option<Timed> {
-        effects.timed.filter(|it| it.contact == Contact::Acts)?;
-        let Timed { time, mut marks } = Timed::of_owner(launch, reads.times?.first);
-        for writes in effects.writes.chunk_by(|one, next| one.table == next.table) {
-            marks.add_key(TABLE_MARKS, &writes[0].table);
-        }
-        Some(Timed { time, marks })
-    }
-
-    /// The marks that the step raises. Its agent may have read the time in an earlier step.
-    pub fn raised_by(launch: &LaunchKey, reads: &Reads, effects: &Effects) -> Option<Timed> {
-        let TimedContact { contact, time } = effects.timed?;
-        let mut marks = Footprint::default();
-        reads.tables.iter().for_each(|table| marks.add_key(TABLE_MARKS, table));
-        if contact >= Contact::Witnesses {
-            marks.add_key(OWNER_MARKS, launch.owner());
-        }
-        Some(Timed { time, marks })
-    }
-}
-
-/// In both methods, `latest` is the latest time that the place has given out. A mark beyond it dates from before the host's clock
-/// was put back, and does not count.
 #[derive(Default)]
-pub struct Marks(BTreeMap<(Name, Name), Timestamp>);
+pub struct Tickets {
+    /// The end of the latest ticket in the line, or the closed time if that is later.
+    latest: Timestamp,
+    closed: Timestamp,
+    /// The first and last times of each run of tickets that were issued for the future.
+    reserved: BTreeMap<Timestamp, Timestamp>,
+    /// The tickets that are held, by whether their steps have finished.
+    running: BTreeSet<Timestamp>,
+    finished: BTreeSet<Timestamp>,
+    /// Nobody waits any longer for a running step whose ticket is earlier.
+    passed: Timestamp,
+    /// When each waiter's patience ends, and its turn. Oldest first.
+    waiters: VecDeque<(Moment, Timestamp)>,
+}
 
-impl Marks {
-    pub fn raise(&mut self, Timed { time, marks }: &Timed, latest: Timestamp) {
-        for span in marks.spans() {
-            let mark = self.0.entry((span.table.into(), span.first.into())).or_default();
-            if !(*time..=latest).contains(mark) {
-                *mark = latest.min(*time);
+fn after(time: Timestamp, micros: u64) -> Timestamp {
+    Timestamp(time.0.saturating_add(micros))
+}
+
+impl Tickets {
+    /// A ticket for `lead_micros` after the time of day, or as soon afterwards as is free and later than `known`.
+    pub fn issue(
+        &mut self,
+        time_of_day: Timestamp,
+        lead_micros: u64,
+        known: Option<Timestamp>,
+        width_micros: u64,
+    ) -> TimeTicket {
+        while let Some(run) = self.reserved.first_entry()
+            && *run.get() < time_of_day.max(self.latest)
+        {
+            run.remove();
+        }
+        let (wanted, known) = (after(time_of_day, lead_micros), known.unwrap_or_default());
+        let is_ahead = known > after(wanted, FOLLOWED_LEAD_MAX_MICROS);
+        let (mut first, mut run_first) = (wanted.max(after(self.latest.max(known), 1)), None);
+        while let Some((start, end)) = self.reserved.range(..after(first, width_micros)).next_back()
+            && (first..Timestamp(u64::MAX)).contains(end)
+        {
+            (first, run_first) = (after(*end, 1), Some(*start));
+        }
+        let last = after(first, width_micros - 1);
+        if is_ahead || lead_micros > 0 {
+            self.reserved.insert(run_first.unwrap_or(first), last);
+        } else {
+            self.latest = last;
+        }
+        TimeTicket { first, last, is_ahead }
+    }
+
+    pub fn latest(&self) -> Timestamp {
+        self.latest
+    }
+
+    /// For when the host's clock has been put back.
+    pub fn forget_times(&mut self) {
+        (self.latest, self.closed, self.passed) = Default::default();
+        self.reserved.clear();
+    }
+
+    pub fn close(&mut self, time: Timestamp) {
+        self.closed = self.closed.max(time);
+        self.latest = self.latest.max(time);
+    }
+
+    pub fn is_closed_at(&self, time: Timestamp) -> bool {
+        time <= self.closed
+    }
+
+    /// Whether others have stopped waiting for this ticket, so that its step had better take a new one.
+    pub fn has_passed(&self, ticket: TimeTicket) -> bool {
+        self.is_closed_at(ticket.first) || ticket.first < self.passed
+    }
+
+    /// Makes later turns wait for a step that is about to run.
+    pub fn hold(&mut self, ticket: TimeTicket) {
+        self.running.extend((!ticket.is_ahead).then_some(ticket.first));
+    }
+
+    /// Notes that the ticket's step has finished. It keeps its place only if it needs the place to be open at that time.
+    pub fn finish(&mut self, ticket: TimeTicket, needs_open_time: bool) {
+        self.running.remove(&ticket.first);
+        if needs_open_time && !ticket.is_ahead && !self.is_closed_at(ticket.first) {
+            self.finished.insert(ticket.first);
+        }
+    }
+
+    pub fn release(&mut self, ticket: TimeTicket) {
+        self.running.remove(&ticket.first);
+        self.finished.remove(&ticket.first);
+    }
+
+    pub fn has_any_before(&self, turn: Timestamp) -> bool {
+        self.has_running_before(turn) || self.finished.first().is_some_and(|first| *first < turn)
+    }
+
+    pub fn has_running_before(&self, turn: Timestamp) -> bool {
+        self.running.range(self.passed..).next().is_some_and(|first| *first < turn)
+    }
+
+    /// Counts the patience of something that waits for this turn from now on.
+    pub fn begin_wait(&mut self, now: Moment, turn: Timestamp) {
+        if self.has_any_before(turn) && self.waiters.back().is_none_or(|(_, last)| *last < turn) {
+            self.waiters.push_back((now + PATIENCE, turn));
+        }
+    }
+
+    /// Stops waiting for the running steps before this turn.
+    pub fn pass_over(&mut self, turn: Timestamp) {
+        self.passed = self.passed.max(turn);
+    }
+
+    /// Stops waiting for the finished ones too.
+    pub fn overtake(&mut self, turn: Timestamp) {
+        self.pass_over(turn);
+        self.finished = self.finished.split_off(&turn);
+    }
+
+    pub fn expire(&mut self, now: Moment) {
+        while let Some(&(due, turn)) = self.waiters.front()
+            && (due <= now || !self.has_any_before(turn))
+        {
+            self.waiters.pop_front();
+            if due <= now {
+                self.pass_over(turn);
             }
         }
     }
 
-    pub fn have_passed(&self, Timed { time, marks }: &Timed, latest: Timestamp) -> bool {
-        let mut found =
-            marks.spans().filter_map(|it| self.0.get(&(it.table.into(), it.first.into())));
-        found.any(|mark| (*time..=latest).contains(mark))
+    pub fn next_deadline(&self) -> Option<Moment> {
+        self.waiters.front().map(|(due, _)| *due)
     }
 }

@@ -77,15 +77,31 @@ impl State {
         Some(())
     }
 
-    /// The home and the launch of the receiver that the next `Change::Rouse` times out.
-    pub(crate) fn overdue_receiver(&self) -> Option<(PlaceId, &LaunchKey)> {
-        let is_due = |home: &Home| home.next_timeout().is_some_and(|due| due <= self.clock);
-        let (&at, home) = self.homes.iter().find(|(_, home)| is_due(home))?;
-        Some((at, &home.timeouts.peek()?.0))
+    /// The home in which the first receiver times out, if `Change::Rouse` is applied at this time.
+    fn home_with_timeout(&self, now: Timestamp) -> Option<(PlaceId, &Home)> {
+        let is_due = |home: &Home| home.next_timeout().is_some_and(|due| due <= now);
+        self.homes.iter().find(|(_, home)| is_due(home)).map(|(at, home)| (*at, home))
+    }
+
+    /// When that timeout was due, and the time of day that it shows to have passed if its receiver is at this place.
+    pub(crate) fn overdue_timeout(&self, now: Timestamp) -> Option<(Timestamp, Option<Timestamp>)> {
+        let (_, home) = self.home_with_timeout(now)?;
+        let reading = || {
+            let (key, agent) = home.timeouts.peek()?;
+            let address = home.whole_launch(key)?.address_of_waiter(*agent)?;
+            let id = Some(address.resident).filter(|_| address.place == self.id)?;
+            if let Some(resident) = self.residents.active.get(&id) {
+                return resident.reading_at_alarm();
+            }
+            let (found, outline) =
+                self.residents.parked.rest_of_launch((key.clone(), id)).next()?;
+            outline.resident.reading_at_alarm().filter(|_| found == id)
+        };
+        Some((home.next_timeout()?, reading()))
     }
 
     fn time_out_next_receiver(&mut self, events: &mut Vec<Event>) -> Option<()> {
-        let (at, _) = self.overdue_receiver()?;
+        let (at, _) = self.home_with_timeout(self.clock)?;
         let (key, agent) = self.homes.get_mut(&at)?.timeouts.pop()?;
         self.with_launch(at, &key, events, |launch, effects| launch.time_out(agent, effects));
         Some(())

@@ -1,108 +1,153 @@
 //! The time that an agent reads from `now()`. `leader/time_order.rs` keeps the steps of a place in the order of their
 //! readings.
 //!
-//! A step is a pure function, so it is given the time of day once, and within the step the time
-//! advances with the fuel spent. An agent may therefore end a step slightly ahead of its place's clock.
-//! It may also hop to a place whose clock is slightly behind. The agent carries its last reading, so
-//! that in neither case does it see time go backwards.
+//! A step happens at one instant, and is given a ticket for it. Its first few readings each take a microsecond of that,
+//! so that the time between two is seldom zero. Then its clock stands still.
+//!
+//! An agent may hop to a place whose clock is slightly behind. It carries its last reading, and its next ticket is later,
+//! so it does not see time go backwards.
 
-use waypoint_machine::Answer;
+use waypoint_machine::{Answer, BUDGET_EXCEEDED};
 
 use super::run::Run;
-use super::{AgentStep, CONTACT_LEAD_MAX_MICROS, Contact, Effects, Reads, TimedContact};
+use super::{AgentStep, Dropped};
 use crate::agent::resident::{Resident, ResidentOption, Wait, Wakeup};
 use crate::common::version::VERSION_14;
 use crate::ids::Timestamp;
 
-/// The rate at which fuel advances the time. Real hosts spend fuel on ordinary instructions more slowly
-/// than this, so those instructions do not put an agent ahead of its place.
-const FUEL_PER_MICROSECOND: u64 = 1000;
-/// While an agent is ahead of its place, only its calls of `now()` advance its clock. Fuel is not used
-/// then, because some builtins take far less time than their fuel suggests, and the agent could get
-/// further ahead with every step.
-const READINGS_PER_MICROSECOND: u64 = 20;
+/// How many different readings a step can have between two waits.
+const INSTANT_MICROS: u64 = 4;
+/// A ticket has a further microsecond for each `join` that its step may pass (`join.rs`), up to this many.
+const PASSED_JOINS_MICROS_MAX: usize = 60;
 /// If the place is further behind the agent than this, one of the clocks was wrong. The agent then
 /// takes the place's time. Otherwise one brief forward jump of a clock could leave the agent wrong for
 /// days.
 pub const LEAD_MAX_MICROS: u64 = 2_000_000;
-/// Fuel may put an agent this far ahead of real time, and a step that gets further waits until it is not.
-/// So the next step accepts the lead, even at a host whose clock is a little behind.
-const LEAD_BY_FUEL_MAX_MICROS: u64 = LEAD_MAX_MICROS / 4;
-/// Beyond that, two readings are at most this far apart, so that one overpriced builtin causes no long wait.
+
+/// The rate at which fuel counts as time. Real hosts spend fuel on ordinary instructions more slowly than this.
+const FUEL_PER_MICROSECOND: u64 = 1000;
+/// The stored agents of release 0.3 and earlier may wait by reading the time in a loop. So once such an agent's step has
+/// spent this much, or half of its budget, its clock runs on by fuel, beyond its ticket.
+const STILL_FUEL_MAX: u64 = 10_000_000;
+/// Two of those readings are at most this far apart, so that one overpriced builtin causes no long wait.
 const STRIDE_MAX_MICROS: u64 = 10_000;
 
-pub struct AgentClock {
-    time_of_day: Timestamp,
-    /// The agent's last reading before this step, unless that is too far ahead.
-    carried: Option<Timestamp>,
-    /// The same, moved on by this step's readings and ticks.
-    latest: Option<Timestamp>,
-    /// No reading is earlier.
-    earliest: Timestamp,
-    readings: u64,
-    /// The fuel that had been spent at the last reading, as a time, and how much of that has counted.
-    spent_micros: u64,
-    by_fuel_micros: u64,
+const STANDS_STILL: &str = ". It kept reading the time, which stands still within a step: to wait for a time, \
+                            call sleep() or sleep_until()";
+
+/// The microseconds that are an attempt's own.
+#[derive(Clone, Copy)]
+pub struct TimeTicket {
+    pub first: Timestamp,
+    pub last: Timestamp,
+    /// Its agent has seen a time that the place is not going to reach at once.
+    pub is_ahead: bool,
 }
 
-impl AgentClock {
-    pub fn new(time_of_day: Timestamp, last_reading: Option<Timestamp>) -> AgentClock {
-        let is_near = |last: &Timestamp| last.0.saturating_sub(time_of_day.0) <= LEAD_MAX_MICROS;
-        let carried = last_reading.filter(is_near);
-        AgentClock {
-            time_of_day,
-            carried,
-            latest: carried,
-            earliest: carried.unwrap_or_default(),
-            readings: 0,
-            spent_micros: 0,
-            by_fuel_micros: 0,
-        }
+impl TimeTicket {
+    pub(crate) fn width_micros(resident: &Resident) -> u64 {
+        let joins = match &resident.wait {
+            Wait::Over(Wakeup::Ends(ends)) if resident.last_reading.is_some() => {
+                ends.of_siblings.len().min(PASSED_JOINS_MICROS_MAX)
+            }
+            _ => 0,
+        };
+        INSTANT_MICROS + joins as u64
     }
+}
 
-    /// Moves on to a microsecond after the agent's last reading, and returns that time. A child starts
-    /// with its maker's last reading, so those of a maker that is ahead would otherwise all read the same.
-    pub fn tick(&mut self, last_reading: Timestamp) -> Timestamp {
-        let next = Timestamp(last_reading.0.saturating_add(1));
-        if self.latest.is_some() {
-            (self.latest, self.earliest, self.readings) = (Some(next), next, 0);
-        }
-        next
-    }
+/// Its times count from the start of the ticket, which may be exchanged until the first reading.
+#[derive(Default)]
+pub struct AgentClock {
+    /// Where the readings since the last passed `join` began, and how many there have been.
+    instant_micros: u64,
+    readings: u64,
+    /// The fuel that had been spent at the last of those.
+    fuel_at_reading: u64,
+    /// How far an earlier release's agent has run on.
+    overrun_micros: u64,
+    /// The fuel that the machine has been told of, for `time.perf_counter`.
+    counted_fuel: u64,
+}
 
-    /// How long the step must last, for the readings so far not to be too far ahead at its end.
-    pub fn duration_min_micros(&self) -> u64 {
-        self.by_fuel_micros.saturating_sub(LEAD_BY_FUEL_MAX_MICROS)
-    }
-
-    /// Completes the effects of a step that has run to its end.
-    pub fn note_contact(&self, step: &AgentStep, reads: &Reads, effects: &mut Effects) {
-        let Some(time) = self.latest else { return };
-        let Some(contact) = Contact::of_step(&step.resident, reads, effects) else { return };
-        effects.timed = Some(TimedContact { contact, time });
-        // The gate discards a step that is too far ahead. That cures a lead which the agent has brought along,
-        // but the step's own would be the same at each attempt. The margin is for the host's two clocks.
-        let allowed =
-            Timestamp(step.time_of_day.0.saturating_add(CONTACT_LEAD_MAX_MICROS * 9 / 10));
-        let own_lead = time.0.saturating_sub(allowed.max(self.carried.unwrap_or_default()).0);
-        effects.earliest_end.0 = effects.earliest_end.0.max(step.clock.0 + own_lead);
-    }
-
-    pub fn read(&mut self, fuel_spent: u64) -> Timestamp {
-        let spent_micros = fuel_spent / FUEL_PER_MICROSECOND;
-        let stride = spent_micros.saturating_sub(self.spent_micros);
-        let stride_max = LEAD_BY_FUEL_MAX_MICROS.saturating_sub(self.by_fuel_micros);
-        self.by_fuel_micros += stride.min(stride_max.max(STRIDE_MAX_MICROS));
-        self.spent_micros = spent_micros;
-        let by_calls =
-            self.earliest.0.saturating_add(self.readings.div_ceil(READINGS_PER_MICROSECOND));
-        self.readings += 1;
-        let by_fuel = self.time_of_day.0.saturating_add(self.by_fuel_micros);
-        *self.latest.insert(Timestamp(by_fuel.max(by_calls)))
+impl AgentStep {
+    fn ticket_micros(&self) -> u64 {
+        self.ticket.last.0 - self.ticket.first.0
     }
 }
 
 impl Run<'_> {
+    pub(super) fn now(&mut self) -> Timestamp {
+        let (step, fuel) = (self.step, self.fuel_spent());
+        let clock = &mut self.meters.clock;
+        let still_fuel = STILL_FUEL_MAX.min(step.resident.terms.limits.fuel / 2);
+        if clock.readings >= INSTANT_MICROS && fuel > still_fuel && step.program.may_poll_the_time()
+        {
+            let since = clock.fuel_at_reading.max(still_fuel) / FUEL_PER_MICROSECOND;
+            let stride = (fuel / FUEL_PER_MICROSECOND).saturating_sub(since);
+            clock.overrun_micros += stride.min(STRIDE_MAX_MICROS);
+            self.effects.clock.0 = step.clock.0 + clock.overrun_micros;
+        }
+        let within_ticket = clock.instant_micros + clock.readings.min(INSTANT_MICROS - 1);
+        let micros = within_ticket.min(step.ticket_micros()) + clock.overrun_micros;
+        (clock.readings, clock.fuel_at_reading) = (clock.readings + 1, fuel);
+        let reading = Timestamp(step.ticket.first.0.saturating_add(micros));
+        self.reads.first_time.get_or_insert(reading);
+        *self.effects.resident.last_reading.insert(reading)
+    }
+
+    pub(super) fn steady_clock(&self) -> Answer {
+        let micros = self.effects.clock.0 as f64 + self.step.resident.steady_lead_micros as f64;
+        Answer::Number(micros / 1e6)
+    }
+
+    /// Tells the machine what it has spent. A transaction block is not told, since another release may have rehearsed it.
+    fn count_fuel(&mut self) {
+        let before = self.meters.clock.counted_fuel;
+        let fuel = self.fuel_spent().max(before);
+        self.meters.clock.counted_fuel = fuel;
+        self.machine.count_fuel((fuel - before) as f64 / FUEL_PER_MICROSECOND as f64 / 1e6);
+    }
+
+    /// Call this before the machine is saved.
+    pub(super) fn count_fuel_if_wanted(&mut self) {
+        if self.machine.counts_fuel() {
+            self.count_fuel();
+        }
+    }
+
+    /// Answers `perf_counter` and its like, which order nothing.
+    pub(super) fn steady_clock_with_fuel(&mut self) -> Answer {
+        self.count_fuel();
+        // A hop keeps the steady clock only for an agent that has a reading. This one is earlier than any.
+        self.effects.resident.last_reading.get_or_insert_default();
+        self.steady_clock()
+    }
+
+    /// Moves on to a later instant, as a wait would. Returns whether the ticket has room for that.
+    pub(super) fn pass_instant(&mut self) -> bool {
+        let clock = &mut self.meters.clock;
+        let next = clock.instant_micros + clock.readings.min(INSTANT_MICROS);
+        let has_room = next <= self.step.ticket_micros();
+        if has_room {
+            (clock.instant_micros, clock.readings) = (next, 0);
+        }
+        has_room
+    }
+
+    /// Says so, if a step has exceeded a budget while it was still reading a clock that had stopped.
+    pub(super) fn explain_polling(&self, mut dropped: Dropped) -> Dropped {
+        let AgentClock { readings, fuel_at_reading, overrun_micros, .. } = self.meters.clock;
+        if let Dropped::Failed(failure) = &mut dropped
+            && failure.kind == BUDGET_EXCEEDED
+            && (readings > INSTANT_MICROS && overrun_micros == 0)
+            && fuel_at_reading >= self.fuel_spent() / 2
+        {
+            failure.message += STANDS_STILL;
+        }
+        dropped
+    }
+
     /// Call this when a sleep or a timeout begins. By the agent's own clock too, that must not end early.
     pub(super) fn note_timer(&mut self, seconds: f64, is_sleep: bool) {
         let resident = &mut self.effects.resident;
@@ -118,13 +163,21 @@ impl Run<'_> {
     }
 }
 
-/// The agent's last reading, moved on by its sleep or timeout if that has run out.
-pub(super) fn reading_at_wakeup(resident: &Resident) -> Option<Timestamp> {
-    let has_run_out =
-        matches!(resident.wait, Wait::Over(Wakeup::Answer(Answer::Done | Answer::Missing)));
-    let at_alarm = resident.options.iter().find_map(|option| match *option {
-        ResidentOption::ReadingAtAlarm(reading) if has_run_out => Some(reading),
-        _ => None,
-    });
-    at_alarm.or(resident.last_reading)
+impl Resident {
+    /// The time that it is going to know if its sleep or its timeout runs out.
+    pub(crate) fn reading_at_alarm(&self) -> Option<Timestamp> {
+        let at_alarm = self.options.iter().find_map(|option| match *option {
+            ResidentOption::ReadingAtAlarm(reading) => Some(reading),
+            _ => None,
+        });
+        at_alarm.or(self.last_reading)
+    }
+
+    /// Its last reading, moved on by its sleep or timeout if that has run out.
+    pub(crate) fn reading_at_wakeup(&self) -> Option<Timestamp> {
+        match self.wait {
+            Wait::Over(Wakeup::Answer(Answer::Done | Answer::Missing)) => self.reading_at_alarm(),
+            _ => self.last_reading,
+        }
+    }
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use super::{AgentStep, Effects, Reads, SeriesId, Tier};
-use crate::ids::{LaunchKey, Timestamp};
+use crate::ids::LaunchKey;
 use crate::store::tables::{Tables, Write};
 
 /// A stint ends once it has reached any of these.
@@ -21,8 +21,6 @@ pub struct Track {
     queue: Mutex<VecDeque<Queued>>,
     /// The writes of the steps that have run, by their numbers, until every later step's copy has them.
     writes: Mutex<VecDeque<(u64, Vec<Write>)>>,
-    /// The last time of day that any of them has read.
-    last_time: Mutex<Option<Timestamp>>,
 }
 
 pub struct Queued {
@@ -73,7 +71,7 @@ impl Track {
 impl Stint {
     pub fn run(self) -> StintDone {
         let Stint { id, track, is_suspect, .. } = self;
-        let (mut writes, mut last_time) = (lock(&track.writes), lock(&track.last_time));
+        let mut writes = lock(&track.writes);
         let (mut fuel_spent, mut bytes, mut results) = (0, 0, Vec::new());
         let mut fuels = Vec::new();
         let (mut tables, mut seen_changes) = (Tables::default(), None);
@@ -90,12 +88,10 @@ impl Stint {
                 writes.iter().for_each(|(_, writes)| step.tables.write_all(writes));
             }
             step.reads.series = Some(id);
-            last_time.iter().for_each(|time| step.start_after(*time));
             let mut fuel = 0;
             let effects = if is_suspect { None } else { step.attempt(Tier::Inline, &mut fuel) };
             fuel_spent += fuel;
             fuels.push(fuel);
-            *last_time = effects.as_ref().map(|it| step.ends_at(it)).or(*last_time);
             // A paused step may share pages of the tables.
             drop(step.paused);
             tables = step.tables;

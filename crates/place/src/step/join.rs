@@ -1,6 +1,6 @@
 //! `join`, which a step *passes* if it has the answer already (`agent/joins.rs`).
 //!
-//! A `join` is a wait, so the agent must not be able to tell. It gets new fuel and a new microsecond there. If it fails later on, the step
+//! A `join` is a wait, so the agent must not be able to tell. It gets new fuel and a later time there. If it fails later on, the step
 //! runs again and does end at that `join`, so that what came before is committed, and the report shows that state. It also gets a new seed there,
 //! which the next step then has too. Otherwise a draw that led to the failure would be made again, and no other.
 
@@ -46,12 +46,12 @@ impl<'a> Run<'a> {
             return Ok(Next::Continue);
         }
         if let Some(answer) = self.ends().filter(|it| self.may_pass(it)).and_then(|it| it.of(agent))
+            && self.pass_instant()
         {
             self.meters.joins.passed.push(agent);
             self.meters.random = None;
             self.note_passed_wait();
             self.refuel();
-            self.tick();
             self.machine.resume(answer.clone());
             return Ok(Next::Continue);
         }

@@ -32,7 +32,8 @@ use waypoint_machine::{Program, TableOperation};
 pub use self::block::Cue;
 use self::cancel::ends_unrun;
 pub(crate) use self::clock::LEAD_MAX_MICROS;
-pub use self::contact::{Contact, TimedContact};
+pub use self::clock::TimeTicket;
+pub use self::contact::TimedContact;
 pub use self::convoy::{Queued, StepResult, Stint, StintDone, Track};
 use self::pause::Paused;
 pub use self::reads::Reads;
@@ -50,9 +51,9 @@ use crate::store::tables::{Tables, Write};
 
 /// If steps start further ahead of the host's clock than this, the clock was put back, and they follow it.
 pub(crate) const STEPS_LEAD_MAX_MICROS: u64 = 100_000;
-/// A step that has [`Contact`] is recorded only once its time is at most this far ahead of the host's clock.
-/// Hosts' clocks usually differ by less, so that few visitors wait.
-pub(crate) const CONTACT_LEAD_MAX_MICROS: u64 = 10_000;
+/// A place's tickets follow an agent that is at most this far ahead of the host's clock. Hosts' clocks usually differ by
+/// less, so that few visitors wait.
+pub(crate) const FOLLOWED_LEAD_MAX_MICROS: u64 = 10_000;
 
 /// All that an agent's step depends on.
 pub struct AgentStep {
@@ -66,8 +67,7 @@ pub struct AgentStep {
     /// The place's steady clock.
     pub(crate) clock: Timestamp,
     pub(crate) time_of_day: Timestamp,
-    /// The time that the agent sees first, which is no other step's. It may be slightly later.
-    pub(crate) starts_at: Timestamp,
+    pub(crate) ticket: TimeTicket,
     pub(crate) seed: [u8; 32],
     pub(crate) cancellation: Option<Cancellation>,
     /// What the host can give, which may be less than the agent's budget.
@@ -104,12 +104,8 @@ pub struct Effects {
     pub only_stops: bool,
     /// The step fails its agent for lack of memory, on a host that gives it less than its budget.
     pub needs_larger_host: bool,
-    /// When the step began, by the place's steady clock.
+    /// When the step happens, by the place's steady clock. It is not recorded before then.
     pub clock: Timestamp,
-    /// The time of day that it was given.
-    pub starts_at: Timestamp,
-    /// It must not be recorded before this, or the agent would see its clock go back.
-    pub earliest_end: Timestamp,
     pub timed: Option<TimedContact>,
 }
 
@@ -157,18 +153,6 @@ enum Dropped {
 impl AgentStep {
     fn is_stopped(&self) -> bool {
         self.stop.as_ref().is_some_and(|stop| stop.load(Relaxed))
-    }
-
-    /// The time after which the next step of its series or convoy must start.
-    fn ends_at(&self, effects: &Effects) -> Timestamp {
-        effects.timed.map_or(self.starts_at, |it| it.time.max(self.starts_at))
-    }
-
-    /// For a step that was prepared before the one ahead of it had run.
-    fn start_after(&mut self, time: Timestamp) {
-        if time.0.saturating_sub(self.time_of_day.0) < STEPS_LEAD_MAX_MICROS {
-            self.starts_at = self.starts_at.max(Timestamp(time.0.saturating_add(1)));
-        }
     }
 
     /// Runs the step, or goes on with it, and adds to `fuel_spent`. Returns `None` if it does not end in this tier.
@@ -224,7 +208,7 @@ impl AgentStep {
     /// The effects of a step that does nothing.
     fn no_effects(&self) -> Effects {
         let mut resident = self.resident.clone();
-        resident.last_reading = clock::reading_at_wakeup(&resident);
+        resident.last_reading = resident.reading_at_wakeup();
         resident.options.clear();
         let mut posts = Vec::from_iter(self.opening_note());
         if let Wait::Over(Wakeup::Messages(messages)) = &resident.wait
@@ -247,10 +231,8 @@ impl AgentStep {
             map_use: MapUse::None,
             only_stops: false,
             needs_larger_host: false,
-            earliest_end: Timestamp::default(),
             timed: None,
             clock: self.clock,
-            starts_at: self.starts_at,
         }
     }
 }

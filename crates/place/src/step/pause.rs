@@ -7,6 +7,7 @@ use waypoint_machine::{Machine, Request, Stop, TableOperation};
 
 use super::run::{Meters, Run};
 use super::{AgentStep, Dropped, Effects, Tier};
+use crate::ids::Timestamp;
 use crate::store::footprint::Footprint;
 use crate::store::tables::Buffer;
 
@@ -34,6 +35,12 @@ pub(super) enum Pending {
 impl AgentStep {
     pub(crate) fn is_paused(&self) -> bool {
         self.paused.is_some()
+    }
+
+    /// Call this with a new ticket.
+    pub(crate) fn happen_at(&mut self, clock: Timestamp) {
+        self.clock = clock;
+        self.paused.iter_mut().for_each(|paused| paused.effects.clock = clock);
     }
 
     pub(crate) fn paused_bytes(&self) -> usize {

@@ -6,7 +6,7 @@
 //! | that a table exists, from any operation on it | [`Reads::tables`] |
 //! | that a table does not exist | [`Reads::rows`], which then has `ABSENT_TABLES` |
 //! | whether a name is bound, and to what kind of resource | [`Reads::bindings`] |
-//! | the time of day | [`Reads::times`] |
+//! | the time of day | [`Reads::first_time`] |
 //! | which places there are | `Effects::map_use` |
 //! | that it is not cancelled | `Leader::has_missed_cancellation` |
 //!
@@ -30,18 +30,14 @@ pub struct Reads {
     pub tables: SmallVec<[Name; 2]>,
     /// The place's bindings, if an answer has depended on them.
     pub bindings: Option<Bindings>,
-    pub times: Option<Times>,
+    /// The answer to its first call of `now()`.
+    pub first_time: Option<Timestamp>,
+    /// Set if its copy of the tables was made some time before its ticket.
+    pub has_early_copy: bool,
     /// The version of the place's tables that the step's copy was made from.
     pub version: u64,
     /// Set if the copy also has the writes of this series' earlier steps.
     pub series: Option<SeriesId>,
-}
-
-/// The answers to a step's first and last calls of `now()`.
-#[derive(Clone, Copy)]
-pub struct Times {
-    pub first: Timestamp,
-    pub last: Timestamp,
 }
 
 impl Reads {
@@ -49,10 +45,6 @@ impl Reads {
         if let Err(at) = self.tables.binary_search_by(|it| it.as_str().cmp(name)) {
             self.tables.insert(at, name.into());
         }
-    }
-
-    pub(super) fn add_time(&mut self, time: Timestamp) {
-        self.times = Some(Times { first: self.times.map_or(time, |it| it.first), last: time });
     }
 
     /// Whether a name that the step has used may now stand for something else.

@@ -12,7 +12,7 @@ use super::clock::AgentClock;
 use super::failure::{SAVED_BYTES_MAX, dropped};
 use super::join::Joins;
 use super::pause::{Paused, Pending};
-use super::{AgentStep, Dropped, Effects, MapUse, Reads, TableCall, Tier};
+use super::{AgentStep, Dropped, Effects, MapUse, Reads, TableCall, Tier, TimedContact};
 use crate::agent::post::{Awaited, End, Post};
 use crate::agent::report::Report;
 use crate::agent::resident::{Boundary, Form, Resident, Wait, Wakeup};
@@ -55,7 +55,7 @@ pub(super) struct Meters {
     pub fuel_given: u64,
     pub fuel_withheld: u64,
     pub joins: Joins,
-    clock: AgentClock,
+    pub clock: AgentClock,
     pub posted_bytes: usize,
     /// The whole states of the agents that have failed in this step.
     saved_bytes: usize,
@@ -100,7 +100,7 @@ pub(super) fn run(
         Ok(None) => {
             run.post_passed_joins();
             let mut effects = Effects { writes: run.transaction.into_writes(), ..run.effects };
-            run.meters.clock.note_contact(step, run.reads, &mut effects);
+            effects.timed = TimedContact::of(step, run.reads, &effects);
             Ok(effects)
         }
         Ok(Some(pending)) => Err(run.pause(pending)),
@@ -115,7 +115,7 @@ pub(super) fn run(
             run.meters.joins.passed_max = run.meters.joins.passed.len();
             run_again(run, fuel_spent)
         }
-        Err(dropped) => Err(dropped),
+        Err(dropped) => Err(run.explain_polling(dropped)),
     }
 }
 
@@ -139,7 +139,7 @@ pub(super) fn begin(step: &AgentStep) -> Result<Paused, Dropped> {
         fuel_given: 0,
         joins: Joins { passed: Vec::new(), passed_max: usize::MAX },
         fuel_withheld: step.resident.terms.limits.fuel,
-        clock: AgentClock::new(step.starts_at, effects.resident.last_reading),
+        clock: AgentClock::default(),
         posted_bytes: 0,
         saved_bytes: 0,
         random: None,
@@ -295,6 +295,7 @@ impl Run<'_> {
 
     fn suspend(&mut self, wait: Wait) -> Result<(), Dropped> {
         if !matches!(wait, Wait::Hop { traveller: None, .. }) {
+            self.count_fuel_if_wanted();
             self.effects.resident.form = Form::Image(self.image_to_store()?);
         }
         if let Wait::Sleep { .. } = wait {
@@ -410,7 +411,7 @@ impl Run<'_> {
                 Answer::Json(self.step.directory.open_names_json().to_owned())
             }
             Request::Now => Answer::Number(self.now().seconds_since_1970()),
-            Request::SteadyClock => self.steady_clock(),
+            Request::SteadyClock => self.steady_clock_with_fuel(),
             Request::Random { bytes } => Answer::Bytes(self.random(bytes)),
             Request::Table { name, operation } => return Ok(self.table(name, operation)),
             Request::NewHandle => {
@@ -443,7 +444,7 @@ impl Run<'_> {
                 self.effects.resident.note_sleep(|| self.machine.fingerprint_of_calls());
                 self.note_timer(seconds, true);
                 return Ok(Next::Wait(Wait::Sleep {
-                    until: self.step.clock.after_seconds(seconds),
+                    until: self.effects.clock.after_seconds(seconds),
                     is_time_of_day: false,
                 }));
             }
@@ -492,19 +493,6 @@ impl Run<'_> {
 
     fn charge(&mut self, fuel: u64) {
         self.machine.spend_fuel(fuel);
-    }
-
-    /// It keeps up with `now`, or a long step would look like a jump of the time of day.
-    pub(super) fn steady_clock(&self) -> Answer {
-        let of_place = self.step.clock.max(self.effects.earliest_end).0 as f64;
-        Answer::Number((of_place + self.step.resident.steady_lead_micros as f64) / 1e6)
-    }
-
-    pub(super) fn now(&mut self) -> Timestamp {
-        let reading = self.meters.clock.read(self.fuel_spent());
-        self.reads.add_time(reading);
-        self.effects.earliest_end.0 = self.step.clock.0 + self.meters.clock.duration_min_micros();
-        *self.effects.resident.last_reading.insert(reading)
     }
 
     fn random(&mut self, count: usize) -> Bytes {
@@ -584,13 +572,7 @@ impl Run<'_> {
             ));
         }
         self.post(Post::Born { agent, is_server });
-        self.tick();
         Ok(agent)
-    }
-
-    pub(super) fn tick(&mut self) {
-        let reading = &mut self.effects.resident.last_reading;
-        *reading = reading.map(|reading| self.meters.clock.tick(reading));
     }
 
     fn spawn(&mut self, task: Bytes, is_server: bool) -> Result<AgentId, Dropped> {
@@ -647,6 +629,7 @@ impl Run<'_> {
         if !is_here && self.step.directory.standing(to) != Standing::Open {
             return refused(RefusalReason::Retired);
         }
+        self.count_fuel_if_wanted();
         let has_caller = self.machine.has_caller();
         let image = match has_caller {
             true => self.machine.capture_traveller(),

@@ -44,9 +44,7 @@ impl Series {
         let Series { id, tier, steps, mut tables, gives_way, .. } = self;
         let (count, version, mut fuel_spent) = (steps.len(), tables.version(), 0);
         let mut attempts = Vec::with_capacity(count);
-        let mut last_time = None;
         for mut step in steps {
-            last_time.into_iter().for_each(|time| step.start_after(time));
             if tables.version() != version {
                 (step.tables, step.reads.series) = (tables.clone(), Some(id));
             }
@@ -54,7 +52,6 @@ impl Series {
                 attempts.push((step.id, Attempt::Unfinished(Box::new(step))));
                 break;
             };
-            last_time = Some(step.ends_at(&effects));
             let is_last = attempts.len() + 1 == count
                 || tier.allowance().is_none_or(|it| fuel_spent >= it.fuel)
                 || gives_way.as_ref().is_some_and(|it| it.load(Relaxed));
@@ -74,9 +71,15 @@ impl Series {
 
 impl SeriesDone {
     pub fn effects(&self) -> impl Iterator<Item = &Effects> {
-        self.attempts.iter().filter_map(|(_, attempt)| match attempt {
+        self.attempts.iter().filter_map(|(_, attempt)| attempt.effects())
+    }
+}
+
+impl Attempt {
+    pub fn effects(&self) -> Option<&Effects> {
+        match self {
             Attempt::Finished(finished) => Some(&finished.0),
             Attempt::Unfinished(_) => None,
-        })
+        }
     }
 }

@@ -15,6 +15,13 @@ def main():
     return [time.monotonic() - start]
 ";
 
+/// Its agents may wait by reading the time in a loop.
+fn of_an_earlier_release() -> World {
+    let mut world = World::new();
+    world.builds_with_moving_time = true;
+    world
+}
+
 fn numbers(world: &mut World) -> Vec<f64> {
     serde_json::from_value(result(&world.finish())).unwrap()
 }
@@ -109,7 +116,7 @@ def main():
     sleep(1)
     return [time.monotonic() - before]
 ";
-    let mut world = World::new();
+    let mut world = of_an_earlier_release();
     world.launch(Limits { fuel: u64::MAX, ..Limits::default() }, source);
     let slept = numbers(&mut world)[0];
     assert!(slept < 1.5, "{slept}");
@@ -204,7 +211,7 @@ def main():
     travel('b')
     return [poll() - first]
 ";
-    let mut world = World::new();
+    let mut world = of_an_earlier_release();
     world.set_clock_ahead(A, 1);
     world.launch(Limits::default(), source);
     assert!(numbers(&mut world)[0] >= 0.00099);
@@ -249,7 +256,7 @@ def main():
     sleep(0)
     return [during, now()]
 ";
-    let mut world = World::new();
+    let mut world = of_an_earlier_release();
     world.launch(Limits { fuel: 1 << 62, ..Limits::default() }, source);
     let readings = numbers(&mut world);
     assert!(readings[0] < 1.0 && readings.is_sorted(), "{readings:?}");
@@ -300,7 +307,7 @@ def main():
     return [during, now()]
 ";
     let launched = || {
-        let mut world = World::new();
+        let mut world = of_an_earlier_release();
         world.launch(Limits { fuel: 1 << 50, ..Limits::default() }, source);
         world
     };

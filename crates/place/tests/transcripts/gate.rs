@@ -181,13 +181,15 @@ def main():
     finish_oldest_step(&mut world);
     assert_eq!(world.row(A, "slow"), None);
     finish_oldest_step(&mut world);
-    assert!(world.row(A, "slow").is_some());
+    // Its first attempt took half a second, so its ticket is three quarters of a second ahead.
+    world.pass(0.56);
+    assert!(world.parked.is_empty() && world.row(A, "slow").is_some());
 }
 
 #[test]
 fn a_step_is_not_overtaken_by_one_that_only_reads_the_time_or_only_writes() {
     let mut world = parked(World::new(), "def main(): stock.put('slow', now()); work()");
-    launch_for_ann(&mut world, "now()");
+    launch_for_ann(&mut world, "now(); sleep(1000)");
     launch_for_ann(&mut world, "stock.put('ann', 1)");
     finish_oldest_step(&mut world);
     assert!(world.row(A, "slow").is_some());

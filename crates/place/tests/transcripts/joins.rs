@@ -54,13 +54,6 @@ fn a_parent_that_polls_by_joining_lets_others_run() {
 }
 
 #[test]
-fn joins_that_are_passed_still_take_time() {
-    let body =
-        "began = now()\n    for it in children: it.join()\n    return now() - began > 400e-6";
-    assert_eq!(result(&World::run(Limits::default(), &parent(500, body))), json!(true));
-}
-
-#[test]
 fn a_draw_that_leads_to_a_failure_is_not_made_again() {
     let source = "
 from waypoint import random

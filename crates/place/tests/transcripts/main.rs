@@ -54,6 +54,7 @@ mod small_successors;
 mod stale_maps;
 mod stops;
 mod talk;
+mod tickets;
 mod time_order;
 mod timers;
 mod unwinding;

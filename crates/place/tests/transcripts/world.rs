@@ -43,6 +43,8 @@ pub struct World {
     pub lacks_quorums: bool,
     /// Whether programs lack the name by which a library shows that it has `Cancelled`.
     pub builds_without_cancelled: bool,
+    /// Whether programs look as if they came from a release whose `now()` moved within a step.
+    pub builds_with_moving_time: bool,
     /// What is sent to it is lost.
     pub unreachable: Option<PlaceId>,
     /// What is sent from it is lost.
@@ -169,6 +171,7 @@ impl World {
             loses_hints: false,
             lacks_quorums: false,
             builds_without_cancelled: false,
+            builds_with_moving_time: false,
             unreachable: None,
             mute: None,
             severed: None,
@@ -261,6 +264,9 @@ impl World {
         let mut modules = built.unwrap_or_else(|error| panic!("{error}")).modules;
         if self.builds_without_cancelled {
             modules[0] = crate::unwinding::without_cancelled(&modules[0]);
+        }
+        if self.builds_with_moving_time {
+            modules[0] = crate::tickets::with_moving_time(&modules[0]);
         }
         let program = Program::link(&modules).unwrap();
         let hash = program.manifest().hash();

@@ -185,3 +185,7 @@ def _result_key(key):
     return str(key) if _is_of(key, "_pydecimal", "Decimal") else _result_part(key)
 
 
+
+
+# A place looks for this name. See `Program::may_poll_the_time`.
+_time_stands_still = True

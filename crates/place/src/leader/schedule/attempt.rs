@@ -57,6 +57,12 @@ impl Leader {
             self.scheduler.note_attempt(context.now, id, seed, cancellation);
             return self.move_on(context, Box::new(step), Tier::Inline);
         };
+        if self.must_line_up(context, &step, &effects) {
+            self.draft.recent_writes.watch(&step.tables);
+            self.store(Accepted { id, unstored: (!is_kept).then(|| step.resident.clone()) });
+            self.scheduler.note_attempt(context.now, id, seed, cancellation);
+            return self.line_up_inline(context, step, effects);
+        }
         // Drop the step's copy of the tables first, so that its writes need not copy any pages.
         let AgentStep { tables, resident, reads, .. } = step;
         drop(tables);
@@ -69,7 +75,7 @@ impl Leader {
         }
     }
 
-    fn attempt(
+    pub(super) fn attempt(
         &mut self,
         context: Context<'_>,
         step: &mut AgentStep,
@@ -129,7 +135,7 @@ impl Leader {
             bindings: state.outside.bindings.clone(),
             clock: self.clock.now(),
             time_of_day: self.clock.time_of_day(),
-            starts_at: self.clock.time_for_step(),
+            ticket: self.clock.ticket_for(&resident, 0),
             seed: self.scheduler.seed_for(id),
             cancellation: Cancellation::strongest([
                 from_home,

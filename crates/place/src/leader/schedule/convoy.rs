@@ -19,7 +19,7 @@ use crate::ids::{LaunchKey, ResidentId};
 use crate::leader::Leader;
 use crate::leader::draft::Draft;
 use crate::leader::fair::Tenant;
-use crate::step::{AgentStep, Queued, SeriesId, StepResult, Stint, StintDone, Track};
+use crate::step::{AgentStep, Queued, SeriesId, StepResult, Stint, StintDone, TimeTicket, Track};
 use crate::store::footprint::Footprint;
 
 /// Enough for the worker to have steps left while its results travel, and wait for their place.
@@ -53,6 +53,7 @@ pub struct Convoy {
 
 struct Member {
     id: ResidentId,
+    ticket: TimeTicket,
     seed: [u8; 32],
     cancellation: Option<Cancellation>,
     bytes: usize,
@@ -132,12 +133,14 @@ impl Leader {
         convoy.is_open &=
             convoy.members.len() < STEPS_MAX + STEPS_MAX / 4 && convoy.bytes < 2 * BYTES_MAX;
         let (bytes, version) = (step.resident.size_bytes(), step.reads.version);
-        let AgentStep { seed, cancellation, .. } = step;
+        let AgentStep { ticket, seed, cancellation, .. } = step;
+        self.clock.tickets.hold(ticket);
         let first_unsettled = convoy.first_unsettled;
         let number = first_unsettled + convoy.members.len() as u64;
         let (has_run, result) = (false, None);
         convoy.members.push_back(Member {
             id,
+            ticket,
             seed,
             cancellation,
             bytes,
@@ -176,14 +179,28 @@ impl Leader {
                 >= context.convoy_backlog_min / ENDING_DIVISOR;
         for (number, result) in done.results {
             let member = &mut convoy.members[(number - convoy.first_unsettled) as usize];
+            self.note_return(context.now, member.ticket, result.as_ref().map(|it| &it.0));
             (member.has_run, member.result) = (true, result);
         }
-        while let Some(member) = convoy.members.pop_front_if(|it| it.has_run) {
+        self.scheduler.convoy = Some(convoy);
+        self.take_turns(context);
+    }
+
+    /// Returns whether any step has gone to the gate.
+    pub(super) fn take_turns_of_convoy(&mut self, context: Context<'_>) -> bool {
+        let Some(mut convoy) = self.scheduler.convoy.take() else { return false };
+        let first = convoy.first_unsettled;
+        while let Some(member) = convoy.members.pop_front_if(|it| {
+            it.has_run && it.result.as_ref().is_none_or(|it| !self.clock.is_before_turn_of(&it.0))
+        }) {
+            self.clock.tickets.release(member.ticket);
             convoy.first_unsettled += 1;
             convoy.bytes -= member.bytes;
             self.settle_member(context, &mut convoy, member);
         }
+        let has_settled_any = convoy.first_unsettled > first;
         self.scheduler.convoy = Some(convoy).filter(|it| !it.members.is_empty());
+        has_settled_any
     }
 
     fn settle_member(&mut self, context: Context<'_>, convoy: &mut Convoy, member: Member) {
@@ -193,6 +210,7 @@ impl Leader {
             let written = Footprint::of_writes(&effects.writes);
             let latest = self.cancellation_of(context, self.runnable(id));
             if !convoy.spoiled.overlaps(&reads.rows)
+                && effects.clock <= self.clock.now()
                 && !latest.is_some_and(|it| it.outranks(cancellation))
             {
                 match self.commit_from_worker(context, convoy.id, id, (effects, reads)) {

@@ -6,11 +6,11 @@
 //! | the step | what happens to it |
 //! |---|---|
 //! | is heavy, and its owner is resting | It is the first to run after the rest (`rest.rs`). |
-//! | knows a time that the place has not reached | It is blocked until the host's clock has caught up (`time_order.rs`). |
+//! | knows a time that the place has not reached | It is blocked until the host's clock has caught up (`clock.rs`). |
 //! | writes a locked row | It runs again once the lock is released (`locks.rs`). |
 //! | has read rows that have changed since | It runs again with a lock on them (`lanes.rs`). |
 //! | has used a name that now stands for something else | It runs again. |
-//! | has read the time and acts, after a step with a later time | It runs again with a lock that keeps such steps back (`time_order.rs`). |
+//! | has read the time and acts, after a step with a later time | It runs again with a ticket in the future (`time_order.rs`). |
 //! | fails its agent because this host is small | It is blocked, while a larger host may take over. |
 //! | adds to an outbox that is backed up | It is blocked until that drains. |
 //! | does not fit | It is blocked until there is room (`room.rs`). |
@@ -23,11 +23,10 @@ use super::confirm::MapWait;
 use super::cost::price_of;
 use crate::agent::resident::{Resident, Wait, Wakeup};
 use crate::host::{Context, Output};
-use crate::ids::ResidentId;
+use crate::ids::{ResidentId, Timestamp};
 use crate::leader::Leader;
 use crate::leader::fair::Tenant;
 use crate::leader::rest::HEAVY_ITEMS_MIN;
-use crate::leader::time_order::Timed;
 use crate::step::{Effects, MapUse, Reads, SeriesId};
 use crate::store::footprint::{ABSENT_TABLES, Footprint};
 
@@ -52,6 +51,8 @@ pub enum Discarded {
     /// It ran inline, and a lock forbids some of these writes.
     Locked(Footprint),
     Conflict(Box<Conflict>),
+    /// The place is closed at its ticket.
+    Late,
     Blocked(Blocked),
 }
 
@@ -62,7 +63,7 @@ pub struct Conflict {
     is_exclusive: bool,
     read: Footprint,
     /// Whether rows that it read have changed.
-    is_stale: bool,
+    pub is_stale: bool,
     has_lapsed: bool,
 }
 
@@ -82,10 +83,6 @@ impl Finished<'_> {
         self.is_from_worker() && writes.len() + posts.len() + spawned.len() >= HEAVY_ITEMS_MIN
     }
 
-    fn raised_marks(&self) -> Option<Timed> {
-        Timed::raised_by(&self.before.terms.launch, &self.reads, &self.effects)
-    }
-
     fn tenant(&self) -> Tenant {
         Tenant::of(&self.before.terms.launch)
     }
@@ -100,7 +97,8 @@ impl Leader {
     ) -> Result<(), Discarded> {
         self.shortage.pace.observe(context.now, || self.draft.state().size_bytes());
         self.check(context, &step)?;
-        self.draft.counters().long_steps += u64::from(step.is_from_worker());
+        self.draft.counters().long_steps +=
+            u64::from(step.series.is_some_and(|it| !self.scheduler.workers.is_inline(it)));
         if step.is_heavy() {
             self.draft.count_heavy(context.now, step.before.terms.launch.owner());
         }
@@ -121,19 +119,24 @@ impl Leader {
     }
 
     fn note_times(&mut self, step: &Finished<'_>) {
-        if let Some(change) = self.clock.pass(self.draft.state(), &step.effects) {
-            self.draft.change(change);
-        }
+        let Some(timed) = step.effects.timed else { return };
+        self.close_time(timed.time);
         let (version, writes) = (self.draft.tables().version(), step.effects.writes.len() as u64);
         let recent = &mut self.draft.recent_writes;
-        if recent.is_watching()
-            && let Some(raised) = step.raised_marks()
-        {
-            recent.marks.raise(&raised, self.clock.latest_of_steps());
-            if let Some(times) = step.reads.times.filter(|_| writes > 0) {
-                recent.note_timed_writes(version + writes, times.first);
-            }
+        if let Some(time) = step.reads.first_time.filter(|_| writes > 0 && recent.is_watching()) {
+            recent.note_timed_writes(version + writes, time);
         }
+    }
+
+    pub(in crate::leader) fn close_time(&mut self, time: Timestamp) {
+        if let Some(change) = self.clock.close(self.draft.state(), time) {
+            self.draft.change(change);
+        }
+    }
+
+    pub(super) fn is_late(&self, effects: &Effects) -> bool {
+        let timed = effects.timed.filter(|it| it.needs_open_time);
+        timed.is_some_and(|it| self.clock.tickets.is_closed_at(it.ticket.first))
     }
 
     fn check(&self, context: Context<'_>, step: &Finished<'_>) -> Result<(), Discarded> {
@@ -151,6 +154,9 @@ impl Leader {
             return Err(Blocked::Clock { until }.into());
         }
         self.check_reads(step)?;
+        if step.is_from_worker() && self.is_late(effects) {
+            return Err(Discarded::Late);
+        }
         if effects.needs_larger_host && context.has_other_nodes {
             let until = retry.and_then(|it| it.patient_until);
             let until = until.unwrap_or(context.now + LARGER_HOST_PATIENCE);
@@ -158,10 +164,9 @@ impl Leader {
                 return Err(Blocked::LargerHost { until }.into());
             }
         }
-        // Any other step was asked this before it left for its worker.
-        if !effects.posts.is_empty() && !step.is_from_worker() {
-            let may_send = effects.posts.iter().any(|post| post.receiver().is_some());
-            self.check_outbox(context, before, may_send)?;
+        // Any other step was asked this before it left for its worker, or joined the line.
+        if !step.is_from_worker() {
+            self.check_posts(context, before, effects)?;
         }
         if !effects.only_stops
             && let Some(obstacle) = self.lack_for_step(context, id, before, effects)
@@ -182,9 +187,8 @@ impl Leader {
         let Finished { series, ref reads, .. } = *step;
         let launch = &step.before.terms.launch;
         let forbidden = self.locks.first_forbidden(series, launch, writes);
-        let forbidden_marks = self.locks.forbidden_marks(series, launch, || step.raised_marks());
         if series.is_none() {
-            let locked = forbidden.map(|_| Footprint::of_writes(writes)).or(forbidden_marks);
+            let locked = forbidden.map(|_| Footprint::of_writes(writes));
             return locked.map_or(Ok(()), |rows| Err(Discarded::Locked(rows)));
         }
         let (recent, tables) = (&self.draft.recent_writes, self.draft.tables());
@@ -194,18 +198,14 @@ impl Leader {
         // arrives after those of later steps, which is better avoided.
         let precedes_writers = writes.is_empty()
             && reads.series.is_none()
+            && !(reads.has_early_copy && reads.first_time.is_some())
             && (has_lapsed || posts.iter().all(|post| post.receiver().is_none()))
             && !recent.has_missed_earlier_writer(reads, &step.effects);
         let changed = match precedes_writers {
             true => None,
             false => recent.first_changed(reads, tables),
         };
-        let needed_marks = Timed::needed_by(launch, reads, &step.effects);
-        let acts = needed_marks.is_some() || !writes.is_empty();
-        let passed_marks = needed_marks
-            .filter(|needed| recent.marks.have_passed(needed, self.clock.latest_of_steps()));
-        let mut contested = forbidden_marks.or(passed_marks.map(|it| it.marks)).unwrap_or_default();
-        let acts_out_of_order = !contested.is_empty() && acts;
+        let mut contested = Footprint::default();
         match (changed, forbidden) {
             (Some(span), _) => contested.add(span),
             (None, Some(write)) => match reads.rows.span_around(&write.table, &write.key) {
@@ -223,13 +223,25 @@ impl Leader {
         }
         lock.inspect(|lock| contested.add_all(&lock.contested));
         Err(Discarded::Conflict(Box::new(Conflict {
-            is_exclusive: acts_out_of_order
-                || writes.iter().any(|it| contested.has(&it.table, &it.key)),
+            is_exclusive: writes.iter().any(|it| contested.has(&it.table, &it.key)),
             contested,
             read: reads.rows.clone(),
             is_stale: changed.is_some(),
             has_lapsed,
         })))
+    }
+
+    pub(super) fn check_posts(
+        &self,
+        context: Context<'_>,
+        resident: &Resident,
+        effects: &Effects,
+    ) -> Result<(), Blocked> {
+        if effects.posts.is_empty() {
+            return Ok(());
+        }
+        let may_send = effects.posts.iter().any(|post| post.receiver().is_some());
+        self.check_outbox(context, resident, may_send)
     }
 
     pub(super) fn check_outbox(
@@ -276,6 +288,10 @@ impl Leader {
                 let lane = self.scheduler.lanes.open(context.now, tenant, &retry.contested);
                 lane.is_exclusive |= conflict.is_exclusive;
                 lane.steps.push_back((retry.rank, id));
+            }
+            Discarded::Late => {
+                self.draft.counters().conflicts += 1;
+                self.queue_for_worker(context.now, id);
             }
             Discarded::Blocked(reason) => {
                 match reason {

@@ -11,8 +11,9 @@
 //! conflict wait in `lanes.rs` instead. Those that the host's backstop isolates have their own queue and run one
 //! at a time, so that they do not delay other agents' long steps.
 //!
-//! `attempt.rs` runs a step inline, and `workers.rs` elsewhere. `gate.rs` decides whether it may commit, and
-//! `record.rs` then makes its changes. One that may not commit yet waits in `blocked.rs`, or for a lock (`locks.rs`).
+//! `attempt.rs` runs a step inline, and `workers.rs` elsewhere. If it knows the time, it waits for its turn in `line.rs`.
+//! `gate.rs` decides whether it may commit, and `record.rs` then makes its changes.
+//! One that may not commit yet waits in `blocked.rs`, or for a lock (`locks.rs`).
 //! `arrivals.rs` lets a visit's step come before the verdict on its hop. At a place that cannot keep up, even small steps
 //! go to a worker (`convoy.rs`). `backlog.rs` tells the homes of a long queue.
 
@@ -25,6 +26,7 @@ mod convoy;
 mod cost;
 mod gate;
 mod lanes;
+mod line;
 mod record;
 mod workers;
 
@@ -35,6 +37,7 @@ pub use self::blocked::{Blocked, BlockedSteps};
 use self::convoy::Convoy;
 pub use self::cost::Costs;
 use self::lanes::{Habits, Lanes};
+use self::line::Line;
 use self::workers::{Pool, Workers};
 use super::Leader;
 use super::draft::Draft;
@@ -78,6 +81,7 @@ pub struct Scheduler {
     drain_rate: backlog::DrainRate,
     pub(super) arrivals: Arrivals,
     workers: Workers,
+    line: Line,
     convoy: Option<Box<Convoy>>,
     visits_before_convoy: usize,
 }
@@ -97,6 +101,8 @@ struct Retry {
     read: Footprint,
     /// How often it has met a conflict after its lock had lapsed.
     overtaken: u8,
+    /// Once it has been late: how far in the future its next ticket is to be.
+    lead_micros: Option<u64>,
     /// The end of its wait for a larger host, so that it does not wait twice.
     patient_until: Option<Moment>,
     /// The use of the map for which it has waited already.
@@ -235,6 +241,7 @@ impl Scheduler {
             contested: Footprint::default(),
             read: Footprint::default(),
             overtaken: 0,
+            lead_micros: None,
             patient_until: None,
             confirmed: MapUse::None,
             cancellation,

@@ -39,8 +39,6 @@ impl Leader {
             map_use: _,
             only_stops: _,
             needs_larger_host: _,
-            starts_at: _,
-            earliest_end: _,
             timed: _,
         } = effects;
         match next_seed {

@@ -10,12 +10,14 @@ use super::lanes::Stall;
 use crate::agent::cancellation::Cancellation;
 use crate::host::Context;
 use crate::host::long::Work;
-use crate::ids::{Moment, ResidentId};
+use crate::ids::{Moment, ResidentId, Timestamp};
 use crate::leader::Leader;
 use crate::leader::draft::Draft;
 use crate::leader::fair::Tenant;
 use crate::leader::locks::{Claimant, LAPSE_TIME, Lock};
-use crate::step::{AgentStep, Attempt, Effects, Reads, Series, SeriesDone, SeriesId, Tier};
+use crate::step::{
+    AgentStep, Attempt, Effects, Reads, Series, SeriesDone, SeriesId, Tier, TimeTicket,
+};
 use crate::store::footprint::Footprint;
 
 /// How many series each tenant may have under way. The host decides how many of them really run at once.
@@ -33,6 +35,8 @@ const OVERTAKINGS_MAX: u8 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Pool {
+    /// A step that has finished inline, and waits in the line.
+    Inline,
     Short,
     Long,
     Isolated,
@@ -48,9 +52,8 @@ pub struct Workers {
     paused: BTreeMap<ResidentId, Box<AgentStep>>,
     /// Their machines, and those that have been sent off in a series that is not back yet.
     paused_bytes: usize,
-    /// The series whose readings of `now()` have outrun real time, and when it will have caught up. They
-    /// count as running until then.
-    early: Vec<(Moment, SeriesDone)>,
+    /// What the steps of [`Pool::Inline`] have to record.
+    inline_bytes: usize,
     /// The residents whose heavy steps were discarded because their owner was resting. See `rest.rs`.
     pub postponed: BTreeMap<ResidentId, Tenant>,
 }
@@ -58,12 +61,23 @@ pub struct Workers {
 struct Running {
     pool: Pool,
     tenant: Tenant,
-    steps: Vec<ResidentId>,
+    steps: Vec<(ResidentId, TimeTicket)>,
+    /// How many of those have been through the gate.
+    settled: usize,
+    /// When it left for its worker, and when it was back.
+    left_at: Moment,
+    back_at: Option<Moment>,
     /// The version of its oldest copy of the tables.
     version: u64,
     paused_bytes: usize,
     /// A long step gives up when this is set.
     stop: Option<Arc<AtomicBool>>,
+}
+
+impl Running {
+    fn inline_bytes(&self) -> usize {
+        if self.pool == Pool::Inline { self.paused_bytes } else { 0 }
+    }
 }
 
 impl Workers {
@@ -77,6 +91,14 @@ impl Workers {
 
     pub fn paused_bytes(&self) -> usize {
         self.paused_bytes
+    }
+
+    pub fn inline_bytes(&self) -> usize {
+        self.inline_bytes
+    }
+
+    pub fn is_inline(&self, series: SeriesId) -> bool {
+        self.running.get(&series).is_some_and(|it| it.pool == Pool::Inline)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -112,6 +134,7 @@ impl Workers {
         *self.counts.entry((running.pool, running.tenant)).or_default() += 1;
         self.steps += running.steps.len();
         self.paused_bytes += running.paused_bytes;
+        self.inline_bytes += running.inline_bytes();
         self.running.insert(id, running);
     }
 
@@ -121,6 +144,7 @@ impl Workers {
         self.counts.retain(|_, count| *count > 0);
         self.steps -= running.steps.len();
         self.paused_bytes -= running.paused_bytes;
+        self.inline_bytes -= running.inline_bytes();
         running
     }
 
@@ -158,6 +182,15 @@ impl Leader {
             self.scheduler.workers.paused_bytes += step.paused_bytes();
             self.scheduler.workers.paused.insert(id, step);
         }
+    }
+
+    /// Puts a step that was late at the front of its queue.
+    pub(super) fn queue_for_worker(&mut self, now: Moment, id: ResidentId) {
+        let (tenant, retry) = (self.tenant_of(id), &self.scheduler.retries[&id]);
+        if retry.contested.is_empty() {
+            return self.scheduler.queue_of(id).push_front(tenant, id);
+        }
+        self.scheduler.lanes.open(now, tenant, &retry.contested).steps.push_front((retry.rank, id));
     }
 
     /// Sends off all the steps that there is room for, oldest first. This ends a turn, so that a lane's steps leave together.
@@ -209,7 +242,12 @@ impl Leader {
         let count_max = if lane.is_exclusive && !first.is_long { SERIES_STEPS_MAX } else { 1 };
         let (mut rows, mut count, mut bytes) = (lane.rows.clone(), 0, 0);
         for (_, id) in lane.steps.iter().take(count_max) {
-            if bytes > SERIES_BYTES_MAX || retries[id].is_long != first.is_long {
+            // A ticket in the future would hold up the rest of a series.
+            let is_any_late = first.lead_micros.or(retries[id].lead_micros).is_some();
+            if bytes > SERIES_BYTES_MAX
+                || retries[id].is_long != first.is_long
+                || (is_any_late && count > 0)
+            {
                 break;
             }
             rows.add_all(&retries[id].read);
@@ -244,13 +282,26 @@ impl Leader {
                 // One that has only just begun is cheaper to begin again than to finish in vain.
                 let is_cheap_to_repeat = pool == Pool::Short || lock.is_some();
                 steps.is_empty()
+                    && (step.reads.first_time.is_none() || !self.needs_new_ticket(step))
                     && !self.has_missed_cancellation(context, id)
                     && !(is_cheap_to_repeat && self.is_out_of_date(step))
             });
-            let step = match paused {
+            let mut step = match paused {
                 Some(step) => *step,
                 None => self.prepare(context, id, self.runnable(id).clone()),
             };
+            let lead_micros = self.scheduler.retries[&id].lead_micros;
+            if self.needs_new_ticket(&step) {
+                let lead_micros = lead_micros.unwrap_or(0);
+                step.ticket = self.clock.ticket_for(&step.resident, lead_micros);
+                step.time_of_day.0 = self.clock.time_of_day().0.saturating_add(lead_micros);
+                step.happen_at(Timestamp(self.clock.now().0 + lead_micros));
+                step.reads.has_early_copy = true;
+            }
+            // Nobody waits for a long step's first attempt.
+            if pool == Pool::Short || lead_micros.is_some() {
+                self.clock.tickets.hold(step.ticket);
+            }
             self.scheduler.note_attempt(context.now, id, step.seed, step.cancellation);
             steps.push(AgentStep { stop: stop.clone(), ..step });
         }
@@ -266,7 +317,6 @@ impl Leader {
                 claimant,
                 contested,
                 rows,
-                starts_at: steps[0].starts_at,
                 lapses_at,
                 has_lapsed,
                 gives_way,
@@ -275,10 +325,50 @@ impl Leader {
         });
         let (version, paused_bytes) = (steps[0].reads.version, steps[0].paused_bytes());
         let (tenant, since) = (self.tenant_of(ids[0]), self.scheduler.retries[&ids[0]].since);
-        let running = Running { pool, tenant, steps: ids, version, paused_bytes, stop };
+        let running = Running {
+            pool,
+            tenant,
+            steps: steps.iter().map(|step| (step.id, step.ticket)).collect(),
+            settled: 0,
+            left_at: context.now,
+            back_at: None,
+            version,
+            paused_bytes,
+            stop,
+        };
         self.scheduler.workers.add(id, running);
         let tier = if pool == Pool::Short { Tier::Short } else { Tier::Long };
         self.run_elsewhere(Work::Agents(Series { id, tier, since, steps, tables, gives_way }));
+        id
+    }
+
+    fn needs_new_ticket(&self, step: &AgentStep) -> bool {
+        self.clock.tickets.has_passed(step.ticket)
+            || self.scheduler.retries[&step.id].lead_micros.is_some()
+    }
+
+    /// Makes a series of a step that has finished inline, and has so much to record.
+    pub(super) fn count_as_running(
+        &mut self,
+        now: Moment,
+        step: &AgentStep,
+        bytes: usize,
+    ) -> SeriesId {
+        self.scheduler.steps += 1;
+        let (id, tenant) =
+            (SeriesId(self.scheduler.steps), Tenant::of(&step.resident.terms.launch));
+        let running = Running {
+            pool: Pool::Inline,
+            tenant,
+            steps: vec![(step.id, step.ticket)],
+            settled: 0,
+            left_at: now,
+            back_at: Some(now),
+            version: step.reads.version,
+            paused_bytes: bytes,
+            stop: None,
+        };
+        self.scheduler.workers.add(id, running);
         id
     }
 
@@ -293,52 +383,66 @@ impl Leader {
 
     pub(super) fn finish_series(&mut self, context: Context<'_>, done: SeriesDone) {
         self.clock.observe(context);
-        if let Some(end) = done.effects().map(|effects| effects.earliest_end).max()
-            && end > self.clock.now()
-            && !self.has_missed_cancellation(context, done.attempts[0].0)
-        {
-            let due = context.now + end.since(self.clock.now());
-            return self.scheduler.workers.early.push((due, done));
-        }
-        let Running { tenant, steps, .. } = self.scheduler.workers.remove(done.id);
+        let running =
+            self.scheduler.workers.running.get_mut(&done.id).expect("a series comes back once");
+        running.back_at = Some(context.now);
+        let (tenant, steps) = (running.tenant, running.steps.clone());
         self.scheduler.note_fuel_of_step(done.fuel_spent / done.attempts.len() as u64);
         self.scheduler.charge_fuel(tenant, done.fuel_spent);
-        let mut settled = 0;
-        for (id, attempt) in done.attempts {
-            assert_eq!(id, steps[settled], "a series has changed its order");
-            settled += 1;
-            // The later steps have seen this one's writes.
-            if !self.finish_attempt(context, done.id, id, attempt) {
-                break;
-            }
+        for (at, (_, ticket)) in steps.into_iter().enumerate() {
+            self.note_return(
+                context.now,
+                ticket,
+                done.attempts.get(at).and_then(|it| it.1.effects()),
+            );
         }
+        self.line_up(done.id, done.attempts.into());
+        self.take_turns(context);
+    }
+
+    /// Call this when no more of its steps go to the gate.
+    pub(super) fn end_series(&mut self, context: Context<'_>, series: SeriesId) {
+        let Running { tenant, steps, settled, .. } = self.scheduler.workers.remove(series);
+        steps[settled..].iter().for_each(|(_, ticket)| self.clock.tickets.release(*ticket));
         if settled < steps.len() {
-            let lock = self.locks.of(Some(done.id));
+            let lock = self.locks.of(Some(series));
             let rows = lock.map(|lock| lock.contested.clone()).unwrap_or_default();
             let lane = self.scheduler.lanes.open(context.now, tenant, &rows);
             lane.is_exclusive = true;
             steps[settled..]
                 .iter()
                 .rev()
-                .for_each(|id| lane.steps.push_front((self.scheduler.retries[id].rank, *id)));
+                .for_each(|(id, _)| lane.steps.push_front((self.scheduler.retries[id].rank, *id)));
         }
-        if self.locks.release(done.id) {
-            self.scheduler.lanes.unstall(Some(done.id));
+        if self.locks.release(series) {
+            self.scheduler.lanes.unstall(Some(series));
         }
     }
 
-    /// Returns whether the step is recorded.
-    fn finish_attempt(
+    /// Takes the next step of a series to the gate, and returns whether it is recorded as it ran.
+    pub(super) fn finish_attempt(
         &mut self,
         context: Context<'_>,
         series: SeriesId,
         id: ResidentId,
         attempt: Attempt,
     ) -> bool {
+        let running = self.scheduler.workers.running.get_mut(&series).expect("it is in the line");
+        let ((expected, ticket), Running { pool, version, left_at, back_at, .. }) =
+            (running.steps[running.settled], &*running);
+        let (pool, version) = (*pool, *version);
+        let took = back_at.expect("it is in the line").since(*left_at);
+        assert_eq!(id, expected, "a series has changed its order");
+        running.settled += 1;
+        self.clock.tickets.release(ticket);
+        if attempt.effects().is_some_and(|effects| self.is_late(effects)) {
+            self.scheduler.retry_of(id).lead_micros = Some((took + took / 2).as_micros() as u64);
+        }
         match attempt {
             _ if self.has_missed_cancellation(context, id) => {
                 let Some(accepted) = self.accept(context, id) else { return false };
                 let id = self.store(accepted);
+                self.scheduler.retry_of(id).lead_micros = None;
                 self.scheduler.wake(id);
             }
             Attempt::Unfinished(mut step) => {
@@ -348,6 +452,13 @@ impl Leader {
             }
             Attempt::Finished(it) => match self.commit_from_worker(context, series, id, *it) {
                 Ok(()) => return true,
+                Err(Some((id, Discarded::Conflict(conflict))))
+                    if pool == Pool::Inline && conflict.is_stale =>
+                {
+                    if !self.repeat_in_turn(context, id, ticket, version) {
+                        self.put_off(context, id, Discarded::Conflict(conflict));
+                    }
+                }
                 Err(Some((id, why))) => self.put_off(context, id, why),
                 Err(None) => {}
             },
@@ -378,7 +489,7 @@ impl Leader {
         Ok(())
     }
 
-    /// Stops the long steps that must begin again, and finishes those that have waited for the time.
+    /// Stops the long steps that must begin again, and finishes those whose turn has come.
     pub(in crate::leader) fn review_workers(&mut self, context: Context<'_>) {
         self.scheduler.measure_drain_rate(context.now);
         self.decide_overdue_arrivals(context);
@@ -386,16 +497,15 @@ impl Leader {
         if self.locks.advance(context.now) {
             self.scheduler.lanes.unstall_all();
         }
-        for Running { stop, steps, .. } in self.scheduler.workers.running.values() {
+        for Running { stop, steps, back_at, .. } in self.scheduler.workers.running.values() {
             if let Some(stop) = stop
-                && self.has_missed_cancellation(context, steps[0])
+                && back_at.is_none()
+                && self.has_missed_cancellation(context, steps[0].0)
             {
                 stop.store(true, Relaxed);
             }
         }
-        for (_, done) in std::mem::take(&mut self.scheduler.workers.early) {
-            self.finish_series(context, done);
-        }
+        self.take_turns(context);
         let of_convoy = self.scheduler.convoy.as_ref().and_then(|it| it.oldest_version());
         if self.scheduler.workers.is_idle() && of_convoy.is_none() {
             self.draft.recent_writes = Default::default();
@@ -405,9 +515,5 @@ impl Leader {
         {
             self.draft.recent_writes.trim(oldest);
         }
-    }
-
-    pub(in crate::leader) fn next_early_end(&self) -> Option<Moment> {
-        self.scheduler.workers.early.iter().map(|(due, _)| *due).min()
     }
 }
