@@ -155,6 +155,7 @@ pub use inspect::place_summary::{OldestDoubt, PlaceSummary};
 pub use leader::{Costs, PublishedTables, SteadyClock};
 pub use legacy::VersionedState;
 pub use place::Place;
+pub use record::readings::Reading;
 pub use record::stored::Elided;
 pub use state::{SalvageCursor, State, Summary};
 pub use step::{Cue, Rehearsal, Script};

@@ -165,6 +165,11 @@ pub struct Features {
     /// Adds launches whose agents scan and write the same rows at once.
     #[arg(long, conflicts_with = "losses")]
     pub stocktakes: bool,
+    // It gives the check on the order of times many steps to compare (journal/decisions/810-tickets.md). It is off
+    // to keep plain seeds as they are. Use it after a change to the gate, to the line or to clocks.
+    /// Adds launches whose short and long steps read the time, and then write or send.
+    #[arg(long, conflicts_with = "losses")]
+    pub stampers: bool,
     // It checks that every handler runs once, to its end (journal/decisions/136-cancelling-unwinds.md). It is
     // off to keep plain seeds as they are. Use it after a change to cancellation or to messages.
     /// Adds launches whose agents undo their work when they are cancelled.
@@ -219,6 +224,7 @@ impl Features {
         scenario.workloads.extend(self.tellers.then_some(workloads::TELLERS));
         scenario.workloads.extend(self.credits.then(|| workloads::short_of_credit(self.losses)));
         scenario.workloads.extend([workloads::STOCKTAKE; 3].iter().filter(|_| self.stocktakes));
+        scenario.workloads.extend([workloads::STAMPERS; 3].iter().filter(|_| self.stampers));
         scenario.takes_a_backup = self.backups;
         scenario.sends_approvals = self.approvals;
         scenario.uses_outside = self.outside;

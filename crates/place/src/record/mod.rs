@@ -8,6 +8,7 @@
 
 mod backup;
 mod outside;
+pub mod readings;
 pub mod stored;
 
 pub use backup::{BackupChange, CutStage};

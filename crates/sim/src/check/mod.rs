@@ -1,5 +1,5 @@
 //! The promises, checked. Nothing here looks inside a node except [`replicas`], [`elision`],
-//! [`regions`], [`failover`] and [`doubt`]: the rest judges what clients sent and what they got back.
+//! [`regions`], [`failover`], [`time_order`] and [`doubt`]: the rest judges what clients sent and what they got back.
 
 pub mod doubt;
 pub mod elision;
@@ -12,6 +12,7 @@ pub mod output;
 pub mod regions;
 pub mod replicas;
 pub mod tickets;
+pub mod time_order;
 
 /// The result of a check. The error describes the promise that was broken.
 pub type Checked = Result<(), String>;

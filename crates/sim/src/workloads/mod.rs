@@ -6,6 +6,7 @@
 
 mod failures;
 mod messages;
+mod stampers;
 mod stocktake;
 mod travel;
 
@@ -50,6 +51,9 @@ pub const BORROWERS: Workload = failures::borrowers;
 
 /// Agents whose steps run side by side, and want the same rows.
 pub const STOCKTAKE: Workload = stocktake::stocktake;
+
+/// Agents whose steps read the time, and act.
+pub const STAMPERS: Workload = stampers::stampers;
 
 /// Agents that are held when they fail, until their owner retries them.
 pub const STUMBLERS: Workload = failures::stumblers;

@@ -31,6 +31,7 @@ pub use self::network::{Network, Weather};
 use crate::check::Checked;
 use crate::check::elision::Elision;
 use crate::check::replicas::Replicas;
+use crate::check::time_order::TimeOrder;
 use crate::random::Random;
 use crate::scenario::{Pace, Scenario};
 use crate::{Detail, Run};
@@ -66,6 +67,7 @@ pub struct World {
     requests_sent: u64,
     replicas: Replicas,
     elision: Elision,
+    time_order: TimeOrder,
 }
 
 #[derive(Default)]
@@ -140,6 +142,7 @@ impl World {
             exchanges: None,
             is_observed: true,
             elision: Elision::default(),
+            time_order: TimeOrder::default(),
             newest_map: scenario.map.clone(),
             maps: BTreeMap::new(),
             abandoned_maps: Vec::new(),

@@ -128,6 +128,7 @@ impl World {
                 self.log.note(Everything, format_args!("{node} writes {} {writes:?}", number.0));
                 self.check_code_is_cached(node, &writes)?;
                 self.note_elision(node, &writes);
+                self.check_time_order(node, &writes)?;
                 self.host(node).disk.write(number, writes);
             }
             Output::Map(map) if map.is_placeholder() => {
@@ -209,6 +210,13 @@ impl World {
         for write in writes {
             self.elision.note_write(id, node, write, &mut self.log);
         }
+    }
+
+    fn check_time_order(&mut self, id: NodeId, writes: &[Write]) -> Checked {
+        let now = self.now();
+        let times = (now, self.host(id).clock.read(now).wall_clock);
+        let mut writes = writes.iter().filter(|_| self.forger.is_none());
+        writes.try_for_each(|write| self.time_order.note_write(write, times, &mut self.log))
     }
 
     /// However many agents name a module, it is fetched at most once for each time that it is stored.

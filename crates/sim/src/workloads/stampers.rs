@@ -1,0 +1,28 @@
+//! A workload for `check/time_order.rs`: steps of all lengths read the time and act, mostly at their home.
+
+use serde_json::{Value, json};
+
+use super::{Draw, Ending, LONG_STEP_WORK, Plan};
+use crate::programs::source;
+use crate::random::Random;
+
+/// Enough iterations of an empty loop that a step outgrows the threads for short steps.
+const VERY_LONG_STEP_WORK: u64 = 3_000_000;
+
+pub fn stampers(draw: &mut Draw<'_>) -> Plan {
+    let places = [draw.start(), draw.start(), draw.place()];
+    let random = &mut *draw.random;
+    let visit = |random: &mut Random| {
+        let work = match random.percent(4) {
+            true => VERY_LONG_STEP_WORK,
+            false => random.pick(&[0, LONG_STEP_WORK]),
+        };
+        let (place, pause) = (random.pick(&places), random.pick(&[0.0, 0.001, 0.02, 0.3]));
+        json!([place, pause, work, random.pick(&["send", "count", "stamp"])])
+    };
+    let rounds: Vec<Vec<Value>> = (0..random.number(2..=10))
+        .map(|_| (0..random.number(1..=6)).map(|_| visit(random)).collect())
+        .collect();
+    let counts = rounds.iter().flatten().filter(|visit| visit[3] == "count").count();
+    Plan::new(source!("stampers"), json!([places, rounds]), Ending::Returns(json!(counts)))
+}
