@@ -6,6 +6,8 @@
 //! A series that holds a lock gives way only to the locks of older steps, so the oldest always commits. No lock is
 //! taken on a row that a writer waits for, and the series in its way end early, so writers get their turn too.
 //!
+//! Clients go first: their writes wait only in a lane that has had a conflict, as it does once one of them has overtaken a step.
+//!
 //! A lock *lapses* after a few seconds: from then on it holds back only its own tenant's writes, so that no owner
 //! can make another wait for long. A step that has twice been overtaken in that way gets a lock that does not lapse,
 //! or it might never commit.
@@ -52,12 +54,15 @@ pub struct Claimant {
     pub rank: u64,
     /// Whether it is expected to write the rows, and not only to read them.
     pub is_exclusive: bool,
+    /// Whether a conflict over the rows is only expected, and none has happened yet.
+    pub is_foreseen: bool,
 }
 
 impl Lock {
     /// A client has no tenant.
     fn binds(&self, writer: Option<Tenant>) -> bool {
-        !self.has_lapsed || writer == Some(self.claimant.tenant)
+        let yields = self.has_lapsed || (self.claimant.is_foreseen && writer.is_none());
+        !yields || writer == Some(self.claimant.tenant)
     }
 }
 

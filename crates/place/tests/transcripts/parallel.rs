@@ -105,6 +105,24 @@ fn a_series_gives_way_to_a_client_and_to_another_owner_after_its_first_step() {
 }
 
 #[test]
+fn a_client_goes_before_the_steps_of_a_lane_until_that_has_had_a_conflict() {
+    let mut world = visits("['a', None, *'bbb']");
+    world.unpark_and_keep_parking(A);
+    world.pass(1.0);
+    let write = add_one(&mut world, "b client's first");
+    assert!(world.reply(write).is_some());
+    finish_oldest_step(&mut world);
+    let write = add_one(&mut world, "b client's second");
+    assert!(world.reply(write).is_none());
+    finish_oldest_step(&mut world);
+    assert!(world.reply(write).is_some());
+    world.unpark(A);
+    let mut counts: Vec<u64> = serde_json::from_value(result(&world.finish())).unwrap();
+    counts.sort_unstable();
+    assert_eq!(counts, [0, 1, 3, 4]);
+}
+
+#[test]
 fn a_write_conflicts_with_a_scan_only_as_far_as_that_has_read() {
     for (key, conflicts) in [("a1", false), ("a2", true), ("a3", true), ("a4", false)] {
         let mut world = World::new();

@@ -287,6 +287,7 @@ impl Leader {
                 retry.contested.add_all(&conflict.contested);
                 let lane = self.scheduler.lanes.open(context.now, tenant, &retry.contested);
                 lane.is_exclusive |= conflict.is_exclusive;
+                lane.has_had_conflict = true;
                 lane.steps.push_back((retry.rank, id));
             }
             Discarded::Late => {

@@ -30,6 +30,7 @@ pub struct Lane {
     pub rows: Footprint,
     /// Whether its steps write the rows. Otherwise they only need others not to, and may run side by side.
     pub is_exclusive: bool,
+    pub has_had_conflict: bool,
     /// Each with its rank, which is lower for older steps.
     pub steps: VecDeque<(u64, ResidentId)>,
     /// It takes no new steps from then on.
@@ -74,8 +75,17 @@ pub struct Lanes(Vec<Lane>);
 
 impl Lane {
     fn new(now: Moment, tenant: Tenant) -> Lane {
-        let (rows, is_exclusive, steps, is_lasting, stall) = Default::default();
-        Lane { tenant, rows, is_exclusive, steps, closes_at: now + LIFETIME, is_lasting, stall }
+        let (rows, is_exclusive, has_had_conflict, steps, is_lasting, stall) = Default::default();
+        Lane {
+            tenant,
+            rows,
+            is_exclusive,
+            has_had_conflict,
+            steps,
+            closes_at: now + LIFETIME,
+            is_lasting,
+            stall,
+        }
     }
 
     fn is_open_to(&self, now: Moment, tenant: Tenant) -> bool {
@@ -138,6 +148,7 @@ impl Lanes {
             lane.rows.add_all(&other.rows);
             lane.steps.extend(other.steps);
             lane.is_exclusive |= other.is_exclusive;
+            lane.has_had_conflict |= other.has_had_conflict;
         }
         lane
     }

@@ -231,8 +231,12 @@ impl Leader {
         let (lanes, retries) = (&self.scheduler.lanes, &self.scheduler.retries);
         let lane = lanes.get(position);
         let (first, pool) = (&retries[&lane.steps[0].1], self.scheduler.pool_of(lane.steps[0].1));
-        let claimant =
-            Claimant { tenant: lane.tenant, rank: first.rank, is_exclusive: lane.is_exclusive };
+        let claimant = Claimant {
+            tenant: lane.tenant,
+            rank: first.rank,
+            is_exclusive: lane.is_exclusive,
+            is_foreseen: !lane.has_had_conflict && first.contested.is_empty(),
+        };
         let stall = self.locks.excluding(claimant, &lane.rows).map(Stall::Lock);
         if let Some(stall) =
             stall.or_else(|| lanes.is_behind_another(position).then_some(Stall::Turn))
