@@ -107,7 +107,7 @@ impl Clock {
 
     /// A ticket for the resident's next step, which is to happen so long from now.
     pub fn ticket_for(&mut self, resident: &Resident, lead_micros: u64) -> TimeTicket {
-        let known = resident.reading_at_wakeup().filter(|it| !self.is_wrong(*it));
+        let known = resident.known_times().filter(|it| !self.is_wrong(*it)).max();
         self.tickets.issue(self.wall, lead_micros, known, TimeTicket::width_micros(resident))
     }
 

@@ -173,8 +173,22 @@ impl Resident {
         at_alarm.or(self.last_reading)
     }
 
+    /// The times that its next step begins by knowing. A transaction block has read some in its rehearsal, perhaps under
+    /// another leader. A receipt does not tell those from readings of the steady clock, which do no harm here.
+    pub(crate) fn known_times(&self) -> impl Iterator<Item = Timestamp> {
+        let inputs = match &self.wait {
+            Wait::Over(Wakeup::Receipt(receipt)) => &receipt.inputs[..],
+            _ => &[],
+        };
+        let of_block = inputs.iter().filter_map(|(_, answer)| match answer {
+            Answer::Number(seconds) => Some(Timestamp::default().after_seconds(*seconds)),
+            _ => None,
+        });
+        of_block.chain(self.reading_at_wakeup())
+    }
+
     /// Its last reading, moved on by its sleep or timeout if that has run out.
-    pub(crate) fn reading_at_wakeup(&self) -> Option<Timestamp> {
+    pub(super) fn reading_at_wakeup(&self) -> Option<Timestamp> {
         match self.wait {
             Wait::Over(Wakeup::Answer(Answer::Done | Answer::Missing)) => self.reading_at_alarm(),
             _ => self.last_reading,

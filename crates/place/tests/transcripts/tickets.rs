@@ -6,6 +6,7 @@ use serde_json::json;
 use waypoint_machine::Module;
 use waypoint_place::{Command, Kill, Limits};
 
+use crate::databases::transacting;
 use crate::gate::parked;
 use crate::sharing::{add_one, finish_oldest_step};
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
@@ -126,6 +127,30 @@ def main():
             assert_eq!(result(&world.finish()), json!(true), "{millis} ms, {fails_over}");
         }
     }
+}
+
+#[test]
+fn the_time_does_not_go_back_after_a_block_that_a_leader_with_a_faster_clock_has_run() {
+    let mut world = transacting(
+        "
+def main():
+    with rebind('r').transaction() as db:
+        db.execute('a')
+        during = now()
+    return during < now()
+",
+    );
+    world.next_exchange();
+    world.set_skew(A, Duration::from_millis(1500));
+    world.pass(0.2);
+    world.fail_over(A);
+    world.pass(5.0);
+    world.answer_fence(&[]);
+    let (.., row) = world.transact(1);
+    world.set_skew(A, Duration::ZERO);
+    world.fail_over(A);
+    world.answer_fence(&[&row]);
+    assert_eq!(result(&world.finish()), json!(true));
 }
 
 #[test]
