@@ -31,6 +31,11 @@ struct History {
 }
 
 impl TimeOrder {
+    /// For a cluster that is restored from this one's backup, and whose agents bring their readings along.
+    pub fn for_restored(&self) -> TimeOrder {
+        TimeOrder { seen: self.seen.clone(), ..TimeOrder::default() }
+    }
+
     /// A leader is the first to write each entry, so `wall_clock` is then its own.
     pub fn note_write(
         &mut self,

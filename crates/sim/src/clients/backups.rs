@@ -89,6 +89,7 @@ pub fn restore(
     let map = Arc::new(backup.map.restored_on(nodes).map_err(|error| error.to_string())?);
     let scenario = Scenario { map, ..Scenario::calm(1) };
     let restored = &Sim::of(scenario, random.fork(), Detail::Nothing);
+    restored.world().time_order = sim.world().time_order.for_restored();
     let checked = restored.drive(async {
         restored.nodes().into_iter().try_for_each(|node| restored.world().start(node))?;
         let checking = async {

@@ -67,7 +67,7 @@ pub struct World {
     requests_sent: u64,
     replicas: Replicas,
     elision: Elision,
-    time_order: TimeOrder,
+    pub time_order: TimeOrder,
 }
 
 #[derive(Default)]
