@@ -21,6 +21,7 @@ const OPTIONAL_PRELUDE_NAMES: &[&str] = &[
     "_MARKS_EVERY_CLEANUP",
     "_collect_cycles",
     "_needs_init",
+    "_time_stands_still",
     "_until_collection",
 ];
 
