@@ -1,8 +1,8 @@
 //! Telling a response that a fault has broken from one that its service always sends so.
 //!
 //! One such response looks the same in both cases. But a fault seldom garbles it at the same byte again and again. An outage
-//! may well cut each one short at the same byte, so there only time can tell. That also goes for a request to try again, which is
-//! a service's 409, or a conflict that a stored function raises.
+//! may well cut each one short at the same byte, so there only time can tell. That also goes for a request to try again, such as
+//! a conflict that a stored function raises.
 
 use std::collections::HashMap;
 use std::time::Duration;

@@ -17,7 +17,7 @@ use hyper::client::conn::http1::{self, SendRequest};
 use hyper::header::{
     AUTHORIZATION, CONTENT_LENGTH, HOST, HeaderMap, HeaderName, HeaderValue, USER_AGENT,
 };
-use hyper::{Method, Request, StatusCode, Uri};
+use hyper::{Method, Request, Uri};
 use hyper_util::rt::TokioIo;
 use percent_encoding::percent_decode_str;
 use rustls::pki_types::ServerName;
@@ -38,8 +38,6 @@ use crate::{connect_in_time, describe, tls};
 const CONNECTIONS_MAX: usize = 1024;
 /// A server may be closing an older connection just as a request leaves, which would put the request in doubt.
 const IDLE_TIME_FOR_EFFECTS_MAX: Duration = Duration::from_millis(500);
-/// A service may begin responses and finish none for so many of its binding's timeouts.
-const PATIENCE_IN_TIMEOUTS: u32 = 10;
 /// Of a response. hyper also limits them to about 400 KiB.
 const HEADERS_MAX: usize = 4096;
 /// Of the bound URL and headers.
@@ -82,7 +80,7 @@ impl Service {
             url,
             timeout: binding.timeout,
             pool: Pool::new(CONNECTIONS_MAX),
-            flaws: Flaws::new(binding.timeout.saturating_mul(PATIENCE_IN_TIMEOUTS)),
+            flaws: Flaws::new(binding.patience()),
             room: Room::new(),
         })
     }
@@ -104,7 +102,6 @@ impl Service {
         &self,
         request: &HttpRequest,
         idempotency_key: u128,
-        is_repeat: bool,
         has_effect: bool,
         consent: &Consent,
     ) -> Result<AttemptResult, String> {
@@ -120,15 +117,6 @@ impl Service {
         let deadline = Instant::now() + limit;
         let timed_out = || format!("it timed out after {limit:?}");
         let read = match timeout_at(deadline, connection.try_send_request(request)).await {
-            // A service answers so while it is still at work on a request with the same key.
-            Ok(Ok(response))
-                if is_repeat
-                    && response.status() == StatusCode::CONFLICT
-                    && !self.flaws.is_lasting(idempotency_key, None, limit) =>
-            {
-                let why = "it answers 409, perhaps because an earlier attempt is still under way";
-                return Ok(AttemptResult::Unanswered(why.to_owned()));
-            }
             Ok(Ok(response)) => self.room.read(response, deadline).await,
             Ok(Err(error)) if error.message().is_some() => {
                 return Err(describe(&error.into_error()));

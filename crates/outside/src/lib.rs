@@ -93,16 +93,8 @@ impl Drivers {
             (Driver::Http(service), Task::Probe) => {
                 service.probe().await.map(|()| AttemptResult::Reachable)
             }
-            (Driver::Http(service), Task::Http { request, idempotency_key, is_repeat }) => {
-                service
-                    .call(
-                        request,
-                        *idempotency_key,
-                        *is_repeat,
-                        exchange.is_marked,
-                        &exchange.consent,
-                    )
-                    .await
+            (Driver::Http(service), Task::Http { request, idempotency_key }) => {
+                service.call(request, *idempotency_key, exchange.is_marked, &exchange.consent).await
             }
             (
                 Driver::Postgres(database),

@@ -36,8 +36,6 @@ pub enum Task {
     Http {
         request: HttpRequest,
         idempotency_key: u128,
-        /// Whether an earlier attempt may have had its effect, or may still be having it.
-        is_repeat: bool,
     },
     /// Ends any transaction that uses one of these slots, raises their epochs, and reads them. `identity` tells the
     /// place's slots from those of others. Unless it `may_create` those that are missing, it then writes nothing, and
@@ -52,7 +50,12 @@ pub enum Task {
     },
     /// Runs the script. A transaction that writes may commit only with the slot, and only if that is as given. None may
     /// begin unless the database meets the baseline.
-    Transact { identity: u128, slot: Slot, baseline: Arc<Baseline>, script: Script },
+    Transact {
+        identity: u128,
+        slot: Slot,
+        baseline: Arc<Baseline>,
+        script: Script,
+    },
 }
 
 impl Exchange {

@@ -85,6 +85,11 @@ impl Binding {
         }
     }
 
+    /// How long a service's responses may be of no use before its call is given up.
+    pub fn patience(&self) -> Duration {
+        self.timeout.saturating_mul(10).max(Duration::from_secs(60))
+    }
+
     /// A hash of the parts of the URL that choose the database. The user's name does so only if nothing else names one.
     pub fn location(&self) -> u128 {
         if let Some(location) = self.location_before_blank() {

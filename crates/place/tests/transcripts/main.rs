@@ -41,6 +41,7 @@ mod output;
 mod parallel;
 mod parking;
 mod reads;
+mod repeats;
 mod reports;
 mod retirement;
 mod room;

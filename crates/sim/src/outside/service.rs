@@ -1,11 +1,14 @@
 //! An HTTP service that answers each request with its target. Every call has a target of its own.
+//!
+//! Its gateway refuses some repeats before the service sees them. No agent may take that for its answer.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde_json::Value;
 use waypoint_machine::{Answer, HttpRequest};
-use waypoint_place::outside::AttemptResult;
+use waypoint_place::outside::{AttemptResult, Binding, Kind};
 
 use super::host::Driver;
 use crate::check::{Checked, require};
@@ -15,6 +18,8 @@ use crate::sim::Sim;
 pub struct Service {
     /// The idempotency key of each target that has been requested.
     keys: RefCell<BTreeMap<String, u128>>,
+    /// When the gateway first and last refused each target.
+    refusals: RefCell<BTreeMap<String, (Duration, Duration)>>,
 }
 
 fn may_be_repeated(target: &str) -> bool {
@@ -25,7 +30,7 @@ impl Service {
     pub async fn call(
         &self,
         driver: Driver<'_>,
-        HttpRequest { target, .. }: &HttpRequest,
+        HttpRequest { method, target, .. }: &HttpRequest,
         key: u128,
     ) -> Result<AttemptResult, String> {
         let is_known = self.keys.borrow().values().any(|it| *it == key);
@@ -35,6 +40,9 @@ impl Service {
                 require!(may_be_repeated(target), "{target} was sent twice");
                 require!(earlier == key, "{target} was repeated with another key");
                 driver.sim.reach("outside: a request was repeated");
+                if method != "GET" && driver.sim.is_stormy() && driver.sim.random().percent(40) {
+                    return Ok(self.refuse(driver, target).await);
+                }
             }
             None => {
                 require!(!is_known, "{target} has the key of another call");
@@ -47,9 +55,26 @@ impl Service {
         })
     }
 
+    async fn refuse(&self, driver: Driver<'_>, target: &str) -> AttemptResult {
+        driver.sim.reach("outside: a repeat was refused");
+        let (status, now) =
+            (driver.sim.random().pick(&[401, 408, 429, 500, 503]), driver.sim.now());
+        self.refusals.borrow_mut().entry(target.to_owned()).or_insert((now, now));
+        driver.travel().await;
+        self.refusals
+            .borrow_mut()
+            .get_mut(target)
+            .into_iter()
+            .for_each(|it| it.1 = driver.sim.now());
+        AttemptResult::Answered(Answer::Bytes(format!("[{status},[]]\nrefused").into()))
+    }
+
     /// `answer` is what the agent got, or null for `InDoubt`.
     pub fn check_answer(&self, sim: &Sim, target: &str, answer: &Value) -> Checked {
-        if answer.is_null() && !may_be_repeated(target) {
+        let patience = Binding::new(Kind::Http, String::new()).patience();
+        let has_lasted =
+            self.refusals.borrow().get(target).is_some_and(|it| it.1 - it.0 >= patience);
+        if answer.is_null() && (!may_be_repeated(target) || has_lasted) {
             sim.reach("outside: a call was in doubt");
             return Ok(());
         }

@@ -9,7 +9,7 @@
 //!
 //! | an attempt | what happens to its call |
 //! |---|---|
-//! | is answered | The answer wakes the agent. |
+//! | is answered | The answer wakes the agent, unless it says nothing about an earlier attempt (`repeats.rs`). |
 //! | cannot connect | It is unmarked. The resource's calls wait until a probe connects, and make no records meanwhile. |
 //! | gets no answer | It is tried again if it is a `GET` or the service is idempotent. Otherwise it raises `InDoubt`. |
 //! | was marked by an earlier leader | It counts as unanswered once its host has stopped saying that it is under way. |
@@ -22,6 +22,7 @@
 mod commands;
 mod identity;
 mod lane;
+mod repeats;
 mod results;
 mod slots;
 mod withdraw;
@@ -78,6 +79,7 @@ struct Tracked {
     identity: u128,
     stage: Stage,
     failures: u32,
+    withheld: Option<repeats::Streak>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -225,9 +227,10 @@ impl Leader {
             let lane =
                 self.dispatcher.lanes.entry(identity).or_insert_with(|| Lane::new(name.clone()));
             lane.calls += 1;
-            self.dispatcher
-                .calls
-                .insert(id, Tracked { identity, stage: Stage::Queued, failures: 0 });
+            self.dispatcher.calls.insert(
+                id,
+                Tracked { identity, stage: Stage::Queued, failures: 0, withheld: None },
+            );
             match pending.mark {
                 Some(_) => self.dispatcher.set_stage(id, Stage::inherited(context, false)),
                 None => self.queue_call(id),
@@ -301,11 +304,11 @@ impl Leader {
     }
 
     fn task_for(&mut self, context: Context<'_>, identity: u128, id: CallId) -> Task {
-        let Pending { call, reply_to, has_left, .. } = self.pending(id).clone();
+        let Pending { call, reply_to, .. } = self.pending(id).clone();
         let script = match call.request.clone() {
             OutsideRequest::Http(request) => {
                 let idempotency_key = digest(&[&identity.to_le_bytes(), &call.key.to_le_bytes()]);
-                return Task::Http { request, idempotency_key, is_repeat: has_left };
+                return Task::Http { request, idempotency_key };
             }
             OutsideRequest::Sql(statement) => Script::of_statement(call.key, statement),
             OutsideRequest::Transaction(isolation) => {

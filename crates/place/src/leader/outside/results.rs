@@ -43,12 +43,17 @@ impl Leader {
         }
         let Some(id) = call else { return Ok(()) };
         let unless_killed = |wakeup| kill.map_or(wakeup, Wakeup::Cancelled);
+        let tracked = self.dispatcher.calls.get_mut(&id);
+        let streak =
+            tracked.and_then(|it| it.withheld.take_if(|_| result != AttemptResult::UnderWay));
         match result {
             AttemptResult::UnderWay => {
                 self.dispatcher.set_stage(id, Stage::inherited(context, true))
             }
             AttemptResult::Answered(answer) => {
-                self.end_call(id, unless_killed(Wakeup::Answer(answer)))
+                if let Some(answer) = self.weigh_answer(context.now, id, answer, streak) {
+                    self.end_call(id, unless_killed(Wakeup::Answer(answer)))
+                }
             }
             AttemptResult::Ended(receipt) => {
                 self.end_call(id, unless_killed(Wakeup::Receipt(receipt.into())))
@@ -113,7 +118,7 @@ impl Leader {
         self.dispatcher.set_stage(id, Stage::BackingOff(context.now + pause));
     }
 
-    fn unmark(&mut self, call: CallId, has_left: bool) {
+    pub(super) fn unmark(&mut self, call: CallId, has_left: bool) {
         if self.pending(call).mark.is_some() {
             self.change_outside(OutsideChange::Unmark { call, has_left });
         }

@@ -1,0 +1,75 @@
+//! Responses to a repeated request that say nothing about the attempt before it.
+//!
+//! A service's record of idempotency keys is behind its gateway, its login and its rate limit. So a 401, 408, 429 or 5xx to a repeat
+//! may come although the first attempt has had its effect, and a program that saw it would call again, with a new key. A 409 may
+//! mean that the service is still at work on the first attempt. Such a response is *withheld*, and the call is tried again.
+
+use std::time::Duration;
+
+use waypoint_machine::Answer;
+
+use super::Stage;
+use super::lane::backoff;
+use crate::ids::Moment;
+use crate::leader::Leader;
+use crate::outside::{CallId, in_doubt};
+
+const CONFLICT: u16 = 409;
+/// However long a service asks for, a new binding or an unbinding is noticed within this time.
+const PAUSE_MAX: Duration = Duration::from_secs(60);
+
+/// The withheld responses to a call's latest attempts. An attempt without a response ends it.
+#[derive(Clone, Copy)]
+pub struct Streak {
+    began: Moment,
+    /// The latest status that was not a conflict.
+    refusal: Option<u16>,
+}
+
+/// The status of a response that is to be withheld, and its `Retry-After`.
+fn inconclusive(answer: &Answer) -> Option<(u16, Duration)> {
+    let Answer::Bytes(bytes) = answer else { return None };
+    let head = bytes.split(|byte| *byte == b'\n').next()?;
+    let (status, headers): (u16, Vec<(String, String)>) = serde_json::from_slice(head).ok()?;
+    let seconds = headers.iter().find(|it| it.0 == "retry-after").and_then(|it| it.1.parse().ok());
+    matches!(status, 401 | 408 | CONFLICT | 429 | 500..)
+        .then(|| (status, Duration::from_secs(seconds.unwrap_or(0))))
+}
+
+impl Leader {
+    /// What the agent is to get for this answer, or `None` if the call will be tried again.
+    pub(super) fn weigh_answer(
+        &mut self,
+        now: Moment,
+        id: CallId,
+        answer: Answer,
+        streak: Option<Streak>,
+    ) -> Option<Answer> {
+        let (pending, tracked) = (self.pending(id), &self.dispatcher.calls[&id]);
+        let Some((status, asked)) = pending.has_left.then(|| inconclusive(&answer)).flatten()
+        else {
+            return Some(answer);
+        };
+        let (name, identity) = (&pending.call.resource, tracked.identity);
+        let why = |status| format!("an attempt had no answer, and its repeats get {status}");
+        let Some(bound) = self.bound(name, identity) else {
+            return Some(in_doubt(name, &why(status)));
+        };
+        let mut streak = streak.unwrap_or(Streak { began: now, refusal: None });
+        streak.refusal = Some(status).filter(|it| *it != CONFLICT).or(streak.refusal);
+        let left = bound.binding.patience().saturating_sub(now.since(streak.began));
+        if left.is_zero() {
+            // Nothing is at work for so long, so a conflict is what the first attempt was answered with.
+            return Some(streak.refusal.map_or(answer, |status| in_doubt(name, &why(status))));
+        }
+        let (pause, trouble) =
+            (backoff(tracked.failures).max(asked.min(left).min(PAUSE_MAX)), why(status));
+        self.unmark(id, true);
+        self.dispatcher.lane(identity).trouble = Some(trouble);
+        self.dispatcher.calls.entry(id).and_modify(|it| {
+            (it.failures, it.withheld) = (it.failures + 1, Some(streak));
+        });
+        self.dispatcher.set_stage(id, Stage::BackingOff(now + pause));
+        None
+    }
+}
