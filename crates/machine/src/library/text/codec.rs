@@ -23,6 +23,10 @@ pub const NATIVES: &[Native] = &[
     Native::method("bytearray.decode", decode_method),
 ];
 
+/// Like `strict`, for an encoding that an outside service has named, so one that we lack must not stop the agent. It is a
+/// handler and not a native, because a node of 0.3 can still run a program that names it.
+const LABEL: &str = "waypoint.label";
+
 fn decode_method(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let ([bytes], options) = args.bind([""], ["encoding", "errors"])?;
     decode(&mut machine.heap, bytes, options)
@@ -33,7 +37,12 @@ fn options<'a>(heap: &'a Heap, options: &'a [Option<Value>; 2]) -> Result<(Encod
     let encoding = options[0].as_ref().map_or(Ok("utf-8"), |name| heap.str(name))?;
     let handler = options[1].as_ref().map_or(Ok("strict"), |name| heap.str(name))?;
     charge_units(heap, encoding.len())?;
-    Ok((Encoding::named(encoding)?, handler))
+    match Encoding::named(encoding) {
+        Ok(Encoding::Escapes { .. }) | Err(_) if handler == LABEL => {
+            Err(raise(Type::LookupError, format!("unknown encoding: {encoding:.40}")))
+        }
+        found => Ok((found?, handler)),
+    }
 }
 
 fn construct(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
@@ -108,7 +117,7 @@ fn decode(heap: &mut Heap, source: Value, choices: [Option<Value>; 2]) -> Result
                     quote::escape(&mut out, byte.into());
                 }
             }
-            "strict" => {
+            "strict" | LABEL => {
                 let copy = bytes.piece().store(heap)?;
                 return Err(problem.raise(heap, Type::UnicodeDecodeError, copy)?);
             }
