@@ -258,10 +258,16 @@ class Response:
     headers: dict[str, str]
     """Its keys are in lower case, and it finds them in any case."""
     content: bytes
+    """The body, decompressed. Reading it raises `ValueError` if that was impossible."""
+
+    @property
+    def raw(self) -> bytes:
+        """The same as `content`, or else the bytes that could not be decompressed."""
+        raise _only_in_an_agent("Response.raw")
 
     @property
     def text(self) -> str:
-        """The content, decoded by the charset that it names, or else as UTF-8."""
+        """The content, decoded by the charset that it names if that is known, or else as UTF-8."""
         raise _only_in_an_agent("Response.text")
 
     def json(self) -> _typing.Any:

@@ -3,6 +3,7 @@
 //! It uses hyper's single connections, and not its pooling client. Only those can tell, at a timeout too, whether
 //! a request has left.
 
+mod codings;
 mod reading;
 mod socket;
 
@@ -15,7 +16,8 @@ use bytes::Bytes;
 use http_body_util::Full;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper::header::{
-    AUTHORIZATION, CONTENT_LENGTH, HOST, HeaderMap, HeaderName, HeaderValue, USER_AGENT,
+    ACCEPT_ENCODING, AUTHORIZATION, CONTENT_LENGTH, HOST, HeaderMap, HeaderName, HeaderValue,
+    USER_AGENT,
 };
 use hyper::{Method, Request, Uri};
 use hyper_util::rt::TokioIo;
@@ -162,6 +164,8 @@ impl Service {
         let headers = built.headers_mut();
         headers.entry("idempotency-key").or_insert(format!("{key:032x}").try_into()?);
         headers.entry(USER_AGENT).or_insert(HeaderValue::from_static("waypoint"));
+        // Without this header, any coding would do. With a compressed one, many services change their ETags.
+        headers.entry(ACCEPT_ENCODING).or_insert(HeaderValue::from_static("identity"));
         headers.extend(may_have_body.then(|| (CONTENT_LENGTH, request.body.len().into())));
         headers.extend(self.headers.clone());
         Ok(built)

@@ -9,6 +9,7 @@ mod backstop;
 mod backups;
 mod bad_input;
 mod batches;
+mod bodies;
 mod conflicts;
 mod console;
 mod corrections;

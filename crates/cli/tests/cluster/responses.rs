@@ -22,7 +22,7 @@ def text(call, *args, **options):
 def main(number):";
 
 /// Serves each connection on a thread of its own, and returns the port.
-fn serve(answer: impl Fn(TcpStream) -> Option<()> + Send + Sync + 'static) -> u16 {
+pub fn serve(answer: impl Fn(TcpStream) -> Option<()> + Send + Sync + 'static) -> u16 {
     let (listener, answer) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(answer));
     let port = listener.local_addr().unwrap().port();
     std::thread::spawn(move || {
@@ -34,7 +34,7 @@ fn serve(answer: impl Fn(TcpStream) -> Option<()> + Send + Sync + 'static) -> u1
 }
 
 /// Reads a request's head, and returns the number that is its path.
-fn number_asked(stream: impl Read) -> Option<usize> {
+pub fn number_asked(stream: impl Read) -> Option<usize> {
     let lines = BufReader::new(stream).lines().map_while(Result::ok);
     let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
     head.first()?.split([' ', '/']).nth(2)?.parse().ok()
@@ -47,7 +47,7 @@ fn cluster_with(mut binding: Value) -> Cluster {
     cluster
 }
 
-fn cluster_of(port: u16) -> Cluster {
+pub fn cluster_of(port: u16) -> Cluster {
     cluster_with(json!({"http": format!("http://127.0.0.1:{port}"), "timeout": 600}))
 }
 
@@ -55,7 +55,7 @@ fn launch(cluster: &Cluster, batch: &str, count: usize, body: &str) {
     cluster.launch(&format!("{PRELUDE} return {body}\n"), batch, &launches(count, "depot-0"));
 }
 
-fn results(cluster: &Cluster, count: usize, body: &str) -> Vec<Value> {
+pub fn results(cluster: &Cluster, count: usize, body: &str) -> Vec<Value> {
     let batch = format!("b{}", fastrand::u64(..));
     launch(cluster, &batch, count, body);
     cluster.results(&batch)

@@ -40,16 +40,39 @@ class Response:
     def __init__(self, status, headers, content, decimals):
         self.status = status
         self.headers = headers
-        self.content = content
         self._decimals = decimals
+        # The host removes this header when it has decoded the body.
+        if "content-encoding" in headers:
+            self._undecoded = content
+        else:
+            self.content = content
+
+    def __getattr__(self, name: str):
+        if name != "content":
+            raise AttributeError(f"'Response' object has no attribute '{name}'")
+        coding = self.headers["content-encoding"]
+        raise ValueError(f"the response is damaged, or its coding {coding!r} is unknown: `raw` has its bytes")
+
+    @property
+    def raw(self) -> bytes:
+        return self._undecoded if "content-encoding" in self.headers else self.content
 
     @property
     def text(self):
         charset = self.headers.get("content-type", "").lower().partition("charset=")[2]
-        return self.content.decode(charset.replace(",", ";").partition(";")[0].strip('" ') or "utf-8")
+        charset = charset.replace(",", ";").partition(";")[0].strip("\"' ")
+        try:
+            return self.content.decode(charset or "utf-8", "waypoint.label")
+        except LookupError:
+            # These use only the bytes of ASCII, so they would pass for UTF-8.
+            if "2022" in charset or charset.startswith("hz") or charset.endswith(("utf-7", "utf7")):
+                raise ValueError(f"the response's charset {charset!r} cannot be decoded: `content` has its bytes") from None
+        return self.content.decode()
 
     def json(self):
         text = self.text.removeprefix("\ufeff")
+        if _has_lone_surrogate(text):
+            raise ValueError("the response's JSON has half of a surrogate pair, which no string can hold")
         try:
             value = _native("agent.from_json")(text)
         except ValueError:
@@ -82,6 +105,19 @@ class _Outside(Table):
 
 def _is_outside(handle):
     return handle._place is None and _native("agent.is_bound")(handle._name) is None
+
+
+def _has_lone_surrogate(json_text: str) -> bool:
+    if "\\ud" not in json_text and "\\uD" not in json_text:
+        return False
+    awaits_second = False
+    for part in json_text.replace("\\\\", "__").replace("\\uD", "\\ud").split("\\ud")[1:]:
+        is_first = part.startswith(("8", "9", "a", "b", "A", "B"))
+        is_second = part.startswith(("c", "d", "e", "f", "C", "D", "E", "F"))
+        if is_second != awaits_second or is_first and len(part) != 3:
+            return True
+        awaits_second = is_first
+    return awaits_second
 
 
 def _with_decimals(value):

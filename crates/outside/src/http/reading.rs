@@ -1,16 +1,18 @@
 //! Reading a service's responses, with a limit on the memory that they take together.
 
 use std::error::Error;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 
 use http_body_util::BodyExt;
 use hyper::Response;
 use hyper::body::Incoming;
-use hyper::header::{CONTENT_LENGTH, TRANSFER_ENCODING};
+use hyper::header::{CONTENT_ENCODING, CONTENT_LENGTH, HeaderValue, TRANSFER_ENCODING};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout_at};
 use waypoint_machine::{Answer, Problem};
 use waypoint_place::outside::BYTES_MAX;
+
+use super::codings::{CODINGS_MAX, codings_of, decoder};
 
 /// A response takes room in units of this size. Its first one is free.
 const UNIT_BYTES: usize = 128 << 10;
@@ -21,6 +23,13 @@ const RESERVES: usize = 4;
 pub struct Room {
     units: Semaphore,
     reserves: Semaphore,
+}
+
+/// The room that one response has. While a body is decoded, it covers the larger of its two forms.
+struct Share<'a> {
+    room: &'a Room,
+    bytes: usize,
+    permits: Vec<SemaphorePermit<'a>>,
 }
 
 pub enum Unread {
@@ -67,39 +76,79 @@ impl Room {
         response: Response<Incoming>,
         mut deadline: Instant,
     ) -> Result<Answer, Unread> {
-        let (head, mut body) = response.into_parts();
+        let (mut head, mut body) = response.into_parts();
+        let is_framed =
+            [CONTENT_LENGTH, TRANSFER_ENCODING].iter().any(|it| head.headers.contains_key(it));
+        let status = head.status.as_u16();
+        let too_large = || {
+            let mib = BYTES_MAX >> 20;
+            let message = format!(
+                "the service answered with status {status}, but its response is over {mib} MiB"
+            );
+            Ok(Answer::Error(Problem::ValueError, message))
+        };
+        let (mut content, mut share) =
+            (Vec::new(), Share { room: self, bytes: UNIT_BYTES, permits: Vec::new() });
+        while let Some(frame) = timeout_at(deadline, body.frame()).await.or(Err(Unread::Late))? {
+            let data = frame
+                .map_err(|it| Unread::in_body(it, content.len(), is_framed))?
+                .into_data()
+                .unwrap_or_default();
+            if content.len() + data.len() > BYTES_MAX {
+                return too_large();
+            }
+            let began = Instant::now();
+            share.cover(content.len() + data.len()).await;
+            deadline += began.elapsed();
+            content.extend_from_slice(&data);
+        }
+        // The agent's library takes this header to mean that the body could not be decoded. The status still counts.
+        let mut codings = codings_of(&head.headers);
+        head.headers.remove(CONTENT_ENCODING);
+        while let Some(coding) = codings.last().filter(|_| codings.len() <= CODINGS_MAX)
+            && let Some(decoded) = share.decode(coding, &content).await
+        {
+            if decoded.len() > BYTES_MAX {
+                return too_large();
+            }
+            content = decoded;
+            codings.pop();
+            head.headers.remove(CONTENT_LENGTH);
+        }
+        if !codings.is_empty() {
+            let left = HeaderValue::try_from(codings.join(", ")).expect("they are from a header");
+            head.headers.insert(CONTENT_ENCODING, left);
+        }
         let headers = head
             .headers
             .iter()
             .map(|(name, it)| (name.as_str(), String::from_utf8_lossy(it.as_bytes())));
-        let is_framed =
-            [CONTENT_LENGTH, TRANSFER_ENCODING].iter().any(|it| head.headers.contains_key(it));
-        let status = head.status.as_u16();
-        let mut bytes =
+        let mut line =
             serde_json::to_vec(&(status, Vec::from_iter(headers))).expect("it is plain data");
-        bytes.push(b'\n');
-        let (mut length, mut room, mut permits) = (0, UNIT_BYTES, Vec::new());
-        while let Some(frame) = timeout_at(deadline, body.frame()).await.or(Err(Unread::Late))? {
-            let data = frame
-                .map_err(|it| Unread::in_body(it, length, is_framed))?
-                .into_data()
-                .unwrap_or_default();
-            length += data.len();
-            if length > BYTES_MAX {
-                let mib = BYTES_MAX >> 20;
-                let message = format!(
-                    "the service answered with status {status}, but its response is over {mib} MiB"
-                );
-                return Ok(Answer::Error(Problem::ValueError, message));
-            }
-            while room < length {
-                let began = Instant::now();
-                let (permit, more) = self.take().await;
-                permits.push(permit);
-                (room, deadline) = (room + more, deadline + began.elapsed());
-            }
-            bytes.extend_from_slice(&data);
+        line.push(b'\n');
+        content.splice(..0, line);
+        Ok(Answer::Bytes(content.into()))
+    }
+}
+
+impl Share<'_> {
+    async fn cover(&mut self, length: usize) {
+        while self.bytes < length.min(BYTES_MAX) {
+            let (permit, more) = self.room.take().await;
+            self.permits.push(permit);
+            self.bytes += more;
         }
-        Ok(Answer::Bytes(bytes.into()))
+    }
+
+    /// Stops once it has more than a response may. Returns `None` if the coding is unknown, or the bytes are not in it.
+    async fn decode(&mut self, coding: &str, bytes: &[u8]) -> Option<Vec<u8>> {
+        let (mut decoder, mut decoded) = (decoder(coding, bytes)?, Vec::new());
+        while decoded.len() <= BYTES_MAX
+            && decoder.by_ref().take(UNIT_BYTES as u64).read_to_end(&mut decoded).ok()? > 0
+        {
+            self.cover(decoded.len()).await;
+            tokio::task::yield_now().await;
+        }
+        Some(decoded)
     }
 }
