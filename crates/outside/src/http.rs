@@ -34,7 +34,8 @@ use waypoint_place::outside::{AttemptResult, Binding, is_about_the_connection};
 use self::reading::{Room, Unread};
 use crate::flaws::Flaws;
 use crate::pool::{IDLE_TIME_MAX, Pool};
-use crate::{connect_in_time, describe, tls};
+use crate::postgres::certificates::{Check, client_config};
+use crate::{connect_in_time, describe};
 
 /// For all of a node's places together. Each place has its own limit.
 const CONNECTIONS_MAX: usize = 1024;
@@ -69,7 +70,8 @@ impl Service {
         let (tls, usual_port) = match url.scheme_str() {
             Some("http") => (None, 80),
             Some("https") => {
-                let connector = Arc::new(tls::verifying(binding.ca.as_deref())?).into();
+                let connector =
+                    Arc::new(client_config(Check::IssuerAndName, binding.ca.as_deref())?).into();
                 (Some((connector, host.clone().try_into().map_err(|_| malformed())?)), 443)
             }
             _ => return Err(malformed()),

@@ -6,22 +6,25 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 
+static HOSTS_CERTIFICATES: LazyLock<Arc<[CertificateDer<'static>]>> =
+    LazyLock::new(|| rustls_native_certs::load_native_certs().certs.into());
+
 static HOSTS_ROOTS: LazyLock<Arc<RootCertStore>> = LazyLock::new(|| {
     let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    roots.add_parsable_certificates(HOSTS_CERTIFICATES.iter().cloned());
     Arc::new(roots)
 });
 
-/// Trusts the certificates in `ca`, or else the host's.
-pub fn verifying(ca: Option<&str>) -> Result<ClientConfig, String> {
-    Ok(builder().with_root_certificates(roots(ca)?).with_no_client_auth())
+/// The certificates in `ca`, or else the host's.
+pub fn trusted(ca: Option<&str>) -> Arc<[CertificateDer<'static>]> {
+    ca.map_or_else(|| HOSTS_CERTIFICATES.clone(), |pem| certificates(pem).collect())
 }
 
 pub fn roots(ca: Option<&str>) -> Result<Arc<RootCertStore>, String> {
     ca.map_or_else(|| Ok(HOSTS_ROOTS.clone()), parse_roots)
 }
 
-pub fn certificates(pem: &str) -> impl Iterator<Item = CertificateDer<'static>> {
+fn certificates(pem: &str) -> impl Iterator<Item = CertificateDer<'static>> {
     CertificateDer::pem_slice_iter(pem.as_bytes()).map_while(Result::ok)
 }
 

@@ -129,17 +129,55 @@ fn a_response_that_is_broken_for_a_while_is_asked_for_again() {
     assert_eq!(results(&cluster, 1, "text(service.get, '0')"), ["whole"]);
 }
 
-#[test]
-fn a_response_of_no_stated_length_is_whole_only_if_its_tls_is_closed() {
-    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
-    let key = made.signing_key.serialize_der().try_into().unwrap();
+fn tls_config(certificate: &rcgen::Certificate, key: &rcgen::KeyPair) -> Arc<ServerConfig> {
+    let key = key.serialize_der().try_into().unwrap();
     #[allow(deprecated, reason = "the nodes use ring too")]
     let provider = rustls::crypto::ring::default_provider().into();
     let builder =
         ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
-    let config =
-        builder.unwrap().with_no_client_auth().with_single_cert(vec![made.cert.der().clone()], key);
-    let config = Arc::new(config.unwrap());
+    let config = builder
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(vec![certificate.der().clone()], key);
+    Arc::new(config.unwrap())
+}
+
+#[test]
+fn a_services_own_certificate_does_as_its_ca_if_it_has_the_name_and_has_not_expired() {
+    let cluster = Cluster::start(1, 1);
+    let make = |name: &str, last_year| {
+        let mut fields = rcgen::CertificateParams::new([name.to_owned()]).unwrap();
+        // As `openssl req -x509` marks it.
+        fields.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        fields.not_after = rcgen::date_time_ymd(last_year, 1, 1);
+        let key = rcgen::KeyPair::generate().unwrap();
+        (fields.self_signed(&key).unwrap(), key)
+    };
+    let bind = |(shown, key): &(rcgen::Certificate, _), trusted: &rcgen::Certificate| {
+        let config = tls_config(shown, key);
+        let port = serve(move |stream| {
+            let mut stream = StreamOwned::new(ServerConnection::new(config.clone()).ok()?, stream);
+            number_asked(&mut stream)?;
+            stream.write_all(b"HTTP/1.0 200 OK\r\nContent-Length: 2\r\n\r\nok").ok()
+        });
+        let url = format!("https://127.0.0.1:{port}");
+        let line = json!({"place": "depot-0", "http": url, "ca": trusted.pem()});
+        cluster.run(&["resource", "bind", "service"], &line.to_string())
+    };
+    let [right, twin, stranger, expired] =
+        [("127.0.0.1", 3000), ("127.0.0.1", 3000), ("other.test", 3000), ("127.0.0.1", 2001)]
+            .map(|(name, last_year)| make(name, last_year));
+    bind(&twin, &right.0).fails(1, "certificate");
+    bind(&stranger, &stranger.0).fails(1, "not valid for name");
+    bind(&expired, &expired.0).fails(1, "Expired");
+    bind(&right, &right.0).succeeds();
+    assert_eq!(results(&cluster, 1, "text(service.get, '0')"), ["ok"]);
+}
+
+#[test]
+fn a_response_of_no_stated_length_is_whole_only_if_its_tls_is_closed() {
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let config = tls_config(&made.cert, &made.signing_key);
     let port = serve(move |stream| {
         let mut stream = StreamOwned::new(ServerConnection::new(config.clone()).ok()?, stream);
         let closes = number_asked(&mut stream)? == 0;

@@ -1,4 +1,4 @@
-//! Checking a server's certificate as PostgreSQL's `sslmode` defines it.
+//! Checking a server's certificate as PostgreSQL's `sslmode` defines it. HTTPS has the strictest check.
 //!
 //! webpki follows the web's rules, which refuse the certificates that PostgreSQL's manual has people make: those of X.509
 //! version 1, and self-signed ones that are marked as an authority's. So it checks only chains here.
@@ -31,7 +31,7 @@ pub fn client_config(check: Check, ca: Option<&str>) -> Result<ClientConfig, Str
     let builder = tls::builder();
     let verifier = Verifier {
         roots: (check != Check::Nothing).then(|| tls::roots(ca)).transpose()?,
-        given: tls::certificates(ca.unwrap_or_default()).collect(),
+        given: tls::trusted(ca),
         checks_name: check == Check::IssuerAndName,
         algorithms: builder.crypto_provider().signature_verification_algorithms,
     };
@@ -45,8 +45,8 @@ pub fn client_config(check: Check, ca: Option<&str>) -> Result<ClientConfig, Str
 struct Verifier {
     /// `None` if any certificate will do.
     roots: Option<Arc<RootCertStore>>,
-    /// The binding's `ca`. A server may show one of these itself.
-    given: Vec<CertificateDer<'static>>,
+    /// The binding's `ca`, or else the host's certificates. A server may show one of these itself.
+    given: Arc<[CertificateDer<'static>]>,
     checks_name: bool,
     algorithms: WebPkiSupportedAlgorithms,
 }

@@ -9,7 +9,7 @@
 
 mod activity;
 mod catalogs;
-mod certificates;
+pub mod certificates;
 mod connection;
 mod crashes;
 mod delays;
