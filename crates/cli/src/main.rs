@@ -11,6 +11,7 @@ mod connection;
 mod decoding;
 mod error;
 mod input;
+mod local_path;
 mod narrator;
 mod output;
 mod places_file;

@@ -7,13 +7,14 @@ use waypoint_config::BackupWriter;
 
 use crate::connection::{ClusterOption, Interrupts};
 use crate::error::Error;
+use crate::local_path::local_path;
 use crate::output::{count, note};
 use crate::progress::Bar;
 
 #[derive(clap::Args)]
 pub struct Backup {
     /// A new or empty directory on this machine
-    #[arg(value_name = "DEST")]
+    #[arg(value_name = "DEST", value_parser = local_path())]
     destination: PathBuf,
     /// Take no backup, but check every byte of the one in DEST. This needs no cluster
     #[arg(long)]

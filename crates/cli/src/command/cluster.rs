@@ -12,6 +12,7 @@ use waypoint_map::{ClusterMap, Membership};
 use super::backup::open_and_verify;
 use crate::connection::{self, ClusterOption};
 use crate::error::Error;
+use crate::local_path::local_path;
 use crate::output::{count, note};
 use crate::places_file;
 
@@ -39,7 +40,7 @@ pub enum Cluster {
         #[command(flatten)]
         machines: Machines,
         /// The directory that `waypoint backup` wrote
-        #[arg(long, value_name = "DEST")]
+        #[arg(long, value_name = "DEST", value_parser = local_path())]
         from: PathBuf,
     },
     /// Let the agents of a restored cluster run. Stop the original cluster first
@@ -71,7 +72,7 @@ pub struct Layout {
 #[derive(clap::Args)]
 pub struct Machines {
     /// The cluster's directory
-    #[arg(value_name = "DIR")]
+    #[arg(value_name = "DIR", value_parser = local_path())]
     directory: PathBuf,
     #[arg(long, value_name = "N", help = defaulted("How many nodes: n0, n1, …", DEFAULT_NODES))]
     nodes: Option<u32>,

@@ -9,6 +9,7 @@ use waypoint_client::api::AtRisk;
 
 use crate::connection::ClusterOption;
 use crate::error::Error;
+use crate::local_path::local_path;
 use crate::{output, saved_tables};
 
 #[derive(clap::Subcommand)]
@@ -42,7 +43,7 @@ pub enum Place {
         #[arg(long)]
         drop_tables: bool,
         /// Where to put retired/ [default: the cluster's directory]
-        #[arg(long, value_name = "DIR", requires = "drop_tables")]
+        #[arg(long, value_name = "DIR", requires = "drop_tables", value_parser = local_path())]
         save: Option<PathBuf>,
     },
     /// Let places that have halted, because most of their disks lost data, go on from the copy that is left

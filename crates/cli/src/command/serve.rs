@@ -7,6 +7,7 @@ use tracing::Level;
 use waypoint_server::LogFormat;
 
 use crate::error::Error;
+use crate::local_path::local_path;
 
 #[derive(clap::Args)]
 pub struct Serve {
@@ -16,7 +17,7 @@ pub struct Serve {
     /// The node's name, such as n0
     node: String,
     /// Where all of its state is kept [default: DIR/NODE]
-    #[arg(long, value_name = "PATH")]
+    #[arg(long, value_name = "PATH", value_parser = local_path())]
     data: Option<PathBuf>,
     /// How much memory it uses to cache what is on its disk, such as 2GiB [default: about an eighth of its memory, up to 512MiB]
     #[arg(long, value_name = "SIZE", env = "WAYPOINT_CACHE")]

@@ -10,6 +10,7 @@ use waypoint_config::Cluster;
 use crate::budget::Ceilings;
 use crate::connection::{self, ClusterOption};
 use crate::error::Error;
+use crate::local_path::local_path;
 use crate::output;
 
 #[derive(clap::Subcommand)]
@@ -35,7 +36,7 @@ pub enum Token {
         #[arg(long, value_name = "A,B", value_delimiter = ',', num_args = 0..=1)]
         tables: Option<Vec<String>>,
         /// Write it to this new file, with mode 0600, instead of printing it
-        #[arg(long, value_name = "FILE")]
+        #[arg(long, value_name = "FILE", value_parser = local_path())]
         out: Option<PathBuf>,
         #[command(flatten)]
         ceilings: Ceilings,

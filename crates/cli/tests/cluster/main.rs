@@ -58,5 +58,6 @@ mod strangers;
 mod tables;
 mod tokens;
 mod upgrade;
+mod urls;
 mod warnings;
 mod watching;

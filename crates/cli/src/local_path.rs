@@ -1,0 +1,19 @@
+//! Arguments that name a file or a directory which a command writes, or reads a backup from.
+
+use std::path::PathBuf;
+
+use clap::builder::{PathBufValueParser, TypedValueParser};
+
+/// Refuses a URL. To the file system, `s3://bucket` is a folder below one called `s3:`.
+pub fn local_path() -> impl TypedValueParser<Value = PathBuf> {
+    PathBufValueParser::new().try_map(|path| match scheme_of(&path.to_string_lossy()) {
+        Some(scheme) => Err(format!(
+            "the scheme `{scheme}://` is unknown: give a path on this machine, with `./` in front if it is really called that"
+        )),
+        None => Ok(path.clone()),
+    })
+}
+
+fn scheme_of(path: &str) -> Option<&str> {
+    Some(path.split_once("://")?.0).filter(|it| !it.is_empty() && !it.contains('/'))
+}
