@@ -9,7 +9,7 @@ use waypoint_map::PlannedPlace;
 
 use crate::error::Error;
 use crate::output;
-use crate::spreadsheet::{Doubts, Sheet, bare};
+use crate::spreadsheet::{Apostrophes, Doubts, Reading, Sheet, bare};
 
 const COLUMNS: [&str; 4] = ["name", "region", "host", "capacity"];
 /// What a spreadsheet's row of sums is called.
@@ -18,8 +18,9 @@ const TOTALS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "sum"];
 /// Where the file has each of [`COLUMNS`].
 type Columns = [Option<usize>; COLUMNS.len()];
 
-pub fn read(path: &Path) -> Result<Vec<PlannedPlace>, Error> {
-    let places = File::open(path).map_err(|error| error.to_string()).and_then(parse);
+pub fn read(path: &Path, header_line: Option<u64>) -> Result<Vec<PlannedPlace>, Error> {
+    let places =
+        File::open(path).map_err(|error| error.to_string()).and_then(|it| parse(it, header_line));
     places.map_err(|reason| Error::Input(format!("{}: {reason}", path.display())))
 }
 
@@ -54,29 +55,27 @@ fn check_quotes(sheet: &Sheet, columns: Columns) -> Result<(), String> {
     checked.map_err(|reason| format!("line {}: {reason}", sheet.line()))
 }
 
-fn precedes_header(sheet: &Sheet, first_cell: &str) -> bool {
-    first_cell.trim().to_lowercase() < sheet.header()[0].to_lowercase()
-}
-
-/// A title's text is a valid name too, so it counts as a row only if its other cells or the file's order say so.
-fn check_title(sheet: &Sheet, columns: Columns, looks_sorted: bool) -> Result<(), String> {
-    let width = sheet.header().iter().filter(|it| !it.is_empty()).count();
+/// A line above the header could be a place if it would be one below it, or would be but for the way that it writes its capacity.
+fn check_title(
+    sheet: &Sheet,
+    columns @ [name, region, host, capacity]: Columns,
+) -> Result<(), String> {
+    let is_number = |cell: &str| cell.chars().all(|it| it.is_ascii_digit() || ".,' ".contains(it));
     sheet.check_title_is_no_row(|cells| {
-        let is_full = width > 1 && cells.iter().filter(|it| !bare(it).is_empty()).count() == width;
-        read_literally(cells, columns).is_some_and(|it| {
-            it.capacity.is_some()
-                || it.host.is_some()
-                || is_full
-                || (looks_sorted && precedes_header(sheet, cells[0]))
-        })
+        let has_number =
+            capacity.and_then(|at| cells.get(at)).is_some_and(|it| is_number(bare(it)));
+        read_literally(cells, if has_number { [name, region, host, None] } else { columns })
+            .is_some()
     })
 }
 
-fn parse(file: File) -> Result<Vec<PlannedPlace>, String> {
-    let mut sheet = Sheet::open(file, &COLUMNS[..1], &COLUMNS[1..])?;
+fn parse(file: File, header_line: Option<u64>) -> Result<Vec<PlannedPlace>, String> {
+    // No dump writes such a file, so no apostrophe in it is an old guard.
+    let reading = Reading { header_line, apostrophes: Some(Apostrophes::Keep) };
+    let mut sheet = Sheet::open(file, &COLUMNS[..1], &COLUMNS[1..], reading)?;
     check_spelling(&sheet)?;
     let columns = COLUMNS.map(|name| sheet.column(name));
-    let mut looks_sorted = true;
+    check_title(&sheet, columns)?;
     check_quotes(&sheet, columns)?;
     let (mut places, mut lines) = (Vec::new(), HashMap::new());
     while let Some(line) = sheet.next_row()? {
@@ -88,10 +87,8 @@ fn parse(file: File) -> Result<Vec<PlannedPlace>, String> {
         if let Some(earlier) = lines.insert(place.name.clone(), line) {
             return Err(format!("line {line}: `{}` is on line {earlier} too", place.name));
         }
-        looks_sorted &= sheet.cell(0).is_some_and(|it| !precedes_header(&sheet, &it));
         places.push(place);
     }
-    check_title(&sheet, columns, looks_sorted)?;
     // A note below the table looks like this.
     if places.iter().any(|it| it.region.is_some())
         && let Some(PlannedPlace { name, .. }) =

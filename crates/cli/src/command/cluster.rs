@@ -65,6 +65,9 @@ pub struct Layout {
     /// A place prefers to be led on its host. Without --hosts and --nodes, each host of the file gets one node.
     #[arg(long, value_name = "FILE", conflicts_with = "places")]
     places_file: Option<PathBuf>,
+    /// The line of that file that has the header. Whatever is above it is skipped
+    #[arg(long, value_name = "N", requires = "places_file")]
+    header_line: Option<u64>,
     #[arg(long, value_name = "C", help = defaulted("Agents that fill a place", DEFAULT_CAPACITY))]
     capacity: Option<u64>,
 }
@@ -138,7 +141,7 @@ impl Layout {
             ..self.machines.options()
         };
         if let Some(file) = &self.places_file {
-            options.planned_places = places_file::read(file)?;
+            options.planned_places = places_file::read(file, self.header_line)?;
             options.places = options.planned_places.len() as u32;
             if options.hosts.is_empty() {
                 options.hosts = places_file::hosts_of(&options.planned_places);
@@ -164,8 +167,10 @@ impl Layout {
             let remedy = "leave out --nodes and --places, or name a new directory";
             return Err(Error::Input(format!("{directory} already has {}: {remedy}", size(map))));
         }
-        let (planned, known) =
-            (self.places_file.as_deref().map(places_file::read), map.directory());
+        let (planned, known) = (
+            self.places_file.as_deref().map(|it| places_file::read(it, self.header_line)),
+            map.directory(),
+        );
         if let Some(new) =
             planned.transpose()?.iter().flatten().find(|it| known.find(&it.name).is_none())
         {

@@ -73,7 +73,8 @@ impl Results {
             return output::json_lines(wanted).await;
         }
         let header = stream::iter([Ok(COLUMNS.map(str::to_owned))]);
-        spreadsheet::print_records(header.chain(wanted.map_ok(cells))).await
+        spreadsheet::print_records(header.chain(wanted.map_ok(cells)), spreadsheet::Guard::Plain)
+            .await
     }
 
     fn conclude(

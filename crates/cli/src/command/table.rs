@@ -12,6 +12,7 @@ use crate::error::Error;
 use crate::input::Input;
 use crate::progress::count_rows;
 use crate::spreadsheet::rows::{Columns, RowReader, print_rows};
+use crate::spreadsheet::{Apostrophes, Reading};
 use crate::{output, table};
 
 #[derive(clap::Subcommand)]
@@ -63,9 +64,18 @@ pub struct Load {
     /// The columns that have numbers. The others are text, so 007 stays 007
     #[arg(long, value_name = "C,…", value_delimiter = ',', requires = "csv")]
     numbers: Vec<String>,
-    /// Numbers have a comma before their fraction, as in 19,90
+    /// Numbers have a comma before their fraction, as in 19,90, so 1.500 is 1500
     #[arg(long, requires = "numbers")]
     decimal_comma: bool,
+    /// Numbers have a point before their fraction, as in 19.90, so 1,500 is 1500
+    #[arg(long, requires = "numbers", conflicts_with = "decimal_comma")]
+    decimal_point: bool,
+    /// What to do with an apostrophe before text that is like a formula, as in '+44 [default: refuse it]
+    #[arg(long, value_name = "ACTION", requires = "csv")]
+    apostrophes: Option<Apostrophes>,
+    /// The line that has the header. Whatever is above it is skipped
+    #[arg(long, value_name = "N", requires = "csv")]
+    header_line: Option<u64>,
 }
 
 #[derive(clap::Args)]
@@ -112,10 +122,11 @@ fn list(sizes: &[TableSize], is_json: bool) -> Result<(), Error> {
 impl Load {
     async fn run(self, client: &Client) -> Result<(), Error> {
         let (input, rows) = if self.csv {
-            let point = if self.decimal_comma { ',' } else { '.' };
+            let mark = self.decimal_comma.then_some(',').or(self.decimal_point.then_some('.'));
+            let reading = Reading { header_line: self.header_line, apostrophes: self.apostrophes };
             let places = client.open_places().await.into_iter().collect();
             Input::read_from(
-                RowReader::open(&self.columns, &self.numbers, point, places)
+                RowReader::open(&self.columns, &self.numbers, mark, reading, places)
                     .map_err(Error::Input)?,
             )
         } else {

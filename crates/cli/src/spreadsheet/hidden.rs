@@ -123,12 +123,20 @@ impl Sheet {
 
     /// Refuses a title that would be a row, as after a file has been sorted, unless an empty line parts it from the header.
     pub fn check_title_is_no_row(&self, is_row: impl Fn(&[&str]) -> bool) -> Result<(), String> {
-        let mut near =
+        let near =
             self.title.iter().rev().take_while(|(_, it)| it.iter().any(|it| !bare(it).is_empty()));
+        // Excel takes the separator from a first line such as `sep=;`.
+        let mut near = near.filter(|(line, cells)| {
+            !(*line == 1
+                && matches!(
+                    cells.concat().as_bytes(),
+                    [b's', b'e', b'p', b'='] | [b's', b'e', b'p', b'=', _]
+                ))
+        });
         match near.find(|(_, cells)| is_row(&Vec::from_iter(cells.iter().map(String::as_str)))) {
             Some((line, _)) => Err(format!(
-                "line {line}: this row is above the header, which is on line {}: move it down, or if it is a title, put an empty line below it",
-                self.header_line
+                "line {line}: this row is above the header, which is on line {header}: move it down, or if it is a title, give `--header-line {header}`, or put an empty line below it",
+                header = self.header_line
             )),
             None => Ok(()),
         }
@@ -146,9 +154,9 @@ pub(super) fn check_title_is_no_table(title: &[String], known: &[&str]) -> Resul
     let last = title.iter().rposition(|line| cells_of(line).any(|it| !it.is_empty()));
     match title[..last.unwrap_or(0)].iter().position(|line| is_header(line)) {
         Some(at) => Err(format!(
-            "line {}: this header has a stray quote, or lacks a column of the one on line {}, so its rows would be skipped: make the two the same",
+            "line {}: this header has a stray quote, or lacks a column of the one on line {header}, so its rows would be skipped: make the two the same, or to skip them, give `--header-line {header}`",
             at + 1,
-            title.len() + 1
+            header = title.len() + 1
         )),
         None => Ok(()),
     }

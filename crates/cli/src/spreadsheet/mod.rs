@@ -8,8 +8,9 @@ mod records;
 pub mod rows;
 mod write;
 
+pub use formulas::{Apostrophes, Guard};
 pub use hidden::{Doubts, bare};
-pub use read::Sheet;
+pub use read::{Reading, Sheet};
 pub use write::print_records;
 
 /// Those that a file may have.

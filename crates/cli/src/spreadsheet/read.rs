@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use std::collections::HashSet;
 use std::io::{self, BufReader, Read};
 
-use super::formulas::unguard;
+use super::formulas::{Apostrophes, has_two_readings, unguard};
 use super::hidden::check_title_is_no_table;
 use super::records::{Record, Records};
 use super::{SEPARATORS, is_named};
@@ -15,15 +15,24 @@ use crate::decoding::decoded;
 /// The header must be within this much of the start.
 const HEAD_BYTES: u64 = 256 << 10;
 
+/// What the user has said about a file that can be read in two ways. Without that, such a file is refused.
+#[derive(Clone, Copy)]
+pub struct Reading {
+    /// Whatever is above it is a title.
+    pub header_line: Option<u64>,
+    pub apostrophes: Option<Apostrophes>,
+}
+
 pub struct Sheet {
     pub(super) records: Records<BufReader<Box<dyn Read + Send>>>,
-    /// The rows above the header, each with its line.
+    /// The rows above the header, each with its line, unless they are known to be a title.
     pub(super) title: Vec<(u64, Vec<String>)>,
     pub(super) header_line: u64,
     header: Vec<String>,
     pub(super) row: Record,
     /// The row's text, once each cell is known to be UTF-8.
     text: String,
+    apostrophes: Option<Apostrophes>,
 }
 
 impl Sheet {
@@ -31,14 +40,17 @@ impl Sheet {
         file: impl Read + Send + 'static,
         needed: &[&str],
         optional: &[&str],
+        reading @ Reading { header_line, apostrophes }: Reading,
     ) -> Result<Sheet, String> {
         let (mut file, mut head) = (decoded(file), Vec::new());
         file.by_ref().take(HEAD_BYTES).read_to_end(&mut head).map_err(|it| it.to_string())?;
-        let (separator, line) = find_header(&head, needed, optional)?;
+        let (separator, line) = find_header(&head, needed, optional, reading)?;
         let lines = String::from_utf8_lossy(&head).replace("\r\n", "\n");
         let title =
             Vec::from_iter(lines.split(['\r', '\n']).take(line as usize - 1).map(str::to_owned));
-        check_title_is_no_table(&title, &[needed, optional].concat())?;
+        if header_line.is_none() {
+            check_title_is_no_table(&title, &[needed, optional].concat())?;
+        }
         let file =
             BufReader::with_capacity(1 << 16, Box::new(io::Cursor::new(head).chain(file)) as _);
         let (title, header, row, text) = Default::default();
@@ -49,6 +61,7 @@ impl Sheet {
             header,
             row,
             text,
+            apostrophes,
         };
         while sheet.row.line < line {
             // A title need not be well-formed, and the header is known to be.
@@ -57,7 +70,8 @@ impl Sheet {
                 Ok(_) => sheet.row.texts().map(text).collect(),
                 Err(_) => sheet.row.raw.split(|byte| *byte == separator).map(text).collect(),
             };
-            sheet.title.extend((sheet.row.line < line).then_some((sheet.row.line, cells)));
+            let is_in_doubt = header_line.is_none() && sheet.row.line < line;
+            sheet.title.extend(is_in_doubt.then_some((sheet.row.line, cells)));
         }
         sheet.decode()?;
         sheet.header =
@@ -113,7 +127,8 @@ impl Sheet {
 
     /// Returns `None` if the row ends before this column.
     pub fn cell(&self, column: usize) -> Option<Cow<'_, str>> {
-        Some(unguard(&self.text[self.row.cells.get(column)?.extent.clone()]))
+        let text = &self.text[self.row.cells.get(column)?.extent.clone()];
+        Some(unguard(text, self.apostrophes.unwrap_or(Apostrophes::Keep)))
     }
 
     fn cells(&self) -> impl Iterator<Item = Cow<'_, str>> {
@@ -125,21 +140,39 @@ impl Sheet {
         let is_whole = |text: &&str| cells.iter().all(|it| text.is_char_boundary(it.extent.end));
         let text = str::from_utf8(text).ok().filter(is_whole);
         let text = text.ok_or_else(|| format!("line {line}: it is not UTF-8, or has a broken character: save the file as \"CSV UTF-8\""))?;
+        let mut texts = cells.iter().map(|it| &text[it.extent.clone()]).enumerate();
+        if self.apostrophes.is_none()
+            && let Some((at, cell)) = texts.find(|(_, it)| has_two_readings(it))
+        {
+            return Err(format!(
+                "line {line}: column {} has `{cell:.80}`, whose apostrophe may be text, or only a guard against formulas: give `--apostrophes keep`, or for a dump of a version before 0.4, `--apostrophes remove`",
+                at + 1
+            ));
+        }
         text.clone_into(&mut self.text);
         Ok(())
     }
 }
 
 /// Returns the separator, and the header's line.
-fn find_header(head: &[u8], needed: &[&str], optional: &[&str]) -> Result<(u8, u64), String> {
+fn find_header(
+    head: &[u8],
+    needed: &[&str],
+    optional: &[&str],
+    reading: Reading,
+) -> Result<(u8, u64), String> {
+    let (given_line, apostrophes) =
+        (reading.header_line, reading.apostrophes.unwrap_or(Apostrophes::Keep));
     let (mut candidates, mut first_fault) = (Vec::new(), None);
     for separator in SEPARATORS {
         let (mut records, mut row) = (Records::new(head, separator), Record::default());
         loop {
             match records.read(&mut row) {
                 Ok(false) => break,
+                _ if given_line.is_some_and(|it| it != row.line) => {}
                 Ok(true) => {
-                    let name = |cell| unguard(&String::from_utf8_lossy(cell)).into_owned();
+                    let name =
+                        |cell| unguard(&String::from_utf8_lossy(cell), apostrophes).into_owned();
                     candidates.push((separator, row.line, Vec::from_iter(row.texts().map(name))));
                 }
                 // With the wrong separator, it is nearly always the first cell that fails.
@@ -158,7 +191,8 @@ fn find_header(head: &[u8], needed: &[&str], optional: &[&str]) -> Result<(u8, u
         missing => (missing, 0, Reverse(cells.len()), *line),
     });
     let Some((separator, line, cells)) = best else {
-        return Err(first_fault.unwrap_or_else(|| "it has no header".to_owned()));
+        let place = given_line.map(|it| format!(" on line {it}")).unwrap_or_default();
+        return Err(first_fault.unwrap_or_else(|| format!("it has no header{place}")));
     };
     let Some(name) = needed.iter().find(|name| lacks(&cells, name)) else {
         return Ok((separator, line));

@@ -9,8 +9,8 @@ use indexmap::{IndexMap, IndexSet};
 use serde_json::value::RawValue;
 use waypoint_client::api::{Json, Row};
 
-use super::number::push_number;
-use super::{Sheet, bare, print_records};
+use super::number::{Point, push_number};
+use super::{Guard, Reading, Sheet, bare, print_records};
 use crate::error::Error;
 use crate::input::Source;
 
@@ -35,7 +35,7 @@ pub struct RowReader {
     fields: Vec<Field>,
     whole_value: Option<Field>,
     places: HashSet<String>,
-    point: char,
+    point: Point,
     json: String,
 }
 
@@ -51,12 +51,18 @@ impl RowReader {
     pub fn open(
         columns: &Columns,
         numbers: &[String],
-        point: char,
+        decimal_mark: Option<char>,
+        reading: Reading,
         places: HashSet<String>,
     ) -> Result<RowReader, String> {
         let named = [&columns.place_column, &columns.key_column].into_iter().chain(numbers);
         let needed = Vec::from_iter(named.map(String::as_str));
-        let sheet = Sheet::open(io::stdin(), &needed, &[])?;
+        let sheet = Sheet::open(io::stdin(), &needed, &[], reading)?;
+        let point = match decimal_mark {
+            Some(mark) => Point::Given(mark),
+            None if sheet.records.separator == b';' => Point::Doubtful,
+            None => Point::Usual,
+        };
         let find =
             |name: &str| sheet.column(name).ok_or(format!("the header has no column `{name}`"));
         let (place, key) = (find(needed[0])?, find(needed[1])?);
@@ -183,7 +189,7 @@ pub async fn print_rows(
         cells.resize(width, String::new());
         Ok(cells)
     });
-    print_records(stream::iter([Ok(header)]).chain(stream::iter(records))).await
+    print_records(stream::iter([Ok(header)]).chain(stream::iter(records)), Guard::Marked).await
 }
 
 fn fields_of(value: &Json) -> Vec<(String, Cow<'_, str>)> {

@@ -119,7 +119,7 @@ fn no_row_passes_for_a_title_or_for_part_of_the_header() {
 
 fn awkward_text(random: &mut Rng) -> String {
     let pieces = Vec::from_iter(
-        "a/é/ /\u{a0}/\"/'/,/;/|/\t/\r/\n/=/-/+/@/7/null/\\/{}/\0/\ndepot-0,k,1,2,3,4,5".split('/'),
+        "a/é/ /\u{a0}/\"/'/,/;/|/'=/\u{2060}/'\u{2060}/\t/\r/\n/=/-/+/@/7/null/\\/{}/\0/\ndepot-0,k,1,2,3,4,5".split('/'),
     );
     (0..random.usize(..6)).map(|_| *random.choice(&pieces).unwrap()).collect()
 }
@@ -209,7 +209,8 @@ fn a_file_of_places_may_have_addresses_but_hides_no_place() {
     init("Leeds,500\nname,capacity\nYork,300\n").fails(2, "line 1: this row is above the header");
     init("York,Cy\nname,manager\nLeeds,Bob\n").fails(2, "line 1: this row is above");
     init("Leeds\nname\nYork\n").fails(2, "line 1: this row is above");
-    init("Depots\nname\nLeeds\nYork\n").succeeds();
+    init("Depots\nname\nLeeds\nYork\n").fails(2, "line 1: this row is above");
+    init("Depots\n\nname\nLeeds\nYork\n").succeeds();
     init("name,region\nLeeds,north\nname,region,capacity\nYork,north,3\n")
         .fails(2, "line 1: this header");
     init("name,\"note\"s\nLeeds,new\nname,notes\nYork,old\n").fails(2, "line 1: this header");

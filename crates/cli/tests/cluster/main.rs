@@ -57,6 +57,7 @@ mod storm;
 mod strangers;
 mod tables;
 mod tokens;
+mod two_readings;
 mod upgrade;
 mod urls;
 mod warnings;

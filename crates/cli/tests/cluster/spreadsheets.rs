@@ -24,7 +24,7 @@ fn a_file_gives_the_same_rows_however_a_spreadsheet_has_saved_it() {
     let expected = r#"{"place":"depot-0","key":"007","value":{"price":19.90,"note":"=1+1"}}
 {"place":"depot-1","key":"8","value":{"price":-2,"note":"a \"b\""}}
 "#;
-    let dumped = clean.replace('=', "'=");
+    let dumped = clean.replace('=', "'\u{2060}=");
     for file in [
         clean.to_owned(),
         dumped.clone(),
