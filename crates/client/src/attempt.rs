@@ -17,7 +17,7 @@ pub fn next_round(attempt: u32) -> u32 {
     attempt.saturating_add(FIRST_ROUND)
 }
 
-/// The highest attempt of a namesake that a launcher replaces by finishing with this many launches.
+/// The highest attempt of a namesake that a launcher replaces if it stands for this many of that one's launches.
 pub fn replaced_by(noted: u32, launches: u64) -> u32 {
     // Such a launcher does not count its launches.
     if noted < FIRST_ROUND { noted } else { with_count(noted, launches).min(u32::MAX - 1) }

@@ -29,12 +29,11 @@ impl Fingerprints {
         spell(self.count, self.sum)
     }
 
-    /// Whether this input began with the ids of the one that has this fingerprint.
-    pub fn includes(&self, fingerprint: &str) -> bool {
-        let count = fingerprint.get(..COUNT_DIGITS).and_then(|it| u64::from_str_radix(it, 16).ok());
-        let Some(count) = count else { return false };
-        let sum = count.checked_sub(1).map_or(Some(&0), |at| self.sums.get(at as usize));
-        sum.is_some_and(|sum| spell(count, *sum) == fingerprint)
+    /// How many launches the fingerprint is of, if this input began with the same ids.
+    pub fn length_of_prefix(&self, fingerprint: &str) -> Option<u64> {
+        let count = u64::from_str_radix(fingerprint.get(..COUNT_DIGITS)?, 16).ok()?;
+        let sum = count.checked_sub(1).map_or(Some(&0), |at| self.sums.get(at as usize))?;
+        (spell(count, *sum) == fingerprint).then_some(count)
     }
 }
 

@@ -34,7 +34,7 @@ const LIST_HEDGE_INTERVAL: Duration = Duration::from_millis(200);
 const NAME_TIMEOUT: Duration = Duration::from_millis(20);
 /// A launcher that cannot report its failure in this time is left to fall silent.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a repeat waits for every place to say how far its namesakes had got. After that it goes by the keepers.
+/// How long a repeat waits for every place to say how far its namesakes had got. After that it replaces none.
 const COMPARISON_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Sends one input to a batch. Readers that wait for the batch succeed only once it has finished, or a
@@ -44,6 +44,15 @@ pub struct Launcher {
     /// It comes once the cluster has the launcher's name.
     input: Option<oneshot::Receiver<BoxStream<'static, Launch>>>,
     beating: JoinSet<()>,
+}
+
+/// That of a finished launcher with the unfinished ones of its name.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Comparison {
+    /// Or none was needed.
+    Made,
+    /// A place was silent, so the launcher has replaced none of them.
+    Unanswered,
 }
 
 pub(crate) struct LauncherReporter {
@@ -132,10 +141,14 @@ impl Launcher {
     }
 
     /// Says that every launch of the input has had its last verdict.
-    pub async fn finish(mut self) -> Result<()> {
-        let replaces = self.reporter.replaces().await?;
+    pub async fn finish(mut self) -> Result<Comparison> {
+        let replaces = self.reporter.replaces().await;
+        let comparison = if replaces.is_some() { Comparison::Made } else { Comparison::Unanswered };
         self.beating.shutdown().await;
-        self.reporter.report_replacing(ReportedState::Finished, replaces).await.map(drop)
+        self.reporter
+            .report_replacing(ReportedState::Finished, replaces.unwrap_or_default())
+            .await?;
+        Ok(comparison)
     }
 
     /// Says that the rest of the input will not come, so that readers need not wait to find that out.
@@ -213,29 +226,29 @@ impl LauncherReporter {
         tokio::join!(naming, beating);
     }
 
-    async fn replaces(&self) -> Result<Vec<Attempt>> {
-        let mut namesakes = self.namesakes.get().cloned().unwrap_or_default();
-        if !namesakes.is_empty() && self.must_compare() {
-            let theirs = self.fingerprints_of_namesakes().await?;
-            let read = self.read.lock();
-            namesakes.retain(|it| theirs.get(&it.id).is_none_or(|it| read.includes(it)));
+    /// Returns `None` if the comparison with its namesakes has no answer.
+    async fn replaces(&self) -> Option<Vec<Attempt>> {
+        let namesakes = self.namesakes.get().cloned().unwrap_or_default();
+        let replace =
+            |it: Attempt, launches| Attempt { attempt: replaced_by(it.attempt, launches), ..it };
+        if namesakes.is_empty() || self.is_named_by_caller {
+            return Some(namesakes.into_iter().map(|it| replace(it, u64::MAX)).collect());
         }
-        let launches = if self.is_named_by_caller { u64::MAX } else { self.read.lock().count() };
-        let replace = |it: Attempt| Attempt { attempt: replaced_by(it.attempt, launches), ..it };
-        Ok(namesakes.into_iter().map(replace).collect())
-    }
-
-    /// A launcher that was killed has sent launches since its last report, of which only other places know.
-    async fn fingerprints_of_namesakes(&self) -> Result<BTreeMap<String, String>> {
-        let Some(mut theirs) = self.report(ReportedState::Sending).await?.fingerprints else {
-            return Ok(BTreeMap::new());
-        };
+        // A launcher that was killed has sent launches since its last report, of which only other places know.
         let settling = self.launchers.settle(Settle { silent: Vec::new() });
-        if let Ok(Ok(settlement)) = timeout(COMPARISON_TIMEOUT, settling).await {
-            let all = settlement.launchers.unfinished.into_iter();
-            theirs.extend(all.filter_map(|it| Some((it.id, it.fingerprint?))));
-        }
-        Ok(theirs)
+        let unfinished =
+            timeout(COMPARISON_TIMEOUT, settling).await.ok()?.ok()?.launchers.unfinished;
+        let theirs = BTreeMap::from_iter(unfinished.into_iter().map(|it| (it.id, it.fingerprint)));
+        let read = self.read.lock();
+        // A namesake is replaced only as far as it was compared, so a later launch of its own undoes that.
+        let compare = |it: Attempt| {
+            let compared = match theirs.get(&it.id)? {
+                Some(fingerprint) => read.length_of_prefix(fingerprint)?,
+                None => (it.attempt >= FIRST_ROUND).then_some(0)?,
+            };
+            Some(replace(it, compared))
+        };
+        Some(namesakes.into_iter().filter_map(compare).collect())
     }
 
     async fn report(&self, state: ReportedState) -> Result<LauncherStanding> {

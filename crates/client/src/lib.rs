@@ -57,7 +57,7 @@ pub use backup::Copied;
 pub use certificates::{Handshake, shake_hands};
 pub use error::{Error, Result};
 pub use launch::Acknowledged;
-pub use launcher::Launcher;
+pub use launcher::{Comparison, Launcher};
 pub use members::Removed;
 use nodes::Nodes;
 use parking_lot::Mutex;

@@ -14,7 +14,10 @@ pub const WHOLE_SHARES: &str =
     "a reader succeeds with all of a launcher's input, or with its repeat's";
 pub const NOTHING_LATER: &str =
     "no launcher that a reader knew of adds a launch after it has succeeded";
+pub const SAME_IDS: &str = "a launcher stands only for one whose launches are all in its own input";
 
+/// An attempt is so many times its round, plus the number of launches that the launcher has read.
+const ROUND: u32 = 16;
 const KEEPERS: usize = 2;
 const REGISTRAR: usize = 2;
 const HOME: usize = 3;
@@ -42,6 +45,8 @@ pub enum Flaw {
     NoTags,
     /// The reader does not gather the facts again after it has read the outcomes.
     NoSecondLook,
+    /// A repeat stands for as many of its namesake's launches as it has itself, however few it has compared.
+    NoLimit,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -61,7 +66,7 @@ pub struct State {
 struct Sender {
     stage: Stage,
     attempt: u32,
-    /// The attempt of the other launcher that it has noted.
+    /// The attempt of the other launcher that it has noted, and once it has compared their inputs, the one that it replaces.
     replaces: Option<u32>,
     sent: usize,
 }
@@ -71,6 +76,7 @@ enum Stage {
     #[default]
     New,
     Sending,
+    Compared,
     Finished,
 }
 
@@ -95,9 +101,22 @@ pub enum Phase {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {
-    Report { launcher: usize, keeper: usize },
-    Finish { launcher: usize, keeper: usize },
-    Send { launcher: usize },
+    Report {
+        launcher: usize,
+        keeper: usize,
+    },
+    /// It has no answer if a place is silent.
+    Compare {
+        launcher: usize,
+        is_answered: bool,
+    },
+    Finish {
+        launcher: usize,
+        keeper: usize,
+    },
+    Send {
+        launcher: usize,
+    },
     Claim((u8, usize, u32)),
     Accept((u8, usize, u32)),
     LoseKeeper,
@@ -125,8 +144,23 @@ impl Launchers {
             let other = facts.unfinished().find(|it| it.launcher.tag.id != IDS[launcher]);
             sender.replaces = other.map(|it| it.launcher.tag.attempt);
         }
-        sender.stage = Stage::Sending;
-        sender.attempt += u32::from(facts.launchers[IDS[launcher]].launcher.is_replaced());
+        if sender.stage == Stage::New {
+            sender.stage = Stage::Sending;
+        }
+        sender.attempt += ROUND * u32::from(facts.launchers[IDS[launcher]].launcher.is_replaced());
+    }
+
+    /// The count in an attempt stands for the fingerprint that goes with it.
+    fn compare(&self, state: &mut State, launcher: usize, is_answered: bool) {
+        let (own, other) = (self.input(launcher), self.input(1 - launcher));
+        let known = state.facts.iter().filter_map(|it| it.launchers.get(IDS[1 - launcher]));
+        let count = known.map(|it| (it.launcher.tag.attempt % ROUND) as usize).max();
+        let count = count.filter(|it| is_answered && own.starts_with(&other[..*it]));
+        let count = count.map(|it| if self.flaw == Some(Flaw::NoLimit) { own.len() } else { it });
+        let sender = &mut state.senders[launcher];
+        sender.replaces =
+            sender.replaces.zip(count).map(|(noted, count)| noted - noted % ROUND + count as u32);
+        sender.stage = Stage::Compared;
     }
 
     fn finish(&self, state: &mut State, launcher: usize, keeper: usize) {
@@ -221,7 +255,12 @@ impl Model for Launchers {
             }
             if sender.stage == Stage::Sending && sender.sent < input.len() {
                 actions.push(Action::Send { launcher });
-            } else if sender.stage == Stage::Sending && is_acknowledged {
+            } else if sender.stage == Stage::Sending && is_acknowledged && sender.replaces.is_some()
+            {
+                actions.extend(
+                    [true, false].map(|is_answered| Action::Compare { launcher, is_answered }),
+                );
+            } else if matches!(sender.stage, Stage::Sending | Stage::Compared) && is_acknowledged {
                 actions.extend((0..KEEPERS).map(|keeper| Action::Finish { launcher, keeper }));
             }
         }
@@ -235,9 +274,13 @@ impl Model for Launchers {
         let mut state = state.clone();
         match action {
             Action::Report { launcher, keeper } => self.report(&mut state, launcher, keeper),
+            Action::Compare { launcher, is_answered } => {
+                self.compare(&mut state, launcher, is_answered)
+            }
             Action::Finish { launcher, keeper } => self.finish(&mut state, launcher, keeper),
             Action::Send { launcher } => {
                 let sender = &mut state.senders[launcher];
+                sender.attempt += 1;
                 state.in_flight.insert((
                     self.input(launcher)[sender.sent],
                     launcher,
@@ -273,6 +316,12 @@ impl Model for Launchers {
         vec![
             Property::<Self>::always(WHOLE_SHARES, |model, state| {
                 state.reader.phase != Phase::Succeeded || model.has_whole_shares(state)
+            }),
+            Property::<Self>::always(SAME_IDS, |model, State { reader, .. }| {
+                let is_covered = |(id, launcher): (&u8, &usize)| {
+                    !is_closed(&reader.roll, *launcher) || model.input(1 - launcher).contains(id)
+                };
+                reader.phase != Phase::Succeeded || reader.printed.iter().all(is_covered)
             }),
             Property::<Self>::always(NOTHING_LATER, |_, State { reader, launched, .. }| {
                 let mut later = launched.iter().filter(|(id, _)| !reader.printed.contains_key(id));

@@ -1,7 +1,7 @@
 //! A reader's success means what it says, and each part of the protocol is needed for that.
 
 use waypoint_model::check;
-use waypoint_model::launchers::{Flaw, Launchers, NOTHING_LATER, WHOLE_SHARES};
+use waypoint_model::launchers::{Flaw, Launchers, NOTHING_LATER, SAME_IDS, WHOLE_SHARES};
 
 /// The property that fails, beside a first launcher that sends `x` and `y`.
 fn broken(second: &str, flaw: Option<Flaw>) -> Option<&'static str> {
@@ -27,4 +27,9 @@ fn without_the_fence_or_the_wait_a_replaced_launcher_adds_a_launch_too_late() {
 fn without_tags_or_a_second_look_a_reader_succeeds_with_part_of_an_input() {
     assert_eq!(broken("z", Some(Flaw::NoTags)), Some(WHOLE_SHARES));
     assert_eq!(broken("z", Some(Flaw::NoSecondLook)), Some(WHOLE_SHARES));
+}
+
+#[test]
+fn a_repeat_that_stands_for_more_than_it_has_compared_hides_another_input() {
+    assert_eq!(broken("xz", Some(Flaw::NoLimit)), Some(SAME_IDS));
 }

@@ -144,7 +144,7 @@ impl Launcher {
         };
         let launching = self.send(client, &programs.first, batch, None, first);
         tokio::try_join!(feeding, launching, releasing)?;
-        Ok(launcher.finish().await?)
+        Ok(launcher.finish().await.map(drop)?)
     }
 
     async fn send(

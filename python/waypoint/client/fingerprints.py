@@ -29,10 +29,11 @@ class Fingerprints:
     def latest(self) -> str:
         return _spell(*self._count_and_sum)
 
-    def includes(self, fingerprint: str) -> bool:
-        """Whether this input began with the ids of the one that has this fingerprint."""
+    def length_of_prefix(self, fingerprint: str) -> int | None:
+        """How many launches the fingerprint is of, if this input began with the same ids."""
         count = int(fingerprint[:COUNT_DIGITS], 16)
-        return count < len(self._sums) and _spell(count, self._sums[count]) == fingerprint
+        is_prefix = count < len(self._sums) and _spell(count, self._sums[count]) == fingerprint
+        return count if is_prefix else None
 
 
 def _spell(count: int, total: int) -> str:

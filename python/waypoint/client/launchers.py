@@ -117,24 +117,30 @@ class Reporter:
         return bool(self._namesakes) and not self._is_named_by_caller
 
     def _find_replaced(self) -> list[dict[str, Any]]:
-        theirs = self._fingerprints_of_namesakes() if self._must_compare() else {}
+        namesakes = self._namesakes or []
+        counts = self._compare() if self._must_compare() else {it["id"]: ROUND for it in namesakes}
         return [
-            it | {"attempt": self._replaced(it["attempt"])}
-            for it in self._namesakes or []
-            if it["id"] not in theirs or self._read.includes(theirs[it["id"]])
+            it | {"attempt": _replaced(it["attempt"], launches)}
+            for it in namesakes
+            if (launches := counts.get(it["id"])) is not None
         ]
 
-    def _fingerprints_of_namesakes(self) -> dict[str, str]:
-        """One that was killed has sent launches since its last report, of which only other places know."""
-        theirs: dict[str, str] | None = self._report("sending").get("fingerprints")
-        if theirs is None:
-            return {}
+    def _compare(self) -> dict[str, int | None]:
+        """For each unfinished launcher, how many of its launches this one is known to repeat.
+
+        One that was killed has sent launches since its last report, of which only other places
+        know. So if a place is silent, none is repeated.
+        """
         route = Route(self._nodes, deadline=time.monotonic() + COMPARISON_SECONDS_MAX)
-        with contextlib.suppress(Problem, TimeoutError):
+        try:
             settlement = route.call(Request("POST", batch_path(self._batch, "settle"), b"{}"))
-            unfinished = settlement["launchers"]["unfinished"]
-            theirs |= {it["id"]: it["fingerprint"] for it in unfinished if "fingerprint" in it}
-        return theirs
+        except (Problem, TimeoutError):
+            return {}
+        return {
+            it["id"]: self._read.length_of_prefix(it["fingerprint"]) if "fingerprint" in it else 0
+            for it in settlement["launchers"]["unfinished"]
+            if "fingerprint" in it or it["attempt"] >= ROUND
+        }
 
     def _fail(self) -> None:
         deadline = time.monotonic() + FAILURE_SECONDS_MAX
@@ -211,15 +217,6 @@ class Reporter:
         report = {"launcher": tag, "beat": next(self._beats), "state": state}
         return Request("POST", self._path, dump(report | {"replaces": replaces}))
 
-    def _replaced(self, noted: int) -> int:
-        """The highest attempt of a namesake that this launcher replaces."""
-        # Such a launcher does not count its launches.
-        if noted < ROUND:
-            return noted
-        # A name from the first id says nothing about the rest of the input.
-        launches = ROUND if self._is_named_by_caller else self._read.count()
-        return min(_with_count(noted, launches), ATTEMPT_MAX - 1)
-
     def _note(self, tag: dict[str, Any], standing: Standing) -> None:
         with self._lock:
             self._takes_fingerprints |= "fingerprints" in standing
@@ -227,6 +224,14 @@ class Reporter:
                 self._namesakes = standing["namesakes"]
             if standing["is_replaced"]:
                 self._attempt = max(self._attempt, min(tag["attempt"] + ROUND, ATTEMPT_MAX))
+
+
+def _replaced(noted: int, launches: int) -> int:
+    """The highest attempt of a namesake that is replaced by repeating so many of its launches."""
+    # Such a launcher does not count its launches.
+    if noted < ROUND:
+        return noted
+    return min(_with_count(noted, launches), ATTEMPT_MAX - 1)
 
 
 def _with_count(attempt: int, launches: int) -> int:

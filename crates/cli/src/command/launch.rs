@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use futures_util::TryStreamExt;
-use waypoint_client::{Client, Launcher, api};
+use waypoint_client::{Client, Comparison, Launcher, api};
 
 use crate::budget::BudgetOptions;
 use crate::connection::ClusterOption;
@@ -66,7 +66,13 @@ impl Launch {
                 return stopped;
             }
             let finished = launcher.finish().await;
-            refused.and(finished.map_err(Error::from))
+            if matches!(finished, Ok(Comparison::Unanswered)) {
+                output::note(
+                    "this does not count as a repeat of the unfinished launcher with the same first id, because a place \
+                     did not say how far that one got: repeat it once every place serves, or give --as with that id",
+                );
+            }
+            refused.and(finished.map(drop).map_err(Error::from))
         })
     }
 

@@ -8,7 +8,8 @@
 //!    the unfinished launchers of its own name that they show it.
 //! 2. Each launch names its launcher, so its registrar and its home learn that the launcher has begun.
 //! 3. When every launch has its verdict, the launcher reports that it has finished, and that it
-//!    *replaces* those that it noted.
+//!    *replaces* those that it noted. Unless its owner has named it, it first asks every place how far
+//!    they got, and replaces only as much of each as its own input began with.
 //! 4. A living launcher that hears of its replacement begins its next *attempt*, which is not replaced.
 //! 5. A reader gathers the facts from every place. It *closes* each replaced launcher that has fallen
 //!    silent, at every place. A registrar then refuses that launcher's launches, and answers the reader
