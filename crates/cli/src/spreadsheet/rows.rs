@@ -16,6 +16,8 @@ use crate::input::Source;
 
 /// The column of the rows that are not objects. A cell has the whole row: as JSON, or else as the text of a string.
 const VALUE_COLUMN: &str = "_value";
+/// An empty cell is a key that somebody forgot. So a dump adds this invisible character to a key that has no other.
+const FILLER: char = '\u{2060}';
 const IN_MEMORY_BYTES_MAX: usize = 32 << 20;
 
 #[derive(Clone, clap::Args)]
@@ -135,8 +137,8 @@ impl RowReader {
             }
             json.push('}');
         }
-        let (place, key) = (cell(self.place)?.trim().to_owned(), cell(self.key)?.into_owned());
-        if key.is_empty() {
+        let (place, mut key) = (cell(self.place)?.trim().to_owned(), cell(self.key)?.into_owned());
+        if is_only_filler(&key) && key.pop().is_none() {
             return Err(format!("column `{}`: the key is empty", name(self.key)));
         }
         Ok(Row { place, key, value: Json::parse(json).map_err(|problem| problem.message)? })
@@ -164,7 +166,8 @@ pub async fn print_rows(
     let mut aside =
         BufWriter::with_capacity(1 << 16, tempfile::spooled_tempfile(IN_MEMORY_BYTES_MAX));
     let (mut rows, mut names) = (std::pin::pin!(rows), IndexSet::new());
-    while let Some(Row { place, key, value }) = rows.try_next().await? {
+    while let Some(Row { place, mut key, value }) = rows.try_next().await? {
+        key.extend(is_only_filler(&key).then_some(FILLER));
         let mut cells = vec![Cow::from(place), Cow::from(key)];
         for (name, text) in fields_of(&value) {
             let column =
@@ -194,11 +197,16 @@ pub async fn print_rows(
 
 fn fields_of(value: &Json) -> Vec<(String, Cow<'_, str>)> {
     let fields = value.decode::<IndexMap<String, &RawValue>>().ok();
-    let Some(fields) = fields.filter(|it| !it.contains_key(VALUE_COLUMN)) else {
+    let Some(fields) = fields.filter(|it| !it.contains_key(VALUE_COLUMN) && !it.contains_key(""))
+    else {
         let text = Some(cell_of(value.text())).filter(|it| !it.is_empty() && !is_json(it));
         return vec![(VALUE_COLUMN.to_owned(), text.unwrap_or(value.text().into()))];
     };
     fields.into_iter().map(|(name, raw)| (name, cell_of(raw.get()))).collect()
+}
+
+fn is_only_filler(key: &str) -> bool {
+    key.chars().all(|it| it == FILLER)
 }
 
 fn is_json(text: &str) -> bool {

@@ -36,6 +36,20 @@ fn only_a_marked_guard_is_removed_unless_the_user_says_otherwise() {
 }
 
 #[test]
+fn an_empty_key_and_an_empty_field_name_come_back_from_a_dump() {
+    let cluster = Cluster::start(1, 1);
+    let row = |key| json!({"place": "depot-0", "key": key, "value": {"": 1}}).to_string() + "\n";
+    cluster
+        .run(&["table", "load", "inventory"], &["", " ", "\u{2060}"].map(row).concat())
+        .succeeds();
+    let dump = cluster.run(&["table", "dump", "inventory", "--csv"], "").succeeds().stdout;
+    let before = take_rows(&cluster);
+    load(&cluster, "", &dump).succeeds();
+    assert_eq!(take_rows(&cluster), before);
+    load(&cluster, "", "place,key\ndepot-0,\n").fails(2, "the key is empty");
+}
+
+#[test]
 fn a_point_before_three_digits_needs_a_flag_in_a_file_with_semicolons() {
     let cluster = Cluster::start(1, 1);
     let file = "place;key;qty\ndepot-0;a;1.500\n";
