@@ -15,7 +15,9 @@ fn read(replies: Vec<(String, Vec<u8>)>, expression: &str) -> Vec<serde_json::Va
         write!(stream, "HTTP/1.0 201 OK\r\n{headers}\r\nContent-Length: {length}\r\n\r\n").ok()?;
         stream.write_all(body).ok()
     }));
-    results(&cluster, count, expression)
+    let mut numbered = results(&cluster, count, &format!("number, ({expression})"));
+    numbered.sort_by_key(|it| it[0].as_u64());
+    numbered.iter().map(|it| it[1].clone()).collect()
 }
 
 fn compressed(mut encoder: impl std::io::Read) -> Vec<u8> {
