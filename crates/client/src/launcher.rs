@@ -244,7 +244,8 @@ impl LauncherReporter {
         let compare = |it: Attempt| {
             let compared = match theirs.get(&it.id)? {
                 Some(fingerprint) => read.length_of_prefix(fingerprint)?,
-                None => (it.attempt >= FIRST_ROUND).then_some(0)?,
+                // Its name is all that there is to compare.
+                None => 1,
             };
             Some(replace(it, compared))
         };

@@ -129,7 +129,8 @@ class Reporter:
         """For each unfinished launcher, how many of its launches this one is known to repeat.
 
         One that was killed has sent launches since its last report, of which only other places
-        know. So if a place is silent, none is repeated.
+        know. So if a place is silent, none is repeated. Of one without a fingerprint, only the
+        first id is known.
         """
         route = Route(self._nodes, deadline=time.monotonic() + COMPARISON_SECONDS_MAX)
         try:
@@ -137,9 +138,8 @@ class Reporter:
         except (Problem, TimeoutError):
             return {}
         return {
-            it["id"]: self._read.length_of_prefix(it["fingerprint"]) if "fingerprint" in it else 0
+            it["id"]: self._read.length_of_prefix(it["fingerprint"]) if "fingerprint" in it else 1
             for it in settlement["launchers"]["unfinished"]
-            if "fingerprint" in it or it["attempt"] >= ROUND
         }
 
     def _fail(self) -> None:
