@@ -14,9 +14,11 @@ pub const WHOLE_SHARES: &str =
     "a reader succeeds with all of a launcher's input, or with its repeat's";
 pub const NOTHING_LATER: &str =
     "no launcher that a reader knew of adds a launch after it has succeeded";
-pub const SAME_IDS: &str = "a launcher stands only for one whose launches are all in its own input";
+pub const SAME_IDS: &str =
+    "a reader closes a launcher only if its repeat has all the launches that it has seen";
 
-/// An attempt is so many times its round, plus the number of launches that the launcher has read.
+/// An attempt is so many times its round, plus the number of launches that the launcher has read. Only launches carry that
+/// number here, which is the worst case, and keeps the states few.
 const ROUND: u32 = 16;
 const KEEPERS: usize = 2;
 const REGISTRAR: usize = 2;
@@ -66,7 +68,7 @@ pub struct State {
 struct Sender {
     stage: Stage,
     attempt: u32,
-    /// The attempt of the other launcher that it has noted, and once it has compared their inputs, the one that it replaces.
+    /// The attempt of the other launcher that it has noted, and once it has finished, the one that it has replaced.
     replaces: Option<u32>,
     sent: usize,
 }
@@ -76,7 +78,6 @@ enum Stage {
     #[default]
     New,
     Sending,
-    Compared,
     Finished,
 }
 
@@ -101,22 +102,9 @@ pub enum Phase {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {
-    Report {
-        launcher: usize,
-        keeper: usize,
-    },
-    /// It has no answer if a place is silent.
-    Compare {
-        launcher: usize,
-        is_answered: bool,
-    },
-    Finish {
-        launcher: usize,
-        keeper: usize,
-    },
-    Send {
-        launcher: usize,
-    },
+    Report { launcher: usize, keeper: usize },
+    Finish { launcher: usize, keeper: usize, is_answered: bool },
+    Send { launcher: usize },
     Claim((u8, usize, u32)),
     Accept((u8, usize, u32)),
     LoseKeeper,
@@ -144,13 +132,11 @@ impl Launchers {
             let other = facts.unfinished().find(|it| it.launcher.tag.id != IDS[launcher]);
             sender.replaces = other.map(|it| it.launcher.tag.attempt);
         }
-        if sender.stage == Stage::New {
-            sender.stage = Stage::Sending;
-        }
+        sender.stage = Stage::Sending;
         sender.attempt += ROUND * u32::from(facts.launchers[IDS[launcher]].launcher.is_replaced());
     }
 
-    /// The count in an attempt stands for the fingerprint that goes with it.
+    /// The count in an attempt stands for the fingerprint that goes with it. Without an answer, no launcher is replaced.
     fn compare(&self, state: &mut State, launcher: usize, is_answered: bool) {
         let (own, other) = (self.input(launcher), self.input(1 - launcher));
         let known = state.facts.iter().filter_map(|it| it.launchers.get(IDS[1 - launcher]));
@@ -160,7 +146,6 @@ impl Launchers {
         let sender = &mut state.senders[launcher];
         sender.replaces =
             sender.replaces.zip(count).map(|(noted, count)| noted - noted % ROUND + count as u32);
-        sender.stage = Stage::Compared;
     }
 
     fn finish(&self, state: &mut State, launcher: usize, keeper: usize) {
@@ -255,13 +240,14 @@ impl Model for Launchers {
             }
             if sender.stage == Stage::Sending && sender.sent < input.len() {
                 actions.push(Action::Send { launcher });
-            } else if sender.stage == Stage::Sending && is_acknowledged && sender.replaces.is_some()
-            {
-                actions.extend(
-                    [true, false].map(|is_answered| Action::Compare { launcher, is_answered }),
-                );
-            } else if matches!(sender.stage, Stage::Sending | Stage::Compared) && is_acknowledged {
-                actions.extend((0..KEEPERS).map(|keeper| Action::Finish { launcher, keeper }));
+            } else if sender.stage == Stage::Sending && is_acknowledged {
+                for is_answered in [true, false] {
+                    actions.extend((0..KEEPERS).map(|keeper| Action::Finish {
+                        launcher,
+                        keeper,
+                        is_answered,
+                    }));
+                }
             }
         }
         actions.extend(state.in_flight.iter().copied().map(Action::Claim));
@@ -274,17 +260,16 @@ impl Model for Launchers {
         let mut state = state.clone();
         match action {
             Action::Report { launcher, keeper } => self.report(&mut state, launcher, keeper),
-            Action::Compare { launcher, is_answered } => {
-                self.compare(&mut state, launcher, is_answered)
+            Action::Finish { launcher, keeper, is_answered } => {
+                self.compare(&mut state, launcher, is_answered);
+                self.finish(&mut state, launcher, keeper)
             }
-            Action::Finish { launcher, keeper } => self.finish(&mut state, launcher, keeper),
             Action::Send { launcher } => {
                 let sender = &mut state.senders[launcher];
-                sender.attempt += 1;
                 state.in_flight.insert((
                     self.input(launcher)[sender.sent],
                     launcher,
-                    sender.attempt,
+                    sender.attempt + sender.sent as u32 + 1,
                 ));
                 sender.sent += 1;
             }
@@ -318,10 +303,10 @@ impl Model for Launchers {
                 state.reader.phase != Phase::Succeeded || model.has_whole_shares(state)
             }),
             Property::<Self>::always(SAME_IDS, |model, State { reader, .. }| {
-                let is_covered = |(id, launcher): (&u8, &usize)| {
-                    !is_closed(&reader.roll, *launcher) || model.input(1 - launcher).contains(id)
-                };
-                reader.phase != Phase::Succeeded || reader.printed.iter().all(is_covered)
+                (0..IDS.len()).filter(|it| is_closed(&reader.roll, *it)).all(|launcher| {
+                    let count = reader.roll.launchers[IDS[launcher]].launcher.tag.attempt % ROUND;
+                    model.input(1 - launcher).starts_with(&model.input(launcher)[..count as usize])
+                })
             }),
             Property::<Self>::always(NOTHING_LATER, |_, State { reader, launched, .. }| {
                 let mut later = launched.iter().filter(|(id, _)| !reader.printed.contains_key(id));
