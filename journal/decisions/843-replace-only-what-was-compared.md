@@ -14,7 +14,7 @@ A namesake without a fingerprint is compared by its first id only. `crates/model
 |---|---|
 | Wait for the silent place | `launch` would hang although all its lines are durable. |
 | Go by the keepers, but only up to their count | It is safe, and has fewer false alarms. But it is a second path for a rare case. |
-| Replace no launcher that lacks a fingerprint | Tried. The dead launchers in the saved clusters of 0.1 and 0.2 could then not be repeated by their own input, and 11 tests of released data failed. |
+| Replace no launcher that lacks a fingerprint | Tried. The dead launchers in the saved clusters of 0.1 and 0.2 could then not be repeated by their own input, and the tests of released data failed. |
 
 ## Wrong guesses in the model
 
