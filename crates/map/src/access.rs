@@ -155,10 +155,6 @@ impl Access {
         unrevoked.filter(move |(_, owner)| !owner.has_expired(now))
     }
 
-    pub fn has_revoked_any_of(&self, holder: &str) -> bool {
-        self.grants.iter().any(|grant| grant.owner.is_none() && *grant.holder == *holder)
-    }
-
     /// Leaves only this token valid, as the operator's.
     pub fn replace_all(&mut self, operator: TokenHash) -> Result<(), AccessError> {
         self.find(operator).map_or(Ok(()), |_| Err(AccessError::Taken))?;

@@ -3,7 +3,7 @@
 use serde_json::json;
 use waypoint_local::Postgres;
 
-use crate::harness::{Cluster, launches};
+use crate::harness::{Cluster, launches, wait_until};
 use crate::tokens::Owner;
 
 const LAUNCH: [&str; 6] = ["launch", "job.py", "--batch", "b", "--on-failure", "hold"];
@@ -74,4 +74,19 @@ fn new_code_gets_no_more_than_its_token_has() {
     let ann = replace_token(&["inventory,manifests", "--fuel", "50000"]);
     ann.run(&RETRY, "").succeeds();
     assert_eq!(ann.run(&WAIT, "").succeeds().lines()[0]["error"]["type"], "BudgetExceeded");
+}
+
+#[test]
+fn new_code_gets_no_table_of_a_token_that_has_expired() {
+    let cluster = Cluster::start(1, 1);
+    cluster.write("job.py", COUNTER);
+    let wide = ["ann", "--tables", "inventory,manifests", "--expires", "8s"];
+    Owner::admit(&cluster, &wide).run(&LAUNCH, &launches(1, "depot-0")).succeeds();
+    // An owner's valid tokens all have the same tables.
+    let narrow = ["token", "create", "ann", "--tables", "inventory"];
+    wait_until("the token has expired", || cluster.run(&narrow, "").status == Some(0));
+    let ann = Owner::admit(&cluster, &narrow[2..]);
+    assert_eq!(ann.run(&WAIT, "").succeeds().lines()[0]["status"], "held");
+    cluster.write("job.py", &COUNTER.replace("'5'", "5"));
+    ann.run(&RETRY, "").fails(1, "may use tables that this token may not");
 }

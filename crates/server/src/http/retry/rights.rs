@@ -1,15 +1,13 @@
 //! A launch keeps the rights of the token that launched it. New code must not get more than the token that supplies it has.
 
 use waypoint_api::Problem;
-use waypoint_place::{Address, HeldLaunch, HoldCommand, HoldReply, Limits, VERSION_14};
+use waypoint_place::{Address, HeldLaunch, HoldCommand, HoldReply, Limits};
 
 use super::Retrier;
 use crate::http::gateway::unexpected;
 
 const WIDER: &str =
     "it may use tables that this token may not, so only the operator can give it new code";
-const UNKNOWN: &str = "it may have been launched with a revoked token that had more tables, so only the operator can give it \
-    new code before `waypoint upgrade finalize`";
 
 impl Retrier {
     /// Refuses the launch unless the caller may use every table that it may.
@@ -21,15 +19,6 @@ impl Retrier {
         let Some(owner) = self.call.caller.owner().filter(|it| it.tables.is_some()) else {
             return Ok(true);
         };
-        let map = self.call.gateway.node.map();
-        // All of an owner's valid tokens have the same tables.
-        if !map.access.has_revoked_any_of(&owner.name) {
-            return Ok(true);
-        }
-        if map.cluster_version < VERSION_14 {
-            self.refuse(launch, UNKNOWN.to_owned());
-            return Ok(false);
-        }
         let command = HoldCommand::Tables { launch: self.selection.key(&launch.id), address };
         match self.call.ask_about_holds(address.place, command).await? {
             HoldReply::Tables(Some(Some(tables))) if tables.iter().all(|it| owner.may_use(it)) => {
