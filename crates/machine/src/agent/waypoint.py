@@ -311,15 +311,6 @@ class Table:
         return _table(self._place, self._name, "scan", prefix, after, limit)
 
     def items(self, prefix="", after=None):
-        # Nothing calls this. An agent of ca691e6b may stand in it, and can take new code only if that has it unchanged.
-        limit = 1
-        while rows := self.scan(prefix, after, limit):
-            after, limit = rows[-1][0], min(2 * limit, _PAGE_ROWS_MAX, 1 + limit * _PAGE_BYTES // _native("agent.size")(rows))
-            rows.reverse()
-            while rows:
-                yield rows.pop()
-
-    def items(self, prefix="", after=None):  # noqa: F811
         try:
             place = self._place or here()
         except RuntimeError:
