@@ -12,10 +12,6 @@ class Context(_Mapping):
         self._values, self._stamps, self._is_entered = {}, {}, False
         self._has_loans = False  # Whether a value may be a `_Lent`.
 
-    def _convert__(self) -> None:
-        """`retry --code` calls this on an instance of ca691e6b."""
-        self._stamps = {}
-
     def __getitem__(self, variable):
         if not isinstance(variable, ContextVar):
             raise TypeError(f"a ContextVar key was expected, got {variable!r}")
@@ -87,10 +83,6 @@ class Token:
     def __init__(self, var, old_value):
         self.var, self._old_value, self._context = var, old_value, _current[0]
         self._stamps = _era[0], _era[0] and _current[0]._stamps.get(var, 0)
-
-    def _convert__(self) -> None:
-        """`retry --code` calls this on an instance of ca691e6b."""
-        self._stamps = 0, 0
 
 
 class ContextVar:

@@ -62,10 +62,6 @@ class Compress:
     def __init__(self, level, wbits, input, flushes=(), given=0):
         self._level, self._wbits, self._input, self._flushes, self._given = level, wbits, input, flushes, given
 
-    def _convert__(self) -> None:
-        """`retry --code` calls this on an instance of ca691e6b."""
-        self._flushes, self._given = (), 0
-
     def compress(self, data, /):
         if self._input is None:
             raise error("Error -2 while compressing data: inconsistent stream state")

@@ -28,18 +28,6 @@ class _Buffered(BufferedIOBase):
         del raw
         _close_wrapper_when_dropped(self, "_raw__")
 
-    def _convert__(self) -> None:
-        """`retry --code` calls this on an instance of ca691e6b, which has either read ahead or has something to write."""
-        if "_raw" not in (slots := _slots_of(self)):
-            return
-        ahead, unwritten = slots.pop("_read_buf", b"")[slots.pop("_read_pos", 0) :], slots.pop("_write_buf", b"")
-        slots.pop("_read_lock", None), slots.pop("_write_lock", None)
-        self._raw__, self._size__, self._window__ = slots.pop("_raw"), slots.pop("buffer_size"), bytearray(unwritten or ahead)
-        self._at__, self._raw_at__, self._raw_position__ = len(unwritten), len(ahead), None
-        self._read_end__, self._unwritten__ = len(ahead) or None, (0, len(unwritten)) if unwritten else None
-        if self._writes__ and self._raw__ is not None:
-            _close_wrapper_when_dropped(self, "_raw__")
-
     def __reduce_ex__(self, protocol: int, /) -> None:
         raise TypeError(f"cannot pickle {_type_text(type(self))!r} object")
 
