@@ -210,7 +210,7 @@ impl HeldLaunch {
             program: migration.new_program(),
             state: match encoding {
                 Encoding::Arguments => bytes.clone(),
-                Encoding::Task => migration.parcel(bytes)?,
+                Encoding::Task => migration.task(bytes)?,
                 _ => migration.image(bytes.clone())?,
             },
             parcels: state

@@ -84,7 +84,7 @@ async fn translate(
     let [old, new] =
         releases.map(|it| Program::link(&it.modules).expect("what was built links").into());
     launch
-        .retry_with(limits, &Migration::new(old, new), &state)
+        .retry_with(limits, &Migration::new(old, new, waypoint_compiler::statements), &state)
         .map(Some)
         .map_err(|mismatch| mismatch.0)
 }
