@@ -50,7 +50,8 @@ def repair(cluster: Cluster, program: Path, agents: int, kills: bool) -> None:
     program.write_text("".join(it for it in SOURCE.splitlines(keepends=True) if "# bug" not in it))
     command = [os.environ["WAYPOINT_BINARY"], "--cluster", str(cluster.directory)]
     victims, began = itertools.cycle(cluster.nodes), time.monotonic()
-    with subprocess.Popen([*command, "retry", "night", "--code", str(program)]) as retry:
+    code = ["--code", str(program), "--keep-values"]
+    with subprocess.Popen([*command, "retry", "night", *code]) as retry:
         time.sleep(0.3 if kills else 0)
         for victim in itertools.islice(victims, 3 if kills else 0):
             print(

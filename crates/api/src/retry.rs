@@ -14,6 +14,10 @@ pub struct Retry {
     pub error: Option<String>,
     /// A corrected program to go on with, as an upload has named it.
     pub program: Option<String>,
+    /// Take `program` however it edits code that has run. The agents' values are not computed again.
+    // A node of 0.3 refuses this field.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub keep_values: bool,
     /// What is left out stays as each launch has it.
     pub limits: Limits,
     /// Change nothing, and say what would happen.

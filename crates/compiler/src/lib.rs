@@ -24,6 +24,7 @@ mod prefetch;
 mod scope;
 mod sources;
 mod standard;
+mod statements;
 mod subset;
 mod unit;
 
@@ -31,3 +32,4 @@ pub use build::{BuildError, Built, build, build_library_only, compile};
 pub use check::check;
 pub use diagnostic::{Diagnostic, Diagnostics, Kind};
 pub use sources::{SentDirectory, Sources};
+pub use statements::statements;

@@ -59,7 +59,7 @@ pub use agent::{
 pub use agent::{CleanupLoop, HttpRequest, Isolation, OutsideRequest, Statement};
 pub use cpython::cpython_module_lacks;
 pub use heap::{fuel_spent_in_this_process, fuel_spent_on_this_thread};
-pub use image::{ImageError, Migration, Mismatch, program_named_in};
+pub use image::{ImageError, Migration, Mismatch, edits, program_named_in};
 pub use library::{PRELUDE, has_shortcut, is_builtin, is_public, library_source, native_names};
 pub use machine::{Budget, Machine, Output, Stop};
 pub use module::{MODULES_MAX, Manifest, Module, ModuleError, ModuleHash, ProgramHash, Twins};

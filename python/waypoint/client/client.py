@@ -174,18 +174,22 @@ class Client:
         *,
         error: str | None = None,
         code: ProgramLike | None = None,
+        keep_values: bool = False,
         limits: Limits = Limits(),
         dry_run: bool = False,
     ) -> Retried:
         """Resumes held agents from their last waits, and returns once that is durable.
 
         It takes the whole batch, one launch, or the agents that are held for one type of `error`.
-        With `code`, they go on in that corrected program.
+        With `code`, they go on in that corrected program. With `keep_values` too, it may edit any
+        code that they have run, although their values are not computed again.
 
         What `limits` leaves out stays as it is. If some launches cannot go on, it retries the others,
         and raises `RetryRefused`. A `dry_run` changes nothing, and returns those refusals instead.
         """
         fields = {"id": id, "error": error, "limits": asdict(limits), "dry_run": dry_run}
+        if keep_values:  # A node of 0.3 refuses the field.
+            fields["keep_values"] = True
         upload = None if code is None else Upload(self._nodes, as_program(code), asdict(limits))
         result = retries.retry(self._nodes, batch, fields, upload)
         if result.refused and not dry_run:

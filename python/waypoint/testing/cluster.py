@@ -92,9 +92,17 @@ class Run:
         """Sends a value to `main`, which gets it from `receive()`."""
         self._cluster.client.send(self.batch, self.id, value)
 
-    def retry(self, code: ProgramLike | None = None, *, limits: Limits = Limits()) -> None:
+    def retry(
+        self,
+        code: ProgramLike | None = None,
+        *,
+        keep_values: bool = False,
+        limits: Limits = Limits(),
+    ) -> None:
         """Resumes its held agents: see `Client.retry`."""
-        self._cluster.client.retry(self.batch, self.id, code=code, limits=limits)
+        self._cluster.client.retry(
+            self.batch, self.id, code=code, keep_values=keep_values, limits=limits
+        )
 
     def cancel(self, *, kill: bool = False) -> None:
         self._cluster.client.cancel(self.batch, self.id, kill=kill)

@@ -38,7 +38,8 @@ def keep_running(clerks, stop):
         for gate in gates if batch.ids else ():
             if is_corrected and gate == gates[-1]:
                 batch.read("held", routes=routes, gate=gate)
-                nodes.run("retry", "retry", name, "--code", corrected, parse=str.splitlines)
+                code = ["--code", corrected, "--keep-values"]
+                nodes.run("retry", "retry", name, *code, parse=str.splitlines)
                 break
             for opens in rng.choice([[True], [False, True]]):
                 batch.read("held", routes=routes, gate=gate)

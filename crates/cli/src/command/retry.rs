@@ -23,6 +23,9 @@ pub struct Retry {
     /// Go on with this corrected program
     #[arg(long, value_name = "FILE.py")]
     code: Option<PathBuf>,
+    /// Take the corrected program however it edits code that has run. The agents' values are not computed again
+    #[arg(long, requires = "code")]
+    keep_values: bool,
     /// Change nothing, and say how many launches could go on, and why the others could not
     #[arg(long)]
     dry_run: bool,
@@ -41,6 +44,7 @@ impl Retry {
             id: self.id,
             error: self.error,
             limits: self.budget.limits(),
+            keep_values: self.keep_values,
             dry_run: self.dry_run,
             ..api::Retry::default()
         };

@@ -32,11 +32,22 @@ fn a_refusal_is_the_same_in_a_dry_run_and_leaves_the_launch_for_a_better_correct
     cluster.write("job.py", &fixed.replace("total", "net"));
     let dry = cluster
         .run(&[&RETRY[..], &["--dry-run"]].concat(), "")
-        .fails(1, "a0: it has assigned `total`");
-    assert_eq!(cluster.run(&RETRY, "").fails(1, "`total`").stderr, dry.stderr);
+        .fails(1, "a0: line 5 of the new job.py may have run, and now stores to other names");
+    assert_eq!(cluster.run(&RETRY, "").fails(1, "`global total`").stderr, dry.stderr);
     cluster.write("job.py", &fixed);
     cluster.run(&RETRY, "").succeeds();
     assert_eq!(cluster.results("b"), [json!(105)]);
+}
+
+#[test]
+fn a_writer_and_its_reader_change_only_with_keep_values() {
+    let cluster = Cluster::start(1, 1);
+    hold(&cluster, COUNTER);
+    cluster.write("job.py", &COUNTER.replace("100", "1").replace("+ '5'", "* 100"));
+    cluster.run(&RETRY, "").fails(1, "is not the only edit: line 7 of the new job.py is another");
+    cluster.run(&["retry", "b", "--keep-values"], "").fails(2, "--code");
+    cluster.run(&[&RETRY[..], &["--keep-values"]].concat(), "").succeeds();
+    assert_eq!(cluster.results("b"), [json!(10_000)]);
 }
 
 #[test]

@@ -72,24 +72,24 @@ class Taxed(Job):\n    «pass¦def run(self): return super().run() + 20»\ndef m
 #[test]
 fn state_is_not_left_under_a_name_that_is_used_again() {
     refuses(
-        "it has changed `TOTALS`",
+        "may have run",
         "TOTALS = {}\n«¦BY_ITEM = {}»
 def main():\n    «TOTALS¦BY_ITEM»['bolts'] = 500\n    sleep(0)\n    return «TOTALS¦BY_ITEM»",
     );
     refuses(
-        "it has changed `A`",
+        "may have run",
         "A, B = {}, {}\ndef main():\n    «A¦B»['in'] = 1\n    sleep(0)\n    return «A¦B»",
     );
     refuses(
-        "it has changed `A`",
+        "may have run",
         "A, B = [], []\ndef main():\n    «A.append(5)¦B.extend([5])»\n    sleep(0)\n    return «A¦B»",
     );
     refuses(
-        "may have renamed",
+        "may have run",
         "def main():\n    «a, b¦b, a» = 100, 7\n    sleep(0)\n    return «a - b¦b - a»",
     );
     refuses(
-        "attribute `count` the new code may have renamed",
+        "may have run",
         "class Tally:\n    def __init__(self):\n        self.«count¦total» = 5\n        «¦self.count = 0»
 def main():\n    tally = Tally()\n    sleep(0)\n    return tally.«count¦total»",
     );

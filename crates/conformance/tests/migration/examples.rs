@@ -4,7 +4,7 @@ use waypoint_machine::Migration;
 
 use crate::{build, finish_with, launch, step};
 
-pub fn corrected(both: &str) -> Result<String, String> {
+pub fn corrected(both: &str, keeps_values: bool) -> Result<String, String> {
     let version = |side| {
         let parts = both.split(['«', '»']).map(|part| part.split('¦').nth(side).unwrap_or(part));
         String::from_iter(parts)
@@ -12,17 +12,60 @@ pub fn corrected(both: &str) -> Result<String, String> {
     let (old, new) = (build("job.py", &version(0)), build("fixed.py", &version(1)));
     let mut machine = launch(&old, "[]");
     assert_eq!(step(&mut machine), None);
-    finish_with(&machine, &Migration::new(old, new.clone()), &new)
+    finish_with(
+        &machine,
+        &Migration::new(old, new.clone(), waypoint_compiler::statements)
+            .keeping_values(keeps_values),
+        &new,
+    )
 }
 
+/// `; ` separates the lines of `main`.
+pub fn program(top: &str, main: &str) -> String {
+    format!("import collections\n{top}\ndef main():\n    {}", main.replace("; ", "\n    "))
+}
+
+/// Whether the reason is one that `--keep-values` lifts.
+pub fn is_by_the_rule(reason: &str) -> bool {
+    reason.contains("--keep-values")
+}
+
+#[track_caller]
+fn assert_gives(result: &str, both: &str, keeps_values: bool) {
+    let outcome = corrected(both, keeps_values).map(|it| it.replace(' ', ""));
+    assert_eq!(outcome.as_deref(), Ok(result), "{both}");
+}
+
+/// Without `--keep-values`.
+#[track_caller]
+pub fn accepts(result: &str, both: &str) {
+    assert_gives(result, both, false);
+}
+
+/// It is refused for this reason, and gives this result with `--keep-values`.
+#[track_caller]
+pub fn needs_flag(reason: &str, result: &str, both: &str) {
+    let outcome = corrected(both, false);
+    assert!(
+        outcome.as_ref().is_err_and(|it| it.contains(reason) && is_by_the_rule(it)),
+        "{outcome:?}\n{both}"
+    );
+    assert_gives(result, both, true);
+}
+
+/// For tests of how state is carried over. It has `--keep-values` only if a refusal asks for that.
 #[track_caller]
 pub fn gives(result: &str, both: &str) {
-    assert_eq!(corrected(both).map(|it| it.replace(' ', "")).as_deref(), Ok(result), "{both}");
+    assert_gives(result, both, corrected(both, false).is_err_and(|it| is_by_the_rule(&it)));
 }
 
+/// It is refused for this reason, at the latest once it has the `--keep-values` that a refusal asks for.
 #[track_caller]
 pub fn refuses(reason: &str, both: &str) {
-    let outcome = corrected(both);
+    let outcome = match corrected(both, false) {
+        Err(it) if is_by_the_rule(&it) && !it.contains(reason) => corrected(both, true),
+        outcome => outcome,
+    };
     assert!(outcome.as_ref().is_err_and(|it| it.contains(reason)), "{outcome:?}\n{both}");
 }
 
@@ -146,10 +189,7 @@ fn what_cannot_be_matched_for_certain_is_refused_with_its_frame() {
         "in `old` (job.py, line 2)",
         "def «old¦new»(): sleep(0)\nwait = «old¦new»\ndef main(): (wait or 0)()",
     );
-    refuses(
-        "several calls",
-        "def main():\n    a = 1\n    sleep(0)\n    «¦b = 2\n    sleep(0)\n    »return a",
-    );
+    refuses("several calls", "def main(): sleep(0)«¦; sleep(0)»");
     refuses(
         "the class `Old`",
         "class «Old¦New»: pass\ndef main():\n    it = «Old¦New»()\n    sleep(0)",
@@ -181,12 +221,9 @@ fn a_frame_never_goes_on_from_another_call_that_looks_the_same() {
         "«log.append(1); sleep(0)¦sleep(0); log.append(1); sleep(1)»; log.append(2)",
         "«log.append('1'); sleep(0)¦sleep(0); log.append(1); sleep(1)»",
     ] {
-        refuses("was on the other side of the call", &program(body));
+        refuses("may have run", &program(body));
     }
-    refuses(
-        "could be the one on line",
-        &program("«sleep(0); log.add(2)¦sleep(1); log.append(2); sleep(0)»"),
-    );
+    refuses("may have run", &program("«sleep(0); log.add(2)¦sleep(1); log.append(2); sleep(0)»"));
     gives("[1,2]", &program("log.append(1); sleep(0); log.append(«'2')¦2); sleep(1)»"));
     gives(
         "[5]",

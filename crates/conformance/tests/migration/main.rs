@@ -7,6 +7,7 @@ mod misplaced;
 mod moves;
 mod random;
 mod replaced;
+mod rule;
 mod settings;
 mod state;
 

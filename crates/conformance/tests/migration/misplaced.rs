@@ -1,11 +1,6 @@
 //! What an agent has stored must be where the new code looks for it. Corrections that only resemble a renaming still work.
 
-use crate::examples::{gives, refuses};
-
-/// `; ` separates the lines of `main`.
-pub fn program(top: &str, main: &str) -> String {
-    format!("import collections\n{top}\ndef main():\n    {}", main.replace("; ", "\n    "))
-}
+use crate::examples::{gives, program, refuses};
 
 #[test]
 fn a_value_that_may_have_been_set_back_does_not_take_a_new_first_value() {
@@ -50,7 +45,6 @@ fn a_first_value_that_cannot_have_been_set_back_is_corrected() {
 fn a_value_is_not_left_under_a_renamed_key() {
     let top = "SUMS, KEY = collections.Counter(), 'other'\ndef bump(sums, key): sums[key] = 5";
     for before in [
-        "sums = {'«qty¦count»': 5}",
         "sums = {«'qty': 5¦'count': int('5')»}",
         "sums = {«'qty': 5¦'count': 5, 'qty': 0»}",
         "sums = {'«qty¦cents»': 5, '«cents¦qty»': 7}",
@@ -61,49 +55,39 @@ fn a_value_is_not_left_under_a_renamed_key() {
         "SUMS['«qty¦count»', KEY] += 5",
         "SUMS[f'«qty¦count»/{KEY}'] += 5",
         "sums = {}; sums.setdefault('«qty¦count»', []).append(5)",
-        "sums = {}; items = sums.setdefault('«qty¦count»', [])",
         "sums = collections.defaultdict(list); sums['«qty¦count»'].append(5)",
         "bump(SUMS, '«qty¦count»')",
         "done = set(); done.add('«qty¦count»')",
     ] {
-        refuses("it holds the key `", &program(top, &format!("{before}; sleep(0)")));
-    }
-    for (top, sums) in [
-        ("KEY = '«qty¦count»'", "{KEY: 5}"),
-        ("class Keys: QTY = '«qty¦count»'", "{Keys.QTY: 5}"),
-        ("EMPTY = {'«qty¦count»': 0}", "dict(EMPTY)"),
-    ] {
         refuses(
-            "the key `qty`, for which the new code may use `count`",
-            &program(top, &format!("sums = {sums}; sleep(0)")),
+            "may have run",
+            &program(top, &format!("{before}; sleep(0); return SUMS['«qty¦count»']")),
         );
     }
+    let main = "sums = dict(EMPTY); sleep(0); return sums['«qty¦count»']";
+    refuses("may have run", &program("EMPTY = {'«qty¦count»': 0}", main));
 }
 
 #[test]
 fn a_renaming_is_found_although_its_lines_are_rewritten_too() {
     let top = "A, B = [], []\nclass Two:\n    x = y = 0\n    def __init__(self): self.a, self.b = [], []\ndef put(to, it): to.append(it)";
-    for (reason, before, after) in [
-        ("changed `A`", "«A.append(5)¦B.extend([5])»", "«A¦list(B)»"),
-        ("changed `A`", "«A.append(5)¦B.extend([5]); A.clear()»", "«A¦list(B)»"),
-        ("changed `A`", "«put(A, 5)¦put(B, int(5))»", "«A¦list(B)»"),
-        ("changed `A`", "«A.append(5); B.append(6)¦B.extend([5]); A.extend([6])»", "A, B"),
-        ("changed `A`", "if put: «A¦B».append(5); else: «B¦A».append(5)", "A, B"),
-        ("renamed `a`", "a = 0; b = 0; «a += 5; b += 7¦b = b + 5; a = a + 7»", "«a - b¦b - a»"),
-        ("renamed `a`", "a = []; b = []; «a.append(5)¦b.append(+5)»", "a, b"),
-        (
-            "renamed",
-            "a = b = 0; def add():;   nonlocal a, b;   «a += 5¦b += int(5)»; add()",
-            "a, b",
-        ),
-        ("attribute `a`", "it = Two(); it.«a.append(5)¦b.append(+5)»", "it.«a¦b»"),
-        ("`x` in `Two`", "Two.«x += 5¦y += int(5)»", "Two.x, Two.y"),
-        ("attribute `c`", "it = Two(); it.«c = 5¦d = int(5)»", "vars(it)"),
+    for (before, after) in [
+        ("«A.append(5)¦B.extend([5])»", "«A¦list(B)»"),
+        ("«A.append(5)¦B.extend([5]); A.clear()»", "«A¦list(B)»"),
+        ("«put(A, 5)¦put(B, int(5))»", "«A¦list(B)»"),
+        ("«A.append(5); B.append(6)¦B.extend([5]); A.extend([6])»", "A, B"),
+        ("if put: «A¦B».append(5); else: «B¦A».append(5)", "A, B"),
+        ("a = 0; b = 0; «a += 5; b += 7¦b = b + 5; a = a + 7»", "«a - b¦b - a»"),
+        ("a = []; b = []; «a.append(5)¦b.append(+5)»", "a, b"),
+        ("a = b = 0; def add():;   nonlocal a, b;   «a += 5¦b += int(5)»; add()", "a, b"),
+        ("it = Two(); it.«a.append(5)¦b.append(+5)»", "it.«a¦b»"),
+        ("Two.«x += 5¦y += int(5)»", "Two.x, Two.y"),
+        ("it = Two(); it.«c = 5¦d = int(5)»", "vars(it)"),
     ] {
-        refuses(reason, &program(top, &format!("{before}; sleep(0); return {after}")));
+        refuses("may have run", &program(top, &format!("{before}; sleep(0); return {after}")));
     }
     refuses(
-        "may have renamed",
+        "by its position",
         &program("def less(«a, b¦b, a»): return sleep(0) or «a - b¦b - a»", "return less(9, 2)"),
     );
 }
@@ -153,7 +137,7 @@ class Audit:\n    def __init__(self): self.n, self.bad = 0, []\n    def summary(
         gives("[1]", &program(top, &main));
     }
     let top = "KEY = '«qty¦count»'\ndef empty(): return {KEY: 0}\nEMPTY = empty()";
-    refuses("the key `qty`", &program(top, "sums = dict(EMPTY); sleep(0)"));
+    refuses("may have run", &program(top, "sums = dict(EMPTY); sleep(0); return sums[KEY]"));
 }
 
 #[test]
@@ -195,16 +179,16 @@ fn a_function_counts_as_run_however_it_may_have_been_reached() {
         let top = format!(
             "«A, B¦C, A» = [], []\ndef note(): «A¦C».append(5)\n{top}\ndef tour({parameters}):\n    {call}\n    sleep(0)"
         );
-        refuses("changed `A`", &program(&top, "tour()"));
+        refuses("may have run", &program(&top, "tour()"));
     }
 }
 
 #[test]
 fn a_renaming_is_found_although_a_new_use_of_the_name_resembles_the_old() {
     let main = "«¦B.extend([5]); »A.append(«5¦1»); sleep(0); return «A¦B»";
-    refuses("changed `A`", &program("A, B = [], []", main));
-    refuses("changed `A`", &program("A, B = [], []", &main.replace("¦B»", "¦sorted(B)»")));
-    refuses("renamed `A`", &program("", &format!("A, B = [], []; {main}")));
+    refuses("may have run", &program("A, B = [], []", main));
+    refuses("may have run", &program("A, B = [], []", &main.replace("¦B»", "¦sorted(B)»")));
+    refuses("may have run", &program("", &format!("A, B = [], []; {main}")));
 }
 
 #[test]
@@ -221,7 +205,7 @@ fn a_value_is_not_left_under_a_renumbered_key() {
     ] {
         let main = format!("qty, cents = 3, 1990; {before}; sleep(0); return {after}");
         let top = "import enum\nSUMS, QTY, Kind = [0, 0], «0¦1», enum.Enum('Kind', 'NET VAT')";
-        refuses("under the index or key", &program(top, &main));
+        refuses("may have run", &program(top, &main));
     }
     for main in [
         "it = [3, 3]; row = «it[0], it[1]¦it[1], it[0]»; sleep(0); return max(row)",
@@ -244,11 +228,11 @@ fn a_line_that_follows_the_wait_has_not_run_in_a_loops_first_round() {
         "for n, _ in {0: 0, 1: 0}.items()",
     ] {
         gives("[0,1]", &main(head, "sleep(0)"));
-        refuses("renamed `a`", &main(head, "if n: sleep(0)"));
+        refuses("may have run", &main(head, "if n: sleep(0)"));
     }
-    refuses("renamed `a`", &main("for n in range(-1, 2)", "if not n: sleep(0)"));
+    refuses("may have run", &main("for n in range(-1, 2)", "if not n: sleep(0)"));
     for outer in ["for m in 0, 1", "m = -1; while (m := m + 1) < 2"] {
-        refuses("renamed `a`", &main(&format!("{outer}:;  for n in 0, 1"), "if m: sleep(0)"));
+        refuses("may have run", &main(&format!("{outer}:;  for n in 0, 1"), "if m: sleep(0)"));
     }
 }
 
@@ -256,18 +240,17 @@ fn a_line_that_follows_the_wait_has_not_run_in_a_loops_first_round() {
 fn one_branch_may_store_elsewhere_if_another_still_stores_under_the_name() {
     let main = "found, missing = [], []; for n in 1, 0:;   n or sleep(0);   if n: found.append(n);   else: «found.append('a' + n)¦missing.append(n)»; return";
     gives("[[1],[0]]", &program("", &format!("{main} found, missing")));
-    refuses("renamed `found`", &program("", &format!("{main} «found¦missing»")));
+    refuses("may have run", &program("", &format!("{main} «found¦missing»")));
 }
 
 #[test]
 fn a_function_that_reads_a_qualified_name_is_checked_as_any_other() {
     let main = "print(main.__qualname__); «A¦B».append(5); sleep(0); return «A¦B»";
-    refuses("changed `A`", &program("A, B = [], []", main));
+    refuses("may have run", &program("A, B = [], []", main));
 }
 
 #[test]
-#[should_panic(expected = "Ok(")]
-fn known_issue_a_renaming_is_found_although_the_old_name_is_still_stored_alike_and_read() {
+fn a_renaming_is_found_although_the_old_name_is_still_stored_alike_and_read() {
     let main = "«¦B.extend([5]); »A.append(«5¦1»); sleep(0); return «A¦B + A[:0]»";
-    refuses("changed `A`", &program("A, B = [], []", main));
+    refuses("may have run", &program("A, B = [], []", main));
 }

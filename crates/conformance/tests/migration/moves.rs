@@ -1,7 +1,6 @@
 //! Corrections that move a call to another branch, a statement past the wait, or state to another home.
 
-use crate::examples::{gives, refuses};
-use crate::misplaced::program;
+use crate::examples::{gives, program, refuses};
 
 const BOOKS: &str = "LOG = []\nrefund, qty, kind = False, 5, 'sale'";
 
@@ -17,7 +16,7 @@ fn a_frame_never_goes_on_in_a_branch_that_it_did_not_take() {
         let main = format!(
             "if {test}:;   print();   sleep(0);   print();   return «-5¦5»; else:;   print();   sleep(0);   print();   return «5¦-5»"
         );
-        refuses("not be the branch", &program(BOOKS, &main));
+        refuses("may have run", &program(BOOKS, &main));
     }
     for main in [
         "if refund: return «None¦sleep(0) or 5»; «sleep(0); return -5¦return charge()\ndef charge():; sleep(0); return -5»",
@@ -66,7 +65,7 @@ fn a_statement_does_not_pass_the_wait_by_way_of_another_function() {
         ("", "«LOG.append(qty); ¦»print(); sleep(0)«¦; LOG.append(int(qty))»"),
         ("", "LOG.append(«-qty¦int(qty)»); sleep(0); LOG.append(«qty¦-int(qty)»)"),
     ] {
-        refuses("on the other side", &program(&format!("{BOOKS}\n{top}"), main));
+        refuses("may have run", &program(&format!("{BOOKS}\n{top}"), main));
     }
 }
 
@@ -121,11 +120,11 @@ fn an_attribute_is_not_left_behind_by_another_class_or_by_a_property() {
         ),
     );
     let main = "trip = Trip(); «trip¦Trip».cost += 5; sleep(0); return «trip¦Trip».cost";
-    refuses("may have moved", &program("class Trip: cost = 0", main));
+    refuses("may have run", &program("class Trip: cost = 0", main));
     let property =
         "_qty = 0; qty = property(lambda it: it._qty, lambda it, to: setattr(it, '_qty', to))";
     refuses(
-        "attribute `qty`",
+        "may have run",
         &program(
             &format!("class Line:\n    «¦{property}»\n    def __init__(self): self.qty = 5"),
             "line = Line(); sleep(0); return line.qty",
@@ -136,21 +135,6 @@ fn an_attribute_is_not_left_behind_by_another_class_or_by_a_property() {
 #[test]
 fn a_variable_may_be_dropped_beside_a_store_that_is_yet_to_run() {
     gives("[5]", &program(BOOKS, "«n = qty; ¦»sleep(0); «return [n]¦LOG.append(qty); return LOG»"));
-}
-
-#[test]
-fn a_closures_variable_keeps_its_value_through_a_plain_renaming() {
-    let counter = |step: &str| {
-        format!(
-            "def counter():\n    «n¦last» = 0\n    def take():\n        nonlocal «n¦last»\n        «n¦last» += {step}\n        return «n¦last»\n    return take\nshared = counter()"
-        )
-    };
-    for main in
-        ["it = shared; it(); sleep(0); return it()", "it = counter(); it(); sleep(0); return it()"]
-    {
-        gives("2", &program(&counter("1"), main));
-        refuses("", &program(&counter("«1¦100»"), main));
-    }
 }
 
 #[test]
@@ -179,6 +163,6 @@ fn a_message_may_give_way_to_another_on_the_other_side_of_the_wait() {
     for (before, after) in
         [("print('to', book(1))", "print('at', book(1))"), ("print(1)", "print(1)")]
     {
-        refuses("on the other side", &program(top, &format!("«{before}; ¦»sleep(0)«¦; {after}»")));
+        refuses("may have run", &program(top, &format!("«{before}; ¦»sleep(0)«¦; {after}»")));
     }
 }

@@ -7,6 +7,7 @@ use fastrand::Rng;
 use waypoint_conformance::setting;
 use waypoint_machine::{Answer, Migration};
 
+use crate::examples::is_by_the_rule;
 use crate::{build, finish, finish_with, launch, step};
 
 const SLEEPS_TRIED_MAX: usize = 12;
@@ -134,13 +135,19 @@ fn an_agent_goes_on_as_the_new_source_says_or_is_refused() {
     for seed in 0..setting("WAYPOINT_MIGRATIONS", 100) {
         let sources = Writer::programs(seed);
         let [old, new, both] = sources.each_ref().map(|source| build("job.py", source));
-        let (migration, mut machine) =
-            (Migration::new(old.clone(), new.clone()), launch(&old, "[]"));
+        let [strict, lenient] = [false, true].map(|keeps_values| {
+            Migration::new(old.clone(), new.clone(), waypoint_compiler::statements)
+                .keeping_values(keeps_values)
+        });
+        let mut machine = launch(&old, "[]");
         for sleeps in 1..=SLEEPS_TRIED_MAX {
             if step(&mut machine).is_some() {
                 break;
             }
-            match finish_with(&machine, &migration, &new) {
+            let outcome = finish_with(&machine, &strict, &new);
+            match outcome.or_else(|it| {
+                if is_by_the_rule(&it) { finish_with(&machine, &lenient, &new) } else { Err(it) }
+            }) {
                 Ok(result) => {
                     let expected = finish(launch(&both, &format!("[{sleeps}]")));
                     assert!(

@@ -1,7 +1,6 @@
 //! An agent never runs on in code, or with a default, that the correction has replaced.
 
-use crate::examples::{gives, refuses};
-use crate::misplaced::program;
+use crate::examples::{gives, program, refuses};
 
 const CARRIERS: &str = "def road(): return sleep(0) or 10\ndef rail(): return sleep(0) or 20
 class Road:\n    def charge(self): return sleep(0) or 10

@@ -1,7 +1,6 @@
 //! A new first value never replaces one that the agent has chosen, however it stored that.
 
-use crate::examples::{gives, refuses};
-use crate::misplaced::program;
+use crate::examples::{gives, program, refuses};
 
 const SETTINGS: &str = "class Settings:
     def __init__(self): self.fee, self.calls = «0¦5», 0

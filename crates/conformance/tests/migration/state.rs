@@ -9,16 +9,13 @@ fn a_total_is_never_left_behind_under_its_old_name() {
         format!("{name} = 0\ndef add(n):\n    global {name}\n    {name} += n\n    return {name}\n")
     };
     let total = tally("total");
-    refuses("assigned `total` (job.py)", &(tally("«total¦net»") + main));
-    refuses("assigned `total`", &format!("«¦total = 0»\n{}{main}", tally("«total¦net»")));
+    refuses("may have run", &(tally("«total¦net»") + main));
+    refuses("may have run", &format!("«¦total = 0»\n{}{main}", tally("«total¦net»")));
     refuses(
-        "assigned `total`",
+        "may have run",
         &format!("«{total}¦from parts import add, total\n»{main}# parts.py\n{total}"),
     );
-    refuses(
-        "assigned `total` (parts.py)",
-        &format!("«from parts import add\n¦{total}»{main}# parts.py\n{total}"),
-    );
+    refuses("may have run", &format!("«from parts import add\n¦{total}»{main}# parts.py\n{total}"));
     refuses("another first value", &(total.replace("= 0", "= «0¦10»") + main));
     gives("5", &format!("«{total}¦def add(n): return n\n»{main}"));
     refuses(
@@ -94,7 +91,7 @@ def main():
 #[test]
 fn a_counter_that_a_subclass_has_taken_over_is_not_left_behind() {
     refuses(
-        "`made` in `Express`",
+        "may have run",
         "class Freight: «made¦count» = 0\nclass Express(Freight): pass\ndef main():\n    Express.«made¦count» += 1\n    sleep(0)",
     );
 }

@@ -80,7 +80,7 @@ pub fn values_in(object: &Object) -> Vec<Value> {
     values
 }
 
-pub fn named_role(role: &str, name: &str) -> u64 {
+fn named_role(role: &str, name: &str) -> u64 {
     hash((role, name))
 }
 

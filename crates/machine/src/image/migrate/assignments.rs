@@ -6,11 +6,11 @@
 
 use foldhash::{HashMap, HashSet};
 
-use super::accesses::looked_up;
 use super::anatomy::{is_programs, library_payload};
 use super::escapes::{consumer, holds_new_objects, is_used_in_place};
 use super::names::global_stores;
 use super::operands::Operand;
+use super::operands::looked_up;
 use super::position::Outline;
 use crate::bytecode::{BinaryOp, Constant, Op};
 use crate::heap::Position;

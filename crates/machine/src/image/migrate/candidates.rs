@@ -9,8 +9,8 @@ use foldhash::{HashMap, HashSet};
 
 use super::Programs;
 use super::anatomy::{
-    ClassName, ancestors, class_name, has_identity, is_programs, member_name, named_role, owner,
-    roles, tuple_fields, values_in,
+    ClassName, ancestors, class_name, has_identity, is_programs, member_name, owner, roles,
+    tuple_fields, values_in,
 };
 use super::digests::{Digests, Tokens, unique_pairs};
 use super::growth::only_appends;
@@ -232,13 +232,7 @@ impl<'a> Walk<'a> {
     }
 
     fn meet_by_role(&mut self, [was, is]: [&Object; 2]) {
-        let mut others = HashMap::from_iter(roles(self.heaps[1], is));
-        if let Object::Function(function) = was {
-            for (from, to) in self.routines.new_names(function.routine) {
-                let cell = others.remove(&named_role("cell", to));
-                others.extend(cell.map(|it| (named_role("cell", from), it)));
-            }
-        }
+        let others = HashMap::from_iter(roles(self.heaps[1], is));
         for (role, value) in roles(self.heaps[0], was) {
             others.get(&role).into_iter().for_each(|other| self.meet(value, *other));
         }

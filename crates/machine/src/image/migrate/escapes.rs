@@ -1,15 +1,10 @@
 //! Values that a function's code shows to be new, or to be kept nowhere.
 
-use std::ops::Range;
-
-use super::accesses::looked_up;
-use super::anatomy::owner;
+use super::operands::looked_up;
 use super::position::Outline;
-use super::statements::callee;
-use crate::bytecode::{Constant, Op};
+use crate::bytecode::Op;
 use crate::heap::Object;
 use crate::program::{ModuleId, Program};
-use crate::value::Unpacked;
 
 /// Whether the variable only ever holds objects that the function has made, and so none of a top level.
 pub fn holds_new_objects(program: &Program, outline: &Outline, slot: u32) -> bool {
@@ -48,40 +43,6 @@ pub fn holds_new_objects(program: &Program, outline: &Outline, slot: u32) -> boo
         })
 }
 
-/// Whether the value that this op makes is only an argument of a function that keeps no reference to it.
-pub fn is_only_read(program: &Program, outline: &Outline, made: usize) -> bool {
-    let (ops, depth) = (&outline.code.ops, outline.split(made).0.len());
-    let Some(pc) = consumer(outline, made) else { return false };
-    let (beneath, operands) = outline.split(pc);
-    let (Op::Call(_), Some(nth)) = (ops[pc], depth.checked_sub(beneath.len() + 1)) else {
-        return false;
-    };
-    match operands
-        .first()
-        .and_then(|it| it.fixed?.as_object())
-        .map(|it| &program.objects[it.index()])
-    {
-        Some(Object::Function(called)) if program.module_of(called.routine).is_own => {
-            let (code, slot) = (&program.routine(called.routine).code, nth as u32);
-            let only_reads = |pc: usize| match code.ops[pc + 1..] {
-                [Op::Const(_), Op::GetItem, ..] | [Op::Contains(_), ..] => true,
-                [Op::LoadMethod(at), ..] => {
-                    matches!(&code.constants[at as usize], Constant::Str(it) if it == "get")
-                }
-                _ => false,
-            };
-            slot < code.parameters.positional
-                && !code.ops.contains(&Op::MakeCell(slot))
-                && (0..code.ops.len())
-                    .filter(|pc| code.ops[*pc] == Op::LoadLocal(slot))
-                    .all(only_reads)
-        }
-        _ => {
-            looked_up(program, outline.code, ops[outline.start_of_operand(pc, 0)]) == Some("print")
-        }
-    }
-}
-
 /// Whether the value that this op makes is only looked into, or written to, by the op that takes it.
 pub fn is_used_in_place(program: &Program, outline: &Outline, made: usize) -> bool {
     use Op::*;
@@ -102,30 +63,6 @@ pub fn is_used_in_place(program: &Program, outline: &Outline, made: usize) -> bo
         }
         _ => false,
     }
-}
-
-/// Whether the statement with these ops only prints or logs something.
-pub fn only_reports(program: &Program, outline: &Outline, ops: Range<usize>) -> bool {
-    let is_logger = || {
-        let Op::LoadGlobal(slot) = outline.code.ops[ops.start] else { return false };
-        let value = program.globals[slot as usize];
-        let module =
-            match (value.unpack(), value.as_object().map(|it| &program.objects[it.index()])) {
-                (Unpacked::Module(it), _) => Some(it),
-                (_, Some(Object::Instance(it))) => {
-                    it.class.as_object().map(|it| owner(program, it))
-                }
-                _ => None,
-            };
-        module.is_some_and(|it| program.module(it).name == "logging")
-    };
-    let calls = ops.clone().filter(|pc| callee(outline, *pc).is_some());
-    let mut names = calls.rev().map(|pc| called_name(program, outline, pc).unwrap_or_default());
-    let is_level =
-        |it| matches!(it, "debug" | "info" | "warning" | "error" | "exception" | "critical");
-    outline.code.ops[ops.end] == Op::Pop
-        && names.next().is_some_and(|it| it == "print" || is_level(it) && is_logger())
-        && names.all(|it| READERS.contains(&it) || it == "get")
 }
 
 /// The last name of what the op calls, as `dumps` is of `json.dumps`.

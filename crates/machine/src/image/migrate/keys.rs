@@ -1,14 +1,20 @@
 //! Hashing keys again. A dict remembers what each key's `__hash__` gave, and the new code may give something else.
 
+use std::mem::take;
+
 use foldhash::HashMap;
 
-use super::aside::{beside_agent, call};
 use super::{Mismatch, Result};
-use crate::heap::{Dict, Object};
+use crate::bytecode::Op;
+use crate::heap::{Dict, Fuel, Object};
 use crate::machine::{Machine, Stop};
+use crate::stack::Role;
 use crate::value::Value;
 
 const FROZENSET_NESTING_MAX: usize = 100;
+/// What the new code may spend: so much in all, and so much more for each key.
+const FUEL_AT_FIRST: u64 = 1_000_000;
+const FUEL_PER_KEY: u64 = 1_000;
 
 /// `kept` is a value that the machine's stack does not hold, and that must survive.
 pub fn rehash(machine: &mut Machine, mut tables: Vec<Value>, kept: Value) -> Result<()> {
@@ -101,4 +107,45 @@ fn set_of(machine: &mut Machine, keys: Vec<Value>) -> Result<Value> {
     } else {
         refuse("two of which are equal in the new code")
     }
+}
+
+/// The agent's frames are set aside, so that no exception reaches them. A list keeps their values, and `kept`, from the collector.
+fn beside_agent(
+    machine: &mut Machine,
+    kept: &[Value],
+    keys: usize,
+    work: impl FnOnce(&mut Machine) -> Result<()>,
+) -> Result<()> {
+    let agent =
+        (take(&mut machine.frames), take(&mut machine.stack), take(&mut machine.is_waiting));
+    let roots = machine.heap.allocate(Object::List([kept, &agent.1[..]].concat()))?;
+    machine.stack.push(roots);
+    let allowance = Fuel::new(FUEL_AT_FIRST + FUEL_PER_KEY * keys as u64);
+    let fuel = std::mem::replace(&mut machine.heap.fuel, allowance);
+    work(machine)?;
+    (machine.frames, machine.stack, machine.is_waiting) = agent;
+    machine.heap.fuel = fuel;
+    Ok(())
+}
+
+/// Returns the function's value, or why it has stopped without one.
+fn call(
+    machine: &mut Machine,
+    function: Value,
+    argument: Value,
+) -> Result<std::result::Result<Value, Stop>> {
+    let slots = machine.stack.len();
+    machine.enter(function, &[argument], &[], Role::Boundary, Value::NONE)?;
+    let is_returning = |machine: &Machine| matches!(machine.frames[..], [it] if machine.program().routine(it.routine).code.ops[it.pc as usize] == Op::Return);
+    while !is_returning(machine) {
+        machine.heap.fuel.top_up();
+        match machine.step() {
+            Stop::Paused => {}
+            stop => return Ok(Err(stop)),
+        }
+    }
+    let value = machine.stack.last().copied().unwrap_or(Value::NONE);
+    machine.stack.truncate(slots);
+    machine.frames.clear();
+    Ok(Ok(value))
 }

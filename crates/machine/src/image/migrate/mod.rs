@@ -4,28 +4,24 @@
 //! new program. Variables keep their values, and functions and classes become the new program's. Whatever cannot be matched
 //! for certain is a [`Mismatch`].
 //!
+//! - `edits` lists the statements that differ, `past` says what an agent may have run, and `rule` judges the one by the other,
+//!   with the help of `stored_keys`.
 //! - `routines` pairs the two programs' code. `candidates` and `counterparts` pair their frozen objects, with the help of
-//!   `anatomy`, `digests` and `growth`. `names`, `renamings` and `renumberings` find what may have been renamed, and
-//!   `replacements` and `partials` the code that something else stands in for.
-//! - `accesses` and `assignments` list where code stores things, less what `escapes` rules out. `past` says which of that an
-//!   agent may have run.
+//!   `anatomy`, `digests` and `growth`. `names` finds the definitions that have changed, and `replacements` and `partials`
+//!   the code that something else stands in for.
+//! - `assignments` lists where code may store a first value again, less what `escapes` rules out.
 //! - `operands` says what each operand of a frame means, and `position` uses that to find the call that the frame waits in.
-//!   `branches` and `statements` check that no other call could be meant, and `crossings` that nothing has moved past it.
-//! - `variables` moves a frame's variables to their new slots, and `captures` follows those of closures through a renaming.
+//!   `variables` moves a frame's variables to their new slots.
 //! - `translate` merges the module state, and copies the objects and the frames. It leaves out the library's `caches`, and
-//!   has the `keys` of dicts hashed again, and the instances of an older library converted, by code that runs `aside`.
+//!   has the `keys` of dicts hashed again.
 
-mod accesses;
 mod anatomy;
-mod aside;
 mod assignments;
-mod branches;
 mod caches;
 mod candidates;
-mod captures;
 mod counterparts;
-mod crossings;
 mod digests;
+pub mod edits;
 mod escapes;
 mod growth;
 mod keys;
@@ -34,15 +30,14 @@ mod operands;
 mod partials;
 mod past;
 mod position;
-mod renamings;
-mod renumberings;
 mod replacements;
 mod routines;
-mod statements;
+mod rule;
+mod stored_keys;
 mod translate;
 mod variables;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use bytes::Bytes;
@@ -50,15 +45,13 @@ use foldhash::{HashMap, HashSet};
 
 use self::assignments::Assignments;
 use self::counterparts::Counterparts;
-use self::crossings::check_crossings;
 use self::digests::Digests;
+use self::edits::{Edits, Parser};
 use self::names::Names;
-use self::past::Past;
 use self::position::Relocation;
-use self::renamings::Renamings;
-use self::renumberings::{Renumbering, renumberings};
 use self::routines::Routines;
-use self::translate::{LibraryState, Translator, Use};
+use self::rule::Build;
+use self::translate::{LibraryState, Translator};
 use super::ImageError;
 use crate::error::Interrupt;
 use crate::heap::{Heap, Id, Object, Position};
@@ -69,22 +62,25 @@ use crate::value::Value;
 /// What is translated was within its agent's budget, and the next step checks that again.
 const NO_LIMITS: Budget = Budget { fuel: u64::MAX, memory_bytes: 1 << 40 };
 
+const OLDER_LIBRARY: &str = ". If another release built its program, retry it without --code";
+
 /// What the translations from one program to another share.
 pub struct Migration {
     programs: Programs,
     routines: Routines,
-    edited: Vec<(Option<RoutineId>, RoutineId)>,
+    edits: Edits,
+    /// Whether the owner vouches for the agents' values, whatever the edits are.
+    keeps_values: bool,
+    build: OnceLock<Build>,
+    abandoned_keys: OnceLock<Vec<stored_keys::Store>>,
     counterparts: Counterparts,
     names: Names,
-    renamings: Renamings,
-    renumberings: Vec<Renumbering>,
     corrected_partials: Vec<(RoutineId, Id)>,
     /// Those of the old program's own files, and those of its installed packages.
     assignments: [OnceLock<Assignments>; 2],
     library_state: OnceLock<LibraryState>,
     /// The objects and modules that the old frozen objects hold.
     parts: OnceLock<HashSet<Value>>,
-    uses: OnceLock<[Vec<Use>; 2]>,
     caches: HashSet<Id>,
     /// Each old frozen instance, by the dict of its attributes.
     instances: HashMap<Id, Id>,
@@ -92,7 +88,6 @@ pub struct Migration {
     /// are 57 bits of a digest or more, so no other integer is taken for one.
     ids: HashMap<i64, i64>,
     relocations: Mutex<BTreeMap<Position, Result<Arc<Relocation>>>>,
-    crossings: Mutex<BTreeMap<BTreeSet<Position>, Result<()>>>,
 }
 
 struct Programs {
@@ -109,7 +104,7 @@ type Result<T> = std::result::Result<T, Mismatch>;
 
 impl Migration {
     /// This takes time in proportion to the size of the programs.
-    pub fn new(old: Arc<Program>, new: Arc<Program>) -> Migration {
+    pub fn new(old: Arc<Program>, new: Arc<Program>, parser: Parser) -> Migration {
         let programs = Programs { old, new };
         let routines = Routines::pair(&programs);
         let heaps = programs.heaps();
@@ -134,21 +129,25 @@ impl Migration {
                 .collect(),
             instances: instances.collect(),
             caches: caches::frozen_caches(old),
-            renamings: Renamings::find(&programs, &routines, &Past::of_build(old)),
             assignments: Default::default(),
             library_state: OnceLock::new(),
             parts: OnceLock::new(),
-            uses: OnceLock::new(),
-            renumberings: renumberings(&routines, heaps),
             corrected_partials: partials::corrected_partials(&routines, &counterparts, heaps),
-            edited: routines.edited(&programs),
-            crossings: Mutex::default(),
+            edits: Edits::between(&programs, parser),
+            keeps_values: false,
+            build: OnceLock::new(),
+            abandoned_keys: OnceLock::new(),
             programs,
             routines,
             counterparts,
             names,
             relocations: Mutex::default(),
         }
+    }
+
+    /// With `true`, any code that an agent has run may be edited.
+    pub fn keeping_values(self, keeps_values: bool) -> Migration {
+        Migration { keeps_values, ..self }
     }
 
     pub fn new_program(&self) -> crate::ProgramHash {
@@ -160,41 +159,40 @@ impl Migration {
         let heaps = self.programs.heaps();
         let mut translator = Translator::new(self, &source, heaps.each_ref())?;
         translator.frames()?;
+        translator.copy_objects()?;
+        translator.check_edits()?;
         let image = translator.finish(Value::NONE)?.save_exact()?;
         Machine::verify_image(self.programs.new.clone(), image.clone(), NO_LIMITS)?;
         Ok(image)
     }
 
-    /// For a message, a result or a task.
+    /// For an agent that has yet to start. Its maker may have run anything.
+    pub fn task(&self, task: &Bytes) -> Result<Bytes> {
+        self.translate_parcel(task, |it| it.check_edits())
+    }
+
+    /// For a message or a result, which comes with an agent.
     pub fn parcel(&self, parcel: &Bytes) -> Result<Bytes> {
+        self.translate_parcel(parcel, |_| Ok(()))
+    }
+
+    fn translate_parcel(
+        &self,
+        parcel: &Bytes,
+        check: fn(&Translator) -> Result<()>,
+    ) -> Result<Bytes> {
         let mut source = Machine::new(self.programs.old.clone(), NO_LIMITS);
         let value = source.unpack_task(parcel)?;
         let heaps = self.programs.heaps();
         let mut translator = Translator::new(self, &source, heaps.each_ref())?;
         let value = translator.value(value)?;
+        translator.copy_objects()?;
+        check(&translator)?;
         Ok(translator.finish(value)?.capture_task(value)?.bytes)
     }
 
     fn digests<'a>(&'a self, heaps: [&'a Heap; 2]) -> [Digests<'a>; 2] {
         Digests::both(heaps, &self.routines, &self.counterparts.tokens)
-    }
-
-    /// For an agent whose frames, and whose generators' frames, stand at these positions.
-    fn check_crossings(&self, frames: &BTreeSet<Position>) -> Result<()> {
-        let check = || {
-            let mut own = Vec::new();
-            for &at in frames {
-                let wait = self.relocation(at).map(|it| ([at, it.to], it.surroundings))?;
-                if self.programs.old.module_of(at.routine).is_own {
-                    own.push(wait);
-                } else {
-                    check_crossings(&self.programs, &[wait])?;
-                }
-            }
-            check_crossings(&self.programs, &own)
-        };
-        let mut known = self.crossings.lock().unwrap_or_else(PoisonError::into_inner);
-        known.entry(frames.clone()).or_insert_with(check).clone()
     }
 
     fn relocation(&self, at: Position) -> Result<Arc<Relocation>> {
@@ -234,7 +232,9 @@ impl Programs {
         let (code, file) =
             (&self.old.routine(at.routine).code, &self.old.module_of(at.routine).file);
         let line = code.lines.get(at.pc as usize).unwrap_or(&0);
-        Mismatch(format!("in `{}` ({file}, line {line}), {reason}", code.qualified_name))
+        let is_librarys = !anatomy::is_programs(&self.old, self.old.routine(at.routine).module);
+        let advice = if is_librarys { OLDER_LIBRARY } else { "" };
+        Mismatch(format!("in `{}` ({file}, line {line}), {reason}{advice}", code.qualified_name))
     }
 }
 

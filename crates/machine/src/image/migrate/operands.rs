@@ -20,12 +20,6 @@ pub struct Operand {
     pub fixed: Option<Value>,
 }
 
-impl Operand {
-    pub fn is_exception(&self) -> bool {
-        self.meaning == hash("exception")
-    }
-}
-
 pub fn hash(value: impl Hash) -> u64 {
     FixedState::default().hash_one(value)
 }
@@ -168,4 +162,35 @@ fn fixed_value(program: &Program, routine: RoutineId, op: Op) -> Option<Value> {
     let mut functions = functions.take_while(|function| function.module == module);
     (is_callable && !functions.any(|it| it.code.ops.contains(&Op::StoreGlobal(slot))))
         .then_some(value)
+}
+
+/// For each op, whether it leads to this one, or else whether it follows from it.
+pub fn reachable(code: &Code, start: usize, is_backwards: bool) -> Vec<bool> {
+    let mut edges = vec![Vec::new(); code.ops.len()];
+    for pc in 0..code.ops.len() {
+        for next in successors(code, pc).filter(|next| *next < code.ops.len()) {
+            let (from, to) = if is_backwards { (next, pc) } else { (pc, next) };
+            edges[from].push(to);
+        }
+    }
+    let (mut is_seen, mut waiting) = (vec![false; code.ops.len()], vec![start]);
+    while let Some(pc) = waiting.pop() {
+        is_seen[pc] = true;
+        waiting.append(&mut edges[pc]);
+    }
+    is_seen
+}
+
+/// The global, builtin, attribute or method that the op looks up.
+pub fn looked_up<'a>(program: &'a Program, code: &'a Code, op: Op) -> Option<&'a str> {
+    match op {
+        Op::LoadGlobal(slot) => Some(program.owner_of_global(slot).1),
+        Op::Const(at) if let Constant::Builtin(name) = &code.constants[at as usize] => Some(name),
+        Op::GetAttr(at) | Op::LoadMethod(at)
+            if let Constant::Str(name) = &code.constants[at as usize] =>
+        {
+            Some(name)
+        }
+        _ => None,
+    }
 }

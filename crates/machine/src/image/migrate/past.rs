@@ -1,23 +1,24 @@
 //! The code that an agent may already have run.
 //!
 //! No image records that. So it is every op that leads to where a frame stands, and every function that those can reach,
-//! also by way of the library's state. A method counts once something that may have run has named it.
+//! also by way of the library's state. A method, or a member of one of the program's modules, counts once something
+//! that may have run has named it.
 //! The rest of a loop's body counts too, unless its iterator shows that this is the first round.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashSet;
 
-use super::accesses::looked_up;
 use super::anatomy::{ancestors, is_programs, owner};
+use super::names::is_built;
 use super::names::own_routines;
+use super::operands::looked_up;
+use super::operands::reachable;
 use super::operands::successors;
 use super::position::Outline;
-use super::renamings::is_built;
 use super::replacements::Route;
-use super::statements::reachable;
 use super::variables::first_captured;
-use crate::bytecode::{Constant, Op};
+use crate::bytecode::{Code, Constant, Op};
 use crate::heap::{Class, Heap, Id, Object, Position, Region};
 use crate::machine::Machine;
 use crate::program::{ModuleId, Program, RoutineId};
@@ -28,8 +29,16 @@ use crate::value::{Unpacked, Value};
 const FINDERS_OF_CODE: [&str; 6] =
     ["__subclasses__", "__globals__", "f_globals", "modules", "import_module", "__import__"];
 /// With one of these, it can find a method without naming it.
-const FINDERS_OF_METHODS: [&str; 7] =
-    ["getattr", "vars", "__dict__", "__getattribute__", "getmembers", "methodcaller", "attrgetter"];
+const FINDERS_OF_METHODS: [&str; 8] = [
+    "getattr",
+    "vars",
+    "__dict__",
+    "__getattribute__",
+    "getmembers",
+    "methodcaller",
+    "attrgetter",
+    "globals",
+];
 
 pub enum Past {
     /// A child, a message or a result has what other agents did.
@@ -39,6 +48,9 @@ pub enum Past {
         /// The globals that those may have read, and the frozen objects and modules that these lead to.
         globals: HashSet<u32>,
         reached: HashSet<Value>,
+        /// The attributes, globals and strings of those ops.
+        names: HashSet<String>,
+        frames: Vec<Position>,
     },
 }
 
@@ -78,7 +90,7 @@ impl Past {
         }
         // `print` calls whatever a top level has put there.
         search.values.extend(program.module_named("sys").map(Value::module));
-        search.finish()
+        search.finish(frames.iter().map(|it| it.position()).collect())
     }
 
     /// What the program's top levels may have called.
@@ -90,9 +102,11 @@ impl Past {
             let ops = &program.routine(routine).code.ops;
             search.add(routine, |pc| {
                 matches!(ops[pc], Op::LoadGlobal(_) | Op::GetAttr(_) | Op::LoadMethod(_))
+                    // A decorator may call its function.
+                    || matches!(ops[pc..], [Op::MakeFunction(_), Op::Call(_), ..])
             });
         }
-        search.finish()
+        search.finish(Vec::new())
     }
 
     pub fn may_have_taken(&self, route: Route) -> bool {
@@ -102,6 +116,23 @@ impl Past {
             Route::PartOf(id) => reached.contains(&Value::object(id)),
             Route::Op(at) => self.may_have_run(at),
         }
+    }
+
+    pub fn may_have_named(&self, name: &str) -> bool {
+        let Past::Known { names, .. } = self else { return true };
+        names.contains(name) || FINDERS_OF_METHODS.iter().any(|it| names.contains(*it))
+    }
+
+    /// The line on which a frame of the routine stands, if no call of it has ever gone further.
+    pub fn last_line(&self, routine: RoutineId, code: &Code) -> Option<u32> {
+        let Past::Known { ops, frames, .. } = self else { return None };
+        let has_run = ops.get(&routine)?;
+        let is_last = |&pc: &usize| {
+            let is_later = |it: usize| it == pc + 1 || code.lines[it] > code.lines[pc];
+            !(pc + 1..has_run.len()).any(|it| has_run[it] && is_later(it))
+        };
+        let own = frames.iter().filter(|it| it.routine == routine).map(|it| it.pc as usize);
+        own.filter(is_last).map(|pc| code.lines[pc]).max()
     }
 
     pub fn may_have_run(&self, at: Position) -> bool {
@@ -164,8 +195,8 @@ struct Search<'a> {
     reached: HashSet<Value>,
     /// The attributes, globals and strings of those ops.
     names: HashSet<&'a str>,
-    /// The methods of the classes that have been reached, which nothing has named yet.
-    methods: Vec<(String, Value)>,
+    /// The members of the classes and modules that have been reached, which nothing has named yet. A module's has its slot.
+    methods: Vec<(String, Value, Option<u32>)>,
     /// These have been reached, and have yet to be followed.
     routines: Vec<RoutineId>,
     values: Vec<Value>,
@@ -251,7 +282,7 @@ impl<'a> Search<'a> {
         }
     }
 
-    fn finish(mut self) -> Past {
+    fn finish(mut self, frames: Vec<Position>) -> Past {
         loop {
             if let Some(routine) = self.routines.pop() {
                 match self.program.routine(routine).module {
@@ -279,7 +310,8 @@ impl<'a> Search<'a> {
         if FINDERS_OF_CODE.iter().any(|it| self.names.contains(it)) {
             return Past::Unknown;
         }
-        Past::Known { ops: self.ops, globals: self.globals, reached: self.reached }
+        let names = self.names.into_iter().map(str::to_owned).collect();
+        Past::Known { ops: self.ops, globals: self.globals, reached: self.reached, names, frames }
     }
 
     fn object(&mut self, id: Id) {
@@ -300,6 +332,13 @@ impl<'a> Search<'a> {
 
     fn module(&mut self, id: ModuleId) {
         let (program, module) = (self.program, self.program.module(id));
+        let is_imported = program.global(id, "__name__").is_some_and(|it| !it.is_unbound());
+        if module.is_own && is_imported && !module.globals.contains_key("__getattr__") {
+            let member = |(name, slot): (&String, &u32)| {
+                (name.clone(), program.globals[*slot as usize], Some(*slot))
+            };
+            return self.methods.extend(module.globals.iter().map(member));
+        }
         self.routines.push(module.top_level);
         self.globals.extend(module.globals.values());
         module.globals.values().for_each(|it| self.follow(id, program.globals[*it as usize]));
@@ -323,8 +362,8 @@ impl<'a> Search<'a> {
                 .attributes
                 .iter()
                 .filter(|it| matches!(heap.peek(it.1), Some(Object::Function(_))));
-            let named =
-                functions.filter_map(|(name, it)| Some((heap.str(&name).ok()?.to_owned(), it)));
+            let named = functions
+                .filter_map(|(name, it)| Some((heap.str(&name).ok()?.to_owned(), it, None)));
             self.methods.extend(named.filter(|it| !it.0.ends_with("__")));
         }
         self.methods[known..].iter().map(|it| it.1).collect()
@@ -350,8 +389,10 @@ impl<'a> Search<'a> {
                 }
             }
         }
-        self.values
-            .extend(self.methods.extract_if(.., |it| !unnamed.contains(&it.0)).map(|it| it.1));
+        for (_, value, slot) in self.methods.extract_if(.., |it| !unnamed.contains(&it.0)) {
+            self.values.push(value);
+            self.globals.extend(slot);
+        }
         !self.values.is_empty()
     }
 }

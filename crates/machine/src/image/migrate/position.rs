@@ -1,13 +1,13 @@
 //! Finding the op of the new code at which a frame of the old code stands.
 //!
 //! It must be the same call with the same arguments, amid the same unfinished expressions, loops and `with` blocks. If a
-//! function has several such calls, their order and the lines around them must agree on which one it is.
+//! function has several such calls, it is the one in the same statement. The library has no source to tell that by, so there
+//! their order and the lines around them must agree.
 
 use foldhash::HashSet;
 
-use super::branches::check_branch;
+use super::edits::Lines;
 use super::operands::{Operand, hash, meanings, operands};
-use super::statements::{Surroundings, surroundings};
 use super::variables::Variables;
 use super::{Migration, Mismatch, Programs, Result};
 use crate::bytecode::{Code, Op};
@@ -21,7 +21,6 @@ const SEVERAL_CALLS: &str = "several calls look like the one that it waits in, a
 /// How a frame that stands at one position goes on in the new code.
 pub struct Relocation {
     pub to: Position,
-    pub surroundings: Surroundings,
     pub variables: Variables,
     /// What the new op calls, if that is fixed.
     pub callee: Option<Value>,
@@ -47,18 +46,17 @@ impl Relocation {
         if was.code.ops.contains(&Op::MakeGenerator) != is.code.ops.contains(&Op::MakeGenerator) {
             return Err(Mismatch("only one version of the function is a generator".to_owned()));
         }
-        let pc = was.find_in(&is, from).map_err(|reason| Mismatch(reason.to_owned()))?;
-        let edited =
-            migration.edited.iter().filter(|it| it.1 != routine && new.module_of(routine).is_own);
-        let edited =
-            edited.map(|(was, is)| (was.map(|it| Outline::of(old, it)), Outline::of(new, *is)));
-        check_branch((&was, from), (&is, pc), edited).map_err(Mismatch)?;
-        let surroundings = surroundings(&was, from, &is, pc);
+        let (module, lines) = (old.routine(at.routine).module, &was.code.lines);
+        let statement = migration.edits.lines_around(module, lines[from]);
+        let earlier = lines.iter().copied().min().unwrap_or(0)..=lines[from];
+        let follows_edits = migration.edits.has_any_in(module, earlier);
+        let pc = was
+            .find_in(&is, from, statement, follows_edits)
+            .map_err(|reason| Mismatch(reason.to_owned()))?;
         let to = Position { routine, pc: pc as u32 };
         Ok(Relocation {
             to,
-            surroundings,
-            variables: Variables::between(programs, &migration.routines, at, to),
+            variables: Variables::between(programs, at, to),
             callee: is.split(pc).1.first().and_then(|operand| operand.fixed),
             is_kept: was.split(from).0.iter().map(|operand| operand.fixed.is_none()).collect(),
             operands: is.split(pc).0.iter().map(|operand| operand.fixed).collect(),
@@ -77,6 +75,12 @@ impl<'a> Outline<'a> {
 
     pub fn is_jumped_to(&self, pc: usize) -> bool {
         self.jump_targets.contains(&pc)
+    }
+
+    pub fn is_call(&self, pc: usize) -> bool {
+        use Op::{Call, CallKeywords, CallMethod, CallSpread};
+        matches!(self.code.ops[pc], Call(_) | CallMethod(_) | CallKeywords(_) | CallSpread)
+            && self.operands[pc].is_some()
     }
 
     /// The operands beneath those of the op, and its own.
@@ -120,8 +124,35 @@ impl<'a> Outline<'a> {
         [&self.meanings[before], &self.meanings[line_at(own.end)]]
     }
 
-    fn find_in(&self, new: &Outline, pc: usize) -> std::result::Result<usize, &'static str> {
+    /// `statement` has the old and the new lines of the op's statement, if those are known.
+    fn find_in(
+        &self,
+        new: &Outline,
+        pc: usize,
+        statement: Option<[Lines; 2]>,
+        follows_edits: bool,
+    ) -> std::result::Result<usize, &'static str> {
         let (was, is) = (self.all_with(self.signature(pc)), new.all_with(self.signature(pc)));
+        if let Some([old_lines, new_lines]) = statement {
+            let within = |all: &[usize], outline: &Outline, lines: Lines| {
+                Vec::from_iter(
+                    all.iter().copied().filter(|it| lines.contains(&outline.code.lines[*it])),
+                )
+            };
+            let (own, others) = (within(&was, self, old_lines), within(&is, new, new_lines));
+            let found = own
+                .binary_search(&pc)
+                .ok()
+                .filter(|_| own.len() == others.len())
+                .map(|nth| others[nth]);
+            // After an edit, an equal statement may have been taken for it.
+            let is_in_order = |it: &usize| {
+                was.len() == is.len() && was.binary_search(&pc) == is.binary_search(it)
+            };
+            if let Some(found) = found.filter(|it| !follows_edits || is_in_order(it)) {
+                return Ok(found);
+            }
+        }
         let likeness = |old: usize, other: usize| {
             self.neighbours(old).iter().zip(new.neighbours(other)).filter(|(a, b)| *a == b).count()
         };

@@ -2,11 +2,10 @@
 
 use foldhash::HashSet;
 
-use super::accesses::looked_up;
 use super::anatomy::{is_programs, owner, values_in};
 use super::names::own_functions;
+use super::operands::looked_up;
 use super::position::Outline;
-use super::statements::callee;
 use crate::bytecode::Op;
 use crate::heap::{Heap, Id, Object, Position};
 use crate::program::Program;
@@ -58,7 +57,7 @@ pub fn fallbacks(heap: &Heap, grown: &HashSet<Value>) -> Vec<Replacement> {
             continue;
         }
         let outline = Outline::of(program, routine);
-        let calls = (0..code.ops.len()).filter(|pc| callee(&outline, *pc).is_some());
+        let calls = (0..code.ops.len()).filter(|pc| outline.is_call(*pc));
         let called = HashSet::from_iter(calls.map(|pc| outline.start_of_operand(pc, 0)));
         for pc in 0..code.ops.len() {
             let values = match code.ops[pc..] {

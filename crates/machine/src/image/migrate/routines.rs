@@ -5,16 +5,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::anatomy::is_programs;
-use super::captures::{NewNames, renamed};
 use super::digests::unique_pairs;
-use super::names::own_functions;
 use super::operands::{hash, routine_meaning};
 use super::position::Outline;
 use super::{Mismatch, Programs, Result};
 use crate::bytecode::Op;
 use crate::program::{ModuleId, Program, RoutineId};
 
-pub struct Routines(BTreeMap<RoutineId, RoutineId>, NewNames);
+pub struct Routines(BTreeMap<RoutineId, RoutineId>);
 
 impl Routines {
     pub fn pair(programs: &Programs) -> Routines {
@@ -40,32 +38,11 @@ impl Routines {
                 (old, Some(new)) => pairs.extend(pair_namesakes(&mut uses, [old, new])),
             }
         }
-        let names = renamed(programs, &pairs);
-        Routines(pairs, names)
-    }
-
-    /// The old and the new names of the old routine's variables that have surely been renamed.
-    pub fn new_names(&self, old: RoutineId) -> &[(String, String)] {
-        self.1.get(&old).map_or(&[], Vec::as_slice)
-    }
-
-    pub fn new_name<'a>(&'a self, old: RoutineId, variable: &'a str) -> &'a str {
-        self.new_names(old).iter().find(|it| it.0 == variable).map_or(variable, |it| &it.1)
+        Routines(pairs)
     }
 
     pub fn get(&self, old: RoutineId) -> Option<RoutineId> {
         self.0.get(&old).copied()
-    }
-
-    /// The functions of the new program's own files that are new or changed, each after its old version.
-    pub fn edited(&self, Programs { old, new }: &Programs) -> Vec<(Option<RoutineId>, RoutineId)> {
-        let origins = BTreeMap::from_iter(self.0.iter().map(|(was, is)| (*is, *was)));
-        let own = own_functions(new).filter(|it| new.module_of(*it).is_own);
-        own.map(|is| (origins.get(&is).copied(), is))
-            .filter(|(was, is)| {
-                was.is_none_or(|it| routine_meaning(old, it) != routine_meaning(new, *is))
-            })
-            .collect()
     }
 
     pub fn require(&self, programs: &Programs, old: RoutineId) -> Result<RoutineId> {

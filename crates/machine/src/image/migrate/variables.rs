@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use super::Programs;
 use super::operands::successors;
-use super::routines::Routines;
 use crate::bytecode::{Code, Op};
 use crate::heap::Position;
 use crate::program::{Program, RoutineId};
@@ -32,17 +31,10 @@ pub enum Keeping {
 }
 
 impl Variables {
-    pub fn between(
-        programs: &Programs,
-        routines: &Routines,
-        from: Position,
-        to: Position,
-    ) -> Variables {
+    pub fn between(programs: &Programs, from: Position, to: Position) -> Variables {
         let (old, new) =
             (&programs.old.routine(from.routine).code, &programs.new.routine(to.routine).code);
-        let old_slots = BTreeMap::from_iter(
-            keys(old).map(|it| (routines.new_name(from.routine, it.0), it.1, it.2)).zip(0..),
-        );
+        let old_slots = BTreeMap::from_iter(keys(old).zip(0..));
         let variable = |(slot, key): (usize, Key)| {
             let source = old_slots.get(&key).copied();
             Variable {
@@ -55,11 +47,6 @@ impl Variables {
             }
         };
         Variables(keys(new).enumerate().map(variable).collect())
-    }
-
-    /// Whether the new code, or a closure, may read what the frame has in this variable.
-    pub fn uses(&self, name: &str) -> bool {
-        self.0.iter().any(|it| it.name == name && (it.is_live || it.keeping == Keeping::InCell))
     }
 }
 

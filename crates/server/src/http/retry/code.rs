@@ -26,6 +26,7 @@ const STATE_BYTES_MAX: usize = 16 << 20;
 
 pub struct Translator {
     program: Arc<Program>,
+    keeps_values: bool,
     /// By the old program.
     migrations: Mutex<HashMap<ProgramHash, Arc<Migration>>>,
     waiting: parking_lot::Mutex<Vec<(Arc<Job>, oneshot::Sender<Translated>)>>,
@@ -43,14 +44,18 @@ struct Job {
 type Translated = Result<LaunchRetry, Mismatch>;
 
 impl Translator {
-    pub async fn new(call: &Call, hash: ProgramHash) -> Result<Translator, Problem> {
+    pub async fn new(
+        call: &Call,
+        hash: ProgramHash,
+        keeps_values: bool,
+    ) -> Result<Translator, Problem> {
         call.find_program(hash).await?;
         let program = call.linked_program(hash, PlaceId(0)).await?;
         if !program.has_main() {
             return Err(Problem::new(Code::Invalid, "the new program has no `main`"));
         }
         let (migrations, waiting, turn_for_large) = Default::default();
-        Ok(Translator { program, migrations, waiting, turn_for_large })
+        Ok(Translator { program, keeps_values, migrations, waiting, turn_for_large })
     }
 
     async fn migration(
@@ -66,9 +71,16 @@ impl Translator {
         let programs = (call.linked_program(old, at).await?, self.program.clone());
         let bytes = programs.0.size_bytes() + programs.1.size_bytes();
         let pairing = on_a_thread(move || {
-            isolated(bytes, || Migration::new(programs.0.clone(), programs.1.clone()))
+            isolated(bytes, || {
+                Migration::new(
+                    programs.0.clone(),
+                    programs.1.clone(),
+                    waypoint_compiler::statements,
+                )
+            })
         });
-        Ok(known.entry(old).or_insert(Arc::new(pairing.await?)).clone())
+        let migration = pairing.await?.keeping_values(self.keeps_values);
+        Ok(known.entry(old).or_insert(Arc::new(migration)).clone())
     }
 
     async fn translate(&self, call: &Call, jobs: &[Arc<Job>]) -> Result<Vec<Translated>, Problem> {

@@ -48,6 +48,12 @@ pub async fn retry(call: Call, Path(batch): Path<String>, mut payload: Payload) 
     let request: Retry =
         if payload.bytes.is_empty() { Retry::default() } else { payload.parse().await? };
     budgets::of_launch(request.limits, call.caller.owner())?;
+    if request.keep_values && request.program.is_none() {
+        return Err(Problem::new(
+            Code::Invalid,
+            "`keep_values` is only for a retry that has a `program`",
+        ));
+    }
     let mut selection = match &request.id {
         Some(id) => call.launch_key(&batch, id)?.into(),
         None => Selection { batch: call.batch_name(&batch)?, ..Selection::default() },
@@ -62,7 +68,9 @@ pub async fn retry(call: Call, Path(batch): Path<String>, mut payload: Payload) 
     let (limits, is_dry_run) = (request.limits, request.dry_run);
     let is_repeatable = request.once.is_some() && !is_dry_run;
     let translator = match &request.program {
-        Some(name) => Some(Translator::new(&call, programs::parse_name(&call, name)?).await?),
+        Some(name) => Some(
+            Translator::new(&call, programs::parse_name(&call, name)?, request.keep_values).await?,
+        ),
         None => None,
     };
     let retrier = Retrier {

@@ -1,10 +1,10 @@
 //! Checking that the new code would give each call that is under way the same arguments, in the same parameters.
 
-use super::super::accesses::looked_up;
 use super::super::anatomy::attribute;
+use super::super::operands::looked_up;
+use super::super::operands::reachable;
 use super::super::position::Outline;
 use super::super::replacements::Route;
-use super::super::statements::reachable;
 use super::super::variables::{first_captured, may_read};
 use super::super::{Mismatch, Programs, Result};
 use super::{Translator, parameter_names};

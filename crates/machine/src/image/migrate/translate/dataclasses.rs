@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use super::super::anatomy::attribute;
 use super::super::names::own_functions;
 use super::super::position::Outline;
-use super::super::statements::callee;
 use super::super::{Programs, Result};
 use super::Translator;
 use super::arguments::arguments_of;
@@ -65,7 +64,7 @@ impl Translator<'_> {
             for pc in 0..was.code.ops.len() {
                 let at = Position { routine, pc: pc as u32 };
                 if was.split(pc).1.first().is_some_and(|it| it.fixed == Some(class))
-                    && callee(&was, pc).is_some()
+                    && was.is_call(pc)
                     && self.past().may_have_run(at)
                     && !is.all_with(was.signature(pc)).is_empty()
                 {

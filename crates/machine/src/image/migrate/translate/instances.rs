@@ -1,11 +1,9 @@
 //! Checking that a new class reads an old instance as it was meant, and that a class which the agent made is up to date.
 
-use super::super::accesses::Kind;
 use super::super::anatomy::{
     ancestors, attribute, class_name, is_programs, member_name, owner, tuple_fields,
 };
-use super::super::aside::CONVERT;
-use super::super::{Mismatch, Result};
+use super::super::{Mismatch, OLDER_LIBRARY, Result};
 use super::Translator;
 use crate::heap::{Class, Id, Instance, Object, Region, Storage};
 use crate::value::Value;
@@ -23,12 +21,7 @@ impl Translator<'_> {
 
     pub(super) fn instance(&mut self, id: Id, instance: &Instance) -> Result<Instance> {
         self.check_member(id, instance)?;
-        match self.check_library_fields(instance) {
-            Err(_) if self.can_be_converted(instance) => {
-                self.outdated.extend(self.known(id).map(Value::object))
-            }
-            checked => checked?,
-        }
+        self.check_library_fields(instance)?;
         self.check_attributes(instance)?;
         self.check_dataclass(id, instance)?;
         let (class, attributes) = (self.value(instance.class)?, self.value(instance.attributes)?);
@@ -58,17 +51,6 @@ impl Translator<'_> {
         Ok(())
     }
 
-    /// An installed package's subclass may have changed fields of its own, of which the library knows nothing.
-    fn can_be_converted(&self, instance: &Instance) -> bool {
-        let old = &self.programs.old;
-        let mut modules = ancestors(&self.source.heap, instance.class)
-            .filter_map(|it| Some(owner(old, it.as_object()?)));
-        let method =
-            self.new_class(instance.class).map(|it| self.heaps[1].class_attribute(it, CONVERT));
-        matches!(method, Some(Ok(Some(_))))
-            && modules.all(|it| old.module(it).is_own || !is_programs(old, it))
-    }
-
     /// The library's classes may keep their state in other attributes after an upgrade.
     pub(super) fn check_library_fields(&self, instance: &Instance) -> Result<()> {
         let (heap, changed) = (&self.source.heap, &self.migration.names.library_fields);
@@ -85,7 +67,7 @@ impl Translator<'_> {
                 return Err(self.misfit(
                     instance,
                     &format!(
-                        "whose fields differ in the new code's version of its library (`{name}`)"
+                        "whose fields differ in the new code's version of its library (`{name}`){OLDER_LIBRARY}"
                     ),
                 ));
             }
@@ -101,33 +83,14 @@ impl Translator<'_> {
         else {
             return Ok(());
         };
-        let Some(fields) =
-            instance.class.as_object().and_then(|it| self.migration.names.fields.get(&it))
-        else {
+        let old = &self.programs.old;
+        if !instance.class.as_object().is_some_and(|it| is_programs(old, owner(old, it))) {
             return Ok(());
-        };
+        }
         let beside = heap.dict_beside_slots(instance)?.and_then(|it| heap.dict(it).ok());
         let beside = beside.into_iter().flat_map(|it| it.keys()).map(|key| (key, true));
         for (key, is_beside) in table.keys().map(|key| (key, false)).chain(beside) {
             let Some(name) = heap.str(&key).ok().filter(|it| *it != "__dict__") else { continue };
-            // An attribute that only code outside the class assigns is not among its fields.
-            let fits = |other: &str| fields.new.contains(other) || !fields.new.contains(name);
-            let held = heap.lookup_str(table, name)?.unwrap_or(Value::UNBOUND);
-            let is_lost = fields.lost.contains(name);
-            if is_lost && fields.gained.is_empty() {
-                continue;
-            }
-            if is_lost
-                || self
-                    .renamings_of(held, (Kind::Attribute, name), None)
-                    .iter()
-                    .any(|it| fits(&it.to))
-            {
-                return Err(self.misfit(
-                    instance,
-                    &format!("whose attribute `{name}` the new code may have renamed"),
-                ));
-            }
             let is_slot = || {
                 let found = new.class_attribute(class, name).ok().flatten();
                 found.and_then(|it| attribute(new, it, "<slot>")).is_some()

@@ -4,28 +4,24 @@ mod arguments;
 mod calls;
 mod dataclasses;
 mod first_values;
-mod homes;
 mod instances;
 mod iterators;
-mod misplaced;
 mod module_state;
 
 use std::cell::OnceCell;
-use std::collections::BTreeSet;
 
 use foldhash::{HashMap, HashSet};
 
 use self::dataclasses::ChangedField;
 pub use self::first_values::LibraryState;
-pub use self::homes::Use;
-use super::accesses::Kind;
 use super::caches::cache_of;
 use super::digests::Digests;
+use super::keys;
 use super::operands::routine_meaning;
 use super::past::Past;
-use super::variables::{Keeping, first_captured, may_read};
+use super::rule::Rule;
+use super::variables::{Keeping, first_captured};
 use super::{Migration, Mismatch, NO_LIMITS, Programs, Result};
-use super::{aside, keys};
 use crate::bytecode::{Code, Op};
 use crate::heap::{
     Dict, Function, Generator, GeneratorState, Heap, Id, Maker, Object, Position, Region,
@@ -54,15 +50,9 @@ pub struct Translator<'a> {
     caches: HashSet<Id>,
     /// The target's dicts and sets.
     tables: Vec<Value>,
-    /// The target's instances that still have the fields of an older library.
-    outdated: Vec<Value>,
     past: OnceCell<Past>,
     /// By the old class.
     changed_fields: HashMap<Value, Vec<ChangedField>>,
-    /// The source's copies of frozen objects.
-    copies: HashSet<Id>,
-    /// Where the source's frames stand, with those of its generators.
-    positions: BTreeSet<Position>,
 }
 
 impl<'a> Translator<'a> {
@@ -75,8 +65,7 @@ impl<'a> Translator<'a> {
         let target = Machine::new(programs.new.clone(), NO_LIMITS);
         let digests = |heaps| migration.digests(heaps);
         let (built, [held, _]) = (digests(heaps), digests([&source.heap, heaps[1]]));
-        let (objects, waiting, caches, tables, past, copies, positions, outdated) =
-            Default::default();
+        let (objects, waiting, caches, tables, past) = Default::default();
         let mut translator = Translator {
             migration,
             programs,
@@ -91,12 +80,21 @@ impl<'a> Translator<'a> {
             tables,
             past,
             changed_fields: HashMap::default(),
-            copies,
-            positions,
-            outdated,
         };
         translator.module_state()?;
         Ok(translator)
+    }
+
+    pub fn check_edits(&self) -> Result<()> {
+        let Translator { migration, source: agent, heaps, .. } = *self;
+        if migration.keeps_values || migration.edits.all.is_empty() {
+            return Ok(());
+        }
+        Rule { migration, agent, past: self.past(), heaps }.check()
+    }
+
+    fn past(&self) -> &Past {
+        self.past.get_or_init(|| Past::of(self.source))
     }
 
     pub fn value(&mut self, value: Value) -> Result<Value> {
@@ -190,7 +188,6 @@ impl<'a> Translator<'a> {
     fn relocate(&mut self, at: Position, slots: &[Value]) -> Result<(Position, Vec<Value>)> {
         let (relocation, mut new) = (self.migration.relocation(at)?, Vec::new());
         let code = &self.programs.old.routine(at.routine).code;
-        self.positions.insert(at);
         if code.parameters.positional > 0 {
             self.check_method(Some(at.routine), self.contents(slots[0]))?;
         }
@@ -218,21 +215,6 @@ impl<'a> Translator<'a> {
                 }
             });
         }
-        for (slot, name) in code.locals.iter().enumerate() {
-            let mut successors = self
-                .renamings_of(self.contents(slots[slot]), (Kind::Local, name), Some(at.routine))
-                .into_iter();
-            if let Some(it) = successors.find(|it| relocation.variables.uses(&it.to))
-                && self.migration.routines.new_name(at.routine, name) == name
-                && !self.contents(slots[slot]).is_unbound()
-                && (relocation.variables.uses(name) || may_read(&self.programs.old, at, slot))
-            {
-                return Err(Mismatch(format!(
-                    "the new code may have renamed `{name}` to `{}`",
-                    it.to
-                )));
-            }
-        }
         let operands = &slots[code.locals.len()..];
         // A method that is yet to be called lies beneath its receiver.
         for pair in operands.windows(2) {
@@ -254,8 +236,8 @@ impl<'a> Translator<'a> {
         if let Some(Object::Cell(it)) = self.source.heap.peek(slot) { *it } else { slot }
     }
 
-    /// `kept` is a translated value that no frame holds.
-    pub fn finish(mut self, kept: Value) -> Result<Machine> {
+    /// Copies all that the translated values lead to.
+    pub fn copy_objects(&mut self) -> Result<()> {
         while let Some((id, copy)) = self.waiting.pop() {
             let object = self.object(id)?;
             if matches!(object, Object::Dict(_) | Object::Set(_) | Object::FrozenSet(_)) {
@@ -263,12 +245,13 @@ impl<'a> Translator<'a> {
             }
             *self.target.heap.get_mut(copy)? = object;
         }
-        self.migration.check_crossings(&self.positions)?;
-        self.check_homes()?;
-        self.check_numbers()?;
+        Ok(())
+    }
+
+    /// `kept` is a translated value that no frame holds.
+    pub fn finish(mut self, kept: Value) -> Result<Machine> {
         self.identities();
         self.target.heap.forget_classes();
-        aside::convert(&mut self.target, &self.outdated, kept)?;
         keys::rehash(&mut self.target, self.tables, kept)?;
         Ok(self.target)
     }
@@ -277,13 +260,6 @@ impl<'a> Translator<'a> {
         let heap = &self.source.heap;
         let mut object = heap.get_or_tombstone(id)?.clone();
         self.caches.extend(cache_of(heap, id));
-        if let Object::Dict(table) | Object::Set(table) | Object::FrozenSet(table) = &object
-            && !self.caches.contains(&id)
-            && !self.copies.contains(&id)
-            && id.region() != Region::Frozen
-        {
-            self.check_keys(table, table.keys())?;
-        }
         let is_id =
             |key: Value| key.as_int().is_some_and(|it| self.migration.ids.contains_key(&it));
         match &mut object {
@@ -327,13 +303,6 @@ impl<'a> Translator<'a> {
     fn function(&self, function: &mut Function) -> Result<()> {
         let was = &self.programs.old.routine(function.routine).code;
         let has_other_defaults = self.migration.names.changed_defaults.contains(&function.routine);
-        let captured = &was.locals[first_captured(was)..];
-        let exchanged = captured.iter().find(|name| {
-            self.renamings((Kind::Local, name), Some(function.routine))
-                .iter()
-                .any(|it| captured.contains(&it.to))
-        });
-        let routine = function.routine;
         function.routine = self.migration.routines.require(self.programs, function.routine)?;
         let is = &self.programs.new.routine(function.routine).code;
         let mismatch = |change: &str| {
@@ -342,18 +311,11 @@ impl<'a> Translator<'a> {
         if (was.parameters, parameter_names(was)) != (is.parameters, parameter_names(is)) {
             return Err(mismatch("whose parameters have changed"));
         }
-        if let Some(name) = exchanged {
-            return Err(mismatch(&format!(
-                "whose variable `{name}` the new code may have renamed"
-            )));
-        }
         if has_other_defaults {
             return Err(mismatch("whose defaults have changed since it was defined"));
         }
         let cell = |name: &String| {
-            let position = was.locals[first_captured(was)..]
-                .iter()
-                .position(|it| self.migration.routines.new_name(routine, it) == name);
+            let position = was.locals[first_captured(was)..].iter().position(|it| it == name);
             let cell = position.and_then(|position| function.cells.get(position).copied());
             cell.ok_or_else(|| mismatch(&format!("which was made without the variable `{name}`")))
         };

@@ -3,9 +3,8 @@
 //! There are three versions of each: what the old top levels left, what the agent has made of that, and what the new top
 //! levels leave. Globals, attributes and keys are merged one by one. No change of either side is dropped in silence.
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 
-use super::super::accesses::Kind;
 use super::super::anatomy::{has_identity, is_programs, owner, values_in};
 use super::super::assignments::Effect;
 use super::super::caches::settings_of;
@@ -47,7 +46,6 @@ impl Translator<'_> {
                 }
                 Changed::Object(id) => {
                     if let Some(new) = self.changed_object(id)? {
-                        self.copies.extend(value.as_object());
                         objects.push((new, value, self.merge(id, new)?));
                     }
                 }
@@ -74,9 +72,6 @@ impl Translator<'_> {
                 old.module(module).file
             )))
         };
-        if self.migration.names.may_have_been_renamed(slot) || self.is_renamed(slot, None) {
-            return refuse(name, "which the new code may have renamed, or moved to another file");
-        }
         let Some(new_slot) = programs.global(slot) else { return Ok(None) };
         if name == OTHER_GLOBALS {
             let slots = &new.module(new.owner_of_global(new_slot).0).globals;
@@ -112,14 +107,7 @@ impl Translator<'_> {
             self.check_library_fields(instance)?;
             self.check_attributes(instance)?;
         }
-        let global = migration.counterparts.globals.get(&id);
-        let is_reused = global.is_some_and(|it| {
-            self.is_renamed(
-                *it,
-                old.globals[*it as usize].as_object().and_then(|id| migration.counterparts.get(id)),
-            )
-        });
-        partner.filter(|_| !is_reused || !is_programs(old, module)).map(Some).ok_or_else(|| {
+        partner.map(Some).ok_or_else(|| {
             let name = migration.counterparts.describe(self.programs, id);
             Mismatch(format!("it has changed {name}, and the new code has nothing that is clearly the same object"))
         })
@@ -143,36 +131,12 @@ impl Translator<'_> {
             self.source.heap.get_or_tombstone(id)?,
             &new.objects[partner.index()],
         );
-        if let (Object::Dict(was) | Object::Set(was), Object::Dict(own) | Object::Set(own), _) =
-            versions
-            && is_programs(old, owner(old, id))
-        {
-            let first = HashSet::from_iter(was.iter());
-            self.check_keys(own, own.iter().filter(|it| !first.contains(it)).map(|it| it.0))?;
-        }
         match versions {
             (Object::Class(was), Object::Class(own), Object::Class(is)) => {
                 if (was.name, was.qualified_name, was.base)
                     != (own.name, own.qualified_name, own.base)
                 {
                     return Err(self.conflict(id, None));
-                }
-                // A subclass has a counter of its own only once the agent has set it.
-                let fields = self.migration.names.fields.get(&id);
-                let is_lost = |key: &Value| {
-                    self.source.heap.str(key).is_ok_and(|name| {
-                        let successors = self.renamings((Kind::Attribute, name), None);
-                        fields.is_some_and(|it| {
-                            !it.gained.is_empty() && it.lost.contains(name)
-                                || successors.iter().any(|other| it.new.contains(&other.to))
-                        })
-                    })
-                };
-                let is_set = |entry: &(Value, Value)| !was.attributes.entries().contains(entry);
-                if let Some((key, _)) =
-                    own.attributes.iter().find(|it| is_lost(&it.0) && is_set(it))
-                {
-                    return Err(self.conflict(id, Some(key)));
                 }
                 self.merge_tables(id, [&was.attributes, &own.attributes, &is.attributes])
             }

@@ -1,0 +1,272 @@
+//! Which corrections an agent may take. Its values are not computed again, so they must mean the same to the new code.
+//!
+//! They do if no edit is to code that it may have run. They are also taken to if the whole correction, apart from imports
+//! and new functions, is one changed statement that stores to the same names: then nothing reads them in a new way.
+
+use std::collections::BTreeSet;
+
+use super::anatomy::{inherits, is_programs, owner};
+use super::edits::{Edit, Enclosure, Lines, Statement, StatementKind as Kind};
+use super::names::is_built;
+use super::past::Past;
+use super::replacements::Route;
+use super::stored_keys::Store;
+use super::{Migration, Mismatch, Programs, Result, stored_keys};
+use crate::bytecode::Constant;
+use crate::heap::{Heap, Id, Object, Position};
+use crate::machine::Machine;
+use crate::program::RoutineId;
+use crate::value::Value;
+
+const ADVICE: &str = "Change just one statement that has run, or add --keep-values if its variables are right for the new code";
+
+/// What the top levels of the two programs leave differently.
+pub struct Build {
+    /// What the old ones may have called.
+    past: Past,
+    /// Each with the global that leads to it.
+    differences: Vec<(Route, Option<u32>)>,
+}
+
+pub struct Rule<'a> {
+    pub migration: &'a Migration,
+    pub agent: &'a Machine,
+    pub past: &'a Past,
+    pub heaps: [&'a Heap; 2],
+}
+
+impl Rule<'_> {
+    pub fn check(&self) -> Result<()> {
+        let all = &self.migration.edits.all;
+        let counted = Vec::from_iter(all.iter().filter(|it| !self.is_free(it)));
+        match counted[..] {
+            [] => return Ok(()),
+            [only] if changed_stores(only).is_some_and(|it| it.is_empty()) => {
+                return self.check_keys(only);
+            }
+            _ => {}
+        }
+        let has_run = counted.iter().copied().find(|it| self.may_have_run(it));
+        let Some(edit) = has_run.or_else(|| self.cause_of_a_value_that_it_used()) else {
+            return Ok(());
+        };
+        let other = counted.iter().find(|it| !std::ptr::eq(**it, edit));
+        let reason = match (changed_stores(edit), other) {
+            (None, _) if edit.old.is_none() => "is added to code that may have run".to_owned(),
+            (None, _) => "may have run, and is removed".to_owned(),
+            (Some(names), Some(other)) if names.is_empty() => {
+                format!("may have run, and is not the only edit: {} is another", self.place(other))
+            }
+            (Some(names), _) => {
+                let names = Vec::from_iter(names.iter().map(|it| format!("`{it:.100}`")));
+                format!("may have run, and now stores to other names ({})", names.join(", "))
+            }
+        };
+        Err(Mismatch(format!("{} {reason}. {ADVICE}", self.place(edit))))
+    }
+
+    fn check_keys(&self, edit: &Edit) -> Result<()> {
+        let (migration, old) = (self.migration, &self.migration.programs.old);
+        let all =
+            migration.abandoned_keys.get_or_init(|| stored_keys::abandoned(migration, self.heaps));
+        let may_have_run = |it: &&Store| {
+            self.past.may_have_run(it.at)
+                || it.has_other_value
+                    && (is_built(old, it.at.routine) || self.build().past.may_have_run(it.at))
+        };
+        let Some(at) = all.iter().find(may_have_run).map(|it| it.at) else { return Ok(()) };
+        Err(Mismatch(format!(
+            "line {} of the old {} may have run, and {} makes it store under another key. {ADVICE}",
+            old.routine(at.routine).code.lines[at.pc as usize],
+            old.module_of(at.routine).file,
+            self.place(edit)
+        )))
+    }
+
+    fn place(&self, edit: &Edit) -> String {
+        let Programs { old, new } = &self.migration.programs;
+        match edit.new.as_ref().zip(self.migration.programs.module(edit.module)) {
+            Some((it, module)) => {
+                format!("line {} of the new {}", it.lines.start(), new.module(module).file)
+            }
+            None => format!("line {} of the old {}", edit.line, old.module(edit.module).file),
+        }
+    }
+
+    /// An import or a new function counts as no edit, unless it gives another meaning to a name that the agent has used.
+    fn is_free(&self, edit: &Edit) -> bool {
+        match (&edit.statement().kind, &edit.old, &edit.new) {
+            (Kind::Import(_), _, None) => true,
+            (Kind::Import(name) | Kind::Function(name), None, _) => !self.has_used(edit, name),
+            _ => false,
+        }
+    }
+
+    /// For a name of the scope that the edit is in.
+    fn has_used(&self, edit: &Edit, name: &str) -> bool {
+        match edit.within.iter().rfind(|it| matches!(it.kind, Kind::Function(_) | Kind::Class(_))) {
+            Some(Enclosure { kind: Kind::Class(class), .. }) => {
+                (function_around(edit).is_some() || self.has_reached(class))
+                    && (name.ends_with("__") || self.past.may_have_named(name))
+            }
+            Some(function) => self.routine_of(edit, function).is_some_and(|it| {
+                let code = &self.migration.programs.old.routine(it).code;
+                code.locals.iter().any(|it| it == name) || self.has_read(edit, name)
+            }),
+            None => self.has_read(edit, name),
+        }
+    }
+
+    /// For a global, or a builtin that one could hide.
+    fn has_read(&self, edit: &Edit, name: &str) -> bool {
+        let old = &self.migration.programs.old;
+        if let Some(slot) = old.module(edit.module).globals.get(name) {
+            return self.past.may_have_taken(Route::Global(*slot));
+        }
+        let routines = old.routines.iter().filter(|it| it.module == edit.module);
+        let mut constants = routines.flat_map(|it| &it.code.constants);
+        self.past.may_have_named(name)
+            && constants.any(|it| matches!(it, Constant::Builtin(it) if it == name))
+    }
+
+    fn has_reached(&self, class: &str) -> bool {
+        let mut objects = self.migration.programs.old.objects.iter().enumerate();
+        objects.any(|(index, object)| {
+            matches!(object, Object::Class(it) if self.heaps[0].str(&it.name).is_ok_and(|it| it == class))
+                && self.past.may_have_taken(Route::PartOf(Id::frozen(index)))
+        })
+    }
+
+    /// The new top levels have run afresh, so a definition there counts only if the agent may have used it.
+    fn may_have_run(&self, edit: &Edit) -> bool {
+        if let Some(at) = function_around(edit) {
+            return self.may_have_come_to(edit, at, self.past);
+        }
+        let Statement { kind, lines, stores, .. } = edit.statement();
+        let class = edit.within.iter().rev().find_map(|it| match &it.kind {
+            Kind::Class(name) => Some(name),
+            _ => None,
+        });
+        self.agent.has_started(edit.module)
+            && match (kind, class) {
+                (Kind::Function(name), _) => {
+                    let whole = Enclosure { kind: kind.clone(), lines: lines.clone(), body: 0 };
+                    let routine = edit.old.as_ref().and_then(|_| self.routine_of(edit, &whole));
+                    self.has_used(edit, name)
+                        || routine.is_some_and(|routine| {
+                            self.past.may_have_run(Position { routine, pc: 0 })
+                        })
+                }
+                (_, Some(class)) | (Kind::Class(class), _) => self.has_reached(class),
+                // The values of those that were there before are compared.
+                (Kind::Import(_) | Kind::Assignment, _) => {
+                    edit.old.is_none() && stores.iter().any(|it| self.has_read(edit, it))
+                }
+                (Kind::MethodCall(_) | Kind::Try | Kind::Other, _) => true,
+            }
+    }
+
+    /// Whether a call of the function `edit.within[at]` may have come as far as the edit.
+    fn may_have_come_to(&self, edit: &Edit, at: usize, past: &Past) -> bool {
+        let Some(routine) = self.routine_of(edit, &edit.within[at]) else { return true };
+        let code = &self.migration.programs.old.routine(routine).code;
+        // Such a block as `pass` has no op to tell by.
+        let may_have_entered = |lines: Lines| {
+            let ops = (0..).zip(&code.lines).filter(|it| lines.contains(it.1));
+            ops.map(|(pc, _)| past.may_have_run(Position { routine, pc }))
+                .reduce(|one, other| one || other)
+                .unwrap_or(true)
+        };
+        if edit.statement().kind == Kind::Try {
+            // The others of its statements are still there, so only what it may have caught matters.
+            return code.handlers.iter().any(|it| {
+                edit.statement().lines.contains(&code.lines[it.start as usize])
+                    && past.may_have_run(Position { routine, pc: it.target })
+            });
+        }
+        let mut blocks = edit.within[at + 1..].iter().filter(|it| it.kind == Kind::Other);
+        may_have_entered(0..=u32::MAX)
+            && blocks.all(|it| may_have_entered(it.body..=*it.lines.end()))
+            && past.last_line(routine, code).is_none_or(|it| it >= edit.line)
+    }
+
+    /// A function inside it may have the same name.
+    fn routine_of(&self, edit: &Edit, function: &Enclosure) -> Option<RoutineId> {
+        let Kind::Function(name) = &function.kind else { return None };
+        let routines = (0..).zip(&self.migration.programs.old.routines);
+        let namesakes = routines.filter(|(_, it)| {
+            it.module == edit.module
+                && it.code.name == *name
+                && it.code.lines.iter().max().is_some_and(|it| function.lines.contains(it))
+        });
+        namesakes.min_by_key(|it| it.1.code.qualified_name.len()).map(|it| RoutineId(it.0))
+    }
+
+    fn build(&self) -> &Build {
+        self.migration.build.get_or_init(|| Build::compare(self.migration, self.heaps))
+    }
+
+    /// An edit that a top level has run, if the agent may have used a value which they now leave differently.
+    fn cause_of_a_value_that_it_used(&self) -> Option<&Edit> {
+        let build = self.build();
+        let (_, global) = build.differences.iter().find(|it| self.past.may_have_taken(it.0))?;
+        let name = global.map(|it| self.migration.programs.old.owner_of_global(it).1);
+        let causes = self.migration.edits.all.iter().filter(|edit| {
+            function_around(edit).is_none_or(|at| self.may_have_come_to(edit, at, &build.past))
+        });
+        causes.min_by_key(|it| {
+            (name.is_none_or(|name| !it.statement().stores.contains(name)), self.is_free(it))
+        })
+    }
+}
+
+/// Which of the statements around the edit is the innermost function.
+fn function_around(edit: &Edit) -> Option<usize> {
+    edit.within.iter().rposition(|it| matches!(it.kind, Kind::Function(_)))
+}
+
+/// The names that only one version stores to, or `None` if there is only one version. A method that is called for its
+/// effect is taken to store to its receiver.
+fn changed_stores(edit: &Edit) -> Option<BTreeSet<String>> {
+    let (old, new) = edit.old.as_ref().zip(edit.new.as_ref())?;
+    let mut names = &old.stores ^ &new.stores;
+    if let (Kind::MethodCall(was), Kind::MethodCall(is)) = (&old.kind, &new.kind)
+        && was != is
+    {
+        names.extend([was.clone(), is.clone()]);
+    }
+    Some(names)
+}
+
+impl Build {
+    fn compare(migration: &Migration, heaps: [&Heap; 2]) -> Build {
+        let programs @ Programs { old, new } = &migration.programs;
+        let ([mut was, mut is], mut differences) = (migration.digests(heaps), Vec::new());
+        for (slot, &first) in (0..).zip(&old.globals) {
+            let (module, name) = old.owner_of_global(slot);
+            let now = programs.global(slot).map_or(Value::UNBOUND, |it| new.globals[it as usize]);
+            // The main file may have another name.
+            if is_programs(old, module) && !name.ends_with("__") && was.of(first) != is.of(now) {
+                differences.push((Route::Global(slot), Some(slot)));
+            }
+        }
+        for (&id, &partner) in &migration.counterparts.tokens[0] {
+            if is_programs(old, owner(old, id))
+                && !is_loggers(migration, heaps[0], id)
+                && (was.of_contents(id) != is.of_contents(partner)
+                    || was.of_class_data(id) != is.of_class_data(partner))
+            {
+                differences
+                    .push((Route::PartOf(id), migration.counterparts.globals.get(&id).copied()));
+            }
+        }
+        differences.sort_by_key(|it| it.1.unwrap_or(u32::MAX));
+        Build { past: Past::of_build(heaps[0]), differences }
+    }
+}
+
+/// A logger is often named after the main file, and gives the program no values.
+fn is_loggers(migration: &Migration, heap: &Heap, id: Id) -> bool {
+    let instance = migration.instances.get(&id).copied().unwrap_or(id);
+    matches!(heap.get(instance), Ok(Object::Instance(it)) if inherits(heap, it.class, "Logger"))
+}
