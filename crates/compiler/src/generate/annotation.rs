@@ -1,7 +1,6 @@
 //! Annotations, which are evaluated, or after `from __future__ import annotations` kept as text.
 
-use ruff_python_ast::{self as ast, Expr, Number, Operator, OperatorPrecedence, UnaryOp};
-use ruff_text_size::Ranged;
+use ruff_python_ast::{self as ast, Expr};
 use waypoint_machine::bytecode::Op;
 
 use super::Generator;
@@ -57,71 +56,12 @@ impl<'a> Generator<'a, '_> {
 
     fn annotation(&mut self, annotation: &'a Expr) {
         match annotation {
-            _ if self.postpones_annotations => {
-                self.push_str(&text(annotation, self.reporter.source))
-            }
+            _ if self.postpones_annotations => self.push_unparsed(annotation),
             Expr::Starred(starred) => {
                 self.expression(&starred.value);
                 self.emit(Op::Unpack(1));
             }
             _ => self.expression(annotation),
         }
-    }
-}
-
-/// The expression as CPython writes it out again. What is rare in a type keeps the spelling of the source.
-fn text(node: &Expr, source: &str) -> String {
-    let text = |node| text(node, source);
-    let list = |nodes: &'_ [Expr]| {
-        Vec::from_iter(nodes.iter().map(|it| self::text(it, source))).join(", ")
-    };
-    let items =
-        |tuple: &ast::ExprTuple| list(&tuple.elts) + if tuple.len() == 1 { "," } else { "" };
-    let binding = |node: &Expr, least| match OperatorPrecedence::from(node) < least {
-        true => format!("({})", self::text(node, source)),
-        false => self::text(node, source),
-    };
-    let operand = |part: &Expr| binding(part, OperatorPrecedence::from(node));
-    let spelling = &source[node.range()];
-    match node {
-        // In `1.real`, the dot would belong to the number.
-        Expr::Attribute(it)
-            if it.value.as_number_literal_expr().is_some_and(|it| it.value.is_int()) =>
-        {
-            format!("{} .{}", text(&it.value), it.attr)
-        }
-        Expr::Attribute(it) => format!("{}.{}", operand(&it.value), it.attr),
-        Expr::Subscript(it) => match &*it.slice {
-            Expr::Tuple(tuple) if !tuple.is_empty() => {
-                format!("{}[{}]", operand(&it.value), items(tuple))
-            }
-            key => format!("{}[{}]", operand(&it.value), text(key)),
-        },
-        Expr::Tuple(tuple) => format!("({})", items(tuple)),
-        Expr::List(it) => format!("[{}]", list(&it.elts)),
-        Expr::BinOp(it) if it.op == Operator::BitOr => {
-            format!("{} | {}", operand(&it.left), binding(&it.right, OperatorPrecedence::BitXor))
-        }
-        Expr::UnaryOp(it) if it.op == UnaryOp::USub => format!("-{}", operand(&it.operand)),
-        Expr::Call(call) => {
-            let keywords = call.arguments.keywords.iter().map(|it| match &it.arg {
-                Some(name) => format!("{name}={}", text(&it.value)),
-                None => format!("**{}", text(&it.value)),
-            });
-            let arguments = Vec::from_iter(call.arguments.args.iter().map(text).chain(keywords));
-            format!("{}({})", operand(&call.func), arguments.join(", "))
-        }
-        Expr::NumberLiteral(ast::ExprNumberLiteral { value: Number::Int(number), .. }) => {
-            number.to_string()
-        }
-        Expr::StringLiteral(it)
-            if !it.value.chars().any(|it| it.is_control() || "'\\".contains(it)) =>
-        {
-            format!("'{}'", it.value)
-        }
-        Expr::Starred(it) => format!("*{}", binding(&it.value, OperatorPrecedence::BitOr)),
-        // Only this part is bracketed, because `dataclasses` and others look at how the whole begins.
-        _ if spelling.contains('\n') && !node.is_slice_expr() => format!("({spelling})"),
-        _ => spelling.to_owned(),
     }
 }

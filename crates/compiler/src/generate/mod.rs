@@ -23,6 +23,7 @@ mod pattern;
 mod reading;
 mod statement;
 mod target;
+mod unparse;
 
 use std::collections::HashMap;
 
