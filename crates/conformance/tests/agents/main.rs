@@ -1,6 +1,7 @@
 //! Boundaries, `go` and the binding rules, in the machine alone.
 
 mod aliases;
+mod corners;
 mod json;
 mod lending;
 mod lifetimes;

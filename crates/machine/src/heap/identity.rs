@@ -62,7 +62,32 @@ fn first_id_of_build(built: u32) -> u64 {
 impl Heap {
     /// `id(value)`.
     pub fn id_of(&self, value: Value) -> Result<i64> {
-        self.own_id_of(self.original(value))
+        self.id_of_weak_reference(value).map_or_else(|| self.own_id_of(self.original(value)), Ok)
+    }
+
+    /// For a `weakref.ref` or a proxy that has no callback. All such references to one object have one id, and so have all
+    /// such proxies.
+    #[inline]
+    pub fn id_of_weak_reference(&self, value: Value) -> Option<i64> {
+        let Object::Instance(instance) = self.peek(value)? else { return None };
+        let Object::Class(class) = self.peek(instance.class)? else { return None };
+        // Its name is too long to compare so quickly.
+        let is_proxy = class.name == const { Value::name("ProxyType") }
+            || class.name.as_object().is_some()
+                && self.str(&class.name).ok()? == "CallableProxyType";
+        (is_proxy || class.name == const { Value::name("ReferenceType") }).then_some(())?;
+        let entry = |table: Value, name| {
+            self.dict(table).ok()?.iter().find(|it| it.0 == Value::name(name)).map(|it| it.1)
+        };
+        let field = |of: Value, name| entry(self.instance(of).ok()??.attributes, name);
+        let reference = if is_proxy { field(value, "_reference__")? } else { value };
+        entry(self.instance(reference).ok()??.class, "_is_shared__")?;
+        field(reference, "__callback__")?.is_none().then_some(())?;
+        let target = match self.weakly_held(field(reference, "_box__")?) {
+            Some(target) => self.own_id_of(self.original(Value::object(target))).ok()?,
+            None => field(reference, "_ended__")?.as_int()?,
+        };
+        Some(id_from_digest(CONTENTS_RANGE, 8 + u64::from(is_proxy), &target.to_le_bytes()) as i64)
     }
 
     /// Like `id`, but an alias has one of its own.

@@ -207,7 +207,8 @@ class _GlobalsView(_ClassView):
     __class__ = property(lambda self: self.__stand_in__)
 
     def __iter__(self):
-        return iter(self._now())
+        entries, part = self._entries, self._part
+        return (item for name in entries for item in part({name: entries[name]}))
 
 
 class _GlobalKeys(_GlobalsView):

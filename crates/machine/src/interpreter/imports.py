@@ -343,7 +343,7 @@ class _Globals:
         return getattr(self.copy(), name)
 
     def __iter__(self):
-        return iter(_module_names(self._module))
+        return _global_names(self._module, _module_names(self._module))
 
     def __len__(self):
         return len(_module_names(self._module))
@@ -359,6 +359,20 @@ class _Globals:
 
     def __repr__(self):
         return repr(self.copy())
+
+
+def _global_names(module, names):
+    for name in names:
+        _check_global_names(module, names)
+        yield name
+    _check_global_names(module, names)
+
+
+def _check_global_names(module, names):
+    if (now := _module_names(module)) != names:
+        if len(now) == len(names):
+            _unsupported("replacing one global with another during a loop over them")
+        raise RuntimeError("dictionary changed size during iteration")
 
 
 # What a program may mention, and cannot use.

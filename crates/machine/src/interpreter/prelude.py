@@ -16,6 +16,8 @@ _property_docs = {}
 _collector = {"runs": 0, "spared": [], "owes_a_generator": False, "is_running": False, "is_enabled": True}  # What `gc.collect` has done, and would have to do.
 _awaited = {}  # By the id of an object, the boxes of those weak references to it that have callbacks.
 _at_exit = []  # What `atexit` has registered.
+_sorting = None  # While `list.sort` calls the program: the list, this value from before, and whether the list has been emptied.
+_has_lost_a_payload = False  # Whether a NaN with a payload has been unpacked. A float keeps none.
 _finders = []  # This is `sys.meta_path`.
 _Cancelled = _native("Cancelled")  # A host raises it only in a program that has this name.
 

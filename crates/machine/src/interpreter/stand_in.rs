@@ -80,5 +80,10 @@ pub(super) fn is_same_object(heap: &Heap, left: Value, right: Value) -> Result<b
     if left != right && is_traceback(right) && is_traceback(left) {
         return Err(unsupported("comparing tracebacks"));
     }
+    if left != right
+        && let Some(id) = heap.id_of_weak_reference(right)
+    {
+        return Ok(heap.id_of_weak_reference(left) == Some(id));
+    }
     Ok(left == right || right.as_object().is_some() && heap.are_one(left, right)?)
 }

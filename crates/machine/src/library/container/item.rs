@@ -139,8 +139,7 @@ fn set_slice(heap: &mut Heap, list: Value, span: Span, new: Vec<Value>) -> Resul
             heap.charge_bytes((heap.items(list)?.len() - start) * VALUE_BYTES)?;
         }
         heap.grow(new.len().saturating_sub(span.count) * VALUE_BYTES)?;
-        heap.list_mut(list)?.splice(start..start + span.count, new);
-        return Ok(());
+        return super::shorten(heap, list, |it| drop(it.splice(start..start + span.count, new)));
     }
     if new.len() != span.count {
         return Err(value_error(format!(
@@ -159,10 +158,10 @@ fn delete_slice(heap: &mut Heap, list: Value, span: Span) -> Result<()> {
         return set_slice(heap, list, span, Vec::new());
     }
     heap.charge(heap.items(list)?.len())?;
-    let items = heap.list_mut(list)?;
-    span.positions().for_each(|index| items[index] = Value::UNBOUND);
-    items.retain(|item| !item.is_unbound());
-    Ok(())
+    super::shorten(heap, list, |items| {
+        span.positions().for_each(|index| items[index] = Value::UNBOUND);
+        items.retain(|item| !item.is_unbound());
+    })
 }
 
 /// `item in container` for anything without a `__contains__` of the program's. May ask.

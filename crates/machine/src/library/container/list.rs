@@ -4,6 +4,7 @@ use super::advance::next_native;
 use super::compare::same;
 use super::item::{is_index, position};
 use super::iterate::{drain, native_iterator};
+use super::shorten;
 use crate::error::{Interrupt, Result, raise, value_error};
 use crate::heap::{Heap, Iter, Object, VALUE_BYTES, View};
 use crate::library::{Args, Native};
@@ -84,7 +85,7 @@ pub fn repeat(machine: &mut Machine, sequence: Value, times: Value) -> Result<Op
 pub fn repeat_in_place(machine: &mut Machine, list: Value, times: Value) -> Result<Option<Value>> {
     let Some(items) = repeated(machine, list, times)? else { return Ok(None) };
     machine.heap.grow(items.len() * VALUE_BYTES)?;
-    *machine.heap.list_mut(list)? = items;
+    shorten(&mut machine.heap, list, |it| *it = items)?;
     Ok(Some(list))
 }
 
@@ -132,7 +133,7 @@ fn has_own_length(heap: &Heap, iterable: Value) -> Result<bool> {
 
 pub fn remove_at(heap: &mut Heap, list: Value, index: usize) -> Result<Value> {
     heap.charge((heap.items(list)?.len() - index) / SHIFTED_ITEMS_PER_FUEL)?;
-    Ok(heap.list_mut(list)?.remove(index))
+    shorten(heap, list, |it| it.remove(index))
 }
 
 fn list(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
@@ -173,7 +174,7 @@ fn tuple(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 fn initialize(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let ([list], [iterable]) = args.bind([""], [""])?;
-    machine.heap.list_mut(list)?.clear();
+    shorten(&mut machine.heap, list, Vec::clear)?;
     iterable.map_or(Ok(Value::NONE), |iterable| extend(machine, list, iterable, Value::NONE))
 }
 
@@ -185,7 +186,7 @@ fn append(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 fn clear(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [list] = args.exactly()?;
-    *machine.heap.list_mut(list)? = Vec::new();
+    shorten(&mut machine.heap, list, |it| *it = Vec::new())?;
     Ok(Value::NONE)
 }
 

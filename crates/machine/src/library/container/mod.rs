@@ -28,6 +28,7 @@ pub use item::{contains, delete_item, get_item, is_index, length, position, set_
 pub use iterate::{builtin_iter, new_iterator};
 pub use set::set_operation;
 
+pub use self::sort::shorten;
 use super::Native;
 use crate::bytecode::BinaryOp;
 use crate::error::Result;

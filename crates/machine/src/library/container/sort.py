@@ -20,8 +20,10 @@ def _sorted_list(items, key, reverse):
 
 def _list_sort(target, key, reverse):
     # As in CPython, the list looks empty while it is sorted, and what is put in it then is lost.
+    global _sorting
     items = target.copy()
     target.clear()
+    _sorting = state = [target, _sorting, False]
     try:
         keys = items if key is None else [key(item) for item in items]
         try:
@@ -30,8 +32,9 @@ def _list_sort(target, key, reverse):
             if len(items) >= 64:
                 _unsupported(f"the order that `sort` leaves 64 or more items in after {error!r}")
             raise
-        was_changed = len(target) > 0
+        was_changed = state[2] or len(target) > 0
     finally:
+        _sorting = state[1]
         target[:] = items
     if was_changed:
         raise ValueError("list modified during sort")

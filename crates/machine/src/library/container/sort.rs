@@ -13,11 +13,12 @@ use super::compare::{Order, order};
 use super::iterate::drain;
 use crate::bytecode::Comparison;
 use crate::error::{Interrupt, Result, type_error};
-use crate::heap::{Heap, VALUE_BYTES, View};
+use crate::heap::{Heap, Object, VALUE_BYTES, View};
 use crate::library::modules::datetime;
 use crate::library::modules::record_order::order_of_records;
 use crate::library::{Args, Native};
 use crate::machine::Machine;
+use crate::program::ModuleId;
 use crate::value::Value;
 
 pub const NATIVES: &[Native] = &[
@@ -30,6 +31,8 @@ pub const NATIVES: &[Native] = &[
 const INSERTION_ITEMS_MAX: usize = 63;
 /// What a sort holds for each item at its peak: a key, the item, and as much again to merge into.
 const WORKING_BYTES_PER_ITEM: usize = 4 * VALUE_BYTES;
+/// An image from elsewhere could hold a cycle of them.
+const NESTED_SORTS_MAX: usize = 64;
 
 fn sorted(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let ([iterable], [key, reverse]) = args.bind([""], ["*key", "*reverse"])?;
@@ -57,6 +60,35 @@ fn sort(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         return Ok(Value::NONE);
     }
     machine.delegate("_list_sort", &[list, key, Value::bool(reverse)])
+}
+
+/// Runs a change that may remove items. If it empties a list that is being sorted, the sort could not see it otherwise.
+pub fn shorten<T>(
+    heap: &mut Heap,
+    list: Value,
+    change: impl FnOnce(&mut Vec<Value>) -> T,
+) -> Result<T> {
+    let items = heap.list_mut(list)?;
+    let (was_empty, outcome) = (items.is_empty(), change(items));
+    if !was_empty && items.is_empty() {
+        note_emptied(heap, list)?;
+    }
+    Ok(outcome)
+}
+
+#[inline(never)]
+fn note_emptied(heap: &mut Heap, list: Value) -> Result<()> {
+    let slot = heap.program().module(ModuleId::PRELUDE).globals.get("_sorting");
+    let mut state = slot.map_or(Value::NONE, |it| heap.global(*it));
+    for _ in 0..NESTED_SORTS_MAX {
+        let Some(Object::List(parts)) = heap.peek(state) else { break };
+        let [target, outer, _] = parts[..] else { break };
+        if target == list {
+            heap.list_mut(state)?[2] = Value::TRUE;
+        }
+        state = outer;
+    }
+    Ok(())
 }
 
 fn sorted_by_keys(machine: &mut Machine, args: Args<'_>) -> Result<Value> {

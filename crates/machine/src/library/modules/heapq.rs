@@ -102,7 +102,7 @@ fn replace_first(heap: &mut Heap, list: Value, item: Value, length: usize) -> Op
 
 fn pop(heap: &mut Heap, args: &[Value]) -> Option<Value> {
     match *items(heap, *args.first()?)? {
-        [_] => heap.list_mut(args[0]).ok()?.pop(),
+        [_] => crate::library::container::shorten(heap, args[0], Vec::pop).ok()?,
         [ref rest @ .., last] => replace_first(heap, args[0], last, rest.len()),
         [] => None,
     }

@@ -6,9 +6,10 @@ use num_traits::ToPrimitive;
 use smallvec::SmallVec;
 
 use super::Int;
-use crate::error::Result;
+use crate::error::{Result, unsupported};
 use crate::heap::Heap;
 use crate::machine::Machine;
+use crate::program::ModuleId;
 use crate::value::Value;
 
 /// How one item is stored. Its *bits* are its bytes as one unsigned number.
@@ -61,8 +62,12 @@ impl Packing {
         match self.code {
             b'c' => heap.new_bytes(vec![bits as u8]),
             b'?' => Ok(Value::bool(bits != 0)),
-            b'f' => heap.new_float(f32::from_bits(bits as u32).into()),
-            b'd' => heap.new_float(f64::from_bits(bits)),
+            b'f' => unpacked_float(
+                heap,
+                f32::from_bits(bits as u32).into(),
+                bits & 0x7fff_ffff == 0x7fc0_0000,
+            ),
+            b'd' => unpacked_float(heap, f64::from_bits(bits), bits << 1 == 0x7ff8 << 49),
             _ if self.is_signed() => Ok(Value::int(((bits << spare_bits) as i64) >> spare_bits)),
             _ => i64::try_from(bits)
                 .map_or_else(|_| heap.new_int(bits), |small| Ok(Value::int(small))),
@@ -77,8 +82,8 @@ impl Packing {
                 None => return Err(machine.heap.expected("bytes", value)),
             },
             b'?' => Some(machine.truth(value)?.into()),
-            b'f' => Some((machine.real(value)? as f32).to_bits().into()),
-            b'd' => Some(machine.real(value)?.to_bits()),
+            b'f' => Some((float_to_pack(machine, value)? as f32).to_bits().into()),
+            b'd' => Some(float_to_pack(machine, value)?.to_bits()),
             _ => {
                 let index = machine.index(value)?;
                 let number = match Int::read(&machine.heap, &index)? {
@@ -92,4 +97,28 @@ impl Packing {
             }
         })
     }
+}
+
+/// The slot of the prelude's `_has_lost_a_payload`. A program of an earlier release has none, and packs any NaN.
+fn lost_payload(heap: &Heap) -> Option<u32> {
+    heap.program().module(ModuleId::PRELUDE).globals.get("_has_lost_a_payload").copied()
+}
+
+fn unpacked_float(heap: &mut Heap, number: f64, is_plain_nan: bool) -> Result<Value> {
+    if number.is_nan()
+        && !is_plain_nan
+        && let Some(slot) = lost_payload(heap)
+    {
+        *heap.global_mut(slot)? = Value::TRUE;
+    }
+    heap.new_float(number)
+}
+
+/// Only packing can show a NaN's payload, so a program may read such NaNs freely until then. May ask.
+pub fn float_to_pack(machine: &mut Machine, value: Value) -> Result<f64> {
+    let (number, heap) = (machine.real(value)?, &machine.heap);
+    if number.is_nan() && lost_payload(heap).is_some_and(|it| heap.global(it) == Value::TRUE) {
+        return Err(unsupported("packing a NaN after unpacking one that had a payload"));
+    }
+    Ok(number)
 }

@@ -58,6 +58,9 @@ pub const TABLE: super::Table = &[
         let (&[list] | &[list, _]) = args else { return None };
         let Object::List(items) = heap.peek_mut(list)? else { return None };
         let at = position(args.get(1).map_or(Some(-1), |it| it.as_int())?, items.len())?;
+        if items.len() == 1 {
+            return crate::library::container::shorten(heap, list, Vec::pop).ok()?;
+        }
         (items.len() - at <= MOVED_ITEMS_MAX).then(|| items.remove(at))
     }),
     ("set.add", |heap, args| {

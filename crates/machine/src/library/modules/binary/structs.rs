@@ -6,7 +6,7 @@ use super::module_error;
 use crate::error::{Result, raise, type_error};
 use crate::heap::{Heap, VALUE_BYTES, View};
 use crate::library::container::{is_index, position};
-use crate::library::number::packed::{Packing, native_size};
+use crate::library::number::packed::{Packing, float_to_pack, native_size};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::types::Type;
@@ -161,7 +161,8 @@ fn bits_of(machine: &mut Machine, packing: Packing, value: Value, is_native: boo
         b'c' if class != Type::Bytes => Err("char format requires a bytes object of length 1"),
         b'e' | b'f' | b'd' if !is_real => Err("required argument is not a float"),
         code @ (b'e' | b'f') if code == b'e' || !is_native => {
-            let number = machine.real(value)?;
+            let number =
+                if code == b'e' { machine.real(value)? } else { float_to_pack(machine, value)? };
             let (bits, is_infinite) = match code {
                 b'e' => (nearest_half(number).to_bits().into(), nearest_half(number).is_infinite()),
                 _ => ((number as f32).to_bits().into(), (number as f32).is_infinite()),

@@ -1,6 +1,7 @@
 """`_weakref`. A reference keeps its object in a box, which is a tuple that starts with "<weak>".
 
 It is emptied when the program uses the reference, if nothing else holds the object by then.
+CPython has one reference without a callback to each object. Here there are several, and `is` and `id` take them for one.
 """
 
 __name__ = "weakref"
@@ -75,6 +76,8 @@ def _can_end(reference, is_freed_by_counting):
 def _expire(reference, is_freed_by_counting):
     if reference._box__[1] is None or not _can_end(reference, is_freed_by_counting):
         return False
+    if reference.__callback__ is None:
+        _slots_of(reference)["_ended__"] = id(reference._box__[1])
     callback, reference._box__, reference.__callback__ = reference.__callback__, ("<weak>", None), None
     if callback is not None:
         callback(reference)
@@ -114,6 +117,7 @@ def _check(value):
 class ReferenceType:
     __c_slots__ = ("_box__", "_made__", "_hash__", "__callback__")
     __class_getitem__ = classmethod(_GenericAlias)
+    _is_shared__ = True  # The machine looks for this, which no subclass and no earlier release has of its own.
 
     def __new__(cls, value, callback=None, /, **_):
         self = object.__new__(cls)
