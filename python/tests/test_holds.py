@@ -104,3 +104,14 @@ def main():
         run.retry(Program.from_source("def main(): pass"))
     run.retry(Program.from_source("import json" + source.replace("typo", "n")))
     assert run.result() == [1, 2, 3]
+
+
+def test_code_that_has_run_is_edited_freely_only_with_keep_values(cluster: Cluster) -> None:
+    source = "from waypoint import sleep\ndef main():\n    n = 5\n    sleep(0)\n    return n / 0"
+    run = cluster.start(Program.from_source(source), on_failure="hold")
+    assert run.outcome().status == "held"
+    new = Program.from_source(source.replace("5", "6").replace("/ 0", "* 2"))
+    with pytest.raises(RetryRefused, match="line 3 of the new .* may have run"):
+        run.retry(new)
+    run.retry(new, keep_values=True)
+    assert run.result() == 10

@@ -80,7 +80,9 @@ impl Edits {
             // A module that only one version has shows as an edit of its import.
             let Some(partner) = programs.module(module) else { continue };
             let (was, is) = (&old.module(module).source, &new.module(partner).source);
-            if is_programs(old, module) && was != is {
+            // What the build has generated differs only because of an edit or of data, which show elsewhere.
+            let is_file = is_programs(old, module) && !old.module(module).name.starts_with('<');
+            if is_file && was != is {
                 let mut comparison = Comparison { edits: &mut edits, module, within: Vec::new() };
                 match parser(was).zip(parser(is)) {
                     Some((was, is)) => comparison.blocks(&was, &is),

@@ -160,10 +160,22 @@ impl Rule<'_> {
                 (_, Some(class)) | (Kind::Class(class), _) => self.has_reached(class),
                 // The values of those that were there before are compared.
                 (Kind::Import(_) | Kind::Assignment, _) => {
-                    edit.old.is_none() && stores.iter().any(|it| self.has_read(edit, it))
+match edit.old {
+ None => stores.iter().any(|it| self.has_read(edit, it)),
+ Some(_) => self.has_run_a_lambda_of(edit) }
                 }
                 (Kind::MethodCall(_) | Kind::Try | Kind::Other, _) => true,
             }
+    }
+
+    /// Or a generator expression.
+    fn has_run_a_lambda_of(&self, edit: &Edit) -> bool {
+        (0..).zip(&self.migration.programs.old.routines).any(|(id, it)| {
+            it.module == edit.module
+                && !is_built(&self.migration.programs.old, RoutineId(id))
+                && it.code.lines.iter().max().is_some_and(|it| edit.statement().lines.contains(it))
+                && self.past.may_have_run(Position { routine: RoutineId(id), pc: 0 })
+        })
     }
 
     /// Whether a call of the function `edit.within[at]` may have come as far as the edit.

@@ -49,10 +49,8 @@ pub async fn retry(call: Call, Path(batch): Path<String>, mut payload: Payload) 
         if payload.bytes.is_empty() { Retry::default() } else { payload.parse().await? };
     budgets::of_launch(request.limits, call.caller.owner())?;
     if request.keep_values && request.program.is_none() {
-        return Err(Problem::new(
-            Code::Invalid,
-            "`keep_values` is only for a retry that has a `program`",
-        ));
+        let message = "`keep_values` is only for a retry that has a `program`";
+        return Err(Problem::new(Code::Invalid, message).into());
     }
     let mut selection = match &request.id {
         Some(id) => call.launch_key(&batch, id)?.into(),
