@@ -19,7 +19,7 @@ def run():
     print(own.f_lineno)
     for _ in range(2):
         print(line_of(own), [own.f_lineno for _ in "a"])
-    print(outer.f_lineno, gone.f_lineno)
+    print(outer.f_lineno, gone.f_code.co_name)
 
 
 top = sys._getframe()

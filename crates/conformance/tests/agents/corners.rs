@@ -1,7 +1,7 @@
 //! Where the machine cannot do as CPython does, it says so.
 
 const TOP_LEVEL: &str = "
-import array, pickle, struct
+import array, pickle, struct, sys
 from waypoint import sleep
 NAN = bytes.fromhex('010000000000f87f')
 def swap():
@@ -21,6 +21,7 @@ fn what_would_differ_is_unsupported() {
         ),
         ("packing a NaN", "array.array('d', [array.array('d', NAN)[0]])"),
         ("packing a NaN", "pickle.dumps(memoryview(NAN).cast('d')[0])"),
+        ("a frame that has ended", "(lambda: sys._getframe())().f_lineno"),
         ("replacing one global", "swap()"),
     ] {
         let failures = crate::run_text(&format!("{TOP_LEVEL}    {body}")).failures;

@@ -18,7 +18,11 @@ fn a_writer_and_its_reader_do_not_change_together() {
     for (top, before, after) in [
         ("def price(): return «500¦50000»", "total = price()", "total"),
         ("RULES = [lambda: «500¦50000»]", "total = RULES[0]()", "total"),
-        ("def same(f): return lambda: f()\n@same\ndef price(): return «500¦50000»", "total = price()", "total"),
+        (
+            "def same(f): return lambda: f()\n@same\ndef price(): return «500¦50000»",
+            "total = price()",
+            "total",
+        ),
         ("PRICE = «500¦50000»", "total = PRICE", "total"),
         ("def price(): return «500¦50000»\nPRICE = price()", "total = PRICE", "total"),
         ("PRICES = {'a': [«500¦50000»]}", "total = PRICES['a'][0]", "total"),

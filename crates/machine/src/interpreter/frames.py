@@ -80,8 +80,11 @@ class _Frame:
     @property
     def f_lineno(self):
         # The library reads the lines of a whole stack at once, which would take quadratic time.
-        is_current = self._index >= 0 and _is_called_by_own_code() and self._is_among(now := _frames())
-        return (now if is_current else self._frames)[self._index][3]
+        if self._index < 0 or not _is_called_by_own_code():
+            return self._frames[self._index][3]
+        if not self._is_among(now := _frames()):
+            _unsupported("`f_lineno` of a frame that has ended")
+        return now[self._index][3]
 
     @property
     def f_locals(self):

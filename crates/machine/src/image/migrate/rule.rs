@@ -159,11 +159,10 @@ impl Rule<'_> {
                 }
                 (_, Some(class)) | (Kind::Class(class), _) => self.has_reached(class),
                 // The values of those that were there before are compared.
-                (Kind::Import(_) | Kind::Assignment, _) => {
-match edit.old {
- None => stores.iter().any(|it| self.has_read(edit, it)),
- Some(_) => self.has_run_a_lambda_of(edit) }
-                }
+                (Kind::Import(_) | Kind::Assignment, _) => match edit.old {
+                    None => stores.iter().any(|it| self.has_read(edit, it)),
+                    Some(_) => self.has_run_a_lambda_of(edit),
+                },
                 (Kind::MethodCall(_) | Kind::Try | Kind::Other, _) => true,
             }
     }
