@@ -23,7 +23,7 @@ def _list_sort(target, key, reverse):
     global _sorting
     items = target.copy()
     target.clear()
-    _sorting = state = [target, _sorting, False]
+    _sorting = [target, _sorting, False]
     try:
         keys = items if key is None else [key(item) for item in items]
         try:
@@ -32,12 +32,22 @@ def _list_sort(target, key, reverse):
             if len(items) >= 64:
                 _unsupported(f"the order that `sort` leaves 64 or more items in after {error!r}")
             raise
-        was_changed = state[2] or len(target) > 0
+        was_changed = len(target) > 0
     finally:
-        _sorting = state[1]
+        was_emptied = _end_sort(target)
         target[:] = items
-    if was_changed:
+    if was_changed or was_emptied:
         raise ValueError("list modified during sort")
+
+
+def _end_sort(target):
+    # An inner agent may have left in the middle of a later sort.
+    global _sorting
+    while _sorting is not None:
+        latest, _sorting, was_emptied = _sorting
+        if latest is target:
+            return was_emptied
+    return False
 
 
 def _sorted_by_program(items, keys, reverse):
