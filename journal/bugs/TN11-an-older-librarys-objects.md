@@ -8,6 +8,8 @@
 
 **Fix:** A class of the library may have a method `_convert__`, which the translation runs on such an instance. Contexts, tokens, compressors, buffered and text streams, and XML elements have one.
 
+The converters were later deleted, and such agents are refused new code ([entry 825](../decisions/825-counting-edits.md)).
+
 **Test:** `its_agents_take_new_code_inside_its_library_and_with_its_objects` in `crates/cli/tests/cluster/rolling/from_its_library.rs`.
 
 **Cost:** The library keeps these methods for stored agents. An XML parser and an unfinished `Element.iter()` are not converted.

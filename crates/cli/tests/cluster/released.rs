@@ -290,10 +290,12 @@ fn held_agents_take_new_code_inside_their_library_and_with_its_objects() {
         for (batch, source) in facts["sources"].as_object().unwrap() {
             cluster.write("job.py", &source.as_str().unwrap().replace("// 0", "// 1"));
             let retry = cluster.run(&["retry", batch, "--code", "job.py"], "");
-            // See docs/known-issues.md.
-            if (release, batch.as_str()) == (SECOND, "walk") {
-                assert!(retry.status != Some(0), "{retry:?}");
-                assert!(format!("{retry:?}").contains("in `Element.iter`"), "{retry:?}");
+            // The others have a loop or an object of a library that today's builds differently.
+            if release == SECOND && !["limit", "late", "method", "travel"].contains(&&**batch) {
+                retry.fails(1, "retry it without --code");
+                cluster.run(&["retry", batch], "").succeeds();
+                let outcome = cluster.outcomes(batch).remove(0);
+                assert_eq!(outcome["error"]["type"], "ZeroDivisionError", "{batch}");
                 continue;
             }
             retry.succeeds();
