@@ -191,7 +191,7 @@ def late_retry():
             wait_until(lambda: "ValueError" in site.attempt("inspect", "b", launch).stdout, "the launch is held")
 
         def retry(release):
-            request = {"program": upload(release), "once": release}
+            request = {"program": upload(release), "keep_values": True, "once": release}
             return json.loads(ask(site, "n0", "POST", "/v1/batches/b/retry", request)[1])["retried"]
 
         (program := site.folder / "job.py").write_text(STUMBLER.format(1))

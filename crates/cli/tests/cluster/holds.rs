@@ -102,8 +102,8 @@ fn corrected_code_has_every_effect_once_while_a_node_is_killed() {
         .fails(1, "in `main` (job.py, line 8)");
     assert!(refusal.stderr.contains("a982") && with_status(&cluster, "held").len() == 100);
     cluster.write("fixed.py", &TOURER.replace("1 // (", "1 or ("));
-    let retry =
-        crate::harness::Running::start(&mut cluster.command(&["retry", "b", "--code", "fixed.py"]));
+    let retry = ["retry", "b", "--code", "fixed.py", "--keep-values"];
+    let retry = crate::harness::Running::start(&mut cluster.command(&retry));
     cluster.kill_nodes([0]);
     assert_eq!(retry.finish().succeeds().stdout, "100 launches retried\n");
     cluster.cut_power();

@@ -293,9 +293,10 @@ fn held_agents_take_new_code_inside_their_library_and_with_its_objects() {
             // The others have a loop or an object of a library that today's builds differently.
             if release == SECOND && !["limit", "late", "method", "travel"].contains(&&**batch) {
                 retry.fails(1, "retry it without --code");
+                let error = || cluster.outcomes(batch)[0]["error"]["message"].clone();
+                let before = error();
                 cluster.run(&["retry", batch], "").succeeds();
-                let outcome = cluster.outcomes(batch).remove(0);
-                assert_eq!(outcome["error"]["type"], "ZeroDivisionError", "{batch}");
+                assert!(before.is_string() && error() == before, "{batch}");
                 continue;
             }
             retry.succeeds();
