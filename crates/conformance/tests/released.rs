@@ -15,8 +15,15 @@ use waypoint_machine::{Budget, Machine, Output, Stop};
 
 /// Globals of the prelude that Rust names, and that some release lacks. List one here only once Rust
 /// does without it for a program whose prelude has none.
-const OPTIONAL_PRELUDE_NAMES: &[&str] =
-    &["_Cancelled", "_Lent", "_collect_cycles", "_needs_init", "_until_collection"];
+const OPTIONAL_PRELUDE_NAMES: &[&str] = &[
+    "_Cancelled",
+    "_Lent",
+    "_collect_cycles",
+    "_has_lost_a_payload",
+    "_needs_init",
+    "_sorting",
+    "_until_collection",
+];
 
 fn main() -> ExitCode {
     let mut trials = Vec::new();
