@@ -4,6 +4,9 @@
 //! left out still has a map of the abandoned history, often with a higher version. So a map lists its latest
 //! *milestones*: every edit but the coordinator's moves of slots, which are too many. Two maps have *parted* if they
 //! disagree about a milestone that each would have to list.
+//!
+//! Each process that comes to lead the metadata group commits a milestone. So a cluster that goes on from old disks
+//! parts from the abandoned history at once, whether or not its operator edits the map.
 
 use serde::{Deserialize, Serialize};
 use waypoint_place::VERSION_14;
@@ -49,17 +52,38 @@ impl Milestones {
     }
 }
 
+fn signature_of(Incarnation([a, b, c, d, ..]): Incarnation) -> u32 {
+    u32::from_le_bytes([a, b, c, d])
+}
+
 impl ClusterMap {
+    /// Whether this process must commit a milestone if it leads the metadata group. A lone replica does not, because
+    /// an old image of it must stay behind the cluster that has grown from it.
+    pub fn lacks_milestone_by(&self, author: Incarnation) -> bool {
+        self.cluster_version >= VERSION_14
+            && self.metadata_replicas.len() > 1
+            && self.milestones.others.iter().all(|it| it.author != signature_of(author))
+    }
+
+    /// Whether the metadata group has been founded again since the other map.
+    pub fn has_refounded(&self, other: &ClusterMap) -> bool {
+        self.slot_assignment(METADATA_GROUP).founded > other.slot_assignment(METADATA_GROUP).founded
+    }
+
+    /// Whether this map still lists every milestone that its history has had since the other's version.
+    pub fn reaches_back_to(&self, other: &ClusterMap) -> bool {
+        self.milestones.complete_from() <= other.version
+    }
+
     /// Records the edit that has made this map from `base`, if it is a milestone.
     pub fn note_milestone(&mut self, base: &ClusterMap, edit: &Edit, author: Incarnation) {
         if self.cluster_version < VERSION_14 || matches!(edit, Edit::Arrange(_) | Edit::Overtake(_))
         {
             return;
         }
-        let [a, b, c, d, ..] = author.0;
         let milestone = Milestone {
             version: self.version,
-            author: u32::from_le_bytes([a, b, c, d]),
+            author: signature_of(author),
             nodes_before: base.nodes.len() as u32,
             places_before: base.places.len() as u32,
         };
@@ -161,6 +185,15 @@ mod tests {
             assert_eq!(map.nodes_at_parting_from(newest), None);
             assert!(!map.has_namesake_in(newest, N3));
         }
+    }
+
+    #[test]
+    fn each_process_owes_one_milestone_unless_the_group_has_one_replica() {
+        let [one, other] = [1, 2].map(|it| Incarnation([it; 8]));
+        let marked = edited(&first(), 1, 1);
+        assert!(first().lacks_milestone_by(one));
+        assert!(!marked.lacks_milestone_by(one) && marked.lacks_milestone_by(other));
+        assert!(!ClusterMap::new(vec![entry(0)], 1, 1).lacks_milestone_by(one));
     }
 
     #[test]

@@ -1,16 +1,18 @@
 //! Whether to believe a newer map that another node offers. It may be *foreign*: from a history that the cluster
 //! has abandoned, by going on from old disks (see `waypoint_map`'s module `milestones`).
 //!
-//! A map that continues this node's own, from a node that it knows, is believed at once. There are two other cases.
+//! - **The maps have parted.** Such a map is adopted only from the metadata group itself. A sender that was added since
+//!   is refused. Otherwise this node's own map may be the abandoned one, so it asks the group. If the group's map stands,
+//!   and has a slot for every replica of the other history, the group raises its version past the sender's. The sender
+//!   then adopts it, and rejoins with its data.
+//! - **The map continues this node's own, and comes from a *witness*:** a node that both maps list. It is believed. If it is
+//!   too far ahead for its milestones to show a parting, only the metadata group's replicas are witnesses.
+//! - **It comes from another node.** This node may have been away while the cluster grew, or the whole cluster may have
+//!   just been put back. So it has the metadata group outdate its map. That does nothing if the group has moved on. If it has
+//!   not, the edit is a milestone, from which every node can tell for good that the two have parted. Only if the
+//!   offered map has no witness left in service is it believed without that.
 //!
-//! - **The maps have parted.** A sender that was added since is refused. Otherwise this node's own map may be the
-//!   abandoned one, so it asks the metadata group. If the group's map stands, and has a slot for every replica of the other
-//!   history, the group raises its version past the sender's. The sender then adopts it, and rejoins with its data.
-//! - **The sender is a stranger.** This node may have been away while the cluster grew, or the whole cluster may have
-//!   been put back. So it has the metadata group outdate its map. That does nothing if the group has moved on. If it has
-//!   not, the edit is a milestone, from which every node can tell for good that the two have parted.
-//!
-//! If the group does not answer, it may have moved to nodes that only the offered map lists, so that is believed.
+//! No silence of the group, however long, makes a map true.
 //!
 //! A node that leaves an abandoned history first sets aside its replicas of the places that only that history has.
 
@@ -20,16 +22,19 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use waypoint_map::{ClusterMap, Edit, METADATA_GROUP, NodeId};
-use waypoint_place::{Moment, PlaceId, VERSION_14};
+use waypoint_place::{PlaceId, Reply};
 
 use super::Node;
 use crate::interface::Output;
+use crate::packet::Item;
 
 #[derive(Default)]
 pub struct ForeignMaps {
     /// The version that each node offered when it was last refused.
     refused: BTreeMap<NodeId, u64>,
     doubt: Option<Doubt>,
+    /// See [`ClusterMap::lacks_milestone_by`].
+    pub owes_milestone: bool,
     /// The highest refused version whose nodes can rejoin once the map has passed it.
     to_overtake: Option<u64>,
     /// The node's places that a newer map lacks, and whether each has been set aside.
@@ -40,12 +45,21 @@ impl ForeignMaps {
     pub fn note_set_aside(&mut self, place: PlaceId) {
         self.abandoned.entry(place).and_modify(|is_done| *is_done = true);
     }
+
+    /// Whether the item may lead to the metadata group's answer, or be that. It cannot wait for the map that is in doubt.
+    pub fn awaits(&self, item: &Item) -> bool {
+        use Item::{Leader, Reply as Answer};
+        self.doubt.is_some()
+            && matches!(
+                item,
+                Leader { place: METADATA_GROUP, .. } | Answer { reply: Reply::Published(_), .. }
+            )
+    }
 }
 
 /// The metadata group has been asked, because of an offered map.
 struct Doubt {
     offered_version: u64,
-    asked_at: Moment,
     /// Whether the group has answered with an older map. Any true map has been committed, so this one is not.
     is_refuted: bool,
 }
@@ -57,9 +71,15 @@ impl Node {
             return;
         };
         let parting = own.nodes_at_parting_from(&offered);
-        let shared_nodes = parting.unwrap_or(own.nodes.len() as u32);
-        let is_shared = from.0 < shared_nodes;
-        if (parting.is_none() && is_shared) || !self.may_doubt(&offered, shared_nodes) {
+        let is_shared = from.0 < parting.unwrap_or(own.nodes.len() as u32);
+        // A lone replica would vouch for whatever its disk holds.
+        let has_no_group = own.is_placeholder() || own.metadata_replicas.len() == 1;
+        let is_believed = match parting {
+            // A group that is founded again may rightly leave some versions behind.
+            Some(_) => is_shared && self.topology.is_metadata_group_lost,
+            None => !self.awaits_a_witness(from, &offered),
+        };
+        if has_no_group || is_believed {
             return self.handle_map(bytes);
         }
         let doubt = self.foreign_maps.doubt.as_ref();
@@ -77,39 +97,32 @@ impl Node {
             }
             return;
         }
-        let patience = self.settings.introduction_interval;
-        match doubt.filter(|_| !is_refuted) {
-            Some(it) if self.now.moment.since(it.asked_at) >= patience => self.handle_map(bytes),
-            Some(_) => {}
-            None => {
-                let (offered_version, asked_at) = (offered.version, self.now.moment);
-                self.foreign_maps.doubt =
-                    Some(Doubt { offered_version, asked_at, is_refuted: false });
-                // A known node that has a newer map is about to supply it.
-                let must_part = parting.is_none() && !self.gossip.has_heard_of_a_newer_map();
-                self.begin_edit(
-                    if must_part { Edit::Outdate(own.version) } else { Edit::Nothing },
-                    None,
-                );
-            }
+        if doubt.is_none() || is_refuted {
+            self.foreign_maps.doubt =
+                Some(Doubt { offered_version: offered.version, is_refuted: false });
+            // A known node that has a newer map is about to supply it.
+            let must_part =
+                parting.is_none() && (is_shared || !self.gossip.has_heard_of_a_newer_map());
+            self.begin_edit(
+                if must_part { Edit::Outdate(own.version) } else { Edit::Nothing },
+                None,
+            );
         }
     }
 
-    /// To refuse a true map is worse than to take a foreign one. So a node doubts only where another that both
-    /// histories share could put it right.
-    fn may_doubt(&self, offered: &ClusterMap, shared_nodes: u32) -> bool {
+    /// For a map that has not parted from this node's own.
+    fn awaits_a_witness(&self, from: NodeId, offered: &ClusterMap) -> bool {
         let own = &self.topology.map;
-        let can_tell = |node: NodeId| {
-            node != self.me && offered.membership(node).stays() && !offered.down.contains(&node)
+        let witnesses = match offered.reaches_back_to(own) {
+            true => Vec::from_iter(own.node_ids()),
+            false => own.metadata_replicas.to_vec(),
         };
-        // A metadata group that is founded again may rightly leave some versions behind.
-        let founded = |map: &ClusterMap| map.slot_assignment(METADATA_GROUP).founded;
-        !own.is_placeholder()
-            // A lone replica would vouch for whatever its disk holds.
-            && own.metadata_replicas.len() > 1
-            && own.cluster_version >= VERSION_14
-            && founded(offered) <= founded(own)
-            && (0..shared_nodes).map(NodeId).any(can_tell)
+        let is_in_service = |node: &NodeId| {
+            *node != self.me && offered.membership(*node).stays() && !offered.down.contains(node)
+        };
+        !witnesses.contains(&from)
+            && !offered.has_refounded(own)
+            && witnesses.iter().any(is_in_service)
     }
 
     /// Call this when the metadata group has answered an edit of the node's own, and its map has been adopted.
@@ -152,7 +165,14 @@ impl Node {
             .map(Edit::Overtake)
     }
 
-    /// Call this whenever the node adopts a map.
+    /// The edit by which a new leader of the metadata group parts from any history that has been abandoned.
+    pub(super) fn parting_edit(&self) -> Option<Edit> {
+        let is_due = self.foreign_maps.owes_milestone
+            && self.scheduler.led().contains(&METADATA_GROUP.into());
+        is_due.then(|| Edit::Outdate(self.topology.map.version))
+    }
+
+    /// Call this whenever the node adopts a map, or the metadata group refuses an edit of the node's own.
     pub(super) fn forget_doubt(&mut self) {
         self.foreign_maps.doubt = None;
     }

@@ -101,6 +101,66 @@ fn a_restored_cluster_that_has_not_changed_its_map_refuses_that_of_a_later_machi
     );
 }
 
+/// n3 calls while only n0 is up, so that the metadata group cannot answer.
+fn call_during_an_outage(added: u32, abandoned: impl AsyncFn(&Sim) -> Checked) {
+    run(
+        || cluster(3, 4),
+        async |sim| {
+            restore_to_before(sim, abandoned(sim)).await?;
+            let later = Vec::from_iter((3..3 + added).map(NodeId));
+            later.iter().for_each(|node| sim.world().host(*node).disk.is_bad = true);
+            sim.sleep(SECOND).await;
+            let (version, before) = (sim.map().version, write(sim, PLACE).await);
+            [N1, N2].into_iter().try_for_each(|node| sim.world().stop(node, Stop::Killed))?;
+            later.iter().try_for_each(|node| sim.world().start(*node))?;
+            require!(status(sim, N3).map_version > version, "the abandoned history is too short");
+            sim.sleep(60 * SECOND).await;
+            require!(status(sim, N0).map_version == version, "n0 has the abandoned map");
+            later.iter().try_for_each(|node| sim.world().stop(*node, Stop::Killed))?;
+            [N1, N2].into_iter().try_for_each(|node| sim.world().start(node))?;
+            require!(write(sim, PLACE).await > before, "a write was lost");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_later_machine_is_refused_however_long_the_metadata_group_is_silent() {
+    call_during_an_outage(1, async |sim| grow_by(sim, 1).await);
+}
+
+#[test]
+fn later_machines_are_refused_although_their_history_has_replaced_the_others() {
+    call_during_an_outage(3, async |sim| {
+        grow_by(sim, 2).await?;
+        edit(sim, Edit::DrainNode(N1)).await?;
+        wait_until_arranged(sim).await?;
+        grow_by(sim, 1).await?;
+        edit(sim, Edit::DrainNode(N2)).await?;
+        wait_until_arranged(sim).await
+    });
+}
+
+#[test]
+fn a_node_of_the_abandoned_history_takes_the_map_from_the_group_although_its_answers_are_early() {
+    run(
+        || cluster(4, 1),
+        async |sim| {
+            let has_newest = || status(sim, N3).map_version == sim.map().version;
+            let forgotten = async {
+                grant_token(sim, 2).await?;
+                wait_until(sim, "n3 has the edit", has_newest).await
+            };
+            restore_to_before(sim, forgotten).await?;
+            for number in 3..9 {
+                grant_token(sim, number).await?;
+            }
+            sim.world().start(N3)?;
+            wait_until(sim, "n3 has the true map", has_newest).await
+        },
+    );
+}
+
 #[test]
 fn a_node_that_is_added_again_after_a_restore_starts_only_without_its_namesakes_data() {
     run(
