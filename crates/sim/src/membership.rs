@@ -85,6 +85,12 @@ async fn check_that_n0_is_waited_for(sim: &Sim, client: &mut Client<'_>, session
     Ok(())
 }
 
+/// Each new leader of the metadata group adds a milestone, in an edit that changes nothing else.
+pub fn has_only_more_milestones(map: &ClusterMap, earlier: &ClusterMap) -> bool {
+    let (version, milestones) = (map.version, map.milestones.clone());
+    *map == ClusterMap { version, milestones, ..earlier.clone() }
+}
+
 #[test]
 fn two_nodes_that_are_paused_while_they_leave_cost_only_time() {
     for edit in [Edit::DrainNode, Edit::PresumeDead] {

@@ -11,7 +11,9 @@ use waypoint_place::{Command, Once, PlaceId, Reply};
 use crate::check::{Checked, require};
 use crate::clients::Client;
 use crate::faults::restart;
-use crate::membership::{leave_a_write_on_n0_alone, open_session, run_with};
+use crate::membership::{
+    has_only_more_milestones, leave_a_write_on_n0_alone, open_session, run_with,
+};
 use crate::scenario::{ROOMY, Scenario, node_entry};
 use crate::sim::Sim;
 use crate::world::Stop;
@@ -51,7 +53,7 @@ fn a_node_that_stays_down_is_replaced_and_gets_replicas_again_whatever_disk_it_c
             let (before, stopped_at) = (sim.map(), sim.now());
             sim.world().stop(N0, Stop::PowerLost)?;
             sim.sleep(REPLACE_AFTER).await;
-            require!(sim.map() == before, "the map changed too soon");
+            require!(has_only_more_milestones(&sim.map(), &before), "the map changed too soon");
             wait_until_replaced(sim, N0).await;
             require!(sim.now() < stopped_at + REPLACE_AFTER + 5 * SECOND, "it took too long");
 

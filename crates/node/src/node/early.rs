@@ -60,7 +60,8 @@ impl Node {
         if !self.is_early(&packet) {
             return Some(packet);
         }
-        for item in packet.items.extract_if(.., |item| matches!(item, Item::Map(_))) {
+        let brings_map = |it: &mut Item| matches!(it, Item::Map(_)) || self.foreign_maps.awaits(it);
+        for item in Vec::from_iter(packet.items.extract_if(.., brings_map)) {
             self.handle_item(from, item);
         }
         if !self.is_early(&packet) {

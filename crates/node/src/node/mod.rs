@@ -267,6 +267,7 @@ impl Node {
     fn spread_topology(&mut self) {
         let map = &self.topology.map;
         self.tasks.has_coordinator_work = Coordinator::has_work(map);
+        self.foreign_maps.owes_milestone = map.lacks_milestone_by(self.peers.incarnation());
         self.router.adopt(map);
         self.load.nodes = self.topology.members().count();
         self.peers.adopt(&self.topology);

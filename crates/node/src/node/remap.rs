@@ -109,7 +109,7 @@ impl Node {
                 _ => {}
             }
         }
-        self.begin_own_edit(self.overtaking_edit());
+        self.begin_own_edit(self.overtaking_edit().or(self.parting_edit()));
         self.confirm_map_after_start();
         if self.freshness.poll_ping(self.now.moment) {
             self.start_task(Task::ConfirmMap, METADATA_GROUP, Command::Ping);
@@ -176,10 +176,14 @@ impl Node {
     fn continue_edit(&mut self, edit: Edit, client: Option<RequestId>, reply: Option<Reply>) {
         let response = match reply {
             Some(Reply::Published(current)) if self.handle_document(&current) => {
-                // This node's own map is newer only if the group is new, or has moved on meanwhile.
+                // This node's own map is newer if the group is new, has moved on meanwhile, or has gone back.
+                let own = &self.topology.map;
                 let published = ClusterMap::decode(&current.bytes).map(Arc::new);
-                let published = published.filter(|it| it.version >= self.topology.map.version);
-                let base = published.unwrap_or_else(|| self.topology.map.clone());
+                let published = published.filter(|it| {
+                    it.version >= own.version
+                        || (it.nodes_at_parting_from(own).is_some() && !own.has_refounded(it))
+                });
+                let base = published.unwrap_or_else(|| own.clone());
                 match base.edited(&edit) {
                     Ok(Some(mut next)) => {
                         next.note_milestone(&base, &edit, self.peers.incarnation());
@@ -197,8 +201,9 @@ impl Node {
             }
             _ => Response::Reply(Reply::Rejected(waypoint_place::Rejection::Busy)),
         };
-        if let Some(client) = client {
-            self.outputs.respond(client, response);
+        match client {
+            Some(client) => self.outputs.respond(client, response),
+            None => self.forget_doubt(),
         }
     }
 

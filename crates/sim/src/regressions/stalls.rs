@@ -4,6 +4,7 @@ use futures_util::future::join;
 use waypoint_node::{Lane, METADATA_GROUP, Membership, Node, Request, Response, Settings, Stage};
 
 use super::*;
+use crate::membership::has_only_more_milestones;
 use crate::world::Stop;
 
 fn with_settings(scenario: Scenario, settings: Settings) -> Scenario {
@@ -48,9 +49,10 @@ fn a_dead_node_of_the_metadata_group_is_replaced_while_the_others_keep_restartin
             sim.world().stop(dead, Stop::PowerLost)?;
             sim.sleep(5 * SECOND).await;
             restart(sim, &[a, b])?;
-            let mut version = sim.map().version;
+            let mut map = sim.map();
             while sim.map().groups_at(dead).next().is_some() {
-                if std::mem::replace(&mut version, sim.map().version) != version {
+                let earlier = std::mem::replace(&mut map, sim.map());
+                if map.version != earlier.version && !has_only_more_milestones(&map, &earlier) {
                     restart(sim, &[a, b])?;
                 }
                 sim.sleep(SECOND / 1000).await;
