@@ -5,10 +5,12 @@ import json
 import os
 import shutil
 import sys
+import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
 
+from clients import ask
 from disks import MB, SmallDisks, run
 from harness import from_lines, main, require, succeeded, to_lines, wait_until, waypoint
 from old_disks import Site
@@ -65,6 +67,14 @@ class Machines(Site):
         wait_until(lambda: places in self.attempt("place", "accept-loss").stderr, f"the halt of {places}", 60)
 
 
+def write_over(site, folders, copies):
+    for name in folders:
+        for path in (site.folder / name).rglob("*"):
+            if path.is_file() and not (copies / path.relative_to(site.folder)).exists():
+                path.unlink()
+        run("cp", "-aT", copies / name, site.folder / name)
+
+
 def put_back_in_place(nodes):
     """A copy of running nodes is written over their files, as `cp -a` does, after they have stopped."""
     with Machines(nodes, 1) as site:
@@ -76,14 +86,31 @@ def put_back_in_place(nodes):
         site.kill("n2")
         site.load("inventory", [("depot-0", "late", 1)], timeout_s=60)
         site.stop(*site.nodes)
-        for name in folders:
-            for path in (site.folder / name).rglob("*"):
-                if path.is_file() and not (copies / path.relative_to(site.folder)).exists():
-                    path.unlink()
-            run("cp", "-aT", copies / name, site.folder / name)
+        write_over(site, folders, copies)
         site.reboot(*site.nodes)
         site.await_halt()
         return "the place halts"
+
+
+def put_back_behind_the_bookmark():
+    """The only node is killed just after a write, so no file shows that a copy was written over its own."""
+    with Machines(1, 1) as site:
+        folders, copies = site.folders_of(site.nodes), site.folder / "copies"
+        copies.mkdir()
+        site.load("inventory", [("depot-0", "early", 1)])
+        time.sleep(2)
+        site.pause("n0")
+        run("cp", "-a", *(site.folder / name for name in folders), copies)
+        site.resume("n0")
+        status, text = ask(site, "n0", "PUT", "/v1/places/depot-0/tables/inventory/late", "1")
+        site.kill("n0")
+        require(status == 200, f"the write gave {text}")
+        write_over(site, folders, copies)
+        site.restart("n0")
+        site.await_halt()
+        site.go_on_from_the_copies()
+        require(site.dump("inventory") == {("depot-0", "early"): 1}, "it does not go on from the copy")
+        return "the place halts until the loss is accepted"
 
 
 def cold_copies_beside_a_later_disk():
@@ -243,6 +270,7 @@ def dropped_tables_do_not_fit():
 CASES = {
     "put-back-in-place": lambda: put_back_in_place(3),
     "only-node-put-back-in-place": lambda: put_back_in_place(1),
+    "put-back-behind-the-bookmark": put_back_behind_the_bookmark,
     "cold-copies-beside-a-later-disk": cold_copies_beside_a_later_disk,
     "cold-copies-behind-their-bookmarks": cold_copies_behind_their_bookmarks,
     "stopped-cluster-moves": lambda: stopped_cluster_moves(3),

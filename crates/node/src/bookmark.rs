@@ -3,7 +3,7 @@
 //! Nothing on a disk can show that, because it would be rolled back with the rest. So each batch of writes
 //! stores its own number, and once it is synced the host keeps that number in the kernel's memory, before the
 //! node acts on the sync. That copy outlives the process, but not a reboot. A disk that has reached it has
-//! everything that the node ever promised.
+//! everything that the node ever promised. A disk of the same run that has not reached it has lost some of that.
 //!
 //! The disk also lists the replicas that had recovered. Those are then *intact*. They still ask their peers
 //! (`recovery.rs`), but do without the answer of one that is dead.
@@ -93,6 +93,18 @@ impl IntactGroups {
 }
 
 impl Stored {
+    /// A bookmark of the disk's own run that is ahead of it proves a loss, however old the bookmark is. A watermark that does not
+    /// show the loss has gone back too, and so cannot say how much is missing.
+    pub fn judge_by_bookmark(&mut self, kept: Option<Bookmark>) {
+        let found = read::<Bookmark>(self, BlobKey::Bookmark);
+        let is_ahead = |kept: Bookmark| {
+            found.is_some_and(|it| it.run == kept.run) && reached(self, kept).is_none()
+        };
+        if kept.is_some_and(is_ahead) && self.watermark_that_shows_a_loss().is_none() {
+            self.watermark = Some(self.watermark.take().unwrap_or_default().into_copy());
+        }
+    }
+
     /// Files that are copies have lost nothing if they have reached the bookmark. They count as
     /// [moved](crate::provenance::MOVED) if a clean stop sealed them, and nothing here shows that the node went further.
     pub fn judge_copy(&mut self, is_sealed: bool, any_bookmark: Option<Bookmark>) {

@@ -8,9 +8,14 @@
 //! - that process ran a moment ago. An idle node renews its bookmark every second.
 //!
 //! If the node has run on another machine within that moment, its neighbours notice (`node/src/node/lineage.rs`).
+//!
+//! Any other bookmark can still show that a disk is *old*. So the file names the node's data directory, and is
+//! deleted only once that is gone.
 
+use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File, Metadata};
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -23,10 +28,14 @@ use crate::watermark::RunId;
 /// Long enough to restart a process, and short for moving a node to another machine and back.
 const AGE_MAX: Duration = Duration::from_secs(120);
 const PRIVATE: u32 = 0o700;
+/// Where the path of the data directory begins, well beyond the longest bookmark.
+const PATH_OFFSET: usize = 128;
 
 pub struct BookmarkFile {
     /// `None` if the bookmark cannot be kept.
     file: Option<(PathBuf, File)>,
+    /// It goes with the first bookmark, since an earlier write would make an old bookmark look recent.
+    unwritten_data_path: Option<PathBuf>,
     run: RunId,
     found: Found,
 }
@@ -35,23 +44,37 @@ pub struct BookmarkFile {
 #[derive(Clone, Copy, Default)]
 pub struct Found {
     pub trusted: Option<Bookmark>,
-    /// Even one that cannot vouch for a disk shows that copied files are old, if they have not reached it.
+    /// Even one that cannot vouch for a disk can show that it is old.
     pub any: Option<Bookmark>,
 }
 
 impl BookmarkFile {
     /// `last_run` is the process that last wrote the watermark, if that was since the machine booted.
-    pub fn open(root: &Path, name: &str, last_run: Option<RunId>, run: RunId) -> BookmarkFile {
-        let open = || {
-            let path = private_directory(root)?.join(name);
+    pub fn open(
+        root: &Path,
+        (name, data): (&str, &Path),
+        last_run: Option<RunId>,
+        run: RunId,
+    ) -> BookmarkFile {
+        let mut found = Found::default();
+        let mut open = || {
+            let directory = private_directory(root)?;
+            let path = directory.join(name);
             let file = File::options().write(true).create(true).truncate(false).open(&path)?;
-            Ok((path, file))
+            let (bytes, is_recent) = (fs::read(&path)?, !has_expired(&file.metadata()?));
+            let trusted = last_run.filter(|_| is_recent).and_then(|run| decode(&bytes, run));
+            found = Found { trusted, any: postcard::from_bytes(&bytes).ok() };
+            tidy(&directory, &path);
+            Ok((path, file, std::path::absolute(data)?))
         };
-        let file = open().inspect_err(|error| warn(root, error)).ok();
-        let bytes = file.as_ref().and_then(|(path, _)| fs::read(path).ok()).unwrap_or_default();
-        let trusted = last_run.and_then(|run| decode(&bytes, run));
-        let found = Found { trusted, any: postcard::from_bytes(&bytes).ok() };
-        BookmarkFile { file, run, found }
+        let (file, data) = match open() {
+            Ok((path, file, data)) => (Some((path, file)), Some(data)),
+            Err(error) => {
+                warn(root, &error);
+                (None, None)
+            }
+        };
+        BookmarkFile { file, unwritten_data_path: data, run, found }
     }
 
     pub fn found(&self) -> Found {
@@ -63,6 +86,10 @@ impl BookmarkFile {
         let Some((path, file)) = &self.file else { return Ok(()) };
         let mut bytes = postcard::to_stdvec(&bookmark).expect("writing to a vector cannot fail");
         bytes.extend(checksum(&bytes, self.run));
+        if let Some(data) = self.unwritten_data_path.take() {
+            bytes.resize(PATH_OFFSET, 0);
+            bytes.extend(data.as_os_str().as_bytes().iter().chain(&[0]));
+        }
         let Err(error) = file.write_all_at(&bytes, 0) else { return Ok(()) };
         warn(path, &error);
         self.discard()
@@ -73,7 +100,7 @@ impl BookmarkFile {
     }
 }
 
-/// Makes this user's directory, and deletes the bookmarks in it that have expired, whichever cluster left them.
+/// Makes this user's directory.
 fn private_directory(root: &Path) -> io::Result<PathBuf> {
     let user = rustix::process::geteuid().as_raw();
     let path = root.join(format!("waypoint-{user}"));
@@ -82,15 +109,22 @@ fn private_directory(root: &Path) -> io::Result<PathBuf> {
     if !found.is_dir() || found.uid() != user || found.mode() & 0o777 != PRIVATE {
         return Err(io::Error::other(format!("{} is not this user's alone", path.display())));
     }
-    for entry in fs::read_dir(&path)?.flatten() {
-        if entry.metadata().is_ok_and(|it| has_expired(&it)) {
-            match fs::remove_file(entry.path()) {
-                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-                _ => {}
-            }
+    Ok(path)
+}
+
+/// Deletes the expired bookmarks of other nodes whose data directories are gone, whichever cluster left them.
+fn tidy(directory: &Path, own: &Path) {
+    let has_data = |file: &Path| {
+        let bytes = fs::read(file).unwrap_or_default();
+        let data = bytes.get(PATH_OFFSET..).and_then(|it| it.split(|byte| *byte == 0).next());
+        data.is_some_and(|it| Path::new(OsStr::from_bytes(it)).try_exists().unwrap_or(true))
+    };
+    for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
+        let path = entry.path();
+        if path != own && entry.metadata().is_ok_and(|it| has_expired(&it)) && !has_data(&path) {
+            let _ = fs::remove_file(path);
         }
     }
-    Ok(path)
 }
 
 fn has_expired(file: &Metadata) -> bool {
@@ -127,14 +161,19 @@ mod tests {
     /// Run 1 of the node "a" has left a bookmark at the path.
     fn machine() -> (tempfile::TempDir, PathBuf) {
         let root = tempfile::tempdir().unwrap();
-        let mut file = BookmarkFile::open(root.path(), "a", None, RunId(1));
+        let mut file =
+            BookmarkFile::open(root.path(), ("a", &root.path().join("data")), None, RunId(1));
         file.keep(postcard::from_bytes(&[7; 32]).unwrap()).unwrap();
         assert!(is_found(root.path(), "a", Some(1)));
         (root, file.file.unwrap().0)
     }
 
     fn is_found(root: &Path, name: &str, last_run: Option<u64>) -> bool {
-        BookmarkFile::open(root, name, last_run.map(RunId), RunId(9)).found().trusted.is_some()
+        find(root, name, last_run).trusted.is_some()
+    }
+
+    fn find(root: &Path, name: &str, last_run: Option<u64>) -> Found {
+        BookmarkFile::open(root, (name, root), last_run.map(RunId), RunId(9)).found()
     }
 
     #[test]
@@ -150,6 +189,20 @@ mod tests {
         let (root, path) = machine();
         File::open(path).unwrap().set_modified(SystemTime::now() - 2 * AGE_MAX).unwrap();
         assert!(!is_found(root.path(), "a", Some(1)));
+    }
+
+    #[test]
+    fn an_expired_bookmark_is_kept_as_evidence_for_as_long_as_its_data_directory() {
+        let (root, path) = machine();
+        fs::create_dir(root.path().join("data")).unwrap();
+        File::open(&path).unwrap().set_modified(SystemTime::now() - 2 * AGE_MAX).unwrap();
+        for name in ["b", "a", "a"] {
+            let found = find(root.path(), name, Some(1));
+            assert!(found.trusted.is_none() && found.any.is_some() == (name == "a"));
+        }
+        fs::remove_dir(root.path().join("data")).unwrap();
+        find(root.path(), "b", None);
+        assert!(!path.exists());
     }
 
     #[test]

@@ -92,6 +92,7 @@ fn start_from_log(
     // A log that has been set aside shows that the node has run, as well as the watermark does.
     stored.watermark = watermark.read().or(data.has_set_a_log_aside().then(Watermark::default));
     stored.bookmark = bookmark.trusted;
+    stored.judge_by_bookmark(bookmark.any);
     // No peer would correct a node that has a place's only copy.
     stored.judge_copy(watermark.is_sealed() && data.copies().are_elsewhere(), bookmark.any);
     watermark.begin(stored.watermark.clone(), Watermark::of(&stored));

@@ -183,8 +183,12 @@ fn assemble(
 ) -> Result<(Driver, NodeHandle, Api), ServeError> {
     let clock = Clock::start();
     let name = format!("{}.{id}", cluster.id());
-    let bookmark =
-        BookmarkFile::open(SHARED_MEMORY.as_ref(), &name, watermark.last_run(), watermark.run);
+    let bookmark = BookmarkFile::open(
+        SHARED_MEMORY.as_ref(),
+        (&name, data.path()),
+        watermark.last_run(),
+        watermark.run,
+    );
     let (log, store, node) = recover(
         &Settings { uptimes: Some(uptimes::read(data.path(), id, &clock)), ..settings.clone() },
         &Arc::new(cluster.map().clone()),

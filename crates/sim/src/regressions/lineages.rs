@@ -59,6 +59,32 @@ fn a_node_that_is_moved_back_to_its_old_disk_and_bookmark_waits_for_a_dead_peer(
 }
 
 #[test]
+fn disks_that_go_back_with_their_watermarks_halt_if_their_bookmarks_are_ahead() {
+    run(
+        || cluster(3, 1),
+        async |sim| {
+            write(sim, PLACE).await;
+            sim.sleep(SECOND).await;
+            sim.world().stop(N2, Stop::Killed)?;
+            let copies = [N0, N1].map(|node| {
+                let mut world = sim.world();
+                let disk = &world.host(node).disk;
+                (node, disk.durable.clone(), disk.watermark.clone())
+            });
+            write(sim, PLACE).await;
+            [N0, N1].into_iter().try_for_each(|node| sim.world().stop(node, Stop::Killed))?;
+            for (node, stored, watermark) in copies {
+                let mut world = sim.world();
+                let disk = &mut world.host(node).disk;
+                (disk.durable, disk.watermark, disk.is_bad) = (stored, watermark, true);
+            }
+            [N0, N1, N2].into_iter().try_for_each(|node| sim.world().start(node))?;
+            check_that_it_has_halted(sim, PLACE, N0, Halt::MayBeBehind).await
+        },
+    );
+}
+
+#[test]
 fn a_neighbour_with_an_old_or_empty_disk_still_catches_a_node_that_is_moved_back() {
     // Otherwise the old disk of n0 would show that n2 has begun a lineage, and n2 would wait for that reason.
     let make_n0_forget = async |sim: &Sim| {
