@@ -113,6 +113,10 @@ pub struct State {
     /// further. If nothing newer survives, it is one frame that holds the launch's `arguments` as JSON.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub stale: bool,
+    /// True if a `stale` state may also show a step that never took effect, because the only replica that had the step did not
+    /// know whether it was committed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unconfirmed: bool,
     /// Only in an inspection with `full`: whether `frames` has every frame and the whole of every variable.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub complete: Option<bool>,

@@ -178,13 +178,15 @@ pub(crate) struct Tail {
     /// The replica proposed these, and showed nobody an outcome from them. A later leader may have committed
     /// them, but may as well have replaced them.
     pub doubtful: Vec<Entry>,
+    /// The index up to which the replica knows that entries were committed.
+    pub commit: u64,
 }
 
 impl Tail {
     pub fn new(mut entries: Vec<Entry>, commit: u64, led_term: u64) -> Tail {
         let is_doubtful = |entry: &&Entry| entry.term == led_term && entry.index > commit;
         let count = entries.iter().rev().take_while(is_doubtful).count();
-        Tail { doubtful: entries.split_off(entries.len() - count), credible: entries }
+        Tail { doubtful: entries.split_off(entries.len() - count), credible: entries, commit }
     }
 }
 

@@ -224,6 +224,7 @@ function outputPanels(outcome) {
 
 function stateLabel({ error, state }) {
   const label = (text) => h("p.notice.warn.earlier", text);
+  if (state.unconfirmed) return label("The state below is unconfirmed. It may show a step that never took effect.");
   if (state.stale) return label("Below is the newest state that survives. The agent may have gone further.");
   return (
     DROPPING_ERRORS.includes(error.type) &&

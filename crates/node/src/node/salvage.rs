@@ -71,6 +71,8 @@ enum Wanted {
 /// What is left of one replica.
 struct Remains {
     state: State,
+    /// The state without the entries that may not have been committed, if there are any.
+    committed: Option<State>,
     /// That of its last credible entry, or the highest if all its entries are known to be committed.
     term: u64,
     is_set_aside: bool,
@@ -90,7 +92,7 @@ impl Salvage {
             let (term, state) = data.split_first_chunk()?;
             let (term, state) =
                 (u64::from_le_bytes(*term), VersionedState::decode(state).ok()?.into_current());
-            Some((place, Remains { state, term, is_set_aside: false }))
+            Some((place, Remains { state, committed: None, term, is_set_aside: false }))
         };
         Salvage { remains: blobs.iter().filter_map(decode).collect(), ..Salvage::default() }
     }
@@ -140,12 +142,19 @@ impl Node {
         let Some(state) = state.filter(|_| is_lost || drops_tables) else {
             return self.delete_group(group);
         };
-        let sure = state.with_records(tail.credible.iter().map(|entry| &entry.data));
+        let (known, likely) =
+            tail.credible.split_at(tail.credible.partition_point(|it| it.index <= tail.commit));
+        let committed = state.with_records(known.iter().map(|entry| &entry.data));
+        let sure = committed.clone().with_records(likely.iter().map(|entry| &entry.data));
         if is_lost {
             let later = sure.clone().with_records(tail.doubtful.iter().map(|entry| &entry.data));
             let state = sure.into_current().with_doubtful_records(later.into_current());
             let term = tail.credible.last().map_or(u64::MAX, |entry| entry.term);
-            self.salvage.remains.insert(place, Remains { state, term, is_set_aside: false });
+            let committed =
+                (likely.len() + tail.doubtful.len() > 0).then(|| committed.into_current());
+            self.salvage
+                .remains
+                .insert(place, Remains { state, committed, term, is_set_aside: false });
             self.salvage.stage = None;
         } else {
             self.salvage.retired.insert(place);
@@ -224,9 +233,14 @@ impl Node {
         while commands.is_empty()
             && let Some(((place, from), wanted)) = unread.pop_front()
         {
-            let Remains { state, term, .. } = &remains[&place];
-            let (mut round, next) =
-                state.salvage_round(&self.topology.directory, *term, &has_program, from);
+            let Remains { state, committed, term, .. } = &remains[&place];
+            let (mut round, next) = state.salvage_round(
+                committed.as_ref(),
+                &self.topology.directory,
+                *term,
+                &has_program,
+                from,
+            );
             match wanted {
                 Wanted::Everything => unread.extend(next.map(|next| ((place, next), wanted))),
                 Wanted::Only(batches) => round

@@ -16,6 +16,9 @@ use crate::common::sizes;
 use crate::common::version::Options;
 use crate::ids::{AgentId, Name, PlaceId};
 
+/// Ends the traceback of a report that [is unconfirmed](Report::is_unconfirmed). Every format can carry it there.
+const UNCONFIRMED: &str = "This state is unconfirmed: it may show a step that never took effect.\n";
+
 /// How a launch ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Outcome {
@@ -159,6 +162,23 @@ impl Report {
     /// Whether the agent may have got further than the state that is shown, at a place that was lost.
     pub fn may_be_stale(&self) -> bool {
         !self.failure.is_exception && self.failure.kind == Cancellation::PlaceLost.describe().0
+    }
+
+    /// Whether the state comes from a record that no surviving replica knew to be committed.
+    pub fn is_unconfirmed(&self) -> bool {
+        self.may_be_stale() && self.failure.traceback.ends_with(UNCONFIRMED)
+    }
+
+    /// A failure that is unconfirmed may not have happened, so it counts as a loss.
+    pub(crate) fn into_unconfirmed(mut self) -> Report {
+        if !self.may_be_stale() {
+            let (kind, message) = Cancellation::PlaceLost.describe();
+            self = Report::bare(kind, message, self.place).with_state_of(self);
+        }
+        if !self.is_unconfirmed() {
+            self.failure.traceback += UNCONFIRMED;
+        }
+        self
     }
 
     /// Shows the state in another report, but keeps this one's reason.

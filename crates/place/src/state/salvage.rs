@@ -78,7 +78,7 @@ impl State {
                     let running = sure.and_then(|it| it.whole_launch(&key));
                     let output = running.map(|it| it.output_from(0)).unwrap_or_default();
                     let outcome = Outcome {
-                        result: Err(report.into()),
+                        result: Err(report.into_unconfirmed().into()),
                         output,
                         after_gap_bytes: 0,
                         arrival: Vec::new(),
@@ -135,8 +135,14 @@ impl State {
                 }
             }
         }
+        let confirmed = parts.committed.map(|state| {
+            let all = state.last_states(is_lost).into_iter();
+            BTreeMap::from_iter(all.map(|(_, launch, it)| ((launch, it.agent, it.progress()), it)))
+        });
         for (home, launch, report) in self.last_states(is_lost) {
-            parts.add_report(home, launch, report);
+            let key = (launch, report.agent, report.progress());
+            let is_confirmed = confirmed.as_ref().is_none_or(|it| it.get(&key) == Some(&report));
+            parts.add_report(home, key.0, report, is_confirmed);
         }
         for (at, launch, agent, saved) in self.left_states().into_iter().filter(|it| is_lost(it.0))
         {

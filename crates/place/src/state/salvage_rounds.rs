@@ -6,6 +6,7 @@ use std::sync::Arc;
 use waypoint_machine::ProgramHash;
 
 use super::State;
+use crate::agent::launch::Terms;
 use crate::agent::report::{Outcome, Report};
 use crate::command::{Command, Found, Salvaged, Trust};
 use crate::common::directory::{Directory, Standing};
@@ -29,6 +30,8 @@ pub(super) struct Parts<'a> {
     era: Era,
     clock: Timestamp,
     has_program: &'a dyn Fn(ProgramHash) -> bool,
+    /// See [`State::salvage_round`].
+    pub committed: Option<&'a State>,
     /// With the size of the last part.
     all: BTreeMap<Address, (Vec<Salvaged>, usize)>,
     bytes: usize,
@@ -91,7 +94,14 @@ impl Parts<'_> {
         }
     }
 
-    pub(super) fn add_report(&mut self, home: PlaceId, launch: LaunchKey, report: Report) {
+    pub(super) fn add_report(
+        &mut self,
+        home: PlaceId,
+        launch: LaunchKey,
+        report: Report,
+        is_confirmed: bool,
+    ) {
+        let report = if is_confirmed { report } else { report.into_unconfirmed() };
         let bytes = report.size_bytes() + report.saved_bytes();
         if let Some(part) = self.with_room(home, &launch.batch, report.program(), bytes) {
             part.agents.push((launch.id, report));
@@ -102,15 +112,18 @@ impl Parts<'_> {
 impl State {
     /// One round of the commands that give this replica's outcomes and agents to their homes, and where the next
     /// begins. `term` is that of the replica's last entry. `has_program` says whether its node can supply a program.
+    /// If the replica's last records may not have been committed, `committed` is the state without them.
     pub fn salvage_round(
         &self,
+        committed: Option<&State>,
         directory: &Directory,
         term: u64,
         has_program: &dyn Fn(ProgramHash) -> bool,
         from: SalvageCursor,
     ) -> (Vec<(PlaceId, Command)>, Option<SalvageCursor>) {
         let (era, clock) = (directory.era(), self.clock);
-        let mut parts = Parts { era, clock, has_program, all: BTreeMap::new(), bytes: 0 };
+        let mut parts =
+            Parts { era, clock, has_program, committed, all: BTreeMap::new(), bytes: 0 };
         let is_lost = |id| matches!(directory.standing(id), Standing::Lost { .. });
         let next = self.fill_round(&mut parts, &is_lost, term, from);
         let commands = parts.all.into_iter().flat_map(|((home, ..), (parts, _))| {
@@ -141,11 +154,24 @@ impl State {
                 return Some(SalvageCursor { list: usize::MAX, position: 0, parked });
             }
             if let Some(report) = self.report_as_lost(&resident) {
-                parts.add_report(resident.terms.home, resident.terms.launch.clone(), report);
+                let is_confirmed =
+                    parts.committed.is_none_or(|it| it.report_on(parked).as_ref() == Some(&report));
+                let Terms { home, launch, .. } = &*resident.terms;
+                parts.add_report(*home, launch.clone(), report, is_confirmed);
             }
         }
         self.salvage_work_under_way(parts, is_lost, term);
         None
+    }
+
+    /// Unlike `Residents::get`, this keeps no parked agent in memory.
+    fn report_on(&self, id: ResidentId) -> Option<Report> {
+        let is_it = |found: ResidentId| found == id;
+        if let Some((_, active)) = self.residents.active_from(id).next().filter(|it| is_it(it.0)) {
+            return self.report_as_lost(active);
+        }
+        let parked = self.residents.parked.all.starting_at(Some(id)).next();
+        self.report_as_lost(&parked.filter(|it| is_it(it.0))?.1)
     }
 
     fn lists_of_outcomes(&self) -> impl Iterator<Item = List<'_>> {

@@ -896,6 +896,7 @@ fn an_ending_that_may_not_have_been_committed_is_a_report_unless_another_replica
             assert_eq!(result(&outcome), json!(17));
         } else {
             assert_eq!(failures(&outcome), ["PlaceLost"]);
+            assert!(outcome.reports().all(|report| report.is_unconfirmed()));
             assert_eq!(saved_text(&mut world, A, "a", None), "17");
         }
     }

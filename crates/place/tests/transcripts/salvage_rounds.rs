@@ -2,12 +2,12 @@
 
 use waypoint_place::{Command, Phase, PlaceId, State};
 
-use crate::launches::{launch, lose_with, salvage, saved_text};
+use crate::launches::{launch, lose_with, outcomes, salvage, saved_text};
 use crate::world::{A, World};
 
 impl World {
     fn rounds_of(&self, replica: &State, term: u64) -> Vec<Vec<(PlaceId, Command)>> {
-        let round = |from| replica.salvage_round(self.directory(), term, &|_| true, from);
+        let round = |from| replica.salvage_round(None, self.directory(), term, &|_| true, from);
         let rounds = std::iter::successors(Some(round(Default::default())), |it| it.1.map(round));
         rounds.map(|(commands, _)| commands).collect()
     }
@@ -50,4 +50,29 @@ fn every_round_is_small_and_together_they_have_each_outcome_and_agent_once() {
     for number in 0..24 {
         assert!(saved_text(&mut world, A, &format!("parked-{number}"), None).contains("yyy"));
     }
+}
+
+#[test]
+fn only_a_state_from_a_record_that_may_not_have_been_committed_is_unconfirmed() {
+    let mut world = World::new();
+    for (id, before, after) in [("a", 9999, 0), ("b", 5, 9999), ("c", 5, 10), ("d", 12, 0)] {
+        let source = format!("def main(n): sleep({before}); n = 17; sleep({after}); return n");
+        launch(&mut world, A, id, &source);
+    }
+    world.pass(1.0);
+    let committed = world.state(A).clone();
+    world.pass(6.0);
+    let replica = world.state(A).clone();
+    lose_with(&mut world, &[A], |world, phase| {
+        if phase == Phase::List {
+            let (directory, from) = (world.directory(), Default::default());
+            let (commands, _) =
+                replica.salvage_round(Some(&committed), directory, 1, &|_| true, from);
+            commands.into_iter().for_each(|(to, command)| drop(world.ask(to, command)));
+        }
+    });
+    let outcomes = outcomes(&mut world, A);
+    let marked = outcomes.iter().filter(|it| it.reports().any(|report| report.is_unconfirmed()));
+    assert_eq!((outcomes.len(), Vec::from_iter(marked.map(|it| &*it.id))), (4, vec!["b", "c"]));
+    assert_eq!(saved_text(&mut world, A, "b", None), "17");
 }

@@ -51,8 +51,17 @@ pub fn report(directory: &Directory, report: &Report) -> api::Report {
     };
     let frames = failure.frames.iter().cloned().map(frame).collect();
     let memory = failure.memory.as_deref().map(memory);
-    let (hops, stale) = (*hops, report.may_be_stale());
-    let state = State { frames, place: place.clone(), hops, path, memory, stale, complete: None };
+    let (hops, stale, unconfirmed) = (*hops, report.may_be_stale(), report.is_unconfirmed());
+    let state = State {
+        frames,
+        place: place.clone(),
+        hops,
+        path,
+        memory,
+        stale,
+        unconfirmed,
+        complete: None,
+    };
     api::Report { agent: agent_id(*agent), error, place, state }
 }
 
