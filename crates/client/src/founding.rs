@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use waypoint_config::{Cluster, Ticket, Token};
 use waypoint_map::{ClusterMap, METADATA_GROUP, NodeId};
 
-use crate::api::{Found, Founding};
+use crate::api::{Code, Found, Founding, Problem};
 use crate::request::Request;
 use crate::{Client, Copied, Result};
 
@@ -33,6 +33,11 @@ impl Client {
     /// Sets a hook that is told how far a restored cluster has loaded its backup.
     pub fn on_loading(self, hook: impl Fn(Copied) + Send + Sync + 'static) -> Client {
         Client { on_loading: Arc::new(hook), ..self }
+    }
+
+    /// Gives the operator's word that the cluster is new, so that founding it needs no [stub](Cluster::has_ticket_stub).
+    pub fn of_a_new_cluster(self) -> Client {
+        Client { is_cluster_new: true, ..self }
     }
 
     /// Returns once a new cluster has been founded, and has loaded its backup if it is a restored one. It
@@ -101,6 +106,12 @@ impl Client {
             }
             let disks = answers.iter().filter_map(|(node, it)| Some((*node, it.disk?))).collect();
             match cluster.map().founded_on(&disks) {
+                Some(_) if !self.is_cluster_new && !cluster.has_ticket_stub() => {
+                    // Another command may have just used it.
+                    if let Some(Ticket::Unused) = cluster.ticket()? {
+                        return Err(may_not_be_new().into());
+                    }
+                }
                 Some(mut map) if disks.len() == map.nodes.len() || late_at <= Instant::now() => {
                     map.access.add_operator(self.token.hash());
                     cluster.use_ticket(map)?
@@ -130,4 +141,12 @@ impl Client {
         let answers = stream::iter(self.nodes.shuffled()).map(ask).buffer_unordered(REQUESTS_MAX);
         answers.filter_map(std::future::ready).collect().await
     }
+}
+
+fn may_not_be_new() -> Problem {
+    let message = "the nodes that answer are empty, and this machine cannot tell whether the cluster is new or has \
+        lost its data, because its note of `cluster init` in /dev/shm is gone, as after a reboot";
+    let remedy = "if the cluster has never served, run `waypoint cluster found`. Otherwise start its nodes \
+        on their right disks";
+    Problem { code: Code::Conflict, message: message.into(), remedy: remedy.into() }
 }

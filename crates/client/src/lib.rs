@@ -76,6 +76,7 @@ pub struct Client {
     sessions: Arc<Mutex<Sessions>>,
     reporter: Option<Arc<Reporter>>,
     ticket_holder: founding::TicketHolder,
+    is_cluster_new: bool,
     on_loading: founding::LoadingHook,
 }
 
@@ -95,6 +96,7 @@ impl Client {
         Ok(Client {
             nodes: Arc::new(Nodes::new(&cluster, &token, names)?),
             ticket_holder: Arc::new(is_directorys.then_some(cluster).into()),
+            is_cluster_new: false,
             on_loading: Arc::new(|_| ()),
             token: Arc::new(token),
             sessions: Arc::default(),

@@ -70,6 +70,7 @@ impl Cluster {
         cluster.claim_directory()?;
         cluster.write(backup).inspect_err(|_| {
             // Leaves the directory empty, so that `init` can be tried again.
+            cluster.discard_ticket_stub();
             let _ = fs::remove_file(cluster.layout.description());
             let _ = fs::remove_dir_all(cluster.layout.credentials());
             let _ = fs::remove_dir_all(cluster.layout.restore());

@@ -4,11 +4,14 @@
 //! has those, so the copies that go to the nodes, or into an archive, found nothing. To use the ticket is to replace
 //! it with the cluster's first map, which names the founders' disks. From then on it can only give that same map to
 //! those same disks. It is deleted once they have it.
+//!
+//! An image of the whole disk does bring an unused ticket back. So `init` also leaves its *stub*, an empty file in the
+//! kernel's memory, which goes when the ticket is used. Without the stub, only `cluster found` uses the ticket.
 
 use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
@@ -16,6 +19,9 @@ use waypoint_map::ClusterMap;
 
 use crate::files::{self, SECRET};
 use crate::{Backup, Cluster, Error};
+
+/// Its files last until a reboot, and are in no image of a disk.
+const SHARED_MEMORY: &str = "/dev/shm";
 
 pub enum Ticket {
     Unused,
@@ -41,7 +47,24 @@ impl Cluster {
         files::create(&path, SECRET, "")?;
         let written = fs::write(&path, self.unused_ticket()?.to_json());
         let synced = written.and_then(|()| fs::File::open(&path)?.sync_all());
-        synced.map_err(|cause| Error::io("write", &path, cause))
+        synced.map_err(|cause| Error::io("write", &path, cause))?;
+        // Without it, the first command says what to do.
+        let _ = files::create(&self.ticket_stub(), SECRET, "");
+        Ok(())
+    }
+
+    fn ticket_stub(&self) -> PathBuf {
+        Path::new(SHARED_MEMORY).join(format!("waypoint-{}.ticket", self.id()))
+    }
+
+    /// Whether this machine knows that the ticket has never been used. Any user can make a file of that name.
+    pub fn has_ticket_stub(&self) -> bool {
+        let owner = |path| fs::symlink_metadata(path).map(|it| it.uid()).ok();
+        owner(self.ticket_stub()).is_some_and(|it| Some(it) == owner(self.layout.ticket()))
+    }
+
+    pub fn discard_ticket_stub(&self) {
+        let _ = fs::remove_file(self.ticket_stub());
     }
 
     /// What the file holds if it is the one that `init` wrote.
@@ -70,7 +93,9 @@ impl Cluster {
         match serde_json::from_slice(&json).map_err(|error| Error::damaged(&path, error))? {
             // The command that used it may have been killed before that was durable.
             Contents::Used(map) => {
-                files::sync_directory(&self.layout.credentials()).map(|()| Some(Ticket::Used(map)))
+                files::sync_directory(&self.layout.credentials())?;
+                self.discard_ticket_stub();
+                Ok(Some(Ticket::Used(map)))
             }
             unused => Ok((unused == self.unused_ticket()?).then_some(Ticket::Unused)),
         }
@@ -102,6 +127,7 @@ impl Cluster {
         {
             return;
         }
+        self.discard_ticket_stub();
         let _ = fs::remove_file(self.layout.ticket());
     }
 }

@@ -291,7 +291,7 @@ class Cluster:
         """Founds the cluster. A node that cannot start is reported at once, in its own words."""
         command: Sequence[str | Path] = [
             *("env", "-u", "WAYPOINT_TOKEN"),
-            *(self.binary, "status", "--wait", "--cluster", self.directory),
+            *(self.binary, "cluster", "found", "--cluster", self.directory),
         ]
         log = self._sweeper.directory / "found.log"
         with log.open("wb") as output:

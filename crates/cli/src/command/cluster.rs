@@ -24,6 +24,11 @@ const READY_POLL: Duration = Duration::from_millis(25);
 pub enum Cluster {
     /// Write a new cluster's configuration and credentials
     Init(Layout),
+    /// Let a new or restored cluster begin on its nodes' empty disks, and wait until every place serves
+    ///
+    /// Any first command does that, unless this machine has rebooted since `init`. Give this one only if the
+    /// cluster has never served: otherwise it would begin again, without its data.
+    Found,
     /// Start this machine's nodes, after `init` if DIR is new, and wait until every place serves
     Up(Layout),
     /// Stop this machine's nodes. Their data stays
@@ -44,7 +49,8 @@ pub enum Cluster {
     },
     /// Let the agents of a restored cluster run. Stop the original cluster first
     ///
-    /// Whatever they did after the backup happens again.
+    /// Whatever they did after the backup happens again. An HTTP call may then have the same Idempotency-Key
+    /// as before and another body.
     Resume,
     /// Replace the certificate authority and every node's key, in three steps
     RotateCertificates {
@@ -93,12 +99,21 @@ impl Cluster {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
         match self {
             Cluster::Init(layout) => layout.init().map(drop),
-            Cluster::Up(layout) => up(&layout.open_or_init()?),
+            Cluster::Found => found(named),
+            Cluster::Up(layout) => {
+                let is_new = !waypoint_config::Cluster::exists(&layout.machines.directory);
+                up(&layout.open_or_init()?, is_new)
+            }
             Cluster::Down { directory } => down(&waypoint_config::Cluster::open(&directory)?),
             Cluster::Restore { machines, from } => machines.restore(&from),
             Cluster::RotateCertificates { step } => step.run(named),
             Cluster::Resume => named.with_client(async |client| {
                 client.resume().await?;
+                note(
+                    "warning: the agents repeat what they did after the backup. An HTTP call may have the same \
+                     Idempotency-Key as before and another body, and a service that compares only keys then drops \
+                     it: check those services' records",
+                );
                 super::resource::name_blanks(&client).await;
                 Ok(())
             }),
@@ -179,10 +194,31 @@ impl Layout {
     }
 }
 
-fn up(cluster: &waypoint_config::Cluster) -> Result<(), Error> {
+fn found(named: &ClusterOption) -> Result<(), Error> {
+    let cluster = waypoint_config::Cluster::open(named.required_directory()?)?;
+    connection::block_on(async {
+        let token = named.token()?;
+        let may_found =
+            cluster.ticket()?.is_some() && token.as_ref().is_none_or(|it| cluster.has_token(it));
+        let client = connection::connect_as(cluster.dir(), token).await?.of_a_new_cluster();
+        if !may_found && !client.status().await?.nodes.iter().any(|node| node.up) {
+            return Err(Error::Work(
+                "no node serves, and this command cannot found the cluster. That can be done only once, with the \
+                 operator's token and the very directory that `cluster init` made. If it has been done, start the \
+                 nodes on their right disks. Otherwise use that directory, or run `cluster init` again"
+                    .to_owned(),
+            ));
+        }
+        client.wait_for_service().await?;
+        note("the cluster is founded, and every place serves");
+        Ok(())
+    })
+}
+
+fn up(cluster: &waypoint_config::Cluster, is_new: bool) -> Result<(), Error> {
     let local = local_nodes(cluster.map())?;
     let mut nodes = Detached::find(cluster.dir())?;
-    let places = match start(&mut nodes, cluster.dir(), &local) {
+    let places = match start(&mut nodes, cluster.dir(), &local, is_new) {
         Ok(places) => places,
         Err(error) => {
             nodes.undo();
@@ -195,20 +231,30 @@ fn up(cluster: &waypoint_config::Cluster) -> Result<(), Error> {
 }
 
 /// Returns how many places serve.
-fn start(nodes: &mut Detached, directory: &Path, local: &[String]) -> Result<usize, Error> {
+fn start(
+    nodes: &mut Detached,
+    directory: &Path,
+    local: &[String],
+    is_new: bool,
+) -> Result<usize, Error> {
     let binary = connection::this_binary()?;
     nodes.start(&binary, local)?;
     connection::block_on(async {
         tokio::select! {
-            ready = wait_until_ready(directory, local) => ready,
+            ready = wait_until_ready(directory, local, is_new) => ready,
             error = connection::watch(|| nodes.check(&binary)) => Err(error),
         }
     })
 }
 
 /// Places can serve without one of their nodes, so that alone would hide a node that fails to start.
-async fn wait_until_ready(directory: &Path, local: &[String]) -> Result<usize, Error> {
+async fn wait_until_ready(
+    directory: &Path,
+    local: &[String],
+    is_new: bool,
+) -> Result<usize, Error> {
     let client = connection::connect(directory).await?;
+    let client = if is_new { client.of_a_new_cluster() } else { client };
     client.wait_for_service().await.map_err(|error| match error {
         waypoint_client::Error::Refused(problem) if problem.code == Code::WrongCluster => {
             let remedy = "stop that one, or make this one in a new directory with a --base-port";

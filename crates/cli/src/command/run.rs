@@ -135,7 +135,7 @@ impl Job {
     async fn run_on_throwaway(&self, shape: Shape) -> Result<Outcome, Error> {
         let mut interrupts = Interrupts::catch()?;
         let mut cluster = Throwaway::start(&connection::this_binary()?, shape)?;
-        let client = connection::connect(cluster.directory()).await?;
+        let client = connection::connect(cluster.directory()).await?.of_a_new_cluster();
         tokio::select! {
             outcome = async { self.launch_and_follow(&client, &name_batch(&client).await?).await } => outcome,
             error = interrupts.next() => Err(error),

@@ -102,6 +102,33 @@ fn a_dump_from_an_old_image_of_the_operators_machine_founds_nothing() {
 }
 
 #[test]
+fn no_command_from_an_old_image_of_the_operators_machine_founds_the_cluster_unasked() {
+    let cluster = emptied_with_its_ticket_back(false);
+    for command in
+        [&["status", "--wait"][..], &["status", "--wait-healthy"], &["table", "create", "more"]]
+    {
+        cluster.run(command, "").fails(1, "waypoint cluster found");
+    }
+    wait_until_none_has_a_map(&cluster);
+}
+
+#[test]
+fn after_a_reboot_only_cluster_found_founds_and_only_from_the_original_directory() {
+    let (mut cluster, elsewhere) = (Cluster::stopped(3, 1), tempfile::tempdir().unwrap());
+    let copy = elsewhere.path().join("copy");
+    run(Command::new("cp").arg("-a").args([&cluster.directory(), &copy]), "").succeeds();
+    waypoint_config::Cluster::open(&cluster.directory()).unwrap().discard_ticket_stub();
+    cluster.start_nodes(0..3);
+    cluster.run(&["status", "--wait"], "").fails(1, "waypoint cluster found");
+    run(&mut waypoint(&["cluster", "found", "--cluster", text(&copy)]), "")
+        .fails(1, "cannot found");
+    cluster.run(&["cluster", "found"], "").succeeds();
+    cluster.run(&["table", "load", "inventory"], ROW).succeeds();
+    cluster.run(&["cluster", "found"], "").succeeds();
+    assert_eq!(cluster.stock("depot-0", "bolts"), 40);
+}
+
+#[test]
 fn nodes_whose_watermarks_show_that_they_had_replicas_are_not_founded_again() {
     waits_for_a_map(&mut emptied_with_its_ticket_back(true).command(&["table", "create", "more"]));
 }

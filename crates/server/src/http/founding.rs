@@ -13,7 +13,7 @@ use super::guard::Answered;
 pub const ROUTE: &str = "/v1/founding";
 
 /// What an operator does about a node that has no map.
-pub const WITHOUT_A_MAP: &str = "if the cluster is new, start its nodes and run `waypoint status --wait` \
+pub const WITHOUT_A_MAP: &str = "if the cluster is new, start its nodes and run `waypoint cluster found` \
     with the very directory that `cluster init` made, and not a copy. Otherwise start the other nodes, on \
     their right disks. If every disk is gone, so are all tables, agents and tokens: make a new cluster with \
     `waypoint cluster init` or `cluster restore`";
