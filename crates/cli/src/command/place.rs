@@ -139,7 +139,8 @@ async fn accept_loss(client: &Client, named: AtRisk, force: bool) -> Result<(), 
     let places = (!lose.places.is_empty()).then(|| {
         format!(
             "the last writes, launches and hops at {} may be lost, and a place that turns out to lack \
-             a launch or a hop halts again, and must be declared lost. {others}",
+             a launch or a hop halts again, and must be declared lost. {others}. Steps may run \
+             again, so HTTP calls and SQL transactions may be repeated, and dropped tables may come back",
             lose.places.join(", ")
         )
     });

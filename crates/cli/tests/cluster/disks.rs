@@ -55,7 +55,9 @@ fn a_place_goes_on_from_its_last_copy_only_when_the_loss_is_accepted() {
     ["n0", "n1"].into_iter().for_each(|node| fs::remove_dir_all(directory.join(node)).unwrap());
     cluster.start_nodes(0..3);
     wait_until_halted(&cluster, "accept-loss depot-0");
-    cluster.run(&["place", "accept-loss"], "").fails(1, "hops at depot-0 may be lost");
+    for risk in ["hops at depot-0 may be lost", "HTTP calls and SQL transactions may be repeated"] {
+        cluster.run(&["place", "accept-loss"], "").fails(1, risk);
+    }
     cluster.accept_losses_at("depot-0");
     assert_eq!(cluster.stock("depot-0", "bolts"), 40);
 }
