@@ -256,7 +256,7 @@ class Falsehoods:
         yield "progress", self.adding("progress", what="settled", holds=False, text="")
         yield "tolerates", self.adding("progress", what="tolerated", holds=False, text="")
         yield "registries", self.adding("progress", what="regional", holds=False, text="")
-        for what in ("bookmark", "damage", "halt"):
+        for what in ("bookmark", "damage", "halt", "mail"):
             yield what, self.adding("progress", what=what, holds=False, text="")
         yield "stuck disk", self.adding("progress", what="disk", holds=False, text="")
         write = first((it for it in self.events["write"] if it["status"] == 200), "write")

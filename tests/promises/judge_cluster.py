@@ -58,6 +58,7 @@ def progress(events, check, _timeline):
         "disk": "stuck disk",
         "damage": "damage",
         "halt": "halt",
+        "mail": "mail",
     }
     for event in events["progress"]:
         check(promises[event["what"]], event["holds"], f"{event['text']} (at {event['t']:.1f})")

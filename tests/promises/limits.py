@@ -1,6 +1,7 @@
 """The faults behind known bugs, and behind limits that the documents admit. Each is within the customer's promise."""
 
 import contextlib
+import json
 import shutil
 import time
 
@@ -8,6 +9,7 @@ import crew
 import harness
 from damage import flip_a_byte
 from episodes import CALM_S, Episodes, json_line
+from loads import batches
 
 PAUSE_S = 20  # Longer than `node remove` waits for a silent node.
 
@@ -75,6 +77,29 @@ class KnownLimits(Episodes):
             (place for place in self.whole["places"] if len(keepers & set(place["replicas"])) < 2),
             None,
         )
+
+    def home_lost_with_messages(self):
+        """Launches are sent a value, and their home is lost while most of them have yet to ask for it."""
+        home, away = self._expendable("losing"), self.places.lasting
+        launches = [
+            {"id": f"m{nap}", "place": home, "args": [self.rng.choice(away), nap]}
+            for nap in range(0, 24, 2)
+        ]
+        batch = batches.Batch(self.nodes, "mail", "latecomer.py", launches)
+
+        def is_sent(name):
+            args = ["send", "mail", name, json.dumps(name)]
+            return self.nodes.run("mail send", *args, parse=str.splitlines)["status"] == 0
+
+        sent = list(filter(is_sent, batch.ids))
+        self.nodes.note("place declare-lost", home)
+        self.declare_lost(home)
+        self.heal()
+        done = self.nodes.run("mail results", "results", "mail", "--wait", timeout_s=CALM_S)
+        answers = {outcome["id"]: batches.answer(outcome) for outcome in done["out"]}
+        wrong = {it: answers.get(it) for it in sent if answers.get(it) not in (it, "PlaceLost")}
+        text = f"of {len(sent)} launches that were sent a value, these neither got it nor failed: {wrong}"
+        self.expect("mail", bool(sent) and not wrong, text)
 
     def restart_with_a_wrong_clock(self):
         """Every node restarts while agents sleep, and one comes back with its clock a day ahead."""

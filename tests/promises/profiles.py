@@ -91,6 +91,7 @@ PROFILES = {
     "known-links": KNOWN | {"known_limits": ["large_packets_lost", "cut_and_restarts"]},
     "known-answers": KNOWN | {"known_limits": ["suspended_launch", "revoked_then_restored"]},
     "known-places": KNOWN | {"known_limits": ["added_while_cut_off"], "nodes": 7},
+    "known-mail": KNOWN | {"known_limits": ["home_lost_with_messages"]},
     "known-clock": KNOWN | {"known_limits": ["restart_with_a_wrong_clock"], "wrong_clocks": True},
     "known-tokens": KNOWN | {"known_limits": ["machine_replaced"], "grants_share": 0},
     "known-removal": KNOWN | {"known_limits": ["old_disk_and_removal"]},
