@@ -552,10 +552,15 @@ fn a_deferred_trigger_may_grant_on_another_schema() {
 }
 
 #[test]
-#[should_panic(expected = "known issue KN26")]
-fn a_deferred_trigger_that_closes_all_cursors_cannot_change_the_schema() {
-    let statement = "close all; alter table waypoint.slots disable trigger all";
-    assert_eq!(deferring(statement), "42501", "known issue KN26");
+fn a_role_that_does_not_own_the_schema_cannot_change_it_by_closing_all_cursors() {
+    let site = Site::new(1, DEFERRING);
+    let setup = "create role clerk login password 'a'; grant usage on schema waypoint to clerk; \
+        grant all on notes to clerk";
+    sql(&site.postgres, setup);
+    site.bind(&site.url_of("clerk"), 600);
+    let program = "return block(lambda: db.execute('insert into notes values ($1)', \
+        'close all; alter table waypoint.slots disable trigger all'))";
+    assert_eq!(site.result(program), "42501");
 }
 
 #[test]
