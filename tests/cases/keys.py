@@ -21,12 +21,12 @@ def main():
 
 
 class Ledger(BaseHTTPRequestHandler):
-    """Books the first order of each key, and does not compare the bodies of the others."""
+    """Books the first order of each key, and refuses another order with that key."""
 
     def do_POST(self):
         order = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-        self.server.orders.setdefault(self.headers["Idempotency-Key"], order)
-        self.send_response_only(201)
+        booked = self.server.orders.setdefault(self.headers["Idempotency-Key"], order)
+        self.send_response_only(201 if booked == order else 422)
         self.end_headers()
 
 
@@ -37,7 +37,9 @@ def restore(stage, backup):
     options = ["--from", backup, "--nodes", len(stage.nodes), "--base-port", stage._base_port]
     succeeded(waypoint("cluster", "restore", stage._config, *options))
     stage.restart(*stage.nodes)
-    stage.command("cluster", "resume", timeout_s=40)
+    resumed = stage.attempt("cluster", "resume", timeout_s=40)
+    succeeded(resumed)
+    require("another body" in resumed.stderr, f"`cluster resume` does not warn of the keys: {resumed.stderr}")
 
 
 def another_order_after_a_restore():
@@ -51,14 +53,16 @@ def another_order_after_a_restore():
         stage.launch(clerk, "orders", [{"id": "a", "place": "depot-0", "args": []}])
         stage.command("backup", stage.folder / "backup", timeout_s=40)
 
-        def is_confirmed(order):
+        def answer_to(order):
             stage.command("send", "orders", "a", json.dumps(order))
-            return stage.results("orders")["a"].get("result") == 201
+            return stage.results("orders")["a"].get("result")
 
-        require(is_confirmed("bolts"), "the first order has failed")
-        restore(stage, stage.folder / "backup")
-        is_dropped = is_confirmed("nuts") and "nuts" not in ledger.orders.values()
-        require(not is_dropped, "the order for nuts was confirmed, but the ledger lacks it")
+        for order, status in [("bolts", 201), ("bolts", 201), ("nuts", 422)]:
+            if ledger.orders:
+                restore(stage, stage.folder / "backup")
+            answer = answer_to(order)
+            require(answer == status, f"the agent got {answer} for {order}")
+        require(list(ledger.orders.values()) == ["bolts"], "a repeated call had a new key")
         return f"the ledger has {list(ledger.orders.values())}"
 
 

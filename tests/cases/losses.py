@@ -127,14 +127,16 @@ def lose_with_their_disks(site, *nodes):
 
 
 def outcome_lost_with_its_witness():
+    """Every disk that had the outcome is gone."""
     with Site(12, 12) as site:
         site.visit(["a"], "depot-1", "depot-1")
         shown = site.results("b")
         lose_with_their_disks(site, *site.nodes[1:7])
-        outcomes = from_lines(site.attempt("results", "b", "--wait", timeout_s=90).stdout)
-        statuses = [it["status"] for it in outcomes]
-        require(shown and statuses == ["done"], f"an outcome that was shown as done has become {statuses}")
-        return "the outcome stays"
+        done = site.attempt("results", "b", "--wait", timeout_s=90)
+        errors = [it.get("error", {}).get("type") for it in from_lines(done.stdout)]
+        require(shown and errors in ([], ["PlaceLost"]), f"the launch has ended with {errors}")
+        require(done.returncode == 1, f"`results` exits {done.returncode}, as if the batch were whole")
+        return "`results` says that outcomes may be missing"
 
 
 def report_of_a_step_that_never_was():
@@ -155,12 +157,15 @@ def report_of_a_step_that_never_was():
         declare_lost(site, site.places[1:6])
         site.attempt("results", "b", "--wait", timeout_s=90)
         whole = site.command("inspect", "b", "a", "--full", "--json")
-        require('"ticket"' not in whole or ticket in whole, "the report has a ticket that was never drawn")
-        return "the report shows only what happened"
+        if '"ticket"' not in whole or ticket in whole:
+            return "the report shows only what happened"
+        is_marked = json.loads(whole)["outcome"]["state"].get("unconfirmed")
+        require(is_marked, "the report has a ticket that was never drawn, and is not marked")
+        return "the ticket that was never drawn is marked as unconfirmed"
 
 
 def batch_without_a_trace():
-    """Its registrar and its home are lost, and a plain request has no launcher."""
+    """Its registrar and its home are lost, and a plain request has no launcher. So a repeat elsewhere is a new batch."""
     with Site(12, 12) as site:
         source = 'from waypoint import rebind\ndef main(): rebind("inventory").add("runs", 1)'
         program = json.loads(ask(site, "n0", "POST", "/v1/sources/job.py", source)[1])["program"]
@@ -173,10 +178,13 @@ def batch_without_a_trace():
         wait_until(lambda: site.dump("inventory", "depot-1"), "the launch has run")
         lose_with_their_disks(site, *site.nodes[1:8])
         site.command("place", "declare-lost", "depot-1", timeout_s=90)
-        launch("depot-9")
-        site.attempt("results", "b", "--wait")
-        require(not site.dump("inventory", "depot-9"), "the launch has run again")
-        return "it has run once"
+        require(site.attempt("results", "b").returncode != 0, "the batch that is gone reads as a whole one")
+        for _ in range(2):
+            launch("depot-9")
+            statuses = [it["status"] for it in site.results("b").values()]
+            runs = site.dump("inventory", "depot-9")
+            require((statuses, runs) == (["done"], {("depot-9", "runs"): 1}), f"it has {statuses} and {runs}")
+        return "the repeat has run once, as a new batch"
 
 
 def late_retry():

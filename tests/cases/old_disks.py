@@ -301,10 +301,13 @@ def edit_that_only_two_disks_had():
         site.kill("n0", "n1")
         site.restart("n2")
         old = ["--cluster", site.folder / "n2.config"]
-        for removal in [site.begin("node", "remove", node, "--force", *old) for node in ("n0", "n1")]:
-            removal.result()
-        require("n3" in site.command("status", *old), "the confirmed node is not in the map")
-        return "the edit has lasted"
+        removals = [site.begin("node", "remove", node, "--force", *old) for node in ("n0", "n1")]
+        said = "".join(removal.result().stderr for removal in removals)
+        require("cluster map" in said, f"no removal warns that edits may be lost: {said}")
+        site.command("node", "add", "--no-start", timeout_s=60)
+        names = [node["name"] for node in json.loads(site.command("status", "--json"))["nodes"]]
+        require(names == ["n2", "n3"], f"after the edit was repeated, the nodes are {names}")
+        return "the removal named the loss, and the edit could be repeated"
 
 
 def retirement_beside_a_lost_region():
