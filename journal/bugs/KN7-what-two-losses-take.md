@@ -1,6 +1,6 @@
 # KN7 and KN23. What cannot be known once the disks are gone.
 
-**Found by** a review of the documented limits. Each is now reproduced with real processes, by a case that is expected to fail. No fix was built, for the reasons below.
+**Found by** a review of the documented limits. Each is reproduced with real processes. They are now part of the fault model, for the reasons below, and such a step is [marked](../decisions/852-unconfirmed-states.md).
 
 ## A shown outcome turns into `PlaceLost`, or is missing (KN7)
 
