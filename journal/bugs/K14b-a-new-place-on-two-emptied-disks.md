@@ -23,7 +23,7 @@ fails at once and names it. None of CI's seeds did when this was written. One of
 **Closed since.** The coordinator founds a place on the disks that its nodes have when they are up: see [explicit founding](../decisions/131-founding.md).
 
 **What remains.** The coordinator may found the place on a report from just before a node lost its disk. At 5d25ec31, seed 5600081 of `--member-changes --other-descriptions` did so with one that was at least 0.19 s old, while a second node was down
-with an empty disk. That was one of 30,090 runs. Founding could ignore reports that are older than the place. That was not built, and a disk that is lost just after its report would do the same.
+with an empty disk. That was one of 30,090 runs. Seed 5070113 of `--member-changes --tellers` later met it too, so founding now ignores reports that are older than the place. A disk that is lost just after its report still does the same.
 
 `a_new_place_serves_although_one_disk_is_lost_before_it_and_another_after_its_report`, in the same file, scripts this, and is expected to fail. Our first script let the node that was down keep its disk,
 and the place served. So it takes two lost disks.

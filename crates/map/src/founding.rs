@@ -92,7 +92,12 @@ impl ClusterMap {
     /// Founds each unborn place whose nodes have all reported, or have had the time to.
     pub(super) fn found_places(&mut self, survey: &Survey) {
         let removed = self.removed();
-        let report = |node: NodeId| survey.reports.get(&node).filter(|_| !removed.contains(&node));
+        // A report from before the place was added may name a disk that was already lost by then.
+        let listed_by = self.directory_version;
+        let report = |node: NodeId| {
+            let report = survey.reports.get(&node).filter(|it| it.map_version >= listed_by);
+            report.filter(|_| !removed.contains(&node))
+        };
         let is_awaited = |node: &NodeId| {
             report(*node).is_none() && !survey.silent.contains(node) && !removed.contains(node)
         };
@@ -126,5 +131,33 @@ impl ClusterMap {
             }
         }
         self.founding.unborn.remove(&group)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Edit, NodeEntry, Report};
+
+    #[test]
+    fn a_report_that_is_older_than_a_place_founds_nothing() {
+        let entry = |number| {
+            let name = format!("n{number}");
+            NodeEntry { host: name.clone(), name, ..NodeEntry::default() }
+        };
+        let first = ClusterMap::new((0..3).map(entry).collect(), 1, 1);
+        let add =
+            Edit::AddPlace { name: "annex".into(), region: None, up: first.node_ids().collect() };
+        let map = first.edited(&add).unwrap().unwrap();
+        let is_founded_by = |map_version| {
+            let report = |node| (node, Report { map_version, ..Report::default() });
+            let mut next = map.clone();
+            next.found_places(&Survey {
+                reports: map.node_ids().map(report).collect(),
+                ..Survey::default()
+            });
+            next.founding.is_born(PlaceId(1))
+        };
+        assert_eq!([first.version, map.version].map(is_founded_by), [false, true]);
     }
 }

@@ -84,7 +84,8 @@ impl FoundingModel {
             return Some((map.founded_on(&disks)?, METADATA_GROUP.into()));
         }
         let add = Edit::AddPlace { name: "annex".into(), region: None, up: BTreeSet::new() };
-        let report = |(&node, &disk)| (node, Report { disk, ..Report::default() });
+        let report =
+            |(&node, &disk)| (node, Report { disk, map_version: map.version, ..Report::default() });
         let survey = Survey {
             reports: disks.iter().map(report).collect(),
             silent: map.node_ids().filter(|node| !disks.contains_key(node)).collect(),
