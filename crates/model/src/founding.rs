@@ -84,6 +84,7 @@ impl FoundingModel {
             return Some((map.founded_on(&disks)?, METADATA_GROUP.into()));
         }
         let add = Edit::AddPlace { name: "annex".into(), region: None, up: BTreeSet::new() };
+        let map = map.edited(&add).ok()??;
         let report =
             |(&node, &disk)| (node, Report { disk, map_version: map.version, ..Report::default() });
         let survey = Survey {
@@ -91,7 +92,7 @@ impl FoundingModel {
             silent: map.node_ids().filter(|node| !disks.contains_key(node)).collect(),
             ..Survey::default()
         };
-        let map = map.edited(&add).ok()??.edited(&Edit::Arrange(survey)).ok()??;
+        let map = map.edited(&Edit::Arrange(survey)).ok()??;
         let place = map.place_ids().last()?;
         map.founding.is_born(place).then_some((map, place.into()))
     }
