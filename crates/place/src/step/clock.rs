@@ -27,9 +27,10 @@ pub const LEAD_MAX_MICROS: u64 = 2_000_000;
 /// The rate at which fuel counts as time. Real hosts spend fuel on ordinary instructions more slowly than this.
 const FUEL_PER_MICROSECOND: u64 = 1000;
 /// The stored agents of release 0.3 and earlier may wait by reading the time in a loop. So once such an agent's step has
-/// spent this much, or half of its budget, its clock runs on by fuel, beyond its ticket.
+/// spent this much, or half of its budget, its clock shows the fuel since its first reading, as it did there.
 const STILL_FUEL_MAX: u64 = 10_000_000;
-/// Two of those readings are at most this far apart, so that one overpriced builtin causes no long wait.
+/// After the first of these, two readings are at most the second apart, so that one overpriced builtin causes no long wait.
+const UNCHECKED_OVERRUN_MICROS: u64 = 500_000;
 const STRIDE_MAX_MICROS: u64 = 10_000;
 
 const STANDS_STILL: &str = ". It kept reading the time, which stands still within a step: to wait for a time, \
@@ -62,9 +63,9 @@ pub struct AgentClock {
     /// Where the readings since the last passed `join` began, and how many there have been.
     instant_micros: u64,
     readings: u64,
-    /// The fuel that had been spent at the last of those.
-    fuel_at_reading: u64,
-    /// How far an earlier release's agent has run on.
+    /// The fuel that had been spent at the last reading.
+    fuel_at_reading: Option<u64>,
+    /// How far beyond its ticket an earlier release would have moved the clock.
     overrun_micros: u64,
     /// The fuel that the machine has been told of, for `time.perf_counter`.
     counted_fuel: u64,
@@ -80,17 +81,19 @@ impl Run<'_> {
     pub(super) fn now(&mut self) -> Timestamp {
         let (step, fuel) = (self.step, self.fuel_spent());
         let clock = &mut self.meters.clock;
-        let still_fuel = STILL_FUEL_MAX.min(step.resident.terms.limits.fuel / 2);
-        if clock.readings >= INSTANT_MICROS && fuel > still_fuel && step.program.may_poll_the_time()
+        let since = clock.fuel_at_reading.replace(fuel).unwrap_or(fuel) / FUEL_PER_MICROSECOND;
+        let stride_max =
+            UNCHECKED_OVERRUN_MICROS.saturating_sub(clock.overrun_micros).max(STRIDE_MAX_MICROS);
+        clock.overrun_micros += (fuel / FUEL_PER_MICROSECOND).saturating_sub(since).min(stride_max);
+        if fuel > STILL_FUEL_MAX.min(step.resident.terms.limits.fuel / 2)
+            && step.program.may_poll_the_time()
         {
-            let since = clock.fuel_at_reading.max(still_fuel) / FUEL_PER_MICROSECOND;
-            let stride = (fuel / FUEL_PER_MICROSECOND).saturating_sub(since);
-            clock.overrun_micros += stride.min(STRIDE_MAX_MICROS);
             self.effects.clock.0 = step.clock.0 + clock.overrun_micros;
         }
         let within_ticket = clock.instant_micros + clock.readings.min(INSTANT_MICROS - 1);
-        let micros = within_ticket.min(step.ticket_micros()) + clock.overrun_micros;
-        (clock.readings, clock.fuel_at_reading) = (clock.readings + 1, fuel);
+        let micros =
+            within_ticket.min(step.ticket_micros()) + (self.effects.clock.0 - step.clock.0);
+        clock.readings += 1;
         let reading = Timestamp(step.ticket.first.0.saturating_add(micros));
         self.reads.first_time.get_or_insert(reading);
         *self.effects.resident.last_reading.insert(reading)
@@ -137,11 +140,12 @@ impl Run<'_> {
 
     /// Says so, if a step has exceeded a budget while it was still reading a clock that had stopped.
     pub(super) fn explain_polling(&self, mut dropped: Dropped) -> Dropped {
-        let AgentClock { readings, fuel_at_reading, overrun_micros, .. } = self.meters.clock;
+        let AgentClock { readings, fuel_at_reading, .. } = self.meters.clock;
         if let Dropped::Failed(failure) = &mut dropped
             && failure.kind == BUDGET_EXCEEDED
-            && (readings > INSTANT_MICROS && overrun_micros == 0)
-            && fuel_at_reading >= self.fuel_spent() / 2
+            && readings > INSTANT_MICROS
+            && !self.step.program.may_poll_the_time()
+            && fuel_at_reading >= Some(self.fuel_spent() / 2)
         {
             failure.message += STANDS_STILL;
         }

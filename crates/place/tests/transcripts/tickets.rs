@@ -283,6 +283,18 @@ def tick():
 }
 
 #[test]
+fn an_earlier_releases_loop_needs_no_more_fuel_than_it_did_there() {
+    // A microsecond took 1,000 units, and the budget allows only a few rounds of the second loop.
+    for (seconds, round) in [(0.029, "pass"), (0.015, "len('x' * 70_000_000)")] {
+        let mut world = World::new();
+        world.builds_with_moving_time = true;
+        let source = polling(&format!("end = now() + {seconds}\n    while now() < end: {round}"));
+        world.launch(Limits { fuel: 30_000_000, ..Limits::default() }, &source);
+        assert_eq!(result(&world.finish()), json!(null), "{round}");
+    }
+}
+
+#[test]
 fn perf_counter_counts_fuel_and_waits_and_process_time_only_fuel() {
     let source = "
 def measure(*actions):
