@@ -99,7 +99,7 @@ CHECKS = {
     "saved": (147, "retire --drop-tables saves every confirmed row"),
     "stuck disk": (148, "Places serve while one disk is hung or full, and its node then recovers"),
     "damage": (149, "A running node notices damage, and sets its data aside"),
-    "mail": (170, "A confirmed message does not vanish with a lost home"),
+    "mail": (171, "A confirmed message does not vanish with a lost home"),
     "halt": (150, "With two bad disks a place halts, and the right disks end that"),
     "bookmark": (151, "A restarted process serves although a neighbour has died meanwhile"),
     "sessions": (152, "A database session shows no other agent's state, and keeps its rules"),
