@@ -5,8 +5,10 @@ use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::task::Context;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::Notify;
 use tokio_postgres::{AsyncMessage, Socket};
@@ -27,6 +29,8 @@ struct Shared {
     has_notified: AtomicBool,
     was_flooded: AtomicBool,
     was_warned: AtomicBool,
+    /// It is locked while the socket is read, so whoever has had an answer also sees the change that came with it.
+    has_other_encoding: Mutex<bool>,
     is_utf8: bool,
 }
 
@@ -39,8 +43,15 @@ impl Connection {
         let shared = Arc::new(Shared { is_utf8, ..Shared::default() });
         let connection = Connection(shared.clone());
         tokio::spawn(async move {
+            let mut poll = |context: &mut Context<'_>| {
+                let mut has_other_encoding = shared.has_other_encoding.lock();
+                let polled = socket.poll_message(context);
+                *has_other_encoding =
+                    !matches!(socket.parameter("client_encoding"), Some("UTF8" | "UNICODE"));
+                polled
+            };
             let serving = async {
-                while let Some(message) = poll_fn(|it| socket.poll_message(it)).await {
+                while let Some(message) = poll_fn(&mut poll).await {
                     let notice = match message {
                         Ok(AsyncMessage::Notice(notice)) => notice,
                         Ok(_) => continue,
@@ -89,6 +100,11 @@ impl Connection {
     /// Whether the database's encoding is ours, so that the server can send any of its texts.
     pub fn is_utf8(&self) -> bool {
         self.0.is_utf8
+    }
+
+    /// Whether the server no longer takes our texts for UTF-8.
+    pub fn has_other_encoding(&self) -> bool {
+        *self.0.has_other_encoding.lock()
     }
 
     pub fn close(&self) {

@@ -234,6 +234,11 @@ impl<'a> Transaction<'a> {
             begun.map_err(|failure| Failure::Lost(failure.to_string())).and(performed)
         });
         let (Ok(answer) | Err(answer)) = performed.await?;
+        // The server would garble the next statement's text, and could find a `commit` in what we take for a comment.
+        if session.connection.has_other_encoding() {
+            let message = "an agent's text is always UTF-8, so SQL cannot change `client_encoding`: use `convert_to` or `convert_from`";
+            return Ok(sql_error(SqlState::FEATURE_NOT_SUPPORTED.code(), message));
+        }
         self.ambiguity = self.ambiguity.take().or(ambiguity);
         if let (Answer::Json(rows), true) = (&answer, statement.wants_rows) {
             self.read_bytes += super::values::read_bytes(rows);
