@@ -15,7 +15,7 @@ use waypoint_place::outside::{Receipt, Slot, SlotRow};
 use super::crashes::SERVER_RUN;
 use super::inspection::Effect;
 use super::server::Failure;
-use super::session::{BEGIN_OWN, Session};
+use super::session::{DURABLY, Session};
 use super::transaction::is_raised;
 
 /// The classes of SQLSTATE that can come at any moment: connections, resources, limits, operators, the system, wrappers and bugs.
@@ -79,7 +79,7 @@ impl Session {
             encoded = [line, receipt.encode()].join(&b'\n');
         }
         let (resource, number) = (resource_of_intents(identity), i32::from(slot.number));
-        self.client.batch_execute(BEGIN_OWN).await?;
+        self.client.batch_execute(&format!("begin; {DURABLY}")).await?;
         self.client.execute(WRITE, &[&resource, &number, &(slot.epoch as i64), &encoded]).await?;
         Ok(self.client.batch_execute("commit").await?)
     }

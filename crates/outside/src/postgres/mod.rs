@@ -142,7 +142,7 @@ impl Database {
             warrant.consent.give_back();
             // No connection need wait while a small agent is restored. A large one must not hold a turn without one.
             if !is_quick && kept.is_none() {
-                kept = Some(self.lease(warrant).await?);
+                kept = Some(self.lease(warrant, &suspicions).await?);
             }
             let starting = async {
                 let mut rehearsal = script.rehearse(is_quick);
@@ -158,7 +158,7 @@ impl Database {
             let start = start.map_err(|it| it.to_string())?;
             let lease = match kept.take() {
                 Some(lease) => lease,
-                None => self.lease(warrant).await?,
+                None => self.lease(warrant, &suspicions).await?,
             };
             suspicions.ends_its_session = fatal_runs + 1 == FATAL_RUNS_MAX;
             let (key, server_run) = (script.key(), &lease.session.opened_in_run);
@@ -204,8 +204,13 @@ impl Database {
         Ok(AttemptResult::Aborted(conflict))
     }
 
-    async fn lease(&self, warrant: Warrant<'_>) -> Result<Lease<'_>, String> {
+    async fn lease(
+        &self,
+        warrant: Warrant<'_>,
+        suspicions: &Suspicions,
+    ) -> Result<Lease<'_>, String> {
         let permit = self.pool.permit().await;
+        while suspicions.needs_new_session && self.pool.take().is_some() {}
         let session = self.session().await?;
         let checking = session.check_baseline(warrant.identity, warrant.baseline);
         self.server.in_time(checking).await.map_err(|it| it.to_string())?;

@@ -127,7 +127,6 @@ impl Server {
     }
 
     /// - A pooler turns what a client asks for at its login into `set`s, which a reset takes back.
-    /// - Statements are sent right behind their `begin`. If that were to fail, they must not write by themselves.
     /// - `inspection.rs` needs to hear of notifications.
     /// - The server itself ends the transaction of a node that has stopped sending or reading, and so frees its locks.
     ///   From version 14, it also closes that node's idle connections, which the next leader may need.
@@ -136,7 +135,7 @@ impl Server {
         let silence = self.statement_timeout.max(SILENCE_MIN).as_millis();
         format!(
             "set client_encoding = 'UTF8'; set application_name = waypoint; \
-             set default_transaction_read_only = on; set standard_conforming_strings = on; set array_nulls = on; \
+             set standard_conforming_strings = on; set array_nulls = on; \
              set trace_notify = on; set client_min_messages = debug1; \
              set idle_in_transaction_session_timeout = {silence}; set tcp_user_timeout = {silence}; {}; \
              set default_transaction_isolation = 'read committed'; \

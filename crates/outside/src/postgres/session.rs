@@ -18,8 +18,9 @@ use super::server::{Failure, Server};
 /// How often the server hears from a session whose program is computing.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
-pub const BEGIN_OWN: &str =
-    "begin isolation level read committed read write; set local synchronous_commit = on";
+/// Follows the `begin` of the driver's own writes. Only `remote_apply` waits for more than `on` does.
+pub const DURABLY: &str = "select pg_catalog.set_config('synchronous_commit', 'on', true) \
+    where pg_catalog.textne(pg_catalog.current_setting('synchronous_commit'), 'remote_apply')";
 
 pub struct Session {
     pub client: Client,
@@ -205,7 +206,7 @@ impl Session {
     /// Creates the schema unless it exists, and checks that this role may use it.
     pub async fn install(&self) -> Result<(), Failure> {
         let (schema, check) = (include_str!("schema.sql"), "select waypoint.commits('')");
-        let sql = format!("{BEGIN_OWN}; {schema}; commit; {check}");
+        let sql = format!("begin; {DURABLY}; {schema}; commit; {check}");
         Ok(self.client.batch_execute(&sql).await?)
     }
 }

@@ -5,7 +5,7 @@ use waypoint_place::Baseline;
 use waypoint_place::outside::{Slot, SlotRow};
 
 use super::server::Failure;
-use super::session::{BEGIN_OWN, Session, tag};
+use super::session::{DURABLY, Session, tag};
 
 /// It changes if another server answers, if the server restarts, or if the database or the table of slots is made anew.
 /// It is null if there is no such table. No setting of a session affects it.
@@ -53,7 +53,8 @@ impl Session {
             };
             return Ok(slots.iter().map(missing).collect());
         }
-        self.client.batch_execute(BEGIN_OWN).await?;
+        // Even reading needs a fence, so a role that is read-only by default must get one. An epoch is not data: no dump needs it.
+        self.client.batch_execute(&format!("begin read write; {DURABLY}")).await?;
         // Tagged, so that the next fence can end this one if its node freezes.
         self.client
             .execute("select set_config('application_name', $1, true)", &[&tags.first()])

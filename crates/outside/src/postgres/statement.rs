@@ -24,43 +24,59 @@ pub fn too_much(who: &str, bytes_max: usize) -> Answer {
     )
 }
 
+/// A statement that is ready to run.
+pub struct Parsed<'a> {
+    prepared: tokio_postgres::Statement,
+    parameters: Vec<Parameter<'a>>,
+    /// If the program wants them.
+    rows: Option<Rows>,
+}
+
+impl Parsed<'_> {
+    /// What to tell the program if a parameter has two meanings.
+    pub fn ambiguity(&self) -> Option<String> {
+        let mut numbered = self.parameters.iter().zip(self.prepared.params()).zip(1..);
+        numbered.find_map(|((it, of), number)| it.ambiguity_as(of, number))
+    }
+}
+
 impl Session {
-    /// If the rows come to over `bytes_max`, this closes the session, because nothing else stops the server soon.
-    /// It sets `ambiguity` if a parameter has two meanings.
-    pub async fn perform(
+    /// The inner error is the message of a `TypeError`.
+    pub async fn parse<'a>(
         &self,
-        statement: &Statement,
-        bytes_max: usize,
-        ambiguity: &mut Option<String>,
-    ) -> Result<Answer, Failure> {
-        let type_error = |message| Ok(Answer::Error(Problem::TypeError, message));
+        statement: &'a Statement,
+    ) -> Result<Result<Parsed<'a>, String>, Failure> {
         let given = statement.parameters.len();
         if given > PARAMETERS_MAX {
-            return type_error(format!("a statement may have {PARAMETERS_MAX} parameters at most"));
+            return Ok(Err(format!("a statement may have {PARAMETERS_MAX} parameters at most")));
         }
         let mut parameters = Vec::from_iter(statement.parameters.iter().map(Parameter::new));
         let prepared = self.prepare(&statement.sql, &mut parameters).await?;
         if prepared.params().len() != given {
-            return type_error(format!(
+            return Ok(Err(format!(
                 "the statement has {} parameters, but was given {given}",
                 prepared.params().len()
-            ));
+            )));
         }
         if parameters.iter().zip(prepared.params()).any(|(it, of)| it.would_change_as(of)) {
-            return type_error(
+            return Ok(Err(
                 "this list would change as an array of JSON values: pass `json.dumps` of each item"
                     .to_owned(),
-            );
+            ));
         }
-        let mut numbered = parameters.iter().zip(prepared.params()).zip(1..);
-        *ambiguity = numbered.find_map(|((it, of), number)| it.ambiguity_as(of, number));
-        if !statement.wants_rows {
+        let rows = statement.wants_rows.then(|| Rows::new(prepared.columns())).transpose();
+        Ok(rows.map(|rows| Parsed { prepared, parameters, rows }))
+    }
+
+    /// If the rows come to over `bytes_max`, this closes the session, because nothing else stops the server soon.
+    pub async fn run(
+        &self,
+        Parsed { prepared, parameters, rows }: Parsed<'_>,
+        bytes_max: usize,
+    ) -> Result<Answer, Failure> {
+        let Some(mut rows) = rows else {
             let count = self.client.execute_raw(&prepared, parameters).await?;
             return Ok(Answer::Json(count.to_string()));
-        }
-        let mut rows = match Rows::new(prepared.columns()) {
-            Ok(rows) => rows,
-            Err(message) => return type_error(message),
         };
         let mut stream = pin!(self.client.query_raw(&prepared, parameters).await?);
         while let Some(row) = stream.try_next().await? {

@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::time::Instant;
 
 use futures_util::TryFutureExt;
-use futures_util::future::{join, join3, try_join};
+use futures_util::future::{OptionFuture, join, join3, try_join};
 use tokio_postgres::error::{DbError, SqlState};
 use tokio_postgres::types::ToSql;
 use waypoint_machine::{Answer, Problem, Statement};
@@ -52,7 +52,7 @@ pub struct Transaction<'a> {
     consent: &'a Consent,
     suspicions: &'a Suspicions,
     key: u128,
-    /// It leaves together with the first statement.
+    /// It leaves together with the first statement's text.
     unsent_begin: Option<String>,
     read_bytes: usize,
     /// Why it may not commit a write: a parameter may have been taken for another value than the one that was read.
@@ -73,6 +73,8 @@ pub struct Suspicions {
     pub has_unreadable_messages: bool,
     /// The error for a prepared statement's name that was taken, perhaps by the driver. No later session has those names.
     pub taken_name: Option<String>,
+    /// Its refusal may have come from the past of the session, so each further run gets a new one.
+    pub needs_new_session: bool,
 }
 
 impl Suspicions {
@@ -80,6 +82,7 @@ impl Suspicions {
         self.sets_lock_timeout |= *error.code() == SqlState::LOCK_NOT_AVAILABLE;
         self.timeouts += u32::from(*error.code() == SqlState::QUERY_CANCELED);
         self.has_unreadable_messages |= is_about_encoding(error);
+        self.needs_new_session |= *error.code() == SqlState::READ_ONLY_SQL_TRANSACTION;
         if *error.code() == SqlState::DUPLICATE_PSTATEMENT {
             self.taken_name = Some(error.message().to_owned());
         }
@@ -167,7 +170,7 @@ impl<'a> Transaction<'a> {
             ""
         };
         let unsent_begin = Some(format!(
-            "begin isolation level {level} read write; set local application_name = '{tag}'{quiet}"
+            "begin isolation level {level}; set local application_name = '{tag}'{quiet}"
         ));
         Transaction {
             server,
@@ -227,11 +230,18 @@ impl<'a> Transaction<'a> {
             session.retire();
         }
         let (bytes_max, mut ambiguity) = (BYTES_MAX.saturating_sub(self.read_bytes), None);
-        let performing = session.perform(statement, bytes_max, &mut ambiguity);
         let performed = self.for_program(async {
-            let Some(begin) = begin else { return performing.await };
-            let (begun, performed) = join(session.begin(&begin), performing).await;
-            begun.map_err(|failure| Failure::Lost(failure.to_string())).and(performed)
+            let beginning = OptionFuture::from(begin.as_ref().map(|it| session.begin(it)));
+            let (begun, parsed) = join(beginning, session.parse(statement)).await;
+            // If the `begin` has failed, the statement would commit by itself.
+            begun.transpose().map_err(|failure| Failure::Lost(failure.to_string()))?;
+            match parsed? {
+                Ok(parsed) => {
+                    ambiguity = parsed.ambiguity();
+                    session.run(parsed, bytes_max).await
+                }
+                Err(message) => Ok(Answer::Error(Problem::TypeError, message)),
+            }
         });
         let (Ok(answer) | Err(answer)) = performed.await?;
         // The server would garble the next statement's text, and could find a `commit` in what we take for a comment.
@@ -307,10 +317,15 @@ impl<'a> Transaction<'a> {
 
     /// Whether another run, on another session, may be spared this error.
     fn may_be_the_drivers(&self, error: &DbError) -> bool {
-        let Suspicions { taken_name, has_unreadable_messages, .. } = self.suspicions;
-        match *error.code() == SqlState::DUPLICATE_PSTATEMENT {
-            true => has_a_name_like_ours(error) && taken_name.as_deref() != Some(error.message()),
-            false => {
+        let Suspicions { taken_name, has_unreadable_messages, needs_new_session, .. } =
+            self.suspicions;
+        match *error.code() {
+            SqlState::DUPLICATE_PSTATEMENT => {
+                has_a_name_like_ours(error) && taken_name.as_deref() != Some(error.message())
+            }
+            // A session keeps the default that its database had when it began.
+            SqlState::READ_ONLY_SQL_TRANSACTION => !needs_new_session,
+            _ => {
                 is_about_encoding(error)
                     && !has_unreadable_messages
                     && !self.session.connection.is_utf8()
@@ -393,6 +408,13 @@ impl<'a> Transaction<'a> {
         match committed {
             Err(Failure::Refused(error)) if error.message().contains(TOUCHED_AT_COMMIT) => {
                 refuse(schema_refusal())
+            }
+            Err(Failure::Refused(error))
+                if *error.code() == SqlState::READ_ONLY_SQL_TRANSACTION
+                    && self.may_be_the_drivers(&error) =>
+            {
+                self.session.retire();
+                Err(Failure::Conflict(error))
             }
             Err(Failure::Refused(error)) => refuse(answer_to(&error)),
             Err(Failure::Conflict(error)) if self.always_raises(&error) => {
