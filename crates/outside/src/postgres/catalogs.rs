@@ -1,11 +1,11 @@
 //! Doing without the system catalogs that an administrator has hidden from the bound role.
 //!
 //! Each has a stand-in with the columns that the driver reads. Where a stand-in knows less, it errs on the safe side: the
-//! transaction is taken to have an effect, or to have deferred triggers.
+//! transaction is taken to have an effect, to have deferred triggers, or to have written on a foreign server.
 
 use std::borrow::Cow;
 
-const STAND_INS: [(&str, &str); 8] = [
+const STAND_INS: [(&str, &str); 9] = [
     ("pg_locks", "select * from pg_lock_status()"),
     ("pg_prepared_statements", "select * from pg_prepared_statement()"),
     ("pg_stat_activity", "select * from pg_stat_get_activity(null)"),
@@ -13,7 +13,11 @@ const STAND_INS: [(&str, &str); 8] = [
         "pg_roles",
         "select usesysid as oid, false as rolsuper from pg_stat_get_activity(pg_backend_pid())",
     ),
-    ("pg_foreign_data_wrapper", "select 0 as fdwhandler"),
+    ("pg_foreign_data_wrapper", "select 0::oid as oid, 0::oid as fdwhandler"),
+    (
+        "pg_foreign_server",
+        "select 0::oid as oid, 0::oid as srvfdw, ''::name as srvname, null::text[] as srvoptions",
+    ),
     (
         "pg_foreign_table",
         "select oid as ftrelid, oid as ftserver from pg_class where relkind = 'f'",

@@ -6,6 +6,7 @@ use std::sync::LazyLock;
 use futures_util::future::join;
 use tokio_postgres::{SimpleQueryMessage, SimpleQueryRow};
 
+use super::foreign::{FOREIGN_AT_COMMIT, IS_SAFE_TO_READ, IS_WRITE};
 use super::server::{Failure, Server};
 use super::session::Session;
 
@@ -20,7 +21,7 @@ const SCHEMA_VERSION: &str = "select concat(n.xmin, \
 /// A commit has three kinds of effect: on local rows, on other servers, and notifications.
 ///
 /// - Only the first gives the transaction an id.
-/// - A foreign table stays locked until the commit. Even reading one may write, if it is a view on the other server.
+/// - A foreign table stays locked until the commit, and `foreign.rs` refuses an effect there.
 ///   A wrapper with no handler, such as `dblink`'s, is used through functions, which leave no trace.
 /// - `trace_notify` reports each notification, unless the transaction or a function hides such messages.
 ///
@@ -34,15 +35,12 @@ static INSPECTION: LazyLock<String> = LazyLock::new(|| {
         select ({SCHEMA_VERSION}), \
             exists (select from held where relation = to_regclass('waypoint.slots')), \
             pg_current_xact_id_if_assigned() is not null \
-            or exists (select from held join pg_foreign_table on ftrelid = relation \
-                where mode <> 'AccessShareLock' or may_write) \
             or may_write and (current_setting('client_min_messages') <> 'debug1' \
                 or current_setting('trace_notify') <> 'on' \
                 or exists (select from pg_foreign_data_wrapper where fdwhandler = 0) \
                 or exists (select from pg_proc where oid >= {FIRST_USER_OID} \
                     and proconfig::text ~ 'client_min_messages|trace_notify')), \
-            (select count(distinct ftserver) from held join pg_foreign_table on ftrelid = relation \
-                having bool_or(mode not in ('AccessShareLock', 'RowShareLock'))), \
+            (select bool_or({IS_WRITE}) from held join pg_foreign_table on ftrelid = relation), \
             (select array[to_regclass('waypoint.slots')::int8, {writes}, {definitions}, {SCHEMA_MARKS}] from held \
                 where exists (select from pg_trigger where tgrelid = relation and tgdeferrable and not tgisinternal offset 0) \
                 limit 1) \
@@ -65,17 +63,16 @@ const STATEMENTS: &str = "select case when not from_sql then statement end from 
 pub enum Finding {
     /// The server says that the commit can have no effect.
     NoEffect,
-    Effect(Effect),
+    /// If the commit may run triggers, it has what must be sent just before that.
+    Effect {
+        before_triggers: Option<String>,
+    },
     TouchedSlots,
     /// This transaction has changed the schema `waypoint`, or somebody else has since the session last looked.
     ChangedSchema,
-}
-
-pub struct Effect {
-    /// If it has written to a foreign table, how many servers commit one after the other, before the database does.
-    pub foreign_servers: i64,
-    /// If the commit may run triggers, what must be sent just before it.
-    pub before_triggers: Option<String>,
+    ForeignWrite,
+    /// It has read a foreign table, whose server may have written for that.
+    ForeignDoubt,
 }
 
 /// A number that rises whenever the transaction writes to one of these tables.
@@ -113,7 +110,10 @@ fn before_triggers(
                 and mode not in ('RowExclusiveLock', 'AccessShareLock', 'SIReadLock')) \
             or exists (select from pg_class, unnest(array['select', 'insert', 'update']) as it \
                 where oid = {slots} and not has_table_privilege(relowner, oid, it)) \
-        then '{TOUCHED_AT_COMMIT}' end::int{}",
+        then '{TOUCHED_AT_COMMIT}' \
+        when exists (select from pg_locks join pg_foreign_table on ftrelid = relation \
+            where pid = pg_backend_pid() and ({IS_WRITE} or not {IS_SAFE_TO_READ})) \
+        then '{FOREIGN_AT_COMMIT}' end::int{}",
         String::from_iter(REPLACED.iter().enumerate().map(restore))
     )
 }
@@ -145,16 +145,20 @@ impl Session {
             return Ok(Finding::TouchedSlots);
         }
         let row = row?;
+        let has_foreign_write: Option<bool> = row.try_get(3)?;
         Ok(if row.try_get(1)? {
             Finding::TouchedSlots
         } else if *self.schema_version.lock() != row.try_get(0)? {
             Finding::ChangedSchema
+        } else if has_foreign_write == Some(true) {
+            Finding::ForeignWrite
+        } else if has_foreign_write.is_some() && !self.are_foreign_reads_harmless().await? {
+            Finding::ForeignDoubt
         } else if row.try_get(2)? || self.connection.may_have_notified() {
-            let foreign_servers = row.try_get::<_, Option<i64>>(3)?.unwrap_or(0);
             let numbers = row.try_get::<_, Option<Vec<i64>>>(4)?.and_then(|it| it.try_into().ok());
             let before_triggers = numbers
                 .map(|it| self.hidden.replace_in(&before_triggers(settings, it)).into_owned());
-            Finding::Effect(Effect { foreign_servers, before_triggers })
+            Finding::Effect { before_triggers }
         } else {
             Finding::NoEffect
         })

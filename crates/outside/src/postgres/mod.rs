@@ -4,7 +4,7 @@
 //! connection (`lease.rs`), and runs a transaction again after a conflict. `statement.rs` runs one statement, whose values
 //! `parameters.rs` and `values.rs` convert. `inspection.rs` asks the server what a transaction has done, and `activity.rs`
 //! ends those that have lost their node. `slots.rs` makes fences, and notices a restore.
-//! `intents.rs` guards writes to foreign servers, and `catalogs.rs` does without hidden catalogs.
+//! `foreign.rs` refuses writes to foreign servers, and `intents.rs` settles those of an earlier release. `catalogs.rs` does without hidden catalogs.
 //! `delays.rs` watches slow statements, `crashes.rs` finds those that crash the server, and `certificates.rs` checks its identity.
 
 mod activity;
@@ -13,6 +13,7 @@ mod certificates;
 mod connection;
 mod crashes;
 mod delays;
+mod foreign;
 mod inspection;
 mod intents;
 mod lease;
@@ -186,6 +187,7 @@ impl Database {
                 Ok(Ending::Ended(receipt)) => return Ok(AttemptResult::Ended(receipt.into())),
                 Ok(Ending::TooLong) => (is_quick, needs_turn) = (false, !is_quick),
                 Ok(Ending::Unchecked) => conflict = "the schema `waypoint` has changed".to_owned(),
+                Ok(Ending::NeedsNewSession) => suspicions.needs_new_session = true,
                 Ok(Ending::InDoubt(why)) => return Ok(AttemptResult::Unanswered(why)),
                 Ok(Ending::Interrupted(error)) => {
                     return Ok(AttemptResult::Unanswered(error.message().to_owned()));

@@ -12,6 +12,7 @@ use waypoint_place::outside::Slot;
 
 use super::catalogs::Hidden;
 use super::connection::Connection;
+use super::crashes::SERVER_RUN;
 use super::inspection::OWN_PATH;
 use super::server::{Failure, Server};
 
@@ -28,7 +29,7 @@ pub struct Session {
     pub process: i32,
     /// The function that lists its connections through `dblink`, if the database has one.
     links: Option<String>,
-    /// See [`SERVER_RUN`](super::crashes::SERVER_RUN).
+    /// See [`SERVER_RUN`].
     pub opened_in_run: Vec<u8>,
     pub(super) hidden: Hidden,
     pub(super) connection: Connection,
@@ -201,6 +202,10 @@ impl Session {
 
     pub async fn ask(&self, sql: &str, parameters: &[&(dyn ToSql + Sync)]) -> Result<Row, Failure> {
         Ok(self.client.query_one(&self.own(sql).await?, parameters).await?)
+    }
+
+    pub(super) async fn server_run(&self) -> Result<Vec<u8>, Failure> {
+        Ok(self.ask(SERVER_RUN, &[]).await?.try_get(0)?)
     }
 
     /// Creates the schema unless it exists, and checks that this role may use it.

@@ -5,7 +5,6 @@
 use std::pin::pin;
 use std::time::Instant;
 
-use futures_util::TryFutureExt;
 use futures_util::future::{OptionFuture, join, join3, try_join};
 use tokio_postgres::error::{DbError, SqlState};
 use tokio_postgres::types::ToSql;
@@ -16,8 +15,8 @@ use waypoint_place::outside::{
 use waypoint_place::{Baseline, Consent, Cue, Rehearsal, Script};
 
 use super::delays::watch;
-use super::inspection::{Effect, Finding, TOUCHED_AT_COMMIT};
-use super::intents::{Doubt, TRANSACTION_ID, may_be_half_done};
+use super::foreign::{FOREIGN_AT_COMMIT, doubt_refusal, write_refusal};
+use super::inspection::{Finding, TOUCHED_AT_COMMIT};
 use super::server::{Failure, Server};
 use super::session::{Session, tag};
 use super::slots::USE_SLOT;
@@ -32,7 +31,6 @@ const MESSAGE_CHARACTERS_MAX: usize = 2000;
 
 const HAS_WRITTEN: &str = "select pg_catalog.pg_current_xact_id_if_assigned() is not null";
 pub const COMMIT: &str = "commit";
-const HALF_DONE: &str = "the commit has failed or was cut off, so the transaction is rolled back, but a foreign server may have committed its part";
 
 /// What the leader has given a transaction to commit with.
 #[derive(Clone, Copy)]
@@ -101,7 +99,7 @@ fn is_about_encoding(error: &DbError) -> bool {
 }
 
 /// Whether it comes from a function's `raise`, and not from the server.
-pub fn is_raised(error: &DbError) -> bool {
+fn is_raised(error: &DbError) -> bool {
     error.routine() == Some("exec_stmt_raise")
 }
 
@@ -121,6 +119,8 @@ pub enum Ending {
     TooLong,
     /// An administrator has changed the schema `waypoint`, which hides whether this run has too. It was rolled back.
     Unchecked,
+    /// It was rolled back. See [`Suspicions::needs_new_session`].
+    NeedsNewSession,
     /// It may have committed, or the slot was not as expected.
     InDoubt(String),
     /// The server has ended the session in the middle of the commit, which it may have made.
@@ -365,10 +365,10 @@ impl<'a> Transaction<'a> {
     }
 
     /// Asks the server about a late commit. No timeout applies to its triggers, so this cancels them.
-    async fn is_still_committing(&self, effect: &Effect) -> Result<bool, Failure> {
+    async fn is_still_committing(&self, has_triggers: bool) -> Result<bool, Failure> {
         let (tag, other) = (tag(self.identity, &self.slot), Session::open(self.server).await?);
         let is_overdue = self.server.in_time(other.is_overdue(&tag, self.session.process)).await?;
-        if is_overdue && effect.before_triggers.is_some() && effect.foreign_servers == 0 {
+        if is_overdue && has_triggers {
             self.server.in_time(other.cancel_triggers(&tag, self.session.process)).await?;
         }
         Ok(is_overdue)
@@ -395,19 +395,32 @@ impl<'a> Transaction<'a> {
                     false => Ok(Ending::Unchecked),
                 };
             }
+            Ok(Finding::ForeignWrite) => return refuse(write_refusal()),
+            Ok(Finding::ForeignDoubt) => {
+                // The other server may have been counting an earlier transaction's writes, which were rolled back.
+                self.session.retire();
+                return match self.suspicions.needs_new_session {
+                    true => refuse(doubt_refusal()),
+                    false => Ok(Ending::NeedsNewSession),
+                };
+            }
             Ok(Finding::NoEffect) => self.commit_reads(receipt).await,
-            Ok(Finding::Effect(effect))
-                if self.ambiguity.is_some()
-                    && (effect.foreign_servers > 0 || self.has_written().await?) =>
+            Ok(Finding::Effect { .. })
+                if self.ambiguity.is_some() && self.has_written().await? =>
             {
                 let why = self.ambiguity.clone().unwrap_or_default();
                 return refuse(Answer::Error(Problem::TypeError, why));
             }
-            Ok(Finding::Effect(effect)) => self.commit(receipt, &effect).await,
+            Ok(Finding::Effect { before_triggers }) => {
+                self.commit(receipt, before_triggers.as_deref()).await
+            }
         };
         match committed {
             Err(Failure::Refused(error)) if error.message().contains(TOUCHED_AT_COMMIT) => {
                 refuse(schema_refusal())
+            }
+            Err(Failure::Refused(error)) if error.message().contains(FOREIGN_AT_COMMIT) => {
+                refuse(doubt_refusal())
             }
             Err(Failure::Refused(error))
                 if *error.code() == SqlState::READ_ONLY_SQL_TRANSACTION
@@ -430,52 +443,15 @@ impl<'a> Transaction<'a> {
         Ok(Ending::Ended(receipt.without_writes()))
     }
 
-    /// An attempt that may leave a live intent ends in doubt, so that a fence comes before its slot's next use.
-    async fn commit(&self, receipt: Receipt, effect: &Effect) -> Result<Ending, Failure> {
-        if effect.foreign_servers == 0 {
-            return self.commit_with_slot(receipt, effect).await;
-        }
-        let transaction = self.server.in_time(self.session.last_value(TRANSACTION_ID)).await;
-        let transaction = transaction.map_err(|failure| Failure::Lost(failure.to_string()))?;
-        let doubt = Doubt {
-            transaction: transaction.unwrap_or_default(),
-            receipt: receipt.clone().ending_with(Answer::Text(HALF_DONE.to_owned())),
-        };
-        let other = Session::open(self.server).await.map_err(|failure| {
-            Failure::Lost(format!(
-                "a write to a foreign table needs a second connection: {failure}"
-            ))
-        })?;
-        let write = |other: Session, doubt| {
-            self.server
-                .in_time(async move { other.write_intent(self.identity, self.slot, doubt).await })
-        };
-        self.consent.obtain().await;
-        let withdraw = || Session::open(self.server).and_then(|other| write(other, None));
-        if let Err(failure) = self.session.with_heartbeats(write(other, Some(doubt))).await {
-            // This spares the program its `InDoubt`, unless the intent is still on its way.
-            let _ = withdraw().await;
-            return Ok(Ending::InDoubt(failure.to_string()));
-        }
-        let has_notified = self.session.connection.may_have_notified();
-        match self.commit_with_slot(receipt, effect).await {
-            Err(Failure::Conflict(error) | Failure::Refused(error))
-                if may_be_half_done(effect, &error, has_notified) =>
-            {
-                Ok(Ending::InDoubt(error.message().to_owned()))
-            }
-            Err(failure) => match withdraw().await {
-                Ok(()) => Err(failure),
-                Err(failure) => Ok(Ending::InDoubt(failure.to_string())),
-            },
-            ending => ending,
-        }
-    }
-
-    async fn commit_with_slot(&self, receipt: Receipt, effect: &Effect) -> Result<Ending, Failure> {
+    async fn commit(
+        &self,
+        receipt: Receipt,
+        before_triggers: Option<&str>,
+    ) -> Result<Ending, Failure> {
+        let has_triggers = before_triggers.is_some();
         let client = &self.session.client;
         let before_triggers = async {
-            let Some(sql) = &effect.before_triggers else { return Ok(()) };
+            let Some(sql) = before_triggers else { return Ok(()) };
             client.batch_execute(sql).await
         };
         let use_slot = self.server.in_time(self.session.own(USE_SLOT)).await;
@@ -492,7 +468,7 @@ impl<'a> Transaction<'a> {
             client.batch_execute(COMMIT),
             self.session.reset(self.server),
         ));
-        // Ending a commit that waits for a foreign server or a replica could leave it half done.
+        // Ending a commit that waits for a replica would show its rows too soon.
         let (used, committed, _) = loop {
             match self.server.in_time(async { Ok(all.as_mut().await) }).await {
                 Ok(answers) => break answers,
@@ -500,7 +476,7 @@ impl<'a> Transaction<'a> {
                 Err(late) if self.consent.is_unwanted() => {
                     return Ok(Ending::InDoubt(late.to_string()));
                 }
-                Err(_) if self.is_still_committing(effect).await.unwrap_or(false) => {}
+                Err(_) if self.is_still_committing(has_triggers).await.unwrap_or(false) => {}
                 Err(late) => return Ok(Ending::InDoubt(late.to_string())),
             }
         };

@@ -69,14 +69,6 @@ impl Receipt {
         Receipt { has_written: false, ..self }
     }
 
-    /// The receipt of a commit, with another answer to that commit.
-    pub fn ending_with(mut self, answer: Answer) -> Receipt {
-        if let Some((_, last)) = self.inputs.last_mut() {
-            *last = answer;
-        }
-        self
-    }
-
     pub(crate) fn size_bytes(&self) -> usize {
         self.inputs.iter().map(|(_, answer)| input_bytes(answer)).sum()
     }

@@ -1,0 +1,74 @@
+//! Refusing to commit a write on a foreign server.
+//!
+//! Such a server commits just before the database does, with no two-phase commit. After a failure between the two, the slot
+//! says that nothing has committed, and the write would be made again.
+//!
+//! The locks on foreign tables show a write. But a read through `postgres_fdw` can write too, if the table stands for a view
+//! that calls a function. So that server must be read-only by its options, or else say that it has written nothing.
+
+use tokio_postgres::error::SqlState;
+use waypoint_machine::Answer;
+use waypoint_place::outside::sql_error;
+
+use super::server::Failure;
+use super::session::Session;
+
+/// A condition on a row of `pg_locks`.
+pub const IS_WRITE: &str = "mode not in ('AccessShareLock', 'RowShareLock', 'SIReadLock')";
+/// A condition on a row of `pg_foreign_table`.
+pub const IS_SAFE_TO_READ: &str = "ftserver in (select pg_foreign_server.oid \
+    from pg_foreign_server join pg_foreign_data_wrapper on pg_foreign_data_wrapper.oid = srvfdw \
+    where fdwhandler::regproc::text !~ 'postgres_fdw_handler$' or exists (select from unnest(srvoptions) as it \
+        where it ~ '^options=.*default_transaction_read_only=(on|true)( |$)'))";
+/// The error of a commit has this in its message if it has run triggers, and a foreign server may have written.
+pub const FOREIGN_AT_COMMIT: &str = "a trigger may have written to a foreign server";
+
+/// For each server that has been read and must be asked, the statements that do so. They return whether it has written nothing.
+///
+/// Each user mapping has a connection of its own, so the answer covers the transaction only if the server has just one.
+const QUESTIONS: &str = "select array(select format( \
+        'savepoint waypoint; create foreign table pg_temp.waypoint (n_tup_ins int8, n_tup_upd int8, n_tup_del int8) \
+            server %1$I options (schema_name ''pg_catalog'', table_name ''pg_stat_xact_all_tables''); \
+        select from pg_temp.waypoint limit 1; \
+        select count(*) = 1 and not exists (select from pg_temp.waypoint where n_tup_ins + n_tup_upd + n_tup_del > 0) \
+            from %2$s.postgres_fdw_get_connections() where server_name = %1$L; \
+        rollback to waypoint; release waypoint', \
+        srvname, (select extnamespace::regnamespace from pg_extension where extname = 'postgres_fdw')) \
+    from (select distinct ftserver from pg_locks join pg_foreign_table on ftrelid = relation \
+        where pid = pg_backend_pid() and not IS_SAFE_TO_READ) as used \
+    join pg_foreign_server on pg_foreign_server.oid = ftserver), \
+    not exists (select from pg_locks join pg_foreign_table on ftrelid = relation \
+        where pid = pg_backend_pid() and ftserver not in (select oid from pg_foreign_server))";
+
+pub fn write_refusal() -> Answer {
+    let message = "the transaction is rolled back, because it has written to a foreign table, and another server's part \
+        could commit twice: bind that server's database, and write to it there";
+    sql_error(SqlState::FEATURE_NOT_SUPPORTED.code(), message)
+}
+
+pub fn doubt_refusal() -> Answer {
+    let message = "the transaction is rolled back, because it has used a foreign table whose server may have written, and that \
+        could commit twice. To write, bind that server's database. To read, have the administrator run \
+        `alter server NAME options (add options '-c default_transaction_read_only=on')`";
+    sql_error(SqlState::FEATURE_NOT_SUPPORTED.code(), message)
+}
+
+impl Session {
+    /// Whether it is known that the transaction's reads have written nothing on any foreign server. If not, it must be rolled back.
+    pub async fn are_foreign_reads_harmless(&self) -> Result<bool, Failure> {
+        let asking = async {
+            let row = self.ask(&QUESTIONS.replace("IS_SAFE_TO_READ", IS_SAFE_TO_READ), &[]).await?;
+            for question in row.try_get::<_, Vec<&str>>(0)? {
+                if self.last_value(question).await?.as_deref() != Some("t") {
+                    return Ok(false);
+                }
+            }
+            Ok(row.try_get(1)?)
+        };
+        match asking.await {
+            // The role lacks a right, or the database is read-only or older than version 14.
+            Err(Failure::Refused(error)) if *error.code() != SqlState::QUERY_CANCELED => Ok(false),
+            answer => answer,
+        }
+    }
+}
