@@ -16,9 +16,9 @@ const END_TRANSACTIONS: &str = "select pg_terminate_backend(pid) \
     and (not rolsuper or current_setting('is_superuser')::boolean)";
 /// Ending a commit that waits for a synchronous standby would show its rows at once.
 const IS_NOT_COMMITTING: &str = "not (state = 'active' and query = $3)";
-/// Its node has used or fenced a slot, and has frozen before it could send the commit.
-const IS_STALLED_SLOT_HOLDER: &str = "wait_event_type = 'Client' and starts_with(query, 'select waypoint.') \
-    and state_change < now() - interval '500 ms'";
+/// Its node has used or fenced a slot, and has frozen before it could send the commit. Or a deferred trigger waits for a lock.
+const IS_STALLED_SLOT_HOLDER: &str = "(wait_event_type = 'Client' and starts_with(query, 'select waypoint.') \
+    or wait_event_type = 'Lock' and query = $3) and state_change < now() - interval '500 ms'";
 const IS_OVERDUE: &str = "select from pg_stat_activity where application_name = $1 and pid = $2 \
     and state = 'active' and wait_event_type is distinct from 'Client' \
     and query_start < now() - current_setting('statement_timeout')::interval";
@@ -37,7 +37,7 @@ impl Session {
     /// Ends only those that would keep a fence from locking their slots.
     pub async fn end_stalled_slot_holders(&self, tags: &[String]) -> Result<(), Failure> {
         let sql = format!("{END_TRANSACTIONS} and {IS_STALLED_SLOT_HOLDER}");
-        self.count_as_login(&sql, &[&tags, &None::<i32>]).await.map(drop)
+        self.count_as_login(&sql, &[&tags, &None::<i32>, &COMMIT]).await.map(drop)
     }
 
     /// Whether the server has been at work on one statement of that transaction for longer than the binding's timeout.
@@ -50,11 +50,11 @@ impl Session {
         Ok(self.count_as_login(sql, &[&process]).await? > 0)
     }
 
-    /// Cancels an overdue commit, unless it has got as far as waiting for a disk or a replica.
+    /// Cancels an overdue commit, unless it waits for a lock, a disk or a replica.
     pub async fn cancel_triggers(&self, tag: &str, process: i32) -> Result<(), Failure> {
         let sql = format!(
             "select pg_cancel_backend($2) where exists ({IS_OVERDUE} \
-            and coalesce(wait_event_type, '') not in ('IO', 'IPC', 'LWLock'))"
+            and coalesce(wait_event_type, '') not in ('IO', 'IPC', 'Lock', 'LWLock'))"
         );
         self.count_as_login(&sql, &[&tag, &process]).await.map(drop)
     }

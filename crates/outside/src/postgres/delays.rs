@@ -1,7 +1,8 @@
 //! Telling a statement that needs more than the binding's timeout from one that was held up.
 //!
 //! The server's timeout also runs while a statement waits for locks, and while the server waits for a paused node to read.
-//! Its lock timeout notices only one long wait. So a statement that outlasts that is watched from another connection.
+//! A lock timeout would notice only one long wait, and a function's `exception when others` would catch it. So a statement has
+//! none, and is watched from another connection once it has run for as long as the driver's own may wait.
 
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, Weak};

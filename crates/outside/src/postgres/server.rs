@@ -151,10 +151,9 @@ impl Server {
         format!("set statement_timeout = {statement}; set lock_timeout = {lock}")
     }
 
-    /// A wait for a lock ends before the statement's time does, because its holder may be a frozen node.
-    /// The number is odd, to tell it from one that a program has set.
+    /// For the driver's own statements. The holder of a lock may be a frozen node.
     pub fn lock_timeout(&self) -> Duration {
-        Duration::from_millis((self.statement_timeout / 6).as_millis() as u64 | 1)
+        (self.statement_timeout / 6).max(Duration::from_millis(1))
     }
 
     /// For the answer to one statement.

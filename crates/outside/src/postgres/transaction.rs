@@ -3,7 +3,6 @@
 //! However a run ends, its session has then been reset or closed.
 
 use std::pin::pin;
-use std::time::Instant;
 
 use futures_util::future::{OptionFuture, join, join3, try_join};
 use tokio_postgres::error::{DbError, SqlState};
@@ -27,6 +26,7 @@ use crate::Advance;
 const WRITER_READ_BYTES_MAX: usize = 256 << 10;
 /// A statement that times out while it cannot be watched gets so many more runs.
 const UNWATCHED_TIMEOUTS_MAX: u32 = 2;
+const HELD_UP: &str = "a statement has waited for a lock, or for its node, and runs again";
 const MESSAGE_CHARACTERS_MAX: usize = 2000;
 
 const HAS_WRITTEN: &str = "select pg_catalog.pg_current_xact_id_if_assigned() is not null";
@@ -60,10 +60,9 @@ pub struct Transaction<'a> {
 /// The failures of earlier runs that the transaction may have brought on itself, and that would then never pass.
 #[derive(Default)]
 pub struct Suspicions {
-    pub sets_lock_timeout: bool,
     pub ends_its_session: bool,
     pub crashes_the_server: bool,
-    /// How many runs have ended in a timeout that may have been others' doing.
+    /// How many runs have ended in a timeout that nobody could watch.
     pub timeouts: u32,
     /// What the program gets instead of one more commit. A commit that fails so is in doubt, and cannot raise this itself.
     pub lasting_commit_failure: Option<Answer>,
@@ -76,8 +75,13 @@ pub struct Suspicions {
 }
 
 impl Suspicions {
+    /// A *trial* has a lock timeout, to show whether the last run was waiting for a lock. A function could catch that error,
+    /// so nothing that a trial does or learns is kept.
+    fn is_trial(&self) -> bool {
+        self.timeouts == 1
+    }
+
     pub fn note_conflict(&mut self, error: &DbError) {
-        self.sets_lock_timeout |= *error.code() == SqlState::LOCK_NOT_AVAILABLE;
         self.timeouts += u32::from(*error.code() == SqlState::QUERY_CANCELED);
         self.has_unreadable_messages |= is_about_encoding(error);
         self.needs_new_session |= *error.code() == SqlState::READ_ONLY_SQL_TRANSACTION;
@@ -91,6 +95,10 @@ impl Suspicions {
 fn has_a_name_like_ours(error: &DbError) -> bool {
     let mut words = error.message().split(|it: char| !it.is_ascii_alphanumeric());
     words.any(|it| it.strip_prefix('s').is_some_and(|number| number.parse::<u64>().is_ok()))
+}
+
+fn is_lock_timeout(error: &DbError) -> bool {
+    *error.code() == SqlState::LOCK_NOT_AVAILABLE
 }
 
 fn is_about_encoding(error: &DbError) -> bool {
@@ -169,8 +177,9 @@ impl<'a> Transaction<'a> {
         } else {
             ""
         };
+        let patient = if suspicions.is_trial() { "" } else { "; set local lock_timeout = 0" };
         let unsent_begin = Some(format!(
-            "begin isolation level {level}; set local application_name = '{tag}'{quiet}"
+            "begin isolation level {level}; set local application_name = '{tag}'{patient}{quiet}"
         ));
         Transaction {
             server,
@@ -215,6 +224,9 @@ impl<'a> Transaction<'a> {
         loop {
             match cue {
                 Cue::Statement(statement) => rehearsal.answer(self.perform(&statement).await?),
+                Cue::Commit | Cue::RollBack if self.suspicions.is_trial() => {
+                    return Err(Failure::Lost(HELD_UP.to_owned()));
+                }
                 Cue::Commit => return self.finish(rehearsal).await,
                 Cue::RollBack => return Ok(Ending::Ended(rehearsal.into_receipt(None))),
                 Cue::TooLong => return Ok(Ending::TooLong),
@@ -243,7 +255,11 @@ impl<'a> Transaction<'a> {
                 Err(message) => Ok(Answer::Error(Problem::TypeError, message)),
             }
         });
-        let (Ok(answer) | Err(answer)) = performed.await?;
+        let (Ok(answer) | Err(answer)) = match performed.await {
+            // The program's own, unless this is a trial.
+            Err(Failure::Conflict(error)) if is_lock_timeout(&error) => Err(answer_to(&error)),
+            performed => performed?,
+        };
         // The server would garble the next statement's text, and could find a `commit` in what we take for a comment.
         if session.connection.has_other_encoding() {
             let message = "an agent's text is always UTF-8, so SQL cannot change `client_encoding`: use `convert_to` or `convert_from`";
@@ -266,15 +282,18 @@ impl<'a> Transaction<'a> {
         &self,
         work: impl Future<Output = Result<T, Failure>>,
     ) -> Result<Result<T, Answer>, Failure> {
-        let has_own_timeout = self.suspicions.sets_lock_timeout && self.has_lock_timeout().await?;
-        let began = Instant::now();
         let (done, was_held_up) =
             watch(self.server, self.session.process, self.server.in_time(work)).await;
-        let was_held_up = was_held_up.unwrap_or(self.suspicions.timeouts < UNWATCHED_TIMEOUTS_MAX);
         match done {
+            // Even an answer may come from a function that has caught the timeout.
+            Ok(_) | Err(Failure::Refused(_)) if was_held_up == Some(true) => {
+                Err(Failure::Lost(HELD_UP.to_owned()))
+            }
             Ok(done) => Ok(Ok(done)),
             Err(Failure::Refused(error))
-                if was_held_up && *error.code() == SqlState::QUERY_CANCELED =>
+                if *error.code() == SqlState::QUERY_CANCELED
+                    && was_held_up.is_none()
+                    && self.suspicions.timeouts < UNWATCHED_TIMEOUTS_MAX =>
             {
                 Err(Failure::Conflict(error))
             }
@@ -286,14 +305,6 @@ impl<'a> Transaction<'a> {
                 Ok(Err(answer_to(&error)))
             }
             Err(Failure::Refused(error)) => Ok(Err(answer_to(&error))),
-            // A function's own setting shows only in how soon the wait ends.
-            Err(Failure::Conflict(error))
-                if *error.code() == SqlState::LOCK_NOT_AVAILABLE
-                    && (has_own_timeout
-                        || began.elapsed() < self.server.lock_timeout() * 9 / 10) =>
-            {
-                Ok(Err(answer_to(&error)))
-            }
             Err(Failure::Fatal(error)) if self.suspicions.ends_its_session => {
                 self.session.close();
                 Ok(Err(answer_to(&error)))
@@ -342,11 +353,6 @@ impl<'a> Transaction<'a> {
         let Server { raised_conflicts, statement_timeout, .. } = self.server;
         is_raised_anywhere(conflict)
             && raised_conflicts.is_lasting(self.key, None, *statement_timeout)
-    }
-
-    async fn has_lock_timeout(&self) -> Result<bool, Failure> {
-        let shown = self.server.in_time(self.session.last_value("show lock_timeout")).await?;
-        Ok(shown != Some(format!("{}ms", self.server.lock_timeout().as_millis())))
     }
 
     /// The server may not know that the connection is lost, so this ends the transaction from another one.
@@ -411,8 +417,13 @@ impl<'a> Transaction<'a> {
                 let why = self.ambiguity.clone().unwrap_or_default();
                 return refuse(Answer::Error(Problem::TypeError, why));
             }
-            Ok(Finding::Effect { before_triggers }) => {
-                self.commit(receipt, before_triggers.as_deref()).await
+            Ok(Finding::Effect { before_triggers: None }) => self.commit(receipt, None).await,
+            // Triggers run with the program's own lock timeout.
+            Ok(Finding::Effect { before_triggers: Some(sql) }) => {
+                self.commit(receipt, Some(&sql)).await.map_err(|failure| match failure {
+                    Failure::Conflict(error) if is_lock_timeout(&error) => Failure::Refused(error),
+                    other => other,
+                })
             }
         };
         match committed {
