@@ -15,7 +15,7 @@ from collections import abc as _abc
 
 __all__ = [
     "AgentFailed", "Cancelled", "Deadlock", "Gone", "Handle", "Moved", "NoSuchResource",
-    "InDoubt", "Reference", "Refusal", "Response", "SqlError",
+    "InDoubt", "Json", "Reference", "Refusal", "Response", "SqlError",
     "Refused", "Table", "agent", "copy", "go", "here", "me", "move", "now", "places", "randbytes",
     "random", "rebind", "receive", "ref", "resource", "send", "sleep", "sleep_until", "spawn",
     "travel",
@@ -249,6 +249,18 @@ class SqlError(Exception):
     """Raised by a statement or a commit that the database has refused."""
 
     sqlstate: str
+
+
+class Json:
+    """Marks a statement's parameter as this JSON value, even if it is a `str` or `None`."""
+
+    value: object
+
+    def __init__(self, value: object, /) -> None:
+        self.value = value
+
+    def __repr__(self) -> str:
+        return f"Json({self.value!r})"
 
 
 class Response:

@@ -21,6 +21,16 @@ class SqlError(Exception):
         self.sqlstate = sqlstate
 
 
+class Json:
+    """Marks a statement's parameter as this JSON value, even if it is a `str` or `None`."""
+
+    def __init__(self, value: object, /) -> None:
+        self.value = value
+
+    def __repr__(self) -> str:
+        return f"Json({self.value!r})"
+
+
 class _Headers(dict):
     """Its keys are in lower case, and it finds them in any case."""
 
