@@ -1,7 +1,7 @@
 //! Sending parameters, as the text that `machine/src/agent/sql.py` has made.
 //!
 //! Some values are written in one way as JSON, and in another way as anything else. Only the server knows which
-//! the statement wants, so `sql.py` gives them OIDs that no type has.
+//! the statement wants, so `sql.py` gives them OIDs that no type has. To release 0.3, 8 and 9 are of unknown type.
 
 use std::error::Error;
 
@@ -11,10 +11,16 @@ use tokio_postgres::types::{Format, IsNull, Kind, ToSql, Type, to_sql_checked};
 
 /// A list whose items show no type, because each is a `str` or `None`, or there is none. Its text is an array's.
 const LIST: u32 = 1;
+/// A `LIST` that must not go to an array of JSON values, since it would have other items there.
+const LIST_OF_TEXTS: u32 = 3;
+/// A `str` or `None`, which has two meanings as JSON.
+const BARE: u32 = 8;
+/// A list that fits no array. Its text is JSON.
+const ONLY_JSON: u32 = 9;
+
+// Only the programs that releases up to 0.3 have compiled send these.
 /// A `str` that was read from a JSON column. Its text has no quotes.
 const JSON_STRING: u32 = 2;
-/// A `LIST` that was read from an array of JSON values, and that would go back to such an array with other items.
-const LIST_FROM_JSON: u32 = 3;
 /// A `JSON_STRING` that spells an object or a list. As JSON, it is parsed.
 const JSON_DOCUMENT: u32 = 4;
 /// The `None` of an agent that has taken JSON's `null` from a row. It goes as SQL's `NULL`.
@@ -29,23 +35,55 @@ pub struct Parameter<'a> {
     oid: u32,
     text: Option<&'a str>,
     is_text_array: bool,
+    /// Whether the server is to infer its type, although it has one.
+    pub is_inferred: bool,
 }
 
 impl<'a> Parameter<'a> {
     pub fn new((oid, text): &'a (u32, Option<String>)) -> Self {
-        Parameter { oid: *oid, text: text.as_deref(), is_text_array: false }
+        Parameter { oid: *oid, text: text.as_deref(), is_text_array: false, is_inferred: false }
     }
 
     pub fn declared_type(&self) -> Type {
         match self.oid {
+            _ if self.is_inferred => Type::UNKNOWN,
             _ if self.is_text_array => Type::TEXT_ARRAY,
             AMBIGUOUS_DICTS => Type::JSONB_ARRAY,
             oid => Type::from_oid(oid).unwrap_or(Type::UNKNOWN),
         }
     }
 
-    pub fn would_change_as(&self, of: &Type) -> bool {
-        self.oid == LIST_FROM_JSON && is_json_array(of)
+    /// Whether it is a number, a boolean or a list of those or of dicts. The server casts none of those to JSON.
+    pub fn may_be_json(&self) -> bool {
+        let Some(own) = Type::from_oid(self.oid) else { return false };
+        let plain = [Type::BOOL, Type::INT4, Type::INT8, Type::NUMERIC, Type::FLOAT8];
+        match own.kind() {
+            Kind::Array(item) => plain.contains(item) || *item == Type::JSONB,
+            _ => plain.contains(&own),
+        }
+    }
+
+    /// Why it cannot have that type. `number` is its place in the statement.
+    pub fn refusal_as(&self, of: &Type, number: usize) -> Option<String> {
+        let name = of.name();
+        Some(match (self.oid, self.text) {
+            (BARE, None) if is_json(of) => format!(
+                "the JSON parameter ${number} is None, which has two meanings: pass `Json(None)` for JSON's null, or \
+                write `${number}::text::{name}` for SQL's NULL"
+            ),
+            (BARE, Some(_)) if is_json(of) => format!(
+                "the JSON parameter ${number} is a str, which has two meanings: pass `Json(value)` for a JSON string, or \
+                write `${number}::text::{name}` for the JSON that it spells"
+            ),
+            (LIST_OF_TEXTS | ONLY_JSON, _) if is_json_array(of) => format!(
+                "the items of ${number}, an array of JSON values, could change their meaning: pass `Json(item)` for each, or \
+                pass JSON texts to `${number}::text[]::jsonb[]`, with None for SQL's NULL"
+            ),
+            (ONLY_JSON, _) if !is_json(of) => format!(
+                "the items of an array must all have one type: for JSON, write `${number}::jsonb`"
+            ),
+            _ => return None,
+        })
     }
 
     /// If it has two meanings as that type, what to tell its program. `number` is its place in the statement.
@@ -77,8 +115,21 @@ impl<'a> Parameter<'a> {
         self.is_text_array |= self.is_list() && *of == Type::TEXT;
     }
 
+    fn as_json(&self, text: &str) -> String {
+        let string = |it: &str| json!(it).to_string();
+        let boolean = |it: &str| (it == "t").to_string();
+        match Type::from_oid(self.oid) {
+            None if self.is_list() => array_as_json(text, string),
+            None if self.oid == JSON_STRING => string(text),
+            Some(Type::BOOL) => boolean(text),
+            Some(Type::BOOL_ARRAY) => array_as_json(text, boolean),
+            Some(own) if matches!(own.kind(), Kind::Array(_)) => array_as_json(text, str::to_owned),
+            _ => text.to_owned(),
+        }
+    }
+
     fn is_list(&self) -> bool {
-        matches!(self.oid, LIST | LIST_FROM_JSON | AMBIGUOUS_LIST)
+        matches!(self.oid, LIST | LIST_OF_TEXTS | AMBIGUOUS_LIST)
     }
 }
 
@@ -89,13 +140,8 @@ impl ToSql for Parameter<'_> {
         out: &mut BytesMut,
     ) -> Result<IsNull, Box<dyn Error + Send + Sync>> {
         let Some(text) = self.text else { return Ok(IsNull::Yes) };
-        match self.oid {
-            _ if self.is_list() && is_json(of) => {
-                out.extend_from_slice(array_as_json(text).as_bytes())
-            }
-            JSON_STRING if is_json(of) => out.extend_from_slice(json!(text).to_string().as_bytes()),
-            _ => out.extend_from_slice(text.as_bytes()),
-        }
+        let json = is_json(of).then(|| self.as_json(text));
+        out.extend_from_slice(json.as_deref().unwrap_or(text).as_bytes());
         Ok(IsNull::No)
     }
 
@@ -111,19 +157,23 @@ impl ToSql for Parameter<'_> {
 }
 
 fn is_json_array(of: &Type) -> bool {
-    matches!(of.kind(), Kind::Array(item) if is_json(item))
+    match of.kind() {
+        Kind::Domain(base) => is_json_array(base),
+        Kind::Array(item) => is_json(item),
+        _ => false,
+    }
 }
 
-fn is_json(of: &Type) -> bool {
+pub fn is_json(of: &Type) -> bool {
     match of.kind() {
         Kind::Domain(base) => is_json(base),
         _ => [Type::JSON, Type::JSONB].contains(of),
     }
 }
 
-/// In `array`, every item but `NULL` is quoted.
-fn array_as_json(array: &str) -> String {
-    let (mut json, mut rest) = (String::new(), array.chars());
+/// In `array`, every item but `NULL` is quoted. Any bounds before it are left out.
+fn array_as_json(array: &str, item_as_json: impl Fn(&str) -> String) -> String {
+    let (mut json, mut rest) = (String::new(), array.chars().skip_while(|it| *it != '{'));
     while let Some(next) = rest.next() {
         match next {
             '{' => json.push('['),
@@ -134,7 +184,7 @@ fn array_as_json(array: &str) -> String {
                     '\\' => rest.next(),
                     other => Some(other),
                 });
-                json += &json!(String::from_iter(item)).to_string();
+                json += &item_as_json(&String::from_iter(item));
             }
             other => json.push(other.to_ascii_lowercase()),
         }

@@ -19,7 +19,7 @@ use super::inspection::{Finding, TOUCHED_AT_COMMIT};
 use super::server::{Failure, Server};
 use super::session::{Session, tag};
 use super::slots::USE_SLOT;
-use super::statement::too_much;
+use super::statement::{is_about_types, may_want_json, too_much};
 use crate::Advance;
 
 /// What a transaction that writes has read is stored with it.
@@ -72,6 +72,8 @@ pub struct Suspicions {
     pub taken_name: Option<String>,
     /// Its refusal may have come from the past of the session, so each further run gets a new one.
     pub needs_new_session: bool,
+    /// The server has found a parameter's type wrong, and may want JSON there.
+    pub seeks_json: bool,
 }
 
 impl Suspicions {
@@ -84,6 +86,7 @@ impl Suspicions {
     pub fn note_conflict(&mut self, error: &DbError) {
         self.timeouts += u32::from(*error.code() == SqlState::QUERY_CANCELED);
         self.has_unreadable_messages |= is_about_encoding(error);
+        self.seeks_json |= is_about_types(error);
         self.needs_new_session |= *error.code() == SqlState::READ_ONLY_SQL_TRANSACTION;
         if *error.code() == SqlState::DUPLICATE_PSTATEMENT {
             self.taken_name = Some(error.message().to_owned());
@@ -242,17 +245,22 @@ impl<'a> Transaction<'a> {
             session.retire();
         }
         let (bytes_max, mut ambiguity) = (BYTES_MAX.saturating_sub(self.read_bytes), None);
+        let seeks_json = self.suspicions.seeks_json;
         let performed = self.for_program(async {
             let beginning = OptionFuture::from(begin.as_ref().map(|it| session.begin(it)));
-            let (begun, parsed) = join(beginning, session.parse(statement)).await;
+            let (begun, parsed) = join(beginning, session.parse(statement, seeks_json)).await;
             // If the `begin` has failed, the statement would commit by itself.
             begun.transpose().map_err(|failure| Failure::Lost(failure.to_string()))?;
-            match parsed? {
-                Ok(parsed) => {
+            match parsed {
+                Ok(Ok(parsed)) => {
                     ambiguity = parsed.ambiguity();
                     session.run(parsed, bytes_max).await
                 }
-                Err(message) => Ok(Answer::Error(Problem::TypeError, message)),
+                Ok(Err(message)) => Ok(Answer::Error(Problem::TypeError, message)),
+                Err(Failure::Refused(error)) if !seeks_json && may_want_json(statement, &error) => {
+                    Err(Failure::Conflict(error))
+                }
+                Err(failure) => Err(failure),
             }
         });
         let (Ok(answer) | Err(answer)) = match performed.await {

@@ -2,6 +2,8 @@
 //!
 //! Python's types cannot hold all of some values, such as the months of an interval. For each of those the answer also has
 //! an *original*, with which `sql.py` can send the value back as it was.
+//!
+//! Only the programs that releases up to 0.3 have compiled read `json_nulls`, and the details of JSON values.
 
 use std::collections::BTreeMap;
 use std::error::Error;
