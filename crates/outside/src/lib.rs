@@ -55,7 +55,7 @@ impl Driver {
         match self {
             Driver::Http(service) => service.pool.close_idle() | service.flaws.forget_old(),
             Driver::Postgres(database) => {
-                database.pool.close_idle()
+                database.sessions.close_idle()
                     | database.crashes.forget_old()
                     | database.server.raised_conflicts.forget_old()
             }
@@ -113,10 +113,13 @@ impl Drivers {
                 let fence = Fence { identity: *identity, slots, may_create: *may_create, baseline };
                 database.fence(fence, awaits_dump).await.map(AttemptResult::Fenced)
             }
-            (Driver::Postgres(database), Task::Transact { identity, slot, baseline, script }) => {
+            (
+                Driver::Postgres(database),
+                Task::Transact { identity, slot, baseline, script, owner },
+            ) => {
                 let (identity, slot, consent) = (*identity, *slot, &*exchange.consent);
                 database
-                    .transact(Warrant { identity, slot, baseline, consent }, script, advance)
+                    .transact(Warrant { identity, slot, baseline, consent }, owner, script, advance)
                     .await
             }
             _ => unreachable!("a task is for its own kind of resource"),
@@ -163,7 +166,7 @@ pub async fn check(binding: &Binding, replaces: impl Future<Output = bool>) -> R
 /// A plain connection to a database, for tools that fill or check it.
 pub async fn connect_to_database(url: &str) -> Result<tokio_postgres::Client, String> {
     let server = postgres::Server::new(&Binding::new(Kind::Postgres, url.to_owned()))?;
-    let (client, socket) = server.connect().await.map_err(|failure| failure.to_string())?;
+    let (client, socket, _) = server.connect().await.map_err(|failure| failure.to_string())?;
     tokio::spawn(socket);
     Ok(client)
 }

@@ -5,6 +5,8 @@
 //! stream that it returns, encrypted or not, fails if the server's first message is that request.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicI32;
 
 use bytes::BytesMut;
 use futures_util::future::BoxFuture;
@@ -24,6 +26,8 @@ pub struct Connector {
     mode: SslMode,
     negotiation: SslNegotiation,
     host: String,
+    /// The id of the session's process, as the login gives it.
+    announced_process: Arc<AtomicI32>,
 }
 
 impl Connector {
@@ -32,7 +36,19 @@ impl Connector {
         let mode = if verifies { SslMode::Require } else { config.get_ssl_mode() };
         let (tls, negotiation) = (MakeRustlsConnect::new(tls), config.get_ssl_negotiation());
         config.ssl_mode(SslMode::Require).ssl_negotiation(SslNegotiation::Direct);
-        Connector { tls, verifies, mode, negotiation, host: String::new() }
+        Connector {
+            tls,
+            verifies,
+            mode,
+            negotiation,
+            host: String::new(),
+            announced_process: Arc::default(),
+        }
+    }
+
+    /// A copy for one connection, which notes the id that the login gives its process.
+    pub fn noting(&self, announced_process: Arc<AtomicI32>) -> Connector {
+        Connector { announced_process, ..self.clone() }
     }
 
     async fn negotiate(mut self, mut socket: Socket) -> io::Result<Stream> {
@@ -54,7 +70,11 @@ impl Connector {
         } else {
             Either::Left(socket)
         };
-        Ok(Stream::new(inner, self.verifies || self.mode == SslMode::Disable))
+        Ok(Stream::new(
+            inner,
+            self.verifies || self.mode == SslMode::Disable,
+            self.announced_process,
+        ))
     }
 }
 

@@ -1,7 +1,7 @@
 //! The driver for a PostgreSQL database, of version 13 or later.
 //!
-//! `transaction.rs` runs one transaction on a connection (`session.rs`) to the server (`server.rs`). This file chooses the
-//! connection (`lease.rs`), and runs a transaction again after a conflict. `statement.rs` runs one statement, whose values
+//! `transaction.rs` runs one transaction on a connection (`session.rs`) to the server (`server.rs`). `sessions.rs` chooses the
+//! connection, and this file runs a transaction again after a conflict. `statement.rs` runs one statement, whose values
 //! `parameters.rs` and `values.rs` convert. `inspection.rs` asks the server what a transaction has done, and `activity.rs`
 //! ends those that have lost their node. `slots.rs` makes fences, and notices a restore.
 //! `foreign.rs` refuses writes to foreign servers, and `intents.rs` settles those of an earlier release. `catalogs.rs` does without hidden catalogs.
@@ -16,11 +16,11 @@ mod delays;
 mod foreign;
 mod inspection;
 mod intents;
-mod lease;
 mod login;
 mod parameters;
 mod server;
 mod session;
+mod sessions;
 mod slots;
 mod statement;
 mod stream;
@@ -30,20 +30,19 @@ mod values;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use waypoint_place::Script;
 use waypoint_place::outside::{AttemptResult, Binding, SlotRow};
+use waypoint_place::{Name, Script};
 
 use self::crashes::{CRASHES_MAX, Crashes};
-use self::lease::Lease;
 use self::server::Failure;
 pub use self::server::Server;
 use self::session::Session;
+use self::sessions::{FULL_SERVER_PAUSE, Lease, Sessions, Wish};
 pub use self::slots::Fence;
 pub use self::transaction::Warrant;
 use self::transaction::{
     Ending, Suspicions, Transaction, answer_to, answer_to_crashes, is_raised_anywhere, next_cue,
 };
-use crate::pool::Pool;
 use crate::{Advance, CONNECT_TIMEOUT};
 
 /// After so many conflicts the place decides when to try again.
@@ -52,28 +51,27 @@ const RUNS_MAX: usize = 32;
 const FATAL_RUNS_MAX: u32 = 24;
 /// The pause after such a run grows by this much each time.
 const FATAL_PAUSE: Duration = Duration::from_millis(50);
-const FULL_SERVER_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Database {
-    pub server: Server,
-    pub pool: Pool<Arc<Session>>,
+    pub server: Arc<Server>,
+    pub sessions: Sessions,
     pub crashes: Crashes,
     spare_connection: tokio::sync::Mutex<()>,
 }
 
 impl Database {
     pub fn new(binding: &Binding) -> Result<Database, String> {
-        let (server, pool) = (Server::new(binding)?, Pool::new(binding.connections as usize));
+        let server = Arc::new(Server::new(binding)?);
         Ok(Database {
+            sessions: Sessions::new(server.clone(), binding.connections as usize),
             server,
-            pool,
             crashes: Crashes::default(),
             spare_connection: Default::default(),
         })
     }
 
     pub async fn check(&self, replaces: impl Future<Output = bool>) -> Result<(), String> {
-        let session = self.session().await?;
+        let session = self.sessions.lease(Wish::default(), None).await?;
         if self.is_shared(&session).await {
             return Err("a pooler gives two connections the same session: have it pool by session, or bind the database itself".to_owned());
         }
@@ -92,7 +90,7 @@ impl Database {
 
     /// A busy pooler may hide that. One that pools by session may keep a second connection waiting.
     async fn is_shared(&self, session: &Session) -> bool {
-        let other = tokio::time::timeout(CONNECT_TIMEOUT, self.open()).await;
+        let other = tokio::time::timeout(CONNECT_TIMEOUT, Session::open(&self.server)).await;
         matches!(other, Ok(Ok(it)) if it.process == session.process && it.opened_in_run == session.opened_in_run)
     }
 
@@ -102,10 +100,10 @@ impl Database {
         fence: Fence<'_>,
         awaits_dump: impl Future<Output = Option<bool>>,
     ) -> Result<Vec<SlotRow>, String> {
-        let permit = tokio::time::timeout(FULL_SERVER_PAUSE, self.pool.permit()).await;
+        let permit = tokio::time::timeout(FULL_SERVER_PAUSE, self.sessions.permit()).await;
         let _turn = if permit.is_err() { Some(self.spare_connection.lock().await) } else { None };
-        let session = self.session().await?;
-        let incarnation = self.server.in_time(session.incarnation()).await;
+        let session = self.sessions.lease(Wish::default(), permit.ok()).await?;
+        let incarnation = session.occupy(self.server.in_time(session.incarnation())).await;
         if fence.may_create && incarnation.map_err(|it| it.to_string())?.is_none() {
             let refusal = |why| {
                 format!(
@@ -121,17 +119,14 @@ impl Database {
                 None => return Err(refusal("a place that may have used it does not answer")),
             }
         }
-        let rows = self.server.in_time(session.fence(fence)).await.map_err(|it| it.to_string())?;
-        if permit.is_ok() {
-            self.pool.give_back(session);
-        }
-        Ok(rows)
+        session.occupy(self.server.in_time(session.fence(fence))).await.map_err(|it| it.to_string())
     }
 
     /// Fails only if the transaction has had no effect.
     pub async fn transact(
         &self,
         warrant: Warrant<'_>,
+        owner: &Name,
         script: &Script,
         advance: &Advance,
     ) -> Result<AttemptResult, String> {
@@ -143,7 +138,7 @@ impl Database {
             warrant.consent.give_back();
             // No connection need wait while a small agent is restored. A large one must not hold a turn without one.
             if !is_quick && kept.is_none() {
-                kept = Some(self.lease(warrant, &suspicions).await?);
+                kept = Some(self.lease(warrant, owner, &suspicions).await?);
             }
             let starting = async {
                 let mut rehearsal = script.rehearse(is_quick);
@@ -153,27 +148,26 @@ impl Database {
                 next_cue(rehearsal, advance, &self.server).await
             };
             let start = match &kept {
-                Some(lease) => lease.session.with_heartbeats(starting).await,
+                Some(lease) => lease.with_heartbeats(starting).await,
                 None => starting.await,
             };
             let start = start.map_err(|it| it.to_string())?;
             let lease = match kept.take() {
                 Some(lease) => lease,
-                None => self.lease(warrant, &suspicions).await?,
+                None => self.lease(warrant, owner, &suspicions).await?,
             };
             suspicions.ends_its_session = fatal_runs + 1 == FATAL_RUNS_MAX;
-            let (key, server_run) = (script.key(), &lease.session.opened_in_run);
+            let (key, server_run) = (script.key(), &lease.opened_in_run);
             let crashes = self.crashes.count_before(key, server_run);
             suspicions.crashes_the_server = crashes + 1 >= CRASHES_MAX;
             suspicions.lasting_commit_failure = match self.crashes.ended_commits(key, server_run) {
                 Some((CRASHES_MAX.., error)) => Some(answer_to(&error)),
                 _ => (crashes >= CRASHES_MAX).then(answer_to_crashes),
             };
-            let transaction =
-                Transaction::new(&self.server, &lease.session, warrant, script, &suspicions);
+            let transaction = Transaction::new(&self.server, &lease, warrant, script, &suspicions);
             let ending = transaction.run(start, advance).await;
             match &ending {
-                Err(Failure::Lost(_)) | Ok(Ending::InDoubt(_)) if lease.session.has_vanished() => {
+                Err(Failure::Lost(_)) | Ok(Ending::InDoubt(_)) if lease.has_vanished() => {
                     self.crashes.note_loss(key, server_run)
                 }
                 Ok(Ending::Interrupted(error)) => {
@@ -181,7 +175,7 @@ impl Database {
                 }
                 _ => {}
             }
-            kept = Some(lease).filter(|it| it.session.is_clean());
+            kept = Some(lease).filter(|it| it.is_clean());
             fatal_runs = if matches!(ending, Err(Failure::Fatal(_))) { fatal_runs + 1 } else { 0 };
             match ending {
                 Ok(Ending::Ended(receipt)) => return Ok(AttemptResult::Ended(receipt.into())),
@@ -209,34 +203,14 @@ impl Database {
     async fn lease(
         &self,
         warrant: Warrant<'_>,
+        owner: &Name,
         suspicions: &Suspicions,
     ) -> Result<Lease<'_>, String> {
-        let permit = self.pool.permit().await;
-        while suspicions.needs_new_session && self.pool.take().is_some() {}
-        let session = self.session().await?;
+        let opened_after = suspicions.needs_new_session.then(Instant::now);
+        let wish = Wish { owner: Some(owner.clone()), opened_after };
+        let session = self.sessions.lease(wish, Some(self.sessions.permit().await)).await?;
         let checking = session.check_baseline(warrant.identity, warrant.baseline);
-        self.server.in_time(checking).await.map_err(|it| it.to_string())?;
-        Ok(Lease::new(session, &self.pool, permit))
-    }
-
-    /// If the server takes no more connections, this waits a while for it, or for one of the pool's.
-    async fn session(&self) -> Result<Arc<Session>, String> {
-        let began = Instant::now();
-        loop {
-            let mut idle = std::iter::from_fn(|| self.pool.take());
-            if let Some((session, _)) = idle.find(|(it, _)| !it.client.is_closed()) {
-                return Ok(session);
-            }
-            match self.open().await {
-                Err(Failure::Conflict(_)) if began.elapsed() < CONNECT_TIMEOUT => {
-                    tokio::time::sleep(FULL_SERVER_PAUSE).await
-                }
-                opened => return opened.map_err(|failure| format!("cannot connect: {failure}")),
-            }
-        }
-    }
-
-    async fn open(&self) -> Result<Arc<Session>, Failure> {
-        Ok(Session::open(&self.server).await?.into())
+        session.occupy(self.server.in_time(checking)).await.map_err(|it| it.to_string())?;
+        Ok(session)
     }
 }

@@ -1,6 +1,8 @@
 //! Connecting to a database, and what its errors mean for a transaction.
 
 use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
 use std::time::Duration;
 
 use tokio::time::timeout;
@@ -122,8 +124,12 @@ impl Server {
         format!("postgresql://{host}:{port}/{}", self.config.get_dbname().unwrap_or_default())
     }
 
-    pub async fn connect(&self) -> Result<(Client, Connection<Socket, Stream>), Failure> {
-        within(CONNECT_TIMEOUT, async { Ok(self.config.connect(self.tls.clone()).await?) }).await
+    /// Also returns the id that the login has given the session's process.
+    pub async fn connect(&self) -> Result<(Client, Connection<Socket, Stream>, i32), Failure> {
+        let process = Arc::<AtomicI32>::default();
+        let connecting = async { Ok(self.config.connect(self.tls.noting(process.clone())).await?) };
+        let (client, socket) = within(CONNECT_TIMEOUT, connecting).await?;
+        Ok((client, socket, process.load(SeqCst)))
     }
 
     /// - A pooler turns what a client asks for at its login into `set`s, which a reset takes back.

@@ -27,6 +27,7 @@ pub struct Session {
     pub client: Client,
     /// The id of the server's process. A pooler gives a client another one when it connects.
     pub process: i32,
+    pub is_pooled: bool,
     /// The function that lists its connections through `dblink`, if the database has one.
     links: Option<String>,
     /// See [`SERVER_RUN`].
@@ -63,10 +64,11 @@ pub fn tag(identity: u128, slot: &Slot) -> String {
 
 impl Session {
     pub async fn open(server: &Server) -> Result<Session, Failure> {
-        let (client, socket) = server.connect().await?;
+        let (client, socket, announced_process) = server.connect().await?;
         let mut session = Session {
             client,
             process: 0,
+            is_pooled: false,
             links: None,
             opened_in_run: Vec::new(),
             hidden: Hidden::default(),
@@ -84,6 +86,7 @@ impl Session {
             server.in_time(try_join3(setting, session.last_value(&hidden), process)).await?;
         (session.hidden, session.process) =
             (Hidden(hidden.unwrap_or_default()), process.try_get(0)?);
+        session.is_pooled = session.process != announced_process;
         let links = if session.hidden.has("pg_proc") { LINKS_WITHOUT_PG_PROC } else { LINKS };
         let links = format!("{OWN_PATH}; {links}");
         ((), session.links, session.opened_in_run) = server
@@ -125,6 +128,15 @@ impl Session {
         if *state == from {
             *state = to;
         }
+    }
+
+    /// The session counts as used until this work of the driver's has succeeded, since it may be left in a transaction.
+    pub async fn occupy<T>(
+        &self,
+        work: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        self.pass(State::Clean, State::Used);
+        work.await.inspect(|_| self.pass(State::Used, State::Clean))
     }
 
     /// Begins an agent's transaction.

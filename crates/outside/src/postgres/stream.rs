@@ -3,6 +3,8 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -29,14 +31,15 @@ pub struct Stream {
     forbidden: Option<&'static [u8]>,
     /// What is left of the current message.
     body_bytes: usize,
-    /// As much as has come of the next message's type and length.
+    /// As much as has come of the next message's type and length, and for `BackendKeyData` of its process.
     head: Vec<u8>,
+    announced_process: Arc<AtomicI32>,
 }
 
 impl Stream {
-    pub fn new(inner: Inner, may_get_password: bool) -> Stream {
+    pub fn new(inner: Inner, may_get_password: bool, announced_process: Arc<AtomicI32>) -> Stream {
         let forbidden = (!may_get_password).then_some(CLEAR_PASSWORD_REQUEST);
-        Stream { inner, forbidden, body_bytes: 0, head: Vec::new() }
+        Stream { inner, forbidden, body_bytes: 0, head: Vec::new(), announced_process }
     }
 
     fn check(&mut self, mut read: &[u8]) -> io::Result<()> {
@@ -47,10 +50,17 @@ impl Stream {
         while let Some([next, rest @ ..]) = read.get(self.body_bytes..) {
             self.head.push(*next);
             (read, self.body_bytes) = (rest, 0);
-            if let [_, a, b, c, d] = self.head[..] {
-                self.body_bytes = u32::from_be_bytes([a, b, c, d]).saturating_sub(4) as usize;
-                self.head.clear();
-            }
+            self.body_bytes = match self.head[..] {
+                [b'K', a, b, c, d, e, f, g, h] => {
+                    self.announced_process.store(i32::from_be_bytes([e, f, g, h]), SeqCst);
+                    u32::from_be_bytes([a, b, c, d]).saturating_sub(8) as usize
+                }
+                [kind, a, b, c, d] if kind != b'K' => {
+                    u32::from_be_bytes([a, b, c, d]).saturating_sub(4) as usize
+                }
+                _ => continue,
+            };
+            self.head.clear();
             if self.body_bytes > MESSAGE_BYTES_MAX {
                 return Err(io::Error::new(TOO_LARGE, "it has sent a message that is too large"));
             }

@@ -51,8 +51,8 @@ pub enum Task {
         baseline: Arc<Baseline>,
     },
     /// Runs the script. A transaction that writes may commit only with the slot, and only if that is as given. None may
-    /// begin unless the database meets the baseline.
-    Transact { identity: u128, slot: Slot, baseline: Arc<Baseline>, script: Script },
+    /// begin unless the database meets the baseline. It must share no session with another `owner`.
+    Transact { identity: u128, slot: Slot, baseline: Arc<Baseline>, script: Script, owner: Name },
 }
 
 impl Exchange {

@@ -18,7 +18,8 @@ const PLAIN: [&str; 8] =
     ["select", "insert", "update", "delete", "with", "values", "merge", "table"];
 
 /// No reset takes back that a custom setting exists, and the server lists no such names.
-/// So the driver closes a session after a statement that visibly may have made one. It resets all others.
+/// So the driver closes a session after a statement that visibly may have made one. It resets all others, and keeps
+/// them for the same owner.
 pub fn may_outlast_a_reset(sql: &str) -> bool {
     let sql = sql.to_ascii_lowercase();
     let tokens = tokens(&sql);

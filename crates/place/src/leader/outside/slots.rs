@@ -158,10 +158,11 @@ impl Leader {
     }
 
     pub(super) fn transact(&mut self, identity: u128, id: CallId, script: Script) -> Task {
+        let owner = self.pending(id).call.launch.owner().into();
         let slots = self.slots(identity);
         let slot = slots.free.pop().expect("a lane gives out a call only if it has a slot for it");
         slots.busy.insert(id, slot);
-        Task::Transact { identity, slot, baseline: slots.baseline.clone(), script }
+        Task::Transact { identity, slot, baseline: slots.baseline.clone(), script, owner }
     }
 
     /// Notes whether an attempt has used its slot, if it had one.
