@@ -64,27 +64,15 @@ impl Driver {
 }
 
 impl Drivers {
-    /// `had_commits` is awaited only if a fence would create the schema of a database. It says whether any place has committed
-    /// there, if that is known.
-    pub async fn attempt(
-        &self,
-        exchange: &Exchange,
-        advance: &Advance,
-        had_commits: impl Future<Output = Option<bool>>,
-    ) -> AttemptResult {
+    pub async fn attempt(&self, exchange: &Exchange, advance: &Advance) -> AttemptResult {
         tokio::select! {
             biased;
             () = exchange.consent.withdrawal() => AttemptResult::withdrawn(),
-            result = self.carry_out(exchange, advance, had_commits) => result,
+            result = self.carry_out(exchange, advance) => result,
         }
     }
 
-    async fn carry_out(
-        &self,
-        exchange: &Exchange,
-        advance: &Advance,
-        had_commits: impl Future<Output = Option<bool>>,
-    ) -> AttemptResult {
+    async fn carry_out(&self, exchange: &Exchange, advance: &Advance) -> AttemptResult {
         let driver = match self.find(&exchange.binding) {
             Ok(driver) => driver,
             Err(why) => return AttemptResult::Unreachable(why),
@@ -108,10 +96,14 @@ impl Drivers {
                 Driver::Postgres(database),
                 Task::Fence { identity, slots, may_create, is_resumed, baseline },
             ) => {
-                let awaits_dump =
-                    async { if *is_resumed { Some(false) } else { had_commits.await } };
-                let fence = Fence { identity: *identity, slots, may_create: *may_create, baseline };
-                database.fence(fence, awaits_dump).await.map(AttemptResult::Fenced)
+                let fence = Fence {
+                    identity: *identity,
+                    slots,
+                    may_create: *may_create,
+                    is_resumed: *is_resumed,
+                    baseline,
+                };
+                database.fence(fence).await.map(AttemptResult::Fenced)
             }
             (
                 Driver::Postgres(database),
@@ -155,11 +147,11 @@ pub fn address_of(binding: &Binding) -> Result<String, String> {
     }
 }
 
-/// Checks that this host can use the resource. A database that `replaces` one with commits gets its schema from that one's dump.
-pub async fn check(binding: &Binding, replaces: impl Future<Output = bool>) -> Result<(), String> {
+/// Checks that this host can use the resource. It creates a database's schema, unless the place `has_commits`, which a dump is to bring back.
+pub async fn check(binding: &Binding, has_commits: bool) -> Result<(), String> {
     match Driver::new(binding)? {
         Driver::Http(service) => service.probe().await,
-        Driver::Postgres(database) => database.check(replaces).await,
+        Driver::Postgres(database) => database.check(has_commits).await,
     }
 }
 

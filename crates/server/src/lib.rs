@@ -74,7 +74,6 @@ mod process;
 mod recovery;
 mod serve;
 mod set_aside;
-mod shared_databases;
 mod side_thread;
 mod store;
 pub mod transport;

@@ -21,7 +21,6 @@ use crate::backstop::isolate;
 use crate::driver::Workers;
 use crate::handle::NodeHandle;
 use crate::process;
-use crate::shared_databases::have_commits;
 
 const THREADS_MAX: usize = 8;
 const REPORT_PAUSE_MIN: Duration = Duration::from_millis(10);
@@ -92,9 +91,8 @@ impl Exchanges {
         });
         let (this, marked) = (self.clone(), exchange.is_marked.then(|| self.marked.subscribe()));
         runtime.spawn(async move {
-            let mut work = pin!(async {
-                report(&node, &exchange, this.attempt(&node, &exchange).await).await
-            });
+            let mut work =
+                pin!(async { report(&node, &exchange, this.attempt(&exchange).await).await });
             while marked.is_some() {
                 let beat = async {
                     sleep(Exchange::REPORT_INTERVAL).await;
@@ -106,13 +104,12 @@ impl Exchanges {
         });
     }
 
-    async fn attempt(&self, node: &NodeHandle, exchange: &Exchange) -> AttemptResult {
+    async fn attempt(&self, exchange: &Exchange) -> AttemptResult {
         if self.is_draining.load(Relaxed) {
             return AttemptResult::Unreachable("its node is stopping".to_owned());
         }
         self.counts.lock().entry(exchange.resource.clone()).or_default().under_way += 1;
-        let had_commits = async { have_commits(node, &[&exchange.binding]).await };
-        let result = self.drivers.attempt(exchange, &self.advance, had_commits).await;
+        let result = self.drivers.attempt(exchange, &self.advance).await;
         let mut counts = self.counts.lock();
         let counts = counts.entry(exchange.resource.clone()).or_default();
         counts.under_way -= 1;

@@ -70,13 +70,13 @@ impl Database {
         })
     }
 
-    pub async fn check(&self, replaces: impl Future<Output = bool>) -> Result<(), String> {
+    pub async fn check(&self, has_commits: bool) -> Result<(), String> {
         let session = self.sessions.lease(Wish::default(), None).await?;
         if self.is_shared(&session).await {
             return Err("a pooler gives two connections the same session: have it pool by session, or bind the database itself".to_owned());
         }
         let installed = match self.server.in_time(session.incarnation()).await {
-            Ok(incarnation) => match incarnation.is_none() && replaces.await {
+            Ok(incarnation) => match incarnation.is_none() && has_commits {
                 true => Ok(()),
                 false => self.server.in_time(session.install()).await,
             },
@@ -95,30 +95,10 @@ impl Database {
     }
 
     /// The pool's connections may all be waiting for the locks that a fence would free, so it may open one more.
-    pub async fn fence(
-        &self,
-        fence: Fence<'_>,
-        awaits_dump: impl Future<Output = Option<bool>>,
-    ) -> Result<Vec<SlotRow>, String> {
+    pub async fn fence(&self, fence: Fence<'_>) -> Result<Vec<SlotRow>, String> {
         let permit = tokio::time::timeout(FULL_SERVER_PAUSE, self.sessions.permit()).await;
         let _turn = if permit.is_err() { Some(self.spare_connection.lock().await) } else { None };
         let session = self.sessions.lease(Wish::default(), permit.ok()).await?;
-        let incarnation = session.occupy(self.server.in_time(session.incarnation())).await;
-        if fence.may_create && incarnation.map_err(|it| it.to_string())?.is_none() {
-            let refusal = |why| {
-                format!(
-                    "the database lacks the schema `waypoint`, and {why}. Unless its dump is still to be loaded, \
-                `waypoint resource resume` creates the schema"
-                )
-            };
-            match awaits_dump.await {
-                Some(false) => {}
-                Some(true) => {
-                    return Err(refusal("transactions of this cluster had committed in it"));
-                }
-                None => return Err(refusal("a place that may have used it does not answer")),
-            }
-        }
         session.occupy(self.server.in_time(session.fence(fence))).await.map_err(|it| it.to_string())
     }
 

@@ -26,12 +26,15 @@ pub const USE_SLOT: &str = concat!(
     ") then $3::bigint end, $4, $5, true)"
 );
 const FENCE: &str = "select waypoint.* from waypoint.fence($1, $2, $3, $4) as waypoint";
+const NO_SCHEMA: &str = "the database lacks the schema `waypoint`. Unless its dump is still to be loaded, \
+    `waypoint resource resume` creates the schema";
 
 /// See [`Task::Fence`](waypoint_place::Task::Fence).
 pub struct Fence<'a> {
     pub identity: u128,
     pub slots: &'a [Slot],
     pub may_create: bool,
+    pub is_resumed: bool,
     pub baseline: &'a Baseline,
 }
 
@@ -40,13 +43,16 @@ impl Session {
     /// transactions are ended only once the new epoch has committed, when none of them can commit any more.
     pub async fn fence(
         &self,
-        Fence { identity, slots, may_create, baseline }: Fence<'_>,
+        Fence { identity, slots, may_create, is_resumed, baseline }: Fence<'_>,
     ) -> Result<Vec<SlotRow>, Failure> {
         let tags = Vec::from_iter(slots.iter().map(|slot| tag(identity, slot)));
         self.end_stalled_slot_holders(&tags).await?;
-        if may_create {
+        if is_resumed {
             self.install().await?;
         } else if self.incarnation().await?.is_none() {
+            if may_create {
+                return Err(Failure::Lost(NO_SCHEMA.to_owned()));
+            }
             let missing = |it: &Slot| SlotRow {
                 slot: Slot { number: it.number, epoch: 0, count: 0 },
                 ..SlotRow::default()

@@ -46,7 +46,7 @@ pub enum Task {
         identity: u128,
         slots: Vec<Slot>,
         may_create: bool,
-        /// The operator has accepted the database as it is, so no dump is awaited.
+        /// The operator has accepted the database as it is, so no dump is awaited. Only then may its schema be created.
         is_resumed: bool,
         baseline: Arc<Baseline>,
     },

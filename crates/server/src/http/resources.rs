@@ -16,7 +16,6 @@ use super::body::{Done, Payload, done, json, on_a_thread};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 use super::tables::new_session;
-use crate::shared_databases::is_replacement;
 
 type ResourcePath = Path<(String, String)>;
 
@@ -85,9 +84,7 @@ pub async fn bind(
         let question = OutsideCommand::HasCommits(name.as_str().into()).into();
         let has_commits = call.gateway.node.map().cluster_version >= waypoint_place::VERSION_14
             && call.ask(id, question).await? == Reply::Outside(OutsideReply::HasCommits(true));
-        let node = &call.gateway.node;
-        let replaces = async { has_commits || is_replacement(node, id, &name, &binding).await };
-        waypoint_outside::check(&binding, replaces).await.map_err(unusable)?;
+        waypoint_outside::check(&binding, has_commits).await.map_err(unusable)?;
     }
     set(&call, id, &name, Some(binding), session).await?;
     Ok(done())
