@@ -3,7 +3,7 @@
 //! `transaction.rs` runs one transaction on a connection (`session.rs`) to the server (`server.rs`). `sessions.rs` chooses the
 //! connection, and this file runs a transaction again after a conflict. `statement.rs` runs one statement, whose values
 //! `parameters.rs` and `values.rs` convert. `inspection.rs` asks the server what a transaction has done, and `activity.rs`
-//! ends those that have lost their node. `slots.rs` makes fences, and notices a restore.
+//! ends those that have lost their node. `install.rs` creates the schema. `slots.rs` makes fences, and notices a restore.
 //! `foreign.rs` refuses writes to foreign servers, and `intents.rs` settles those of an earlier release. `catalogs.rs` does without hidden catalogs.
 //! `delays.rs` watches slow statements, `crashes.rs` finds those that crash the server, and `certificates.rs` checks its identity.
 
@@ -15,6 +15,7 @@ mod crashes;
 mod delays;
 mod foreign;
 mod inspection;
+mod install;
 mod intents;
 mod login;
 mod parameters;

@@ -219,11 +219,4 @@ impl Session {
     pub(super) async fn server_run(&self) -> Result<Vec<u8>, Failure> {
         Ok(self.ask(SERVER_RUN, &[]).await?.try_get(0)?)
     }
-
-    /// Creates the schema unless it exists, and checks that this role may use it.
-    pub async fn install(&self) -> Result<(), Failure> {
-        let (schema, check) = (include_str!("schema.sql"), "select waypoint.commits('')");
-        let sql = format!("begin; {DURABLY}; {schema}; commit; {check}");
-        Ok(self.client.batch_execute(&sql).await?)
-    }
 }
