@@ -147,6 +147,14 @@ pub fn address_of(binding: &Binding) -> Result<String, String> {
     }
 }
 
+/// The form in which a new binding is stored. It may ask a database on this host whether it offers TLS.
+pub async fn to_store(binding: Binding) -> Result<Binding, String> {
+    match binding.kind {
+        Kind::Http => Ok(binding),
+        Kind::Postgres => Ok(Binding { url: postgres::url_to_store(&binding).await?, ..binding }),
+    }
+}
+
 /// Checks that this host can use the resource. It creates a database's schema, unless the place `has_commits`, which a dump is to bring back.
 pub async fn check(binding: &Binding, has_commits: bool) -> Result<(), String> {
     match Driver::new(binding)? {
@@ -157,7 +165,8 @@ pub async fn check(binding: &Binding, has_commits: bool) -> Result<(), String> {
 
 /// A plain connection to a database, for tools that fill or check it.
 pub async fn connect_to_database(url: &str) -> Result<tokio_postgres::Client, String> {
-    let server = postgres::Server::new(&Binding::new(Kind::Postgres, url.to_owned()))?;
+    let binding = to_store(Binding::new(Kind::Postgres, url.to_owned())).await?;
+    let server = postgres::Server::new(&binding)?;
     let (client, socket, _) = server.connect().await.map_err(|failure| failure.to_string())?;
     tokio::spawn(socket);
     Ok(client)

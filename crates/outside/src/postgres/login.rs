@@ -8,15 +8,14 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicI32;
 
-use bytes::BytesMut;
 use futures_util::future::BoxFuture;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_postgres::config::{SslMode, SslNegotiation};
 use tokio_postgres::tls::{MakeTlsConnect, TlsConnect};
 use tokio_postgres::{Config, Socket};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_util::either::Either;
 
+use super::hosts::ask_for_tls;
 use super::stream::Stream;
 
 #[derive(Clone)]
@@ -55,18 +54,15 @@ impl Connector {
         let has_tls = match (self.mode, self.negotiation) {
             (SslMode::Disable, _) => false,
             (_, SslNegotiation::Direct) => true,
-            _ => {
-                let mut request = BytesMut::new();
-                postgres_protocol::message::frontend::ssl_request(&mut request);
-                socket.write_all(&request).await?;
-                socket.read_u8().await? == b'S'
-            }
+            _ => ask_for_tls(&mut socket).await?,
         };
         let inner = if has_tls {
             let tls = MakeTlsConnect::<Socket>::make_tls_connect(&mut self.tls, &self.host);
             Either::Right(tls.map_err(io::Error::other)?.connect(socket).await?)
         } else if self.mode == SslMode::Require {
-            return Err(io::Error::other("server does not support TLS"));
+            return Err(io::Error::other(
+                "server does not support TLS: turn it on there, or accept the risk with `sslmode=disable`",
+            ));
         } else {
             Either::Left(socket)
         };

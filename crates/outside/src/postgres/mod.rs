@@ -6,6 +6,7 @@
 //! ends those that have lost their node. `install.rs` creates the schema. `slots.rs` makes fences, and notices a restore.
 //! `foreign.rs` refuses writes to foreign servers, and `intents.rs` settles those of an earlier release. `catalogs.rs` does without hidden catalogs.
 //! `delays.rs` watches slow statements, `crashes.rs` finds those that crash the server, and `certificates.rs` checks its identity.
+//! `url.rs` reads a binding's options, and `hosts.rs` its hosts.
 
 mod activity;
 mod catalogs;
@@ -14,6 +15,7 @@ mod connection;
 mod crashes;
 mod delays;
 mod foreign;
+mod hosts;
 mod inspection;
 mod install;
 mod intents;
@@ -26,6 +28,7 @@ mod slots;
 mod statement;
 mod stream;
 mod transaction;
+mod url;
 mod values;
 
 use std::sync::Arc;
@@ -36,7 +39,7 @@ use waypoint_place::{Name, Script};
 
 use self::crashes::{CRASHES_MAX, Crashes};
 use self::server::Failure;
-pub use self::server::Server;
+pub use self::server::{Server, url_to_store};
 use self::session::Session;
 use self::sessions::{FULL_SERVER_PAUSE, Lease, Sessions, Wish};
 pub use self::slots::Fence;

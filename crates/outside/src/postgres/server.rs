@@ -2,19 +2,22 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use tokio::time::timeout;
-use tokio_postgres::config::{ChannelBinding, Host};
+use tokio_postgres::config::{ChannelBinding, LoadBalanceHosts, TargetSessionAttrs};
 use tokio_postgres::error::{DbError, Severity, SqlState};
 use tokio_postgres::{Client, Config, Connection, Socket};
 use waypoint_place::outside::Binding;
 
 use super::certificates::{Check, client_config};
 use super::delays::Watcher;
+use super::hosts::Target;
 use super::login::Connector;
 use super::stream::Stream;
+use super::url::Url;
 use crate::flaws::{Flaws, PATIENCE_MIN};
 use crate::pool::IDLE_TIME_MAX;
 use crate::turns::FirstTurn;
@@ -25,16 +28,21 @@ const TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// Several heartbeats.
 const SILENCE_MIN: Duration = Duration::from_secs(5);
-const USUAL_PORT: u16 = 5432;
 
 pub struct Server {
     config: Config,
+    targets: Vec<Target>,
+    /// The index of the target that is tried first.
+    first_target: AtomicUsize,
     tls: Connector,
     pub statement_timeout: Duration,
     pub watcher: Watcher,
     pub raised_conflicts: Flaws,
     pub first_turn: FirstTurn,
 }
+
+/// The number is the id that the login has given the session's process.
+type Connected = (Client, Connection<Socket, Stream>, i32);
 
 pub enum Failure {
     /// The server has refused a statement, and would do so again.
@@ -77,25 +85,32 @@ impl fmt::Display for Failure {
     }
 }
 
+/// The URL that a new binding is stored with. It always names its `sslmode`: without one, as stored by an earlier release, it
+/// takes any certificate.
+pub async fn url_to_store(binding: &Binding) -> Result<String, String> {
+    let mut url = Url::new(&binding.url).translate()?;
+    if url.ssl_modes().is_empty() {
+        let targets = Target::all(&url.config()?);
+        let mut offers = Vec::new();
+        if binding.ca.is_none() && targets.iter().all(Target::is_local) {
+            offers = join_all(targets.iter().map(Target::offers_tls)).await;
+        }
+        let is_plain = offers.contains(&Some(false)) && !offers.contains(&Some(true));
+        url.push(if is_plain { "sslmode=disable" } else { "sslmode=verify-full" });
+    }
+    Ok(url.text())
+}
+
 impl Server {
     pub fn new(binding: &Binding) -> Result<Server, String> {
-        // tokio-postgres knows only the modes that do not verify.
-        let url = binding
-            .url
-            .replace("sslmode=verify-full", "sslmode=require")
-            .replace("sslmode=verify-ca", "sslmode=require");
-        let config = url.parse::<Config>().ok().filter(|it| !it.get_hosts().is_empty());
-        let mut config = config.ok_or("`postgres` must be a URL such as postgresql://user:password@host:5432/database?sslmode=verify-full")?;
+        let url = Url::new(&binding.url).translate()?;
+        let (mut config, modes) = (url.config()?, url.ssl_modes());
         config.application_name("waypoint").keepalives_idle(KEEPALIVE_INTERVAL);
-        let verifies = url != binding.url || binding.ca.is_some();
+        let has_mode = |mode: &str| modes.iter().any(|it| it == mode);
+        let verifies = has_mode("verify-full") || has_mode("verify-ca") || binding.ca.is_some();
         let check = match binding.ca {
             // Anybody can get a certificate from one of the host's authorities.
-            Some(_)
-                if binding.url.contains("sslmode=verify-ca")
-                    && !binding.url.contains("sslmode=verify-full") =>
-            {
-                Check::Issuer
-            }
+            Some(_) if has_mode("verify-ca") && !has_mode("verify-full") => Check::Issuer,
             _ if verifies => Check::IssuerAndName,
             _ => Check::Nothing,
         };
@@ -106,6 +121,8 @@ impl Server {
         let tls = client_config(check, binding.ca.as_deref())?;
         let tls = Connector::new(&mut config, tls, verifies);
         Ok(Server {
+            targets: Target::all(&config),
+            first_target: AtomicUsize::new(0),
             config,
             tls,
             statement_timeout: binding.timeout,
@@ -116,20 +133,61 @@ impl Server {
     }
 
     pub fn address(&self) -> String {
-        let host = match &self.config.get_hosts()[0] {
-            Host::Tcp(name) => name.clone(),
-            Host::Unix(directory) => directory.display().to_string(),
-        };
-        let port = self.config.get_ports().first().unwrap_or(&USUAL_PORT);
-        format!("postgresql://{host}:{port}/{}", self.config.get_dbname().unwrap_or_default())
+        let name = self.config.get_dbname().unwrap_or_default();
+        format!("postgresql://{}/{name}", self.targets[0].name())
     }
 
-    /// Also returns the id that the login has given the session's process.
-    pub async fn connect(&self) -> Result<(Client, Connection<Socket, Stream>, i32), Failure> {
-        let process = Arc::<AtomicI32>::default();
-        let connecting = async { Ok(self.config.connect(self.tls.noting(process.clone())).await?) };
-        let (client, socket) = within(CONNECT_TIMEOUT, connecting).await?;
-        Ok((client, socket, process.load(SeqCst)))
+    pub async fn connect(&self) -> Result<Connected, Failure> {
+        let mut order = Vec::from_iter(0..self.targets.len());
+        order.rotate_left(self.first_target.load(SeqCst));
+        self.balance(&mut order);
+        let mut failures = Vec::new();
+        for index in order {
+            match self.connect_to(&self.targets[index]).await {
+                Ok(connected) => {
+                    // Otherwise it may be a standby, which must not stay ahead of a primary that comes back.
+                    if self.config.get_target_session_attrs() == TargetSessionAttrs::ReadWrite {
+                        self.first_target.store(index, SeqCst);
+                    }
+                    return Ok(connected);
+                }
+                Err(failure) => failures.push((self.targets[index].name(), failure)),
+            }
+        }
+        let is_full = failures.iter().position(|(_, it)| matches!(it, Failure::Conflict(_)));
+        if let Some(index) = is_full.or((failures.len() == 1).then_some(0)) {
+            return Err(failures.swap_remove(index).1);
+        }
+        let each =
+            Vec::from_iter(failures.iter().map(|(name, failure)| format!("{name}: {failure}")));
+        Err(Failure::Lost(each.join("; ")))
+    }
+
+    async fn connect_to(&self, target: &Target) -> Result<Connected, Failure> {
+        let limit = *self.config.get_connect_timeout().unwrap_or(&CONNECT_TIMEOUT);
+        let resolving =
+            async { target.addresses().await.map_err(|it| Failure::Lost(it.to_string())) };
+        let mut addresses = within(limit, resolving).await?;
+        self.balance(&mut addresses);
+        let mut failure = Failure::Lost("its name has no address".to_owned());
+        for address in addresses {
+            let (config, process) =
+                (target.config(&self.config, address), Arc::<AtomicI32>::default());
+            let connecting = async { Ok(config.connect(self.tls.noting(process.clone())).await?) };
+            match within(limit, connecting).await {
+                Ok((client, socket)) => return Ok((client, socket, process.load(SeqCst))),
+                // What a server has said counts for more than an address at which nothing listens.
+                Err(other) if matches!(failure, Failure::Lost(_)) => failure = other,
+                Err(_) => {}
+            }
+        }
+        Err(failure)
+    }
+
+    fn balance<T>(&self, choices: &mut [T]) {
+        if self.config.get_load_balance_hosts() == LoadBalanceHosts::Random {
+            fastrand::shuffle(choices);
+        }
     }
 
     /// - A pooler turns what a client asks for at its login into `set`s, which a reset takes back.

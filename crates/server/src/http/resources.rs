@@ -78,6 +78,8 @@ pub async fn bind(
     let (id, binding) = (call.place(&place).await?, binding.lower()?);
     let binding = on_a_thread(|| address_of(&binding).map(|_| binding)).await?;
     let session = Order::session(&call, id, &headers).await?;
+    let storing = waypoint_outside::to_store(binding).await;
+    let binding = storing.map_err(|why| Problem::new(Code::Invalid, why))?;
     if check != Some(false) {
         let unusable =
             |why| Problem::new(Code::ResourceUnusable, format!("`{name}` at {place}: {why}"));
