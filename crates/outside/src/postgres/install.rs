@@ -27,7 +27,8 @@ fn instructions(publications: &str, role: &str) -> String {
     let sql = &SCHEMA[SCHEMA.find("do $install$").unwrap_or_default()..];
     format!(
         "the publication {publications} would include its table, and halt each subscriber that lacks it. Run this SQL on each \
-        subscriber, and then in this database. Then run `grant usage on schema waypoint to {role}` here, and repeat this command.\n\n{};\n",
+        subscriber, and then in this database:\n\n{};\n\nThen run `grant usage on schema waypoint to {role}` in this database, and \
+        repeat this command",
         sql.trim_end()
     )
 }

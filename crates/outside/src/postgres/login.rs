@@ -58,7 +58,9 @@ impl Connector {
         };
         let inner = if has_tls {
             let tls = MakeTlsConnect::<Socket>::make_tls_connect(&mut self.tls, &self.host);
-            Either::Right(tls.map_err(io::Error::other)?.connect(socket).await?)
+            Either::Right(
+                tls.map_err(io::Error::other)?.connect(socket).await.map_err(with_advice)?,
+            )
         } else if self.mode == SslMode::Require {
             return Err(io::Error::other(
                 "server does not support TLS: turn it on there, or accept the risk with `sslmode=disable`",
@@ -71,6 +73,16 @@ impl Connector {
             self.verifies || self.mode == SslMode::Disable,
             self.announced_process,
         ))
+    }
+}
+
+fn with_advice(error: io::Error) -> io::Error {
+    match error.get_ref().and_then(|it| it.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(_)) => io::Error::other(format!(
+            "{error}. Use the name that the certificate has, and give it or its issuer's as the binding's `ca`, or accept the risk \
+            with `sslmode=require`"
+        )),
+        _ => error,
     }
 }
 
