@@ -164,7 +164,8 @@ fn nothing_is_written_to_a_database_whose_dump_is_still_to_be_loaded() {
 #[test]
 fn a_place_that_has_not_used_a_shared_database_waits_for_its_dump_too() {
     let (cluster, postgres) = start(1);
-    bind(&cluster, "depot-1", &postgres.url());
+    // It names the database by another address.
+    bind(&cluster, "depot-1", &postgres.url().replace("127.0.0.1", "localhost"));
     write(&cluster, "saved", 1);
     postgres.run("pg_dump", &["-Fc", "-fdump"]).unwrap();
     sql(&postgres, "drop schema waypoint cascade; drop table ledger");
@@ -174,8 +175,9 @@ fn a_place_that_has_not_used_a_shared_database_waits_for_its_dump_too() {
         has_schema() || cluster.run(&["resource", "list"], "").stdout.contains("resource resume")
     });
     assert!(!has_schema(), "the schema is in the way of the dump");
-    bind(&cluster, "depot-1", &format!("{}?connect_timeout=9", postgres.url()));
-    assert!(!has_schema(), "binding it again has made the schema");
+    let line = json!({"place": "depot-1", "postgres": postgres.url()});
+    cluster.run(&["resource", "bind", "db", "--no-check"], &line.to_string()).succeeds();
+    assert!(!has_schema(), "binding it with no check has made the schema");
     sql(&postgres, "drop table stock");
     postgres.run("pg_restore", &["-dpostgres", "dump"]).unwrap();
     assert_eq!((cluster.results("other").len(), lines(&postgres)), (1, 2));
@@ -248,11 +250,15 @@ fn a_fence_does_not_show_a_commit_that_waits_for_its_standby() {
 }
 
 #[test]
-fn a_database_in_which_nothing_has_committed_needs_no_resume() {
+fn a_database_in_which_nothing_has_committed_gets_its_schema_from_a_resume_or_a_binding() {
     let (cluster, postgres) = start(1);
     let reader = "from waypoint import rebind\ndef main(_): rebind('db').query('select 1')";
     for batch in ["before", "after"] {
         cluster.launch(reader, batch, &launches(1, "depot-0"));
+        if batch == "after" {
+            wait_for_trouble(&cluster, "`waypoint resource resume` creates the schema");
+            assert_eq!(resume(&cluster), json!({"lost": 0, "repeated": 0}));
+        }
         assert_eq!(cluster.results(batch).len(), 1);
         sql(&postgres, "drop schema waypoint cascade");
     }

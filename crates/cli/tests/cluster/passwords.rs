@@ -31,7 +31,8 @@ fn a_password_goes_in_clear_only_to_a_verified_server_unless_tls_is_disabled() {
     let methods = "host all clear 127.0.0.1/32 password\nhost all all 127.0.0.1/32 scram-sha-256";
     write_file(&postgres, "pg_hba.conf", methods);
     postgres.restart().unwrap();
-    bind("clear", "", None).fails(1, "asks for the password in clear");
+    bind("clear", "?sslmode=prefer", None).fails(1, "asks for the password in clear");
+    bind("clear", "", None).succeeds();
     bind("clear", "?sslmode=disable", None).succeeds();
     bind("scram", "", None).succeeds();
     bind("scram", "?sslmode=require", None).fails(1, "does not support TLS");
@@ -41,12 +42,15 @@ fn a_password_goes_in_clear_only_to_a_verified_server_unless_tls_is_disabled() {
     write_file(&postgres, "server.key", &made.signing_key.serialize_pem());
     sql(&postgres, "alter system set ssl = on");
     postgres.restart().unwrap();
-    for query in ["", "?sslmode=require"] {
+    for query in ["?sslmode=prefer", "?sslmode=require"] {
         bind("clear", query, None).fails(1, "asks for the password in clear");
         bind("scram", query, None).succeeds();
     }
-    bind("clear", "?sslmode=verify-full", None).fails(1, "certificate");
-    bind("clear", "?sslmode=verify-full", Some(&ca)).succeeds();
+    for query in ["", "?sslmode=verify-full"] {
+        bind("clear", query, None).fails(1, "certificate");
+        bind("scram", query, None).fails(1, "certificate");
+        bind("clear", query, Some(&ca)).succeeds();
+    }
 }
 
 #[test]
@@ -76,7 +80,7 @@ fn the_certificates_that_postgresqls_manual_makes_are_checked_as_psql_does() {
     serve("own", "own", "TLSv1.3");
     bind("localhost", "sslmode=verify-full", Some(&own)).succeeds();
     bind("127.0.0.1", "sslmode=verify-ca", Some(&own)).succeeds();
-    bind("localhost", "channel_binding=require", None).succeeds();
+    bind("localhost", "sslmode=require&channel_binding=require", None).succeeds();
     bind("127.0.0.1", "sslmode=verify-full", Some(&own)).fails(1, "certificate");
     bind("localhost", "sslmode=verify-full", Some(&root)).fails(1, "certificate");
     for version in ["TLSv1.2", "TLSv1.3"] {

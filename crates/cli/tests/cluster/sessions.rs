@@ -12,7 +12,7 @@ use crate::databases::sql;
 use crate::harness::{Cluster, launches, wait_until};
 use crate::sends::first_leader;
 
-const PRELUDE: &str = "
+pub const PRELUDE: &str = "
 from waypoint import SqlError, rebind
 db = rebind('db')
 def value(expression, *params):
@@ -33,16 +33,16 @@ def compute():
 def main(_):";
 const RUN: &str = "create function run(sql text) returns int language plpgsql as 'begin execute sql; return 1; end'";
 
-const WAIT_AT_GATE: &str = "do 'begin for i in 1..2400 loop exit when exists (table gate); perform pg_sleep(0.05); end loop; end'";
+pub const WAIT_AT_GATE: &str = "do 'begin for i in 1..2400 loop exit when exists (table gate); perform pg_sleep(0.05); end loop; end'";
 
-struct Site {
-    cluster: Cluster,
-    postgres: Postgres,
+pub struct Site {
+    pub cluster: Cluster,
+    pub postgres: Postgres,
 }
 
 impl Site {
     /// All transactions share one connection.
-    fn new(nodes: usize, setup: &str) -> Site {
+    pub fn new(nodes: usize, setup: &str) -> Site {
         let site = Site { cluster: Cluster::start(nodes, 2), postgres: Postgres::start().unwrap() };
         sql(&site.postgres, &format!("{RUN}; {setup}"));
         site.bind(&site.postgres.url(), 600);
@@ -50,22 +50,22 @@ impl Site {
     }
 
     #[track_caller]
-    fn bind(&self, url: &str, timeout: u32) {
+    pub fn bind(&self, url: &str, timeout: u32) {
         let line =
             json!({"place": "depot-0", "postgres": url, "connections": 1, "timeout": timeout});
         self.cluster.run(&["resource", "bind", "db"], &line.to_string()).succeeds();
     }
 
-    fn url_of(&self, login: &str) -> String {
+    pub fn url_of(&self, login: &str) -> String {
         format!("postgresql://{login}:a@127.0.0.1:{}/postgres", self.postgres.port())
     }
 
-    fn launch(&self, batch: &str, body: &str) {
+    pub fn launch(&self, batch: &str, body: &str) {
         self.cluster.launch(&format!("{PRELUDE}{body}\n"), batch, &launches(1, "depot-0"));
     }
 
     #[track_caller]
-    fn result(&self, body: &str) -> Value {
+    pub fn result(&self, body: &str) -> Value {
         let batch = format!("b{}", fastrand::u64(..));
         self.launch(&batch, body);
         self.cluster.results(&batch).remove(0)
@@ -197,7 +197,7 @@ fn a_value_that_is_read_and_written_back_is_unchanged() {
 }
 
 /// The foreign table `ledger` stands for the table `entries`.
-fn make_foreign_ledger(postgres: &Postgres) {
+pub fn make_foreign_ledger(postgres: &Postgres) {
     let (url, port) = (postgres.url(), postgres.port());
     let password = url.split([':', '@']).nth(2).unwrap();
     let setup = format!(
@@ -212,19 +212,17 @@ fn make_foreign_ledger(postgres: &Postgres) {
 }
 
 #[test]
-fn a_write_to_another_server_happens_once_if_the_answer_to_its_commit_is_lost() {
+fn a_write_through_dblink_happens_once_if_the_answer_to_its_commit_is_lost() {
     let site = Site::new(1, "");
     make_foreign_ledger(&site.postgres);
     let proxy = Proxy::new(&site.postgres, b"COMMIT\0");
-    proxy.result(&site, "db.execute('insert into ledger values (1)')");
-    proxy.result(&site, "db.query(hidden('insert into parts values (2)'))");
     sql(&site.postgres, "create extension dblink");
     let other = site.postgres.url();
     proxy.result(
         &site,
         &format!("value('dblink_exec($1, $2)', {other:?}, 'insert into entries values (3)')"),
     );
-    assert_eq!(sql(&site.postgres, "select json_agg(amount) from entries"), json!([1, 2, 3]));
+    assert_eq!(sql(&site.postgres, "select json_agg(amount) from entries"), json!([3]));
 }
 
 #[test]
@@ -252,7 +250,7 @@ fn a_functions_notification_is_sent_once_if_the_answer_to_its_commit_is_lost() {
     assert_eq!(["plain", "hushed", "quiet"].map(|it| heard.matches(it).count()), [1; 3], "{heard}");
 }
 
-fn sleepers(postgres: &Postgres) -> Value {
+pub fn sleepers(postgres: &Postgres) -> Value {
     sql(postgres, "select count(*) from pg_stat_activity where wait_event = 'PgSleep'")
 }
 
@@ -315,19 +313,15 @@ fn a_failure_that_a_transaction_brings_on_itself_is_raised() {
 }
 
 #[test]
-fn a_commit_that_outlasts_the_timeout_is_made_once() {
-    let site = Site::new(1, "create sequence runs");
-    make_foreign_ledger(&site.postgres);
-    let setup = "create function slow() returns trigger language plpgsql as \
+fn a_deferred_trigger_that_outlasts_the_timeout_runs_once_and_is_rolled_back() {
+    let setup = "create sequence runs; create table entries (amount int); create function slow() returns trigger language plpgsql as \
             $$ begin perform nextval('public.runs'), pg_sleep(8); return null; end $$; \
         create constraint trigger slow after insert on entries initially deferred for each row execute function slow()";
-    sql(&site.postgres, setup);
+    let site = Site::new(1, setup);
     site.bind(&site.postgres.url(), 4);
-    let program =
-        "return block('insert into entries values (1)'), block('insert into ledger values (2)')";
-    assert_eq!(site.result(program), json!(["57014", null]));
+    assert_eq!(site.result("return block('insert into entries values (1)')"), "57014");
     let state = "select json_build_array(last_value, array(table entries)) from runs";
-    assert_eq!(sql(&site.postgres, state), json!([2, [2]]));
+    assert_eq!(sql(&site.postgres, state), json!([1, []]));
 }
 
 #[test]
@@ -435,103 +429,7 @@ fn a_block_that_computes_for_long_does_not_pass_for_a_frozen_nodes() {
     site.cluster.run(&["run", "--fuel=100000000000", "job.py", "0"], "").succeeds();
 }
 
-#[test]
-fn a_conflict_after_a_foreign_server_has_committed_does_not_repeat_its_write() {
-    let site = Site::new(1, "create table stock (qty int); create sequence gate");
-    make_foreign_ledger(&site.postgres);
-    let setup = "create function slow() returns trigger language plpgsql as \
-            'begin while not (select is_called from public.gate) loop perform pg_sleep(0.05); end loop; return null; end'; \
-        create constraint trigger slow after insert on entries initially deferred for each row execute function slow()";
-    sql(&site.postgres, setup);
-    let count = "insert into stock select count(*) from stock";
-    site.launch("b", &format!("block('{count}', 'insert into ledger values (1)')"));
-    wait_until("the other server is committing", || sleepers(&site.postgres) == 1);
-    sql(
-        &site.postgres,
-        &format!("begin isolation level serializable; {count}; commit; select nextval('gate')"),
-    );
-    let outcome = site.cluster.run(&["results", "b", "--wait"], "").lines().remove(0);
-    assert_eq!(sql(&site.postgres, "select count(*) from entries"), 1);
-    assert_eq!(outcome["error"]["type"], "InDoubt");
-}
-
-#[test]
-fn a_foreign_write_is_not_repeated_if_the_database_fails_before_its_own_commit() {
-    let (mut site, other) = (Site::new(1, ""), Postgres::start().unwrap());
-    make_foreign_ledger(&site.postgres);
-    let setup = "create role clerk login superuser password 'a'; create table entries (amount int); create sequence gate; \
-        create function slow() returns trigger language plpgsql as \
-            'begin while (select last_value from public.gate) < new.amount loop perform pg_sleep(0.05); end loop; return null; end'; \
-        create constraint trigger slow after insert on entries initially deferred for each row execute function slow()";
-    sql(&other, setup);
-    let port = other.port();
-    let moving = format!(
-        "alter server other options (set port '{port}', dbname 'postgres'); \
-        alter user mapping for postgres server other options (set user 'clerk', set password 'a')"
-    );
-    sql(&site.postgres, &moving);
-    const COMMITTER: &str =
-        "select pid from pg_stat_activity where query = 'commit' and state = 'active'";
-    let faults: [fn(&mut Postgres); 3] = [
-        |it| it.restart().unwrap(),
-        |it| _ = sql(it, &format!("select pg_terminate_backend(({COMMITTER}))")),
-        |it| _ = it.run("sh", &["-c", &format!("kill -9 {}", sql(it, COMMITTER))]).unwrap(),
-    ];
-    for (fault, amount) in faults.into_iter().zip(2..) {
-        let (batch, call) =
-            (format!("b{amount}"), if amount == 2 { "block" } else { "db.execute" });
-        site.launch(&batch, &format!("{call}('insert into ledger values ({amount})')"));
-        wait_until("the other server is committing", || sleepers(&other) == 1);
-        fault(&mut site.postgres);
-        sql(&other, &format!("select setval('gate', {amount})"));
-        let outcome = site.cluster.outcomes(&batch).remove(0);
-        let written = sql(&other, &format!("select count(*) from entries where amount = {amount}"));
-        assert!(written.as_u64() <= Some(1), "{amount} was written {written} times");
-        assert_eq!(outcome["error"]["type"], "InDoubt", "{outcome}");
-        wait_until("the other server has finished", || sleepers(&other) == 0);
-    }
-    site.postgres.restart().unwrap();
-    assert_eq!(site.result("return db.execute('insert into ledger values (1)')"), 1);
-}
-
-#[test]
-fn a_foreign_write_whose_commit_never_arrives_is_not_in_doubt() {
-    let site = Site::new(1, "");
-    make_foreign_ledger(&site.postgres);
-    let proxy = Proxy::new(&site.postgres, b"case when pg_catalog.byteaeq");
-    proxy.result(&site, "db.execute('insert into ledger values (1)')");
-    site.postgres.run("psql", &["-c", "select pg_stat_reset_shared('bgwriter')"]).unwrap();
-    site.bind(&site.postgres.url(), 600);
-    assert_eq!(site.result("return value('(select count(*) from entries)')"), 1);
-}
-
-#[test]
-fn an_agent_remembers_a_json_null_across_blocks_hops_and_inner_agents() {
-    let site = Site::new(1, "create table docs (doc jsonb)");
-    crate::databases::bind(&site.cluster, "depot-1", &site.postgres.url());
-    let program = r#"
-    from waypoint import agent, travel
-    def copy():
-        with db.transaction():
-            read = value("jsonb 'null'")
-        travel('depot-1')
-        try:
-            return db.execute('insert into docs values ($1)', read)
-        except TypeError:
-            return 'refused'
-    return db.execute('insert into docs values ($1)', None), agent(copy).join(), copy()"#;
-    assert_eq!(site.result(program), json!([1, "refused", "refused"]));
-}
-
-/// A known issue: in a transaction that only reads, `None` stands for both.
-#[test]
-#[should_panic(expected = "it has become NULL")]
-fn a_json_null_that_is_written_back_is_unchanged() {
-    let program = "return value('$1::jsonb::text', value(\"jsonb 'null'\"))";
-    assert_eq!(Site::new(1, "").result(program), "null", "it has become NULL");
-}
-
-const DEFERRING: &str = "create table notes (sql text); \
+pub const DEFERRING: &str = "create table notes (sql text); \
         create function later() returns trigger language plpgsql as 'begin execute new.sql; return null; end'; \
         create constraint trigger later after insert on notes initially deferred for each row execute function later()";
 
@@ -556,14 +454,6 @@ fn a_deferred_trigger_may_grant_on_another_schema() {
 fn a_deferred_trigger_that_closes_all_cursors_cannot_change_the_schema() {
     let statement = "close all; alter table waypoint.slots disable trigger all";
     assert_eq!(deferring(statement), "42501", "known issue KN26");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the session keeps")]
-fn the_name_of_a_functions_setting_reaches_no_later_transaction() {
-    let program =
-        r#"block(hidden("set app.who = 'ann'")); return value("current_setting('app.who', true)")"#;
-    assert_eq!(Site::new(1, "").result(program), Value::Null, "known issue: the session keeps it");
 }
 
 #[test]
@@ -603,7 +493,7 @@ fn hidden_catalogs_are_done_without_or_refused_at_the_binding() {
     let setup = format!(
         "create role clerk login password 'a'; grant create on database postgres to clerk; create extension dblink; \
         {DEFERRING}; grant all on notes to clerk; revoke select on pg_locks, pg_proc, pg_prepared_statements, pg_roles, \
-            pg_stat_activity, pg_foreign_data_wrapper, pg_foreign_table, pg_trigger from public"
+            pg_stat_activity, pg_foreign_data_wrapper, pg_foreign_server, pg_foreign_table, pg_trigger from public"
     );
     let site = Site::new(1, &setup);
     sql(&site.postgres, "drop schema waypoint cascade");
@@ -800,75 +690,6 @@ fn a_block_that_begins_with_a_lock_sees_what_was_committed_while_it_waited() {
 }
 
 #[test]
-fn a_foreign_write_is_not_repeated_if_its_node_never_hears_that_the_commit_has_failed() {
-    let mut site = Site::new(1, "create table stock (qty int)");
-    make_foreign_ledger(&site.postgres);
-    sql(&site.postgres, SLOW_ENTRIES);
-    let count = "insert into stock select count(*) from stock";
-    site.launch("b", &format!("block('{count}', 'insert into ledger values (1)')"));
-    wait_until("the other server is committing", || sleepers(&site.postgres) == 1);
-    site.cluster.cut_power();
-    let conflict = format!("begin isolation level serializable; {count}; commit");
-    sql(&site.postgres, &format!("{conflict}; select nextval('gate')"));
-    let outcome = site.cluster.outcomes("b").remove(0);
-    assert_eq!(sql(&site.postgres, "select count(*) from entries"), 1);
-    assert_eq!(outcome["error"]["type"], "InDoubt");
-}
-
-#[test]
-fn none_is_refused_as_json_once_an_agent_has_taken_a_json_null_from_a_row() {
-    let site = Site::new(1, "create table docs (doc jsonb); create extension dblink");
-    site.cluster.write("job.py", include_str!("programs/json_nulls.py"));
-    site.cluster.run(&["run", "job.py"], "").succeeds();
-}
-
-#[test]
-#[should_panic(expected = "known issue TR2")]
-fn a_json_null_that_another_agent_has_taken_from_its_row_is_not_stored_as_null() {
-    let program = r#"
-    from waypoint import spawn
-    try:
-        return db.execute('insert into docs values ($1)', spawn(value, "jsonb 'null'").join())
-    except TypeError:
-        return 0"#;
-    assert_eq!(Site::new(1, "create table docs (doc jsonb)").result(program), 0, "known issue TR2");
-}
-
-#[test]
-fn a_foreign_write_whose_connection_is_lost_after_its_commit_is_not_in_doubt() {
-    let site = Site::new(1, "");
-    make_foreign_ledger(&site.postgres);
-    // A session hears its own notification once it has committed.
-    let program = "return block('listen a', 'select pg_notify($$a$$, upper($$heard$$))', 'insert into ledger values (1)')";
-    assert_eq!(Proxy::new(&site.postgres, b"HEARD").result(&site, program), Value::Null);
-    assert_eq!(sql(&site.postgres, "select count(*) from entries"), 1);
-}
-
-const SLOW_ENTRIES: &str = "create sequence gate; create function slow() returns trigger language plpgsql as \
-        'begin while not (select is_called from public.gate) loop perform pg_sleep(0.05); end loop; return null; end'; \
-    create constraint trigger slow after insert on entries initially deferred for each row execute function slow()";
-
-#[test]
-fn a_foreign_write_whose_commit_is_cancelled_is_in_doubt_but_one_that_is_refused_is_not() {
-    let site = Site::new(1, "");
-    make_foreign_ledger(&site.postgres);
-    sql(
-        &site.postgres,
-        &format!("{SLOW_ENTRIES}; alter table entries add unique (amount) initially deferred"),
-    );
-    site.launch("b", "block('insert into ledger values (1)')");
-    wait_until("the other server is committing", || sleepers(&site.postgres) == 1);
-    sql(
-        &site.postgres,
-        "select pg_cancel_backend(pid) from pg_stat_activity where query = 'commit' and state = 'active'",
-    );
-    let outcome = site.cluster.outcomes("b").remove(0);
-    sql(&site.postgres, "select nextval('gate')");
-    assert_eq!(outcome["error"]["type"], "InDoubt");
-    assert_eq!(site.result("return block('insert into ledger values (2), (2)')"), "23505");
-}
-
-#[test]
 fn a_role_needs_no_right_to_the_servers_statistics() {
     let site = Site::new(1, "create role clerk login password 'a'");
     let setup = "grant usage on schema waypoint to clerk; \
@@ -876,22 +697,6 @@ fn a_role_needs_no_right_to_the_servers_statistics() {
     sql(&site.postgres, setup);
     site.bind(&site.url_of("clerk"), 600);
     assert_eq!(site.result("return block('create temp table notes ()')"), Value::Null);
-}
-
-#[test]
-#[should_panic(expected = "known issue TR16")]
-fn a_foreign_write_needs_only_one_connection() {
-    let site = Site::new(1, "create role clerk login password 'a' connection limit 1");
-    make_foreign_ledger(&site.postgres);
-    let setup = "create view book as table ledger; grant all on book to clerk; grant usage on schema waypoint to clerk";
-    sql(&site.postgres, setup);
-    site.bind(&site.url_of("clerk"), 600);
-    site.launch("b", "db.execute('insert into book values (1)')");
-    wait_until("it has committed", || {
-        let listed = json!(site.cluster.run(&["resource", "list"], "").lines()).to_string();
-        assert!(!listed.contains("second connection"), "known issue TR16");
-        sql(&site.postgres, "select count(*) from entries") == 1
-    });
 }
 
 #[test]
@@ -974,19 +779,91 @@ fn a_foreign_servers_conflict_reaches_the_program_only_if_a_function_keeps_raisi
             if new.amount = 3 and not exists (table gate) then \
                 perform dblink_exec('{url}', 'update hot set n = n + 1'); update hot set n = 0; end if; \
             return null; end $$; \
-        create trigger early after insert on entries for each row execute function conflict(1); \
-        create constraint trigger late after insert on entries initially deferred for each row execute function conflict(2)"
+        create trigger early after insert on entries for each row execute function conflict(1)"
     );
     sql(&site.postgres, &setup);
     let conflicts = || sql(&site.postgres, "select n from hot").as_u64().unwrap();
     site.launch("real", "return block('insert into ledger values (3)')");
     wait_until("the real conflicts have begun", || conflicts() > 12);
     site.launch("early", "return block('insert into ledger values (1)')");
-    site.launch("late", "return block('insert into ledger values (2)')");
     let linked = format!("select dblink_exec('{url}', 'insert into entries values (1)')");
     site.launch("linked", &format!("return block({linked:?})"));
-    assert_eq!(["early", "late", "linked"].map(|it| site.cluster.results(it)), [["40001"]; 3]);
+    assert_eq!(["early", "linked"].map(|it| site.cluster.results(it)), [["40001"]; 2]);
     sql(&site.postgres, "insert into gate default values");
-    assert_eq!(site.cluster.results("real"), [Value::Null]);
-    assert_eq!(sql(&site.postgres, "select json_agg(amount) from entries"), json!([3]));
+    assert_eq!(site.cluster.results("real"), ["0A000"]);
+    assert_eq!(sql(&site.postgres, "select count(*) from entries"), 0);
+}
+
+#[test]
+fn a_json_parameter_has_one_meaning_or_is_refused() {
+    let site = Site::new(1, "create table docs (id int, doc jsonb, plain json, docs jsonb[])");
+    site.cluster.write("job.py", include_str!("programs/json_parameters.py"));
+    site.cluster.run(&["run", "job.py"], "").succeeds();
+}
+
+#[test]
+fn the_name_of_a_functions_setting_reaches_no_other_owner() {
+    let site = Site::new(1, "");
+    let program = r#"
+    seen = value("current_setting('app.who', true)")
+    block(hidden("set app.who = 'ann'"))
+    return seen"#;
+    site.cluster.write("job.py", &format!("{PRELUDE}{program}\n"));
+    assert_eq!(site.result(program), Value::Null);
+    for owner in ["ann", "bob"] {
+        let token =
+            site.cluster.run(&["token", "create", owner, "--tables=db"], "").succeeds().stdout;
+        let run = site.cluster.run(&["run", "job.py", "0", "--token", token.trim()], "").succeeds();
+        assert!(["", "null"].contains(&run.stdout.trim()), "{run:?}");
+    }
+}
+
+#[test]
+fn sql_cannot_change_the_encoding_of_its_texts() {
+    let site = Site::new(1, "create table notes (note text)");
+    let program = r#"
+    changes = "set client_encoding = latin1", "set names 'sjis'", hidden("set local client_encoding = big5")
+    return [block(each, "insert into notes values ('Köln')") for each in changes], block("set names 'utf8'"), db.execute('table notes')"#;
+    assert_eq!(site.result(program), json!([["0A000", "0A000", "0A000"], null, 0]));
+}
+
+#[test]
+fn a_function_that_catches_errors_sees_none_while_it_waits_for_a_lock() {
+    let selling = |name: &str, errors: &str| {
+        format!(
+            "create function {name}() returns void language plpgsql as $$ begin perform nextval('runs'); \
+            update stock set qty = qty - 1; exception when {errors} then insert into failures default values; end $$"
+        )
+    };
+    let setup = format!(
+        "{DEFERRING}; create table stock as select 10 as qty; create table failures (); create sequence runs; {}; {}; \
+        create role clerk login password 'a' connection limit 1; grant all on stock, failures, runs to clerk",
+        selling("sell", "others"),
+        selling("sell_anyhow", "others or query_canceled")
+    );
+    let site = Site::new(1, &setup);
+    sql(&site.postgres, "grant usage on schema waypoint to clerk");
+    let runs = || sql(&site.postgres, "select nextval('runs')").as_u64().unwrap();
+    // Nothing can watch the clerk's statement.
+    let cases = [
+        (site.postgres.url(), "select sell_anyhow()", 7),
+        (site.postgres.url(), "insert into notes values ($$select sell()$$)", 5),
+        (site.url_of("clerk"), "select sell()", 10),
+    ];
+    for (index, (url, statement, seconds)) in cases.into_iter().enumerate() {
+        site.bind(&url, 3);
+        let (batch, before) = (format!("b{index}"), runs());
+        let holder = format!(
+            "lock stock; do 'begin while (select last_value from runs) = {before} loop perform pg_sleep(0.05); end loop; end'; \
+            select pg_sleep({seconds})"
+        );
+        std::thread::scope(|scope| {
+            scope.spawn(|| sql(&site.postgres, &holder));
+            wait_until("the table is locked", || sleepers(&site.postgres) == 1);
+            site.launch(&batch, &format!("return block('{statement}')"));
+        });
+        assert_eq!(site.cluster.results(&batch), [Value::Null], "{statement}");
+    }
+    let state = "select json_build_array(qty, (select count(*) from failures)) from stock";
+    assert_eq!(sql(&site.postgres, state), json!([7, 0]));
 }

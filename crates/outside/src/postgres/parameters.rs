@@ -191,3 +191,27 @@ fn array_as_json(array: &str, item_as_json: impl Fn(&str) -> String) -> String {
     }
     json
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_the_programs_of_earlier_releases_send_keeps_its_meaning() {
+        let unknown = Type::UNKNOWN.oid();
+        for (oid, text, sent, is_ambiguous) in [
+            (unknown, Some("[1]"), "[1]", false),
+            (unknown, None, "", false),
+            (LIST, Some(r#"{"7",NULL}"#), r#"["7",null]"#, false),
+            (JSON_STRING, Some("7"), r#""7""#, false),
+            (JSON_DOCUMENT, Some("[1]"), "[1]", true),
+            (NULL_OR_JSON_NULL, None, "", true),
+        ] {
+            let (given, mut out) = ((oid, text.map(str::to_owned)), BytesMut::new());
+            let parameter = Parameter::new(&given);
+            parameter.to_sql(&Type::JSONB, &mut out).unwrap();
+            assert_eq!((&out[..], parameter.refusal_as(&Type::JSONB, 1)), (sent.as_bytes(), None));
+            assert_eq!(parameter.ambiguity_as(&Type::JSONB, 1).is_some(), is_ambiguous);
+        }
+    }
+}

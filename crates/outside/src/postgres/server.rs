@@ -236,3 +236,24 @@ async fn within<T>(
     let late = |_| Err(Failure::Lost(format!("it has not answered within {limit:?}")));
     timeout(limit, work).await.unwrap_or_else(late)
 }
+
+#[cfg(test)]
+mod tests {
+    use waypoint_place::outside::Kind;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_new_binding_verifies_its_server_unless_it_says_otherwise_or_is_on_a_socket() {
+        for (given, added) in [
+            ("postgres://db.invalid/erp", "?sslmode=verify-full"),
+            ("postgres://localhost,db.invalid?user=a", "&sslmode=verify-full"),
+            ("host=db.invalid password='sslmode=disable'", " sslmode=verify-full"),
+            ("postgres:///erp?host=/nowhere", "&sslmode=disable"),
+            ("postgres://db.invalid?sslmode=prefer", ""),
+        ] {
+            let stored = url_to_store(&Binding::new(Kind::Postgres, given.to_owned())).await;
+            assert_eq!(stored, Ok(format!("{given}{added}")));
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Nothing commits on a foreign server, since it could commit there twice.
+
+use serde_json::{Value, json};
+
+use crate::databases::sql;
+use crate::sessions::{DEFERRING, Site, make_foreign_ledger};
+
+/// Reading the foreign table `posting` adds a row to `entries`.
+fn site() -> Site {
+    let site = Site::new(1, DEFERRING);
+    make_foreign_ledger(&site.postgres);
+    let setup = "insert into entries values (1); create table copies (amount int); \
+        create function post() returns int language sql as 'insert into public.entries values (9) returning amount'; \
+        create view posts as select post() as amount; \
+        create foreign table posting (amount int) server other options (table_name 'posts')";
+    sql(&site.postgres, setup);
+    site
+}
+
+fn entries(site: &Site) -> Value {
+    sql(&site.postgres, "select json_agg(amount) from entries")
+}
+
+#[test]
+fn a_foreign_write_is_refused_however_it_is_made() {
+    let site = site();
+    let program = "
+    writes = ['insert into ledger values (2)', 'insert into parts values (2)', 'update ledger set amount = 2', 'delete from ledger',
+        'truncate ledger', 'create temp table read as table posting']
+    def defer(sql):
+        return lambda: db.execute('insert into notes values ($1)', sql)
+    return sorted({block('insert into copies values (1)', how(each)) for each in writes for how in (str, hidden, defer)} | {block('table posting')})";
+    assert_eq!(site.result(program), json!(["0A000"]));
+    assert_eq!(entries(&site), json!([1]));
+    assert_eq!(sql(&site.postgres, "select count(*) from copies"), 0);
+}
+
+#[test]
+fn a_foreign_table_can_be_read_if_its_server_is_known_to_write_nothing() {
+    let site = site();
+    let program = "
+    assert block('insert into ledger values (2)', 'select 1 / 0') == '22012'
+    return db.query('table ledger'), db.execute('insert into copies table ledger')";
+    assert_eq!(site.result(program), json!([[{"amount": 1}], 1]));
+
+    let setup = "create role clerk login password 'a' connection limit 1; create view book as table ledger; \
+        create view booking as table posting; grant all on book, booking, notes, copies to clerk; grant usage on schema waypoint to clerk";
+    sql(&site.postgres, setup);
+    site.bind(&site.url_of("clerk"), 600);
+    let program = "
+    return [block(each) for each in ('table book', 'table booking', 'insert into notes values ($$insert into copies table book$$)')]";
+    assert_eq!(site.result(program), json!(["0A000", "0A000", "0A000"]));
+    sql(
+        &site.postgres,
+        "alter server other options (add options '-c default_transaction_read_only=on')",
+    );
+    assert_eq!(site.result(program), json!([null, "25006", null]));
+    assert_eq!(entries(&site), json!([1]));
+}
+
+#[test]
+fn an_intent_that_an_earlier_release_has_left_raises_in_doubt() {
+    let site = Site::new(1, "create extension dblink; create table notes ()");
+    site.result("value('1')");
+    // As that release did, this commits an intent elsewhere, whose receipt ends with the text "?" in place of `Done`. Then it fails.
+    let setup = format!(
+        r#"create function leave_intent() returns trigger language plpgsql as $$ begin
+            perform public.dblink_exec('{}', format('insert into waypoint.slots values (%L, %s, 1, 1, %L)', new.resource || 'intents',
+                new.slot, convert_to(json_build_object('epoch', old.epoch, 'count', old.count, 'transaction', '3', 'server_run',
+                    '[]'::json) || E'\n', 'utf8') || substr(new.receipt, 1, length(new.receipt) - 2) || '\x03013f01'));
+            perform pg_terminate_backend(pg_backend_pid()), pg_sleep(5);
+        end $$;
+        create trigger leave_intent after update on waypoint.slots for each row
+            when (new.count > old.count and current_query() like '%byteaeq%') execute function leave_intent()"#,
+        site.postgres.url()
+    );
+    sql(&site.postgres, &setup);
+    site.launch("b", "db.execute('insert into notes default values')");
+    let outcome = site.cluster.outcomes("b").remove(0);
+    assert_eq!(outcome["error"]["type"], "InDoubt", "{outcome}");
+    assert_eq!(sql(&site.postgres, "select count(*) from notes"), 0);
+}
