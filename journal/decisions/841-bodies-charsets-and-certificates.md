@@ -22,4 +22,4 @@ The library must ask whether a name is known. A new native would not link on a n
 
 ## Certificates
 
-HTTPS uses the verifier of databases. A certificate that is itself trusted is accepted after its dates and its name are checked. Unlike curl, we still need a `subjectAltName` in one that an authority has signed, because webpki checks chains.
+HTTPS uses the verifier of databases. A certificate that is itself trusted is accepted after its dates and its name are checked. Unlike curl, we still refuse one that an authority has signed if it has no `subjectAltName` or is marked `CA:TRUE`, because webpki checks chains.

@@ -67,6 +67,7 @@ fn a_body_that_cannot_be_decoded_raises_but_keeps_its_status_and_its_bytes() {
         ("br", cut(BROTLI.into())),
         ("zstd", cut(zstd::encode_all(plain, 0).unwrap())),
         ("compress", plain.into()),
+        ("é\t?", plain.into()),
         ("gzip,gzip,gzip,gzip,gzip", (0..5).fold(plain.into(), |it: Vec<u8>, _| gzip(&it))),
     ]);
     let expected = Vec::from_iter(bodies.iter().map(|it| json!([201, it.1.len(), "ValueError"])));

@@ -116,7 +116,8 @@ impl Room {
             head.headers.remove(CONTENT_LENGTH);
         }
         if !codings.is_empty() {
-            let left = HeaderValue::try_from(codings.join(", ")).expect("they are from a header");
+            let left = HeaderValue::from_bytes(codings.join(", ").as_bytes())
+                .unwrap_or(HeaderValue::from_static("unknown"));
             head.headers.insert(CONTENT_ENCODING, left);
         }
         let headers = head
