@@ -668,3 +668,9 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [TR4](TR4-a-setting-is-overwritten.md) | New code overwrote a setting that the agent had chosen |
 | [TR5](TR5-more-forgotten-defaults.md) | A corrected default was still ignored |
 | [TR6](TR6-harmless-corrections-refused.md) | Harmless corrections were refused |
+| [853](853-two-nodes-got-one-name.md) | Two `node add` commands gave out one name |
+| [862](862-the-console-left-things-out.md) | The console left things out, and its estimates were early |
+| [DS21](DS21-an-expired-tokens-tables.md) | new code reached the tables of an expired token |
+| [LA5](LA5-five-silent-differences.md) | five corners differed silently from CPython |
+| [PR21](PR21-what-an-administrator-has-set-up.md) | The driver overrode or ignored what a database's administrator had set up. |
+| [UE1](UE1-a-waiting-call-came-into-doubt.md) | A call that waited for its service came into doubt |

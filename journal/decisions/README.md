@@ -344,3 +344,25 @@
 | [750](750-sealed-files.md) | A clean stop seals a node's files |
 | [760](760-writes-that-leave-no-trace.md) | Writes that leave no trace |
 | [761](761-what-shows-a-renaming.md) | What shows a renaming |
+
+## Release 0.4: rules in place of guesses
+
+| entry | decision |
+|---|---|
+| [820](820-cancelled-only-outside-cleanups.md) | `Cancelled` is raised only at a wait outside every cleanup |
+| [821](821-cleanups-of-stored-agents.md) | The cleanups of stored agents |
+| [825](825-counting-edits.md) | Counting edits |
+| [830](830-no-foreign-write-commits.md) | No foreign write commits |
+| [831](831-json-parameters-have-one-meaning.md) | JSON parameters have one meaning |
+| [832](832-no-lock-timeout-for-agents.md) | No lock timeout for agents |
+| [833](833-sessions-owners-and-poolers.md) | Sessions, owners and poolers |
+| [840](840-responses-to-a-repeat.md) | A refusal of our own repeat is not an answer |
+| [841](841-bodies-charsets-and-certificates.md) | Nothing in a response stops an agent |
+| [842](842-csv-with-two-readings.md) | A file with two readings is refused, and a flag settles it |
+| [843](843-replace-only-what-was-compared.md) | A launcher is replaced only as far as it was compared |
+| [850](850-a-milestone-from-each-leader.md) | A milestone from each leader |
+| [851](851-a-stub-for-the-ticket.md) | A stub for the ticket |
+| [852](852-unconfirmed-states.md) | Unconfirmed states |
+| [860](860-the-console-holds-only-a-pass.md) | The console holds only a pass (KN34) |
+| [861](861-a-node-proves-that-it-knows-the-token.md) | A node proves that it knows the token (KN30) |
+| [870](870-eased-tests-restored.md) | The eased tests are restored |
