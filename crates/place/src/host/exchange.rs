@@ -44,17 +44,18 @@ pub enum Task {
         identity: u128,
         slots: Vec<Slot>,
         may_create: bool,
-        /// The operator has accepted the database as it is, so no dump is awaited.
+        /// The operator has accepted the database as it is, so no dump is awaited. Only then may its schema be created.
         is_resumed: bool,
         baseline: Arc<Baseline>,
     },
     /// Runs the script. A transaction that writes may commit only with the slot, and only if that is as given. None may
-    /// begin unless the database meets the baseline.
+    /// begin unless the database meets the baseline. It must share no session with another `owner`.
     Transact {
         identity: u128,
         slot: Slot,
         baseline: Arc<Baseline>,
         script: Script,
+        owner: Name,
     },
 }
 
