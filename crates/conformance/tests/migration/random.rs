@@ -35,19 +35,28 @@ struct Writer {
     statements: usize,
     /// To remove a wait and add an equal one is to move it, which the third program cannot express.
     may_edit_a_wait: bool,
+    /// One in so many of the edits is made.
+    rarity: u8,
+    edits: usize,
 }
 
 impl Writer {
-    fn programs(seed: u64) -> [String; 3] {
+    fn programs(seed: u64, rarity: u8) -> Writer {
         let sources = [PREAMBLE; 3].map(str::to_owned);
-        let mut writer =
-            Writer { random: Rng::with_seed(seed), sources, statements: 0, may_edit_a_wait: true };
+        let mut writer = Writer {
+            random: Rng::with_seed(seed),
+            sources,
+            statements: 0,
+            may_edit_a_wait: true,
+            rarity,
+            edits: 0,
+        };
         for function in 0..FUNCTIONS {
             writer.line(0, &format!("def f{function}(a, b):"));
             writer.block(function, 1);
             writer.line(1, if function % 2 == 0 { "yield a + b" } else { "return [a, b]" });
         }
-        writer.sources
+        writer
     }
 
     fn line(&mut self, depth: usize, text: &str) {
@@ -57,6 +66,10 @@ impl Writer {
     }
 
     fn edit(&mut self, depth: usize, old: &str, new: &str) {
+        if self.rarity > 1 && self.random.u8(..self.rarity) > 0 {
+            return self.line(depth, old);
+        }
+        self.edits += 1;
         let indent = " ".repeat(4 * depth);
         self.sources[0] += &format!("{indent}{old}\n");
         self.sources[1] += &format!("{indent}{new}\n");
@@ -133,7 +146,7 @@ impl Writer {
 fn an_agent_goes_on_as_the_new_source_says_or_is_refused() {
     let (mut accepted, mut refused) = (0, 0);
     for seed in 0..setting("WAYPOINT_MIGRATIONS", 100) {
-        let sources = Writer::programs(seed);
+        let sources = Writer::programs(seed, 1).sources;
         let [old, new, both] = sources.each_ref().map(|source| build("job.py", source));
         let [strict, lenient] = [false, true].map(|keeps_values| {
             Migration::new(old.clone(), new.clone(), waypoint_compiler::statements)
@@ -168,4 +181,30 @@ fn an_agent_goes_on_as_the_new_source_says_or_is_refused() {
     }
     println!("{accepted} accepted, and {refused} refused");
     assert!(accepted > refused && refused > 0);
+}
+
+#[test]
+fn several_edits_are_taken_only_if_the_result_is_that_of_a_fresh_run() {
+    let (mut accepted, mut refused) = (0, 0);
+    for seed in 0..setting("WAYPOINT_MIGRATIONS", 100) {
+        let Writer { sources, edits: 2.., .. } = Writer::programs(seed, 4) else { continue };
+        let [old, new] = [0, 1].map(|it| build("job.py", &sources[it]));
+        let migration = Migration::new(old.clone(), new.clone(), waypoint_compiler::statements);
+        let (mut machine, expected) = (launch(&old, "[]"), finish(launch(&new, "[]")));
+        for sleeps in 1..=SLEEPS_TRIED_MAX {
+            if step(&mut machine).is_some() {
+                break;
+            }
+            match finish_with(&machine, &migration, &new) {
+                Ok(result) => {
+                    assert!(result == expected, "seed {seed}, sleep {sleeps}\n{}", sources[2]);
+                    accepted += 1;
+                }
+                Err(_) => refused += 1,
+            }
+            machine.resume(Answer::Done);
+        }
+    }
+    println!("{accepted} accepted, and {refused} refused");
+    assert!(accepted > 0 && refused > 0);
 }
