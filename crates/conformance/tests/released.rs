@@ -18,10 +18,12 @@ use waypoint_machine::{Budget, Machine, Output, Stop};
 const OPTIONAL_PRELUDE_NAMES: &[&str] = &[
     "_Cancelled",
     "_Lent",
+    "_MARKS_EVERY_CLEANUP",
     "_collect_cycles",
     "_has_lost_a_payload",
     "_needs_init",
     "_sorting",
+    "_time_stands_still",
     "_until_collection",
 ];
 

@@ -36,7 +36,18 @@ SKIPPED_SECONDS_MAX = 100 * 365 * 86_400
 READY_POLL_SECONDS = 0.02
 # These waits end only through time, the test or another agent. Any other ends by itself in a
 # moment, unless its place is down or its resource is in trouble.
-RESTING_CAUSES = {"timer", "message", "join", "reply", "inner", "call", "held", "refused", "credit"}
+RESTING_CAUSES = {
+    "timer",
+    "message",
+    "join",
+    "reply",
+    "inner",
+    "call",
+    "held",
+    "refused",
+    "credit",
+    "cleanup",
+}
 
 
 class Undo:
@@ -299,7 +310,7 @@ class Cluster:
         """Founds the cluster. A node that cannot start is reported at once, in its own words."""
         command: Sequence[str | Path] = [
             *("env", "-u", "WAYPOINT_TOKEN"),
-            *(self.binary, "status", "--wait", "--cluster", self.directory),
+            *(self.binary, "cluster", "found", "--cluster", self.directory),
         ]
         log = self._sweeper.directory / "found.log"
         with log.open("wb") as output:
