@@ -34,4 +34,4 @@ Two nodes with old maps, who know only each other, wait for a stranger's map unt
 
 ## The tests
 
-Three scripts in `crates/sim/src/regressions/restores.rs`.
+Four scripts in `crates/sim/src/regressions/restores.rs`.

@@ -161,6 +161,35 @@ fn a_node_of_the_abandoned_history_takes_the_map_from_the_group_although_its_ans
     );
 }
 
+/// The longer history has dropped the milestones that would show where the two parted.
+#[test]
+fn a_node_that_was_left_out_rejoins_without_its_edits_however_many_they_are() {
+    for edits in [3, 300] {
+        run(
+            || cluster(4, 1),
+            async |sim| {
+                let forgotten = async {
+                    for _ in 0..edits {
+                        edit(sim, Edit::Outdate(sim.map().version)).await?;
+                    }
+                    grant_token(sim, 2).await.map(drop)
+                };
+                restore_to_before(sim, forgotten).await?;
+                sim.sleep(SECOND).await;
+                let access = sim.map().access.clone();
+                sim.world().start(N3)?;
+                let abandoned = status(sim, N3).map_version;
+                require!(abandoned > sim.map().version, "the abandoned history is too short");
+                sim.sleep(60 * SECOND).await;
+                require!(status(sim, N3).map_version > abandoned, "n3 has not rejoined");
+                let map = edit(sim, Edit::Nothing).await?;
+                require!(map.access == access, "a token of the abandoned history is back");
+                Ok(())
+            },
+        );
+    }
+}
+
 #[test]
 fn a_node_that_is_added_again_after_a_restore_starts_only_without_its_namesakes_data() {
     run(
