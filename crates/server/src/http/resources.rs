@@ -16,7 +16,6 @@ use super::body::{Done, Payload, done, json, on_a_thread};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 use super::tables::new_session;
-use crate::shared_databases::is_replacement;
 
 type ResourcePath = Path<(String, String)>;
 
@@ -79,15 +78,15 @@ pub async fn bind(
     let (id, binding) = (call.place(&place).await?, binding.lower()?);
     let binding = on_a_thread(|| address_of(&binding).map(|_| binding)).await?;
     let session = Order::session(&call, id, &headers).await?;
+    let storing = waypoint_outside::to_store(binding).await;
+    let binding = storing.map_err(|why| Problem::new(Code::Invalid, why))?;
     if check != Some(false) {
         let unusable =
             |why| Problem::new(Code::ResourceUnusable, format!("`{name}` at {place}: {why}"));
         let question = OutsideCommand::HasCommits(name.as_str().into()).into();
         let has_commits = call.gateway.node.map().cluster_version >= waypoint_place::VERSION_14
             && call.ask(id, question).await? == Reply::Outside(OutsideReply::HasCommits(true));
-        let node = &call.gateway.node;
-        let replaces = async { has_commits || is_replacement(node, id, &name, &binding).await };
-        waypoint_outside::check(&binding, replaces).await.map_err(unusable)?;
+        waypoint_outside::check(&binding, has_commits).await.map_err(unusable)?;
     }
     set(&call, id, &name, Some(binding), session).await?;
     Ok(done())
