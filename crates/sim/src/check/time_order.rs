@@ -44,22 +44,30 @@ impl TimeOrder {
         log: &mut Log,
     ) -> Checked {
         let Write::Entries { group, entries } = write else { return Ok(()) };
-        let (place, lead_us) = (group.place(), wall_clock.0 as i64 - now.as_micros() as i64);
+        let (place, lead_of) =
+            (group.place(), |time: Timestamp| time.0 as i64 - now.as_micros() as i64);
         for entry in entries.iter().filter(|_| place != METADATA_GROUP) {
             if !self.histories.contains_key(&(place, entry.index, entry.term)) {
-                self.check(place, entry, lead_us, log)?;
+                self.check(place, entry, wall_clock, lead_of, log)?;
             }
         }
         Ok(())
     }
 
-    fn check(&mut self, place: PlaceId, entry: &Entry, lead_us: i64, log: &mut Log) -> Checked {
-        let mut history = History { latest: None, lead_max_us: lead_us };
-        if let Some(earlier) = self.history_before(place, entry)
-            && earlier.lead_max_us - lead_us < SKEW_MAX_US
-        {
-            history = History { lead_max_us: lead_us.max(earlier.lead_max_us), ..earlier };
-        }
+    fn check(
+        &mut self,
+        place: PlaceId,
+        entry: &Entry,
+        wall_clock: Timestamp,
+        lead_of: impl Fn(Timestamp) -> i64,
+        log: &mut Log,
+    ) -> Checked {
+        let fresh = History { latest: None, lead_max_us: lead_of(wall_clock) };
+        let unless_skewed = |it: History| match it.lead_max_us - fresh.lead_max_us < SKEW_MAX_US {
+            true => History { lead_max_us: it.lead_max_us.max(fresh.lead_max_us), ..it },
+            false => fresh,
+        };
+        let mut history = self.history_before(place, entry).map_or(fresh, unless_skewed);
         // A leader's first entry is empty.
         for reading in Reading::all_in(&entry.data).unwrap_or_default() {
             let (time, latest) = (Some(reading.last), history.latest);
@@ -70,7 +78,9 @@ impl TimeOrder {
                     entry.index
                 );
                 log.count("time order: steps compared", u64::from(latest.is_some()));
-                history.latest = time;
+                // The clock may have been put back between the step and this write.
+                let lead_max_us = history.lead_max_us.max(lead_of(reading.last));
+                history = unless_skewed(History { latest: time, lead_max_us });
             }
             self.seen.insert(reading.at_alarm);
         }
