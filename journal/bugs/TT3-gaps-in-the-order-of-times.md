@@ -14,3 +14,5 @@ and an agent that polls would starve that step. So a sender on its second attemp
 **Test.** The last four tests in `crates/place/tests/transcripts/time_order.rs`, of which three are expected to fail.
 
 **Cost.** Any timeout of an owner at a place makes that owner's running steps there run again, if they have read the time and act.
+
+**Later.** [Tickets](../decisions/810-tickets.md) closed TT3, since a timeout now takes its turn like a step. The promise no longer covers TT4 and TT5. All four tests pass.
