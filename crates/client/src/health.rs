@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use waypoint_map::{ClusterMap, Membership};
+use waypoint_place::VERSION_14;
 
 use crate::api::{NodeStatus, Status, name_some};
 use crate::{Client, Result};
@@ -38,7 +39,9 @@ impl Client {
 }
 
 /// Describes what the cluster is waiting for, if anything. Causes are checked before their effects.
-fn describe_problem(Status { nodes, places, registries, .. }: &Status) -> Option<String> {
+fn describe_problem(status: &Status) -> Option<String> {
+    let Status { nodes, places, registries, format, next_format, .. } = status;
+    let is_raising = *format < VERSION_14 && *next_format > Some(VERSION_14);
     let of_nodes = |is_ill: fn(&NodeStatus) -> bool, cure| {
         awaited(nodes.iter().filter(|node| is_ill(node)).map(|node| &node.name), cure)
     };
@@ -53,6 +56,7 @@ fn describe_problem(Status { nodes, places, registries, .. }: &Status) -> Option
         .or_else(|| awaited(halted, "to be mended, as `waypoint status` says"))
         .or_else(|| of_nodes(|node| node.recovering != Some(0), "to recover"))
         .or_else(|| awaited(idle.map(|place| &place.name), "to serve"))
+        .or_else(|| is_raising.then(|| "the cluster to raise its format".to_owned()))
 }
 
 /// Describes an unfinished membership change. A slot whose node was removed counts as a replica

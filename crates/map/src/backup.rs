@@ -107,7 +107,10 @@ impl ClusterMap {
             initial_capacity: self.initial_capacity,
             initial_tables: self.initial_tables.clone(),
             added_tables: self.added_tables.clone(),
-            cluster_version: self.cluster_version,
+            cluster_version: match self.awaits_raising() {
+                true => waypoint_place::VERSION,
+                false => self.cluster_version,
+            },
             // ca691e6b could cut during these. The places call off a handover that the map lacks.
             loss_recovery: (self.loss_recovery.clone())
                 .map(|it| LossRecovery { holders: Default::default(), ..it }),

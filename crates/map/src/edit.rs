@@ -154,6 +154,10 @@ impl ClusterMap {
     /// The next version, or `None` if the edit has nothing left to do.
     pub fn edited(&self, edit: &Edit) -> Result<Option<ClusterMap>, EditError> {
         let mut next = self.clone();
+        // The nodes that can commit an edit of such a map let no earlier release near them.
+        if self.awaits_raising() {
+            next.cluster_version = waypoint_place::VERSION;
+        }
         let is_current =
             |attempt| self.handover.is_some_and(|handover| handover.attempt == attempt);
         match *edit {
@@ -179,7 +183,7 @@ impl ClusterMap {
                     next.access.replace_all(operator)?;
                 }
             }
-            Edit::RaiseVersion(version) => next.cluster_version = self.cluster_version.max(version),
+            Edit::RaiseVersion(version) => next.cluster_version = next.cluster_version.max(version),
             Edit::DrainNode(node) => next.drain_node(node)?,
             Edit::PresumeDead(node) => next.presume_dead(node)?,
             Edit::ForceRemoval { node, ref may_lose } => {

@@ -22,7 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waypoint_place::{Directory, Era, Listing, Name, PlaceId, Restoration, Standing};
+use waypoint_place::{Directory, Era, Listing, Name, PlaceId, Restoration, Standing, VERSION_14};
 
 pub use access::{
     Access, AccessEdit, AccessError, DIRECTORY_LABEL, Grant, OPERATOR, Owner, Role, SealKey,
@@ -106,7 +106,7 @@ pub struct ClusterMap {
     pub backup: Option<Backup>,
     #[serde(default)]
     pub restoration: Option<Restoration>,
-    /// The version in which the cluster stores and sends everything. See [`waypoint_place::SUPPORTED_VERSIONS`].
+    /// The version that the cluster has switched to. See [`ClusterMap::version_in_use`].
     #[serde(default = "legacy::cluster_version")]
     pub cluster_version: u8,
     #[serde(default)]
@@ -367,10 +367,21 @@ impl ClusterMap {
         self.places.iter().map(|place| &place.listing)
     }
 
+    /// Whether the map is from before any version that this binary runs in. Its next edit raises it to the newest.
+    pub fn awaits_raising(&self) -> bool {
+        self.cluster_version < VERSION_14
+    }
+
+    /// The version in which nodes store and send everything. A map that awaits raising may only be out of date, in a
+    /// cluster that still has nodes of version 14, so it allows nothing newer than that.
+    pub fn version_in_use(&self) -> u8 {
+        self.cluster_version.max(VERSION_14)
+    }
+
     pub fn directory(&self) -> Directory {
         let mut directory = Directory::new(self.listings().cloned().collect(), self.first_places);
         directory.backup = self.backup.map(|backup| backup.order);
-        directory.cluster_version = self.cluster_version;
+        directory.cluster_version = self.version_in_use();
         directory.restoration = self.restoration;
         directory.audited = self.audit.clone().unwrap_or_default().places;
         let nodes = self.places.iter().map(|it| it.replicas.iter().map(|node| node.0).collect());

@@ -195,10 +195,4 @@ mod tests {
         assert_eq!(with_place(1).places_shared_with(&with_place(2)), 1);
         assert_eq!(with_place(1).places_shared_with(&edited(&with_place(1), 3, 2)), 2);
     }
-
-    #[test]
-    fn a_map_of_format_13_has_none() {
-        let old = ClusterMap { cluster_version: 13, ..first() };
-        assert!(with_node(&edited(&old, 1, 1), 1).milestones.is_empty());
-    }
 }

@@ -528,6 +528,27 @@ impl Packet {
         self.routed.retain(|routed| keeps(&routed.item));
     }
 
+    /// Asks a node for its map, and tells it nothing.
+    pub fn asking_for_map() -> Packet {
+        Packet {
+            envelope: None,
+            map_version: 0,
+            directory_version: 0,
+            removed: Vec::new(),
+            wall_clock: None,
+            timestamps: None,
+            items: vec![Item::WantMap],
+            routed: Vec::new(),
+        }
+    }
+
+    pub fn offered_map(&self) -> Option<waypoint_map::ClusterMap> {
+        self.items.iter().find_map(|item| match item {
+            Item::Map(bytes) => waypoint_map::ClusterMap::decode(bytes),
+            _ => None,
+        })
+    }
+
     /// Whether the packet is a ping: it has an envelope and no items.
     pub fn is_ping(&self) -> bool {
         self.envelope.is_some() && self.item_count() == 0

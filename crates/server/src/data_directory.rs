@@ -36,8 +36,10 @@ const STORE_DIRECTORY: &str = "store";
 
 /// The newest version of the layout and of the log's contents.
 pub const FORMAT: u32 = waypoint_place::VERSION as u32;
-/// A directory has this one until its cluster's map names a later one.
+/// A directory has this one until its cluster is known to have a later one.
 const BASE_FORMAT: u32 = waypoint_place::BASE_VERSION as u32;
+/// A directory from before this one is raised at the start. See `stopped_upgrade.rs`.
+const ROLLING_FORMAT_MIN: u32 = waypoint_place::VERSION_14 as u32;
 /// That of the first release. Every format from this one on is opened.
 pub const FORMAT_MIN: u32 = 12;
 
@@ -60,7 +62,7 @@ impl Identity {
         Identity { format: 0, cluster, node, checksum: None }.in_format(BASE_FORMAT)
     }
 
-    fn in_format(self, format: u32) -> Identity {
+    pub fn in_format(self, format: u32) -> Identity {
         let identity = Identity { format, ..self };
         Identity { checksum: Some(identity.right_checksum()), ..identity }
     }
@@ -137,7 +139,8 @@ impl DataDirectory {
             Err(error) => return Err(unusable(error)),
         };
         if let Some(found) = found {
-            directory.upgraded_identity = (found.format < BASE_FORMAT).then(|| identity.clone());
+            let is_old = found.format < identity.format.min(ROLLING_FORMAT_MIN);
+            directory.upgraded_identity = is_old.then(|| identity.clone());
             *directory.identity.get_mut() = found.clone();
             directory.check_identity(found, identity)?;
         } else {
@@ -313,6 +316,11 @@ impl DataDirectory {
         fs::rename(draft_path, self.path.join(IDENTITY_FILE))?;
         self.locked.sync_all()
     }
+}
+
+/// The format of the directory, if it has one.
+pub fn format_of(path: &Path) -> Option<u32> {
+    Some(Identity::decode(&fs::read(path.join(IDENTITY_FILE)).ok()?)?.format)
 }
 
 /// Makes the next start set the log aside. A running node cannot do that, because it has the log open.

@@ -56,6 +56,13 @@ pub enum ServeError {
         "the cluster uses format {0}, and this binary only knows those up to {FORMAT}; run the newer release"
     )]
     ClusterOfAnotherVersion(u8),
+    /// The cluster is too old to be upgraded while it runs.
+    #[error(
+        "an earlier release is running on {nodes}, in a cluster that is too old to be upgraded one node \
+         at a time. This node's data was left as it is, so that release can still run on it. To upgrade, \
+         stop all nodes, and then start each with this release"
+    )]
+    EarlierReleaseRuns { nodes: String },
     /// The log's checksums are right but its contents cannot be used, and another release last ran
     /// on it.
     #[error(

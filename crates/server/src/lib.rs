@@ -76,6 +76,7 @@ mod serve;
 mod set_aside;
 mod shared_databases;
 mod side_thread;
+mod stopped_upgrade;
 mod store;
 pub mod transport;
 mod uptimes;

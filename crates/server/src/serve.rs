@@ -30,8 +30,9 @@ use crate::memory_limit::MemoryShare;
 use crate::pace::Pace;
 use crate::process::{self, StopSignals};
 use crate::recovery::recover;
+use crate::stopped_upgrade::{self, Start};
 use crate::store::StoreThreads;
-use crate::transport::Transport;
+use crate::transport::{Releases, Transport};
 use crate::uptimes::{self, UptimeWriter};
 use crate::watermark::{SHARED_MEMORY, WatermarkFile};
 
@@ -66,10 +67,6 @@ pub fn serve(
     let cluster = Cluster::open(cluster_directory)?;
     let id = cluster.find_node(name)?;
     let configuration = Configuration::read(cluster_directory)?;
-    let identity = Identity::new(cluster.id().to_string(), name.to_owned());
-    let copies = Copies::at_start(id, cluster.map());
-    let data = Arc::new(DataDirectory::claim(data_path, &identity, copies)?);
-
     let cores =
         configuration.cores.map_or_else(|| share_of_cores(cluster.map(), id), |it| it.get().into());
     let step_cores = configuration
@@ -79,9 +76,18 @@ pub fn serve(
         (Settings { step_cores, ..Settings::for_cores(cores) }, nodes_on_host(cluster.map(), id));
     let memory = MemoryShare::measure(nodes, cache_bytes);
     let settings = configuration.apply(memory.divide(settings));
-    configuration.log(&settings, cores);
+    // It holds its lock until the runtime has been shut down.
+    let mut data = None;
     let runtime = network_runtime(cores)?;
-    let outcome = runtime.block_on(run(&cluster, id, &data, &settings, (cores, memory), release));
+    let outcome = runtime.block_on(async {
+        let Start { format, releases } =
+            stopped_upgrade::prepare(&cluster, id, data_path, &settings).await?;
+        let identity = Identity::new(cluster.id().to_string(), name.to_owned()).in_format(format);
+        let copies = Copies::at_start(id, cluster.map());
+        let data = data.insert(Arc::new(DataDirectory::claim(data_path, &identity, copies)?));
+        configuration.log(&settings, cores);
+        run(&cluster, id, data, &settings, (cores, memory), (release, releases)).await
+    });
     runtime.shutdown_background();
     outcome
 }
@@ -92,7 +98,7 @@ async fn run(
     data: &Arc<DataDirectory>,
     settings: &Settings,
     (cores, memory): (usize, MemoryShare),
-    release: &str,
+    (release, releases): (&str, Releases),
 ) -> Result<(), ServeError> {
     let stop = StopSignals::catch()?;
     let name = cluster.map().node(id).map_or("", |node| &node.name);
@@ -102,20 +108,20 @@ async fn run(
     watermark.copies = data.copies();
     let may_have_grown = watermark.may_be_restored();
     let (driver, handle, api) =
-        assemble(cluster, id, data, watermark, settings, (cores, memory), release)?;
+        assemble(cluster, id, data, watermark, settings, (cores, memory), (release, releases))?;
     let (inbox, removed) = (Arc::clone(&driver.inbox), Arc::clone(&driver.removed));
     let address = cluster.http_listen_address(id)?;
     tracing::info!(event = "serving", node = name, %address, "the ports are open");
     tokio::spawn(scrub_identity(Arc::clone(data)));
     tokio::spawn(crate::damaged_data::make_room(handle.clone()));
     tokio::spawn(tell_if_without_a_map(handle.clone()));
+    let outgrown = follow_version(handle.clone(), Arc::clone(data), Arc::clone(&driver.transport));
     let (stopped, has_stopped) = oneshot::channel();
     process::spawn_critical("node", move || {
         driver.run();
         let _ = stopped.send(());
     })?;
 
-    let outgrown = follow_version(handle.clone(), Arc::clone(data));
     let exchanges = Arc::clone(handle.exchanges());
     let api = tokio::spawn(async move {
         if may_have_grown && handle.map().nodes.len() == 1 {
@@ -139,13 +145,19 @@ async fn run(
 }
 
 /// Keeps the directory's format at the cluster's version, and returns if this binary lacks that.
-async fn follow_version(node: NodeHandle, data: Arc<DataDirectory>) -> ServeError {
+async fn follow_version(
+    node: NodeHandle,
+    data: Arc<DataDirectory>,
+    transport: Arc<Transport>,
+) -> ServeError {
     let mut version = waypoint_place::BASE_VERSION;
     loop {
         version = node.version_after(version).await;
         if version > waypoint_place::VERSION {
             return ServeError::ClusterOfAnotherVersion(version);
         }
+        // A node of an earlier release that the cluster has outgrown then learns that from the map, and exits.
+        transport.admit_supported_releases();
         // The next start repeats this if it fails. Meanwhile an older release refuses the log itself.
         let data = Arc::clone(&data);
         tokio::task::spawn_blocking(move || data.raise_format(version.into()));
@@ -179,7 +191,7 @@ fn assemble(
     mut watermark: WatermarkFile,
     settings: &Settings,
     (cores, memory): (usize, MemoryShare),
-    release: &str,
+    (release, releases): (&str, Releases),
 ) -> Result<(Driver, NodeHandle, Api), ServeError> {
     let clock = Clock::start();
     let name = format!("{}.{id}", cluster.id());
@@ -203,7 +215,7 @@ fn assemble(
     // The ports open only now, so that peers and clients turn elsewhere while a long log is read.
     let (inbox, meters) = (Arc::new(Inbox::default()), Arc::clone(&store.meters));
     let sink = Arc::clone(&inbox);
-    let transport = Arc::new(Transport::start(cluster, id, settings, move |event| {
+    let transport = Arc::new(Transport::start(cluster, id, settings, releases, move |event| {
         sink.push(Input::Transport(event))
     })?);
     let api = Api::bind(cluster, id)?;

@@ -17,11 +17,11 @@ use crate::services::{Requests, answer};
 const PORT_TIMEOUTS_MAX: usize = 10;
 const FIRST: &str = "f37bc3b1";
 const SECOND: &str = "ca691e6b";
-const THIRD: &str = "b09fd284";
+pub const THIRD: &str = "b09fd284";
 
-struct Saved {
+pub struct Saved {
     release: &'static str,
-    cluster: Cluster,
+    pub cluster: Cluster,
     source: String,
     /// What was sent to the release, and what must come of it.
     facts: Value,
@@ -42,7 +42,7 @@ fn matches(found: &Value, expected: &Value) -> bool {
 
 impl Saved {
     /// Unpacks a cluster, and waits for the ports that its stored map names. No node is started.
-    fn unpack(release: &'static str, scene: &str, nodes: usize) -> Saved {
+    pub fn unpack(release: &'static str, scene: &str, nodes: usize) -> Saved {
         let mut cluster = Cluster::stopped(nodes, 1);
         // They may be the very ones that this scene, or another, waits for.
         cluster.nodes.release_ports();
@@ -65,12 +65,12 @@ impl Saved {
         self.facts[name].as_str().unwrap()
     }
 
-    fn format_of(&self, node: usize) -> Value {
+    pub fn format_of(&self, node: usize) -> Value {
         read_json(&self.cluster.directory().join(format!("n{node}/identity.json")))["format"].take()
     }
 
     /// Lets all the work end, and checks every answer, both before and after a restart.
-    fn finish(mut self) {
+    pub fn finish(mut self) {
         self.cluster.start_nodes(0..self.cluster.nodes.node_count());
         self.cluster.wait_until_serving();
         self.let_the_work_end();
@@ -221,7 +221,7 @@ fn holds_calls_and_tokens_go_on_whether_or_not_the_upgrade_is_finalized() {
         if finalizes {
             saved.cluster.run(&["upgrade", "finalize"], "").succeeds();
         }
-        assert_eq!(saved.cluster.status()["format"] == 13, !finalizes);
+        assert_eq!(saved.cluster.status()["format"], 15);
         saved.cluster.kill_nodes(0..5);
         saved.finish();
     }
@@ -243,15 +243,28 @@ fn cleanups_clocks_and_json_values_keep_their_meaning_whether_or_not_the_upgrade
 }
 
 #[test]
-fn work_that_an_earlier_upgrade_has_carried_goes_on() {
-    for scene in ["unfinalized", "finalized"] {
-        Saved::unpack(THIRD, scene, 5).finish();
+fn an_old_cluster_raises_itself_as_its_nodes_start_one_by_one() {
+    let mut saved = Saved::unpack(THIRD, "unfinalized", 5);
+    for node in 1..5 {
+        saved.cluster.start_nodes([node]);
+        wait_until("it has raised its data", || saved.format_of(node) == 15);
     }
+    saved.cluster.start_nodes([0]);
+    saved.cluster.run(&["status", "--wait-healthy"], "").succeeds();
+    assert_eq!(saved.cluster.status()["format"], 15);
+    saved.cluster.run(&["upgrade", "finalize"], "").succeeds();
+    saved.cluster.kill_nodes(0..5);
+    saved.finish();
 }
 
 #[test]
-fn a_backup_is_restored_in_its_own_format() {
-    restore_and_finish(SECOND, 13);
+fn work_that_an_earlier_upgrade_has_carried_goes_on() {
+    Saved::unpack(THIRD, "finalized", 5).finish();
+}
+
+#[test]
+fn a_backup_of_format_13_is_restored_in_the_newest() {
+    restore_and_finish(SECOND, 15);
 }
 
 #[test]

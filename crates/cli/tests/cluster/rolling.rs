@@ -1,6 +1,7 @@
 //! Rolling upgrades between real binaries with different formats: from the last release, which `WAYPOINT_RELEASED`
 //! names, and to the one that `WAYPOINT_TRIAL` names.
 
+mod from_format_13;
 mod from_its_library;
 
 use std::path::{Path, PathBuf};

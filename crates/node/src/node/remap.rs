@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use waypoint_map::{ClusterMap, Edit, METADATA_GROUP};
-use waypoint_place::{Command, Document, Moment, PlaceId, Reply};
+use waypoint_place::{Command, Document, Moment, PlaceId, Reply, VERSION_14};
 
 use super::Node;
 use super::first_map::outgrown_groups;
@@ -110,6 +110,7 @@ impl Node {
             }
         }
         self.begin_own_edit(self.overtaking_edit());
+        self.begin_own_edit(self.raising_edit());
         self.confirm_map_after_start();
         if self.freshness.poll_ping(self.now.moment) {
             self.start_task(Task::ConfirmMap, METADATA_GROUP, Command::Ping);
@@ -121,6 +122,13 @@ impl Node {
         if self.survey_deadline().is_some_and(|due| due <= self.now.moment) {
             self.survey();
         }
+    }
+
+    /// Any edit raises an old cluster. This one does nothing else, nor anything if only this node's map is old.
+    fn raising_edit(&self) -> Option<Edit> {
+        (self.topology.map.awaits_raising()
+            && self.scheduler.led().contains(&METADATA_GROUP.into()))
+        .then_some(Edit::RaiseVersion(VERSION_14))
     }
 
     fn publish_first_map(&mut self) {

@@ -8,6 +8,9 @@
 //! - an entry in a list of [`Options`],
 //! - a change to what a record does, in a state whose `version` is high enough.
 //!
+//! This binary writes nothing older than version 14. A cluster that is older is upgraded with its nodes stopped
+//! (`server/src/stopped_upgrade.rs`), so only stored records and states can have an earlier version.
+//!
 //! The first release had a number for each format: 10 for places, 11 for packets and 12 for directories.
 
 use std::ops::RangeInclusive;
@@ -20,14 +23,14 @@ pub const VERSION: u8 = if cfg!(feature = "trial-version") { 16 } else { VERSION
 /// What this version added is used only where the place's state, or the cluster map, has at least this version.
 pub const VERSION_15: u8 = 15;
 
-/// What this version added is used only where the place's state, or the cluster map, has at least this version.
+/// The oldest in which this binary runs. A record that was stored before it keeps the meaning that it had.
 pub const VERSION_14: u8 = 14;
 
 /// The first byte of records, states and packets. Later versions only add to this one, so they keep it.
 pub const BASE_VERSION: u8 = 13;
 
 /// The versions in which this binary can take part in a cluster. It also reads older data, and converts that.
-pub const SUPPORTED_VERSIONS: RangeInclusive<u8> = BASE_VERSION..=VERSION;
+pub const SUPPORTED_VERSIONS: RangeInclusive<u8> = VERSION_14..=VERSION;
 
 /// The last field of a struct that later versions may extend. It is encoded as an empty list.
 ///

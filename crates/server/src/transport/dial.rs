@@ -73,22 +73,38 @@ async fn connect<P>(
     Ok((tcp, round_trip))
 }
 
+/// The newest version that the peer supports, even if this node would refuse it.
+pub(super) async fn ask_version<P>(shared: &Shared<P>, peer: &Peer<P>) -> io::Result<u16> {
+    let (tcp, _) = connect(shared, peer, Lane::Control, shared.limits.redial_interval).await?;
+    Ok(greet(shared, peer, shared.greeting(Lane::Control), tcp).await?.1.version)
+}
+
 async fn open<P>(
     shared: &Shared<P>,
     peer: &Peer<P>,
     (lane, carriage): (Lane, Carriage),
     tcp: TcpStream,
 ) -> io::Result<Stream> {
+    let own = Greeting { carriage, ..shared.greeting(lane) };
+    let (stream, greeting) = greet(shared, peer, own, tcp).await?;
+    greeting.check(own).map(|()| stream)
+}
+
+async fn greet<P>(
+    shared: &Shared<P>,
+    peer: &Peer<P>,
+    own: Greeting,
+    tcp: TcpStream,
+) -> io::Result<(Stream, Greeting)> {
     let shake_hands = async {
         let connector = TlsConnector::from(shared.tls.client.clone());
         let mut stream = Box::new(connector.connect(server_name(peer.id), tcp).await?);
-        let greeting = Greeting { carriage, ..Greeting::new(shared.cluster, shared.me, lane) };
-        greeting.write(&mut stream).await?;
-        Greeting::read(&mut stream).await?.check(shared.cluster)?;
+        own.write(&mut stream).await?;
+        let greeting = Greeting::read(&mut stream).await?;
         // TLS needs no buffer limit, because it is given one piece at a time. Without a limit,
         // a piece can be sent in one system call.
         stream.as_mut().get_mut().1.set_buffer_limit(None);
-        Ok(stream)
+        Ok((stream, greeting))
     };
     let slot = shared.dial_slots.acquire().await;
     let mut handshake = pin!(within(shared.limits.handshake_timeout, shake_hands));

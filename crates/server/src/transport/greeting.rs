@@ -94,10 +94,10 @@ impl Greeting {
         self.version.saturating_sub(self.earlier_versions)..=self.version
     }
 
-    pub fn check(self, ours: ClusterId) -> io::Result<()> {
+    pub fn check(self, own: Greeting) -> io::Result<()> {
         let Greeting { version, cluster, .. } = self;
-        let newest = *SUPPORTED_VERSIONS.end();
-        if !SUPPORTED_VERSIONS.map(u16::from).any(|it| self.versions().contains(&it)) {
+        let (newest, ours) = (own.version, own.cluster);
+        if !own.versions().any(|it| self.versions().contains(&it)) {
             return Err(refusal(format!(
                 "it speaks version {version} of the peer protocol and this node speaks {newest}; \
                  run the same release on both"
@@ -125,6 +125,20 @@ mod tests {
         let own = Greeting::new(ClusterId(7), NodeId(0), Lane::Normal);
         let later =
             |earlier_versions| Greeting { earlier_versions, version: own.version + 2, ..own };
-        assert_eq!([1, 2].map(|it| later(it).check(own.cluster).is_ok()), [false, true]);
+        assert_eq!([1, 2].map(|it| later(it).check(own).is_ok()), [false, true]);
+    }
+
+    #[test]
+    fn an_earlier_release_is_accepted_only_if_both_support_a_version() {
+        let own = Greeting::new(ClusterId(7), NodeId(0), Lane::Normal);
+        let releases = [(11, 0), (13, 0), (14, 1)].map(|(version, earlier_versions)| Greeting {
+            version,
+            earlier_versions,
+            ..own
+        });
+        let agree =
+            |own: Greeting| releases.map(|it| [it.check(own).is_ok(), own.check(it).is_ok()]);
+        assert_eq!(agree(own), [[false; 2], [false; 2], [true; 2]]);
+        assert_eq!(agree(Greeting { earlier_versions: 0, ..own }), [[false; 2]; 3]);
     }
 }

@@ -136,8 +136,9 @@ async fn shake_hands<P>(shared: &Arc<Shared<P>>, tcp: TcpStream) -> io::Result<C
     let peer = shared.peers.admit(from).ok_or_else(|| refusal(format!("{from} is not a peer")))?;
     // The greeting is answered before it is checked, so that the dialling node can also report a
     // mismatch.
-    Greeting::new(shared.cluster, shared.me, lane).write(&mut stream).await?;
-    greeting.check(shared.cluster)?;
+    let own = shared.greeting(lane);
+    own.write(&mut stream).await?;
+    greeting.check(own)?;
     Ok(Connection { shared: shared.clone(), peer, lane, carriage, stream: Box::new(stream) })
 }
 

@@ -39,7 +39,7 @@ mod vigil;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -50,6 +50,7 @@ use waypoint_config::{Cluster, ClusterId, PeerTls};
 use waypoint_node::{ClusterMap, Encoded, Lane, NodeId, Settings};
 
 use crate::process::open_files_max;
+use greeting::Greeting;
 use limits::Limits;
 use peers::Peers;
 use roster::Roster;
@@ -140,6 +141,13 @@ pub enum TransportError {
     NoRandomness(getrandom::Error),
 }
 
+/// Which releases a node talks to. See `stopped_upgrade.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Releases {
+    Supported,
+    NoEarlier,
+}
+
 /// A node's connections to its peers. Dropping the transport closes the port and every connection.
 pub struct Transport<P: Payload = Encoded> {
     shared: Arc<Shared<P>>,
@@ -150,6 +158,7 @@ pub struct Transport<P: Payload = Encoded> {
 struct Shared<P> {
     me: NodeId,
     cluster: ClusterId,
+    refuses_earlier_releases: AtomicBool,
     tls: PeerTls,
     limits: Limits,
     runtime: Handle,
@@ -165,6 +174,16 @@ struct Shared<P> {
     allowances: [Arc<Semaphore>; Lane::ALL.len()],
     counters: Counters,
     vigil: Vigil,
+}
+
+impl<P> Shared<P> {
+    fn greeting(&self, lane: Lane) -> Greeting {
+        let greeting = Greeting::new(self.cluster, self.me, lane);
+        match self.refuses_earlier_releases.load(Ordering::Relaxed) {
+            true => Greeting { earlier_versions: 0, ..greeting },
+            false => greeting,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -199,17 +218,19 @@ impl<P: Payload> Transport<P> {
         cluster: &Cluster,
         me: NodeId,
         settings: &Settings,
+        releases: Releases,
         sink: impl Fn(Event<P>) + Send + Sync + 'static,
     ) -> Result<Transport<P>, TransportError> {
         let original_bytes = crate::memory_limit::original_bytes_max(settings);
         let limits = Limits { original_bytes, ..Limits::outlasting(settings.dead_after) };
-        Transport::start_with_limits(cluster, me, limits, sink)
+        Transport::start_with_limits(cluster, me, limits, releases, sink)
     }
 
     fn start_with_limits(
         cluster: &Cluster,
         me: NodeId,
         limits: Limits,
+        releases: Releases,
         sink: impl Fn(Event<P>) + Send + Sync + 'static,
     ) -> Result<Transport<P>, TransportError> {
         let address = cluster.peer_listen_address(me)?;
@@ -221,6 +242,7 @@ impl<P: Payload> Transport<P> {
         let shared = Arc::new(Shared {
             me,
             cluster: cluster.id(),
+            refuses_earlier_releases: (releases == Releases::NoEarlier).into(),
             tls: cluster.peer_tls(me)?,
             runtime: Handle::current(),
             sink: Box::new(sink),
@@ -259,6 +281,23 @@ impl<P: Payload> Transport<P> {
     /// address are closed.
     pub fn set_peers(&self, peers: impl IntoIterator<Item = (NodeId, String)>) {
         self.shared.peers.replace(peers);
+    }
+
+    /// Undoes [`Releases::NoEarlier`].
+    pub fn admit_supported_releases(&self) {
+        self.shared.refuses_earlier_releases.store(false, Ordering::Relaxed);
+    }
+
+    /// The newest version that the peer supports, if it answers.
+    pub fn ask_version(&self, node: NodeId) -> impl Future<Output = Option<u16>> + use<P> {
+        let shared = Arc::clone(&self.shared);
+        async move { dial::ask_version(&shared, &*shared.peers.find(node)?).await.ok() }
+    }
+
+    /// Like dropping it, but returns only once the port is free.
+    pub async fn close(mut self) {
+        self.listener.abort();
+        let _ = (&mut self.listener).await;
     }
 
     /// Whether a peer still sends on a connection that it opened before this moment. It blocks until it

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use futures_util::future::join;
 use waypoint_node::{AccessEdit, BackupEdit, TokenHash};
-use waypoint_place::{BASE_VERSION, VERSION};
+use waypoint_place::{VERSION, VERSION_14};
 
 use super::*;
 use crate::clients::backups::{restore, take_backup};
@@ -83,7 +83,7 @@ fn a_backup_beside_any_operation_on_the_map_can_be_restored() {
             let (mut scenario, is_old) =
                 (cluster(4, 3), matches!(operation, Edit::RaiseVersion(_)));
             Arc::make_mut(&mut scenario.map).cluster_version =
-                if is_old { BASE_VERSION } else { VERSION };
+                if is_old { VERSION_14 } else { VERSION };
             Scenario { retiring: vec![HOME], ..scenario }
         };
         for lead_ms in [-100, -8, 0, 100] {

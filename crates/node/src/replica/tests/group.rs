@@ -66,13 +66,18 @@ struct Process {
     unsynced: Vec<Output>,
 }
 
+fn topology_of(map: &ClusterMap) -> Topology {
+    let mut topology = Topology::new(Arc::new(map.clone()), BTreeSet::new());
+    // Otherwise every transcript would begin with the record that raises its place's version.
+    Arc::get_mut(&mut topology.directory).unwrap().cluster_version = waypoint_place::BASE_VERSION;
+    topology
+}
+
 impl Group {
     /// A place on the nodes 0, 1 and 2 of four. None of them is running.
     pub fn new() -> Group {
         let node = |number| NodeEntry { name: format!("n{number}"), ..Default::default() };
         let mut map = ClusterMap::new((0..4).map(node).collect(), 1, 100);
-        // Otherwise every transcript would begin with the record that raises its place's version.
-        map.cluster_version = waypoint_place::BASE_VERSION;
         map.places[0].replicas = (0..3).map(NodeId).collect();
         Group {
             now: Moment::default(),
@@ -299,7 +304,7 @@ impl Group {
             uptimes: None,
             wall_clocks_heard: Some([wall_clock; 2]),
             settings: self.settings.clone(),
-            topology: Arc::new(Topology::new(Arc::new(map.clone()), BTreeSet::new())),
+            topology: Arc::new(topology_of(map)),
             map_freshness: Default::default(),
             backstop: &(),
             programs: Default::default(),

@@ -11,8 +11,15 @@ use crate::transport::{TransportError, socket};
 async fn a_taken_port_is_a_clear_error() {
     let rig = Rig::new();
     let _first = rig.start(N0);
-    let error =
-        Transport::<Bytes>::start(&rig.cluster, N0, &Default::default(), drop).err().unwrap();
+    let error = Transport::<Bytes>::start(
+        &rig.cluster,
+        N0,
+        &Default::default(),
+        crate::transport::Releases::Supported,
+        drop,
+    )
+    .err()
+    .unwrap();
     assert!(matches!(error, TransportError::PortTaken(_)));
     assert!(error.to_string().contains(&rig.address(N0)));
 }

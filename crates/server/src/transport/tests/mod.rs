@@ -88,7 +88,14 @@ impl Rig {
             | Event::Transferred(..) => {}
             event => drop(sender.send(event)),
         };
-        let transport = Transport::start_with_limits(&self.cluster, node, limits, sink).unwrap();
+        let transport = Transport::start_with_limits(
+            &self.cluster,
+            node,
+            limits,
+            super::Releases::Supported,
+            sink,
+        )
+        .unwrap();
         Endpoint { transport, events }
     }
 }
