@@ -36,6 +36,7 @@ mod sent;
 pub mod session;
 mod sizes;
 mod swap;
+mod switch;
 pub mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -322,7 +323,7 @@ impl State {
             self.drop_tally();
         }
         match change {
-            Change::Version(version) => self.version = version,
+            Change::Version(version) => self.switch_to(version, events),
             #[cfg(feature = "trial-version")]
             Change::Trial => {}
             Change::Clock(clock) => self.clock = self.clock.max(clock),

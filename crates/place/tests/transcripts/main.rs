@@ -53,6 +53,7 @@ mod small_disks;
 mod small_successors;
 mod stale_maps;
 mod stops;
+mod switches;
 mod talk;
 mod time_order;
 mod timers;

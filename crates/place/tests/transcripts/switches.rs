@@ -1,0 +1,92 @@
+//! What a switch to a later version does with the state that exists.
+
+use waypoint_place::{
+    BASE_VERSION, Command, LaunchKey, Limits, OwnerMessage, Reply, VERSION_14, VERSION_15,
+};
+
+use crate::launches::{launch, lose, outcomes};
+use crate::world::{A, B, World, failures, the_launch};
+
+/// The versions that a place goes through after 13.
+const WAYS: [&[u8]; 2] = [&[VERSION_15], &[VERSION_14, VERSION_15]];
+
+fn of_version_13() -> World {
+    let mut world = World::new();
+    world.edit_directory(|it| it.cluster_version = BASE_VERSION);
+    world
+}
+
+fn go_through(world: &mut World, versions: &[u8]) {
+    for version in versions {
+        world.edit_directory(|it| it.cluster_version = *version);
+        world.pass(3.0);
+    }
+}
+
+/// `main` is at `b`, and its home is `a`.
+fn start(world: &mut World, id: &str, sleep_seconds: u32) {
+    let source = format!(
+        "def main(_):\n travel('b')\n sleep({sleep_seconds})\n try: return receive(100)\n except TimeoutError: pass"
+    );
+    launch(world, A, id, &source);
+    world.pass(1.0);
+}
+
+fn send(world: &mut World, id: &str) {
+    let launch = LaunchKey { id: id.into(), ..the_launch() };
+    let message = OwnerMessage { launch, sender: "clerk".into(), number: 1, json: "17".into() };
+    assert_eq!(world.ask(A, Command::Send(Box::new(message))), Reply::Done);
+}
+
+fn failures_after_losing_the_home(mut world: World) -> Vec<String> {
+    lose(&mut world, &[A]);
+    world.severed = None;
+    world.pass(300.0);
+    let describe = |it: &std::sync::Arc<_>| failures(it).concat();
+    let mut all = outcomes(&mut world, A);
+    all.sort_by_key(|it| it.id.clone());
+    all.iter().map(describe).collect()
+}
+
+#[test]
+fn an_earlier_message_is_not_lost_silently_with_its_home() {
+    for versions in WAYS {
+        let mut world = of_version_13();
+        ["sent", "unsent"].into_iter().for_each(|id| start(&mut world, id, 100));
+        send(&mut world, "sent");
+        go_through(&mut world, versions);
+        assert_eq!(failures_after_losing_the_home(world), ["PlaceLost", ""], "{versions:?}");
+    }
+}
+
+#[test]
+fn nor_is_one_that_the_home_was_handing_over() {
+    for versions in WAYS {
+        let mut world = of_version_13();
+        start(&mut world, "sent", 0);
+        world.severed = Some((A, B));
+        send(&mut world, "sent");
+        go_through(&mut world, versions);
+        assert_eq!(failures_after_losing_the_home(world), ["PlaceLost"], "{versions:?}");
+    }
+}
+
+#[test]
+fn an_agent_that_already_waits_for_one_that_was_stopped_is_cancelled() {
+    let source = "
+def stopped():
+    sleep(1)
+    import ctypes
+def main():
+    spawn(receive)
+    spawn(stopped)
+";
+    for versions in WAYS {
+        let mut world = of_version_13();
+        world.launch(Limits::default(), source);
+        world.pass(10.0);
+        assert_eq!(world.summary(crate::world::HOME).launches_running, 1);
+        go_through(&mut world, versions);
+        assert_eq!(failures(&world.finish()).len(), 2, "{versions:?}");
+    }
+}
