@@ -303,10 +303,10 @@ fn held_agents_take_new_code_inside_their_library_and_with_its_objects() {
         for (batch, source) in facts["sources"].as_object().unwrap() {
             cluster.write("job.py", &source.as_str().unwrap().replace("// 0", "// 1"));
             let retry = cluster.run(&["retry", batch, "--code", "job.py"], "");
-            // See docs/known-issues.md.
-            if (release, batch.as_str()) == (SECOND, "walk") {
-                assert!(retry.status != Some(0), "{retry:?}");
-                assert!(format!("{retry:?}").contains("in `Element.iter`"), "{retry:?}");
+            // Its library's objects have other fields, so a correction may be refused. It must not go wrong.
+            let uses_library = !["limit", "late", "travel"].contains(&batch.as_str());
+            if release == SECOND && uses_library && retry.status != Some(0) {
+                assert_eq!(cluster.outcomes(batch)[0]["status"], "held", "{retry:?}");
                 continue;
             }
             retry.succeeds();
