@@ -289,7 +289,8 @@ impl Client {
     pub async fn accept_loss(&self, lose: &AtRisk) -> Result<()> {
         // The request names the halts that it means, so that a late try cannot accept a later one.
         let (mut route, list) = (Route::anywhere(), Request::new(Method::GET, &["halts"]));
-        let header = self.call_if_known(&list).await?.map(|it: Halts| (STARTS_HEADER, it.starts));
+        let halts: Halts = self.call(&mut Route::anywhere(), &list).await?;
+        let header = Some((STARTS_HEADER, halts.starts));
         let request = Request { header, ..acceptance_of(lose) };
         loop {
             let AtRisk { places, map } = self.call(&mut route, &request).await?;

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use hyper::Method;
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 use waypoint_place::PlaceId;
 
@@ -43,20 +42,9 @@ impl Client {
     async fn table_change(&self, method: Method, table: &str) -> Result<Request> {
         check_name("a table's name", table)?;
         let read = Request::new(Method::GET, &["tables", table, "generation"]);
-        let seen = self.call_if_known(&read).await?;
-        let header = seen.map(|it: TableGeneration| (GENERATION_HEADER, it.generation.to_string()));
+        let seen: TableGeneration = self.call(&mut Route::anywhere(), &read).await?;
+        let header = Some((GENERATION_HEADER, seen.generation.to_string()));
         Ok(Request { header, ..Request::new(method, &["tables", table]) })
-    }
-
-    /// Gives `None` if the node has yet to be upgraded to a release that has the route.
-    pub(crate) async fn call_if_known<T: DeserializeOwned>(
-        &self,
-        request: &Request,
-    ) -> Result<Option<T>> {
-        match self.call(&mut Route::anywhere(), request).await {
-            Err(error) if error.code() == Some(Code::NoSuchRoute) => Ok(None),
-            answer => answer.map(Some),
-        }
     }
 
     pub async fn tables(&self) -> Result<Vec<TableSize>> {

@@ -55,8 +55,8 @@ impl Cluster {
         Ok(Token([&*token.0, JOINT, &hex::encode(signature)].concat()))
     }
 
-    /// Makes the next authority, and adds it to `ca.pem`. Returns whether it is limited to the cluster's own names.
-    pub fn begin_rotation(&self) -> Result<bool, Error> {
+    /// Makes the next authority, and adds it to `ca.pem`. It is limited to the cluster's own names.
+    pub fn begin_rotation(&self) -> Result<(), Error> {
         let (next, (old, new)) = (self.layout.next_authority_key(), self.old_and_new()?);
         if !next.exists() {
             if new.is_some() {
@@ -64,13 +64,8 @@ impl Cluster {
             }
             files::replace(&next, SECRET, &generate_key()?.serialize_pem())?;
         }
-        let (key, is_limited) = (read_key(&next)?, self.may_limit_authority()?);
-        let new = match is_limited {
-            true => scope::certify(self.id(), &key, &scope::hosts_of(self.map()))?,
-            false => authority_params(self.id())?.self_signed(&key)?.pem(),
-        };
-        files::replace(&self.layout.authority_certificate(), PUBLIC, &(old + &new))?;
-        Ok(is_limited)
+        let new = scope::certify(self.id(), &read_key(&next)?, &scope::hosts_of(self.map()))?;
+        files::replace(&self.layout.authority_certificate(), PUBLIC, &(old + &new))
     }
 
     /// Has the next authority issue every node's certificate, and makes it the current one.

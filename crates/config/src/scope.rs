@@ -9,7 +9,6 @@ use std::net::IpAddr;
 
 use rcgen::{CidrSubnet, GeneralSubtree, KeyPair, NameConstraints};
 use waypoint_map::{ClusterMap, Membership};
-use waypoint_place::VERSION_14;
 
 use crate::credentials::{PURPOSES, authority_params, read_key};
 use crate::files::{self, PUBLIC};
@@ -56,14 +55,6 @@ fn constraints(hosts: &BTreeSet<&str>) -> NameConstraints {
 }
 
 impl Cluster {
-    /// Not while the cluster can go back to an earlier release, which would enforce the limits and never widen them.
-    pub(crate) fn may_limit_authority(&self) -> Result<bool, Error> {
-        let authorities = self.authorities()?.0;
-        let mut anchors = authorities.iter().flat_map(webpki::anchor_from_trusted_cert);
-        Ok(self.map().cluster_version >= VERSION_14
-            || anchors.any(|it| it.name_constraints.is_some()))
-    }
-
     /// Has `ca.pem` vouch for a host that is about to be added. Returns whether that changed the file.
     pub fn vouch_for(&self, host: &str) -> Result<bool, Error> {
         let mut hosts = hosts_of(self.map());

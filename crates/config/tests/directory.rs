@@ -142,27 +142,19 @@ fn any_edit_but_that_of_an_address_is_noticed() {
 }
 
 #[test]
-fn an_unlimited_authority_gets_a_limited_successor_only_once_there_is_no_going_back() {
+fn an_unlimited_authority_gets_a_limited_successor() {
     let dir = TempDir::new().unwrap();
-    let mut cluster = Cluster::init(dir.path(), &InitOptions::new(1, 1)).unwrap();
-    let set_format = |cluster: &mut Cluster, format| {
-        let mut map = cluster.map().clone();
-        (map.version, map.cluster_version) = (map.version + 1, format);
-        cluster.record_map(map).unwrap();
-    };
+    let cluster = Cluster::init(dir.path(), &InitOptions::new(1, 1)).unwrap();
     let path = dir.path().join("credentials/ca.pem");
     let limits_next = |cluster: &Cluster| {
         cluster.begin_rotation().unwrap();
         let next = CertificateDer::pem_file_iter(&path).unwrap().last().unwrap().unwrap();
         webpki::anchor_from_trusted_cert(&next).unwrap().name_constraints.is_some()
     };
-    set_format(&mut cluster, 13);
     assert!(limits_next(&cluster));
 
     let key = fs::read_to_string(dir.path().join("credentials/ca.key")).unwrap();
     let key = rcgen::KeyPair::from_pem(&key).unwrap();
     fs::write(&path, rcgen::CertificateParams::default().self_signed(&key).unwrap().pem()).unwrap();
-    assert!(!limits_next(&cluster));
-    set_format(&mut cluster, 14);
     assert!(limits_next(&cluster));
 }

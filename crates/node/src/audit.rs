@@ -3,15 +3,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use waypoint_map::{Audit, ClusterMap, Edit};
+use waypoint_map::{ClusterMap, Edit};
 use waypoint_place::{
-    AuditCommand, ClosedBatches, Command, Decided, Directory, Era, Fact, KnownLaunch, Phase,
-    PlaceId, Recollection, Reply, Sequence, Standing, VERSION_14,
+    AuditCommand, ClosedBatches, Command, Directory, Era, Fact, KnownLaunch, Phase, PlaceId,
+    Recollection, Reply, Standing,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct AuditTask {
-    round: Round,
+    /// The audit's number.
+    round: u64,
     place: PlaceId,
     /// It is `None` while the place is only asked what it remembers.
     reconciles: Option<Gap>,
@@ -25,22 +26,10 @@ enum Gap {
     Forgotten,
 }
 
-/// The questions are asked again whenever this changes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Round {
-    number: u64,
-    cluster_version: u8,
-}
-
-impl Round {
-    fn of(map: &ClusterMap, audit: &Audit) -> Round {
-        Round { number: audit.number, cluster_version: map.cluster_version }
-    }
-}
-
 #[derive(Default)]
 pub struct Auditor {
-    round: Round,
+    /// The questions are asked again whenever this changes.
+    round: u64,
     recalled: BTreeSet<PlaceId>,
     /// By the place that they are about.
     facts: BTreeMap<PlaceId, Vec<Fact>>,
@@ -58,7 +47,7 @@ pub struct Auditor {
 impl Auditor {
     pub fn tasks(&mut self, map: &ClusterMap) -> Vec<(AuditTask, (PlaceId, Command))> {
         let Some(audit) = &map.audit else { return Vec::new() };
-        let (round, directory) = (Round::of(map, audit), map.directory());
+        let (round, directory) = (audit.number, map.directory());
         if self.round != round {
             *self = Auditor { round, ..Auditor::default() };
         }
@@ -73,18 +62,9 @@ impl Auditor {
             return audit.places.iter().map(reconcile).collect();
         }
         let concerned = |it: &PlaceId| audit.places.contains(&directory.resolve(*it));
-        let recall = match round.cluster_version >= VERSION_14 {
-            true => AuditCommand::RecallAll(directory.places().filter(concerned).collect()),
-            false => AuditCommand::Recall(audit.places.clone()),
-        };
+        let recall = AuditCommand::RecallAll(directory.places().filter(concerned).collect());
         let unasked = directory.living().filter(|place| !self.recalled.contains(place));
-        let recall_at = |place| match recall {
-            AuditCommand::Recall(_) if audit.places.contains(&place) => {
-                AuditCommand::Recall(directory.living().collect())
-            }
-            _ => recall.clone(),
-        };
-        unasked.map(|place| task(place, recall_at(place))).collect()
+        unasked.map(|place| task(place, recall.clone())).collect()
     }
 
     fn gap(&self, map: &ClusterMap) -> Gap {
@@ -94,21 +74,6 @@ impl Auditor {
                 Gap::LostIn(it.era)
             }
             _ => Gap::None,
-        }
-    }
-
-    /// Format 13 can tell a place only of its own offers. So its verdicts are checked here, and if it lacks one, it is
-    /// told of an offer that it cannot have made, at which every release halts.
-    fn as_offer(&self, fact: &Fact) -> Option<Decided> {
-        match *fact {
-            Fact::Offered(offer) => Some(offer),
-            Fact::Answered { latest: Decided { from, to, sequence }, .. } => {
-                let covers = |it: &Fact| matches!(it, Fact::Offered(it) if it.to == to && it.sequence >= sequence);
-                let is_remembered = self.facts.get(&from).is_some_and(|all| all.iter().any(covers));
-                let impossible = Decided { from: to, to: from, sequence: Sequence(u64::MAX) };
-                (!is_remembered).then_some(impossible)
-            }
-            _ => None,
         }
     }
 
@@ -126,9 +91,6 @@ impl Auditor {
             Fact::Answered { latest, .. } => Era::of(latest.sequence) == era_of(latest.to),
             _ => true,
         });
-        if self.round.cluster_version < VERSION_14 {
-            return AuditCommand::Reconcile(own.filter_map(|it| self.as_offer(it)).collect());
-        }
         let is_counted = |it| map.loss_recovery.as_ref().is_none_or(|all| !all.lost.contains(&it));
         let counted = directory.losses().filter(|(lost, _)| is_counted(*lost));
         let reached = counted.map(|(_, era)| (era, Phase::Judge)).fold(self.finished, Ord::max);
@@ -158,19 +120,8 @@ impl Auditor {
         task: AuditTask,
         reply: Reply,
     ) -> Option<Edit> {
-        let is_current = |audit: &&Audit| [Round::of(map, audit), self.round] == [task.round; 2];
-        let audit = map.audit.as_ref().filter(is_current)?;
+        let audit = map.audit.as_ref().filter(|it| [it.number, self.round] == [task.round; 2])?;
         match reply {
-            Reply::Decided(decided) => {
-                let fact = |it: Decided| match it.from == task.place
-                    && it.to != task.place
-                    && audit.places.contains(&it.to)
-                {
-                    true => (it.to, Fact::Answered { latest: it, unsettled: BTreeSet::new() }),
-                    false => (it.from, Fact::Offered(it)),
-                };
-                self.note(task.place, decided.into_iter().map(fact))
-            }
             Reply::Recollection(recollection) => {
                 let Recollection { facts, closed, reached: (era, phase) } = *recollection;
                 // A mark in the same log as its launch is just as old, so it is no sign of a missed message.

@@ -245,14 +245,7 @@ class Client:
     def _change_table(self, method: str, name: str, query: str = "") -> None:
         """The request names the table's generation, so a late try cannot undo a later change."""
         target = path("tables", check_name("a table's name", name))
-        headers = {}
-        try:
-            generation = self._call("GET", f"{target}/generation")["generation"]
-            headers["Waypoint-Generation"] = str(generation)
-        except Problem as problem:
-            # A node lacks the route until it is upgraded.
-            if problem.code != "no_such_route":
-                raise
+        headers = {"Waypoint-Generation": str(self._call("GET", f"{target}/generation")["generation"])}
         Route(self._nodes).change(Request(method, target + query, b"", headers), Response.last_word)
 
     # Outside resources

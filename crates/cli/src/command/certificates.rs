@@ -28,12 +28,7 @@ impl Step {
         connection::block_on(record_live_map(&mut cluster))?;
         note(&match self {
             Step::Begin => {
-                if !cluster.begin_rotation()? {
-                    note(
-                        "the new authority vouches for every site, as the old one does, so that the cluster can still go \
-                         back to its last release. To limit it, rotate again after `waypoint upgrade finalize`, with the nodes up",
-                    );
-                }
+                cluster.begin_rotation()?;
                 format!(
                     "give credentials/ca.pem to every node and client, {RESTART}. Then run the step `switch`"
                 )
@@ -54,15 +49,12 @@ impl Step {
     }
 }
 
-/// Nodes may have been added or removed, or an upgrade finalized, from another directory.
+/// Nodes may have been added or removed from another directory.
 async fn record_live_map(cluster: &mut Cluster) -> Result<(), Error> {
     // A rotation needs neither a token nor a running node.
     let Ok(client) = connection::connect(cluster.dir()).await else { return Ok(()) };
     let (live, known) = (client.map().await, cluster.map());
-    if live.nodes.len() != known.nodes.len()
-        || live.removed() != known.removed()
-        || live.cluster_version != known.cluster_version
-    {
+    if live.nodes.len() != known.nodes.len() || live.removed() != known.removed() {
         cluster.record_map(live)?;
     }
     Ok(())

@@ -129,17 +129,11 @@ async fn accept_loss(client: &Client, named: AtRisk, force: bool) -> Result<(), 
         let message = "only what has halted and has a copy left can go on: see `waypoint status`";
         return Err(Error::Input(message.to_owned()));
     }
-    let others = match client.map().await.cluster_version >= waypoint_place::VERSION_14 {
-        true => "At the others, running launches that were sent a message may fail",
-        false => {
-            "Until `waypoint upgrade finalize` that check is partial, and an agent may vanish or run \
-             again, so finalize first if you can"
-        }
-    };
     let places = (!lose.places.is_empty()).then(|| {
         format!(
             "the last writes, launches and hops at {} may be lost, and a place that turns out to lack \
-             a launch or a hop halts again, and must be declared lost. {others}",
+             a launch or a hop halts again, and must be declared lost. At the others, running \
+             launches that were sent a message may fail",
             lose.places.join(", ")
         )
     });

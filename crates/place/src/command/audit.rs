@@ -8,12 +8,11 @@ use super::{ClosedBatches, Phase};
 use crate::agent::cancellation::Cancellation;
 use crate::ids::{Era, LaunchKey, Name, PlaceId, Sequence};
 
-/// Each variant's comment begins with its reply. A cluster of format 13 has only the first two.
+/// Each variant's comment begins with its reply.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AuditCommand {
-    /// `Decided`, for the channels from these places, and for the place's own channels to them.
+    /// Only format 13 sent this and the next. They keep the numbers of the others.
     Recall(BTreeSet<PlaceId>),
-    /// `Done`, once the place can no longer issue any of these numbers a second time.
     Reconcile(Vec<Decided>),
     /// `Recollection`, about these places: the audited ones, and those that they answer for.
     RecallAll(BTreeSet<PlaceId>),

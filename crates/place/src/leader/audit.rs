@@ -11,7 +11,6 @@ use std::collections::BTreeSet;
 
 use super::Leader;
 use crate::command::{AuditCommand, Command, Fact, Rejection, Reply};
-use crate::common::version::VERSION_14;
 use crate::handoff::letter::Letter;
 use crate::handoff::message::Message;
 use crate::host::Context;
@@ -36,9 +35,7 @@ impl Leader {
 
     pub(super) fn note_retirements(&mut self, context: Context<'_>) {
         let (state, directory) = (self.draft.state(), context.directory);
-        if state.retirements() != directory.retirements()
-            && state.version >= VERSION_14
-            && directory.resolve(state.id) == state.id
+        if state.retirements() != directory.retirements() && directory.resolve(state.id) == state.id
         {
             self.draft.change(Change::NoteRetirements(directory.retirements()));
         }
@@ -46,20 +43,18 @@ impl Leader {
 
     /// A place answers even if it has halted or is frozen, because others wait for that.
     pub(super) fn perform_audit(&mut self, command: AuditCommand) -> Reply {
-        if let AuditCommand::Recall(sources) | AuditCommand::RecallAll(sources) = &command
+        if let AuditCommand::RecallAll(sources) = &command
             && self.may_yet_decide_offers_of(sources)
         {
             return Reply::Rejected(Rejection::Busy);
         }
         let state = self.draft.state();
         match command {
-            AuditCommand::Recall(sources) => Reply::Decided(state.decided_with(&sources)),
+            AuditCommand::Recall(_) | AuditCommand::Reconcile(_) => {
+                Reply::Rejected(Rejection::Busy)
+            }
             AuditCommand::RecallAll(places) => {
                 Reply::Recollection(Box::new(state.recollection_of(&places)))
-            }
-            AuditCommand::Reconcile(decided) => {
-                self.reconcile(decided.into_iter().map(Fact::Offered).collect());
-                Reply::Done
             }
             // A late copy might bring back a table that has been dropped since.
             AuditCommand::ReconcileAll(_) if !self.is_audited => Reply::Rejected(Rejection::Busy),

@@ -19,13 +19,6 @@ impl State {
         decided.collect()
     }
 
-    /// As much of a recollection as format 13 can carry.
-    pub(crate) fn decided_with(&self, places: &BTreeSet<PlaceId>) -> Vec<Decided> {
-        let others = places.iter().filter(|to| !self.homes.contains_key(to));
-        let answered = others.filter_map(|to| self.latest_answered_by(*to));
-        self.decided_from(places).into_iter().chain(answered).collect()
-    }
-
     pub(crate) fn recollection_of(&self, places: &BTreeSet<PlaceId>) -> Recollection {
         let offered = self.decided_from(places).into_iter().map(|it| (it.from, Fact::Offered(it)));
         let answered = places.iter().filter_map(|to| Some((*to, self.answered_by(*to)?)));

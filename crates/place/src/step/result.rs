@@ -5,7 +5,6 @@ use waypoint_machine::ResultCopy;
 use super::Dropped;
 use super::run::{Next, Run};
 use crate::agent::post::End;
-use crate::common::version::VERSION_14;
 
 /// The last step of `main` keeps a copy of its value only within so many bytes of effects.
 const STEP_WITH_COPY_BYTES_MAX: u64 = 16 << 20;
@@ -15,7 +14,7 @@ const END_BYTES: usize = 1 << 10;
 impl Run<'_> {
     /// Ends `main`, with a copy of its value if another agent may join it and the JSON would give another value.
     pub(super) fn end_main(&mut self, json: String) -> Result<Next, Dropped> {
-        if self.innermost()?.children == 0 || self.step.directory.cluster_version < VERSION_14 {
+        if self.innermost()?.children == 0 {
             return self.end(End::Json(json));
         }
         // Most copies are never asked for, so one must not put its step over a limit.

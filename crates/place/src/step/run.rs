@@ -17,7 +17,6 @@ use crate::agent::post::{Awaited, End, Post};
 use crate::agent::report::Report;
 use crate::agent::resident::{Boundary, Form, Resident, Wait, Wakeup};
 use crate::common::directory::Standing;
-use crate::common::version::VERSION_14;
 use crate::ids::{AgentId, Timestamp};
 use crate::store::footprint::ABSENT_TABLES;
 use crate::store::tables::{
@@ -559,14 +558,6 @@ impl Run<'_> {
     fn remote_table(&mut self, place: &str, table: String, operation: TableOperation) -> Next {
         let Some(place) = self.step.directory.find(place).filter(|_| self.may_use(&table)) else {
             return Next::Wait(Wait::Over(Wakeup::Answer(no_such_table(&table))));
-        };
-        let operation = match operation {
-            TableOperation::Page { prefix, after, limit }
-                if self.step.directory.cluster_version < VERSION_14 =>
-            {
-                TableOperation::Scan { prefix, after, limit }
-            }
-            operation => operation,
         };
         self.effects.table_call = Some(TableCall { place, table, operation });
         Next::Wait(Wait::Table { place })

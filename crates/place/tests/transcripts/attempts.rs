@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use waypoint_place::outside::{AttemptResult, Binding, Kind};
-use waypoint_place::{
-    AuditCommand, Body, Cancellation, Command, Decided, Limits, Rejection, Reply,
-};
+use waypoint_place::{Body, Cancellation, Command, Limits, Rejection, Reply};
 
 use crate::databases::{BLOCK, transacting};
 use crate::services::{POSTER, calling, created};
@@ -30,13 +28,6 @@ impl World {
     fn assert_agent_stays(&mut self, seconds: f64) {
         self.pass(seconds);
         assert_eq!(self.state(A).agents(), 1);
-    }
-
-    fn decided_at_b(&mut self) -> Vec<Decided> {
-        match self.ask(B, Command::Audit(AuditCommand::Recall([A].into()))) {
-            Reply::Decided(decided) => decided,
-            other => panic!("{other:?}"),
-        }
     }
 }
 
@@ -206,7 +197,7 @@ fn an_old_copy_that_has_a_call_in_hand_halts_if_it_has_forgotten_a_letter() {
     let exchange = new.next_exchange();
     new.report(&exchange, created());
     new.finish();
-    old.ask(A, Command::Audit(AuditCommand::Reconcile(new.decided_at_b())));
+    old.reconcile_a_with(new.offers_of_a_decided_at_b());
     assert!(old.summary(A).is_halted);
 }
 
@@ -215,7 +206,7 @@ fn an_old_copy_doubts_a_request_that_it_may_have_sent_without_telling_anybody() 
     let mut world = calling(false, POSTER);
     let exchange = world.next_exchange();
     world.report(&exchange, AttemptResult::Unreachable("refused".into()));
-    world.ask(A, Command::Audit(AuditCommand::Reconcile(Vec::new())));
+    world.reconcile_a_with(Vec::new());
     world.fail_over(A);
     assert_eq!(result(&world.finish()), "in doubt");
 }

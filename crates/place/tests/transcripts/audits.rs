@@ -2,8 +2,8 @@
 
 use serde_json::json;
 use waypoint_place::{
-    AuditCommand, Cancellation, Command, Decided, Era, Fact, KnownLaunch, LaunchKey, Limits,
-    OwnerMessage, Phase, PlaceId, Rejection, Reply,
+    AuditCommand, Cancellation, Command, Era, Fact, KnownLaunch, LaunchKey, Limits, OwnerMessage,
+    Phase, PlaceId, Rejection, Reply,
 };
 
 use crate::launches::{launch, lose, outcomes};
@@ -16,6 +16,21 @@ def main():
 ";
 
 impl World {
+    pub fn offers_of_a_decided_at_b(&mut self) -> Vec<Fact> {
+        let reply = self.ask(B, Command::Audit(AuditCommand::RecallAll([A].into())));
+        let Reply::Recollection(recollection) = reply else { panic!("{reply:?}") };
+        let facts = recollection.facts.into_iter().map(|(_, fact)| fact);
+        facts.filter(|it| matches!(it, Fact::Offered(_))).collect()
+    }
+
+    pub fn reconcile_a_with(&mut self, facts: Vec<Fact>) {
+        self.set_audited(&[A]);
+        self.fail_over(A);
+        let reply = self.ask(A, Command::Audit(AuditCommand::ReconcileAll(facts)));
+        assert!(matches!(reply, Reply::Done | Reply::DoneInPart), "{reply:?}");
+        self.set_audited(&[]);
+    }
+
     /// Puts the place back to where it was before the work, and audits it as the coordinator would. Returns whether it
     /// goes on.
     fn forget(&mut self, at: PlaceId, of_map: &[Fact], work: impl FnOnce(&mut World)) -> bool {
@@ -52,20 +67,17 @@ fn launch_a() -> LaunchKey {
     LaunchKey { id: "a".into(), ..the_launch() }
 }
 
-fn decided_after_a_hop() -> Vec<Decided> {
+fn decided_after_a_hop() -> Vec<Fact> {
     let mut world = World::new();
     world.launch(Limits::default(), VISIT);
     world.finish();
-    match world.ask(B, Command::Audit(AuditCommand::Recall([A].into()))) {
-        Reply::Decided(decided) => decided,
-        other => panic!("{other:?}"),
-    }
+    world.offers_of_a_decided_at_b()
 }
 
 #[test]
 fn an_idle_place_never_issues_a_number_that_it_has_forgotten() {
     let mut world = World::new();
-    world.ask(A, Command::Audit(AuditCommand::Reconcile(decided_after_a_hop())));
+    world.reconcile_a_with(decided_after_a_hop());
     world.fail_over(A);
     launch(&mut world, B, "a", "def main(_): travel('a'); travel('b'); stock.put('visits', 1)");
     world.pass(30.0);
@@ -79,7 +91,7 @@ fn a_place_that_has_forgotten_numbers_halts_if_it_has_agents() {
     world.launch(Limits::default(), "def main(): sleep(100)");
     let hop = world.intercept(HOME, A);
     world.deliver(&hop);
-    world.ask(A, Command::Audit(AuditCommand::Reconcile(decided_after_a_hop())));
+    world.reconcile_a_with(decided_after_a_hop());
     assert!(world.summary(A).is_halted);
 }
 
@@ -89,7 +101,7 @@ fn a_place_serves_only_its_tables_until_its_audit_is_over() {
     world.launch(Limits::default(), VISIT);
     let hop = world.intercept(HOME, A);
     world.set_audited(&[A]);
-    let recall = Command::Audit(AuditCommand::Recall([HOME].into()));
+    let recall = Command::Audit(AuditCommand::RecallAll([HOME].into()));
     let decided = world.ask(A, recall.clone());
     world.deliver(&hop);
     assert_eq!(world.row(A, "visits"), None);

@@ -2,7 +2,7 @@
 
 use axum::extract::Path;
 use waypoint_api::{Code, Message, Problem, SendOnce};
-use waypoint_place::{Command, KnownLaunch, OwnerMessage, VERSION_14};
+use waypoint_place::{Command, KnownLaunch, OwnerMessage};
 
 use super::body::{Done, Payload, done};
 use super::gateway::Call;
@@ -26,11 +26,7 @@ pub async fn send(
     let known = KnownLaunch::with_mail(launch.clone(), home);
     let message = OwnerMessage { launch, sender: sender.into(), number, json };
     let command = Command::Send(Box::new(message));
-    let sent = match call.gateway.node.map().cluster_version >= VERSION_14 {
-        true => call.ask_with_witness(command, known).await,
-        false => call.ask(home, command).await,
-    };
-    match sent {
+    match call.ask_with_witness(command, known).await {
         Ok(_) => Ok(done()),
         Err(problem) if problem.code.is_transient() && !is_repeatable => {
             let message = format!("the message may have been sent, or may yet be: {problem}");

@@ -16,7 +16,7 @@ use futures_util::future::join_all;
 use utoipa::IntoParams;
 use waypoint_api::{Code, GENERATION_HEADER, Problem};
 use waypoint_node::Edit;
-use waypoint_place::{Catalogue, CatalogueCommand, Command, Name, PlaceId, VERSION_14};
+use waypoint_place::{Catalogue, CatalogueCommand, Command, Name, PlaceId};
 
 use super::catalogue::{catalogue_in, has_rows};
 use super::gateway::Call;
@@ -94,11 +94,6 @@ impl TableChange {
                 let map = call.edit_map(Edit::Nothing).await?;
                 if map.generation_of(&self.name) != generation {
                     return Ok(Ending::Overtaken);
-                }
-                if self.wanted == Wanted::Created && map.cluster_version < VERSION_14 {
-                    let places = due.into_iter().map(|(place, _)| place).collect();
-                    call.tell_each(places, Command::CreateTable(self.name.clone())).await?;
-                    break;
                 }
                 let commands =
                     due.iter().map(|(place, it)| Ok((*place, self.command(*place, it)?)));

@@ -83,37 +83,40 @@ fn a_copy_goes_on_only_if_it_has_seen_the_ends_of_other_places() {
     }
 }
 
-fn of_format_13() -> Scenario {
-    let mut scenario = cluster(9, 5);
-    Arc::make_mut(&mut scenario.map).cluster_version = waypoint_place::BASE_VERSION;
-    scenario
-}
-
 #[test]
-fn a_cluster_of_format_13_halts_a_place_only_if_it_has_forgotten_what_came() {
+fn a_place_halts_only_if_it_has_forgotten_a_launch_that_came() {
     for has_seen in [true, false] {
-        run(of_format_13, async |sim| {
-            let code = release(source!("lottery"), 0);
-            if has_seen {
-                launch_agent(sim, FORGETFUL, &code, "[1000]").await;
-            }
-            let work = async {
-                if !has_seen {
+        run(
+            || cluster(9, 5),
+            async |sim| {
+                let code = release(source!("lottery"), 0);
+                if has_seen {
                     launch_agent(sim, FORGETFUL, &code, "[1000]").await;
                 }
-            };
-            require!(forget(sim, work).await? == has_seen, "it has seen the launch: {has_seen}");
-            Ok(())
-        });
+                let work = async {
+                    if !has_seen {
+                        launch_agent(sim, FORGETFUL, &code, "[1000]").await;
+                    }
+                };
+                require!(
+                    forget(sim, work).await? == has_seen,
+                    "it has seen the launch: {has_seen}"
+                );
+                Ok(())
+            },
+        );
     }
 }
 
 #[test]
-fn a_cluster_of_format_13_halts_a_home_that_has_forgotten_an_outcome() {
-    run(of_format_13, async |sim| {
-        let code = release(source!("lottery"), 0);
-        let work = async { drop(run_agent(sim, FORGETFUL, &code, "[0]").await) };
-        require!(!forget(sim, work).await?, "it goes on, and the launch could run again");
-        Ok(())
-    });
+fn a_home_that_has_forgotten_an_outcome_halts() {
+    run(
+        || cluster(9, 5),
+        async |sim| {
+            let code = release(source!("lottery"), 0);
+            let work = async { drop(run_agent(sim, FORGETFUL, &code, "[0]").await) };
+            require!(!forget(sim, work).await?, "it goes on, and the launch could run again");
+            Ok(())
+        },
+    );
 }

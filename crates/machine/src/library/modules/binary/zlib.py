@@ -87,10 +87,7 @@ class Compress:
             if not self._flushes:
                 return compress(input, self._level, self._wbits)
         self._flushes += len(input), mode
-        try:
-            output = _compress(input, self._level, self._wbits, self._flushes)
-        except TypeError:
-            _unsupported("flushing a compressor before its end, at a node of ca691e6b,")
+        output = _compress(input, self._level, self._wbits, self._flushes)
         given, self._given = self._given, len(output)
         return output[given:]
 
