@@ -65,6 +65,7 @@
 //! - `routine.rs`, `sizes.rs`: The few kinds of change that a hop makes, which apply cheaply; and the state's size.
 //! - `parked.rs`, `rouse.rs`: Keeping the agents with long waits on disk, and waking them a few at a time.
 //! - `due.rs`: The agents and outcomes that wait on disk until `leader/load.rs` finds room for them in memory.
+//! - `switch.rs`: What the switch to a later version does with the state that exists.
 //! - `flush.rs`: Writing the state to its host's store, and opening it from there.
 //! - `claims.rs`, `launches.rs`, `queue.rs`: How changes apply to the launches in `home/`, and the launches that wait
 //!   to start.

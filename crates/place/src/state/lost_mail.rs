@@ -4,13 +4,11 @@
 //! ([`KnownLaunch::HAS_MAIL`]), so the stand-in of a lost home stops those launches. If two places were lost together,
 //! any launch of that home may have had one. Each then runs on only until its `main` asks for a message.
 
-use std::collections::BTreeSet;
-
 use super::{Event, Item, State};
 use crate::agent::launch::KnownLaunch;
 use crate::agent::post::{Address, Awaited, Post};
 use crate::agent::resident::Wakeup;
-use crate::common::version::{VERSION_14, VERSION_15};
+use crate::common::version::VERSION_14;
 use crate::handoff::letter::Letter;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId};
 
@@ -53,37 +51,13 @@ impl State {
     }
 
     /// What a new witness must be told, because the place that knew of these messages may be gone.
-    pub(super) fn launches_with_mail(&self) -> Vec<KnownLaunch> {
-        let (launches, owners) = self.receivers_of_mail_under_way();
-        let is_under_way = |key: &LaunchKey| launches.contains(key) || owners.contains(key.owner());
-        let mut found = Vec::new();
-        for (id, home) in self.homes_held().filter(|_| self.version >= VERSION_14) {
+    pub(super) fn launches_with_mail(&self) -> impl Iterator<Item = KnownLaunch> {
+        self.homes_held().filter(|_| self.version >= VERSION_14).flat_map(|(id, home)| {
             let batches = home.batches.iter().filter(|(_, batch)| batch.senders > 0);
             let running = batches.flat_map(|(name, _)| home.records_in(name, Name::default()));
-            let unread = running.filter(|(key, it)| {
-                is_under_way(key) || home.with_parts(it).unreceived().next().is_some()
-            });
-            found.extend(unread.map(|(key, _)| KnownLaunch::with_mail(key, *id)));
-        }
-        found
-    }
-
-    /// For whom messages have left a mailbox here, and may not have arrived. A letter from before version 14 names
-    /// only the owner.
-    fn receivers_of_mail_under_way(&self) -> (BTreeSet<&LaunchKey>, BTreeSet<&str>) {
-        let (mut launches, mut owners) = (BTreeSet::new(), BTreeSet::new());
-        for (_, _, item) in self.outbox.iter().filter(|_| self.version >= VERSION_15) {
-            let Item::Letter(letter) = item else { continue };
-            match &**letter {
-                Letter::Delivery { launch, agent: AgentId::FIRST, .. } => {
-                    _ = launches.insert(launch)
-                }
-                Letter::Wakeup { owner, wakeup, .. } if !wakeup.messages().is_empty() => {
-                    owners.insert(&**owner);
-                }
-                _ => {}
-            }
-        }
-        (launches, owners)
+            let unread =
+                running.filter(|(_, it)| home.with_parts(it).unreceived().next().is_some());
+            unread.map(|(key, _)| KnownLaunch::with_mail(key, *id))
+        })
     }
 }

@@ -18,7 +18,7 @@ impl State {
 
     /// No second place knows of a message from outside that was sent before version 14.
     fn tell_of_earlier_mail(&mut self) {
-        for launch in self.launches_with_mail() {
+        for launch in Vec::from_iter(self.launches_with_mail()) {
             self.witness.owe_copies();
             // A frozen place has handed its homes over as they were, and its successor owes these copies too.
             if let Some(home) = self.homes.get_mut(&launch.home)

@@ -5,7 +5,7 @@ use waypoint_place::{
 };
 
 use crate::launches::{launch, lose, outcomes};
-use crate::world::{A, B, World, failures, the_launch};
+use crate::world::{A, B, HOME, World, failures, the_launch};
 
 /// The versions that a place goes through after 13.
 const WAYS: [&[u8]; 2] = [&[VERSION_15], &[VERSION_14, VERSION_15]];
@@ -13,20 +13,22 @@ const WAYS: [&[u8]; 2] = [&[VERSION_15], &[VERSION_14, VERSION_15]];
 fn of_version_13() -> World {
     let mut world = World::new();
     world.edit_directory(|it| it.cluster_version = BASE_VERSION);
+    [HOME, A, B].into_iter().for_each(|place| world.replace_by_replica_of(place, &[]));
     world
 }
 
 fn go_through(world: &mut World, versions: &[u8]) {
     for version in versions {
         world.edit_directory(|it| it.cluster_version = *version);
+        [HOME, A, B].into_iter().for_each(|place| world.work(place));
         world.pass(3.0);
     }
 }
 
 /// `main` is at `b`, and its home is `a`.
-fn start(world: &mut World, id: &str, sleep_seconds: u32) {
+fn start(world: &mut World, id: &str, sleep_seconds: u32, timeout: &str) {
     let source = format!(
-        "def main(_):\n travel('b')\n sleep({sleep_seconds})\n try: return receive(100)\n except TimeoutError: pass"
+        "def main(_):\n travel('b')\n sleep({sleep_seconds})\n try: return receive({timeout})\n except TimeoutError: pass"
     );
     launch(world, A, id, &source);
     world.pass(1.0);
@@ -52,18 +54,19 @@ fn failures_after_losing_the_home(mut world: World) -> Vec<String> {
 fn an_earlier_message_is_not_lost_silently_with_its_home() {
     for versions in WAYS {
         let mut world = of_version_13();
-        ["sent", "unsent"].into_iter().for_each(|id| start(&mut world, id, 100));
+        ["sent", "unsent"].into_iter().for_each(|id| start(&mut world, id, 100, "100"));
         send(&mut world, "sent");
         go_through(&mut world, versions);
         assert_eq!(failures_after_losing_the_home(world), ["PlaceLost", ""], "{versions:?}");
     }
 }
 
+/// An agent that waits at a lost home is stopped anyway, so the switch need not know whose such a letter is.
 #[test]
 fn nor_is_one_that_the_home_was_handing_over() {
     for versions in WAYS {
         let mut world = of_version_13();
-        start(&mut world, "sent", 0);
+        start(&mut world, "sent", 0, "None");
         world.severed = Some((A, B));
         send(&mut world, "sent");
         go_through(&mut world, versions);
@@ -76,7 +79,7 @@ fn an_agent_that_already_waits_for_one_that_was_stopped_is_cancelled() {
     let source = "
 def stopped():
     sleep(1)
-    import ctypes
+    ''.__sizeof__
 def main():
     spawn(receive)
     spawn(stopped)
@@ -85,8 +88,8 @@ def main():
         let mut world = of_version_13();
         world.launch(Limits::default(), source);
         world.pass(10.0);
-        assert_eq!(world.summary(crate::world::HOME).launches_running, 1);
+        assert_eq!(world.summary(HOME).launches_running, 1);
         go_through(&mut world, versions);
-        assert_eq!(failures(&world.finish()).len(), 2, "{versions:?}");
+        assert_eq!(failures(&world.finish()), ["Unsupported"; 2], "{versions:?}");
     }
 }

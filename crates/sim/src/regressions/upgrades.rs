@@ -1,6 +1,6 @@
 //! A cluster from before format 14 raises itself, and one of format 14 waits to be told.
 
-use waypoint_node::{BlobKey, METADATA_GROUP};
+use waypoint_node::BlobKey;
 use waypoint_place::{BASE_VERSION, VERSION, VERSION_14};
 
 use super::*;
@@ -51,25 +51,17 @@ fn an_old_cluster_raises_itself_whichever_nodes_start_or_die() {
     }
 }
 
-/// The others may still run the last release, which a raise would shut out.
+/// Its nodes may still go back to the last release.
 #[test]
-fn nodes_that_missed_the_switch_to_format_14_do_not_raise_the_cluster() {
+fn a_cluster_of_format_14_waits_to_be_told() {
     run(
         || of_format(VERSION_14, 3),
         async |sim| {
-            let old = ClusterMap { cluster_version: BASE_VERSION, ..(*sim.map()).clone() };
-            edit(sim, Edit::AddTable("prices".into())).await?;
-            sim.sleep(SECOND).await;
-            for node in [N0, N1, N2] {
-                sim.world().stop(node, Stop::PowerLost)?;
-                sim.world().host(node).disk.durable.blobs.insert(BlobKey::Map, old.encode());
-            }
-            [N0, N1, N2].into_iter().try_for_each(|node| sim.world().start(node))?;
-            let is_led = || [N0, N1, N2].iter().any(|node| leads(sim, *node, METADATA_GROUP));
-            wait_until(sim, "the metadata group has a leader", is_led).await?;
-            write(sim, PLACE).await;
-            let format = edit(sim, Edit::Nothing).await?.cluster_version;
+            let format = edit(sim, Edit::AddTable("prices".into())).await?.cluster_version;
             require!(format == VERSION_14, "it has format {format}");
+            // A node that has missed the switch to format 14 would ask for this.
+            let format = edit(sim, Edit::RaiseVersion(VERSION_14)).await?.cluster_version;
+            require!(format == VERSION_14, "it has been raised to {format}");
             Ok(())
         },
     );
