@@ -1,16 +1,19 @@
 //! Who may use the cluster.
 //!
 //! The map lists the hash of every token, so any node can check one without asking another.
-//! A revoked token stays listed: a late copy of the edit that granted it then finds nothing to do.
+//! A revoked token stays listed until thousands of later ones have been granted, so that a late copy of the edit that
+//! granted it finds nothing to do.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use waypoint_place::{Limits, Name};
 
-/// The most tokens that can ever be granted, counting revoked ones. The limit bounds the size of the
-/// map, which every node receives in full at each change.
+/// The most tokens that can be valid at once. This and the next bound the size of the map, which every node receives
+/// in full at each change.
 const TOKENS_MAX: usize = 8192;
+/// So many of the latest grants are listed even if they have been revoked or have expired.
+const GRANTS_REMEMBERED: usize = 4096;
 /// The name in an operator's token, unless it is given another.
 pub const OPERATOR: &str = "operator";
 /// The label of a token that was made for the cluster's directory.
@@ -100,7 +103,9 @@ pub enum AccessError {
     /// fetched.
     #[error("all of an owner's tokens have the same tables, so revoke those that it has first")]
     OtherTables,
-    #[error("the cluster has granted {TOKENS_MAX} tokens, which is the most that it can list")]
+    #[error(
+        "the cluster has {TOKENS_MAX} valid tokens, which is the most that it can list, so revoke some first"
+    )]
     TooMany,
     #[error("this is the operator's last token, so create another first")]
     LastOperator,
@@ -218,14 +223,22 @@ impl Access {
         if other.is_some_and(|other| other.tables != owner.tables) {
             return Err(AccessError::OtherTables);
         }
-        if self.grants.len() >= TOKENS_MAX && owner.terms.role != Role::Operator {
+        if self.valid(now).count() >= TOKENS_MAX && owner.terms.role != Role::Operator {
             return Err(AccessError::TooMany);
         }
         let holder = owner.name.clone();
         let earlier = self.grants.iter().find(|it| it.holder == holder && it.seal_key != NO_KEY);
         let seal_key = earlier.map_or(key, |grant| grant.seal_key);
         self.grants.push(Grant { hash, owner: Some(owner.clone()), holder, seal_key });
+        self.forget_old_grants(now);
         Ok(())
+    }
+
+    /// The oldest go first, so the latest that is listed for a holder is its latest, unless it is valid.
+    fn forget_old_grants(&mut self, now: UnixTime) {
+        let old = ..self.grants.len().saturating_sub(GRANTS_REMEMBERED);
+        let is_over = |it: &mut Grant| it.owner.as_ref().is_none_or(|it| it.has_expired(now));
+        self.grants.extract_if(old, is_over).for_each(drop);
     }
 }
 
@@ -276,6 +289,46 @@ mod tests {
         }
         assert_eq!(access.edit(&grant), Err(AccessError::Taken));
         assert_eq!(access.grants, [Grant { hash, owner: None, holder: "ann".into(), seal_key }]);
+    }
+
+    fn numbered(number: usize) -> TokenHash {
+        let mut hash = [0; 32];
+        hash[..8].copy_from_slice(&(number as u64).to_le_bytes());
+        TokenHash(hash)
+    }
+
+    fn grant(number: usize, expires_at: Option<u64>) -> AccessEdit {
+        let mut owner = Owner::new("ann", Role::Owner);
+        owner.terms.expires_at = expires_at;
+        let key = SealKey(numbered(number + 1).0);
+        AccessEdit::Grant(numbered(number), owner, key, UnixTime(number as u64))
+    }
+
+    #[test]
+    fn tokens_that_are_revoked_or_expire_leave_room_for_ever() {
+        let (mut access, last) = (Access::default(), TOKENS_MAX + 100);
+        access.edit(&grant(0, None)).unwrap();
+        for number in 1..=last {
+            let expires_at = (number % 2 == 0).then_some(number as u64 + 1);
+            access.edit(&grant(number, expires_at)).unwrap();
+            if expires_at.is_none() {
+                access.edit(&AccessEdit::Revoke(numbered(number), UnixTime(0))).unwrap();
+            }
+        }
+        assert_eq!(access.grants.len(), 1 + GRANTS_REMEMBERED);
+        assert!(access.find(numbered(0)).is_some_and(|it| it.owner.is_some()));
+        assert!(access.grants.iter().all(|it| it.seal_key == access.grants[0].seal_key));
+        let late = grant(last - GRANTS_REMEMBERED + 1, None);
+        assert_eq!(access.edit(&late), Err(AccessError::Taken));
+    }
+
+    #[test]
+    fn only_so_many_tokens_are_valid_at_once() {
+        let mut access = Access::default();
+        (0..TOKENS_MAX).for_each(|number| access.edit(&grant(number, None)).unwrap());
+        assert_eq!(access.edit(&grant(TOKENS_MAX, None)), Err(AccessError::TooMany));
+        access.edit(&AccessEdit::Revoke(numbered(7), UnixTime(0))).unwrap();
+        access.edit(&grant(TOKENS_MAX, None)).unwrap();
     }
 
     #[test]
