@@ -39,7 +39,7 @@
 //! - `leader/schedule/`, `leader/recent_writes.rs`: Running steps side by side, and committing them as if one at a time.
 //! - `step/`, `host/long.rs`: Running a machine from one wait to the next, which nothing else does; and work that is
 //!   sent to a worker thread.
-//! - `agent/resident.rs`, `record/stored.rs`, `common/delta.rs`: A *resident* is an agent between steps. These say how
+//! - `agent/resident.rs`, `record/stored.rs`: A *resident* is an agent between steps. These say how
 //!   a record holds its image: whole, elided, or as a delta from the previous one.
 //! - `store/`: The tables and maps that a host keeps on its disk, their keys, and transactions over tables.
 //! - `handoff/message.rs`, `handoff/letter.rs`, `agent/post.rs`, `command/`: What places send each other, what a step
@@ -54,10 +54,9 @@
 //!   part at a time.
 //! - `outside/`, `agent/outside.rs`, `step/outside.rs`, `state/outside.rs`, `leader/outside/`: Calls on HTTP services
 //!   and databases. `leader/outside/mod.rs` has the protocol. `leader/send.rs` has that of messages from outside.
-//! - `legacy/`: The first release's state and records, and their conversion into today's. `tests/released/` has that
-//!   release's data.
-//! - `agent/trail.rs`, `agent/trace.rs`: The last few places that an agent visited, for its failure report; and the
-//!   notes that a traced launch sends to its home.
+//! - `legacy/`: The conversion of the first release's state, which `waypoint-place-v10` reads, into today's.
+//!   `tests/released/` has that release's data.
+//! - `agent/trace.rs`: The notes that a traced launch sends to its home.
 //!
 //! In `state/`:
 //!
@@ -87,7 +86,6 @@ mod common;
 mod handoff;
 mod home;
 mod host;
-mod ids;
 mod inspect;
 pub mod launchers;
 mod leader;
@@ -98,6 +96,8 @@ mod record;
 mod state;
 mod step;
 mod store;
+
+use waypoint_primitives::ids;
 
 pub use agent::cancellation::{Cancellation, Kill};
 pub use agent::fingerprint::{Difference, Fingerprint};

@@ -40,6 +40,8 @@ fn imports_of(name: &str) -> Imports {
         imports.entry(module).or_default().extend(named_under(&path, 1));
     }
     imports.remove("lib");
+    // The root of `place` takes this module from another crate.
+    imports.entry("ids".to_owned()).or_default();
     for (module, names) in &imports {
         let hidden = names.iter().find(|name| !imports.contains_key(*name));
         assert_eq!(hidden, None, "`{module}` must import this from its module, not from the root");

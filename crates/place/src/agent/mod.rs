@@ -15,4 +15,5 @@ pub mod report;
 pub mod resident;
 pub mod sent;
 pub mod trace;
-pub mod trail;
+
+pub use waypoint_primitives::trail;

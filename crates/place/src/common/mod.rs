@@ -1,13 +1,12 @@
 //! Small parts that every layer of a place uses, and that use none of them.
 
 pub mod backstop;
-pub mod by_place;
-pub mod delta;
 pub mod directory;
-pub mod encoding;
 pub mod fields;
 pub mod ledger;
 pub mod name_set;
 pub mod sizes;
 pub mod tenant;
 pub mod version;
+
+pub use waypoint_primitives::{by_place, delta, encoding};

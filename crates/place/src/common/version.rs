@@ -27,7 +27,7 @@ pub const VERSION_15: u8 = 15;
 pub const VERSION_14: u8 = 14;
 
 /// The first byte of records, states and packets. Later versions only add to this one, so they keep it.
-pub const BASE_VERSION: u8 = 13;
+pub const BASE_VERSION: u8 = super::encoding::FORMAT_VERSION;
 
 /// The versions in which this binary can take part in a cluster. It also reads older data, and converts that.
 pub const SUPPORTED_VERSIONS: RangeInclusive<u8> = VERSION_14..=VERSION;

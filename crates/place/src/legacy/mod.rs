@@ -15,13 +15,13 @@ mod convert;
 mod flush;
 #[cfg(test)]
 mod tests;
-mod v10;
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use waypoint_machine::ProgramHash;
+use waypoint_place_v10 as v10;
 
 use self::convert::Convert;
 use crate::common::encoding::Malformed;

@@ -2,7 +2,7 @@
 
 use super::Convert;
 use crate::agent::cancellation::{Cancellation, Cancellations, Target};
-use crate::legacy::v10;
+use waypoint_place_v10 as v10;
 
 impl Convert for v10::agent::cancellation::Cancellations {
     type New = Cancellations;

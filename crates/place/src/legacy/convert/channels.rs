@@ -12,8 +12,8 @@ use crate::handoff::handover::HandoverPart;
 use crate::handoff::letter::{HandoverState, Letter};
 use crate::home::inbound::{Inbound, Verdict, Window};
 use crate::ids::Stamp;
-use crate::legacy::v10;
 use crate::state::{Item, Outbox};
+use waypoint_place_v10 as v10;
 
 impl Convert for v10::state::outbox::Outbox {
     type New = Outbox;

@@ -8,9 +8,9 @@ use crate::common::ledger::Ledger;
 use crate::common::version::Options;
 use crate::home::claims::{Claim, Claims};
 use crate::ids::LaunchKey;
-use crate::legacy::v10;
 use crate::state::witness::{Debt, Witness};
 use crate::state::{Queue, Queued};
+use waypoint_place_v10 as v10;
 
 impl Convert for v10::agent::launch::Terms {
     type New = Terms;

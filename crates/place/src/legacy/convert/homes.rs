@@ -10,8 +10,8 @@ use crate::command::{Found, Trust};
 use crate::common::version::Options;
 use crate::home::{Batch, Home};
 use crate::ids::{LaunchKey, Name, PlaceId, Timestamp};
-use crate::legacy::v10;
-use crate::legacy::v10::agent::resident::Alarm;
+use waypoint_place_v10 as v10;
+use waypoint_place_v10::agent::resident::Alarm;
 
 impl Convert for v10::home::Home {
     type New = Home;

@@ -7,7 +7,7 @@ use crate::home::Home;
 use crate::home::launch::{Correspondent, Launch, Unread};
 use crate::home::mailbox::{Member, Waiter, Wants};
 use crate::ids::{LaunchKey, Stamp};
-use crate::legacy::v10;
+use waypoint_place_v10 as v10;
 
 pub fn add_record(home: &mut Home, key: &LaunchKey, mut old: v10::home::launch::Launch) {
     let newest_output = super::output::of_launch(&old);

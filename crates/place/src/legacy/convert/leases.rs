@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use super::Convert;
 use crate::launchers::{Launcher, LauncherState, LauncherTag, Launchers};
-use crate::legacy::v10::command::{Lease, LeaseState};
 use crate::legacy::{name_of_lease, v10};
+use waypoint_place_v10::command::{Lease, LeaseState};
 
 impl Convert for v10::home::leases::Leases {
     type New = Launchers;

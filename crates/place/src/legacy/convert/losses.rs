@@ -6,8 +6,8 @@ use crate::command::{Found, Phase, Trust};
 use crate::home::loss_check::LossCheck;
 use crate::home::{Loss, Remains};
 use crate::ids::Era;
-use crate::legacy::v10;
 use crate::state::loss_recovery::LossRecovery;
+use waypoint_place_v10 as v10;
 
 impl Convert for v10::state::loss_recovery::LossRecovery {
     type New = LossRecovery;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::Convert;
 use crate::agent::output::{Mark, Printed};
 use crate::ids::{AgentId, Stamp};
-use crate::legacy::v10;
+use waypoint_place_v10 as v10;
 
 fn marks(letters: &v10::command::LettersPrinted) -> BTreeMap<AgentId, Mark> {
     let mark = |letters| Mark { letters, stamp: Stamp::NONE };

@@ -6,7 +6,7 @@ use super::Convert;
 use crate::agent::leftovers::{Leftover, LeftoverKind, Leftovers, Origin};
 use crate::agent::report::Report;
 use crate::agent::trace::{Entry, Happening, Note, Trace, Tracing};
-use crate::legacy::v10;
+use waypoint_place_v10 as v10;
 
 impl Convert for v10::agent::report::Report {
     type New = Report;

@@ -2,8 +2,8 @@
 
 use super::Convert;
 use crate::agent::resident::{Backoff, Boundary, Form, Refusals, Resident, Wait, Wakeup};
-use crate::legacy::v10;
 use crate::state::residents::Residents;
+use waypoint_place_v10 as v10;
 
 impl Convert for v10::state::residents::Residents {
     type New = Residents;

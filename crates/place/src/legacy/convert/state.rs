@@ -4,10 +4,10 @@ use super::Convert;
 use crate::command::Document;
 use crate::common::ledger::{Ledger, name_bytes};
 use crate::ids::{Stamp, owner_of};
-use crate::legacy::v10;
 use crate::record::Anchor;
 use crate::record::Lifecycle;
 use crate::state::State;
+use waypoint_place_v10 as v10;
 
 impl Convert for v10::state::State {
     type New = State;

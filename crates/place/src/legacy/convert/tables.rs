@@ -3,9 +3,9 @@
 use waypoint_machine::TableOperation;
 
 use super::Convert;
-use crate::legacy::v10;
 use crate::state::session::{Session, Sessions};
 use crate::store::stored_tables::StoredTables;
+use waypoint_place_v10 as v10;
 
 impl Convert for v10::tables::Tables {
     type New = StoredTables;

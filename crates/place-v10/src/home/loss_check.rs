@@ -1,0 +1,206 @@
+//! A launch's part in a loss recovery: deciding, at its home, which of its agents were lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::Remains;
+use super::launch::{Effects, Launch};
+use super::mailbox::LEFTOVERS_BYTES_MAX;
+use crate::agent::cancellation::Cancellation;
+use crate::agent::leftovers::LeftoverKind;
+use crate::agent::post::{Address, End, LiveAgents, Post};
+use crate::agent::report::Report;
+use crate::agent::resident::Wakeup;
+use waypoint_primitives::ids::{AgentId, PlaceId};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LossCheck {
+    pub unseen: BTreeSet<AgentId>,
+    /// The agents that were seen alive, whether or not the home had heard of them.
+    pub seen: BTreeSet<AgentId>,
+    /// How many letters each machine that was seen had sent.
+    pub letters_sent: BTreeMap<AgentId, u64>,
+    /// The newest state that survives of each agent that was in doubt towards a lost place.
+    pub stranded: BTreeMap<AgentId, Report>,
+}
+
+impl Launch {
+    pub fn hear_of_stranded(&mut self, agent: AgentId, report: Report) {
+        let stranded = &mut self.loss_check.get_or_insert_default().stranded;
+        if stranded.get(&agent).is_none_or(|earlier| earlier.progress() <= report.progress()) {
+            stranded.insert(agent, report);
+        }
+    }
+
+    /// Takes the copies of agents from the replicas of a lost place, if those agents may have been lost there.
+    /// One that the home does not know may never have been born, because a replica's last entries may not have
+    /// committed. So it counts only if its birth may have been lost, in which case the launch fails anyway.
+    pub fn hear_of_salvaged(&mut self, Remains { agents, printed }: Remains) {
+        let mut reports: Vec<Report> = agents.into_values().collect();
+        let Some(loss_check) = self.loss_check.as_deref() else { return };
+        let LossCheck { unseen, seen, stranded, .. } = loss_check;
+        let may_lack_births =
+            self.has_gap(loss_check) || (self.is_rebuilt && unseen.contains(&AgentId::FIRST));
+        let is_unknown = |agent| !seen.contains(&agent) && !self.members.contains_key(&agent);
+        reports
+            .retain(|it| unseen.contains(&it.agent) || (may_lack_births && is_unknown(it.agent)));
+        // An older copy may have a short form where this one has none.
+        for report in reports.iter_mut().filter(|it| it.failure.frames.is_empty()) {
+            let older = stranded.get(&report.agent).map(|older| older.failure.frames.clone());
+            report.failure.frames = older.unwrap_or_default();
+        }
+        reports.into_iter().for_each(|report| self.hear_of_stranded(report.agent, report));
+        if may_lack_births && self.is_rebuilt {
+            self.restore_output(printed);
+        }
+    }
+
+    pub fn list_living_agents(&mut self, is_unstarted: bool) {
+        self.meet_first_agent();
+        let living =
+            self.members.iter().filter(|(_, member)| member.has_mailbox() && !is_unstarted);
+        let unseen = living.map(|(agent, _)| *agent).collect();
+        // If the post that announced a machine was lost, the machine may have ended long ago. Its
+        // unread letters are then the only sign of it.
+        let unread =
+            self.machines.iter().filter_map(|(id, each)| Some((*id, each.last_unread()? + 1)));
+        let letters_sent = unread.collect();
+        let loss_check = self.loss_check.get_or_insert_default();
+        (loss_check.unseen, loss_check.letters_sent) = (unseen, letters_sent);
+        loss_check.seen.clear();
+    }
+
+    pub fn handle_live_agents(&mut self, live_agents: LiveAgents) {
+        let Some(loss_check) = &mut self.loss_check else { return };
+        for (machine, live_agent) in live_agents {
+            self.limits = live_agent.limits.unwrap_or(self.limits);
+            live_agent.agents.iter().for_each(|agent| _ = loss_check.unseen.remove(agent));
+            loss_check.seen.extend(&live_agent.agents);
+            if let Some(sent) = live_agent.letters_sent {
+                let letters_sent = loss_check.letters_sent.entry(machine).or_default();
+                *letters_sent = sent.max(*letters_sent);
+            }
+        }
+    }
+
+    pub fn was_seen_alive(&self) -> bool {
+        self.loss_check.as_ref().is_some_and(|loss_check| !loss_check.seen.is_empty())
+    }
+
+    /// Whether any of the launch's letters were lost. A lost letter may have held a message or a birth,
+    /// so what follows it may not be what the program's source says. The whole launch is then stopped.
+    fn has_gap(&self, loss_check: &LossCheck) -> bool {
+        self.has_lost_letters
+            || loss_check
+                .letters_sent
+                .iter()
+                .any(|(machine, sent)| self.lacks_letters(*machine, *sent))
+            || loss_check.unseen.iter().any(|agent| self.has_unread_letters(*agent))
+    }
+
+    pub fn judge(&mut self, lost_place: PlaceId, effects: &mut Effects) {
+        let Some(loss_check) = &self.loss_check else { return };
+        let (has_gap, mut seen) = (self.has_gap(loss_check), loss_check.seen.clone());
+        // An agent that was born after the fence cannot have been lost, but may have come too late to be seen.
+        if has_gap {
+            seen.extend(self.unread_births(&loss_check.letters_sent));
+        }
+        // If an agent's birth was lost, the copy that it left behind may be the only sign of it.
+        let is_unknown = |it: &&AgentId| !self.members.contains_key(it) && !seen.contains(it);
+        let unknown = loss_check.stranded.keys().filter(is_unknown);
+        let unseen: Vec<AgentId> = loss_check.unseen.iter().chain(unknown).copied().collect();
+        let cancellation = match (std::mem::take(&mut self.is_rebuilt), has_gap) {
+            (true, _) => Cancellation::HomeLost,
+            (false, true) => Cancellation::LettersLost,
+            (false, false) => Cancellation::PlaceLost,
+        };
+        if has_gap {
+            self.has_lost_letters = true;
+            seen.into_iter().for_each(|agent| self.admit_if_unknown(agent, effects));
+            self.cancel(cancellation, effects);
+            effects.cancellations.push((None, cancellation));
+            effects.leaves_orphans = true;
+            for (address, posts) in self.take_unread() {
+                self.read_after_gap(address, posts, effects);
+            }
+        }
+        for agent in unseen {
+            self.admit_if_unknown(agent, effects);
+            self.has_lost_an_agent |= !self.has_seen_end_of(agent);
+            self.end_as_lost(agent, cancellation, None, lost_place, effects);
+        }
+        // Keep the stranded copies of agents that survived. If such an agent is lost later, its copy
+        // may be the newest state that remains.
+        let stranded = self.loss_check.take().map(|it| it.stranded).filter(|it| !it.is_empty());
+        self.loss_check =
+            stranded.map(|stranded| Box::new(LossCheck { stranded, ..LossCheck::default() }));
+        self.close_servers_if_alone(effects);
+        self.stop_if_deadlocked_by_loss(effects);
+    }
+
+    /// Fails an agent with the newest state that survives: its own last report if it has sent one, or
+    /// else a copy that it left behind. Without either, it gets the launch's arguments.
+    fn end_as_lost(
+        &mut self,
+        agent: AgentId,
+        cancellation: Cancellation,
+        own: Option<Report>,
+        place: PlaceId,
+        effects: &mut Effects,
+    ) {
+        let (kind, message) = cancellation.describe();
+        let mut report = Report::bare(kind, message, place);
+        let copy =
+            self.loss_check.as_mut().and_then(|loss_check| loss_check.stranded.remove(&agent));
+        if let Some(known) = own.or(copy) {
+            report = report.with_state_of(known);
+        }
+        self.end(agent, End::Failed(Box::new(report)), Vec::new(), effects);
+    }
+
+    /// Reads a letter of a launch that has lost other letters. Its messages cannot be trusted, and so
+    /// neither can the values that agents return. Each agent that ends fails as lost, and its report
+    /// has its state or its value.
+    pub(super) fn read_after_gap(
+        &mut self,
+        address: Address,
+        posts: Vec<Post>,
+        effects: &mut Effects,
+    ) {
+        // Agents whose births were lost may still be running when the last known agent has ended.
+        effects.leaves_orphans = true;
+        for post in posts {
+            match post {
+                Post::Await { .. } => {
+                    effects.wakeups.push((address, Wakeup::Cancelled(Cancellation::LettersLost)))
+                }
+                Post::Output(text) => self.print_after_gap(&text),
+                Post::Send { to, message } => {
+                    self.keep(LeftoverKind::Message, to, message, LEFTOVERS_BYTES_MAX)
+                }
+                Post::Ended { agent, end, inbox, .. } => {
+                    for message in inbox {
+                        self.keep(LeftoverKind::Message, agent, message, LEFTOVERS_BYTES_MAX);
+                    }
+                    let own = end.into_report(Cancellation::LettersLost, address.place);
+                    self.admit_if_unknown(agent, effects);
+                    self.end_as_lost(agent, Cancellation::LettersLost, own, address.place, effects);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Stops the launch if its agents are deadlocked because one was lost. The lost agent may have been
+    /// about to send what the others wait for, and they must not wait for ever without a report.
+    ///
+    /// Only another agent of the launch can end a wait that has no timeout, and a machine that waits
+    /// here has no letter in flight. So once every machine is in such a wait, none can ever continue.
+    pub(super) fn stop_if_deadlocked_by_loss(&mut self, effects: &mut Effects) {
+        let all_wait = self.untimed_waiters == self.machines.len() as u64 && self.owed.is_empty();
+        if self.has_lost_an_agent && all_wait {
+            self.cancel(Cancellation::WaitsForLostAgent, effects);
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Letters. A letter is anything other than an agent or a launch that one place hands off to another,
+//! such as an agent's output, a message, or a call on a remote table. Each letter arrives exactly once,
+//! but letters may arrive in any order.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use waypoint_machine::ProgramHash;
+
+use crate::agent::cancellation::{Cancellation, Cancellations, Target};
+use crate::agent::launch::KnownLaunch;
+use crate::agent::post::{Address, LiveAgents, Post, Posts};
+use crate::agent::report::Report;
+use crate::agent::resident::{Alarm, Wakeup};
+use crate::command::{ClosedBatches, Lease};
+use crate::home::Home;
+use crate::home::leases::Leases;
+use crate::sizes;
+use crate::tables::TableOperation;
+use waypoint_primitives::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Timestamp};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Letter {
+    /// From a machine to its launch's home.
+    Posts(Posts),
+    /// To a resident that waits for a letter.
+    Wakeup { resident: ResidentId, owner: Name, wakeup: Wakeup },
+    /// A call through a `resource` handle.
+    TableCall { reply_to: Address, launch: LaunchKey, table: String, operation: TableOperation },
+    /// The full list of what the sender wants stopped. It replaces any earlier version from that
+    /// sender, and any list from `predecessors`, the retired places that the sender answers for.
+    Cancellations {
+        version: u64,
+        predecessors: Vec<PlaceId>,
+        cancellations: Vec<(Target, Cancellation)>,
+    },
+    /// To a home: the last state of an agent that was in doubt towards a place that is now lost.
+    Stranded { launch: LaunchKey, agent: AgentId, report: Box<Report> },
+    /// To a home: the agents that the sender has seen alive during a loss recovery.
+    LiveAgents(Vec<(LaunchKey, LiveAgents)>),
+    /// To the stand-in of a lost registrar: launches whose ids were claimed there.
+    Claims(Vec<KnownLaunch>),
+    /// To the stand-in of a lost home: launches that started there.
+    LostRecords(Vec<KnownLaunch>),
+    /// To a witness: launches that no place but the sender knows of.
+    Copies(Vec<KnownLaunch>),
+    /// To a stand-in that was added after the cluster began. The stand-in may not know these names yet,
+    /// if `place add` was interrupted.
+    ClosedBatches(ClosedBatches),
+    /// From a retiring place to its successor.
+    HandoverState(Box<HandoverState>),
+    /// To a place that may have only just begun to keep this batch's leases.
+    Leases { batch: Name, leases: Vec<Lease> },
+}
+
+/// What a retired place leaves behind. Tables and agents are never part of it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HandoverState {
+    pub attempt: u64,
+    pub homes: BTreeMap<PlaceId, Home>,
+    /// The timeouts of the agents that wait for messages, measured by `clock`.
+    pub alarms: Vec<(Timestamp, Alarm)>,
+    pub clock: Timestamp,
+    pub cancellations: Cancellations,
+    /// The batches that a later loss recovery must be told about.
+    pub batches: Vec<Name>,
+    /// The successor may have been added after these were cancelled, forgotten or put in doubt.
+    pub closed: ClosedBatches,
+    /// By batch and holder: until when no new launch is accepted, measured by `clock`.
+    pub launch_holds: BTreeMap<(Name, u64), Timestamp>,
+    pub leases: Leases,
+}
+
+impl HandoverState {
+    pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
+        self.homes.values().flat_map(Home::programs)
+    }
+
+    /// A fixed estimate, which is large enough that the letter is preceded by a probe.
+    pub fn size_bytes(&self) -> usize {
+        1 << 20
+    }
+}
+
+impl Letter {
+    /// The programs that a place needs once it has read this letter.
+    pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
+        let (handover_state, posts, stranded) = match self {
+            Letter::HandoverState(handover_state) => (Some(handover_state), &[][..], None),
+            Letter::Posts(letter) => (None, &letter.posts[..], None),
+            Letter::Stranded { report, .. } => (None, &[][..], Some(report)),
+            _ => (None, &[][..], None),
+        };
+        // A home has the code of its own launches, but the stand-in of a lost one may not.
+        let of_ends = posts.iter().filter_map(|post| match post {
+            Post::Ended { end, .. } => end.program(),
+            Post::Send { message, .. } => waypoint_machine::program_named_in(message),
+            _ => None,
+        });
+        let of_handover_state =
+            handover_state.into_iter().flat_map(|handover_state| handover_state.programs());
+        of_handover_state.chain(of_ends).chain(stranded.and_then(|report| report.program()))
+    }
+
+    /// The owner whose agent it is from or for. The places' own letters count as the operator's.
+    pub fn owner(&self) -> &str {
+        match self {
+            Letter::Posts(Posts { launch, .. })
+            | Letter::TableCall { launch, .. }
+            | Letter::Stranded { launch, .. } => launch.owner(),
+            Letter::Wakeup { owner, .. } => owner,
+            Letter::Copies(launches) if let [launch] = &launches[..] => launch.key.owner(),
+            _ => "",
+        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let contents = match self {
+            Letter::Posts(letter) => letter.posts.iter().map(Post::size_bytes).sum(),
+            Letter::Wakeup { wakeup, .. } => wakeup.size_bytes(),
+            Letter::TableCall { operation, .. } => crate::tables::operation_bytes(operation),
+            Letter::HandoverState(handover_state) => handover_state.size_bytes(),
+            Letter::Stranded { report, .. } => report.size_bytes() + report.saved_bytes(),
+            Letter::Claims(launches) | Letter::LostRecords(launches) | Letter::Copies(launches) => {
+                KnownLaunch::size_bytes(launches)
+            }
+            Letter::Cancellations { cancellations, .. } => cancellations.len() * sizes::TARGET,
+            Letter::Leases { leases, .. } => {
+                leases.iter().map(|lease| sizes::LEASE + lease.id.len()).sum()
+            }
+            _ => 0,
+        };
+        sizes::LETTER + contents
+    }
+}
