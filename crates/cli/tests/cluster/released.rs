@@ -303,10 +303,13 @@ fn held_agents_take_new_code_inside_their_library_and_with_its_objects() {
         for (batch, source) in facts["sources"].as_object().unwrap() {
             cluster.write("job.py", &source.as_str().unwrap().replace("// 0", "// 1"));
             let retry = cluster.run(&["retry", batch, "--code", "job.py"], "");
-            // Its library's objects have other fields, so a correction may be refused. It must not go wrong.
-            let uses_library = !["limit", "late", "travel"].contains(&batch.as_str());
-            if release == SECOND && uses_library && retry.status != Some(0) {
-                assert_eq!(cluster.outcomes(batch)[0]["status"], "held", "{retry:?}");
+            // The others have a loop or an object of a library that today's builds differently.
+            if release == SECOND && !["limit", "late", "method", "travel"].contains(&&**batch) {
+                retry.fails(1, "retry it without --code");
+                let error = || cluster.outcomes(batch)[0]["error"]["message"].clone();
+                let before = error();
+                cluster.run(&["retry", batch], "").succeeds();
+                assert!(before.is_string() && error() == before, "{batch}");
                 continue;
             }
             retry.succeeds();
