@@ -77,7 +77,7 @@ pub struct LauncherStanding {
     pub is_alone: bool,
     /// The other unfinished launchers of its name.
     pub namesakes: Vec<Attempt>,
-    /// The latest that those have given, by id. It is absent until the cluster uses format 14.
+    /// The latest that those have given, by id.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fingerprints: Option<BTreeMap<String, String>>,
 }

@@ -9,7 +9,6 @@
 //! parts from the abandoned history at once, whether or not its operator edits the map.
 
 use serde::{Deserialize, Serialize};
-use waypoint_place::VERSION_14;
 
 use crate::{ClusterMap, Edit, Incarnation, METADATA_GROUP, NodeId};
 
@@ -60,8 +59,7 @@ impl ClusterMap {
     /// Whether this process must commit a milestone if it leads the metadata group. A lone replica does not, because
     /// an old image of it must stay behind the cluster that has grown from it.
     pub fn lacks_milestone_by(&self, author: Incarnation) -> bool {
-        self.cluster_version >= VERSION_14
-            && self.metadata_replicas.len() > 1
+        self.metadata_replicas.len() > 1
             && self.milestones.others.iter().all(|it| it.author != signature_of(author))
     }
 
@@ -77,8 +75,7 @@ impl ClusterMap {
 
     /// Records the edit that has made this map from `base`, if it is a milestone.
     pub fn note_milestone(&mut self, base: &ClusterMap, edit: &Edit, author: Incarnation) {
-        if self.cluster_version < VERSION_14 || matches!(edit, Edit::Arrange(_) | Edit::Overtake(_))
-        {
+        if matches!(edit, Edit::Arrange(_) | Edit::Overtake(_)) {
             return;
         }
         let milestone = Milestone {

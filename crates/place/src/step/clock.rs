@@ -12,7 +12,6 @@ use waypoint_machine::{Answer, BUDGET_EXCEEDED};
 use super::run::Run;
 use super::{AgentStep, Dropped};
 use crate::agent::resident::{Resident, ResidentOption, Wait, Wakeup};
-use crate::common::version::VERSION_14;
 use crate::ids::Timestamp;
 
 /// How many different readings a step can have between two waits.
@@ -153,17 +152,12 @@ impl Run<'_> {
     }
 
     /// Call this when a sleep or a timeout begins. By the agent's own clock too, that must not end early.
-    pub(super) fn note_timer(&mut self, seconds: f64, is_sleep: bool) {
+    pub(super) fn note_timer(&mut self, seconds: f64) {
         let resident = &mut self.effects.resident;
         let Some(reading) = resident.last_reading.filter(|_| seconds > 0.0) else { return };
         // An agent gets its readings as floats, whose difference may be a fraction of a microsecond short.
         let at_alarm = Timestamp(reading.after_seconds(seconds).0.saturating_add(1));
-        if self.step.directory.cluster_version >= VERSION_14 {
-            resident.options.push(ResidentOption::ReadingAtAlarm(at_alarm));
-        } else if is_sleep {
-            // Version 13 has room for only one reading, and nearly every sleep runs to its end.
-            resident.last_reading = Some(at_alarm);
-        }
+        resident.options.push(ResidentOption::ReadingAtAlarm(at_alarm));
     }
 }
 

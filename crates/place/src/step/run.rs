@@ -447,7 +447,7 @@ impl Run<'_> {
             }
             Request::Sleep { seconds } => {
                 self.effects.resident.note_sleep(|| self.machine.fingerprint_of_calls());
-                self.note_timer(seconds, true);
+                self.note_timer(seconds);
                 return Ok(Next::Wait(Wait::Sleep {
                     until: self.effects.clock.after_seconds(seconds),
                     is_time_of_day: false,
@@ -458,7 +458,7 @@ impl Run<'_> {
                 return Ok(Next::Wait(Wait::Sleep { until, is_time_of_day: true }));
             }
             Request::Receive { timeout_seconds } => {
-                timeout_seconds.inspect(|seconds| self.note_timer(*seconds, false));
+                timeout_seconds.inspect(|seconds| self.note_timer(*seconds));
                 // The agent's clock may be slightly ahead, and by that too the timeout must not be early.
                 let reading = self.effects.resident.last_reading.unwrap_or_default();
                 let lead = reading.0.saturating_sub(self.step.time_of_day.0);

@@ -24,7 +24,7 @@ def main():
 ";
 
 fn worlds() -> impl Iterator<Item = World> {
-    [(13, false), (14, false), (14, true)].into_iter().map(|(version, has_convoys)| {
+    [(14, false), (14, true)].into_iter().map(|(version, has_convoys)| {
         let mut world = World::new();
         world.edit_directory(|it| it.cluster_version = version);
         has_convoys.then(|| world.form_convoys_at(A));

@@ -17,7 +17,7 @@ use waypoint_api::{
 use waypoint_place::launchers::{
     Launcher, LauncherCommand, LauncherState, LauncherTag, Pulse, Roll, Sighting, Wanted, join_name,
 };
-use waypoint_place::{Command, Name, PlaceId, Reply, VERSION_14};
+use waypoint_place::{Command, Name, PlaceId, Reply};
 
 use super::body::{Payload, check_count, json};
 use super::gateway::{Call, unexpected};
@@ -53,11 +53,10 @@ pub async fn report(call: Call, Path(batch): Path<String>, mut payload: Payload)
         ReportedState::Withdrawn => LauncherState::Withdrawn,
         ReportedState::Finished => LauncherState::Finished,
     };
-    let launcher = Launcher { state, ..Launcher::begun(parse_tag(&call, launcher)?) };
+    let launcher = Launcher { state, ..Launcher::begun(parse_tag(launcher)?) };
     let (id, batch) = (launcher.tag.id.clone(), call.batch_name(&batch)?);
     let replaces = replaces.into_iter().map(|it| (it.id.into(), it.attempt)).collect();
     let report = LauncherCommand::Report { batch: batch.clone(), launcher, beat, replaces };
-    let takes_fingerprints = takes_fingerprints(&call);
     let roll = BatchLaunchers { call, batch }.tell_any_keeper(report.into()).await?;
     let own = roll.launchers.get(&id).map(|it| &it.launcher);
     let others = || {
@@ -72,7 +71,7 @@ pub async fn report(call: Call, Path(batch): Path<String>, mut payload: Payload)
         is_replaced: own.is_some_and(|it| it.is_unfinished() && it.is_replaced()),
         is_alone: state == LauncherState::Failed && !roll.shows_batch,
         namesakes: namesakes.collect(),
-        fingerprints: takes_fingerprints.then(|| fingerprints.collect()),
+        fingerprints: Some(fingerprints.collect()),
     }))
 }
 
@@ -292,18 +291,13 @@ impl SeenBeats {
     }
 }
 
-/// A node of format 13 would take a fingerprint for part of the name.
-fn takes_fingerprints(call: &Call) -> bool {
-    call.gateway.node.map().cluster_version >= VERSION_14
-}
-
-pub fn parse_tag(call: &Call, tag: api::LauncherTag) -> Result<LauncherTag, Problem> {
+pub fn parse_tag(tag: api::LauncherTag) -> Result<LauncherTag, Problem> {
     tag.check()?;
-    let fingerprint = tag.fingerprint.filter(|_| takes_fingerprints(call));
     let message =
         "a launcher's fingerprint must be 26 hexadecimal digits, and its name must not end in one";
     let join = |name: String| {
-        join_name(&name, fingerprint.as_deref()).ok_or_else(|| Problem::new(Code::Invalid, message))
+        join_name(&name, tag.fingerprint.as_deref())
+            .ok_or_else(|| Problem::new(Code::Invalid, message))
     };
     Ok(LauncherTag {
         id: tag.id.into(),

@@ -113,8 +113,7 @@ fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<SameId>, P
     let program = programs::parse_name(call, &request.program)?;
     let limits = budgets::of_launch(request.limits, call.caller.owner())?;
     let tracing = request.trace;
-    let launcher =
-        request.launcher.map(|tag| launchers::parse_tag(call, tag)).transpose()?.map(Arc::new);
+    let launcher = request.launcher.map(launchers::parse_tag).transpose()?.map(Arc::new);
     let tables = call.caller.owner().and_then(|owner| owner.tables.as_ref());
     let mut distinct: Vec<SameId> = Vec::with_capacity(request.launches.len());
     let mut by_id: HashMap<Name, usize> = HashMap::with_capacity(request.launches.len());

@@ -84,8 +84,8 @@ pub async fn bind(
         let unusable =
             |why| Problem::new(Code::ResourceUnusable, format!("`{name}` at {place}: {why}"));
         let question = OutsideCommand::HasCommits(name.as_str().into()).into();
-        let has_commits = call.gateway.node.map().cluster_version >= waypoint_place::VERSION_14
-            && call.ask(id, question).await? == Reply::Outside(OutsideReply::HasCommits(true));
+        let has_commits =
+            call.ask(id, question).await? == Reply::Outside(OutsideReply::HasCommits(true));
         waypoint_outside::check(&binding, has_commits).await.map_err(unusable)?;
     }
     set(&call, id, &name, Some(binding), session).await?;

@@ -12,7 +12,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Stage;
-use crate::common::version::VERSION_14;
 use crate::host::Context;
 use crate::ids::{Name, digest};
 use crate::leader::Leader;
@@ -38,9 +37,6 @@ impl Leader {
     /// Call this just before the name is unbound.
     pub(super) fn keep_history(&mut self, name: &Name, identity: u128) {
         let state = self.draft.state();
-        if state.version < VERSION_14 {
-            return;
-        }
         let History { mut epoch, mut databases, .. } =
             state.history(name).cloned().unwrap_or_default();
         if let Some((bound, database)) = self.bound(name, identity).zip(self.database(identity)) {
@@ -69,7 +65,7 @@ impl Leader {
     /// Records which calls are in doubt while no attempt can begin, so that a later leader can still cancel the others.
     pub(super) fn begin_outage(&mut self, identity: u128) {
         let is_bound = self.database(identity).is_some();
-        if !is_bound || self.draft.state().version < VERSION_14 || self.outage(identity).is_some() {
+        if !is_bound || self.outage(identity).is_some() {
             return;
         }
         let is_under_way = |id| matches!(self.dispatcher.calls[&id].stage, Stage::UnderWay(_));

@@ -132,9 +132,7 @@ impl Retrier {
             }
             next = page.next;
         }
-        if self.is_repeatable
-            && self.call.gateway.node.map().cluster_version >= waypoint_place::VERSION_14
-        {
+        if self.is_repeatable {
             self.call.ask_about_holds(place, HoldCommand::Finish(self.selection.clone())).await?;
         }
         Ok(())
