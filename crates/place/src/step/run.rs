@@ -17,7 +17,7 @@ use crate::agent::post::{Awaited, End, Post};
 use crate::agent::report::Report;
 use crate::agent::resident::{Boundary, Form, Resident, Wait, Wakeup};
 use crate::common::directory::Standing;
-use crate::common::version::{VERSION_14, VERSION_15};
+use crate::common::version::VERSION_15;
 use crate::ids::{AgentId, Timestamp};
 use crate::store::footprint::ABSENT_TABLES;
 use crate::store::tables::{
@@ -447,7 +447,7 @@ impl Run<'_> {
             }
             Request::Sleep { seconds } => {
                 self.effects.resident.note_sleep(|| self.machine.fingerprint_of_calls());
-                self.note_timer(seconds, true);
+                self.note_timer(seconds);
                 return Ok(Next::Wait(Wait::Sleep {
                     until: self.effects.clock.after_seconds(seconds),
                     is_time_of_day: false,
@@ -458,7 +458,7 @@ impl Run<'_> {
                 return Ok(Next::Wait(Wait::Sleep { until, is_time_of_day: true }));
             }
             Request::Receive { timeout_seconds } => {
-                timeout_seconds.inspect(|seconds| self.note_timer(*seconds, false));
+                timeout_seconds.inspect(|seconds| self.note_timer(*seconds));
                 // The agent's clock may be slightly ahead, and by that too the timeout must not be early.
                 let reading = self.effects.resident.last_reading.unwrap_or_default();
                 let lead = reading.0.saturating_sub(self.step.time_of_day.0);
@@ -552,14 +552,6 @@ impl Run<'_> {
     fn remote_table(&mut self, place: &str, table: String, operation: TableOperation) -> Next {
         let Some(place) = self.step.directory.find(place).filter(|_| self.may_use(&table)) else {
             return Next::Wait(Wait::Over(Wakeup::Answer(no_such_table(&table))));
-        };
-        let operation = match operation {
-            TableOperation::Page { prefix, after, limit }
-                if self.step.directory.cluster_version < VERSION_14 =>
-            {
-                TableOperation::Scan { prefix, after, limit }
-            }
-            operation => operation,
         };
         self.effects.table_call = Some(TableCall { place, table, operation });
         Next::Wait(Wait::Table { place })
