@@ -24,6 +24,12 @@ fn roll(cluster: &mut Cluster, binary: &Path, nodes: std::ops::Range<usize>) {
     }
 }
 
+/// The first command founds a cluster only if it is of the release that made the directory.
+fn found(cluster: &Cluster, binary: &Path) {
+    let mut status = Command::new(binary);
+    run(status.args(["status", "--wait", "--cluster"]).arg(cluster.directory()), "").succeeds();
+}
+
 fn upgrade(cluster: &mut Cluster, old: &Path, new: &Path) {
     let formats = |status: Value| (status["format"].as_u64(), status["next_format"].as_u64());
     let old_format = formats(cluster.status()).0;
@@ -35,7 +41,7 @@ fn upgrade(cluster: &mut Cluster, old: &Path, new: &Path) {
     for binary in [old, new] {
         let mut restored = Cluster::of(Throwaway::restore(binary, 1, backup.path()).unwrap());
         restored.start_nodes([0]);
-        restored.wait_until_serving();
+        found(&restored, binary);
         assert_eq!(formats(restored.status()).0, old_format);
     }
     roll(cluster, old, 0..3);
@@ -104,7 +110,7 @@ fn run_nights_through_an_upgrade_its_undoing_and_its_finalization(
     let shape = Shape { nodes: 3, places: 6, capacity: None };
     let mut cluster = Cluster::of(Throwaway::init(old, shape).unwrap());
     cluster.start_nodes(0..3);
-    cluster.wait_until_serving();
+    found(&cluster, old);
     let directory = cluster.directory();
     std::thread::scope(|scope| {
         let upgrading = scope.spawn(|| upgrade(&mut cluster, old, new));

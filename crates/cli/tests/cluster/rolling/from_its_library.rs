@@ -16,7 +16,7 @@ fn sum_on_its_node(count: usize) -> Value {
     let shape = Shape { nodes: 1, places: 1, capacity: None };
     let mut cluster = Cluster::of(Throwaway::init(&released(), shape).unwrap());
     cluster.start_nodes([0]);
-    cluster.wait_until_serving();
+    super::found(&cluster, &released());
     let rows = String::from_iter((0..count).map(|key| format!("depot-0,{key:07},1\n")));
     let file = format!("place,key,_value\n{rows}");
     cluster.run(&["table", "load", "inventory", "--csv"], &file).succeeds();
