@@ -75,6 +75,7 @@ mod recovery;
 mod serve;
 mod set_aside;
 mod side_thread;
+mod stopped_upgrade;
 mod store;
 pub mod transport;
 mod uptimes;
