@@ -152,8 +152,10 @@ fn keywords(mut text: &str) -> Vec<Cow<'_, str>> {
             match next {
                 '\\' => _ = characters.next(),
                 '\'' if quoted.is_some() => break,
-                _ if quoted.is_none() && next.is_whitespace() => break,
                 _ => {}
+            }
+            if quoted.is_none() && characters.as_str().starts_with(char::is_whitespace) {
+                break;
             }
         }
         text = characters.as_str();
