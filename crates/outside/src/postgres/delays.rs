@@ -4,7 +4,7 @@
 //! A lock timeout would notice only one long wait, and a function's `exception when others` would catch it. So a statement has
 //! none, and is watched from another connection once it has run for as long as the driver's own may wait.
 
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 
 use futures_util::future::join;
@@ -27,7 +27,7 @@ pub async fn watch<T>(
     process: i32,
     statement: impl Future<Output = T>,
 ) -> (T, Option<bool>) {
-    let (began, waits, is_watched) = (Instant::now(), AtomicU32::new(0), AtomicBool::new(false));
+    let (began, waits, looks) = (Instant::now(), AtomicU32::new(0), AtomicU32::new(0));
     let (interval, mut awake_at) = (server.lock_timeout() / LOOKS, began);
     let pauses = async {
         while awake_at.elapsed() < server.lock_timeout() {
@@ -38,8 +38,8 @@ pub async fn watch<T>(
     };
     let locks = async {
         sleep(server.lock_timeout()).await;
-        while Box::pin(count_waits(server, process, &waits, &is_watched)).await.is_err() {
-            is_watched.store(false, SeqCst);
+        while Box::pin(count_waits(server, process, &waits, &looks)).await.is_err() {
+            looks.store(0, SeqCst);
             sleep(server.lock_timeout()).await;
         }
     };
@@ -51,7 +51,7 @@ pub async fn watch<T>(
     let was_paused = awake_at.elapsed() >= server.lock_timeout();
     let was_held_up = match began.elapsed() >= server.statement_timeout {
         true if was_paused || waits.into_inner() >= LOOKS => Some(true),
-        true if !is_watched.into_inner() => None,
+        true if looks.into_inner() < LOOKS => None,
         _ => Some(false),
     };
     (done, was_held_up)
@@ -62,7 +62,7 @@ async fn count_waits(
     server: &Server,
     process: i32,
     waits: &AtomicU32,
-    is_watched: &AtomicBool,
+    looks: &AtomicU32,
 ) -> Result<(), Failure> {
     let mut kept = None;
     while waits.load(SeqCst) < LOOKS {
@@ -74,7 +74,7 @@ async fn count_waits(
         });
         *shared = Arc::downgrade(session);
         waits.fetch_add(session.waits_for_a_lock(process).await?.into(), SeqCst);
-        is_watched.store(true, SeqCst);
+        looks.fetch_add(1, SeqCst);
         drop(shared);
         session.with_heartbeats(next_look).await;
     }
