@@ -157,7 +157,7 @@ pub async fn list(call: Call) -> Answered {
     found.retain(|(_, status)| call.caller.check_table(&status.name).is_ok());
     found.sort_by_key(|(place, status)| (status.name.clone(), *place));
     let publishing =
-        move || found.into_iter().map(|(place, it)| publish(&call, place, it)).collect();
+        move || Ok(found.into_iter().map(|(place, it)| publish(&call, place, it)).collect());
     Ok(json(&BoundResources { resources: on_a_thread(publishing).await?, unreachable, error }))
 }
 
@@ -180,10 +180,15 @@ fn address_of(binding: &outside::Binding) -> Result<String, Problem> {
     waypoint_outside::address_of(binding).map_err(|why| Problem::new(Code::Invalid, why))
 }
 
-fn publish(call: &Call, place: PlaceId, status: ResourceStatus) -> Result<BoundResource, Problem> {
+fn publish(call: &Call, place: PlaceId, status: ResourceStatus) -> BoundResource {
     let ResourceStatus { name, binding, calls, trouble } = status;
-    let address = if call.caller.owner().is_some() { String::new() } else { address_of(&binding)? };
-    Ok(BoundResource {
+    // An earlier release may have stored a URL that could never be used, and that is refused now.
+    let address = if call.caller.owner().is_some() {
+        String::new()
+    } else {
+        address_of(&binding).unwrap_or_default()
+    };
+    BoundResource {
         name: name.into(),
         place: call.directory().name(place).to_owned(),
         http: (binding.kind == Kind::Http).then(|| address.clone()),
@@ -194,5 +199,5 @@ fn publish(call: &Call, place: PlaceId, status: ResourceStatus) -> Result<BoundR
         connections: binding.connections,
         calls,
         trouble,
-    })
+    }
 }
