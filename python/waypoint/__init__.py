@@ -175,7 +175,7 @@ def sleep_until(t: float | _datetime.datetime) -> None:
 
 
 def now() -> float:
-    """The time of day at this place, in seconds since 1970, to a microsecond."""
+    """The time of day at this place, in seconds since 1970. It stands still until the next wait."""
     raise _only_in_an_agent("now")
 
 
@@ -270,10 +270,16 @@ class Response:
     headers: dict[str, str]
     """Its keys are in lower case, and it finds them in any case."""
     content: bytes
+    """The body, decompressed. Reading it raises `ValueError` if that was impossible."""
+
+    @property
+    def raw(self) -> bytes:
+        """The same as `content`, or else the bytes that could not be decompressed."""
+        raise _only_in_an_agent("Response.raw")
 
     @property
     def text(self) -> str:
-        """The content, decoded by the charset that it names, or else as UTF-8."""
+        """The content, decoded by the charset that it names if that is known, or else as UTF-8."""
         raise _only_in_an_agent("Response.text")
 
     def json(self) -> _typing.Any:
