@@ -104,6 +104,10 @@ def judge_commands(events, check, timeline):
     for done in events["mistyped"]:
         is_in_doubt = "may yet take effect" in done["err"]
         is_excused = is_in_doubt and timeline.had_fault(done["began"], done["ended"])
+        # A batch that never existed looks like one whose every trace was at the lost places.
+        if named := re.search(r"nothing is known of .* lost with ([^:]*):", done["err"]):
+            places = named[1].split(", ")
+            is_excused |= all(timeline.when(it, "losing") < done["ended"] for it in places)
         check("no trace", done["status"] == (1 if is_excused else 2), told(done))
     for reading in events["after a typo"]:
         for _, outcome in batches.outcomes(reading, check):

@@ -5,6 +5,7 @@ import logging
 import sys
 from pathlib import Path
 
+from history import now
 from waves import AGENTS
 
 from . import batches
@@ -44,19 +45,23 @@ def keep_running(clerks, stop):
     client = Client(nodes._config)
     for name in batches.rounds("script", stop, 1):
         nodes.history.write("side batch", batch=name)
-        seen = {}
+        began, seen = now(), {}
         try:
             script(name, seen)
         except Error as error:
             seen["raised"] = repr(error)
-        nodes.history.write("script", batch=name, seen=seen)
+        nodes.history.write("script", batch=name, began=began, seen=seen)
 
 
-def judge(events, check, _timeline):
+def judge(events, check, timeline):
     results = [[it, json.dumps(VALUE)] for it in IDS]
     right = {"sums": list(range(1, len(IDS) + 1)), "results": results, "errors": ERRORS}
     for event in events["script"]:
-        check("python", event["seen"] == right, f"{event['batch']} saw {event['seen']}")
+        seen, losses = event["seen"], timeline.losses_during(event["began"], event["t"])
+        # After two places are lost together, no batch of that time reads as whole.
+        is_cut_short = "may be missing" in seen.get("raised", "") and seen["sums"] == right["sums"]
+        is_excused = is_cut_short and any(map(timeline.was_lost_with_another, losses))
+        check("python", seen == right or is_excused, f"{event['batch']} saw {seen}")
 
 
 def falsehoods(events):

@@ -65,7 +65,9 @@ async fn overlap(sim: &Sim, operation: &Edit, lead_ms: i64) -> Checked {
         edit(restored, Edit::Backup(BackupEdit::Resume)).await?;
         let outcome = run_agent(restored, HOME, &code, "[0]").await;
         require!(outcome == ended, "{ended:?} has become {outcome:?}");
-        restored.sleep(30 * SECOND).await;
+        let leader_may_need = |node| restored.world().host(node).clock.time_to_count(30 * SECOND);
+        let wait = restored.nodes().into_iter().map(leader_may_need).max().unwrap_or_default();
+        restored.sleep(wait).await;
         let results = Command::Results { batch: "later".into(), from: 0, wait: false };
         let reply = Client::new(restored).command(PLACE, results).await;
         require!(reply.has_outcomes(), "the sleeper has not ended: {reply:?}");

@@ -33,6 +33,11 @@ impl Clock {
         }
     }
 
+    /// How long it takes this clock to count so much.
+    pub fn time_to_count(&self, counted: Duration) -> Duration {
+        counted * 100 / self.rate_percent as u32
+    }
+
     pub fn make_true(&mut self) {
         (self.rate_percent, self.wall_offset_us) = (100, WALL_CLOCK_AT_START_US);
     }
