@@ -366,3 +366,11 @@
 | [860](860-the-console-holds-only-a-pass.md) | The console holds only a pass (KN34) |
 | [861](861-a-node-proves-that-it-knows-the-token.md) | A node proves that it knows the token (KN30) |
 | [870](870-eased-tests-restored.md) | The eased tests are restored |
+| [800](800-pinning-0-3.md) | Pinning release 0.3, and opening format 15 |
+| [801](801-old-clusters-stop.md) | A cluster from before format 14 upgrades with its nodes stopped |
+| [802](802-converting-at-the-switch.md) | The switch to a format converts the state that exists |
+| [803](803-forgetting-tokens.md) | Old tokens are forgotten |
+| [804](804-a-crate-for-the-first-release.md) | A crate for the first release's state |
+| [810](810-tickets.md) | Tickets put steps in the order of their times |
+| [811](811-a-clock-that-stands-still.md) | A clock that stands still, and one that counts fuel |
+| [812](812-clients-go-first.md) | Clients go first |
