@@ -34,6 +34,7 @@ impl Clock {
     }
 
     /// How long it takes this clock to count so much.
+    #[cfg(test)]
     pub fn time_to_count(&self, counted: Duration) -> Duration {
         counted * 100 / self.rate_percent as u32
     }
