@@ -15,7 +15,7 @@ OUTPUT_OF_TEST = re.compile(
 PANIC = re.compile(
     r"(?ms)^thread '[^\n]* (panicked at .*?)(?=^stack backtrace:|^note: run with|\Z)"
 )
-NOISE = re.compile(r"\s*$|test .* \.\.\. (ok|ignored.*)$|\S+ \(\d+ s\) holds")
+NOISE = re.compile(r"\s*$|test .* \.\.\. (ok|ignored.*)$|\S+ \(\d+ s\) (holds|FAILS)")
 # As `cargo test`, and then the cases, announce one.
 FAILURE = re.compile(r"(?m)^test (\S+) \.\.\. FAILED$|^(\S+) \(\d+ s\) FAILS")
 
