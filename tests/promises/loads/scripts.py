@@ -53,14 +53,19 @@ def keep_running(clerks, stop):
         nodes.history.write("script", batch=name, began=began, seen=seen)
 
 
+def met_a_loss(seen, right):
+    """Once two places are lost together, a batch of that time may refuse launches, and never reads as whole."""
+    if seen.get("raised", "").startswith("PlaceLost("):
+        return seen == {"sums": right["sums"], "raised": seen["raised"]}
+    return seen == right | {"errors": ["PlaceLost", *ERRORS[1:]]}
+
+
 def judge(events, check, timeline):
     results = [[it, json.dumps(VALUE)] for it in IDS]
     right = {"sums": list(range(1, len(IDS) + 1)), "results": results, "errors": ERRORS}
     for event in events["script"]:
         seen, losses = event["seen"], timeline.losses_during(event["began"], event["t"])
-        # After two places are lost together, no batch of that time reads as whole.
-        is_cut_short = "may be missing" in seen.get("raised", "") and seen["sums"] == right["sums"]
-        is_excused = is_cut_short and any(map(timeline.was_lost_with_another, losses))
+        is_excused = any(map(timeline.was_lost_with_another, losses)) and met_a_loss(seen, right)
         check("python", seen == right or is_excused, f"{event['batch']} saw {seen}")
 
 
