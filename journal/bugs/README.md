@@ -1,6 +1,6 @@
 # Bugs
 
-"Open" says how a bug stood when its entry was written. [The known issues](../../docs/known-issues.md) lists those that are open now.
+"Open" says how a bug stood when its entry was written. [The table of open bugs](../../docs/internals/open-bugs.md) lists those that are open now.
 
 Each entry says how a bug showed, who found it, what caused it, how it was fixed, which test shows it, and what the fix cost. [The cases](../../tests/cases/README.md) use the same numbers.
 [Entry 111](../decisions/111-checking-the-promises.md) records the checks of the promises under load.
