@@ -64,4 +64,12 @@ One run each, with 100 places, 4 KiB agents and half of all hops going to one de
 | plain visits, marks | 30,043 | 265 | 0 of 107,895 |
 | plain visits, tickets | 34,483 | 249 | 0 |
 
+On 32 quiet cores, three runs each, alternately, in hops/s. The newer build also had the round's other fixes. **It is still about 4% short of ca691e6b,** which ordered nothing, and 12% short at a hub. The cause was not looked for.
+
+| night | ca691e6b | tickets, and clients first |
+|---|---|---|
+| the mix, money visits, 20 million rows, 6,000 clerks | 29,288 · 29,441 · 27,781 | 28,127 · 26,397 · 28,594 |
+| plain visits, 4 KiB | 106,534 · 100,964 · 113,228 | 108,700 · 101,573 · 108,853 |
+| money visits, 4 KiB, half of all hops to one depot | 23,419 · 23,097 · 21,637 | 19,824 · 19,259 · 20,942 |
+
 The simulator compares the times in every record that a leader writes. That check raised two false alarms of its own: a restored cluster's agents bring readings along, and a clock can jump between a step and its record.
