@@ -57,6 +57,7 @@ mod small_disks;
 mod small_successors;
 mod stale_maps;
 mod stops;
+mod switches;
 mod talk;
 mod tickets;
 mod time_order;
