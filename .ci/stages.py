@@ -81,7 +81,7 @@ def all_stages() -> Iterator[Stage]:
     yield on_debug_build("test-nodes", test_nodes, cores=max(2, CORES / 4))
     trial = 'cargo build --locked -p waypoint --features trial-version --target-dir "$WORK/trial"'
     yield Stage("wheel", WHEEL, needs=("venv",), priority=Priority.LOW)
-    yield Stage("build-trial", trial, after=("wheel",), priority=Priority.LOW)
+    yield Stage("build-trial", trial, after=("wheel",), priority=Priority.IDLE)
     upgrade = f"{cargo_test('nodes')} -- --ignored rolling::"
     to_trial = f'WAYPOINT_TRIAL="$WORK/trial/debug/waypoint" {upgrade}to_'
     yield on_debug_build("upgrade", to_trial, "build-trial")
@@ -102,12 +102,13 @@ def all_stages() -> Iterator[Stage]:
 
     for share in ("sim", "rest"):
         yield Stage(
-            f"test-{share}", cargo_test(share), needs=("build-debug",), priority=Priority.LOW
+            f"test-{share}", cargo_test(share), needs=("build-debug",), priority=Priority.IDLE
         )
     slots = f"{cargo_test('rest')} -- --ignored slots::"
-    yield Stage("slots", slots, needs=("build-debug",), priority=Priority.LOW)
+    yield Stage("slots", slots, needs=("build-debug",), priority=Priority.IDLE)
     seeds = '"$BUILT/quick/waypoint-sim" suite'
-    yield Stage("seeds", seeds, needs=("build-quick",), priority=Priority.IDLE)
+    # Even at idle priority it slows the cases, which move much memory. The later stages leave cores free.
+    yield Stage("seeds", seeds, needs=("build-quick",), after=("cases",), priority=Priority.IDLE)
     yield Stage("planted", "crates/sim/planted/run", after=BUILDS, priority=Priority.IDLE)
 
 
