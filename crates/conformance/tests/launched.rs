@@ -47,7 +47,7 @@ fn launch(folder: &Path) -> Result<Result<String, String>, Failed> {
     };
     let world = World::run(Arc::new(Program::link(&built.modules)?), Mode::Plain);
     Ok(match world.outcomes.get([1].as_slice()) {
-        Some(Answer::Json(result)) => Ok(result.clone()),
+        Some(Answer::Json(result)) if world.failures.is_empty() => Ok(result.clone()),
         _ => Err(world.failures.iter().map(|failure| failure.traceback.as_str()).collect()),
     })
 }

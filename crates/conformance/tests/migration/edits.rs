@@ -110,6 +110,8 @@ impl<'a> Version<'a> {
 #[test]
 fn a_correction_of_what_is_yet_to_run_gives_the_result_of_a_fresh_run_or_is_refused() {
     let (features, mut accepted, mut refused, mut wrong) = (features(), 0, 0, Vec::new());
+    // Of those that are refused, the ones that go on rightly with `--keep-values`.
+    let mut vouched = 0;
     for seed in 0..setting("WAYPOINT_MIGRATIONS", 60) {
         let mut random = Rng::with_seed(seed);
         let first = Version::random(&features, &mut random);
@@ -136,12 +138,20 @@ fn a_correction_of_what_is_yet_to_run_gives_the_result_of_a_fresh_run_or_is_refu
             println!("seed {seed}, {edits:?}: {:?}", outcome.as_ref().map(|it| *it == expected));
             match outcome {
                 Ok(result) if result == expected => accepted += 1,
-                Err(_) if edits.iter().any(|name| !name.starts_with('+')) => refused += 1,
+                Err(_) if edits.iter().any(|name| !name.starts_with('+')) => {
+                    refused += 1;
+                    let outcome = finish_with(&machine, &migration().keeping_values(true), &new);
+                    vouched += i32::from(outcome == Ok(expected));
+                }
                 other => wrong.push(format!("seed {seed}, {edits:?}: {other:?}, not {expected}")),
             }
         }
     }
-    println!("{accepted} accepted, {refused} refused, and {} wrong", wrong.len());
+    println!(
+        "{accepted} accepted, {refused} refused ({vouched} needlessly), and {} wrong",
+        wrong.len()
+    );
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
     assert!(2 * accepted > refused && refused > 0);
+    assert!(accepted + vouched > refused - vouched);
 }
