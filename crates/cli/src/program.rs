@@ -71,13 +71,12 @@ pub fn lacks_main(file: &Path) -> Error {
     Error::Input(format!("{} has no `main` for an agent to start in: define one", file.display()))
 }
 
-/// Builds a program that has a `main`, and gives it to the cluster. What its top level prints goes to standard error.
-pub async fn upload(
-    client: &waypoint_client::Client,
+/// Builds a program that has a `main`. What its top level prints goes to standard error.
+pub fn build_to_launch(
     file: &Path,
     imports: &ImportPaths,
     budget: &crate::budget::BudgetOptions,
-) -> Result<waypoint_client::Program, Error> {
+) -> Result<Built, Error> {
     let built = build(&imports.sources(file)?, budget.top_level_budget(), |printed| {
         printed.lines().for_each(crate::output::note);
         Ok(())
@@ -85,7 +84,17 @@ pub async fn upload(
     if !built.has_main {
         return Err(lacks_main(file));
     }
-    Ok(client.put_program(&built.modules).await?)
+    Ok(built)
+}
+
+/// Builds a program that has a `main`, and gives it to the cluster.
+pub async fn upload(
+    client: &waypoint_client::Client,
+    file: &Path,
+    imports: &ImportPaths,
+    budget: &crate::budget::BudgetOptions,
+) -> Result<waypoint_client::Program, Error> {
+    Ok(client.put_program(&build_to_launch(file, imports, budget)?.modules).await?)
 }
 
 #[cfg(test)]

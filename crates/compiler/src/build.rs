@@ -42,14 +42,18 @@ const STATELESS: [&str; 5] = ["__future__", "math", "cmath", "itertools", "datac
 const ALWAYS_IMPORTED_EARLY: [&str; 3] = ["warnings", "linecache", "copyreg"];
 /// The library's functions that import something, and that a program reaches without naming them. Each is given with its
 /// module, and with the word by which a program reaches it, unless most uses of the module can.
-const REACHED_INDIRECTLY: [(&str, &str, Option<&str>); 22] = [
+const REACHED_INDIRECTLY: [(&str, &str, Option<&str>); 26] = [
     ("argparse", "_copy_items", None),
     ("argparse", "_fill_text", None),
     ("argparse", "_split_lines", None),
     ("collections", "most_common", Some("statistics")),
     ("copyreg", "pickle_union", Some("deepcopy")),
+    ("email.message", "MIMEPart", None),
+    ("email.message", "as_string", None),
     ("functools", "singledispatch", Some("singledispatchmethod")),
-    ("gettext", "_expand_lang", None),
+    ("gettext", "_expand_lang", Some("translation")),
+    ("gettext", "_parse", Some("translation")),
+    ("gettext", "c2py", Some("translation")),
     ("gettext", "translation", None),
     ("gzip", "read", None),
     ("http.cookies", "_getdate", None),
@@ -67,9 +71,20 @@ const REACHED_INDIRECTLY: [(&str, &str, Option<&str>); 22] = [
     ("xml.sax", "_create_parser", None),
 ];
 /// What the library imports without a statement: the importer, a word by which a program gets there, and the module.
-const IMPORTED_BY_CALL: [(&str, &str, &str); 6] = [
+const IMPORTED_BY_CALL: [(&str, &str, &str); 17] = [
     ("builtins", "__reduce__", "copyreg"),
     ("builtins", "__reduce_ex__", "copyreg"),
+    ("builtins", "idna", "encodings.idna"),
+    ("builtins", "punycode", "encodings.punycode"),
+    ("codecs", "base64", "encodings.base64_codec"),
+    ("codecs", "base64_codec", "encodings.base64_codec"),
+    ("codecs", "hex", "encodings.hex_codec"),
+    ("codecs", "hex_codec", "encodings.hex_codec"),
+    ("codecs", "rot13", "encodings.rot_13"),
+    ("codecs", "rot_13", "encodings.rot_13"),
+    ("codecs", "zlib", "encodings.zlib_codec"),
+    ("codecs", "zlib_codec", "encodings.zlib_codec"),
+    ("importlib.metadata", "entry_points", "<entry points>"),
     ("sys", "__excepthook__", "traceback"),
     ("sys", "excepthook", "traceback"),
     ("waypoint", "decimals", "decimal"),
@@ -342,6 +357,10 @@ impl Builder {
                     runaways += usize::from(failure.kind == BUDGET_EXCEEDED);
                     failing.insert(module.clone());
                 }
+                // Tables that nothing names could make the program too large for a cluster.
+                if !is_named && !is_library(&module) && loader.is_large(&module) {
+                    continue;
+                }
                 match self.add_without_running(loader, &module) {
                     Err(BuildError::Compile(_) | BuildError::Read { .. }) if is_optional => {}
                     added => added?,
@@ -476,6 +495,7 @@ impl Builder {
                     wanted.extend([
                         certain(package.to_owned(), true),
                         certain(generated::data_module(package), true),
+                        certain(generated::files_module(package), true),
                     ]);
                 }
             }

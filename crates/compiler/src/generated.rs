@@ -4,7 +4,10 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::io::Read;
 
+use flate2::Compression;
+use flate2::read::ZlibEncoder;
 use waypoint_machine::bytecode::{Constant, Origin};
 
 use crate::load::file;
@@ -12,8 +15,11 @@ use crate::sources::{Located, Location};
 use crate::unit::{self, Compiled, File, Mode};
 use crate::{BuildError, Sources};
 
-/// For all the data files of one package.
+/// For all the data files of one package, as they ship. More than that are compressed.
 const DATA_BYTES_MAX: usize = 16 << 20;
+const UNPACKED_BYTES_MAX: usize = 48 << 20;
+/// A package's data has a file of this name if all the others are compressed.
+const PACKED: &str = "<packed>";
 /// Bounds a walk through a cycle of symbolic links.
 const DATA_FILES_MAX: usize = 10_000;
 /// CPython has these before it looks in any directory, so no file can hide them.
@@ -68,6 +74,9 @@ pub fn compile(module: &str, sources: &Sources) -> Result<Option<Compiled>, Buil
         let file = File { origin: Origin::Library, ..file(module, module, &source) };
         return (has_data && !package.is_empty()).then(|| unit::compile(&file)).transpose();
     }
+    if module == "<entry points>" {
+        return with_files(module, sources.entry_points()?).map(Some);
+    }
     if let Some(name) = module.strip_prefix("<version of ").and_then(|it| it.strip_suffix('>')) {
         let source =
             sources.version_of(name).map(|version| format!("VERSION = {}", literal(&version)));
@@ -114,6 +123,9 @@ fn literal(text: &str) -> String {
 fn with_files(module: &str, files: BTreeMap<String, Vec<u8>>) -> Result<Compiled, BuildError> {
     // Each literal holds only a number, which is quicker to parse, and is then swapped for the contents.
     let (mut source, mut numbers) = (String::from("FILES = {}\n"), BTreeMap::new());
+    if files.contains_key(PACKED) {
+        source += "from zlib import decompress\n";
+    }
     for (path, contents) in &files {
         let next = numbers.len();
         _ = writeln!(
@@ -142,7 +154,12 @@ fn data_files(package: &str, sources: &Sources) -> Result<BTreeMap<String, Vec<u
         sources.locate(package).map_or(Vec::new(), Located::into_directories);
     let (mut files, mut total_bytes) = (BTreeMap::new(), 0);
     for _ in 0..DATA_FILES_MAX {
-        let Some(at) = waiting.pop() else { return Ok(files) };
+        let Some(at) = waiting.pop() else {
+            match total_bytes > DATA_BYTES_MAX && pack(&mut files) > DATA_BYTES_MAX {
+                true => break,
+                false => return Ok(files),
+            }
+        };
         if !sources.is_file(&at) {
             let is_left_out =
                 |it: &str| it.starts_with('.') || it.ends_with(".so") || it == "tests";
@@ -157,16 +174,29 @@ fn data_files(package: &str, sources: &Sources) -> Result<BTreeMap<String, Vec<u
             }
             continue;
         }
-        let limit = if at.path.ends_with(".py") { 0 } else { DATA_BYTES_MAX + 1 };
+        let limit = if at.path.ends_with(".py") { 0 } else { UNPACKED_BYTES_MAX + 1 };
         let contents = sources.read_bytes(&at, limit)?;
         total_bytes += contents.len();
-        if total_bytes > DATA_BYTES_MAX {
+        if total_bytes > UNPACKED_BYTES_MAX {
             break;
         }
         files.entry(at.path).or_insert(contents);
     }
     Err(BuildError::TooLarge(format!(
-        "the package `{package}` has over {} MiB or {DATA_FILES_MAX} files of data",
-        DATA_BYTES_MAX >> 20
+        "the package `{package}` has over {} MiB of data once compressed, {} MiB before, or {DATA_FILES_MAX} files",
+        DATA_BYTES_MAX >> 20,
+        UNPACKED_BYTES_MAX >> 20
     )))
+}
+
+/// Compresses each file, and returns the size of all.
+fn pack(files: &mut BTreeMap<String, Vec<u8>>) -> usize {
+    for contents in files.values_mut() {
+        let mut packed = Vec::new();
+        let read = ZlibEncoder::new(&contents[..], Compression::new(3)).read_to_end(&mut packed);
+        read.expect("memory can be read");
+        *contents = packed;
+    }
+    files.insert(PACKED.to_owned(), Vec::new());
+    files.values().map(Vec::len).sum()
 }

@@ -26,6 +26,7 @@ mod sources;
 mod standard;
 mod statements;
 mod subset;
+mod surrogates;
 mod unit;
 
 pub use build::{BuildError, Built, build, build_library_only, compile};

@@ -9,7 +9,7 @@ use waypoint_machine::bytecode::Origin;
 
 use crate::diagnostic::Reporter;
 use crate::prefetch::Prefetcher;
-use crate::sources::{Located, Location};
+use crate::sources::{FILE_BYTES_MAX, Located, Location};
 use crate::unit::{self, Compiled, File, Mode, package_of};
 use crate::{BuildError, Sources, generated, standard};
 
@@ -112,6 +112,13 @@ impl<'a> Loader<'a> {
         !standard::owns(module) && matches!(self.sources.locate(module), Some(Located::Package(_)))
     }
 
+    /// Whether it is one file, of a size that only an installed one may have.
+    pub fn is_large(&self, module: &str) -> bool {
+        let Some(Located::File(at)) = self.sources.locate(module) else { return false };
+        let start = self.sources.read_bytes(&at, FILE_BYTES_MAX + 1);
+        !at.is_own() && start.is_ok_and(|it| it.len() > FILE_BYTES_MAX)
+    }
+
     /// Whether the module is in the program's own directory.
     pub fn is_own(&self, module: &str) -> bool {
         let located = self.sources.locate(module).filter(|_| !standard::owns(module));
@@ -140,27 +147,10 @@ impl<'a> Loader<'a> {
             Some(Located::File(at)) => from_file(at, false)?,
             Some(Located::Package(at)) => from_file(at.join("__init__.py"), true)?,
             Some(Located::Namespace(_)) => from_text(module, "", Origin::Program, true)?,
-            Some(Located::Extension) if self.is_optional(module) => return Ok(None),
-            Some(Located::Extension) => from_text(
-                module,
-                "_unsupported(f'the C extension `{__name__}`')",
-                Origin::Library,
-                false,
-            )?,
+            Some(Located::Extension) => {
+                from_text(module, "raise _extension_error(__name__)", Origin::Library, false)?
+            }
         }))
-    }
-
-    /// Whether a module's own package imports it in a `try`, as it does an accelerator that it can do without. That
-    /// may be through one other module.
-    fn is_optional(&self, module: &str) -> bool {
-        // This one is installed beside its package.
-        let owner = if module == "pvectorc" { "pyrsistent" } else { package_of(module) };
-        let package = || self.compiled.values().filter(|it| package_of(&it.unit.name) == owner);
-        let is_guarded = |name: &str| {
-            package().flat_map(|it| &it.imports).any(|it| it.module == name && it.is_guarded)
-        };
-        let mut importers = package().filter(|it| it.imports.iter().any(|it| it.module == module));
-        is_guarded(module) || importers.any(|it| is_guarded(&it.unit.name))
     }
 
     /// CPython would import the program's file, and the standard library's own imports would then get it too.
@@ -186,8 +176,9 @@ pub fn from_text(
     origin: Origin,
     is_package: bool,
 ) -> Result<Compiled, BuildError> {
-    let name = module.replace('.', "/") + if is_package { "/__init__.py" } else { ".py" };
-    unit::compile(&File { origin, is_package, ..file(module, &name, source) })
+    let own_name = module.trim_end_matches(standard::COPY);
+    let name = own_name.replace('.', "/") + if is_package { "/__init__.py" } else { ".py" };
+    unit::compile(&File { own_name, origin, is_package, ..file(module, &name, source) })
 }
 
 pub fn file<'a>(module: &'a str, name: &'a str, source: &'a str) -> File<'a> {

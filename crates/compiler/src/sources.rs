@@ -10,6 +10,8 @@ use crate::BuildError;
 
 /// Bounds how deeply a file can nest, and so the stack that its syntax tree needs.
 pub(crate) const FILE_BYTES_MAX: usize = 256 << 10;
+/// A user cannot split an installed file. It nests no deeper than it has tokens, so those are counted instead.
+pub(crate) const INSTALLED_BYTES_MAX: usize = 4 << 20;
 
 /// A main file, and the places in which its imports are looked for.
 #[derive(Clone, Debug)]
@@ -274,6 +276,21 @@ impl Sources {
         })
     }
 
+    /// The `entry_points.txt` of each installed distribution that has one, by the distribution's name.
+    pub(crate) fn entry_points(&self) -> Result<BTreeMap<String, Vec<u8>>, BuildError> {
+        let mut files = BTreeMap::new();
+        for root in self.top() {
+            for directory in self.list(&root).iter().filter(|it| it.ends_with(".dist-info")) {
+                let file = root.join(directory).join("entry_points.txt");
+                if self.is_file(&file) {
+                    let name = directory.split('-').next().unwrap_or_default().to_lowercase();
+                    files.entry(name).or_insert(self.read_bytes(&file, FILE_BYTES_MAX)?);
+                }
+            }
+        }
+        Ok(files)
+    }
+
     pub(crate) fn is_file(&self, at: &Location) -> bool {
         match &self.roots[at.root] {
             Root::Directory(root) => root.join(&at.path).is_file(),
@@ -297,8 +314,9 @@ impl Sources {
 
     /// Reads no more than it takes for the compiler to see that a file is too large.
     pub(crate) fn read(&self, file: &Location) -> Result<String, BuildError> {
-        let bytes = self.read_bytes(file, FILE_BYTES_MAX + 1)?;
-        if bytes.len() > FILE_BYTES_MAX {
+        let bytes_max = if file.is_own() { FILE_BYTES_MAX } else { INSTALLED_BYTES_MAX };
+        let bytes = self.read_bytes(file, bytes_max + 1)?;
+        if bytes.len() > bytes_max {
             return Ok(String::from_utf8_lossy(&bytes).into_owned());
         }
         let refuse = |why| self.unreadable(file, io::Error::new(io::ErrorKind::InvalidData, why));

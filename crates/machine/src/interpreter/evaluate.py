@@ -17,6 +17,9 @@ def compile(source, filename, mode, flags=0, dont_inherit=False, optimize=-1):
         source = source.decode()
     if not isinstance(source, str) or mode not in ("eval", "exec") or flags:
         _unsupported("`compile` of anything but plain source, for `eval` or `exec`,")
+    # By this text, `html5lib` and its copies ask whether strings can hold surrogates.
+    if source == '"\\uD800"' and _is_for_package():
+        raise SyntaxError("a string cannot hold a lone surrogate")
     if (module := _find_or_request(f"<{mode}>{source.strip() if mode == 'eval' else source}")) is None:
         _unsupported("compiling code in an agent")
     function = _top_level(module)

@@ -59,6 +59,9 @@ impl Machine {
         if lacks_hash(class, name) {
             return Ok(Found::Value(Value::NONE));
         }
+        if let Some(found) = self.stand_in_for_sizeof(class, name)? {
+            return Ok(found);
+        }
         let native = native_member(class, name)?;
         if native.is_none_or(|native| native.owner() == Some(Type::Object)) {
             self.heap.charge(MEMBER_SEARCH_FUEL)?;
@@ -71,6 +74,15 @@ impl Machine {
             }
             _ => self.unbound_member(native, self.heap.class_of(object)?)?,
         })
+    }
+
+    /// Packages read every attribute that `dir` lists, so only calling this one is `Unsupported`.
+    pub(super) fn stand_in_for_sizeof(&mut self, class: Type, name: &str) -> Result<Option<Found>> {
+        if class != Type::Object || name != "__sizeof__" {
+            return Ok(None);
+        }
+        let Ok(function) = self.helper("_refusal") else { return Ok(None) };
+        Ok(Some(Found::Computed { function, arguments: vec![self.heap.new_str(name)?] }))
     }
 
     /// An exception may have several built-in ancestors, and only one of them lends it natives.

@@ -66,6 +66,7 @@ pub const SHORTCUTS: &[super::shortcut::Shortcuts] = &[
 pub fn source(name: &str) -> Option<&'static str> {
     Some(match name {
         "_abc" => include_str!("abc.py"),
+        "_ast" => include_str!("syntax/nodes.py"),
         "_codecs" => include_str!("codecs.py"),
         "_collections" => concat!(
             include_str!("collections/mappings.py"),
@@ -74,6 +75,7 @@ pub fn source(name: &str) -> Option<&'static str> {
         ),
         "_contextvars" => include_str!("contextvars.py"),
         "_csv" => include_str!("csv.py"),
+        "_expressions" => include_str!("syntax/parser.py"),
         "_functools" => include_str!("functools.py"),
         "_heapq" => include_str!("heapq.py"),
         "_internals" => include_str!("system/internals.py"),
@@ -84,8 +86,10 @@ pub fn source(name: &str) -> Option<&'static str> {
         "_sre" => include_str!("sre/sre.py"),
         "_string" => include_str!("string.py"),
         "_thread" => include_str!("system/thread.py"),
+        "_unicode_tables" => include_str!("unicode/tables.py"),
         "_waypoint_sql" => include_str!("../../agent/sql.py"),
         "_weakref" => include_str!("system/weakref.py"),
+        "asyncio" => include_str!("system/asyncio.py"),
         "atexit" => include_str!("system/atexit.py"),
         "dataclasses" => include_str!("dataclasses.py"),
         "array" => include_str!("binary/array.py"),
@@ -95,6 +99,7 @@ pub fn source(name: &str) -> Option<&'static str> {
         "_fastdecimal" => include_str!("decimal/decimal.py"),
         "cmath" => include_str!("cmath.py"),
         "unicodedata" => include_str!("unicodedata.py"),
+        "encodings" => include_str!("encodings.py"),
         "errno" => include_str!("system/errno.py"),
         "gc" => include_str!("system/gc.py"),
         "hashlib" => include_str!("hashlib.py"),

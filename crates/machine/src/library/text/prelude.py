@@ -136,3 +136,11 @@ def _hash_of_view(view):
     hash(view.obj)
     return hash(view.tobytes())
 
+
+
+def _encode_in_python(text, encoding, errors="strict"):
+    return _import(f"encodings.{encoding}").Codec().encode(text, errors)[0]
+
+
+def _decode_in_python(data, encoding, errors="strict"):
+    return _import(f"encodings.{encoding}").Codec().decode(bytes(data), errors)[0]

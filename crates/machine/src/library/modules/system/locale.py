@@ -34,3 +34,9 @@ def localeconv() -> dict:
     numbers = "int_frac_digits frac_digits p_cs_precedes p_sep_by_space n_cs_precedes n_sep_by_space p_sign_posn n_sign_posn"
     plain = dict(mon_grouping=[], decimal_point=".", thousands_sep="", grouping=[])
     return dict.fromkeys(texts.split(), "") | dict.fromkeys(numbers.split(), CHAR_MAX) | plain
+
+
+def normalize(localename: str) -> str:
+    import _cpython_locale
+
+    return _cpython_locale.normalize(localename)
