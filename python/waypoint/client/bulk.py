@@ -135,7 +135,8 @@ def _write_round(
 def dump(nodes: Nodes, table: str, place: str | None) -> Iterator[Row]:
     check_name("a table's name", table)
     if place is not None:
-        yield from _rows(place, _fetch(nodes, check_place(nodes, place), table, None))
+        pages = _fetch(nodes, check_place(nodes, place), table, None)
+        yield from _rows(place, pages, nodes.decimals)
         return
     refresh_map(nodes)
     abandoned = threading.Event()
@@ -150,7 +151,7 @@ def dump(nodes: Nodes, table: str, place: str | None) -> Iterator[Row]:
                 pages = fetch.result()
             except PlaceRetired:
                 continue
-            yield from _rows(place, pages)
+            yield from _rows(place, pages, nodes.decimals)
     finally:
         abandoned.set()
 
@@ -226,23 +227,23 @@ def _copy_pages(response: Response, pages: _Spool) -> None:
             raise Silent("a node's response was cut short")
 
 
-def _rows(place: str, pages: Iterator[bytes]) -> Iterator[Row]:
+def _rows(place: str, pages: Iterator[bytes], decimals: bool) -> Iterator[Row]:
     def rows_of(pairs: list[list[object]]) -> Iterator[Row]:
         columns = repeat(place), map(itemgetter(0), pairs), map(itemgetter(1), pairs)
         return map(tuple.__new__, repeat(Row), zip(*columns, strict=False))
 
-    return chain.from_iterable(rows_of(pairs) for page in pages for pairs in _slices(page))
+    return chain.from_iterable(rows_of(it) for page in pages for it in _slices(page, decimals))
 
 
-def _slices(page: bytes) -> Iterator[list[list[object]]]:
+def _slices(page: bytes, decimals: bool = False) -> Iterator[list[list[object]]]:
     """A page's pairs, a few at a time, so that they are gone before the garbage collector looks."""
     start = len(PAGE_START)
     while page.startswith(PAGE_START) and (end := page.find(b'],["', start + SLICE_BYTES) + 1):
         try:
-            pairs = parse(b"[%s]" % page[start:end])
+            pairs = parse(b"[%s]" % page[start:end], decimals)
         except (ValueError, IndexError):
             # That was inside a value, and not between two pairs.
             break
         yield pairs
         start = end + 1
-    yield parse(page[: len(PAGE_START)] + page[start:])["rows"]
+    yield parse(page[: len(PAGE_START)] + page[start:], decimals)["rows"]
