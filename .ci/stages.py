@@ -16,12 +16,14 @@ LOGS = WORK / "logs"
 
 # A build writes gigabytes, which would delay the syncs of real nodes.
 BUILDS = ("build-debug", "build-quick")
-# Each run's seed, its flags, and the cores that it keeps busy.
-HARNESS_RUNS = {
-    1: ("--nodes 6", 4),
-    2: ("--nodes 6", 4),
-    3: ("--nodes 7 --places 30", 4),
-    4: ("--nodes 5 --places 20 --fanouts 2", 8),
+# The promise check on the debug build: each run's flags, and the cores that it keeps busy.
+FAULT_RUNS = {
+    "1": ("--profile deck --seed 1 --seconds 240", 4),
+    "2": ("--profile deck --seed 2 --seconds 240", 4),
+    "3": ("--profile deck-wide --seed 3 --seconds 240", 4),
+    "4": ("--profile deck-fanouts --seed 4 --seconds 240", 8),
+    "short": ("--profile deck-short --seed 1 --doctor", 4),
+    "cut": ("--profile half-cut-off --seed 1", 4),
 }
 # The history of `calm` is also falsified, to show that each judge can fail.
 PROMISE_PROFILES = ("calm", "requests", "churn", "power", "losses")
@@ -91,9 +93,9 @@ def all_stages() -> Iterator[Stage]:
     yield on_debug_build("python", '"$WORK/venv/bin/pytest"', "wheel")
     yield on_debug_build("console", "python3 -m unittest discover -s tests/console", "tools")
     # Real processes under every fault, while an operator changes the cluster.
-    for seed, (flags, cores) in HARNESS_RUNS.items():
-        run = f'"$BUILT/debug/waypoint-harness" run "$LOGS/history-{seed}.jsonl" --seconds 240'
-        yield on_debug_build(f"harness-{seed}", f"{run} --seed {seed} {flags}", cores=cores)
+    for name, (flags, cores) in FAULT_RUNS.items():
+        run = f'WAYPOINT="$BUILT/debug/waypoint" tests/promises/run --out "$LOGS/faults" {flags}'
+        yield on_debug_build(f"faults-{name}", as_root(run), "tools", cores=cores)
     disks = as_root(f"{cargo_test('nodes')} -- --ignored warnings::")
     yield on_debug_build("disks", disks, "tools")
     waves = f"{cargo_test('nodes')} -- --ignored full_size_waves_do_not_grow"

@@ -10,7 +10,7 @@ import tempfile
 import threading
 import time
 
-from profiles import OTHER_BINARIES, PROFILES
+from profiles import DOCTORED, OTHER_BINARIES, PROFILES
 from verdict import Verdict
 
 LONGEST_RUN_S = (
@@ -65,7 +65,6 @@ def run(options):
 
 
 def run_one(options, cores, profile, seed, bug=""):
-    """The control run is also the one whose history is falsified."""
     command = [
         "taskset",
         "-c",
@@ -87,7 +86,7 @@ def run_one(options, cores, profile, seed, bug=""):
         "--set",
         json.dumps(options.set),
     ]
-    command += ["--doctor"] * (profile == "calm" or options.doctor)
+    command += ["--doctor"] * (profile in DOCTORED or options.doctor)
     for flag in ("seconds", "nodes"):
         command += [f"--{flag}", getattr(options, flag)] if getattr(options, flag) else []
     with tempfile.TemporaryDirectory() as folder:

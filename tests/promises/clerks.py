@@ -40,6 +40,7 @@ class Clerks:
         self.nodes, self.places, self.waves, self.settings = nodes, places, waves, nodes.settings
         self.tokens = []
         self.last_looks = []  # What `loads` want done once every node has been killed and started again.
+        self.last_calls = []  # The same, but only once, and they may change things.
 
     def rng(self, tag):
         return random.Random(f"{self.settings['seed']}/clerk/{tag}")
@@ -63,11 +64,12 @@ class Clerks:
 
     def insist(self, rng, role, path, body, method="POST", **about):
         """Tries node after node, until there is an answer that no retry would change."""
-        while not crew.aborted.is_set():
-            done = self.nodes.ask(role, self.any_node(rng), method, path, body, **about)
-            if done["code"] not in RETRIED:
-                return done
-            crew.aborted.wait(0.05)
+        with self.nodes.calling(path):
+            while not crew.aborted.is_set():
+                done = self.nodes.ask(role, self.any_node(rng), method, path, body, **about)
+                if done["code"] not in RETRIED:
+                    return done
+                crew.aborted.wait(0.05)
 
     def teller(self, stop, tag):
         """Every write takes a ticket, and counts itself in a row of its own."""

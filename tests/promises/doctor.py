@@ -11,6 +11,7 @@ import secrecy
 from verdict import CHECKS, Verdict
 
 WORKERS = 4
+DEALT_CHECKS = ("doubt", "changes", "running")  # Only a run with a deck exercises them.
 _trials = []  # They point into the history, so the workers inherit them instead of getting copies.
 
 
@@ -214,7 +215,10 @@ class Falsehoods:
             "unwinding",
             self.with_rows("depot-0", {f"{self.errand('killed')[1]}/main/1/repaid": 1}),
         )
-        for promise, kind, row in (("killed", "killed", "9999"), ("cleanup", "tidier", "9999/lent")):
+        for promise, kind, row in (
+            ("killed", "killed", "9999"),
+            ("cleanup", "tidier", "9999/lent"),
+        ):
             yield promise, self.with_rows("depot-0", {f"{self.errand(kind)[1]}b/{row}": 1})
         yield (
             "dropped step",
@@ -280,6 +284,113 @@ class Falsehoods:
         yield "code", [(self.events["release"][0], "fetches", 1000)]
 
 
+class DealtFalsehoods(Falsehoods):
+    """For a run with a deck, in which no place was retired or lost."""
+
+    def losing(self, *places):
+        lost = [{"event": "place", "place": place, "stage": "losing", "t": 0} for place in places]
+        return [(self.events, "place", lost)]
+
+    def failing(self, role, err, wanted=lambda done: True):
+        done = first((it for it in self.events[role] if it["status"] == 0 and wanted(it)), role)
+        return [(done, "status", 1), (done, "err", err)]
+
+    def about_hops(self):
+        _, outcome, report = self.find("solo", self.is_plain)
+        one, (place, series, ticket, weight, left, _), *rest = report["trail"]
+
+        def second(*entry):
+            return [(report, "trail", [one, [*entry, left, left + 11_000], *rest])]
+
+        healing = [(self.events, "episode", []), *self.adding("calm", t=left / 1000 + 0.1)]
+        yield "doubt", second(place, series, ticket, weight) + healing
+        yield "refusal", second(place, "refused", "odd", one[0]) + self.losing(place)
+        filled = self.adding("fault", kind="fill disk", about=["n0"], t=1)
+        never_whole = [(self.events, "progress", []), (self.events, "capacity", [])]
+        refused = second(place, "refused", "full", one[0]) + filled + never_whole
+        yield "refusal", refused + self.adding("calm", t=2)
+        refused = second(one[0], "refused", "full", one[0]) + filled + never_whole
+        yield "refusal", refused + [(self.events, "calm", [])]
+        yield (
+            "refusal",
+            [(report, "trail", [[one[0], "refused", "full", "x", *one[4:]]])]
+            + [
+                *filled,
+                *never_whole,
+                (self.events, "calm", []),
+            ],
+        )
+        yield "gone", second("nowhere", series, ticket, weight)
+        lost = {"status": "failed", "error": {"type": "PlaceLost"}, "state": {"frames": [{}]}}
+        homes = {it["id"]: it["place"] for wave in self.events["wave"] for it in wave["launches"]}
+        changes = [(outcome, key, value) for key, value in lost.items()]
+        yield "loss", changes + self.losing(homes[outcome["id"]])
+
+    def about_endings(self):
+        def is_cancelled(_plan, outcome):
+            return outcome.get("error", {}).get("type") == "Cancelled"
+
+        outcome = self.find("solo", is_cancelled)[1]
+        yield "report", [(outcome, "place", "depot-99")]
+        yield "meaning", [(outcome, "failures", [{"error": {"type": "KeyError"}}])]
+        race = first((wave["batch"] for wave in self.events["wave"] if wave["rivals"]), "race")
+        outcome = first((it for it in self.events["results"] if it["batch"] == race), "race")[
+            "out"
+        ][0]
+        for kind in ("PlaceLost", "Refused"):
+            yield "meaning", [(outcome, "status", "failed"), (outcome, "error", {"type": kind})]
+        place = self.events["last status"][0]["out"][0]["places"][0]
+        yield "nothing left", [(place, "launches_running", 1)]
+        yield "nothing left", [(place, "agents", None)]
+
+    def about_scripts(self):
+        def is_a_wave(done):
+            return done["batch"][0] == "w" and done["args"][0] != "run"
+
+        one, two = self.losing("depot-98"), self.losing("depot-98", "depot-99")
+        for role in ("launch", "results", "forget"):
+            yield "commands", self.failing(role, "a place is lost", is_a_wave) + one
+        yield "commands", self.failing("side launch", "a place is lost") + one
+        yield "commands", self.failing("launch", "something else") + two
+        yield "commands", self.failing("cancel", "a place is lost") + two
+        killed = [
+            *self.adding("fault", kind="kill", about=["n0"], t=1),
+            (self.events, "progress", []),
+        ]
+        for role in ("launch", "results"):
+            err = "not every launcher has finished"
+            yield "commands", self.failing(role, err, lambda it: it["batch"] == "w0") + killed
+        repeat = self.events["repeat"][0]
+        yield "conflict", [(repeat, "conflicts", repeat["conflicts"][1:])]
+        yield "conflict", [(repeat, "status", 0), *one]
+        late = first((it for it in self.events["late launch"] if it["out"]), "late launch")
+        last = [it for it in self.events["results"] if it["batch"] == late["batch"]][-1]
+        rest = [line for line in last["out"] if line["id"] not in late["ids"]]
+        yield "never lost", [(last, "out", rest)]
+        yield "commands", [(late, "out", [])]
+        yield "running", [(self.events["early forget"][0], "status", 0)]
+        yield "closed", [(self.events["reopened"][0], "out", [])]
+        yield "closed", self.adding("reopen", batch="w0", is_forgotten=True, out=[], status=0)
+
+    def about_changes(self):
+        failed = {"status": 1, "began": 1, "ended": 2, "place": "depot-0"}
+        for command in (
+            "node add",
+            "node remove",
+            "place add",
+            "place retire",
+            "place declare-lost",
+        ):
+            refusal = {"args": command.split(), "err": "error: use --force"}
+            yield "changes", self.adding("change", **failed, **refusal)
+        removal = failed | {
+            "event": "command",
+            "args": ["node", "remove"],
+            "err": "error: something else",
+        }
+        yield "changes", [(self.events, "change", [removal, removal])]
+
+
 @contextlib.contextmanager
 def changed(changes):
     saved = [(container, dict(container)) for container, _, _ in changes]
@@ -297,10 +408,19 @@ def judge_load(load, events):
     return verdict
 
 
-def all_falsehoods(events):
-    """Yields each one's check, its changes, the judge that must catch it, and what that finds without it."""
+def dealt_falsehoods(events):
+    falsehoods = DealtFalsehoods(events)
+    return itertools.chain(
+        falsehoods.about_hops(),
+        falsehoods.about_endings(),
+        falsehoods.about_scripts(),
+        falsehoods.about_changes(),
+    )
+
+
+def usual_falsehoods(events):
     falsehoods = Falsehoods(events)
-    general = itertools.chain(
+    return itertools.chain(
         falsehoods.about_launches(),
         falsehoods.about_agents(),
         falsehoods.about_clients(),
@@ -310,7 +430,15 @@ def all_falsehoods(events):
         falsehoods.about_the_cluster(),
         secrecy.falsehoods(events),
     )
-    of_loads = [(it.falsehoods(events), functools.partial(judge_load, it)) for it in loads.ALL]
+
+
+def all_falsehoods(events, is_dealt):
+    """Yields each one's check, its changes, the judge that must catch it, and what that finds without it."""
+    general = (dealt_falsehoods if is_dealt else usual_falsehoods)(events)
+    of_loads = [
+        (it.falsehoods(events), functools.partial(judge_load, it))
+        for it in ([loads.fanouts, loads.rows] if is_dealt else loads.ALL)
+    ]
     for group, verdict_on in [(general, judge.judge), *of_loads]:
         before = verdict_on(events).violations
         for promise, changes in group:
@@ -326,9 +454,11 @@ def is_caught(index):
 def falsify(events):
     """Returns how many falsehoods were told, and the checks whose falsehoods passed or were never told."""
     events["flood"] = []  # They would only make this slow.
-    _trials[:] = all_falsehoods(events)
+    is_dealt = judge.Timeline(events).is_dealt
+    _trials[:] = all_falsehoods(events, is_dealt)
     told = [trial[0] for trial in _trials]
     with multiprocessing.get_context("fork").Pool(WORKERS) as pool:
         caught = pool.map(is_caught, range(len(told)), chunksize=1)
     missed = [promise for promise, was_caught in zip(told, caught) if not was_caught]
-    return len(told), missed + [promise for promise in CHECKS if promise not in told]
+    due = [promise for promise in CHECKS if (promise in DEALT_CHECKS) == is_dealt]
+    return len(told), missed + [promise for promise in due if promise not in told]

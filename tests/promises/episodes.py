@@ -42,6 +42,7 @@ class Episodes:
         self.count = self.traps = 0
         self.is_storming = False
         self.lasting = Lasting(self)
+        self.until_settled = contextlib.ExitStack()  # Faults that end only after all the work has.
         self.whole = nodes.status()  # What `status` said when the cluster was last whole.
 
     def allowed(self, acts):
@@ -183,8 +184,7 @@ class Episodes:
 
     def _expendable(self, stage):
         with self.nodes._lock:
-            choices = [place for place in self.places.open() if place not in self.places.lasting]
-            if choices:
+            if choices := self.places.expendable():
                 place = self.rng.choice(choices)
                 self.places.mark(place, stage)
                 return place

@@ -8,6 +8,7 @@ import collections
 
 import backups
 import bidders
+import changes
 import judge_cluster
 import judge_errands
 import loads
@@ -17,6 +18,7 @@ from judge_tickets import Tickets
 from verdict import Verdict
 
 NEVER = float("inf")
+ROOM_NOTICED_S = 10  # How long after a healing a node may still believe that its disk is full.
 HARMLESS = ("place ", "node ", "table ")  # Faults whose kinds begin so are the operator's commands.
 
 
@@ -32,11 +34,14 @@ class Timeline:
         self.lost = {place for place, stages in self._stages.items() if "losing" in stages}
         self.has_wrong_clocks = events["run"][0].get("wrong_clocks", False)
         self.is_short_of_memory = bool(events["run"][0].get("host_mb"))
+        self.is_dealt = events["run"][0].get("deck") is not None
         self.upgraded_at = max((event["t"] for event in events["upgraded"]), default=0)
         storms = sorted(event["t"] for event in events["episode"] + events["fault"]) + [NEVER]
         self._calms = [
             (event["t"], storms[bisect.bisect(storms, event["t"])]) for event in events["calm"]
         ]
+        episodes = sorted(event["t"] for event in events["episode"]) + [NEVER]
+        self._healings = [(at, episodes[bisect.bisect(episodes, at)]) for at, _ in self._calms]
         self._wholes = [0] + [
             event["t"] for event in events["progress"] if event["what"] == "whole"
         ]
@@ -73,6 +78,10 @@ class Timeline:
             if self.when(place, "losing") < ended and self.when(place, "lost") > began
         }
 
+    def may_hide_launches(self, time):
+        """Every launch is known at two places, so it takes two losses to hide one."""
+        return len(self.losses_during(0, time)) > 1
+
     def was_lost_with_another(self, place):
         return len(self.losses_during(self.when(place, "losing"), self.when(place, "lost"))) > 1
 
@@ -86,6 +95,11 @@ class Timeline:
     def calm_s(self, began, ended):
         """The longest stretch between these times in which no fault held."""
         return max([min(ended, last) - max(began, first) for first, last in self._calms], default=0)
+
+    def doubt_s(self, began, ended):
+        """For how long after a healing something went on that had begun before it."""
+        healings = (it for it in self._healings if began < it[0] < ended)
+        return max((min(ended, last) - first for first, last in healings), default=0)
 
     def _faults_near(self, began, ended):
         """Those between `ended` and the last time before `began` that the cluster was whole."""
@@ -105,7 +119,11 @@ class Timeline:
         return max(int(place[6:]) for place in places if not self.may_be_gone(place, ended))
 
     def may_be_full(self, place, began, ended):
-        has_full_disk = any(it["kind"] == "fill disk" for it in self._faults_near(began, ended))
+        has_full_disk = any(
+            it["kind"] == "fill disk"
+            and not any(it["t"] < at < began - ROOM_NOTICED_S for at, _ in self._healings)
+            for it in self._faults_near(began, ended)
+        )
         if self.is_short_of_memory or has_full_disk:
             return True
         return any(
@@ -136,7 +154,7 @@ def judge_clients(events):
 def judge(events):
     verdict = judge_clients(events)
     judge_cluster.judge(events, verdict, Timeline(events))
-    for load in (loads.batches, *loads.ALL):
+    for load in (changes, loads.batches, loads.fanouts, loads.rows, *loads.ALL):
         load.judge(events, verdict.check, Timeline(events))
     backups.judge(events, verdict.check, judge_clients)
     secrecy.judge(events, verdict.check)
@@ -148,5 +166,6 @@ def judge(events):
     verdict.totals["commands"] = sum(
         event["event"] == "command" for kind in events.values() for event in kind
     )
+    verdict.totals["leads shed"] = len(events["shed"])
     verdict.totals["replacements logged"] = len(events["replaced"])
     return verdict

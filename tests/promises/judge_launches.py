@@ -10,6 +10,8 @@ import refusals
 
 NEVER = float("inf")
 LONGEST_DOUBT_S = 35  # The documents say 10 s, or up to 32 s on nodes that are short of CPU.
+DOUBT_S = 10  # From a healing, in the runs of `deck.py`, whose faults never starve a node.
+LAUNCHERS = ("launch", "late launch", "repeat")
 SLACK_S = (
     0.02  # Agents round their times to a millisecond, and a step's clock may run a little ahead.
 )
@@ -62,6 +64,7 @@ class Launches:
         self.events, self.check, self.totals = events, verdict.check, verdict.totals
         self.timeline, self.tickets = timeline, tickets
         roles = ("launch", "repeat", "results", "stream", "follow", "cancel", "forget", "inspect")
+        roles += ("late launch", "addition")
         self.calls = {role: by_batch(events[role]) for role in roles}
 
     def judge(self):
@@ -71,7 +74,9 @@ class Launches:
             self.flood(flood)
         for done in self.events["repeat"]:
             is_named = refusals.has_conflict(done) or refusals.has_given_up(done)
-            may_be_unknown = self.timeline.losses_during(0, done["ended"]) and not done["out"]
+            if self.timeline.is_dealt:
+                is_named = is_named and set(done["conflicts"]) == set(done["ids"])
+            may_be_unknown = self.is_harmed(done, 0) and not done["out"]
             self.check(
                 "conflict",
                 (is_named and not done["out"]) or may_be_unknown,
@@ -93,24 +98,60 @@ class Launches:
         for done in self.events["reopen"]:
             self.check(
                 "closed",
-                not (done["is_forgotten"] and done["out"]),
+                not (done["is_forgotten"] and (done["out"] or done["status"] == 0)),
                 f"the forgotten {done['batch']} took {done['out']}",
             )
+        for done in self.events["reopened"]:
+            kinds = {line["id"]: kind_of(line) for line in done["out"]}
+            ends = {kinds.get(name) for name in done["ids"]} - {"Cancelled"}
+            is_right = not ends and done["status"] == 0
+            is_excused = self.timeline.may_hide_launches(done["ended"]) and "done" not in ends
+            is_excused |= self.has_met_a_gone_place(done) and ends <= {"PlaceLost", "Refused"}
+            text = f"{done['ids']} of the cancelled {done['batch']} ended as {ends}: {done['err']}"
+            self.check("closed", is_right or is_excused, text)
+        for done in self.events["early forget"]:
+            self.check("running", done["status"] == 1, f"{done['args']} gave {done['status']}")
 
     # Batches
 
     def has_given_up(self, done, began):
-        return refusals.has_given_up(done) and self.timeline.had_fault(began, done["ended"])
+        if not (refusals.has_given_up(done) and self.timeline.had_fault(began, done["ended"])):
+            return False
+        launchers = [it for role in LAUNCHERS for it in self.calls[role][done["batch"]]]
+        if not self.timeline.is_dealt or any(it.get("is_broken") for it in launchers):
+            return True
+        # Beside a deck, a sound launcher may be given up only by a reader that began while it was sending.
+        return done["role"] == "results" and any(
+            it["began"] < done["began"] < it["ended"] for it in launchers
+        )
+
+    def has_met_a_gone_place(self, done):
+        places = done.get("places", ())
+        return any(self.timeline.may_be_gone(it, done["ended"]) for it in places)
+
+    def is_harmed(self, done, began):
+        """Whether losses excuse a command. One alone excuses it only if it names a place that is going."""
+        losses = self.timeline.losses_during(began, done["ended"])
+        is_hidden = self.timeline.may_hide_launches(done["ended"]) and (
+            done["args"][0] != "launch" or "lost" in done["err"]
+        )
+        return bool(losses) and (
+            is_hidden or self.has_met_a_gone_place(done) or "newest" in done.get("places", ())
+        )
 
     def outcomes(self, batch, began, ids, homes, is_raced=False):
         """Judges the commands of a batch. Returns each id's first outcome, and when that was read."""
         acknowledged, outcomes, read_at = {}, {}, {}
-        for role in ("launch", "repeat", "cancel", "forget"):
+        late = {it["id"] for each in self.calls["addition"][batch] for it in each["launches"]}
+        for role in (*LAUNCHERS, "cancel", "forget"):
             for done in self.calls[role][batch]:
                 self.totals["fair refusals"] += self.has_given_up(done, began)
-                is_excused = self.timeline.losses_during(began, done["ended"]) or self.has_given_up(
-                    done, began
-                )
+                is_excused = self.is_harmed(done, began)
+                if role == "cancel":
+                    known = acknowledged.keys() & done["ids"]
+                    is_excused &= all(homes(name) & self.timeline.lost for name in known)
+                is_excused |= self.has_given_up(done, began)
+                is_excused |= role == "late launch" and self.has_met_a_gone_place(done)
                 is_excused = is_excused or (
                     (is_raced or role == "repeat") and refusals.has_conflict(done)
                 )
@@ -119,30 +160,27 @@ class Launches:
                     done["status"] == 0 or is_excused or done.get("is_broken"),
                     f"{role} of {batch} gave {done['status']}: {done['err']}",
                 )
-                if role == "launch":
-                    answered = [line["id"] for line in done["out"]]
+                if role in ("launch", "late launch"):
+                    answered, sent = [line["id"] for line in done["out"]], done.get("ids", ids)
                     self.check(
                         "commands",
-                        done["status"] != 0 or sorted(answered) == sorted(ids),
-                        f"launch of {batch} exited 0 with {len(answered)} of {len(ids)}",
+                        done["status"] != 0 or sorted(answered) == sorted(sent),
+                        f"launch of {batch} exited 0 with {len(answered)} of {len(sent)}",
                     )
                     acknowledged = dict.fromkeys(answered, done) | acknowledged
         for reading in self.calls["results"][batch] + self.calls["stream"][batch]:
             lines = [line for line in reading["out"] if "id" in line]
-            seen, is_excused = (
-                {line["id"] for line in lines},
-                self.timeline.losses_during(began, reading["ended"]),
-            )
+            seen = {line["id"] for line in lines}
             self.check(
                 "one outcome",
-                len(seen) == len(lines) and seen <= set(ids),
+                len(seen) == len(lines) and seen <= {*ids, *late},
                 f"a reading of {batch} repeats an id, or invents one",
             )
             may_fail = reading.get("may_fail") or self.has_given_up(reading, began)
             self.totals["fair refusals"] += self.has_given_up(reading, began)
             if reading["role"] == "results":
                 claims_all = reading["status"] == 0
-                is_excused = is_excused or may_fail
+                is_excused = may_fail or self.is_harmed(reading, began)
                 self.check(
                     "commands",
                     claims_all or is_excused,
@@ -162,7 +200,7 @@ class Launches:
                     reading["role"] == "stream" or may_fail or homes(name) & self.timeline.lost
                 )
                 if sent["ended"] > reading["began"] and (
-                    sent.get("is_again") or self.has_given_up(sent, began)
+                    sent.get("is_again") or name in late or self.has_given_up(sent, began)
                 ):
                     continue  # The script has been told that a launcher was given up.
                 if (claims_all or not is_partial) and (
@@ -233,21 +271,23 @@ class Launches:
 
     def wave(self, wave):
         batch, candidates = wave["batch"], collections.defaultdict(list)
-        for launch in wave["launches"] + wave["rivals"]:
+        late = [launch for each in self.calls["addition"][batch] for launch in each["launches"]]
+        for launch in wave["launches"] + wave["rivals"] + late:
             candidates[launch["id"]].append(launch)
 
         def homes(name):
             return self.timeline.homes({launch["place"] for launch in candidates.get(name, ())})
 
-        outcomes, read_at = self.outcomes(
-            batch, wave["t"], list(candidates), homes, bool(wave["rivals"])
-        )
+        ids = [launch["id"] for launch in wave["launches"]]
+        outcomes, read_at = self.outcomes(batch, wave["t"], ids, homes, bool(wave["rivals"]))
         for name, launches in candidates.items():
             self.totals["launches"] += 1
             outcome = outcomes.get(name)
             if outcome is None or (len(launches) > 1 and outcome["status"] != "done"):
                 self.tickets.unreported.update(launch["args"][0] for launch in launches)
-                is_excused = outcome is None or kind_of(outcome) in ("PlaceLost", "Refused")
+                is_excused = outcome is None or any(
+                    self.may_fail(launch, kind_of(outcome), read_at[name]) for launch in launches
+                )
                 self.check(
                     "meaning", is_excused, lambda: f"{name} failed: {json.dumps(outcome['error'])}"
                 )
@@ -262,14 +302,13 @@ class Launches:
                 winners,
                 lambda: f"{name} has the result of {sorted(outcome['result'])}",
             ):
-                for done in self.calls["launch"][batch] if wave["rivals"] else ():
+                for done in self.calls["launch"][batch] if len(launches) > 1 else ():
                     has_won, was_told = (
                         done.get("is_rival", False) == (winners[0] in wave["rivals"]),
                         name in [line["id"] for line in done["out"]],
                     )
                     is_excused = has_won and (
-                        refusals.has_given_up(done)
-                        or self.timeline.losses_during(wave["t"], done["ended"])
+                        refusals.has_given_up(done) or self.is_harmed(done, wave["t"])
                     )
                     self.check(
                         "conflict",
@@ -277,6 +316,15 @@ class Launches:
                         f"{winners[0]['args'][0]} ran, and a launcher was told otherwise",
                     )
                 Run(self, batch, winners[0], outcome, (wave["t"], read_at[name])).judge()
+
+    def may_fail(self, launch, kind, time):
+        """For a launch that may have won a race, of which no more is known."""
+        if kind == "Refused":
+            return self.timeline.may_be_gone(launch["place"], time)
+        stops = {stop[0] for route in launch["args"][1]["routes"] for stop in route}
+        losses = self.timeline.losses_during(0, time)
+        used = stops | self.timeline.homes({launch["place"]})
+        return kind == "PlaceLost" and bool(losses & used or (losses and "newest" in stops))
 
     def flood(self, flood):
         batch, runners, sums = flood["batch"], flood["runners"], collections.Counter()
@@ -344,6 +392,10 @@ class Run:
                 f"{name} was refused by an open place",
             )
         elif "Cancelled" in kinds and cancels:
+            planned = {"Cancelled", expected, "ValueError" if self.plan.get("failing") else None}
+            self.check(
+                "meaning", kinds <= planned, f"the cancelled {name} ended as {sorted(kinds)}"
+            )
             self.cancelled(cancels[0])
         elif not self.check(
             "meaning",
@@ -355,6 +407,7 @@ class Run:
             self.done(outcome["result"])
         else:
             self.failed(name, outcome)
+            self.ended_in_place()
 
     def lost(self):
         stops = {stop[0] for route in self.routes.values() for stop in route}
@@ -363,7 +416,7 @@ class Run:
         has_cause = (
             losses & used
             or (losses and "newest" in stops)
-            or self.launch["place"] in self.timeline.lost
+            or self.timeline.when(self.launch["place"], "losing") < self.span[1]
         )
         if (
             self.plan["kind"] == "solo"
@@ -378,13 +431,13 @@ class Run:
         self.check(
             "loss", has_cause, f"{self.name} was reported lost, but used none of {sorted(losses)}"
         )
-        if (
-            kind_of(self.outcome) == "PlaceLost" and len(losses) < 2
-        ):  # Two losses can take both copies of the arguments.
+        # Two losses can take both copies of the arguments, if one is that of its home.
+        is_hidden = len(losses) > 1 and self.timeline.homes({self.launch["place"]}) & losses
+        if kind_of(self.outcome) == "PlaceLost" and not is_hidden:
             self.check(
                 "loss",
-                (self.outcome["state"] or {}).get("frames"),
-                f"the PlaceLost report of {self.name} has no state",
+                self.name in json.dumps((self.outcome["state"] or {}).get("frames")),
+                f"the PlaceLost report of {self.name} lacks its arguments",
             )
         self.totals["launches lost with a place"] += 1
         self.tickets.unreported.add(self.name)
@@ -394,6 +447,8 @@ class Run:
         self.totals["launches cancelled"] += 1
         for who, route in self.routes.items():
             self.trail(who, route, self.printed[who], is_whole=False)
+        if self.plan["kind"] == "solo":
+            self.ended_in_place()
         progress = variable(self.outcome, "progress")
         if progress is not None and self.plan["kind"] == "solo":
             count = len(self.printed[self.name])
@@ -402,6 +457,16 @@ class Run:
                 progress == str(count),
                 f"{self.name} made {count} entries, and its report says {progress}",
             )
+
+    def ended_in_place(self):
+        """It is reported where its last step was. A cancel may also take effect before `go` returns."""
+        trail, place = self.printed[self.name], self.outcome.get("place")
+        position = self.launch["place"]
+        for entry in trail:
+            position = entry[3] if entry[1] == "refused" else entry[0]
+        ahead = [stop for stop, _, _ in oracle.entries_of(self.routes[self.name])][len(trail) :][:1]
+        is_right = place in (None, position, *ahead) or ahead == ["newest"]
+        self.check("report", is_right, f"{self.name} was last at {position}, and ended at {place}")
 
     def failed(self, who, report):
         trail = self.printed[who]
@@ -496,6 +561,8 @@ class Run:
             "meaning", is_right, f"{who} made {len(trail)} entries, and its source {len(steps)}"
         )
         word, position, weight, clock, slept, chain = "", None, None, self.span[0] - SLACK_S, 0, []
+        if who == self.name:
+            position = self.launch["place"]
         for number, ((stop, nap, series), (place, kind, ticket, fourth, left, at)) in enumerate(
             zip(steps, trail)
         ):
@@ -525,6 +592,12 @@ class Run:
                         calm_s < LONGEST_DOUBT_S,
                         f"{who} waited for {place} until {ended:.1f}, for {calm_s:.1f} s with no fault",
                     )
+            if stop and self.timeline.is_dealt:
+                doubt_s = self.timeline.doubt_s(began, ended)
+                text = (
+                    f"{who} waited for {place} until {ended:.1f}, {doubt_s:.1f} s after a healing"
+                )
+                self.check("doubt", doubt_s <= DOUBT_S, text)
             clock, slept = ended, slept + nap
             if stop == "newest":
                 newest = self.timeline.newest_open(began - SLACK_S, ended + SLACK_S)
@@ -539,8 +612,8 @@ class Run:
                 )
                 self.check(
                     "refusal",
-                    position in (None, fourth),
-                    f"{who} was at {position}, and after a refusal at {fourth}",
+                    position in (None, fourth) and (fourth != place or ticket != "full"),
+                    f"{who} was at {position}, and after a refusal by {place} at {fourth}",
                 )
                 position = fourth
                 continue
@@ -549,6 +622,7 @@ class Run:
                     min(self.timeline.when(place, "closed"), self.timeline.when(place, "lost"))
                     < began - SLACK_S
                 )
+                is_shut |= self.timeline.when(place, "adding") > ended + SLACK_S
                 is_shut |= self.timeline.has_no_room(place, began - SLACK_S, ended + SLACK_S)
                 self.check(
                     "gone", not is_shut, f"{place} was closed or full, and took {who} at {ended}"
@@ -581,7 +655,7 @@ class Run:
         has_cause = (
             self.timeline.may_be_full(place, *span)
             if reason == "full"
-            else self.timeline.may_be_gone(place, span[1])
+            else reason == "retired" and self.timeline.may_be_gone(place, span[1])
         )
         self.check(
             "refusal", has_cause, f"{who} was refused by {place} as {reason} at {span[1]:.2f}"

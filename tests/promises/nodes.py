@@ -1,5 +1,6 @@
 """The node processes of a run, and the two ways of asking them: commands and HTTP. Everything is recorded."""
 
+import contextlib
 import http.client
 import json
 import os
@@ -30,7 +31,13 @@ REPEATABLE = (
     "cancel",
     "forget",
 )  # The documents say that these may be interrupted, and given again.
+LONG_BATCHES = ("veterans", "marathon")  # They are read from the start of a run to its end.
 REFUSAL = re.compile(r'"event":"(failed|log_set_aside)"')
+
+
+def has_crashed(status):
+    """By a panic, or by a signal that the check never sends."""
+    return status == 101 or ((status or 0) < 0 and -status not in (signal.SIGKILL, signal.SIGTERM))
 
 
 class Verbatim(str):
@@ -56,6 +63,7 @@ class Nodes(Fleet):
         self.new_tokens = {}
         self._rng = random.Random(f"{settings['seed']}/commands")
         self._read_up_to = {}
+        self._open_calls = {}
         self._connections = threading.local()
 
     def host(self, node):
@@ -185,14 +193,15 @@ class Nodes(Fleet):
             self.folder / f"{node}.config" / "cluster.json",
         )
 
-    def terminate(self, node):
+    def terminate(self, node, wakes=True):
         with self._lock:
             process = self._running.get(node)
             if process is None or node in self.leaving | self.stopping:
                 return
             self.note("SIGTERM", node)
             self.stopping.add(node)
-            process.send_signal(signal.SIGCONT)
+            if wakes:
+                process.send_signal(signal.SIGCONT)
             process.terminate()
         began = now()
         try:
@@ -220,7 +229,10 @@ class Nodes(Fleet):
         """Records nodes that have exited by themselves, which are started again, and alarms in their logs."""
         with self._lock:
             for node, process in list(self._running.items()):
-                if process.poll() is not None and node not in self.leaving | self.stopping:
+                may_exit = node in self.stopping or (
+                    node in self.leaving and not has_crashed(process.poll())
+                )
+                if process.poll() is not None and not may_exit:
                     log = (self.folder / f"{node}.log").read_text(errors="replace")
                     harness._end([self._running.pop(node)])
                     if node in self.may_refuse and process.returncode == 2:
@@ -269,7 +281,8 @@ class Nodes(Fleet):
             )
             self.record("first try", args, began, done.returncode, "", done.stderr, parse, {})
         began = now()
-        done = harness.waypoint(*args, stdin=stdin, timeout_s=timeout_s, env=environment)
+        with contextlib.nullcontext() if about.get("batch") in LONG_BATCHES else self.calling(args):
+            done = harness.waypoint(*args, stdin=stdin, timeout_s=timeout_s, env=environment)
         if "error: the token " in done.stderr and self.met_the_growth(began):
             self.record("first try", args, began, done.returncode, "", done.stderr, parse, {})
             return self.run(
@@ -278,6 +291,15 @@ class Nodes(Fleet):
         return self.record(
             role, args, began, done.returncode, done.stdout, done.stderr, parse, about
         )
+
+    @contextlib.contextmanager
+    def calling(self, what):
+        self._open_calls[key := object()] = now(), what
+        yield
+        del self._open_calls[key]
+
+    def calls_open_since(self, time):
+        return [what for began, what in list(self._open_calls.values()) if began < time]
 
     def met_the_growth(self, began):
         """Whether a call that began then may have had its token replaced. If so, waits for the new tokens."""
@@ -307,6 +329,8 @@ class Nodes(Fleet):
         except ValueError:
             event |= {"out": [], "garbled": out[-300:]}
         event |= {"err": err[-1500:], **about}
+        if role == "repeat":
+            event["conflicts"] = re.findall("conflict: the id `(.*?)`", err)
         if not self._closed:
             self.history.write("command", **event)
         return event

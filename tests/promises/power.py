@@ -31,12 +31,16 @@ def keep_bookmarks_apart():
 
 
 class PoweredNodes(Nodes):
+    VOLUME_SIZE = "4G"
+    MKFS_FLAGS = ()
+
     def volume(self, node):
         volume = self.folder / f"{node}.volume"
         with self._lock:
             if volume.name not in os.listdir(self.folder):
                 volume.mkdir()
-                succeeded(execute(["mkfs.ext4", "-q", volume.with_suffix(".image"), "4G"]))
+                image = volume.with_suffix(".image")
+                succeeded(execute(["mkfs.ext4", "-q", *self.MKFS_FLAGS, image, self.VOLUME_SIZE]))
                 self._mount(volume)
         return volume
 

@@ -5,6 +5,16 @@ REMOVALS = ["remove_node", "remove_two_nodes", "remove_dead_node", "remove_by_fo
 NODES = ["add_node", *REMOVALS, "outlast", "outlast_and_wipe", "rolling_restart"]
 PLACES = ["add_place", "retire", "retire_gently", "squeeze", "create_table"]
 LOSSES = ["lose_place", "lose_cut_off_place"]
+# The cards of `deck.py`. The first are methods of its `Faults`, and the others of `Changes`.
+DECK_FAULTS = [
+    *["kill", "kill_group", "kill_all", "restart", "SIGTERM", "pause", "pause_group", "pause_all"],
+    *["isolate", "isolate_group", "mute", "deafen", "shred", "cut_all", "stutter"],
+    *["wipe", "roll_back", "damage", "fill_disk", "freeze_disk"],
+]
+DECK_COMMANDS = [
+    *["add_nodes", "remove_nodes", "lose_node"],
+    *["add_places", "retire_places", "lose_places", "mistype"],
+]
 
 BASE = {
     # The cluster.
@@ -39,6 +49,8 @@ BASE = {
     "power_cuts": False,
     "cached_share": 0,  # Of nodes, those that cannot write directly. See cached.c.
     "known_limits": [],  # Episodes of `limits.py`, in place of random ones.
+    "deck": None,  # Cards for the episodes of `deck.py`, in place of random ones.
+    "is_half_cut_off": False,
     # The load.
     "lasting_places": 2 / 3,
     "roaming_share": 0.5,
@@ -50,6 +62,7 @@ BASE = {
     "flood_size": 600,
     "floods_max": 0,
     "crowd_size": 0,
+    "fanouts": 0,  # Only beside a deck.
     "only_load": None,  # One of `loads/`, in place of them all and of the errands.
     "has_extra_loads": False,
     "tellers": 6,
@@ -71,6 +84,10 @@ BRISK = {
 BRISK |= {"outages_s": [0, 0, 0.2, 0.8, 1.5]}
 REQUESTS = {"has_extra_loads": True, "only_load": "sends", "waves_max": 2, "tellers": 2}
 KNOWN = {"replace_after_s": 600, "waves_max": 6, "seconds": 20, "killed_share": 0}
+DEALT = {"deck": DECK_FAULTS + DECK_COMMANDS, "nodes": 6, "places": 10, "killed_share": 0}
+DEALT |= {"tellers": 24, "grants_share": 0, "long_share": 0}
+DEALT |= {"wave_size": 10, "wave_gap_s": 0.3, "waves_max": 15}
+FEW_CLIENTS = {"lasting_places": 1, "tellers": 8}
 
 PROFILES = {
     # A control: the whole load, and no fault but the last kill of every node.
@@ -104,6 +121,19 @@ PROFILES = {
     "known-bookmark": KNOWN | {"known_limits": ["restart_beside_a_death"]},
     "known-halt": KNOWN
     | {"known_limits": ["two_disks_missing"], "nodes": 3, "has_extra_loads": True},
+    # Every kind of fault and command, on nodes with the default settings, and with the fewest excuses.
+    "deck": DEALT,
+    "deck-wide": DEALT | {"nodes": 7, "places": 30},
+    "deck-fanouts": DEALT | {"nodes": 5, "places": 20, "fanouts": 2},
+    # Every node has every place. The history is falsified, like that of `calm`.
+    "deck-short": DEALT
+    | FEW_CLIENTS
+    | {"deck": ["pause", "mute", "kill_all", "wipe", "roll_back"], "nodes": 3, "places": 5}
+    | {"seconds": 20, "fanouts": 1, "least_events": {"wave": 60, "early forget": 1, "reopened": 1}},
+    # One node loses most of its peers for good.
+    "half-cut-off": DEALT
+    | FEW_CLIENTS
+    | {"deck": [], "is_half_cut_off": True, "nodes": 8, "places": 8, "seconds": 8},
     # The requests behind past bugs, under the usual faults, and under many short ones.
     "requests": REQUESTS,
     "rapid-requests": REQUESTS
@@ -262,6 +292,8 @@ PROFILES = {
     }
     | {"wave_size": 10, "waves_max": 6, "fault_gap_s": 1},
 }
+# The profiles whose histories are falsified.
+DOCTORED = ("calm", "deck-short")
 # The profiles that need a second binary, and the variable that names it.
 OTHER_BINARIES = {"upgrade": "WAYPOINT_RELEASED", "rollout": "WAYPOINT_TRIAL"}
 

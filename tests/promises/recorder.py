@@ -16,6 +16,8 @@ import loads
 import secrecy
 import upgrade
 from clerks import Clerks
+from deck import DealtEpisodes
+from disks import DiskedNodes
 from episodes import CALM_S, Episodes, Stalled, json_line
 from history import History, read
 from limits import KnownLimits
@@ -37,7 +39,10 @@ def audit(nodes, places, waves, clerks, episodes):
     nodes.kill(*nodes.nodes)
     secrecy.search(nodes, waves.owner_token)
     episodes.heal()
-    for batch, token in waves.kept[:: 1 if "lost" in places.stages.values() else 3]:
+    for call in clerks.last_calls:
+        call()
+    reads_all = "lost" in places.stages.values() or nodes.settings["deck"] is not None
+    for batch, token in waves.kept[:: 1 if reads_all else 3]:
         waves.read(batch, token)
     for _ in waves.closed[:6]:
         waves.reopen(episodes.rng)
@@ -53,7 +58,7 @@ def audit(nodes, places, waves, clerks, episodes):
         if not any(
             place[field]
             for place in status["places"]
-            for field in ("agents", "mailboxes", "servers")
+            for field in ("agents", "mailboxes", "servers", "launches_running")
         ):
             break
         time.sleep(0.5)
@@ -76,12 +81,12 @@ def drive(nodes, history, network, new_binary):
     """Returns the backups that were taken."""
     settings, stop = nodes.settings, threading.Event()
     rng = random.Random(f"{settings['seed']}/faults")
-    places = Places(nodes.places, settings["lasting_places"], history)
+    is_dealt = settings["deck"] is not None
+    places = Places(nodes.places, settings["lasting_places"], history, has_full_places=is_dealt)
     waves = Waves(nodes, places, history)
     clerks = Clerks(nodes, places, waves)
-    episodes = (KnownLimits if settings["known_limits"] else Episodes)(
-        nodes, places, waves, Storm(nodes, network, rng, clerks.ambush), rng
-    )
+    kind = DealtEpisodes if is_dealt else KnownLimits if settings["known_limits"] else Episodes
+    episodes = kind(nodes, places, waves, Storm(nodes, network, rng, clerks.ambush), rng)
     clients = clerks.start_tellers(stop)
     if settings["is_upgraded"]:
         batches = upgrade.run_the_release(waves, episodes.storm, new_binary)
@@ -90,7 +95,9 @@ def drive(nodes, history, network, new_binary):
     if settings["has_nights"]:
         clients += [crew.start(loads.nights.keep_running, clerks, stop)]
     launchers = [] if settings["has_nights"] else [crew.start(waves.keep_launching, stop)]
-    if name := settings["only_load"]:
+    if is_dealt:
+        clients += [crew.start(load.keep_running, clerks, stop) for load in loads.DEALT]
+    elif name := settings["only_load"]:
         clients += [crew.start(getattr(loads, name).keep_running, clerks, stop)]
     elif settings["tellers"]:
         clients += [crew.start(errands.keep_running, waves, stop)]
@@ -107,7 +114,8 @@ def drive(nodes, history, network, new_binary):
     for launcher in launchers:
         launcher.join()
     clerks.try_valid_token()
-    episodes.settle(clients + waves.veterans)
+    with episodes.until_settled:
+        episodes.settle(clients + waves.veterans)
     auditor = crew.start(audit_unless_stalled, nodes, places, waves, clerks, episodes)
     episodes.expect(
         "settled", crew.finish([auditor], 3 * CALM_S), "the last commands did not return"
@@ -126,7 +134,8 @@ def audit_unless_stalled(*args):
 def watched_nodes(settings, history, logs):
     """Yields a cluster that has yet to be created. Afterwards only its logs are left."""
     folder, is_over = Path(tempfile.mkdtemp(prefix="waypoint-check-")), threading.Event()
-    nodes = (PoweredNodes if settings["power_cuts"] else Nodes)(settings, folder, history)
+    kind = PoweredNodes if settings["power_cuts"] else Nodes
+    nodes = (kind if settings["deck"] is None else DiskedNodes)(settings, folder, history)
 
     def watch():
         while not is_over.wait(0.5):

@@ -104,6 +104,9 @@ CHECKS = {
     "bookmark": (151, "A restarted process serves although a neighbour has died meanwhile"),
     "sessions": (152, "A database session shows no other agent's state, and keeps its rules"),
     "serving": (153, "declare-lost refuses a place that serves, unless it is forced"),
+    "doubt": (180, "Every hop that a fault held up ends within 10 s of the healing"),
+    "changes": (181, "Each of the operator's changes succeeds at the first try"),
+    "running": (182, "A batch that is running cannot be forgotten"),
 }
 
 

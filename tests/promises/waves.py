@@ -1,7 +1,9 @@
 """The load of agents: batches that are launched, repeated, raced, cancelled, read and forgotten."""
 
 import json
+import os
 import random
+import select
 import shutil
 import signal
 import subprocess
@@ -78,6 +80,9 @@ class Waves:
                 + list(self.places.stages)
                 + [self.places.next_name(), "newest"]
             )
+        if self.places.full and not only:
+            mishaps = [self.places.shut, "nowhere", *[self.places.fickle] * 4]
+            choices = 14 * choices + len(choices) * mishaps
         kind = "solo" if is_simple else rng.choice(["solo"] * 5 + ["team", "talk", "nest", "brood"])
         is_large = rng.random() < self.settings["large_share"]
         length = rng.randint(3, 7) if is_large or kind != "solo" else rng.randint(10, 30)
@@ -103,13 +108,14 @@ class Waves:
             }
         return plan | {"letter": 300_000 if is_large else 60, "rounds": rng.randint(2, 8)}
 
-    def launches(self, rng, batch, count, doomed=0, has_keepsake=False, is_simple=False, prefix=""):
+    def launches(
+        self, rng, batch, count, doomed=0, has_keepsake=False, is_simple=False, prefix="", starts=()
+    ):
         launches = []
         for index in range(count):
             plan, name = self.plan(rng, index < doomed, has_keepsake, is_simple), f"{batch}a{index}"
-            launches.append(
-                {"id": name, "place": rng.choice(self.places.open()), "args": [prefix + name, plan]}
-            )
+            place = rng.choice(starts or self.places.starts())
+            launches.append({"id": name, "place": place, "args": [prefix + name, plan]})
         return launches
 
     def program(self, batch, has_keepsake=False):
@@ -139,6 +145,7 @@ class Waves:
     def send(self, role, batch, command, launches, token=None, **options):
         if not options.get("is_rival"):
             self.inputs.setdefault(batch, (command, launches, token))
+        options["places"] = starts_of(launches)
         while True:
             done = self.nodes.run(
                 role, *command, stdin=to_lines(launches), token=token, batch=batch, **options
@@ -186,9 +193,10 @@ class Waves:
 
         self.history.write("wave", batch=batch, fate="run", launches=[launch], rivals=[])
         args = ["run", self.program(batch), *map(json.dumps, launch["args"]), "--fuel", 30_000_000]
-        self.nodes.run("results", *args, parse=as_outcome, batch=batch)
+        stops = sorted({stop[0] for route in plan["routes"] for stop in route})
+        self.nodes.run("results", *args, parse=as_outcome, batch=batch, places=stops)
 
-    def stream(self, rng, batch, launches, suspended_s=0):
+    def stream(self, rng, batch, launches, suspended_s=0, gaps_s=(0,) * 8 + (0.3, 1)):
         """Feeds a `launch` slowly. A `results --wait` that begins meanwhile has to print every outcome."""
         args = [*self.launch_command(batch), "--cluster", self.nodes._config]
         self.inputs[batch] = args, launches, None
@@ -199,7 +207,7 @@ class Waves:
             )
             client = harness._start([harness.binary(), *args], bufsize=0, **streams)
             client.stdin.write(to_lines(launches[:1]).encode())
-            first = client.stdout.readline()
+            first = first_answer(client, err)
             # Until a launch is acknowledged, the batch need not exist.
             reader = crew.start(lambda: first and self.read(batch))
             if suspended_s:
@@ -209,7 +217,7 @@ class Waves:
                 client.send_signal(signal.SIGCONT)
             try:
                 for launch in launches[1:]:
-                    time.sleep(rng.choice([0] * 8 + [0.3, 1]))
+                    time.sleep(rng.choice(gaps_s))
                     client.stdin.write(to_lines([launch]).encode())
             except BrokenPipeError:
                 pass
@@ -225,7 +233,7 @@ class Waves:
                 out,
                 harness._text(err),
                 from_lines,
-                {"batch": batch, "is_broken": is_broken},
+                {"batch": batch, "is_broken": is_broken, "places": starts_of(launches)},
             )
             harness._end([client])
         reader.join()
@@ -236,14 +244,11 @@ class Waves:
     def break_off(self, batch, launches, is_killed):
         """A launcher is killed, or meets a bad line. Says whether it had a launch acknowledged first."""
         args, began = [*self.launch_command(batch), "--cluster", self.nodes._config], now()
-        streams = {
-            "stdin": subprocess.PIPE,
-            "stdout": subprocess.PIPE,
-            "stderr": subprocess.DEVNULL,
-        }
-        client = harness._start([harness.binary(), *args], bufsize=0, **streams)
-        client.stdin.write(to_lines(launches).encode())
-        first = client.stdout.readline()
+        with tempfile.TemporaryFile() as err:
+            streams = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": err}
+            client = harness._start([harness.binary(), *args], bufsize=0, **streams)
+            client.stdin.write(to_lines(launches).encode())
+            first = first_answer(client, err)
         if is_killed:
             client.kill()
         out = (first + client.communicate(b"not JSON\n")[0]).decode()
@@ -261,7 +266,7 @@ class Waves:
         return bool(first)
 
     def impostors(self, rng, batch, ids):
-        places = [rng.choice(self.places.open()) for _ in ids]
+        places = [rng.choice(self.places.starts()) for _ in ids]
         return [
             {"id": name, "place": place, "args": [f"impostor-{name}", idle_plan(place)]}
             for name, place in zip(ids, places)
@@ -271,7 +276,20 @@ class Waves:
         """Launches old ids and new ones under a name that was cancelled or forgotten. None of them may run."""
         batch, is_forgotten = rng.choice(self.closed)
         ids = [f"{batch}a{rng.randrange(2 * self.settings['wave_size'])}"]
-        self.launch("reopen", batch, self.impostors(rng, batch, ids), is_forgotten=is_forgotten)
+        impostors = self.impostors(rng, batch, ids)
+        taken = self.launch("reopen", batch, impostors, is_forgotten=is_forgotten)
+        if taken and self.settings["deck"] is not None:
+            about = {"batch": batch, "ids": taken, "places": starts_of(impostors)}
+            self.nodes.run("reopened", "results", batch, "--wait", **about)
+
+    def forget_too_early(self, batch, launches, acknowledged):
+        """Only if some launch must be running: it sleeps for an hour, and no loss can end it."""
+        safe = {*self.places.lasting, *self.places.full, "nowhere"}
+        for launch in (it for it in launches if it["id"] in acknowledged):
+            stops = [stop for route in launch["args"][1]["routes"] for stop in route]
+            is_safe = {launch["place"], *(stop[0] for stop in stops)} <= safe
+            if is_safe and any(stop[1] == 3600 for stop in stops):
+                return self.nodes.run("early forget", "forget", batch, batch=batch)
 
     def inspect_failures(self, batch, reading, token):
         for outcome in [each for each in reading["out"] if each["status"] == "failed"][:1]:
@@ -327,9 +345,11 @@ class Waves:
         if fate == "race":
             rival.join()
         elif fate == "repeat" and acknowledged:
-            self.launch("repeat", batch, self.impostors(rng, batch, acknowledged))
+            self.launch("repeat", batch, self.impostors(rng, batch, acknowledged), ids=acknowledged)
             self.send_again(batch)
         elif fate == "cancel":
+            if self.settings["deck"] is not None:
+                self.forget_too_early(batch, launches, acknowledged)
             self.nodes.run(
                 "cancel", "cancel", batch, batch=batch, ids=[launch["id"] for launch in launches]
             )
@@ -463,6 +483,18 @@ class Waves:
         self.history.write(
             "release", fetches=fetches() - before, nodes=len(self.nodes.nodes), modules=3
         )
+
+
+def starts_of(launches):
+    return sorted({launch["place"] for launch in launches})
+
+
+def first_answer(client, err):
+    """A launcher's first line, or nothing if it has been refused a launch, or has exited."""
+    while not select.select([client.stdout], [], [], 0.2)[0]:
+        if b"the cluster has refused" in os.pread(err.fileno(), 1 << 20, 0):
+            return b""
+    return client.stdout.readline()
 
 
 def trail_in(text):

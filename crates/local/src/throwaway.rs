@@ -116,12 +116,6 @@ impl Throwaway {
         self.nodes.len()
     }
 
-    /// Makes room for a node that `waypoint node add --no-start` has added, and returns its number.
-    pub fn add_node(&mut self) -> usize {
-        self.nodes.push(None);
-        self.nodes.len() - 1
-    }
-
     /// `None` if the node has been killed.
     pub fn pid(&self, node: usize) -> Option<u32> {
         Some(self.nodes.get(node)?.as_ref()?.child.id())
@@ -162,16 +156,6 @@ impl Throwaway {
     pub fn stop(&mut self, node: usize) -> Result<(), Error> {
         self.signal(node, Signal::TERM)?;
         self.reap(node)
-    }
-
-    /// SIGTERM, without waiting. [`Throwaway::check`] fails once the node has stopped.
-    pub fn ask_to_stop(&mut self, node: usize) -> Result<(), Error> {
-        self.signal(node, Signal::TERM)
-    }
-
-    /// SIGKILL, without waiting. A process whose disk hangs cannot end until the disk answers.
-    pub fn begin_to_kill(&mut self, node: usize) -> Result<(), Error> {
-        self.signal(node, Signal::KILL)
     }
 
     pub fn restart(&mut self, node: usize) -> Result<(), Error> {
@@ -215,7 +199,7 @@ impl Throwaway {
     }
 
     /// Waits for the node's process to end. From then on the node counts as killed.
-    pub fn reap(&mut self, node: usize) -> Result<(), Error> {
+    fn reap(&mut self, node: usize) -> Result<(), Error> {
         if let Some(mut serve) = self.nodes.get_mut(node).and_then(Option::take) {
             serve.child.wait().map_err(cannot(format!("wait for node n{node}")))?;
         }

@@ -8,13 +8,16 @@ from . import (
     archive,
     batches,
     calls,
+    capacities,
     chronicles,
     crowds,
     cursors,
     databases,
     drops,
+    fanouts,
     growers,
     holds,
+    launchers,
     ledger,
     mistakes,
     nights,
@@ -22,15 +25,18 @@ from . import (
     riddles,
     roles,
     rollout,
+    rows,
     scripts,
     sends,
     sheets,
     tides,
 )
 
-__all__ = ["ALL", "EXTRA", "SHARING", "batches", "nights"]
+__all__ = ["ALL", "DEALT", "EXTRA", "SHARING", "batches", "nights"]
 
 SHARING = [archive, calls, crowds, databases, growers, holds, ledger, roles, rollout, sends, tides]
 # The requests behind past bugs. Only some profiles add them, since they would slow the others' batches.
 EXTRA = [chronicles, cursors, drops, mistakes, repairs, riddles, scripts, sheets]
 ALL = [*SHARING, *EXTRA, nights]
+# Beside the episodes of `deck.py`. The main judge reads what the first two record.
+DEALT = [capacities, launchers, fanouts, rows]

@@ -39,6 +39,17 @@ def rounds(prefix, stop, gap_s):
             return
 
 
+def keep_starting(draw, stop, gap_s, at_once_max):
+    """Starts what `draw` gives whether or not earlier work is held up, so that work keeps arriving in a fault."""
+    threads = []
+    while not stop.wait(gap_s):
+        threads = [thread for thread in threads if thread.is_alive()]
+        if len(threads) < at_once_max and (work := draw()):
+            threads.append(crew.start(*work))
+    for thread in threads:
+        thread.join()
+
+
 def answer(outcome):
     """Its result, or the type of its error."""
     return outcome["result"] if outcome["status"] == "done" else outcome["error"]["type"]
@@ -54,5 +65,5 @@ def outcomes(reading, check):
 
 def judge(events, check, timeline):
     for done in events["side launch"]:
-        is_excused = timeline.losses_during(0, done["ended"])
+        is_excused = timeline.may_hide_launches(done["ended"])
         check("commands", done["status"] == 0 or is_excused, f"{done['args']}: {done['err']}")

@@ -36,6 +36,14 @@ COMMANDS = [
 ]
 
 
+def mistype(nodes, name, commands):
+    """The name must still be free afterwards."""
+    statuses = {nodes.run("mistyped", *it, name, parse=str.splitlines)["status"] for it in commands}
+    if statuses == {2}:
+        launch = {"id": "a", "place": "depot-0", "args": [[]]}
+        batches.Batch(nodes, name, "listener.py", [launch]).read("after a typo")
+
+
 def keep_running(clerks, stop):
     rng, nodes = clerks.rng("mistakes"), clerks.nodes
 
@@ -47,14 +55,6 @@ def keep_running(clerks, stop):
         lines = f"\ufeff{to_lines([first])}\n{{\n{to_lines([last])}"
         run("bad line", "table", "load", "manifests", stdin=lines, key=name)
 
-    def mistype(name):
-        """The name must still be free afterwards."""
-        done = run("mistyped", rng.choice(["results", "cancel", "close", "forget"]), name)
-        if done["status"] == 2:
-            launch = {"id": "a", "place": "depot-0", "args": [[]]}
-            batch = batches.Batch(nodes, name, "listener.py", [launch])
-            batch.read("after a typo")
-
     for name in batches.rounds("slip", stop, 1):
         for code, *request in rng.sample(REQUESTS, 6):
             nodes.ask("bad request", clerks.any_node(rng), *request, wanted=code)
@@ -63,7 +63,7 @@ def keep_running(clerks, stop):
         args, stdin = rng.choice(COMMANDS)
         run("bad command", *args, stdin=stdin)
         load_a_bad_line(name)
-        mistype(name)
+        mistype(nodes, name, [[rng.choice(["results", "cancel", "close", "forget"])]])
     clerks.last_looks.append(lambda: [run("names", it, "list") for it in ("table", "resource")])
 
 
