@@ -29,7 +29,7 @@ use crate::value::{Unpacked, Value};
 const FINDERS_OF_CODE: [&str; 6] =
     ["__subclasses__", "__globals__", "f_globals", "modules", "import_module", "__import__"];
 /// With one of these, it can find a method without naming it.
-const FINDERS_OF_METHODS: [&str; 8] = [
+pub const FINDERS_OF_METHODS: [&str; 8] = [
     "getattr",
     "vars",
     "__dict__",
@@ -133,6 +133,13 @@ impl Past {
         };
         let own = frames.iter().filter(|it| it.routine == routine).map(|it| it.pc as usize);
         own.filter(is_last).map(|pc| code.lines[pc]).max()
+    }
+
+    /// Whether a call of the routine may have come to this line or a later one, or have returned.
+    pub fn may_have_passed(&self, routine: RoutineId, code: &Code, line: u32) -> bool {
+        let ops = (0..).zip(&code.ops).zip(&code.lines);
+        ops.filter(|((_, op), at)| **at >= line || **op == Op::Return)
+            .any(|((pc, _), _)| self.may_have_run(Position { routine, pc }))
     }
 
     pub fn may_have_run(&self, at: Position) -> bool {
@@ -240,8 +247,19 @@ impl<'a> Search<'a> {
         if called.is_some_and(|it| self.is_function(it, callee)) && !is_in_loop {
             before[load] = false;
         }
-        self.add(at.routine, |pc| before[pc]);
         let ops = &outline.code.ops;
+        // Nor has `report` been called in `report(work())`.
+        for (depth, operand) in outline.split(pc).0.iter().enumerate().filter(|_| !is_in_loop) {
+            let is_below =
+                |it: &usize| outline.operands[*it].as_ref().is_some_and(|it| it.len() <= depth);
+            if let Some(Object::Function(_)) = operand.fixed.and_then(|it| self.heap.peek(it))
+                && let Some(load) = (0..pc).rfind(is_below)
+                && matches!(ops[load..], [Op::LoadGlobal(_), next, ..] if !matches!(next, Op::Copy(_)))
+            {
+                before[load] = false;
+            }
+        }
+        self.add(at.routine, |pc| before[pc]);
         let Op::LoadCell(slot) = ops[load] else { return None };
         let may_read = |pc: &usize| {
             before[*pc] && (ops[*pc] == ops[load] || matches!(ops[*pc], Op::MakeFunction(_)))
