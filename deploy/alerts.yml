@@ -1,5 +1,5 @@
 # Alert rules for Prometheus, for nodes that are scraped as the job `waypoint`.
-# docs/guides/operations.md says how to scrape them. The thresholds suit one data centre.
+# docs/guides/monitoring.md says how to scrape them. The thresholds suit one data centre.
 
 groups:
   - name: waypoint
