@@ -374,3 +374,4 @@
 | [810](810-tickets.md) | Tickets put steps in the order of their times |
 | [811](811-a-clock-that-stands-still.md) | A clock that stands still, and one that counts fuel |
 | [812](812-clients-go-first.md) | Clients go first |
+| [871](871-what-ci-waits-for.md) | What CI waits for |
