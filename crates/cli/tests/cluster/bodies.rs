@@ -66,6 +66,10 @@ fn a_body_that_cannot_be_decoded_raises_but_keeps_its_status_and_its_bytes() {
         ("deflate", compressed(flate2::read::DeflateEncoder::new(plain, level))[..3].into()),
         ("br", cut(BROTLI.into())),
         ("zstd", cut(zstd::encode_all(plain, 0).unwrap())),
+        ("deflate", compressed(flate2::read::ZlibEncoder::new(plain, level)).repeat(2)),
+        ("deflate", compressed(flate2::read::DeflateEncoder::new(plain, level)).repeat(2)),
+        // Its first byte is a whole stream.
+        ("br", b"3500".into()),
         ("compress", plain.into()),
         ("é\t?", plain.into()),
         ("gzip,gzip,gzip,gzip,gzip", (0..5).fold(plain.into(), |it: Vec<u8>, _| gzip(&it))),

@@ -26,8 +26,9 @@ pub fn codings_of(headers: &HeaderMap) -> Vec<String> {
     names.filter(is_coding).collect()
 }
 
-pub fn decoder<'a>(coding: &str, bytes: &'a [u8]) -> Option<Box<dyn Read + Send + 'a>> {
-    Some(match (coding, bytes) {
+/// It takes what it reads from the front of `bytes`.
+pub fn decoder<'a>(coding: &str, bytes: &'a mut &[u8]) -> Option<Box<dyn Read + Send + 'a>> {
+    Some(match (coding, *bytes) {
         // As in a 204 or a 304.
         (_, []) => Box::new(bytes),
         ("gzip" | "x-gzip", _) => Box::new(MultiGzDecoder::new(bytes)),

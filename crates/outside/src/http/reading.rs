@@ -141,15 +141,19 @@ impl Share<'_> {
         }
     }
 
-    /// Stops once it has more than a response may. Returns `None` if the coding is unknown, or the bytes are not in it.
-    async fn decode(&mut self, coding: &str, bytes: &[u8]) -> Option<Vec<u8>> {
-        let (mut decoder, mut decoded) = (decoder(coding, bytes)?, Vec::new());
-        while decoded.len() <= BYTES_MAX
-            && decoder.by_ref().take(UNIT_BYTES as u64).read_to_end(&mut decoded).ok()? > 0
-        {
+    /// Stops once it has more than a response may. Returns `None` if the coding is unknown, or not all the bytes are in it.
+    async fn decode(&mut self, coding: &str, mut bytes: &[u8]) -> Option<Vec<u8>> {
+        let (mut decoder, mut decoded) = (decoder(coding, &mut bytes)?, Vec::new());
+        while decoder.by_ref().take(UNIT_BYTES as u64).read_to_end(&mut decoded).ok()? > 0 {
+            if decoded.len() > BYTES_MAX {
+                return Some(decoded);
+            }
             self.cover(decoded.len()).await;
             tokio::task::yield_now().await;
         }
-        Some(decoded)
+        // Brotli's reports what is left in its buffer only when it is read beyond its end.
+        let has_ended = decoder.read(&mut [0]).is_ok();
+        drop(decoder);
+        (has_ended && bytes.is_empty()).then_some(decoded)
     }
 }
