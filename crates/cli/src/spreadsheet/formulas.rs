@@ -8,6 +8,10 @@ use std::borrow::Cow;
 const PART_ENDS: [char; 4] = [';', '\t', '\r', '\n'];
 /// The invisible word joiner tells a guard from an apostrophe that somebody wrote.
 const GUARD: &str = "'\u{2060}";
+/// What is left of a guard if a spreadsheet has taken the apostrophe for its own sign of text.
+const MARK: &str = "\u{2060}";
+/// These may be text too. The first two are a guard that was saved in Windows-1252, and one that was read so.
+const DOUBTFUL_GUARDS: [&str; 3] = ["'?", "'\u{e2}\u{81}\u{a0}", "'"];
 
 /// What goes in front of a cell that is like a formula.
 #[derive(Clone, Copy)]
@@ -22,7 +26,7 @@ pub enum Guard {
 pub enum Apostrophes {
     /// They are part of the text
     Keep,
-    /// They only guard it from a spreadsheet, as in a dump of a version before 0.4
+    /// They only guard it from a spreadsheet, as in a dump that a version before 0.4 or a spreadsheet has saved
     Remove,
 }
 
@@ -42,19 +46,24 @@ pub fn guard(text: &str, kind: Guard) -> Cow<'_, str> {
 
 /// Undoes [`guard`].
 pub fn unguard(text: &str, plain: Apostrophes) -> Cow<'_, str> {
-    if !text.contains('\'') {
+    if !text.contains('\'') && !text.starts_with(MARK) {
         return text.into();
     }
     let mut text = String::from_iter(parts(text).map(|(part, needs_guard)| {
         part.strip_prefix(GUARD).filter(|_| needs_guard).unwrap_or(part)
     }));
-    let length = match text.strip_prefix(GUARD) {
-        Some(rest) if is_formula(rest) => GUARD.len(),
-        None if plain == Apostrophes::Remove && text.starts_with('\'') && is_formula(&text) => 1,
+    let length = match first_guard(&text) {
+        Some(it @ (GUARD | MARK)) if is_formula(&text[it.len()..]) => it.len(),
+        Some(GUARD | MARK) => 0,
+        Some(it) if plain == Apostrophes::Remove && is_formula(&text) => it.len(),
         _ => 0,
     };
     text.drain(..length);
     text.into()
+}
+
+fn first_guard(text: &str) -> Option<&'static str> {
+    [GUARD, MARK].into_iter().chain(DOUBTFUL_GUARDS).find(|it| text.starts_with(it))
 }
 
 /// Whether nothing in the cell says if its first apostrophe is a guard.
@@ -62,9 +71,12 @@ pub fn has_two_readings(text: &str) -> bool {
     text.starts_with('\'') && unguard(text, Apostrophes::Keep) != unguard(text, Apostrophes::Remove)
 }
 
-/// Whether a spreadsheet might run this cell, or might once some leading apostrophes were gone.
+/// Whether a spreadsheet might run this cell, or might once some leading guards were gone.
 fn is_formula(cell: &str) -> bool {
-    let text = cell.trim_start_matches(['\'', '\u{2060}']);
+    let mut text = cell;
+    while let Some(guard) = first_guard(text) {
+        text = &text[guard.len()..];
+    }
     // Dumps of version 0.2 guard a negative number if it has an exponent.
     let is_number = |digits: &str| {
         digits.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.')
@@ -131,13 +143,16 @@ mod tests {
 
     #[test]
     fn every_short_text_has_one_reading_once_it_is_guarded() {
-        let pieces = ["", "'", "\u{2060}", GUARD, "=", "-", "1e5", " ", ";", "\n", "\""];
+        let pieces = ["", "'", "'?", MARK, GUARD, "=", "-", "1e5", " ", ";", "\n", "\""];
         for number in 0..pieces.len().pow(5) {
             let piece = |at| pieces[number / pieces.len().pow(at) % pieces.len()];
             let text = String::from_iter((0..5).map(piece));
             let cell = guard(&text, Guard::Marked);
             assert_eq!(unguard(&cell, Apostrophes::Keep), text);
             assert!(!has_two_readings(&cell), "{cell:?}");
+            if is_formula(&text) {
+                assert_eq!(unguard(&cell[1..], Apostrophes::Keep), text);
+            }
         }
     }
 }

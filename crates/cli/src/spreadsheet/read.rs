@@ -145,7 +145,7 @@ impl Sheet {
             && let Some((at, cell)) = texts.find(|(_, it)| has_two_readings(it))
         {
             return Err(format!(
-                "line {line}: column {} has `{cell:.80}`, whose apostrophe may be text, or only a guard against formulas: give `--apostrophes keep`, or for a dump of a version before 0.4, `--apostrophes remove`",
+                "line {line}: column {} has `{cell:.80}`, whose apostrophe may be text, or only a guard against formulas: give `--apostrophes keep`, or for a dump that a version before 0.4 or a spreadsheet has saved, `--apostrophes remove`",
                 at + 1
             ));
         }

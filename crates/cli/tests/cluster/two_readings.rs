@@ -36,6 +36,22 @@ fn only_a_marked_guard_is_removed_unless_the_user_says_otherwise() {
 }
 
 #[test]
+fn a_guard_that_a_spreadsheet_has_changed_never_becomes_part_of_a_key() {
+    let cluster = Cluster::start(1, 1);
+    let rows = json!([["+44", {"n": "=1"}]]);
+    let file = |guard: &str| format!("place,key,n\ndepot-0,{guard}+44,{guard}=1\n");
+    // It has taken the apostrophe for its own sign of text.
+    load(&cluster, "", &file("\u{2060}")).succeeds();
+    assert_eq!(take_rows(&cluster), rows);
+    // It has saved the dump in Windows-1252, or has read it so.
+    for guard in ["'?", "'\u{e2}\u{81}\u{a0}"] {
+        load(&cluster, "", &file(guard)).fails(2, "line 2").fails(2, "--apostrophes remove");
+        load(&cluster, "--apostrophes remove", &file(guard)).succeeds();
+        assert_eq!(take_rows(&cluster), rows);
+    }
+}
+
+#[test]
 fn an_empty_key_and_an_empty_field_name_come_back_from_a_dump() {
     let cluster = Cluster::start(1, 1);
     let row = |key| json!({"place": "depot-0", "key": key, "value": {"": 1}}).to_string() + "\n";
