@@ -59,6 +59,43 @@ fn a_foreign_table_can_be_read_if_its_server_is_known_to_write_nothing() {
 }
 
 #[test]
+fn a_write_behind_a_foreign_view_is_refused_although_its_server_does_not_count_it() {
+    let site = site();
+    let setup = "create function pass() returns int language sql as 'insert into public.ledger values (9) returning amount'; \
+        create view passes as select pass() as amount; \
+        create foreign table passing (amount int) server other options (table_name 'passes'); \
+        create foreign table relaying (amount int) server other options (table_name 'posting')";
+    sql(&site.postgres, setup);
+    let program = "return [block('table ' + each) for each in ('passing', 'relaying', 'ledger')]";
+    assert_eq!(site.result(program), json!(["0A000", "0A000", null]));
+    sql(&site.postgres, "alter server other options (add options '-c track_counts=off')");
+    let program = "return [block('table ' + each) for each in ('posting', 'ledger')]";
+    assert_eq!(site.result(program), json!(["0A000", null]));
+    assert_eq!(entries(&site), json!([1]));
+}
+
+#[test]
+fn a_foreign_write_is_refused_although_its_table_is_dropped() {
+    let site = site();
+    let program = "
+    uses = [('insert into ledger values (2)', 'drop foreign table ledger'), ('table posting', 'drop foreign table posting')]
+    return [block(*each) for each in uses + [('create temp table waypoint as table ledger', 'analyze ledger')]]";
+    assert_eq!(site.result(program), json!(["0A000", "0A000", null]));
+    assert_eq!(entries(&site), json!([1]));
+}
+
+/// This is expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "it has committed there")]
+fn a_notification_behind_a_foreign_view_is_refused() {
+    let site = site();
+    let setup = "create view tells as select pg_notify('a', 'b')::text as it; \
+        create foreign table telling (it text) server other options (table_name 'tells')";
+    sql(&site.postgres, setup);
+    assert_eq!(site.result("return block('table telling')"), "0A000", "it has committed there");
+}
+
+#[test]
 fn an_intent_that_an_earlier_release_has_left_raises_in_doubt() {
     let site = Site::new(1, "create extension dblink; create table notes ()");
     site.result("value('1')");

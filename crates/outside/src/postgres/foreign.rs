@@ -13,8 +13,9 @@ use waypoint_place::outside::sql_error;
 use super::server::Failure;
 use super::session::Session;
 
-/// A condition on a row of `pg_locks`.
-pub const IS_WRITE: &str = "mode not in ('AccessShareLock', 'RowShareLock', 'SIReadLock')";
+/// A condition on a row of `pg_locks`. The third mode is that of `analyze`.
+pub const IS_WRITE: &str =
+    "mode not in ('AccessShareLock', 'RowShareLock', 'ShareUpdateExclusiveLock', 'SIReadLock')";
 /// A condition on a row of `pg_foreign_table`.
 pub const IS_SAFE_TO_READ: &str = "ftserver in (select pg_foreign_server.oid \
     from pg_foreign_server join pg_foreign_data_wrapper on pg_foreign_data_wrapper.oid = srvfdw \
@@ -23,17 +24,38 @@ pub const IS_SAFE_TO_READ: &str = "ftserver in (select pg_foreign_server.oid \
 /// The error of a commit has this in its message if it has run triggers, and a foreign server may have written.
 pub const FOREIGN_AT_COMMIT: &str = "a trigger may have written to a foreign server";
 
+/// Such a table has left the catalog, so nothing says what was done with it. The count may be an earlier transaction's.
+pub const HAS_DROPPED: &str = "pg_stat_get_xact_tuples_deleted('pg_foreign_table'::regclass) > 0";
+
 /// For each server that has been read and must be asked, the statements that do so. They return whether it has written nothing.
 ///
-/// Each user mapping has a connection of its own, so the answer covers the transaction only if the server has just one.
+/// - Each user mapping has a connection of its own, so the answer covers the transaction only if the server has just one.
+/// - No function can be called there, so our session is known by its `FETCH`, whose size is the random `$1`.
+/// - A lock on a row gives a transaction an id too. Only the counters tell that from a write.
+/// - A foreign table of that server's own may have passed a write on to a third.
 const QUESTIONS: &str = "select array(select format( \
-        'savepoint waypoint; create foreign table pg_temp.waypoint (n_tup_ins int8, n_tup_upd int8, n_tup_del int8) \
+        'savepoint waypoint; \
+        create foreign table pg_temp.waypoint_sessions (pid int, query text, backend_xid text) \
+            server %1$I options (schema_name ''pg_catalog'', table_name ''pg_stat_activity'', fetch_size ''%3$s''); \
+        create foreign table pg_temp.waypoint_settings (name text, setting text) \
+            server %1$I options (schema_name ''pg_catalog'', table_name ''pg_settings''); \
+        create foreign table pg_temp.waypoint_counts (n_tup_ins int8, n_tup_upd int8, n_tup_del int8) \
             server %1$I options (schema_name ''pg_catalog'', table_name ''pg_stat_xact_all_tables''); \
-        select from pg_temp.waypoint limit 1; \
-        select count(*) = 1 and not exists (select from pg_temp.waypoint where n_tup_ins + n_tup_upd + n_tup_del > 0) \
+        create foreign table pg_temp.waypoint_locks (pid int, relation oid) \
+            server %1$I options (schema_name ''pg_catalog'', table_name ''pg_locks''); \
+        create foreign table pg_temp.waypoint_tables (ftrelid oid) \
+            server %1$I options (schema_name ''pg_catalog'', table_name ''pg_foreign_table''); \
+        select from pg_temp.waypoint_sessions limit 1; \
+        with own as materialized (select pid, backend_xid from pg_temp.waypoint_sessions where query ~ ''^FETCH %3$s '') \
+        select count(*) = 1 \
+            and ((select bool_and(backend_xid is null) from own) \
+                or exists (select from pg_temp.waypoint_settings where name = ''track_counts'' and setting = ''on'') \
+                and not exists (select from pg_temp.waypoint_counts where n_tup_ins + n_tup_upd + n_tup_del > 0)) \
+            and not exists (select from pg_temp.waypoint_locks join pg_temp.waypoint_tables on ftrelid = relation \
+                where pid in (select pid from own) or not exists (table own)) \
             from %2$s.postgres_fdw_get_connections() where server_name = %1$L; \
         rollback to waypoint; release waypoint', \
-        srvname, (select extnamespace::regnamespace from pg_extension where extname = 'postgres_fdw')) \
+        srvname, (select extnamespace::regnamespace from pg_extension where extname = 'postgres_fdw'), $1::int) \
     from (select distinct ftserver from pg_locks join pg_foreign_table on ftrelid = relation \
         where pid = pg_backend_pid() and not IS_SAFE_TO_READ) as used \
     join pg_foreign_server on pg_foreign_server.oid = ftserver), \
@@ -57,7 +79,8 @@ impl Session {
     /// Whether it is known that the transaction's reads have written nothing on any foreign server. If not, it must be rolled back.
     pub async fn are_foreign_reads_harmless(&self) -> Result<bool, Failure> {
         let asking = async {
-            let row = self.ask(&QUESTIONS.replace("IS_SAFE_TO_READ", IS_SAFE_TO_READ), &[]).await?;
+            let questions = QUESTIONS.replace("IS_SAFE_TO_READ", IS_SAFE_TO_READ);
+            let row = self.ask(&questions, &[&fastrand::i32(1 << 20..)]).await?;
             for question in row.try_get::<_, Vec<&str>>(0)? {
                 if self.last_value(question).await?.as_deref() != Some("t") {
                     return Ok(false);

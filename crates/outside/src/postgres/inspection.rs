@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use futures_util::future::join;
 use tokio_postgres::{SimpleQueryMessage, SimpleQueryRow};
 
-use super::foreign::{FOREIGN_AT_COMMIT, IS_SAFE_TO_READ, IS_WRITE};
+use super::foreign::{FOREIGN_AT_COMMIT, HAS_DROPPED, IS_SAFE_TO_READ, IS_WRITE};
 use super::server::{Failure, Server};
 use super::session::Session;
 
@@ -43,7 +43,8 @@ static INSPECTION: LazyLock<String> = LazyLock::new(|| {
             (select bool_or({IS_WRITE}) from held join pg_foreign_table on ftrelid = relation), \
             (select array[to_regclass('waypoint.slots')::int8, {writes}, {definitions}, {SCHEMA_MARKS}] from held \
                 where exists (select from pg_trigger where tgrelid = relation and tgdeferrable and not tgisinternal offset 0) \
-                limit 1) \
+                limit 1), \
+            {HAS_DROPPED} \
         from (select current_setting('transaction_read_only') = 'off' as may_write) as settings"
     )
 });
@@ -71,7 +72,7 @@ pub enum Finding {
     /// This transaction has changed the schema `waypoint`, or somebody else has since the session last looked.
     ChangedSchema,
     ForeignWrite,
-    /// It has read a foreign table, whose server may have written for that.
+    /// It has read or dropped a foreign table, whose server may have written.
     ForeignDoubt,
 }
 
@@ -111,7 +112,7 @@ fn before_triggers(
             or exists (select from pg_class, unnest(array['select', 'insert', 'update']) as it \
                 where oid = {slots} and not has_table_privilege(relowner, oid, it)) \
         then '{TOUCHED_AT_COMMIT}' \
-        when exists (select from pg_locks join pg_foreign_table on ftrelid = relation \
+        when {HAS_DROPPED} or exists (select from pg_locks join pg_foreign_table on ftrelid = relation \
             where pid = pg_backend_pid() and ({IS_WRITE} or not {IS_SAFE_TO_READ})) \
         then '{FOREIGN_AT_COMMIT}' end::int{}",
         String::from_iter(REPLACED.iter().enumerate().map(restore))
@@ -152,7 +153,9 @@ impl Session {
             Finding::ChangedSchema
         } else if has_foreign_write == Some(true) {
             Finding::ForeignWrite
-        } else if has_foreign_write.is_some() && !self.are_foreign_reads_harmless().await? {
+        } else if row.try_get(5)?
+            || has_foreign_write.is_some() && !self.are_foreign_reads_harmless().await?
+        {
             Finding::ForeignDoubt
         } else if row.try_get(2)? || self.connection.may_have_notified() {
             let numbers = row.try_get::<_, Option<Vec<i64>>>(4)?.and_then(|it| it.try_into().ok());
