@@ -2,6 +2,7 @@
 //! names, and to the one that `WAYPOINT_TRIAL` names.
 
 mod from_format_13;
+mod from_its_json;
 mod from_its_library;
 
 use std::path::{Path, PathBuf};

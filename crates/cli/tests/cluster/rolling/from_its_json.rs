@@ -1,0 +1,48 @@
+//! Release 0.3 has another rule for JSON parameters. No value may change when one release's program meets the other's node.
+
+use std::path::PathBuf;
+use std::process::Command;
+
+use serde_json::json;
+use waypoint_local::{Postgres, Shape, Throwaway};
+
+use crate::databases::{bind, sql};
+use crate::harness::{Cluster, launches, run};
+
+fn on_its_node() -> (Cluster, Postgres, PathBuf) {
+    let released = PathBuf::from(std::env::var_os("WAYPOINT_RELEASED").unwrap());
+    let shape = Shape { nodes: 1, places: 1, capacity: None };
+    let mut cluster = Cluster::of(Throwaway::init(&released, shape).unwrap());
+    cluster.start_nodes([0]);
+    super::found(&cluster, &released);
+    let postgres = Postgres::start().unwrap();
+    sql(&postgres, "create table docs (doc jsonb); create extension dblink");
+    bind(&cluster, "depot-0", &postgres.url());
+    (cluster, postgres, released)
+}
+
+#[test]
+#[ignore = "it needs a build of the last release: run `.ci/run upgrade-from-release`"]
+fn its_node_stores_no_bare_value_of_our_programs_as_json() {
+    let (cluster, _postgres, _) = on_its_node();
+    let source = r#"from waypoint import Json, rebind
+def stored(value):
+    try:
+        return rebind('db').query('insert into docs values ($1) returning doc::text', value)[0]['doc']
+    except TypeError:
+        return 'refused'
+def main(_): return [stored(each) for each in ('7', None, Json('7'), Json(None))]
+"#;
+    cluster.launch(source, "b", &launches(1, "depot-0"));
+    assert_eq!(cluster.results("b"), [json!(["refused", "refused", "\"7\"", "null"])]);
+}
+
+#[test]
+#[ignore = "it needs a build of the last release: run `.ci/run upgrade-from-release`"]
+fn our_node_keeps_the_rule_of_its_programs() {
+    let (mut cluster, _postgres, released) = on_its_node();
+    super::roll(&mut cluster, super::THIS.as_ref(), 0..1);
+    let program = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/programs/json_nulls.py");
+    run(Command::new(released).args(["run", program, "--cluster"]).arg(cluster.directory()), "")
+        .succeeds();
+}
