@@ -19,7 +19,8 @@ _DATE, _TIME, _TIMETZ, _INTERVAL = (1082, 1182), (1083, 1183), (1266, 1270), (11
 _TIMESTAMP, _TIMESTAMPTZ = (1114, 1115), (1184, 1185)
 _WIDENING = [_INT4, _INT8, _FLOAT8, _NUMERIC]
 # No type has these. Only the driver learns whether the statement wants JSON, and `parameters.rs` says what it then does.
-_EMPTY_LIST, _LIST_OF_TEXTS, _BARE, _ONLY_JSON = (1,), (3,), (8,), (9,)
+_EMPTY_LIST, _LIST_OF_TEXTS, _BARE, _ONLY_JSON = (1,), (3,), (5,), (9,)
+_BARE_NONE = (4,)
 
 _EPOCH = datetime(2000, 1, 1)
 _EPOCH_IN_UTC = datetime(2000, 1, 1, tzinfo=timezone.utc)
@@ -54,7 +55,9 @@ def _json(value):
 
 
 def _dump(value):
-    if value is None or type(value) is str:
+    if value is None:
+        return _BARE_NONE, None
+    if type(value) is str:
         return _BARE, value
     if isinstance(value, bool):
         return _BOOL, "t" if value else "f"

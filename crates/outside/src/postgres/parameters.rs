@@ -1,7 +1,7 @@
 //! Sending parameters, as the text that `machine/src/agent/sql.py` has made.
 //!
 //! Some values are written in one way as JSON, and in another way as anything else. Only the server knows which
-//! the statement wants, so `sql.py` gives them OIDs that no type has. To release 0.3, 8 and 9 are of unknown type.
+//! the statement wants, so `sql.py` gives them OIDs that no type has. To release 0.3, 9 is of unknown type.
 
 use std::error::Error;
 
@@ -13,7 +13,8 @@ use tokio_postgres::types::{Format, IsNull, Kind, ToSql, Type, to_sql_checked};
 const LIST: u32 = 1;
 /// A `LIST` that must not go to an array of JSON values, since it would have other items there.
 const LIST_OF_TEXTS: u32 = 3;
-/// A `str` or `None`, which has two meanings as JSON.
+/// A `str` or `None`, which has two meanings as JSON. Programs send it as a `NULL_OR_JSON_NULL` with a text, or a `JSON_DOCUMENT`
+/// without one. No earlier program sends either, and a node of release 0.3 commits no write that has taken one for JSON.
 const BARE: u32 = 8;
 /// A list that fits no array. Its text is JSON.
 const ONLY_JSON: u32 = 9;
@@ -41,7 +42,11 @@ pub struct Parameter<'a> {
 
 impl<'a> Parameter<'a> {
     pub fn new((oid, text): &'a (u32, Option<String>)) -> Self {
-        Parameter { oid: *oid, text: text.as_deref(), is_text_array: false, is_inferred: false }
+        let oid = match (*oid, text) {
+            (NULL_OR_JSON_NULL, Some(_)) | (JSON_DOCUMENT, None) => BARE,
+            (oid, _) => oid,
+        };
+        Parameter { oid, text: text.as_deref(), is_text_array: false, is_inferred: false }
     }
 
     pub fn declared_type(&self) -> Type {
