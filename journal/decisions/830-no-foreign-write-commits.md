@@ -21,5 +21,5 @@ Those counters can include an earlier transaction that was rolled back, so a ref
 
 ## What is left
 
-The counters do not show a notification, or a write that the other server passes on to a third. They are empty with `track_counts = off`.
+The counters do not show a notification, or a write that the other server passes on to a third. They are empty with `track_counts = off`. [A later change](../bugs/UH1-a-second-look-at-the-drivers-and-csv.md) closed the last two.
 A fence still honours an intent of release 0.3.

@@ -7,7 +7,7 @@ JSON's `null` and SQL's `NULL` are both `None`, and a `str` may be a JSON string
 ## The rule
 
 A bare `None` or `str` raises `TypeError` where the server wants JSON, and `Json(value)` says the first meaning. New programs send those with an OID of their own, so stored programs keep their meaning.
-A node of release 0.3 takes that OID for an unknown type, and so does not refuse it during a roll.
+A node of release 0.3 takes that OID for an unknown type, and so does not refuse it during a roll. [That changed values](../bugs/UH1-a-second-look-at-the-drivers-and-csv.md), so other OIDs are sent now.
 
 ## Numbers, booleans and lists of them
 
