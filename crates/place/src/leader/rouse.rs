@@ -8,7 +8,7 @@
 //! Agents that are in memory do not count, so a crowd that takes short sleeps holds up no other owner's timers.
 //!
 //! A timeout shows that nothing was sent before its deadline, so it takes its turn like a step (`time_order.rs`). The other
-//! alarms wait with it.
+//! alarms wait with it, so it is patient only until the oldest of them has waited long enough.
 
 use std::time::Duration;
 
@@ -132,10 +132,13 @@ impl Leader {
         // The receiver's deadline is the later one if this host's clock is behind the one that it has read.
         let reading = reading.filter(|it| !self.clock.is_wrong(*it)).unwrap_or_default();
         let time = self.clock.time_of_day_at(due).max(reading);
+        let state = self.draft.state();
+        // A cancellation does not say how long it has waited.
+        let patience = if state.is_sweeping() { Duration::ZERO } else { PATIENCE };
         Some(Timeout {
             time,
             is_early_until: self.clock.delay_before(time, false),
-            patient_until: due.after_seconds(PATIENCE.as_secs_f64()),
+            patient_until: state.next_alarm().unwrap_or(due).after_seconds(patience.as_secs_f64()),
         })
     }
 

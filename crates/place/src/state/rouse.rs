@@ -31,12 +31,15 @@ pub enum Sweep {
 impl State {
     /// When there is next something to rouse. A place that has handed over its alarms must not act on them too.
     pub(crate) fn next_alarm(&self) -> Option<Timestamp> {
-        let is_sweeping =
-            !self.sweeps.is_empty() || self.homes.values().any(|it| !it.untold.is_empty());
         let dues = self.next_sleeper().map(|(due, _)| due).into_iter();
         let dues = dues.chain(self.homes.values().filter_map(Home::next_timeout));
-        let due = dues.chain(is_sweeping.then_some(self.clock)).min();
+        let due = dues.chain(self.is_sweeping().then_some(self.clock)).min();
         due.filter(|_| !matches!(self.lifecycle, Lifecycle::HandedOver { .. }))
+    }
+
+    /// Whether a cancellation has yet to reach some agents.
+    pub(crate) fn is_sweeping(&self) -> bool {
+        !self.sweeps.is_empty() || self.homes.values().any(|it| !it.untold.is_empty())
     }
 
     /// Whether a kill has yet to reach some agents, and rousing the others too would only list them (`due.rs`).
