@@ -7,7 +7,7 @@
 //! An agent may hop to a place whose clock is slightly behind. It carries its last reading, and its next ticket is later,
 //! so it does not see time go backwards.
 
-use waypoint_machine::{Answer, BUDGET_EXCEEDED};
+use waypoint_machine::{Answer, BUDGET_EXCEEDED, Failure};
 
 use super::run::Run;
 use super::{AgentStep, Dropped};
@@ -27,6 +27,7 @@ pub const LEAD_MAX_MICROS: u64 = 2_000_000;
 const FUEL_PER_MICROSECOND: u64 = 1000;
 /// The stored agents of release 0.3 and earlier may wait by reading the time in a loop. So once such an agent's step has
 /// spent this much, or half of its budget, its clock shows the fuel since its first reading, as it did there.
+/// Until then it moves as little as it can. But it does move, since they may key rows by the time, or divide by a difference.
 const STILL_FUEL_MAX: u64 = 10_000_000;
 /// After the first of these, two readings are at most the second apart, so that one overpriced builtin causes no long wait.
 const UNCHECKED_OVERRUN_MICROS: u64 = 500_000;
@@ -34,6 +35,8 @@ const STRIDE_MAX_MICROS: u64 = 10_000;
 
 const STANDS_STILL: &str = ". It kept reading the time, which stands still within a step: to wait for a time, \
                             call sleep() or sleep_until()";
+const TAKES_NO_TIME: &str = ". It had just read the time, which stands still within a step: to time work, \
+                             call time.perf_counter()";
 
 /// The microseconds that are an attempt's own.
 #[derive(Clone, Copy)]
@@ -66,6 +69,8 @@ pub struct AgentClock {
     fuel_at_reading: Option<u64>,
     /// How far beyond its ticket an earlier release would have moved the clock.
     overrun_micros: u64,
+    /// How many readings the ticket had no room for, of those that such a release would have made different.
+    ticks: u64,
     /// The fuel that the machine has been told of, for `time.perf_counter`.
     counted_fuel: u64,
 }
@@ -83,13 +88,16 @@ impl Run<'_> {
         let since = clock.fuel_at_reading.replace(fuel).unwrap_or(fuel) / FUEL_PER_MICROSECOND;
         let stride_max =
             UNCHECKED_OVERRUN_MICROS.saturating_sub(clock.overrun_micros).max(STRIDE_MAX_MICROS);
-        clock.overrun_micros += (fuel / FUEL_PER_MICROSECOND).saturating_sub(since).min(stride_max);
-        if fuel > STILL_FUEL_MAX.min(step.resident.terms.limits.fuel / 2)
-            && step.program.may_poll_the_time()
-        {
-            self.effects.clock.0 = step.clock.0 + clock.overrun_micros;
-        }
+        let stride = (fuel / FUEL_PER_MICROSECOND).saturating_sub(since).min(stride_max);
         let within_ticket = clock.instant_micros + clock.readings.min(INSTANT_MICROS - 1);
+        let has_stopped = clock.readings >= INSTANT_MICROS || within_ticket > step.ticket_micros();
+        clock.overrun_micros += stride;
+        clock.ticks += u64::from(has_stopped && stride > 0);
+        let is_long = fuel > STILL_FUEL_MAX.min(step.resident.terms.limits.fuel / 2);
+        if (is_long || has_stopped) && step.program.may_poll_the_time() {
+            let micros = if is_long { clock.overrun_micros } else { clock.ticks };
+            self.effects.clock.0 = step.clock.0 + micros;
+        }
         let micros =
             within_ticket.min(step.ticket_micros()) + (self.effects.clock.0 - step.clock.0);
         clock.readings += 1;
@@ -139,16 +147,28 @@ impl Run<'_> {
 
     /// Says so, if a step has exceeded a budget while it was still reading a clock that had stopped.
     pub(super) fn explain_polling(&self, mut dropped: Dropped) -> Dropped {
-        let AgentClock { readings, fuel_at_reading, .. } = self.meters.clock;
         if let Dropped::Failed(failure) = &mut dropped
             && failure.kind == BUDGET_EXCEEDED
-            && readings > INSTANT_MICROS
-            && !self.step.program.may_poll_the_time()
-            && fuel_at_reading >= Some(self.fuel_spent() / 2)
+            && self.has_read_stopped_clock_since(self.fuel_spent() / 2)
         {
             failure.message += STANDS_STILL;
         }
         dropped
+    }
+
+    /// Says so, if an agent has divided by zero just after reading a clock that had stopped.
+    pub(super) fn explain_division(&self, failure: &mut Failure) {
+        let just_before = self.fuel_spent().saturating_sub(FUEL_PER_MICROSECOND);
+        if failure.kind == "ZeroDivisionError" && self.has_read_stopped_clock_since(just_before) {
+            failure.message += TAKES_NO_TIME;
+        }
+    }
+
+    fn has_read_stopped_clock_since(&self, fuel: u64) -> bool {
+        let AgentClock { readings, fuel_at_reading, .. } = self.meters.clock;
+        readings > INSTANT_MICROS
+            && fuel_at_reading >= Some(fuel)
+            && !self.step.program.may_poll_the_time()
     }
 
     /// Call this when a sleep or a timeout begins. By the agent's own clock too, that must not end early.

@@ -325,13 +325,16 @@ impl Run<'_> {
     /// effects are kept. Any other failure runs no `finally`, so it discards the step. If the agent was
     /// made in this step, that undoes its birth, and so the failure is its caller's.
     fn fail(&mut self, failure: Failure) -> Result<Next, Dropped> {
-        let failure = self.with_memory_if_to_blame(failure)?;
+        let mut failure = self.with_memory_if_to_blame(failure)?;
         if !self.meters.joins.passed.is_empty() || !failure.is_exception {
             return Err(Dropped::Failed(Box::new(failure)));
         }
         let is_reported = self.machine.has_dropped_exception();
-        if !is_reported && self.holds_exception() {
-            return Err(Dropped::Held(Box::new(failure)));
+        if !is_reported {
+            self.explain_division(&mut failure);
+            if self.holds_exception() {
+                return Err(Dropped::Held(Box::new(failure)));
+            }
         }
         // A node of format 14 could not end an agent that has dropped its exception.
         let has_generators = self.step.directory.cluster_version >= VERSION_15

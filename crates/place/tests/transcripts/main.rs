@@ -60,6 +60,7 @@ mod stops;
 mod switches;
 mod talk;
 mod tickets;
+mod tickets_beside;
 mod time_order;
 mod timers;
 mod unwinding;
