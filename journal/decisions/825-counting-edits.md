@@ -31,6 +31,6 @@ Two first attempts were wrong, and the older tests showed it.
 Of the 360 random corrections in `edits.rs`, none of which changes what the agent has done, 143 go on and 217 are refused. More than half went on before. Adding a line to a loop's body after its first round now needs the flag.
 A closure's variable can no longer be renamed, and the objects of an older library are no longer converted.
 
-One changed statement can still mix two meanings, as a `SCALE` does that both a writer and a reader use. Nothing tells that from a corrected rate, which must be taken.
+One changed statement can still mix two meanings, as a `SCALE` does that both a writer and a reader use. [UF1](../bugs/UF1-one-edit-with-two-effects.md) has closed that for constants.
 
 Nine files went: the searches for renamings, renumberings, moved state, crossed statements and rival branches. The checks of defaults, first values and replaced functions stay, because one changed statement can cause each of those.

@@ -1,5 +1,6 @@
 //! An agent that is given corrected code goes on as that code says, or is refused.
 
+mod constants;
 mod doubts;
 mod edits;
 mod examples;

@@ -48,6 +48,9 @@ fn any_edit_is_taken_in_code_that_cannot_have_run() {
         ("", "a = 1; sleep(0)«¦; sleep(0); if a:;   a = 2»"),
         ("", "if collections:;   sleep(0)«¦;   b = 1»; else:;   «a = 1¦b = 2;   c = 3»"),
         ("", "if not collections:;   «print()¦a = 1»;   return; sleep(0)"),
+        ("", "for n in 0, 1:;   n and sleep(0); «a = 1¦b = 1; c = b»"),
+        ("", "n = 2; while n := n - 1:;   sleep(0)«¦; a = 1; b = a»"),
+        ("def report(it): «pass¦a = it»\ndef work(): sleep(0)", "report(work())"),
         ("", "for n in 1, 2:;   sleep(0);   «a = n¦b = n;   c = n»"),
         ("", "«a = 1; sleep(0)¦try:;   a = 1;   sleep(0); except KeyError:;   a = 2»"),
         ("", "«try:;   sleep(0); finally:;   print()¦sleep(0)»"),
@@ -129,6 +132,30 @@ fn one_statement_that_has_run_may_change_beside_imports_and_new_functions() {
             format!("total = 0; for n, row in enumerate([[2, 2]] * 2):;   {round}; return total");
         accepts("4", &program(top, &main));
     }
+}
+
+#[test]
+fn a_new_function_that_hides_another_is_an_edit() {
+    for (top, reader) in [
+        ("«¦def int(it): return it // 100»", "return int(total)"),
+        ("", "«¦def int(it): return it // 100; »return int(total)"),
+        ("def show(it): return it\n«¦def show(it): return it // 100»", "return show(total)"),
+        (
+            "class A:\n    def show(self, it): return it\nclass B(A):\n    a = 1«¦\n    def show(self, it): return it // 100»",
+            "return B().show(total)",
+        ),
+        ("ALL = [int]\n«¦@ALL.append\ndef cents(it): return it // 100»", "return ALL[-1](total)"),
+    ] {
+        let main = format!("total = «500¦50000»; sleep(0); {reader}");
+        needs_flag("may have run", "5", &program(top, &main));
+    }
+}
+
+#[test]
+fn a_function_that_is_defined_twice_keeps_its_place() {
+    let main = "def f(): return 500; «a = f(); def f(): return 50000¦def f(): return 50000; a = f()»; sleep(0); return a«¦ // 100»";
+    let outcome = crate::examples::corrected(&program("", main), false);
+    assert!(outcome.as_ref().is_err_and(|it| it.contains("may have run")), "{outcome:?}");
 }
 
 #[test]

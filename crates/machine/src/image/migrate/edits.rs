@@ -145,7 +145,11 @@ impl Comparison<'_> {
         use StatementKind::*;
         let (start, is_top_level) =
             (self.within.last().map_or(1, |it| it.body), self.within.is_empty());
+        let is_in_function = self.within.iter().any(|it| matches!(it.kind, Function(_)));
+        let is_repeated = |kind| was.iter().filter(|it| it.kind == kind).nth(1).is_some();
         let is_definition = |it: &&Statement| match it.kind {
+            // Where it stands decides which of its namesakes the other statements get.
+            Function(_) | Class(_) | Import(_) if is_in_function => !is_repeated(it.kind.clone()),
             Function(_) | Class(_) | Import(_) => true,
             Assignment => is_top_level,
             MethodCall(_) | Try | Other => false,

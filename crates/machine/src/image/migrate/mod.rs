@@ -5,7 +5,7 @@
 //! for certain is a [`Mismatch`].
 //!
 //! - `edits` lists the statements that differ, `past` says what an agent may have run, and `rule` judges the one by the other,
-//!   with the help of `stored_keys`.
+//!   with the help of `stored_keys` and `readers`.
 //! - `routines` pairs the two programs' code. `candidates` and `counterparts` pair their frozen objects, with the help of
 //!   `anatomy`, `digests` and `growth`. `names` finds the definitions that have changed, and `replacements` and `partials`
 //!   the code that something else stands in for.
@@ -30,6 +30,7 @@ mod operands;
 mod partials;
 mod past;
 mod position;
+mod readers;
 mod replacements;
 mod routines;
 mod rule;

@@ -135,6 +135,13 @@ impl Past {
         own.filter(is_last).map(|pc| code.lines[pc]).max()
     }
 
+    /// Whether a call of the routine may have come to this line or a later one, or have returned.
+    pub fn may_have_passed(&self, routine: RoutineId, code: &Code, line: u32) -> bool {
+        let ops = (0..).zip(&code.ops).zip(&code.lines);
+        ops.filter(|((_, op), at)| **at >= line || **op == Op::Return)
+            .any(|((pc, _), _)| self.may_have_run(Position { routine, pc }))
+    }
+
     pub fn may_have_run(&self, at: Position) -> bool {
         let Past::Known { ops, .. } = self else { return true };
         ops.get(&at.routine).is_some_and(|it| it[at.pc as usize])
@@ -240,8 +247,19 @@ impl<'a> Search<'a> {
         if called.is_some_and(|it| self.is_function(it, callee)) && !is_in_loop {
             before[load] = false;
         }
-        self.add(at.routine, |pc| before[pc]);
         let ops = &outline.code.ops;
+        // Nor has `report` been called in `report(work())`.
+        for (depth, operand) in outline.split(pc).0.iter().enumerate().filter(|_| !is_in_loop) {
+            let is_below =
+                |it: &usize| outline.operands[*it].as_ref().is_some_and(|it| it.len() <= depth);
+            if let Some(Object::Function(_)) = operand.fixed.and_then(|it| self.heap.peek(it))
+                && let Some(load) = (0..pc).rfind(is_below)
+                && matches!(ops[load..], [Op::LoadGlobal(_), next, ..] if !matches!(next, Op::Copy(_)))
+            {
+                before[load] = false;
+            }
+        }
+        self.add(at.routine, |pc| before[pc]);
         let Op::LoadCell(slot) = ops[load] else { return None };
         let may_read = |pc: &usize| {
             before[*pc] && (ops[*pc] == ops[load] || matches!(ops[*pc], Op::MakeFunction(_)))

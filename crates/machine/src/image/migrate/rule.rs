@@ -2,16 +2,17 @@
 //!
 //! They do if no edit is to code that it may have run. They are also taken to if the whole correction, apart from imports
 //! and new functions, is one changed statement that stores to the same names: then nothing reads them in a new way.
+//! A changed constant counts once for each line that reads it.
 
 use std::collections::BTreeSet;
 
 use super::anatomy::{inherits, is_programs, owner};
 use super::edits::{Edit, Enclosure, Lines, Statement, StatementKind as Kind};
-use super::names::is_built;
+use super::names::{is_built, own_routines};
 use super::past::Past;
 use super::replacements::Route;
 use super::stored_keys::Store;
-use super::{Migration, Mismatch, Programs, Result, stored_keys};
+use super::{Migration, Mismatch, Programs, Result, readers, stored_keys};
 use crate::bytecode::Constant;
 use crate::heap::{Heap, Id, Object, Position};
 use crate::machine::Machine;
@@ -26,6 +27,8 @@ pub struct Build {
     past: Past,
     /// Each with the global that leads to it.
     differences: Vec<(Route, Option<u32>)>,
+    /// The ops of the old functions that read those values.
+    readers: Vec<Position>,
 }
 
 pub struct Rule<'a> {
@@ -40,9 +43,9 @@ impl Rule<'_> {
         let all = &self.migration.edits.all;
         let counted = Vec::from_iter(all.iter().filter(|it| !self.is_free(it)));
         match counted[..] {
-            [] => return Ok(()),
+            [] => return self.check_readers(None),
             [only] if changed_stores(only).is_some_and(|it| it.is_empty()) => {
-                return self.check_keys(only);
+                return self.check_keys(only).and_then(|()| self.check_readers(Some(only)));
             }
             _ => {}
         }
@@ -83,6 +86,37 @@ impl Rule<'_> {
         )))
     }
 
+    fn check_readers(&self, edit: Option<&Edit>) -> Result<()> {
+        let (build, old) = (self.build(), &self.migration.programs.old);
+        let line = |at: &Position| {
+            let line = old.routine(at.routine).code.lines[at.pc as usize];
+            format!("line {line} of the old {}", old.module_of(at.routine).file)
+        };
+        let has_run = build.readers.iter().find(|it| self.past.may_have_run(**it)).map(line);
+        if let Some(first) = &has_run
+            && let Some(other) = build.readers.iter().map(line).find(|it| it != first)
+        {
+            return Err(Mismatch(format!(
+                "{first} may have run, and both it and {other} read a value that the correction changes. {ADVICE}"
+            )));
+        }
+        // An edit that no top level has run cannot be why the value has changed, so that is a second change.
+        match edit.zip(build.readers.first()) {
+            Some((edit, reader))
+                if function_around(edit)
+                    .is_some_and(|at| !self.may_have_come_to(edit, at, &build.past))
+                    && (has_run.is_some() || self.may_have_run(edit)) =>
+            {
+                Err(Mismatch(format!(
+                    "{} is not the only edit: {} may read a value that the correction changes. {ADVICE}",
+                    self.place(edit),
+                    has_run.unwrap_or_else(|| line(reader))
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn place(&self, edit: &Edit) -> String {
         let Programs { old, new } = &self.migration.programs;
         match edit.new.as_ref().zip(self.migration.programs.module(edit.module)) {
@@ -93,13 +127,33 @@ impl Rule<'_> {
         }
     }
 
-    /// An import or a new function counts as no edit, unless it gives another meaning to a name that the agent has used.
+    /// An import or a new function counts as no edit, unless it gives another meaning to a name.
     fn is_free(&self, edit: &Edit) -> bool {
         match (&edit.statement().kind, &edit.old, &edit.new) {
             (Kind::Import(_), _, None) => true,
-            (Kind::Import(name) | Kind::Function(name), None, _) => !self.has_used(edit, name),
+            (Kind::Import(name) | Kind::Function(name), None, _) => {
+                !self.has_used(edit, name) && !self.hides(edit, name)
+            }
             _ => false,
         }
+    }
+
+    /// Whether the old code has something else by this name, so that lines which have not been edited may do something else.
+    fn hides(&self, edit: &Edit, name: &str) -> bool {
+        let old = &self.migration.programs.old;
+        if let Some(Enclosure { kind: Kind::Class(_), .. }) = edit.within.last() {
+            return own_routines(old)
+                .any(|it| old.module_of(it).is_own && old.routine(it).code.name == name);
+        }
+        old.global(edit.module, name).is_some_and(|it| !it.is_unbound())
+            || self.is_builtin_in_use(edit, name)
+    }
+
+    fn is_builtin_in_use(&self, edit: &Edit, name: &str) -> bool {
+        let routines = self.migration.programs.old.routines.iter();
+        let mut constants =
+            routines.filter(|it| it.module == edit.module).flat_map(|it| &it.code.constants);
+        constants.any(|it| matches!(it, Constant::Builtin(it) if it == name))
     }
 
     /// For a name of the scope that the edit is in.
@@ -123,10 +177,7 @@ impl Rule<'_> {
         if let Some(slot) = old.module(edit.module).globals.get(name) {
             return self.past.may_have_taken(Route::Global(*slot));
         }
-        let routines = old.routines.iter().filter(|it| it.module == edit.module);
-        let mut constants = routines.flat_map(|it| &it.code.constants);
-        self.past.may_have_named(name)
-            && constants.any(|it| matches!(it, Constant::Builtin(it) if it == name))
+        self.past.may_have_named(name) && self.is_builtin_in_use(edit, name)
     }
 
     fn has_reached(&self, class: &str) -> bool {
@@ -199,6 +250,8 @@ impl Rule<'_> {
         may_have_entered(0..=u32::MAX)
             && blocks.all(|it| may_have_entered(it.body..=*it.lines.end()))
             && past.last_line(routine, code).is_none_or(|it| it >= edit.line)
+            // What is added to a block, such as a loop's body, may have been passed on the way to an earlier line.
+            && (at + 1 < edit.within.len() || past.may_have_passed(routine, code, edit.line))
     }
 
     /// A function inside it may have the same name.
@@ -272,7 +325,9 @@ impl Build {
             }
         }
         differences.sort_by_key(|it| it.1.unwrap_or(u32::MAX));
-        Build { past: Past::of_build(heaps[0]), differences }
+        let readers =
+            readers::of_changed_values(migration, heaps, differences.iter().map(|it| it.0));
+        Build { past: Past::of_build(heaps[0]), differences, readers }
     }
 }
 

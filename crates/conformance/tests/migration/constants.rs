@@ -1,0 +1,80 @@
+//! A changed constant is an edit of each line that reads it.
+
+use crate::examples::{accepts, corrected, needs_flag, program};
+
+const TWO_READERS: &str = "read a value that the correction changes";
+
+fn scaled(top: &str, scale: &str) -> String {
+    program(top, &format!("total = 500 * {scale}; sleep(0); return int(total / {scale})"))
+}
+
+#[test]
+fn a_constant_does_not_change_between_a_writer_and_its_reader() {
+    needs_flag(
+        "line 5 of the old job.py may have run, and both it and line 7 of the old job.py read a value that the \
+        correction changes",
+        "5",
+        &scaled("SCALE = «1¦100»", "SCALE"),
+    );
+    for (top, scale) in [
+        ("BASE = «1¦10»\nSCALE = BASE * BASE", "SCALE"),
+        ("def scale(): return «1¦100»\nSCALE = scale()", "SCALE"),
+        ("CONFIG = {'units': {'scale': «1¦100»}}", "CONFIG['units']['scale']"),
+        ("CONFIG = {'scale': «1¦100»}", "CONFIG.get('scale')"),
+        ("CONFIG = {«¦'scale': 100»}", "CONFIG.get('scale', 1)"),
+        ("SCALES = [«1¦100»]", "SCALES[0]"),
+        ("class Till: scale = «1¦100»", "Till.scale"),
+        ("class Till: scale = «1¦100»", "Till().scale"),
+        ("class Till: pass\nTILL = Till()\nTILL.scale = «1¦100»", "TILL.scale"),
+        ("TILL = collections.namedtuple('Till', 'scale')(«1¦100»)", "TILL.scale"),
+        ("import decimal\nSCALE = decimal.Decimal(«1¦100»)", "SCALE"),
+        ("import enum\nclass Unit(enum.Enum): CENT = «1¦100»", "Unit.CENT.value"),
+        ("import parts", "parts.SCALE"),
+        ("from math import «floor¦ceil» as to", "100 ** to(0.5)"),
+        ("all = [100, 1]\n«A = all.pop()\nB = all.pop()¦B = all.pop()\nA = all.pop()»", "A"),
+    ] {
+        let parts = if top == "import parts" { "«1¦100»" } else { "0" };
+        let source = format!("{}\n# parts.py\nSCALE = {parts}", scaled(top, scale));
+        needs_flag(TWO_READERS, "5", &source);
+    }
+    for (top, main) in [
+        (
+            "CONFIG = {'scale': «1¦100»}",
+            "it = CONFIG; a = 500 * it['scale']; sleep(0); return a // it['scale']",
+        ),
+        ("SCALE = «1¦100»", "a = 500 * SCALE; sleep(0); print(a // SCALE); return 5"),
+        (
+            "A = 1\n«B = 500 * A\nA = 100¦A = 100\nB = 500 * A»",
+            "a = B; sleep(0); return a«¦ // 100»",
+        ),
+    ] {
+        needs_flag(TWO_READERS, "5", &program(top, main));
+    }
+}
+
+#[test]
+fn a_constant_may_change_if_one_line_uses_it_or_none_has_run() {
+    for (top, round) in [
+        ("RATE = «1¦2»", "total += min(RATE, RATE)"),
+        ("RATE = «1¦2»", "print('rate', RATE); total += RATE"),
+        ("RATE = «1¦2»", "if not (it := RATE):;   raise ValueError(f'bad {RATE}'); total += it"),
+        ("RATES = {0: 1«¦, 1: 2»}", "it = RATES[n]; total += RATES[n]"),
+        ("CONFIG = {'rate': «1¦2», 'fee': 0}", "total += CONFIG['fee']; total += CONFIG['rate']"),
+        ("class Till:\n    rate = «1¦2»\n    fee = 0", "total += Till().fee; total += Till.rate"),
+        (
+            "import logging\nLOG = logging.getLogger(__name__)\nRATE = «1¦2»",
+            "LOG.info(''); total += RATE; LOG.info('')",
+        ),
+    ] {
+        let round = format!("n and sleep(0); {round}").replace("; ", ";   ");
+        accepts("3", &program(top, &format!("total = 0; for n in 0, 1:;   {round}; return total")));
+    }
+    accepts("4", &program("RATE = «1¦2»", "sleep(0); a = RATE; return a + RATE"));
+}
+
+#[test]
+#[should_panic(expected = "Ok(\"5\")")]
+fn known_issue_a_function_does_not_change_between_a_writer_and_its_reader() {
+    let outcome = corrected(&scaled("def scale(): return «1¦100»", "scale()"), false);
+    assert!(outcome.is_err(), "{outcome:?}");
+}
