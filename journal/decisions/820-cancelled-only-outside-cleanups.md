@@ -29,7 +29,7 @@ One exception stays. A held step would only fail again, so after its cleanup `Ca
 | **A last variant of `Cancellation` in the boundary** | Chosen. A boundary has no list of options, and this is the one field that travels and can grow. |
 
 An inner agent is marked when it hops, not when it is born. Until then its caller's frames show it, so one that an earlier release started needs no conversion.
-One that had left before `upgrade finalize` cannot be told from any other agent.
+For one that had left before `upgrade finalize`, see [UF2](../bugs/UF2-an-older-undo-was-cut.md).
 
 A server's method is part of a cleanup if its caller is. Carrying that through the home would have needed new kinds of wait, of call and of wakeup. Instead the machine packs a cleanup's arguments in a list,
 where others have a tuple. Every release's library accepts both, and keeps them in a frame.

@@ -41,7 +41,11 @@ impl Machine {
     }
 
     fn is_cleanup_among(&self, frames: &[Frame]) -> bool {
-        self.hosts_word.is_part_of_cleanup || frames.iter().any(|frame| self.is_cleanup(frame))
+        self.is_started_by_cleanup(frames) || frames.iter().any(|frame| self.is_cleanup(frame))
+    }
+
+    fn is_started_by_cleanup(&self, frames: &[Frame]) -> bool {
+        self.hosts_word.is_part_of_cleanup || self.may_be_unmarked_part_of_cleanup(frames)
     }
 
     /// Packs the `(name, args, keywords)` of a call on a server.
@@ -67,7 +71,7 @@ impl Machine {
     /// Like [`Machine::run`], but returns `None` between two instructions once no cleanup is running and no exception
     /// is on its way to a handler.
     pub fn finish_cleanup(&mut self) -> Option<Stop> {
-        if self.hosts_word.is_part_of_cleanup {
+        if self.is_started_by_cleanup(&self.frames) {
             return Some(self.run());
         }
         self.heap.join_thread();

@@ -24,6 +24,7 @@ mod result;
 mod rows;
 mod saved;
 mod unmarked;
+mod unmarked_agents;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;

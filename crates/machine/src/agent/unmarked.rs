@@ -18,9 +18,13 @@ pub struct CleanupLines {
 }
 
 impl Program {
+    pub(super) fn marks_every_cleanup(&self) -> bool {
+        self.global(ModuleId::PRELUDE, "_MARKS_EVERY_CLEANUP").is_some()
+    }
+
     pub(super) fn is_unmarked_cleanup(&self, routine: &Routine, pc: u32) -> bool {
         let by_module = self.unmarked_cleanups.get_or_init(|| {
-            let is_marked = self.global(ModuleId::PRELUDE, "_MARKS_EVERY_CLEANUP").is_some();
+            let is_marked = self.marks_every_cleanup();
             let modules = self.modules.iter().filter(|_| !is_marked);
             modules.map(|it| CleanupLines::of(&it.source)).collect()
         });

@@ -39,6 +39,7 @@ mod leftovers;
 mod library_waits;
 mod loads;
 mod messages;
+mod older_cleanups;
 mod outcome_copies;
 mod output;
 mod parallel;

@@ -15,7 +15,11 @@ const WORK: &str = "def work():\n    for _ in range(60_000): pass\n";
 const LITTLE_FUEL: u64 = 3_000_000;
 
 pub fn with_moving_time(prelude: &Module) -> Module {
-    let (mut bytes, name) = (prelude.bytes().to_vec(), b"_time_stands_still");
+    without_name(prelude, b"_time_stands_still")
+}
+
+pub fn without_name(prelude: &Module, name: &[u8]) -> Module {
+    let mut bytes = prelude.bytes().to_vec();
     for at in 0..bytes.len() {
         if bytes[at..].starts_with(name) {
             bytes[at + 1] = b'_';

@@ -45,6 +45,7 @@ pub struct World {
     pub builds_without_cancelled: bool,
     /// Whether programs look as if they came from a release whose `now()` moved within a step.
     pub builds_with_moving_time: bool,
+    pub builds_without_marks: bool,
     /// What is sent to it is lost.
     pub unreachable: Option<PlaceId>,
     /// What is sent from it is lost.
@@ -172,6 +173,7 @@ impl World {
             lacks_quorums: false,
             builds_without_cancelled: false,
             builds_with_moving_time: false,
+            builds_without_marks: false,
             unreachable: None,
             mute: None,
             severed: None,
@@ -264,6 +266,9 @@ impl World {
         let mut modules = built.unwrap_or_else(|error| panic!("{error}")).modules;
         if self.builds_without_cancelled {
             modules[0] = crate::unwinding::without_cancelled(&modules[0]);
+        }
+        if self.builds_without_marks {
+            modules[0] = crate::older_cleanups::without_marks(&modules[0]);
         }
         if self.builds_with_moving_time {
             modules[0] = crate::tickets::with_moving_time(&modules[0]);
