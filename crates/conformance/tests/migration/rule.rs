@@ -147,7 +147,7 @@ fn a_new_function_that_hides_another_is_an_edit() {
         ("ALL = [int]\n«¦@ALL.append\ndef cents(it): return it // 100»", "return ALL[-1](total)"),
     ] {
         let main = format!("total = «500¦50000»; sleep(0); {reader}");
-        needs_flag("may have run", "5", &program(top, &main));
+        needs_flag("Change just one statement", "5", &program(top, &main));
     }
 }
 
