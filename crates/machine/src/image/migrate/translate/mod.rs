@@ -87,7 +87,7 @@ impl<'a> Translator<'a> {
 
     pub fn check_edits(&self) -> Result<()> {
         let Translator { migration, source: agent, heaps, .. } = *self;
-        if migration.keeps_values || migration.edits.all.is_empty() {
+        if migration.keeps_values {
             return Ok(());
         }
         Rule { migration, agent, past: self.past(), heaps }.check()
