@@ -17,6 +17,7 @@ Refusing the last kind would refuse a fix to any helper that has two callers, wh
 
 Counting every reader of a constant would have refused ordinary fixes: a limit that an error's message also shows, a dict that gains the missing key, and one entry of a dict of settings.
 So a message does not count, nor does a subscript of a dict that has only grown, and literal keys and attributes are followed.
+A second reading found two more. `row['rate']` counted as a reader of `CONFIG['rate']` although the agent had never touched `CONFIG`, and a new method counted as hiding that of an unrelated class.
 
 ## Refused for no reason
 

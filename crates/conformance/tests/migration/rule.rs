@@ -152,6 +152,14 @@ fn a_new_function_that_hides_another_is_an_edit() {
 }
 
 #[test]
+fn a_new_method_does_not_hide_that_of_an_unrelated_class() {
+    let top = "class A:\n    def cost(self): return 1\nclass B:\n    a = 1«¦\n    def cost(self): return 2»";
+    let main =
+        "total = 0; for n in 0, 1:;   n and sleep(0);   total += «1¦B().cost()»; return total";
+    accepts("3", &program(top, main));
+}
+
+#[test]
 fn a_function_that_is_defined_twice_keeps_its_place() {
     let main = "def f(): return 500; «a = f(); def f(): return 50000¦def f(): return 50000; a = f()»; sleep(0); return a«¦ // 100»";
     let outcome = crate::examples::corrected(&program("", main), false);

@@ -92,7 +92,10 @@ impl Rule<'_> {
             let line = old.routine(at.routine).code.lines[at.pc as usize];
             format!("line {line} of the old {}", old.module_of(at.routine).file)
         };
-        let has_run = build.readers.iter().find(|it| self.past.may_have_run(**it)).map(line);
+        // An attribute or a key of the same name may belong to something else, so the agent must have got at such a value.
+        let has_used = build.differences.iter().any(|it| self.past.may_have_taken(it.0));
+        let has_run =
+            build.readers.iter().find(|it| has_used && self.past.may_have_run(**it)).map(line);
         if let Some(first) = &has_run
             && let Some(other) = build.readers.iter().map(line).find(|it| it != first)
         {
@@ -141,9 +144,19 @@ impl Rule<'_> {
     /// Whether the old code has something else by this name, so that lines which have not been edited may do something else.
     fn hides(&self, edit: &Edit, name: &str) -> bool {
         let old = &self.migration.programs.old;
-        if let Some(Enclosure { kind: Kind::Class(_), .. }) = edit.within.last() {
-            return own_routines(old)
-                .any(|it| old.module_of(it).is_own && old.routine(it).code.name == name);
+        if let Some(Enclosure { kind: Kind::Class(class), .. }) = edit.within.last() {
+            // A function's class does not exist yet, so any method may be one that it inherits.
+            if function_around(edit).is_some() {
+                return own_routines(old)
+                    .any(|it| old.module_of(it).is_own && old.routine(it).code.name == name);
+            }
+            let (heap, mut objects) = (self.heaps[0], old.objects.iter().enumerate());
+            return objects.any(|(index, object)| {
+                let value = Value::object(Id::frozen(index));
+                matches!(object, Object::Class(_))
+                    && inherits(heap, value, class)
+                    && heap.class_attribute(value, name).is_ok_and(|it| it.is_some())
+            });
         }
         old.global(edit.module, name).is_some_and(|it| !it.is_unbound())
             || self.is_builtin_in_use(edit, name)
