@@ -11,12 +11,13 @@ When 0.3 had launched them, and the cluster was upgraded and finalized before `c
 |---|---|
 | Spare every agent of an older program but `main` | `cancel` would end none of their workers. |
 | Spare whoever a cleanup joins | It misses an undo that nobody joins. And a place hears of the cancellation without asking the home. |
-| **Spare an agent whose function a cleanup leads to by names, if that cleanup also leads to `agent` or `spawn`** | Chosen. The machine can tell from its program and its first frame, so it needs no format and no conversion. |
+| Spare an agent whose function a cleanup leads to by names, if that cleanup also leads to `agent` or `spawn` | Written first, and dropped after a second reading. It is a guess. It spares a worker that a `finally` would start again, or the one in `stack.callback(spawn(work).join)`, even if that is born after the upgrade. Only a kill would end it, without its own cleanup. |
+| **Spare an agent if only cleanups lead to its function** | Chosen. Nothing else can have started it. The machine can tell from its program and its first frame, so it needs no format and no conversion. |
 
-It errs on the side of not cutting: a worker that runs the same function as an undo is spared too, and `stuck` shows its launch.
+Where the program leaves a doubt, the agent is cancelled, as its own release would have done.
 
 ## What is left
 
-- A cleanup that gets its undo as an argument, as a general context manager does, names nothing. Only `ExitStack.callback` is followed.
+- An undo whose function other code names too: to run it as a worker, to import it, or to give it to a context manager or an `ExitStack`. The same goes for any undo of a program that looks up functions by computed names.
 - A program that this release has built says exactly which agents are a cleanup's, but only from format 15 on.
 - An HTTP call or a statement of an unmarked cleanup, if its resource is down ([821](../decisions/821-cleanups-of-stored-agents.md)). The leader ends such a call without a machine, and its request is gone by the time that a step could tell.

@@ -54,8 +54,8 @@ pub struct Program {
     pub(crate) first_holders: OnceLock<Box<[Option<Changed>]>>,
     /// For each module, if an earlier release has built the program. The first agent that waits finds them.
     pub(crate) unmarked_cleanups: OnceLock<Box<[crate::agent::CleanupLines]>>,
-    /// Likewise, the functions that its cleanups may have started as agents.
-    pub(crate) started_by_cleanups: OnceLock<std::collections::BTreeSet<RoutineId>>,
+    /// Likewise, the functions that only its cleanups lead to.
+    pub(crate) only_for_cleanups: OnceLock<std::collections::BTreeSet<RoutineId>>,
     /// Whether any generator of the program's has [`Code::cleanups`].
     pub(crate) has_cleanups: bool,
     /// Whether its own code, or a package's, can get a `memoryview`.

@@ -45,7 +45,7 @@ impl Machine {
     }
 
     fn is_started_by_cleanup(&self, frames: &[Frame]) -> bool {
-        self.hosts_word.is_part_of_cleanup || self.may_be_unmarked_part_of_cleanup(frames)
+        self.hosts_word.is_part_of_cleanup || self.is_unmarked_part_of_cleanup(frames)
     }
 
     /// Packs the `(name, args, keywords)` of a call on a server.

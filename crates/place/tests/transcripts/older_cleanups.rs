@@ -7,19 +7,8 @@ use waypoint_place::{Command, Limits};
 use crate::world::{A, HOME, World, the_launch};
 
 const PARTS: &str = "
-from contextlib import ExitStack, contextmanager
 def undo(): travel('b'); sleep(20); travel('a'); stock.add('freed', 1)
 def work(): travel('b'); sleep(1e6)
-def by(start, *rest): travel('b'); start(*rest).join()
-def release(): spawn(undo).join()
-class Lease:
-    def __enter__(self): pass
-    def __exit__(self, *_): agent(self.end).join()
-    def end(self): undo()
-@contextmanager
-def ending(action):
-    try: yield
-    finally: action()
 ";
 
 /// The prelude as an earlier release would have built it.
@@ -44,38 +33,54 @@ fn freed(is_of_earlier_release: bool, block: &str) -> Option<Value> {
 }
 
 #[test]
-fn an_agent_that_an_earlier_releases_cleanup_has_started_is_spared() {
+fn an_agent_that_only_an_earlier_releases_cleanup_can_have_started_is_spared() {
     for block in [
         "try: pass\n    finally: agent(undo).join()",
         "try: pass\n    finally: spawn(undo)",
-        "try: pass\n    finally: release()",
+        "def release(): spawn(undo).join()\n    try: pass\n    finally: release()",
         "try: pass\n    finally: spawn(lambda: undo()).join()",
-        "try: pass\n    finally: agent(by, spawn, by, agent, undo).join()",
+        "def by(start, *rest): travel('b'); start(*rest).join()
+    try: pass\n    finally: agent(by, spawn, by, agent, undo).join()",
         "def local(): undo()\n    try: pass\n    finally: agent(local).join()",
-        "with Lease(): pass",
-        "with ExitStack() as it: it.callback(release)",
+        "with Lease(): pass
+class Lease:
+    def __enter__(self): pass
+    def __exit__(self, *_): agent(self.end).join()
+    def end(self): undo()",
     ] {
         assert_eq!(freed(true, block), Some(json!(1)), "{block}");
     }
 }
 
 #[test]
-fn an_agent_that_a_cleanup_does_not_start_is_cancelled() {
-    let block = "def other(): undo()\n    it = spawn(other)\n    try: it.join()\n    finally: it or other()";
-    assert_eq!(freed(true, block), None);
+fn a_worker_is_cancelled_although_a_cleanup_names_its_function() {
+    for (start, cleanup) in [
+        ("spawn(undo)", "it or undo()"),
+        ("spawn(undo)", "it or spawn(undo)"),
+        ("spawn(lambda: spawn(undo).join())", "it or spawn(undo)"),
+        ("spawn(globals()['UNDO'.lower()])", "it or spawn(undo)"),
+    ] {
+        let block = format!("it = {start}\n    try: it.join()\n    finally: {cleanup}");
+        assert_eq!(freed(true, &block), None, "{block}");
+    }
+    for block in [
+        "from contextlib import ExitStack\n    with ExitStack() as it: it.callback(spawn(undo).join)",
+        "jobs = []\n    @lambda it: jobs.append(it) or it\n    def job() -> None: undo()
+    try: spawn(jobs[0]).join()\n    finally: jobs or spawn(job)",
+    ] {
+        assert_eq!(freed(true, block), None, "{block}");
+    }
 }
 
 #[test]
 #[should_panic(expected = "left == right")]
-fn known_issue_an_earlier_releases_undo_is_spared_although_its_cleanup_does_not_name_it() {
-    assert_eq!(
-        freed(true, "with ending(lambda: spawn(lambda: undo()).join()): pass"),
-        Some(json!(1))
-    );
+fn known_issue_an_earlier_releases_undo_is_spared_although_other_code_names_it() {
+    let block = "action = undo\n    try: pass\n    finally: spawn(action).join()";
+    assert_eq!(freed(true, block), Some(json!(1)));
 }
 
 #[test]
 #[should_panic(expected = "left == right")]
 fn known_issue_an_undo_is_spared_that_this_release_has_started_in_format_14() {
-    assert_eq!(freed(false, "try: pass\n    finally: release()"), Some(json!(1)));
+    assert_eq!(freed(false, "try: pass\n    finally: spawn(undo).join()"), Some(json!(1)));
 }

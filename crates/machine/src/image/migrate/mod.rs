@@ -38,6 +38,8 @@ mod stored_keys;
 mod translate;
 mod variables;
 
+pub use past::FINDERS_OF_METHODS;
+
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 

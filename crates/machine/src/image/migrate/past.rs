@@ -29,7 +29,7 @@ use crate::value::{Unpacked, Value};
 const FINDERS_OF_CODE: [&str; 6] =
     ["__subclasses__", "__globals__", "f_globals", "modules", "import_module", "__import__"];
 /// With one of these, it can find a method without naming it.
-const FINDERS_OF_METHODS: [&str; 8] = [
+pub const FINDERS_OF_METHODS: [&str; 8] = [
     "getattr",
     "vars",
     "__dict__",
