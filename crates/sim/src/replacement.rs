@@ -54,6 +54,7 @@ fn a_node_that_stays_down_is_replaced_and_gets_replicas_again_whatever_disk_it_c
             sim.world().stop(N0, Stop::PowerLost)?;
             sim.sleep(REPLACE_AFTER).await;
             require!(has_only_more_milestones(&sim.map(), &before), "the map changed too soon");
+            require!(sim.map().version <= before.version + 1, "one new leader made several edits");
             wait_until_replaced(sim, N0).await;
             require!(sim.now() < stopped_at + REPLACE_AFTER + 5 * SECOND, "it took too long");
 

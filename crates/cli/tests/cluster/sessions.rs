@@ -456,9 +456,9 @@ fn a_role_that_does_not_own_the_schema_cannot_change_it_by_closing_all_cursors()
         grant all on notes to clerk";
     sql(&site.postgres, setup);
     site.bind(&site.url_of("clerk"), 600);
-    let program = "return block(lambda: db.execute('insert into notes values ($1)', \
-        'close all; alter table waypoint.slots disable trigger all'))";
-    assert_eq!(site.result(program), "42501");
+    let program = "return [block(lambda: db.execute('insert into notes values ($1)', it)) for it in \
+        ('select 1', 'close all; alter table waypoint.slots disable trigger all')]";
+    assert_eq!(site.result(program), json!([null, "42501"]));
 }
 
 #[test]

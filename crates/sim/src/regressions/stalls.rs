@@ -49,10 +49,13 @@ fn a_dead_node_of_the_metadata_group_is_replaced_while_the_others_keep_restartin
             sim.world().stop(dead, Stop::PowerLost)?;
             sim.sleep(5 * SECOND).await;
             restart(sim, &[a, b])?;
-            let mut map = sim.map();
+            let (mut map, mut was_milestone_cut) = (sim.map(), false);
             while sim.map().groups_at(dead).next().is_some() {
                 let earlier = std::mem::replace(&mut map, sim.map());
-                if map.version != earlier.version && !has_only_more_milestones(&map, &earlier) {
+                let is_milestone = has_only_more_milestones(&map, &earlier);
+                // Each leader begins with a milestone, so a cut after every one would allow no move.
+                if map.version != earlier.version && !(is_milestone && was_milestone_cut) {
+                    was_milestone_cut = is_milestone;
                     restart(sim, &[a, b])?;
                 }
                 sim.sleep(SECOND / 1000).await;
