@@ -157,6 +157,25 @@ def stopped_cluster_moves(nodes, leaves_watermarks=False):
         return "the launch ends as it should"
 
 
+def stopped_cluster_moves_back():
+    """Its first machines have not rebooted, and still have the bookmarks from before it left."""
+    with Machines(3, 1) as site:
+        site.stop(*site.nodes)
+        left = {path: path.read_bytes() for node in site.nodes for path in site.bookmarks_of(node)}
+        site.move_in_place(*site.nodes)
+        site.reboot(*site.nodes)
+        site.load("inventory", [("depot-0", "away", 1)], timeout_s=60)
+        site.heal()
+        site.stop(*site.nodes)
+        for path, bookmark in left.items():
+            path.write_bytes(bookmark)
+            os.utime(path, (0, 0))
+        site.move_in_place(*site.nodes)
+        site.heal()
+        require(left and site.dump("inventory") == {("depot-0", "away"): 1}, "it does not serve its row")
+        return "bookmarks from before the move do not halt it"
+
+
 def chown_shows(path):
     os.chown(path, os.getuid(), -1)
     return path.stat().st_ctime > path.stat().st_mtime + 1
@@ -273,6 +292,7 @@ CASES = {
     "put-back-behind-the-bookmark": put_back_behind_the_bookmark,
     "cold-copies-beside-a-later-disk": cold_copies_beside_a_later_disk,
     "cold-copies-behind-their-bookmarks": cold_copies_behind_their_bookmarks,
+    "stopped-cluster-moves-back": stopped_cluster_moves_back,
     "stopped-cluster-moves": lambda: stopped_cluster_moves(3),
     "only-node-moves": lambda: stopped_cluster_moves(1),
     "move-and-chown": lambda: stopped_cluster_moves(3, leaves_watermarks=True),

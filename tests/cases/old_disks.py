@@ -56,10 +56,13 @@ class Site(Stage):
             shutil.copytree((self.folder / name).rename(self.folder / "moved"), self.folder / name)
             shutil.rmtree(self.folder / "moved")
 
+    def bookmarks_of(self, node):
+        cluster = json.loads((self._config / "cluster.json").read_text())["id"]
+        return Path("/dev/shm").glob(f"waypoint-*/{cluster}.{node}*")
+
     def forget_bookmark(self, node):
         """As a reboot does."""
-        cluster = json.loads((self._config / "cluster.json").read_text())["id"]
-        for bookmark in Path("/dev/shm").glob(f"waypoint-*/{cluster}.{node}*"):
+        for bookmark in self.bookmarks_of(node):
             bookmark.unlink()
 
     def go_on_from_the_copies(self):

@@ -21,7 +21,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use twox_hash::XxHash3_64;
-use waypoint_node::Bookmark;
+use waypoint_node::{BlobKey, Bookmark, ClusterMap, Stored};
 
 use crate::watermark::RunId;
 
@@ -30,6 +30,7 @@ const AGE_MAX: Duration = Duration::from_secs(120);
 const PRIVATE: u32 = 0o700;
 /// Where the path of the data directory begins, well beyond the longest bookmark.
 const PATH_OFFSET: usize = 128;
+const ANY_RUN: RunId = RunId(0);
 
 pub struct BookmarkFile {
     /// `None` if the bookmark cannot be kept.
@@ -46,6 +47,17 @@ pub struct Found {
     pub trusted: Option<Bookmark>,
     /// Even one that cannot vouch for a disk can show that it is old.
     pub any: Option<Bookmark>,
+    /// That of the node's map when it kept the bookmark. Release 0.3 kept none.
+    map_version: Option<u64>,
+}
+
+impl Found {
+    /// The bookmark, unless the disk has a later map. The node has then run elsewhere since, and has come back.
+    pub fn unless_before(&self, stored: &Stored) -> Option<Bookmark> {
+        let map = stored.blobs.get(&BlobKey::Map).and_then(|it| ClusterMap::decode(it));
+        let kept = self.map_version.filter(|it| *it > 0);
+        self.any.filter(|_| kept.zip(map).is_none_or(|(kept, map)| kept >= map.version))
+    }
 }
 
 impl BookmarkFile {
@@ -63,7 +75,8 @@ impl BookmarkFile {
             let file = File::options().write(true).create(true).truncate(false).open(&path)?;
             let (bytes, is_recent) = (fs::read(&path)?, !has_expired(&file.metadata()?));
             let trusted = last_run.filter(|_| is_recent).and_then(|run| decode(&bytes, run));
-            found = Found { trusted, any: postcard::from_bytes(&bytes).ok() };
+            let (any, map_version) = (postcard::from_bytes(&bytes).ok(), map_version_in(&bytes));
+            found = Found { trusted, any, map_version };
             tidy(&directory, &path);
             Ok((path, file, std::path::absolute(data)?))
         };
@@ -82,10 +95,12 @@ impl BookmarkFile {
     }
 
     /// After a failure the file may be behind. The error says that it could not be removed either.
-    pub fn keep(&mut self, bookmark: Bookmark) -> io::Result<()> {
+    pub fn keep(&mut self, bookmark: Bookmark, map_version: u64) -> io::Result<()> {
         let Some((path, file)) = &self.file else { return Ok(()) };
         let mut bytes = postcard::to_stdvec(&bookmark).expect("writing to a vector cannot fail");
         bytes.extend(checksum(&bytes, self.run));
+        bytes.extend(map_version.to_le_bytes());
+        bytes.extend(checksum(&bytes, ANY_RUN));
         if let Some(data) = self.unwritten_data_path.take() {
             bytes.resize(PATH_OFFSET, 0);
             bytes.extend(data.as_os_str().as_bytes().iter().chain(&[0]));
@@ -142,6 +157,14 @@ fn decode(bytes: &[u8], run: RunId) -> Option<Bookmark> {
     rest.starts_with(&checksum(&bytes[..bytes.len() - rest.len()], run)).then_some(bookmark)
 }
 
+/// It follows the bookmark and its checksum, and has a checksum of its own that ties it to them.
+fn map_version_in(bytes: &[u8]) -> Option<u64> {
+    let (_, rest) = postcard::take_from_bytes::<Bookmark>(bytes).ok()?;
+    let (version, rest) = rest.get(size_of::<u64>()..)?.split_first_chunk()?;
+    let is_whole = rest.starts_with(&checksum(&bytes[..bytes.len() - rest.len()], ANY_RUN));
+    is_whole.then(|| u64::from_le_bytes(*version))
+}
+
 fn warn(path: &Path, error: &io::Error) {
     tracing::warn!(
         event = "bookmark_unwritten",
@@ -163,7 +186,7 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let mut file =
             BookmarkFile::open(root.path(), ("a", &root.path().join("data")), None, RunId(1));
-        file.keep(postcard::from_bytes(&[7; 32]).unwrap()).unwrap();
+        file.keep(postcard::from_bytes(&[7; 32]).unwrap(), 5).unwrap();
         assert!(is_found(root.path(), "a", Some(1)));
         (root, file.file.unwrap().0)
     }
@@ -203,6 +226,15 @@ mod tests {
         fs::remove_dir(root.path().join("data")).unwrap();
         find(root.path(), "b", None);
         assert!(!path.exists());
+    }
+
+    #[test]
+    fn the_maps_version_is_forgotten_if_an_earlier_release_writes_over_its_bookmark() {
+        let (root, path) = machine();
+        assert_eq!(find(root.path(), "a", None).map_version, Some(5));
+        File::options().write(true).open(path).unwrap().write_all_at(&[8], 0).unwrap();
+        let found = find(root.path(), "a", None);
+        assert!(found.any.is_some() && found.map_version.is_none());
     }
 
     #[test]

@@ -378,7 +378,9 @@ impl Driver {
                      up, stop {from}, and move its data aside"
                 ),
                 Output::SetAside { place, state } => self.set_aside(place, state),
-                Output::Bookmark(bookmark) => halt_if_stale(self.bookmark.keep(bookmark)),
+                Output::Bookmark(bookmark) => {
+                    halt_if_stale(self.bookmark.keep(bookmark, self.node.map().version))
+                }
                 Output::Restored => {
                     halt_if_stale(self.bookmark.discard());
                     tracing::error!(

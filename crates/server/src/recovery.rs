@@ -94,7 +94,8 @@ fn start_from_log(
     stored.bookmark = bookmark.trusted;
     stored.judge_by_bookmark(bookmark.any);
     // No peer would correct a node that has a place's only copy.
-    stored.judge_copy(watermark.is_sealed() && data.copies().are_elsewhere(), bookmark.any);
+    let is_sealed = watermark.is_sealed() && data.copies().are_elsewhere();
+    stored.judge_copy(is_sealed, bookmark.unless_before(&stored));
     watermark.begin(stored.watermark.clone(), Watermark::of(&stored));
     match Node::new(settings.clone(), id, Arc::clone(map), stored, seed, clock.now()) {
         Err(StartError::OnlyCopyLost) => Err(ServeError::OnlyCopyLost {
