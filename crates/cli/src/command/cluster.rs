@@ -225,7 +225,11 @@ fn up(cluster: &waypoint_config::Cluster, is_new: bool) -> Result<(), Error> {
     let local = local_nodes(cluster.map())?;
     let mut nodes = Detached::find(cluster.dir())?;
     let places = match start(&mut nodes, cluster.dir(), &local, is_new) {
-        Ok(places) => places,
+        Ok(Started::Serving { places }) => places,
+        Ok(Started::Unfounded(error)) => {
+            note("the nodes have been left running, for `waypoint cluster found`");
+            return Err(error);
+        }
         Err(error) => {
             nodes.undo();
             return Err(error);
@@ -236,13 +240,20 @@ fn up(cluster: &waypoint_config::Cluster, is_new: bool) -> Result<(), Error> {
     Ok(())
 }
 
-/// Returns how many places serve.
+enum Started {
+    Serving {
+        places: usize,
+    },
+    /// The nodes run, and wait for `cluster found`.
+    Unfounded(Error),
+}
+
 fn start(
     nodes: &mut Detached,
     directory: &Path,
     local: &[String],
     is_new: bool,
-) -> Result<usize, Error> {
+) -> Result<Started, Error> {
     let binary = connection::this_binary()?;
     nodes.start(&binary, local)?;
     connection::block_on(async {
@@ -258,20 +269,23 @@ async fn wait_until_ready(
     directory: &Path,
     local: &[String],
     is_new: bool,
-) -> Result<usize, Error> {
+) -> Result<Started, Error> {
     let client = connection::connect(directory).await?;
     let client = if is_new { client.of_a_new_cluster() } else { client };
-    client.wait_for_service().await.map_err(|error| match error {
-        waypoint_client::Error::Refused(problem) if problem.code == Code::WrongCluster => {
+    match client.wait_for_service().await {
+        Err(waypoint_client::Error::Refused(problem)) if problem.code == Code::WrongCluster => {
             let remedy = "stop that one, or make this one in a new directory with a --base-port";
-            Error::Input(format!("{}: {remedy}", problem.message))
+            return Err(Error::Input(format!("{}: {remedy}", problem.message)));
         }
-        other => other.into(),
-    })?;
+        Err(error) if error.code() == Some(Code::Conflict) => {
+            return Ok(Started::Unfounded(error.into()));
+        }
+        served => drop(served?),
+    }
     while !are_ready(&client.status().await?.nodes, local) {
         tokio::time::sleep(READY_POLL).await;
     }
-    Ok(client.map().await.directory().inhabitable().count())
+    Ok(Started::Serving { places: client.map().await.directory().inhabitable().count() })
 }
 
 /// Recovery is worth waiting for, as the cluster cannot spare a node until it ends. But it cannot

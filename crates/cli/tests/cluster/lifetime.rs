@@ -36,6 +36,16 @@ impl Drop for Up {
 }
 
 #[test]
+fn up_after_a_reboot_leaves_a_new_clusters_nodes_running_for_the_command_that_it_names() {
+    let cluster = Cluster::stopped(3, 1);
+    let up = Up(cluster.directory());
+    waypoint_config::Cluster::open(&up.0).unwrap().discard_ticket_stub();
+    cluster.run(&["cluster", "up", text(&up.0)], "").fails(1, "waypoint cluster found");
+    assert!(processes_naming(&up.0) >= 3, "it has stopped the nodes");
+    cluster.run(&["cluster", "found"], "").succeeds();
+}
+
+#[test]
 fn up_starts_only_what_is_missing_and_down_stops_only_nodes() {
     let cluster = Cluster::stopped(3, 3);
     let up = Up(cluster.directory());
