@@ -139,7 +139,11 @@ async fn accept_loss(client: &Client, named: AtRisk, force: bool) -> Result<(), 
             lose.places.join(", ")
         )
     });
-    let map = lose.map.then(|| "the latest changes to the cluster map may be lost".to_owned());
+    let map = lose.map.then(|| {
+        "the latest changes to the cluster map may be lost, with any place that they added \
+         (a node that is down may have them, so start it first)"
+            .to_owned()
+    });
     let risk = places.into_iter().chain(map).collect::<Vec<_>>().join("; ");
     if !force {
         return Err(Error::Work(format!("{risk}: add --force to accept that")));
