@@ -674,3 +674,11 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [LA5](LA5-five-silent-differences.md) | five corners differed silently from CPython |
 | [PR21](PR21-what-an-administrator-has-set-up.md) | The driver overrode or ignored what a database's administrator had set up. |
 | [UE1](UE1-a-waiting-call-came-into-doubt.md) | A call that waited for its service came into doubt |
+| [UF1](UF1-one-edit-with-two-effects.md) | One edit with two effects got past `retry --code` |
+| [UF2](UF2-an-older-undo-was-cut.md) | `cancel` cut an undo that release 0.3 had started |
+| [UG1](UG1-sound-nodes-waited-for-each-other.md) | Sound nodes waited for each other's word for ever |
+| [UG2](UG2-an-earlier-bookmark-halted-a-move.md) | A bookmark from before a move halted the move back |
+| [UG3](UG3-up-stopped-the-nodes-that-found-needs.md) | `cluster up` stopped the nodes that `cluster found` needs |
+| [UH1](UH1-a-second-look-at-the-drivers-and-csv.md) | Some foreign writes still committed, and three kinds of value changed silently. |
+| [UJ1](UJ1-stored-agents-lost-rows-to-the-still-clock.md) | Stored agents lost rows to the clock that stands still |
+| [UJ2](UJ2-timeouts-held-up-sleepers.md) | A row of timeouts held up a place's sleepers and cancellations |

@@ -375,3 +375,5 @@
 | [811](811-a-clock-that-stands-still.md) | A clock that stands still, and one that counts fuel |
 | [812](812-clients-go-first.md) | Clients go first |
 | [871](871-what-ci-waits-for.md) | What CI waits for |
+| [900](900-luggage.md) | Luggage: an image names the bytes that it only carries |
+| [901](901-one-budget.md) | One budget for a node's memory and disk |
