@@ -1,6 +1,6 @@
 # UG1. Sound nodes waited for each other's word for ever
 
-**How it showed.** In two scripts of the simulator, both within the fault model.
+**How it showed.** By reading the code. Two scripts of the simulator describe it, both within the fault model. Neither had been run when this was written, so the outcomes below are inferred.
 
 - Two of five nodes were cut off while the other three, which were the metadata group, were replaced. They never rejoined.
 - One of three nodes was cut off while another was replaced, and the third then came back with an old disk. No place served again.
