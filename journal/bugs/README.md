@@ -676,7 +676,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [UE1](UE1-a-waiting-call-came-into-doubt.md) | A call that waited for its service came into doubt |
 | [UF1](UF1-one-edit-with-two-effects.md) | One edit with two effects got past `retry --code` |
 | [UF2](UF2-an-older-undo-was-cut.md) | `cancel` cut an undo that release 0.3 had started |
-| [UG1](UG1-sound-nodes-waited-for-each-other.md) | Sound nodes waited for each other's word for ever |
+| [UG1](UG1-sound-nodes-waited-for-each-other.md) | Sound nodes may wait for each other's word for ever (not shown) |
 | [UG2](UG2-an-earlier-bookmark-halted-a-move.md) | A bookmark from before a move halted the move back |
 | [UG3](UG3-up-stopped-the-nodes-that-found-needs.md) | `cluster up` stopped the nodes that `cluster found` needs |
 | [UH1](UH1-a-second-look-at-the-drivers-and-csv.md) | Some foreign writes still committed, and three kinds of value changed silently. |

@@ -1,4 +1,7 @@
-# UG1. Sound nodes waited for each other's word for ever
+# UG1. Sound nodes may wait for each other's word for ever
+
+**This is a suspicion, and the fix below is undone.** Neither script could set its scene, with either rule: the removal of a node did not end while its peers were cut off. A forced removal was not tried.
+The fix gives up some safety, so it waits for a script that shows the stall. The fix and the scripts are in commit 71e26766.
 
 **How it showed.** By reading the code. Two scripts of the simulator describe it, both within the fault model. Neither had been run when this was written, so the outcomes below are inferred.
 
@@ -15,5 +18,3 @@ the group may then have moved on with a node that has left, and with this one's 
 Waiting until the other node is marked as down does not work, because in the second script the group has no quorum without the two. Never waiting would believe any left-out machine that calls before the first election.
 
 **Cost.** A left-out machine is believed if its history has replaced nodes of the metadata group, and it calls before the machines that were put back have elected a leader. No system could tell that from the scripts above. A map that has parted is refused as before.
-
-**Test.** `crates/sim/src/regressions/absences.rs`.

@@ -9,8 +9,8 @@
 //!   too far ahead for its milestones to show a parting, only the metadata group's replicas are witnesses.
 //! - **It comes from another node.** This node may have been away while the cluster grew, or the whole cluster may have
 //!   just been put back. So it has the metadata group outdate its map. That does nothing if the group has moved on. If it has
-//!   not, the edit is a milestone, from which every node can tell for good that the two have parted. It is believed without
-//!   that only if, by the offered map, the group has left the replicas that could have told this node.
+//!   not, the edit is a milestone, from which every node can tell for good that the two have parted. Only if the
+//!   offered map has no witness left in service is it believed without that.
 //!
 //! No silence of the group, however long, makes a map true.
 //!
@@ -113,24 +113,16 @@ impl Node {
     /// For a map that has not parted from this node's own.
     fn awaits_a_witness(&self, from: NodeId, offered: &ClusterMap) -> bool {
         let own = &self.topology.map;
-        let is_witness = match offered.reaches_back_to(own) {
-            true => own.node(from).is_some(),
-            false => own.metadata_replicas.contains(&from),
+        let witnesses = match offered.reaches_back_to(own) {
+            true => Vec::from_iter(own.node_ids()),
+            false => own.metadata_replicas.to_vec(),
         };
-        !is_witness && !offered.has_refounded(own) && self.may_hear_from_own_group(offered)
-    }
-
-    /// Supposes that the offered map is true. Would a replica of the metadata group that this node knows then tell it so?
-    fn may_hear_from_own_group(&self, offered: &ClusterMap) -> bool {
-        let is_in_service =
-            |node: &NodeId| offered.membership(*node).stays() && !offered.down.contains(node);
-        let others = self.topology.map.metadata_replicas.iter().filter(|it| **it != self.me);
-        let silent = Vec::from_iter(others.clone().filter(|it| !self.peers.is_alive(**it)));
-        // The group may have moved on with only this node, whose disk has gone back, and one that has left.
-        let may_be_last_to_know = !self.freshness.is_confirmed_since_start()
-            && !silent.is_empty()
-            && !silent.into_iter().any(is_in_service);
-        others.clone().any(is_in_service) && !may_be_last_to_know
+        let is_in_service = |node: &NodeId| {
+            *node != self.me && offered.membership(*node).stays() && !offered.down.contains(node)
+        };
+        !witnesses.contains(&from)
+            && !offered.has_refounded(own)
+            && witnesses.iter().any(is_in_service)
     }
 
     /// Call this when the metadata group has answered an edit of the node's own, and its map has been adopted.
