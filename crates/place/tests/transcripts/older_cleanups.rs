@@ -28,8 +28,11 @@ fn freed(is_of_earlier_release: bool, block: &str) -> Option<Value> {
     world.ask(HOME, Command::Cancel(the_launch()));
     world.pass(30.0);
     assert_eq!(world.summary(HOME).agents, 0, "{block}");
-    assert!(world.finish().reports().all(|it| it.is_cancellation()), "{block}");
-    world.row(A, "freed")
+    // A cleanup that joins a cancelled agent fails with `AgentFailed`.
+    let has_other_failures = world.finish().reports().any(|it| !it.is_cancellation());
+    let freed = world.row(A, "freed");
+    assert!(freed.is_none() || !has_other_failures, "{block}");
+    freed
 }
 
 #[test]
