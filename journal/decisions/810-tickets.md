@@ -72,4 +72,18 @@ On 32 quiet cores, three runs each, alternately, in hops/s. The newer build also
 | plain visits, 4 KiB | 106,534 · 100,964 · 113,228 | 108,700 · 101,573 · 108,853 |
 | money visits, 4 KiB, half of all hops to one depot | 23,419 · 23,097 · 21,637 | 19,824 · 19,259 · 20,942 |
 
+Those builds had the profile `quick`. Release builds of 0.3, which had the marks, and of 79d1f064 then ran alternately on 32 cores, with no violation. In the first run of 79d1f064, 1.3 cores on average were waiting for the host.
+
+| night | b09fd284 | 79d1f064 | ratio of the medians |
+|---|---|---|--:|
+| the mix, money visits, 20 million rows, 6,000 clerks | 6,753 · 7,716 · 7,757 | 18,716 · 32,882 · 26,565 | 3.44 |
+| its p99 of reads at the busiest depot, ms | 15 · 12 · 11 | 168 · 22 · 35 | 2.9 |
+| its p99 of writes there, ms | 63 · 52 · 49 | 189 · 130 · 118 | 2.5 |
+| plain visits, 4 KiB | 109,126 · 118,170 · 122,117 | 111,826 · 121,141 · 96,811 | 0.95 |
+| money visits, 4 KiB | 16,609 · 16,882 · 17,321 | 45,267 · 44,267 · 41,982 | 2.62 |
+| PostgreSQL, 4 KiB | 5,671 · 5,630 · 5,464 | 5,440 · 5,822 · 5,700 | 1.01 |
+| the first night for 20 s, with a node killed every 7 s | not run | 11,374 · 28,607 · 7,254 | |
+
+Clerks wait longer than beside the marks, at over three times the rate of hops. The nights with kills lasted 42, 23 and 68 s. Why two were so slow was not looked for, so it is not known whether tickets play a part.
+
 The simulator compares the times in every record that a leader writes. That check raised two false alarms of its own: a restored cluster's agents bring readings along, and a clock can jump between a step and its record.
