@@ -25,5 +25,5 @@ and a step that writes waits until real time has caught up. [Decision 700](700-a
 
 ## What it cost
 
-The night with `--visit money` fell from a median of 42,477 to 17,031 hops/s, and its syncs for each hop rose from 0.05 to 0.28. The plain night lost under 2%. [The runs](../../docs/performance.md#todays-rates) compare all the
+The night with `--visit money` fell from a median of 42,477 to 17,031 hops/s, and its syncs for each hop rose from 0.05 to 0.28. The plain night lost under 2%. The runs (money: 38,958 · 42,477 · 43,841 against 17,031 · 17,511 · 17,018; plain: 104,092 · 101,452 · 101,525 against 100,295 · 99,902 · 98,643) compare all the
 fixes together, so blaming this one is an inference: each such visit calls `now()`, scans and writes, and the busiest depot gets 15% of them.
