@@ -100,10 +100,9 @@ def all_stages() -> Iterator[Stage]:
     yield on_debug_build("waves", waves)
     yield promises()
 
-    for share in ("sim", "rest"):
-        yield Stage(
-            f"test-{share}", cargo_test(share), needs=("build-debug",), priority=Priority.IDLE
-        )
+    # The programs of `rest` run one after another, and would end last at idle priority.
+    for share, priority in (("sim", Priority.IDLE), ("rest", Priority.LOW)):
+        yield Stage(f"test-{share}", cargo_test(share), needs=("build-debug",), priority=priority)
     slots = f"{cargo_test('rest')} -- --ignored slots::"
     yield Stage("slots", slots, needs=("build-debug",), priority=Priority.IDLE)
     seeds = '"$BUILT/quick/waypoint-sim" suite'

@@ -1,7 +1,9 @@
 """Who is signed in, and what the browser holds for that."""
 
+import contextlib
 import os
 import signal
+import socket
 import subprocess
 import threading
 import unittest
@@ -86,9 +88,13 @@ class StoppedPortTest(unittest.TestCase):
     def test_whoever_takes_the_port_gets_nothing_that_works(self):
         cluster, browser = self.enterContext(Cluster(3, 2)), self.enterContext(Browser())
         token = (cluster.directory / "credentials/operator.token").read_text().strip()
-        page, heard = cluster.link().split("#")[0], set()
+        page, heard, connections = cluster.link().split("#")[0], set(), []
 
         class Listener(BaseHTTPRequestHandler):
+            def setup(self):
+                connections.append(self.request)
+                super().setup()
+
             def do_GET(self):
                 heard.update(self.headers.get("Authorization", "").split()[1:])
                 self.send_response_only(200)
@@ -110,6 +116,10 @@ class StoppedPortTest(unittest.TestCase):
             browser.wait_for("body", "taken")
             stored = browser.evaluate("JSON.stringify([{...sessionStorage}, {...localStorage}, name])")
             listener.shutdown()
+        # The browser opens spare connections, on which the listener would answer in the node's place.
+        for connection in connections:
+            with contextlib.suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
         (secret,) = heard
         assert token not in stored and stored.count("pass-") == stored.count(secret) == 1
         cluster.revive()
