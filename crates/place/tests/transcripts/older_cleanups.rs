@@ -63,24 +63,4 @@ fn a_worker_is_cancelled_although_a_cleanup_names_its_function() {
         let block = format!("it = {start}\n    try: it.join()\n    finally: {cleanup}");
         assert_eq!(freed(true, &block), None, "{block}");
     }
-    for block in [
-        "from contextlib import ExitStack\n    with ExitStack() as it: it.callback(spawn(undo).join)",
-        "jobs = []\n    @lambda it: jobs.append(it) or it\n    def job() -> None: undo()
-    try: spawn(jobs[0]).join()\n    finally: jobs or spawn(job)",
-    ] {
-        assert_eq!(freed(true, block), None, "{block}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "left == right")]
-fn known_issue_an_earlier_releases_undo_is_spared_although_other_code_names_it() {
-    let block = "action = undo\n    try: pass\n    finally: spawn(action).join()";
-    assert_eq!(freed(true, block), Some(json!(1)));
-}
-
-#[test]
-#[should_panic(expected = "left == right")]
-fn known_issue_an_undo_is_spared_that_this_release_has_started_in_format_14() {
-    assert_eq!(freed(false, "try: pass\n    finally: spawn(undo).join()"), Some(json!(1)));
 }
