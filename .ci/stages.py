@@ -16,6 +16,9 @@ LOGS = WORK / "logs"
 
 # A build writes gigabytes, which would delay the syncs of real nodes.
 BUILDS = ("build-debug", "build-quick")
+ALL_BUILDS = (*BUILDS, "build-trial", "build-release")
+# These put gigabytes through one place, a sync at a time, so they need the disk to themselves.
+AT_ONE_PLACE = "wakeups:corrections wakeups:pairs wakeups:remote_reads"
 # Each run's seed, its flags, and the cores that it keeps busy.
 HARNESS_RUNS = {
     1: ("--nodes 6", 4),
@@ -52,6 +55,10 @@ NEEDS_HISTORY = f"""
 git cat-file -e {LAST_RELEASE} ||
     {{ echo 'WARNING: this checkout lacks the commit {LAST_RELEASE}, so this is SKIPPED.'; exit; }}
 """
+NEEDS_S3_SERVER = """
+command -v weed ||
+    { echo 'WARNING: this needs SeaweedFS, or conda to install it, so it is SKIPPED.'; exit; }
+"""
 BUILD_RELEASE = f"""
 [ ! -e "$WORK/{LAST_RELEASE}" ] || exit 0
 mkdir -p "$WORK/release"
@@ -68,6 +75,9 @@ def all_stages() -> Iterator[Stage]:
     yield Stage("format", "cargo fmt --all --check", needs=("tools",))
     yield Stage("lint-python", '"$WORK/venv/bin/python" -B .ci/lint_python.py', needs=("venv",))
     yield Stage("patches", "crates/sim/planted/run --check")
+    yield Stage("promtool", '.ci/tools "$WORK/monitoring" promtool')
+    rules = 'PATH="$PATH:$WORK/monitoring/bin" python3 -B -m unittest discover -s tests/monitoring'
+    yield Stage("monitoring", rules, needs=("promtool",), priority=Priority.LOW)
     yield Stage("promise-list", "tests/promises/run --list")
     # With a directory of its own, it need not wait for the debug build.
     yield clippy('--workspace --target-dir "$WORK/clippy"')
@@ -75,13 +85,15 @@ def all_stages() -> Iterator[Stage]:
     quick = "cargo build --locked --profile quick -p waypoint -p waypoint-sim"
     yield Stage("build-quick", quick, priority=Priority.LOW)
 
-    cases = as_root('WAYPOINT="$BUILT/quick/waypoint" tests/cases/run --logs "$LOGS/cases"')
-    yield Stage("cases", cases, needs=("tools", "build-quick"), after=BUILDS, cores=CORES / 2)
+    yield cases("cases", "--without wakeups", after=BUILDS, cores=CORES / 2)
+    # Each writes up to 200 MB/s, so only a few fit one disk, and none beside the other large cases.
+    wakeups = f"wakeups --without {AT_ONE_PLACE}"
+    yield cases("wakeups", wakeups, after=(*BUILDS, "cases"), cores=min(8, CORES / 2))
     test_nodes = f"RUST_TEST_THREADS={max(2, CORES // 3)} {cargo_test('nodes')}"
     yield on_debug_build("test-nodes", test_nodes, cores=max(2, CORES / 4))
     trial = 'cargo build --locked -p waypoint --features trial-version --target-dir "$WORK/trial"'
     yield Stage("wheel", WHEEL, needs=("venv",), priority=Priority.LOW)
-    yield Stage("build-trial", trial, after=("wheel",), priority=Priority.IDLE)
+    yield Stage("build-trial", trial, after=("wheel",), priority=Priority.LOW)
     upgrade = f"{cargo_test('nodes')} -- --ignored rolling::"
     to_trial = f'WAYPOINT_TRIAL="$WORK/trial/debug/waypoint" {upgrade}to_'
     yield on_debug_build("upgrade", to_trial, "build-trial")
@@ -96,13 +108,18 @@ def all_stages() -> Iterator[Stage]:
         yield on_debug_build(f"harness-{seed}", f"{run} --seed {seed} {flags}", cores=cores)
     disks = as_root(f"{cargo_test('nodes')} -- --ignored warnings::")
     yield on_debug_build("disks", disks, "tools")
+    yield Stage("s3-server", '.ci/tools "$WORK/tools" weed')
+    buckets = f"{NEEDS_S3_SERVER}RUST_TEST_THREADS=2 {cargo_test('nodes')} -- --ignored buckets::"
+    yield on_debug_build("buckets", buckets, "s3-server", cores=4)
     waves = f"{cargo_test('nodes')} -- --ignored full_size_waves_do_not_grow"
     yield on_debug_build("waves", waves)
+    yield cases("one-place", AT_ONE_PLACE, after=ALL_BUILDS, cores=CORES)
     yield promises()
 
-    # The programs of `rest` run one after another, and would end last at idle priority.
-    for share, priority in (("sim", Priority.IDLE), ("rest", Priority.LOW)):
-        yield Stage(f"test-{share}", cargo_test(share), needs=("build-debug",), priority=priority)
+    # The programs of a share run one after another, and would end last at idle priority.
+    for share in ("sim", "rest"):
+        script = cargo_test(share)
+        yield Stage(f"test-{share}", script, needs=("build-debug",), priority=Priority.LOW)
     slots = f"{cargo_test('rest')} -- --ignored slots::"
     yield Stage("slots", slots, needs=("build-debug",), priority=Priority.IDLE)
     seeds = '"$BUILT/quick/waypoint-sim" suite'
@@ -115,6 +132,12 @@ def as_root(script: str) -> str:
     return script if os.geteuid() == 0 else "echo 'WARNING: this needs root, so it is SKIPPED.'"
 
 
+def cases(name: str, selection: str, after: tuple[str, ...], cores: float) -> Stage:
+    run = f'tests/cases/run {selection} --cores {cores} --logs "$LOGS/{name}"'
+    script = as_root(f'WAYPOINT="$BUILT/quick/waypoint" {run}')
+    return Stage(name, script, needs=("tools", "build-quick"), after=after, cores=cores)
+
+
 def promises() -> Stage:
     """No other real nodes run beside it: steps have a low priority, and a starved one looks like a stall."""
     cores_each = max(4, CORES // len(PROMISE_PROFILES))
@@ -122,8 +145,7 @@ def promises() -> Stage:
         'WAYPOINT="$BUILT/quick/waypoint" tests/promises/run --out "$LOGS/promises" --seed 1 '
         f"--minutes 0 --seconds 30 --cores-each {cores_each} --profiles {','.join(PROMISE_PROFILES)}"
     )
-    builds = (*BUILDS, "build-trial", "build-release")
-    return Stage("promises", script, needs=("tools", "build-quick"), after=builds, cores=CORES)
+    return Stage("promises", script, needs=("tools", "build-quick"), after=ALL_BUILDS, cores=CORES)
 
 
 def on_debug_build(name: str, script: str, *needs: str, cores: float = 2) -> Stage:

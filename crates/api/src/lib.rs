@@ -3,6 +3,7 @@
 
 mod backup;
 mod cursors;
+mod finding;
 mod founding;
 mod inspect;
 mod json;
@@ -19,6 +20,7 @@ mod problem;
 mod resource;
 mod retire;
 mod retry;
+mod schedule;
 mod send;
 mod status;
 mod table;
@@ -30,15 +32,16 @@ use std::borrow::Borrow;
 
 pub use backup::{BackupCut, Loaded, PieceHead};
 pub use cursors::{Cursors, extend_checksum};
+pub use finding::{Awaited, History, ListLine, ListedLaunch, Search, Visit, spell, word};
 pub use founding::{Found, Founding};
 pub use inspect::{
     Agent, BatchProgress, Batches, FailedChild, FailedLaunch, FailureGroup, Failures, Inspection,
-    LaunchStatus, Shortage, SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
+    LaunchStatus, Queue, Shortage, SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
 };
 pub use json::{Json, from_slice};
 pub use launch::{
-    BatchName, Compiled, Launch, Launches, Limits, SourceDirectory, SourceFiles, Upload, Uploaded,
-    Verdict,
+    BatchName, Compiled, Homes, Launch, Launches, Limits, SourceDirectory, SourceFiles, Upload,
+    Uploaded, Verdict, pause_between_lists_of_homes,
 };
 pub use launcher::{
     Attempt, Close, ClosedLaunchers, LastBeat, LauncherReport, LauncherStanding, LauncherTag,
@@ -59,6 +62,7 @@ pub use problem::{Code, Problem, Refusal};
 pub use resource::{Binding, BoundResource, BoundResources};
 pub use retire::{Retire, Retirement};
 pub use retry::{Retried, Retry, RetryRefusal};
+pub use schedule::{Overlap, RunStatus, Schedule, ScheduleRun, Schedules, SetSchedule};
 pub use send::{Message, SendOnce};
 pub use status::{Capacity, Condition, NodeStatus, PlaceStatus, Status, Totals, Usage};
 pub use table::{
@@ -72,7 +76,7 @@ pub use token::{
 pub use trace::{Happening, Note, Site, Trace};
 pub use upgrade::Finalized;
 pub use waypoint_place::outside::Divergence;
-pub use waypoint_place::{Cause, OnFailure, Resource, Tracing};
+pub use waypoint_place::{Cause, OnFailure, Progression, Resource, Tracing};
 
 /// Names the cluster that a request is meant for. Optional.
 pub const CLUSTER_HEADER: &str = "waypoint-cluster";
@@ -96,6 +100,8 @@ pub const NAME_BYTES_MAX: usize = 256;
 /// Of a launch's arguments, or of a row.
 pub const VALUE_BYTES_MAX: usize = waypoint_machine::ROW_BYTES_MAX;
 pub const BODY_BYTES_MAX: usize = 40 << 20;
+/// The most that a compiled upload can carry in Base64. A program of source is held to the same.
+pub const PROGRAM_BYTES_MAX: usize = BODY_BYTES_MAX / 4 * 3;
 /// Of launches or operations in one request.
 pub const ITEMS_MAX: usize = 16_384;
 /// Of those that one message lists.

@@ -67,13 +67,15 @@ codes! {
         "`waypoint batches` lists the batches";
     NoSuchLaunch, 404, "The batch has no launch with that id.",
         "check the batch and the id";
+    NoSuchSchedule, 404, "There is no schedule of that name. Nothing was done.",
+        "`waypoint schedule list` lists the schedules";
     UnknownProgram, 409, "No node that answered has the program. Upload it again.",
         "upload the program to this node, and try again";
     StillRunning, 409, "The batch cannot be forgotten yet.",
         "wait for the batch to end, or cancel it";
     NotHeld, 409, "The launch has no held agent, or none with that error.",
         "`waypoint inspect` shows what it is doing";
-    Conflict, 409, "The id has been launched with another first place, other arguments or other source. Nothing was done.",
+    Conflict, 409, "The id has been launched with another first place, other arguments or labels, or other source. Nothing was done.",
         "give it another id, or use another batch";
     NodesBehind, 409, "A node is down, or runs an earlier release, so the upgrade was not finalized.",
         "start those nodes with the new release, or remove them";

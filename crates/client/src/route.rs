@@ -87,6 +87,11 @@ impl Route {
         Route { timeouts: 2 * TIMEOUT_DOUBLINGS_MAX, ..self.for_a_large_answer() }
     }
 
+    /// For a request that leaves out the places which do not answer in time, and is not tried again for that.
+    pub fn for_a_search(self) -> Route {
+        Route { timeouts: 2, ..self }
+    }
+
     /// Chooses the node for the next attempt. The place's replicas come first, because one of them
     /// leads it. After each round of them comes a random node, which may reach replicas that this
     /// client cannot.
@@ -214,6 +219,11 @@ pub fn time_to_store(request: &Request) -> Duration {
 impl Client {
     pub(crate) fn report_waiting(&self, what: &str) {
         self.reporter.iter().for_each(|reporter| reporter.report(what, false));
+    }
+
+    pub(crate) fn waiting_hook(&self) -> waypoint_config::WaitingHook {
+        let reporter = self.reporter.clone();
+        std::sync::Arc::new(move |line| reporter.iter().for_each(|it| (it.hook)(line)))
     }
 
     /// For a report that the user must act on. Regular reports of retries could otherwise hide it, by

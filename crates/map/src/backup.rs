@@ -100,7 +100,9 @@ impl ClusterMap {
             *new = crate::PlaceEntry { replicas, region, ..old.clone() };
         }
         map.check_regions()?;
-        Ok(ClusterMap {
+        (map.first_registrar, map.first_places) = (self.first_registrar, self.first_places);
+        map.deal_panels_again();
+        let restored = ClusterMap {
             version: self.version + 1,
             first_places: self.first_places,
             first_registrar: self.first_registrar,
@@ -129,7 +131,8 @@ impl ClusterMap {
             down: map.down,
             milestones: map.milestones,
             founding: map.founding,
-        })
+        };
+        restored.check_zones_are_known().map(|()| restored)
     }
 }
 

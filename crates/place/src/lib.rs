@@ -49,11 +49,15 @@
 //! - `agent/cancellation.rs`, `agent/hints.rs`: The lists of agents to stop, which are sent to every place because
 //!   nobody knows where the agents are.
 //! - `agent/hold.rs`, `step/hold.rs`, `home/holds.rs`, `home/held_index.rs`: Holding a failed agent until it is
-//!   retried. `command/failure_groups.rs` counts failures by their cause.
+//!   retried. `step/again.rs` makes its last wait again. `command/failure_groups.rs` counts failures by their cause.
 //! - `command/view.rs`, `inspect/`: The queries and answers for `inspect`, `stuck` and `batches`, computed a bounded
 //!   part at a time.
+//! - `agent/labels.rs`, `agent/particulars.rs`, `step/visits.rs`: A launch's labels and times, and its agents' visits.
+//!   `command/search.rs`, `home/search.rs` and `home/visits.rs` answer `list` and `history` from those.
 //! - `outside/`, `agent/outside.rs`, `step/outside.rs`, `state/outside.rs`, `leader/outside/`: Calls on HTTP services
 //!   and databases. `leader/outside/mod.rs` has the protocol. `leader/send.rs` has that of messages from outside.
+//! - `schedules/`, `state/schedules.rs`, `leader/schedules.rs`, `home/plan.rs`: Storing schedules, and passing on the lines
+//!   that their plans yield.
 //! - `legacy/`: The conversion of the first release's state, which `waypoint-place-v10` reads, into today's.
 //!   `tests/released/` has that release's data.
 //! - `agent/trace.rs`: The notes that a traced launch sends to its home.
@@ -70,7 +74,7 @@
 //!   to start.
 //! - `witness.rs`: Keeping a copy of a claim at a second place, if the claim and the launch record are at the same one.
 //! - `cancellation.rs`: Unwinding or killing agents without knowing where they are. `home/cancel.rs` ends their waits
-//!   at the home, and `step/cancel.rs` raises `Cancelled`.
+//!   at the home, and `step/cancel.rs` raises `Cancelled`. `home/cancel_one.rs` cancels a single agent.
 //! - `session.rs`, `launchers.rs`: Clients' sessions, which make a repeated write apply once; and the facts about
 //!   launchers, which show whether a batch is whole. `place/src/launchers/` describes that protocol.
 //! - `retire.rs`, `handover.rs`: Closing a place, and handing its records over to a successor.
@@ -93,18 +97,23 @@ mod legacy;
 pub mod outside;
 mod place;
 mod record;
+pub mod schedules;
 mod state;
 mod step;
 mod store;
 
 use waypoint_primitives::ids;
+pub use waypoint_primitives::panels;
+pub use waypoint_primitives::visits::Visits;
 
 pub use agent::cancellation::{Cancellation, Kill};
 pub use agent::fingerprint::{Difference, Fingerprint};
 pub use agent::hints::{Hint, Hints};
 pub use agent::hold::{Hold, OnFailure, Release};
+pub use agent::labels::Labels;
 pub use agent::launch::{KnownLaunch, Limits, NewLaunch, Terms};
 pub use agent::leftovers::{Leftover, LeftoverKind, Leftovers};
+pub use agent::particulars::Particulars;
 pub use agent::post::Address;
 pub use agent::report::{Outcome, Report};
 pub use agent::resident::Clocks;
@@ -116,12 +125,14 @@ pub use command::hold::{
     Detail, HeldAgent, HeldCursor, HeldLaunch, HeldPage, HeldState, HoldCommand, HoldReply,
     LaunchRetry, Retries, Selection,
 };
+pub use command::search::{Filter, Keeper, KeptVisits, Match, Matches, Progression, Scope, Search};
 pub use command::view::{
     AgentDump, Bookmark, Cause, Example, Failed, InspectQuery, Resource, Seen, Shortfall, Tally,
     Undelivered, View, WaitGroup, Waited,
 };
 pub use command::{AuditCommand, Decided, Fact, Recollection};
 pub use command::{BackupCommand, BackupReply, LOAD_BYTES_MAX, Load, PIECE_BYTES, Piece};
+pub use command::{BatchChoice, Closing, RegistryCommand};
 pub use command::{Catalogue, CatalogueCommand};
 pub use command::{
     ClosedBatches, Command, Document, HandoverFit, LossRecoveryOrder, Occupancy, Once, Phase, Read,
@@ -135,23 +146,25 @@ pub use common::delta::{common_prefix, common_suffix};
 pub use common::directory::{BackupOrder, Directory, Listing, Restoration, Standing};
 pub use common::encoding::Malformed;
 pub use common::ledger::Usage;
-pub use common::tenant::{OwnerCounts, Tenant};
+pub use common::tenant::{BatchTag, OwnerCounts, Tenant};
 pub use common::version::{
     BASE_VERSION, Options, SUPPORTED_VERSIONS, VERSION, VERSION_14, VERSION_15,
 };
 pub use handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 pub use home::Verdict;
 pub use host::baseline::Baseline;
+pub use host::concluded::Concluded;
 pub use host::consent::Consent;
 pub use host::exchange::{Exchange, Task};
 pub use host::long::{Step, Stepped, Urgency};
 pub use host::{
-    Context, Counters, FreeDisk, Headroom, Hosts, MapFreshness, Output, Proposal, Room, Uptime,
-    Uptimes,
+    Context, Counters, FreeDisk, Headroom, Hosts, LongQueue, MapFreshness, Output, Proposal, Room,
+    Uptime, Uptimes,
 };
 pub use ids::{
     AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Stamp, Timestamp,
 };
+pub use inspect::launch_counts::{LaunchCounts, StatusCounts};
 pub use inspect::place_summary::{OldestDoubt, PlaceSummary};
 pub use leader::{Costs, PublishedTables, SteadyClock};
 pub use legacy::VersionedState;
@@ -160,7 +173,8 @@ pub use record::readings::Reading;
 pub use record::stored::Elided;
 pub use state::{SalvageCursor, State, Summary};
 pub use step::{Cue, Rehearsal, Script};
-pub use store::base::{Base, MemoryBase, Visitor};
+pub use store::base::{Base, Finder, MemoryBase, Visitor};
 pub use store::clauses::entity_tag;
 pub use store::digests::{DigestReader, Digests};
 pub use store::pages::{PAGE_BYTES, PageReader, PageSplitter, Pair, store_pairs};
+pub use store::stretch::{Found, Stretch};

@@ -7,4 +7,6 @@ pub mod by_place;
 pub mod delta;
 pub mod encoding;
 pub mod ids;
+pub mod panels;
 pub mod trail;
+pub mod visits;

@@ -1,12 +1,13 @@
 """The calls themselves."""
 
 import os
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import asdict
+from datetime import datetime, timedelta
 from typing import Any, Self, get_args
 from urllib.parse import urlencode
 
-from . import bulk, retries, status
+from . import bulk, finding, retries, schedules, status
 from .directory import Directory
 from .errors import Invalid, Problem, Unavailable
 from .launches import Launcher, LaunchLike, Limits, OnFailure, first_id
@@ -17,6 +18,7 @@ from .program import ProgramLike, Upload, as_program
 from .results import Reader
 from .retries import Retried, RetryRefused
 from .route import Route, check_place, deadline_after, refresh_map
+from .schedules import Duration, Overlap, Time, rfc_3339, seconds
 from .senders import Senders
 from .tables import Row, Sessions, Table
 from .values import batch_path, check_name, dump, launch_path, path
@@ -34,6 +36,7 @@ class Client:
     or by default `WAYPOINT_TOKEN`, or else the operator's from the directory. No node has to be up.
 
     With a `timeout`, a call that failures have held up for so many seconds raises `Unavailable`.
+    With `decimals`, a number in a row or a result that has a fraction or an exponent is a `Decimal`.
     """
 
     def __init__(
@@ -45,8 +48,9 @@ class Client:
         # call. Both are off so that the client waits out whatever is down. Set one if the caller has something better
         # to do than wait. No journal entry covers that choice, and the gain was not measured.
         timeout: float | None = None,
+        decimals: bool = False,
     ) -> None:
-        self._nodes = Nodes(Directory(cluster, token), timeout)
+        self._nodes = Nodes(Directory(cluster, token), timeout, decimals)
         self._sessions = Sessions(self._nodes)
         self._senders = Senders(self._nodes)
 
@@ -84,6 +88,8 @@ class Client:
         on_acknowledged: Callable[[str], object] | None = None,
     ) -> int:
         """Starts an agent for each `(id, place, args)`, and returns how many once all are durable.
+
+        A fourth item is the launch's labels, a dict of strings by which `launches` can find it.
 
         It reads `launches` no faster than the cluster takes them. The first launch with an id wins,
         so it is safe to call again with the same input. A bad launch raises, once all before it are
@@ -145,7 +151,8 @@ class Client:
         """Waits for one launch to end or be held, or raises `TimeoutError` after `timeout` seconds."""
         route, printed_bytes = Route(self._nodes, deadline=deadline_after(timeout)), 0
         while True:
-            progress = route.call(Request("GET", f"{launch_path(batch, id)}?from={printed_bytes}"))
+            target = f"{launch_path(batch, id)}?from={printed_bytes}"
+            progress = route.call(Request("GET", target, reads_values=True))
             if progress["outcome"] is not None:
                 return parse_outcome(progress["outcome"])
             printed_bytes += len(progress["output"].encode())
@@ -175,6 +182,7 @@ class Client:
         error: str | None = None,
         code: ProgramLike | None = None,
         keep_values: bool = False,
+        ask_again: bool = False,
         limits: Limits = Limits(),
         dry_run: bool = False,
     ) -> Retried:
@@ -184,12 +192,17 @@ class Client:
         With `code`, they go on in that corrected program. With `keep_values` too, it may edit any
         code that they have run, although their values are not computed again.
 
+        With `ask_again`, an agent makes its last wait again, if that was a `GET`, a call that raised
+        `TimeoutError` or whose status is now in `retry_on`, or a refused hop.
+
         What `limits` leaves out stays as it is. If some launches cannot go on, it retries the others,
         and raises `RetryRefused`. A `dry_run` changes nothing, and returns those refusals instead.
         """
         fields = {"id": id, "error": error, "limits": asdict(limits), "dry_run": dry_run}
         if keep_values:  # A node of 0.3 refuses the field.
             fields["keep_values"] = True
+        if ask_again:  # An earlier release refuses the field.
+            fields["ask_again"] = True
         upload = None if code is None else Upload(self._nodes, as_program(code), asdict(limits))
         result = retries.retry(self._nodes, batch, fields, upload)
         if result.refused and not dry_run:
@@ -203,6 +216,31 @@ class Client:
             pages.append(status.look(self._nodes, f"/v1/batches?{urlencode({'after': after})}"))
         return [batch for page in pages for batch in page["batches"]]
 
+    def launches(
+        self,
+        *batches: str,
+        id: str | None = None,
+        labels: Mapping[str, str] | None = None,
+        status: str | Iterable[str] = (),
+        waiting: str | None = None,
+        since: datetime | timedelta | None = None,
+        limit: int | None = None,
+    ) -> Iterator[dict[str, Any]]:
+        """What `waypoint list --json` prints: each launch that passes every filter, in any order.
+
+        In `batches`, `*` stands for any text and `?` for one character. If a place does not answer,
+        it gives the rest, and then raises `Incomplete`.
+        """
+        return finding.list_launches(self._nodes, finding.query_for(batches, id, labels, status, waiting, since, limit))
+
+    def history(self, batch: str, id: str, *, agent: str | None = None) -> dict[str, Any]:
+        """The `visits` of a launch's `main`, or of a child that is running or has failed.
+
+        It raises `Incomplete` if the agent may be at a place that does not answer.
+        """
+        query = "" if agent is None else f"?{urlencode({'agent': agent})}"
+        return status.look(self._nodes, launch_path(batch, id, "history") + query)
+
     def failures(self, batch: str) -> dict[str, Any]:
         """A batch's failures, in `groups` by their `type` and `line`, each with its `count`."""
         return status.look(self._nodes, batch_path(batch, "failures"))
@@ -213,6 +251,57 @@ class Client:
         If a try went unanswered, and may yet take effect, it raises `Unavailable` instead.
         """
         Route(self._nodes).change(Request("DELETE", batch_path(batch)))
+
+    # Schedules
+
+    def set_schedule(
+        self,
+        name: str,
+        program: ProgramLike,
+        *,
+        cron: str,
+        zone: str = "UTC",
+        place: str | None = None,
+        overlap: Overlap = "wait",
+        catch_up: Duration | None = None,
+        late_after: Duration | None = None,
+        keep: Duration | None = None,
+        limits: Limits = Limits(),
+        on_failure: OnFailure = "fail",
+    ) -> None:
+        """Stores a program, which the cluster launches at each tick, as `waypoint schedule set` does."""
+        settings: dict[str, object] = {"cron": cron, "zone": zone, "place": place, "overlap": overlap}
+        settings |= {"limits": asdict(limits), "on_failure": on_failure}
+        for what, duration in {"catch_up": catch_up, "late_after": late_after, "keep": keep}.items():
+            settings[f"{what}_seconds"] = seconds(what, duration)
+        schedules.store(self._nodes, name, settings, Upload(self._nodes, as_program(program), asdict(limits)))
+
+    def schedules(self) -> list[dict[str, Any]]:
+        """What `waypoint schedule list --json` prints."""
+        pages = [self._call("GET", "/v1/schedules")]
+        while (after := pages[-1]["next"]) is not None:
+            pages.append(self._call("GET", f"/v1/schedules?{urlencode({'after': after})}"))
+        return [schedule for page in pages for schedule in page["schedules"]]
+
+    def schedule(self, name: str, *, after: Time | None = None, count: int = 5) -> dict[str, Any]:
+        """A schedule's last `runs`, and its `next` times, which are the first `count` after a time or after now."""
+        return dict(self._call("GET", schedules.target(name, count=count, **{"from": rfc_3339("after", after)})))
+
+    def pause_schedule(self, name: str) -> None:
+        """Skips the ticks that wait, and all others until `resume_schedule`."""
+        schedules.change(self._nodes, "POST", name, "pause")
+
+    def resume_schedule(self, name: str) -> None:
+        """Lets a paused schedule make its later ticks."""
+        schedules.change(self._nodes, "POST", name, "resume")
+
+    def delete_schedule(self, name: str) -> None:
+        """Its batches stay."""
+        schedules.change(self._nodes, "DELETE", name)
+
+    def run_schedule(self, name: str, *, at: Time | None = None) -> str:
+        """Makes a tick now, or for the time `at`, and returns the name of its batch once that exists."""
+        return str(schedules.change(self._nodes, "POST", name, "run", at=rfc_3339("at", at))["name"])
 
     # Tables
 

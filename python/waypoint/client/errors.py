@@ -76,6 +76,12 @@ class NoSuchBatch(Problem):
     code = "no_such_batch"
 
 
+class NoSuchSchedule(Problem):
+    """The caller has no schedule of that name."""
+
+    code = "no_such_schedule"
+
+
 class NoSuchLaunch(Problem):
     """The batch has no launch with that id."""
 
@@ -107,7 +113,7 @@ class StillRunning(Problem):
 
 
 class Conflict(Problem):
-    """Some `ids` have been launched with another first place, other arguments or other source."""
+    """Some `ids` have been launched with another first place, other arguments or labels, or other source."""
 
     code = "conflict"
     ids: list[str]
@@ -174,7 +180,7 @@ class Unavailable(Problem):
 
 
 class Incomplete(Unavailable):
-    """Some places did not answer `inspect` or `stuck`. What the others said is in `answer`."""
+    """Some places did not answer a call such as `inspect`. What the others said is in `answer`."""
 
     answer: dict[str, Any]
 

@@ -108,11 +108,17 @@ class Run:
         code: ProgramLike | None = None,
         *,
         keep_values: bool = False,
+        ask_again: bool = False,
         limits: Limits = Limits(),
     ) -> None:
         """Resumes its held agents: see `Client.retry`."""
         self._cluster.client.retry(
-            self.batch, self.id, code=code, keep_values=keep_values, limits=limits
+            self.batch,
+            self.id,
+            code=code,
+            keep_values=keep_values,
+            ask_again=ask_again,
+            limits=limits,
         )
 
     def cancel(self, *, kill: bool = False) -> None:
@@ -135,10 +141,16 @@ class Cluster:
 
     With `nodes`, it is an ordinary replicated cluster of so many, for tests that kill nodes. No
     wait lasts longer than about `timeout` seconds, so that a test fails rather than hangs.
+    `decimals` is that of its `Client`.
     """
 
     def __init__(
-        self, places: int | Sequence[str] = 4, *, nodes: int | None = None, timeout: float = 30
+        self,
+        places: int | Sequence[str] = 4,
+        *,
+        nodes: int | None = None,
+        timeout: float = 30,
+        decimals: bool = False,
     ) -> None:
         self.binary = find_binary()
         if isinstance(places, int):
@@ -157,7 +169,7 @@ class Cluster:
             """What `--cluster` and `Client` take."""
             self._init(node_count, first_port)
             token = (self.directory / "credentials/operator.token").read_text()
-            self.client = Client(self.directory, token=token, timeout=timeout)
+            self.client = Client(self.directory, token=token, timeout=timeout, decimals=decimals)
             """The operator's."""
             resources.callback(self.client.close)
             names = (f"n{number}" for number in range(node_count))

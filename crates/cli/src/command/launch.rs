@@ -13,8 +13,9 @@ use crate::{output, program};
 
 #[derive(clap::Args)]
 #[command(after_help = r#"Each line of input is {"id": "a1", "place": "depot-0", "args": […]}.
+It may have "labels" too, such as {"customer": "acme"}, by which `waypoint list` can find it.
 An id that the batch already has makes no second agent. It is acknowledged again if its place,
-its arguments, the source and its data files are the same, and is otherwise a conflict."#)]
+its arguments, its labels, the source and its data files are the same, and is otherwise a conflict."#)]
 pub struct Launch {
     /// The program's main file
     file: PathBuf,
@@ -34,11 +35,20 @@ pub struct Launch {
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum OnFailure {
+pub(super) enum OnFailure {
     /// Its failure is final
     Fail,
     /// Its step is dropped, and it waits for `retry` or `cancel`
     Hold,
+}
+
+impl From<OnFailure> for api::OnFailure {
+    fn from(on_failure: OnFailure) -> api::OnFailure {
+        match on_failure {
+            OnFailure::Fail => api::OnFailure::Fail,
+            OnFailure::Hold => api::OnFailure::Hold,
+        }
+    }
 }
 
 #[derive(serde::Serialize)]
@@ -85,10 +95,7 @@ impl Launch {
     ) -> Result<(), Error> {
         let program = program::upload(client, &self.file, &self.imports, &self.budget).await?;
         let lines = input.clone();
-        let on_failure = match self.on_failure {
-            OnFailure::Fail => api::OnFailure::Fail,
-            OnFailure::Hold => api::OnFailure::Hold,
-        };
+        let on_failure = self.on_failure.into();
         let durable =
             launcher.launch(&program, self.budget.limits(), on_failure, move |item, problem| {
                 output::note(&format!("line {}: conflict: {problem}", lines.line_of(item)));

@@ -11,8 +11,10 @@ mod cluster;
 mod completions;
 mod console;
 mod forget;
+mod history;
 mod inspect;
 mod launch;
+mod list;
 mod night;
 mod node;
 mod place;
@@ -20,6 +22,7 @@ mod resource;
 mod results;
 mod retry;
 mod run;
+mod schedule;
 mod send;
 mod serve;
 mod status;
@@ -33,7 +36,7 @@ use crate::error::Error;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Compile a program, and show each error in its source line
+    /// Build a program as `launch` does, top levels included. It cannot find what only a function would meet
     Check(check::Check),
     /// Run a program's top level and then its `main`, printing its output and its result
     Run(run::Run),
@@ -45,6 +48,10 @@ pub enum Command {
     Send(send::Send),
     /// Show how far each batch has got
     Batches(batches::Batches),
+    /// Find launches by their batch, id, labels, status or start
+    List(list::List),
+    /// Show the places that a launch has visited, and when
+    History(history::History),
     /// Show where a launch's agents are, their variables, and what each waits for
     Inspect(inspect::Inspect),
     /// Show the longest waits, grouped by cause, and what to do about them
@@ -57,6 +64,9 @@ pub enum Command {
     Close(close::Close),
     /// Free the outcomes of a batch that has ended
     Forget(forget::Forget),
+    /// Have the cluster launch a program at set times
+    #[command(subcommand)]
+    Schedule(schedule::Schedule),
     /// Create, load and dump the places' tables
     #[command(subcommand)]
     Table(table::Table),
@@ -105,12 +115,15 @@ impl Command {
             Command::Results(results) => results.run(named),
             Command::Send(send) => send.run(named),
             Command::Batches(batches) => batches.run(named),
+            Command::List(list) => list.run(named),
+            Command::History(history) => history.run(named),
             Command::Inspect(inspect) => inspect.run(named),
             Command::Stuck(stuck) => stuck.run(named),
             Command::Retry(retry) => retry.run(named),
             Command::Cancel(cancel) => cancel.run(named),
             Command::Close(close) => close.run(named),
             Command::Forget(forget) => forget.run(named),
+            Command::Schedule(schedule) => schedule.run(named),
             Command::Table(table) => table.run(named),
             Command::Resource(resource) => resource.run(named),
             Command::Cluster(cluster) => cluster.run(named),

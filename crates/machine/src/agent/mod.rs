@@ -4,6 +4,7 @@
 //! mark up (`shift`). The machine only offers that capture: whether the hop happens is the host's to
 //! say, and until it says so nothing has changed.
 
+mod again;
 mod cancel;
 mod changes;
 mod clause;
@@ -72,6 +73,18 @@ impl Machine {
         let main = Value::module(program.main_module());
         Machine::new(program, budget).start(handle, "_launch", |machine| {
             Ok(vec![main, machine.heap.new_str(arguments_json)?])
+        })
+    }
+
+    /// Like [`Machine::launch`], but it calls `plan`, and prints what that yields. See `plan.py`.
+    pub fn plan(
+        program: Arc<Program>,
+        arguments_json: &str,
+        handle: &[u8],
+        budget: Budget,
+    ) -> std::result::Result<Machine, Box<Failure>> {
+        Machine::new(program, budget).start(handle, "_launch", |machine| {
+            Ok(vec![machine.helper("_Plan")?, machine.heap.new_str(arguments_json)?])
         })
     }
 

@@ -120,6 +120,19 @@ impl Machine {
         Some([self.site(outermost), self.site(visible.next_back().unwrap_or(outermost))])
     }
 
+    /// The file and the line of the innermost of the program's own frames. It allocates nothing.
+    pub fn innermost_line(&self) -> Option<(&str, u32)> {
+        let position = self.frames.iter().map(Frame::position).rfind(|it| self.is_visible(*it))?;
+        Some(self.file_and_line(position))
+    }
+
+    fn file_and_line(&self, position: Position) -> (&str, u32) {
+        let program = self.heap.program();
+        let routine = program.routine(position.routine);
+        let line = routine.code.lines.get(position.pc as usize).copied().unwrap_or(0);
+        (cut(&program.module(routine.module).file, VARIABLE_BYTES_MAX), line)
+    }
+
     /// The same number whenever the machine stands at the same call, reached by the same calls.
     pub fn fingerprint_of_calls(&self) -> u64 {
         const FNV_PRIME: u64 = 0x100_0000_01b3;
@@ -128,11 +141,11 @@ impl Machine {
     }
 
     pub(super) fn site(&self, position: Position) -> Site {
-        let program = self.heap.program();
-        let routine = program.routine(position.routine);
+        let (routine, (file, line)) =
+            (self.heap.program().routine(position.routine), self.file_and_line(position));
         Site {
-            file: cut(&program.module(routine.module).file, VARIABLE_BYTES_MAX).to_owned(),
-            line: routine.code.lines.get(position.pc as usize).copied().unwrap_or(0),
+            file: file.to_owned(),
+            line,
             function: cut(&routine.code.name, VARIABLE_BYTES_MAX).to_owned(),
         }
     }
@@ -425,6 +438,11 @@ pub(super) fn fail(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         }
         failure.kind = cut(heap.bare_type_name(*exception), VARIABLE_BYTES_MAX).to_owned();
         failure.message = cut(heap.str(message)?, MESSAGE_BYTES_MAX).to_owned();
+        // See `_extension_error` in the prelude.
+        if failure.kind == "ModuleNotFoundError" && failure.message.starts_with("the C extension `")
+        {
+            failure.kind = "Unsupported".into();
+        }
         let passed = heap.exception(*exception)?.map_or(&[][..], |payload| &payload.traceback);
         let positions: Vec<Position> = passed.iter().rev().copied().collect();
         failure.traceback += &machine.format_traceback(&positions, &failure.kind, &failure.message);

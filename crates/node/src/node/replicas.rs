@@ -49,6 +49,9 @@ impl Node {
             has_readers: self.reads.has_readers(self.now.moment),
             turns_max: self.settings.turns_per_run_max,
             owners_load_percent: self.load.percents(self.scheduler.under_way(), &self.settings),
+            batches_load_percent: self
+                .load
+                .percents_of_batches(self.scheduler.under_way(), &self.settings),
             pressure: Pressure {
                 disk: self.room,
                 load_percent: self.load_percent(),
@@ -263,6 +266,7 @@ impl Node {
             Output::Flush(part) => self.flusher.add(self.now.moment, id, part),
             Output::Forget(generation) => self.forget_once_synced(Space { group: id, generation }),
             Output::Exchange(exchange) => self.outputs.push(interface::Output::Exchange(exchange)),
+            Output::Concluded(launch) => self.outputs.push(interface::Output::Concluded(launch)),
             Output::Park(hash, from, item) => self.park(hash, from, *item),
             Output::ConfirmMap => self.freshness.want_confirmation(self.now.moment),
             Output::WantRoom => _ = self.awaiting_room.insert(id),
@@ -290,7 +294,8 @@ impl Node {
             }
             Event::Acknowledged(node, taken) => self.health.note_acknowledgement(node, taken),
             Event::Hopped(time) => self.history.count_hop_time(time),
-            Event::SlowLaunches(owner, at, until) => self.load.note_backlog(owner, at, until),
+            Event::SlowLaunches(batch, at, until) => self.load.note_backlog(batch, at, until),
+            Event::LongQueue(queue) => self.load.note_long_queue(self.now.moment, *queue),
             Event::PartnerChanged => self.counters.partners_changed += 1,
             Event::SnapshotSent => self.counters.snapshots_sent += 1,
             Event::SnapshotInstalled => self.counters.snapshots_installed += 1,

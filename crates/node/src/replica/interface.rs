@@ -163,6 +163,7 @@ pub enum Output {
     ReturnPermit(Permit),
     Event(Event),
     Exchange(Box<waypoint_place::Exchange>),
+    Concluded(Box<waypoint_place::Concluded>),
 }
 
 /// Work that only a few of a node's replicas may do at a time.
@@ -199,7 +200,8 @@ pub enum Event {
     /// A follower took this long to acknowledge an entry.
     Acknowledged(NodeId, Duration),
     Hopped(Duration),
-    SlowLaunches(waypoint_place::Tenant, waypoint_place::PlaceId, Moment),
+    SlowLaunches(waypoint_place::BatchTag, waypoint_place::PlaceId, Moment),
+    LongQueue(Box<waypoint_place::LongQueue>),
     PartnerChanged,
     SnapshotSent,
     SnapshotInstalled,
@@ -222,6 +224,8 @@ pub struct RunSummary {
     pub costs: waypoint_place::Costs,
     /// The term in which the place acts as leader.
     pub leading_term: Option<u64>,
+    /// Whether it leads, and awaits a verdict from another place.
+    pub has_open_offers: bool,
     pub lazy_follower: Option<NodeId>,
     pub commit: u64,
     pub standby: Option<Standby>,

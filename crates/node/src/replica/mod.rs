@@ -304,6 +304,7 @@ impl Replica {
             fuel,
             costs,
             leading_term: self.leading_term(),
+            has_open_offers: self.place.has_open_offers(),
             lazy_follower: self
                 .followers
                 .iter()
@@ -683,6 +684,11 @@ impl Replica {
             place_summary: self.place.place_summary(now),
             hops_per_second: self.tenure.as_ref()?.hops.per_second(now),
         })
+    }
+
+    /// It is empty unless the replica leads.
+    pub fn launch_counts(&self) -> waypoint_place::LaunchCounts {
+        self.leading_term().map(|_| self.place.launch_counts()).unwrap_or_default()
     }
 
     /// The index of the last entry that has been applied, and the state after it.

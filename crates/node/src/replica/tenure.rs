@@ -211,11 +211,13 @@ impl Tenure {
                 }
                 FromPlace::Run(step) => Output::Job(Work::Step(outputs.group, step)),
                 FromPlace::Exchange(exchange) => Output::Exchange(exchange),
+                FromPlace::Concluded(launch) => Output::Concluded(launch),
                 FromPlace::ConfirmMap => Output::ConfirmMap,
                 FromPlace::Broadcast(hint) => Output::Broadcast(hint),
-                FromPlace::SlowLaunches(owner, at, until) => {
-                    Output::Event(Event::SlowLaunches(owner, at, until))
+                FromPlace::SlowLaunches(batch, at, until) => {
+                    Output::Event(Event::SlowLaunches(batch, at, until))
                 }
+                FromPlace::LongQueue(queue) => Output::Event(Event::LongQueue(queue)),
                 FromPlace::Hopped(time) => Output::Event(Event::Hopped(time)),
             };
             outputs.push(output);

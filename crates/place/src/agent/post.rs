@@ -94,6 +94,10 @@ pub enum Post {
     InCleanup(AgentId),
     /// A cleanup goes on with a wait that the home has interrupted, so its machine will forget the cancellation. It needs format 15.
     WaitsOn,
+    /// `handle.cancel()`. It needs format 15.
+    Cancel(AgentId),
+    /// Comes before the end of a `main` that has returned. It needs format 15.
+    Visited(std::sync::Arc<waypoint_primitives::visits::Visits>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -117,6 +121,11 @@ pub enum Awaited {
     Retry(std::sync::Arc<super::hold::Hold>),
     /// The end of one of its own children.
     Ends(Siblings),
+    /// `join` with a timeout. It needs format 15.
+    EndWithin {
+        agent: AgentId,
+        seconds: f64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -199,6 +208,7 @@ impl Post {
             Post::Output(text) => text.len(),
             Post::Joined(agents) => agents.len() * sizes::AGENT_ID,
             Post::Note(note) => note.size_bytes(),
+            Post::Visited(visits) => visits.size_bytes(),
             Post::Ended { end, .. } => end.size_bytes() + self.bulk_bytes(),
             Post::Await { awaited: Awaited::Retry(hold), .. } => hold.report.size_bytes(),
             Post::Send { message: parcel, .. }

@@ -11,6 +11,7 @@ use waypoint_machine::{Answer, Encoding, SavedState};
 use crate::agent::cancellation::{Cancellation, InterruptedWait};
 use crate::agent::credit::Spent;
 use crate::agent::joins::Ends;
+use crate::agent::labels::Labels;
 use crate::agent::launch::{NewLaunch, Terms};
 use crate::agent::trail::Trail;
 use crate::common::sizes;
@@ -57,6 +58,8 @@ pub enum ResidentOption {
     ReadingAtAlarm(Timestamp),
     /// A retry has ended its hold, or a cancellation that only the step can apply. Until the step has run, a cancellation still treats it as held.
     Retried,
+    /// That retry makes its last wait again, if it may. See `step/again.rs`. It needs format 15.
+    AsksAgain,
 }
 
 /// A series of consecutive hops that were refused as full, with at most one sleep after each.
@@ -163,6 +166,8 @@ pub enum Wakeup {
     Ends(Arc<Ends>),
     /// `Cancelled`, unless the machine turns out to be in a cleanup. It needs format 15.
     Interrupted(Cancellation, Box<InterruptedWait>),
+    /// Like `Retry`, for `retry --ask-again`. It needs format 15.
+    AskAgain(Box<super::hold::Release>),
 }
 
 /// An agent on its way to a place.
@@ -243,6 +248,7 @@ impl Wakeup {
             | Wakeup::Stranded
             | Wakeup::Stayed
             | Wakeup::Retry(_)
+            | Wakeup::AskAgain(_)
             | Wakeup::Receipt(_)
             | Wakeup::Ends(_) => &[],
         }
@@ -254,7 +260,7 @@ impl Wakeup {
             Wakeup::Receipt(receipt) => receipt.size_bytes(),
             Wakeup::Ends(ends) => ends.bytes as usize,
             Wakeup::Answer(answer) => answer_bytes(answer),
-            Wakeup::Retry(release) => release.size_bytes(),
+            Wakeup::Retry(release) | Wakeup::AskAgain(release) => release.size_bytes(),
             _ => 0,
         }
     }
@@ -292,7 +298,7 @@ impl Resident {
             spent: None,
             last_reading: None,
             steady_lead_micros: 0,
-            form: Form::Arguments(arguments),
+            form: Form::Arguments(Labels::detach_from(&arguments)),
             wait: Wait::Over(Wakeup::Start),
             held: None,
             since: None,
@@ -319,7 +325,9 @@ impl Resident {
 
     /// The cancellation that the machine itself has been told of.
     pub fn cancellation(&self) -> Option<Cancellation> {
-        let raised = || self.boundaries.iter().find_map(Boundary::known_cancellation);
+        let of_launch = |it: &Boundary| it.known_cancellation()?.of_launch();
+        let own = || self.boundaries.last()?.known_cancellation();
+        let raised = || self.boundaries.iter().find_map(of_launch).or_else(own);
         match self.wait {
             Wait::Over(Wakeup::Cancelled(cancellation) | Wakeup::Interrupted(cancellation, _)) => {
                 Some(cancellation)
@@ -333,7 +341,8 @@ impl Resident {
             ResidentOption::CancelledInCleanup(cancellation) => Some(cancellation),
             ResidentOption::InCleanup
             | ResidentOption::ReadingAtAlarm(_)
-            | ResidentOption::Retried => None,
+            | ResidentOption::Retried
+            | ResidentOption::AsksAgain => None,
         })
     }
 
@@ -364,7 +373,8 @@ impl Resident {
             + self.answer_bytes()
             + self.held.as_ref().map_or(0, |it| it.size_bytes())
             + self.spent.as_ref().map_or(0, |it| it.size_bytes());
-        sizes::RESIDENT + self.form.bytes().len() + traveller + unread
+        let visits: usize = self.boundaries.iter().map(|it| it.trail.size_bytes()).sum();
+        sizes::RESIDENT + self.form.bytes().len() + traveller + unread + visits
     }
 
     /// The messages that the home has handed over, and that no step has received, each with its agent.
@@ -506,9 +516,10 @@ impl Traveller {
         self.steady_lead_micros = self.steady_lead_micros.wrapping_add(gap).wrapping_add(transit);
     }
 
-    pub fn arrive(mut self, from: PlaceId) -> Resident {
+    pub fn arrive(mut self, from: PlaceId, at: PlaceId, time_of_day: Timestamp) -> Resident {
         self.boundary.hops = self.boundary.hops.saturating_add(1);
         self.boundary.trail.leave(from);
+        self.boundary.trail.arrive(at, time_of_day);
         let Traveller {
             terms,
             boundary,

@@ -9,9 +9,11 @@ pub mod hold;
 mod loss_recovery;
 mod occupancy;
 mod outside;
+mod registry;
 mod reply;
 mod salvage;
 mod saving;
+pub mod search;
 pub mod view;
 
 use std::time::Duration;
@@ -32,6 +34,7 @@ pub use catalogue::{Catalogue, CatalogueCommand};
 pub use loss_recovery::{LossRecoveryOrder, Phase};
 pub use occupancy::{HandoverFit, Occupancy};
 pub use outside::{OutsideCommand, OutsideReply, ResourceStatus};
+pub use registry::{BatchChoice, Closing, RegistryCommand};
 pub use reply::{Rejection, Reply, Results};
 pub use salvage::{Found, Printed, Salvaged, SalvagedLeftovers, Trust};
 pub use saving::{Revision, SaveCommand, Saving};
@@ -165,6 +168,9 @@ pub enum Command {
     Outside(Box<OutsideCommand>),
     Hold(Box<hold::HoldCommand>),
     Catalogue(CatalogueCommand),
+    /// `Schedule`. It needs format 15.
+    Schedule(Box<crate::schedules::ScheduleCommand>),
+    Registry(Box<RegistryCommand>),
 }
 
 /// A command that changes nothing, and whose reply may be large. All but `Rows` mean what the
@@ -231,6 +237,12 @@ impl From<LauncherCommand> for Command {
     }
 }
 
+impl From<RegistryCommand> for Command {
+    fn from(command: RegistryCommand) -> Command {
+        Command::Registry(Box::new(command))
+    }
+}
+
 impl Command {
     pub fn reads_table(&self) -> bool {
         matches!(self, Command::Read { read, .. } if matches!(**read, Read::Table { .. }))
@@ -245,6 +257,7 @@ impl Command {
     pub fn program(&self) -> Option<ProgramHash> {
         match self {
             Command::Launch(launch) => Some(launch.terms.program),
+            Command::Schedule(command) => command.program(),
             Command::Hold(command) => command.retries()?.program(),
             Command::SalvageOutcomes(salvaged) => salvaged.program,
             Command::Backup(BackupCommand::Load(load)) => load.program(),
@@ -257,6 +270,7 @@ impl Command {
             Command::Backup(BackupCommand::Load(load)) => load.size_bytes(),
             Command::Launch(launch) => launch.arguments.len(),
             Command::Outside(command) => command.size_bytes(),
+            Command::Schedule(command) => command.size_bytes(),
             Command::Send(message) => message.json.len(),
             Command::Salvage(launches) => KnownLaunch::size_bytes(launches),
             Command::Hold(command) => command.retries().map_or(0, hold::Retries::size_bytes),

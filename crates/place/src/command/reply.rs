@@ -56,6 +56,9 @@ pub enum Reply {
     Hold(Box<super::hold::HoldReply>),
     Catalogue(super::Catalogue),
     Recollection(Box<super::Recollection>),
+    Schedule(crate::schedules::ScheduleReply),
+    /// `None` if they have not been recorded, so that any place may be one.
+    Homes(Option<Vec<PlaceId>>),
 }
 
 impl Reply {

@@ -10,7 +10,7 @@ use waypoint_machine::{Answer, ProgramHash, program_named_in};
 use super::launch::{Effects, Launch, LaunchOption};
 use super::mailbox::Wants;
 use super::parts::{LaunchMut, Parts, Whole};
-use crate::agent::hold::Hold;
+use crate::agent::hold::{Hold, Release};
 use crate::agent::post::Address;
 use crate::agent::resident::Wakeup;
 use crate::command::failure_groups::CauseId;
@@ -66,6 +66,10 @@ impl Holds {
 impl Launch {
     pub fn is_held(&self) -> bool {
         self.holds.as_ref().is_some_and(|holds| !holds.all.is_empty())
+    }
+
+    pub(super) fn all_holds(&self) -> impl Iterator<Item = &Arc<Hold>> {
+        self.holds.iter().flat_map(|holds| holds.all.values()).map(|(_, hold)| hold)
     }
 
     /// The holds that are selected, in the order of their causes, each with its number.
@@ -193,11 +197,12 @@ impl LaunchMut<'_> {
         &mut self,
         selection: &Selection,
         retry: LaunchRetry,
+        wakeup: fn(Box<Release>) -> Wakeup,
         version: u8,
         effects: &mut Effects,
     ) {
         for agent in self.agents_to_retry(selection, &retry) {
-            self.wake(agent, Wakeup::Retry(Box::new(retry.release.clone())), effects);
+            self.wake(agent, wakeup(Box::new(retry.release.clone())), effects);
         }
         self.limits = retry.release.limits;
         if let Some(program) = retry.release.program().filter(|_| !self.is_cancelled()) {

@@ -19,19 +19,19 @@ use super::holds::{HoldNews, Holds};
 use super::loss_check::LossCheck;
 use super::mailbox::Member;
 use super::parts::{LaunchMut, LaunchRef, PartCounts, Parts, Roster, Whole};
-use crate::agent::cancellation::Cancellation;
+use crate::agent::cancellation::{Cancellation, is_cancelled_by_handle};
 use crate::agent::credit::ShareNews;
 use crate::agent::fingerprint::Fingerprint;
 use crate::agent::launch::{Limits, NewLaunch};
 use crate::agent::leftovers::{Leftover, LeftoverKind, Leftovers};
 use crate::agent::output::{Mark, OUTPUT_BYTES_MAX, Printed, Sorted, announced};
+use crate::agent::particulars::Particulars;
 use crate::agent::post::{Address, End, Post, Posts};
-use crate::agent::report::{Outcome, Report};
+use crate::agent::report::{Outcome, OutcomeOption, Report};
 use crate::agent::resident::Wakeup;
 use crate::agent::trace::{Happening, Note, Trace};
 use crate::command::view::Failed;
 use crate::common::sizes;
-use crate::common::version::Options;
 use crate::ids::{AgentId, Name, PlaceId, Stamp, Timestamp};
 use crate::store::map::Value;
 
@@ -105,12 +105,16 @@ pub struct Launch {
     pub(crate) options: Vec<LaunchOption>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum LaunchOption {
     /// A request that has retried the launch, before the last one. It needs version 14.
     RetriedBy(u64),
     /// When it was cancelled, for display. It needs version 15.
     CancelledAt(Timestamp),
+    /// The living agents that have been cancelled through their handles. It is never empty, and needs version 15.
+    CancelledAgents(Arc<BTreeSet<AgentId>>),
+    /// It needs version 15.
+    Particulars(Particulars),
 }
 
 /// A machine, as its home knows it.
@@ -184,6 +188,8 @@ pub struct Effects {
     /// The timeouts to set (`true`) or to clear (`false`).
     pub alarms: Vec<(AgentId, Timestamp, bool)>,
     pub cancellations: Vec<(Option<AgentId>, Cancellation)>,
+    /// The agents whose own cancellations are over, because they have ended.
+    pub ended_cancellations: Vec<AgentId>,
     pub has_news: bool,
     /// The children that have just failed, other than by being cancelled.
     pub failed_children: Vec<Failed>,
@@ -202,6 +208,7 @@ impl Effects {
             wakeups: Vec::new(),
             alarms: Vec::new(),
             cancellations: Vec::new(),
+            ended_cancellations: Vec::new(),
             has_news: false,
             failed_children: Vec::new(),
             leaves_orphans: false,
@@ -213,13 +220,14 @@ impl Effects {
 
 impl Launch {
     pub fn new(NewLaunch { terms, arguments, fingerprint, .. }: &NewLaunch) -> Launch {
-        Launch {
+        let mut launch = Launch {
             limits: terms.limits,
-            short_arguments: arguments.clone(),
             fingerprint: *fingerprint,
             trace: Trace::new(terms.tracing),
             ..Launch::blank()
-        }
+        };
+        launch.set_arguments(arguments);
+        launch
     }
 
     fn blank() -> Launch {
@@ -296,6 +304,8 @@ impl Launch {
         let texts = self.short_arguments.len() + OUTPUT_COPIES * self.newest_output.size_bytes();
         let kept = self.holds.as_ref().map_or(0, |holds| holds.size_bytes())
             + self.options.len() * size_of::<u64>()
+            + self.cancelled_agents().map_or(0, |it| it.len() * sizes::AGENT_ID)
+            + self.particulars().map_or(0, Particulars::size_bytes)
             + self.leftovers.as_ref().map_or(0, |it| it.size_bytes());
         sizes::LAUNCH + texts + of_main + kept
     }
@@ -397,7 +407,7 @@ impl LaunchMut<'_> {
     pub fn restore_arguments(&mut self, arguments: Bytes, fingerprint: Fingerprint) {
         self.fingerprint = self.fingerprint.or(fingerprint);
         if self.arguments().is_empty() {
-            self.short_arguments = arguments;
+            self.set_arguments(&arguments);
         }
     }
 
@@ -469,7 +479,7 @@ impl LaunchMut<'_> {
             trace,
             has_dropped_output,
             leftovers,
-            options: Options,
+            options: self.take_particulars().map(OutcomeOption::Particulars).into_iter().collect(),
         }
     }
 
@@ -477,6 +487,7 @@ impl LaunchMut<'_> {
     pub fn end_with(&mut self, outcome: Outcome, effects: &mut Effects) {
         effects.failed_children.extend(outcome.failed_children(effects.clock));
         let (newest_output, short_arguments) = (Printed::of_outcome(&outcome), self.arguments());
+        let particulars = outcome.particulars().cloned().or(self.take_particulars());
         let Outcome { result, failures, dead_letters, trace, .. } = outcome;
         let (result, live_agents) = (Some(result), 0);
         self.drop_parts();
@@ -491,6 +502,7 @@ impl LaunchMut<'_> {
             live_agents,
             short_arguments,
             fingerprint: self.fingerprint,
+            options: particulars.map(LaunchOption::Particulars).into_iter().collect(),
             ..Launch::blank()
         };
         failures.into_iter().for_each(|report| self.add_failure(report));
@@ -617,6 +629,8 @@ impl LaunchMut<'_> {
             Post::Cancelled { reason, unwinding } => {
                 self.hear_of_cancellation(reason, unwinding, effects)
             }
+            Post::Cancel(agent) => self.cancel_agent(agent, effects),
+            Post::Visited(visits) => self.edit_particulars(|it| it.visits = Some(visits)),
             Post::InCleanup(agent) => self.spare_next_wait(agent),
             Post::WaitsOn => effects.cancellations.extend(self.cancellation.map(|it| (None, it))),
             Post::CannotUnwind => self.hear_that_it_cannot_unwind(effects),
@@ -687,7 +701,9 @@ impl LaunchMut<'_> {
         let Some(is_server) = self.close_mailbox(agent, &end, inbox, effects) else { return };
         *(if is_server { &mut self.live_servers } else { &mut self.live_agents }) -= 1;
         self.machines_mut().remove(agent);
+        let was_cancelled = self.end_cancellation_of(agent, effects);
         match end {
+            End::Failed(report) if was_cancelled && is_cancelled_by_handle(&report.failure) => {}
             End::Failed(report) if agent == AgentId::FIRST => {
                 let was_lost = report.may_be_stale();
                 self.result = Some(Err(Box::new(self.complete(agent, *report))));

@@ -3,6 +3,7 @@
 
 mod batch;
 mod cancel;
+mod cancel_one;
 pub mod claims;
 mod coverage;
 pub mod credits;
@@ -13,11 +14,15 @@ pub mod launch;
 pub mod loss_check;
 pub mod mailbox;
 pub mod outcomes;
+mod particulars;
 mod parts;
+mod plan;
 mod records;
 mod saved;
+pub mod search;
 mod senders;
 mod sent;
+mod visits;
 mod witnessed;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -296,7 +301,7 @@ impl Home {
         let recorded = self.batches.iter().flat_map(move |(name, batch)| {
             let running =
                 self.records_in(name, Name::default()).map(move |(key, launch)| KnownLaunch {
-                    arguments: self.with_parts(&launch).arguments(),
+                    arguments: self.with_parts(&launch).claimed_arguments(),
                     cancellation: launch.owners_cancellation(),
                     fingerprint: launch.fingerprint,
                     ..KnownLaunch::new(key, id)

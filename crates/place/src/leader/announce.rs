@@ -5,8 +5,8 @@
 //! still running a second later, the home sends letters, which cost a commit at every place and cannot
 //! be lost.
 
-use std::collections::BTreeMap;
 use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Leader;
@@ -100,7 +100,8 @@ impl Announcer {
 }
 
 /// `place add` copies the names of closed batches to the new place, but it may be interrupted. So the
-/// oldest few places send them too, whenever they first hear of it.
+/// oldest few places send them too, whenever they first hear of it. Those may have missed a name in an outage, so the
+/// registries do the same.
 fn tell_added_places(draft: &mut Draft, context: Context<'_>) {
     let (state, directory) = (draft.state(), context.directory);
     if state.is_newcomer {
@@ -115,7 +116,8 @@ fn tell_added_places(draft: &mut Draft, context: Context<'_>) {
     let first = state.places_told.0.max(directory.registrars().end);
     let untold: Vec<_> = (first..directory.places().len() as u32).map(PlaceId).collect();
     let is_among_oldest = || directory.living().take(TELLERS_MAX).any(|place| place == state.id);
-    if !untold.is_empty() && !state.lifecycle.is_frozen() && is_among_oldest() {
+    let tells = || is_among_oldest() || directory.is_registry(state.id);
+    if !untold.is_empty() && !state.lifecycle.is_frozen() && tells() {
         draft.change(Change::TellAddedPlaces(untold));
     }
 }
@@ -134,7 +136,8 @@ impl Leader {
         let parked = &self.draft.state().residents.parked;
         let launches =
             hints.launches_since(std::mem::replace(&mut self.announcer.hints_seen, hints.count));
-        let hinted = launches.flat_map(|launch| parked.of_launch(launch));
+        let hinted =
+            BTreeSet::from_iter(launches).into_iter().flat_map(|launch| parked.of_launch(launch));
         let cancelled = BTreeMap::from_iter(hinted.filter_map(|(id, outline)| {
             let sleeper =
                 Some(&outline.resident).filter(|it| matches!(it.wait, Wait::Sleep { .. }))?;

@@ -15,6 +15,7 @@ use crate::handoff::outcome_copies::Purpose;
 use crate::host::{Context, Output};
 use crate::ids::{LaunchKey, Moment, Name, PlaceId, SessionId};
 use crate::record::{Change, Lifecycle};
+use crate::schedules::{ScheduleCommand, ScheduleReply};
 use crate::state::{Recalled, State};
 use crate::store::tables::{Transaction, answer_bytes, is_write, too_many_answers};
 
@@ -212,6 +213,10 @@ impl Leader {
             Command::Catalogue(it) => {
                 return own(state, at).and_then(|()| self.perform_on_catalogue(it));
             }
+            Command::Schedule(it) => {
+                return self.perform_on_schedules(context, at, *it).map(Reply::Schedule);
+            }
+            Command::Registry(it) => return self.perform_at_registry(context, at, *it),
             Command::CreateTable(name) => return self.create_table(name),
             Command::Launchers(it) => return self.pulses.perform(&mut self.draft, context, *it),
             Command::KnowsBatch(batch) => {
@@ -290,6 +295,7 @@ impl Leader {
         }
         if !loss_recovery.has_begun(&order) {
             self.draft.change(Change::Clock(self.clock.now()));
+            self.pass_closed_for_lost_registry(context, &order);
             self.draft.change(Change::LossRecovery(order));
         }
         self.end_calls_of_lost_agents(context)?;
@@ -418,6 +424,11 @@ fn watch(committed: &State, at: PlaceId, command: &Command) -> Option<(Reply, bo
         }
         Command::Follow { launch, from, notes_from } => {
             progress(committed, at, launch, *from, *notes_from).ok()?
+        }
+        Command::Schedule(command) if let ScheduleCommand::Watch { after } = **command => {
+            committed.homes.get(&at)?;
+            let (changed, last) = committed.schedules().changes(after);
+            return Some((Reply::Schedule(ScheduleReply::Changes(changed, last)), last > after));
         }
         // A confirmed claim never changes, so this too needs no proof that it is current.
         Command::Locate(launch) => {

@@ -8,8 +8,10 @@ use super::command::{CommandResult, own};
 use crate::agent::post::Address;
 use crate::agent::resident::Wakeup;
 use crate::command::Reply;
-use crate::command::hold::{HeldState, HoldCommand, HoldReply, Retries, RetryChange, Selection};
-use crate::home::Home;
+use crate::command::hold::{
+    Detail, HeldState, HoldCommand, HoldReply, Retries, RetryChange, Selection,
+};
+use crate::home::{Home, Launch};
 use crate::ids::{LaunchKey, PlaceId, digest};
 use crate::record::Change;
 
@@ -40,12 +42,21 @@ impl Leader {
             let resident = own(state, at).ok().and(state.residents.get(address.resident));
             resident.filter(|it| it.held.is_some() && it.terms.launch == launch)
         };
+        let asks_again = matches!(command, HoldCommand::AskAgain(_));
         Ok(Reply::Hold(Box::new(match command {
             HoldCommand::List { selection, from, detail } => {
                 let home = state.home_for(at, &selection.batch)?;
                 HoldReply::Page(home.held_page(&selection, from, detail))
             }
-            HoldCommand::Retry(Retries { selection, mut launches }) => {
+            HoldCommand::ListLabelled { selection, from } => {
+                let home = state.home_for(at, &selection.batch)?;
+                let page = home.held_page(&selection, from, Detail::Reports);
+                let records = page.launches.iter().map(|it| home.launch(&selection.key(&it.id)));
+                let labels = records.map(|it| it.map(Launch::labels).unwrap_or_default()).collect();
+                HoldReply::LabelledPage(page, labels)
+            }
+            HoldCommand::Retry(retries) | HoldCommand::AskAgain(retries) => {
+                let Retries { selection, mut launches } = retries;
                 let home = state.home_for(at, &selection.batch)?;
                 launches.retain(|_| !has_finished(home, &selection));
                 launches.retain(|retry| {
@@ -57,7 +68,8 @@ impl Leader {
                 let count = earlier + launches.len() as u64;
                 if !launches.is_empty() {
                     let change = RetryChange { home: at, retries: Retries { selection, launches } };
-                    self.draft.change(Change::Retry(Box::new(change)));
+                    let kind = if asks_again { Change::AskAgain } else { Change::Retry };
+                    self.draft.change(kind(Box::new(change)));
                 }
                 HoldReply::Retried(count)
             }

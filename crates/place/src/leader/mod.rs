@@ -31,6 +31,7 @@ mod outside;
 mod pace;
 mod publish;
 mod recent_writes;
+mod registry;
 mod rest;
 mod restore;
 mod retire;
@@ -40,6 +41,7 @@ mod salvage;
 mod saving;
 mod scan;
 mod schedule;
+mod schedules;
 mod send;
 mod shares;
 mod stuck;
@@ -230,7 +232,7 @@ impl Leader {
             pulses: launchers::Pulses::default(),
             announcer: Announcer::default(),
             transmitter: Transmitter::new(committed, context.now),
-            dispatcher: outside::Dispatcher::new(committed, seed),
+            dispatcher: outside::Dispatcher::new(committed, seed, context.now),
             watchers: Vec::new(),
             editions: Default::default(),
             inspect_queue: InspectQueue::default(),
@@ -374,8 +376,12 @@ impl Leader {
         }
     }
 
-    pub fn handle_rerouted(&mut self, context: Context<'_>, place: PlaceId) {
-        self.transmitter.retry_now(context, place);
+    pub fn handle_rerouted(&mut self, context: Context<'_>, places: &[PlaceId]) {
+        self.transmitter.retry_now(context, places);
+    }
+
+    pub fn has_open_offers(&self) -> bool {
+        self.transmitter.has_open_offers()
     }
 
     /// Queues an input, and returns whether there was room for it.
@@ -510,7 +516,7 @@ impl Leader {
                 Event::Runnable(id) => self.scheduler.wake(id),
                 Event::Due(due) => self.loader.push(*due),
                 Event::CreditMayBeDue(home, launch) => self.credit_reviews.hasten((home, *launch)),
-                Event::Outbound { .. } | Event::News => {}
+                Event::Outbound { .. } | Event::News | Event::Concluded(..) => {}
                 Event::Ended { .. } | Event::CopiesOwed => self.copier.note_owed(),
                 Event::Cancelled(..) => {}
             }
@@ -564,6 +570,10 @@ impl Leader {
                 }
                 Event::Cancelled(target, cancellation) => {
                     self.announcer.hint(Target::clone(target), *cancellation)
+                }
+                Event::Concluded(home, launch) => {
+                    let concluded = crate::host::concluded::Concluded::of(committed, *home, launch);
+                    self.outputs.extend(concluded.map(|it| Output::Concluded(Box::new(it))))
                 }
                 _ => {}
             }

@@ -214,6 +214,20 @@ pub enum Change {
         home: PlaceId,
         launch: Box<LaunchKey>,
     },
+    /// It needs format 15.
+    Schedule(Box<crate::schedules::ScheduleChange>),
+    /// Like `Retry`, for `retry --ask-again`. It needs format 15.
+    AskAgain(Box<crate::command::hold::RetryChange>),
+    /// At a registry: a launch of the batch is about to be claimed for this home. It needs format 15.
+    NoteHome {
+        batch: Name,
+        home: PlaceId,
+    },
+    /// Sends these places the names by letter. It needs format 15. See `state/registry.rs`.
+    PassClosed {
+        closed: Box<crate::command::ClosedBatches>,
+        places: Vec<PlaceId>,
+    },
 
     /// Does nothing. It stays last, so that it changes no other variant's number.
     #[cfg(feature = "trial-version")]
@@ -237,12 +251,14 @@ impl Change {
             Change::Claim { launch, .. } => (Some(launch.terms.program), None),
             Change::Launch(claimed) => (Some(claimed.launch.terms.program), None),
             Change::Mail { letter, .. } | Change::Read { letter, .. } => (None, Some(&**letter)),
-            Change::Retry(change) => (change.retries.program(), None),
+            Change::Retry(change) | Change::AskAgain(change) => (change.retries.program(), None),
             Change::SalvageOutcomes { salvaged, .. } => (salvaged.program, None),
             Change::Backup(BackupChange::Load(load)) => (load.program(), None),
             _ => (None, None),
         };
-        program.into_iter().chain(letter.into_iter().flat_map(Letter::programs))
+        let schedule = if let Change::Schedule(change) = self { change.stored() } else { None };
+        let of_schedule = schedule.into_iter().flat_map(|it| it.programs.iter().copied());
+        program.into_iter().chain(letter.into_iter().flat_map(Letter::programs)).chain(of_schedule)
     }
 
     /// Roughly what it adds to a record.
@@ -258,10 +274,11 @@ impl Change {
             Change::Send { message, .. } => message.json.len(),
             Change::Claim { launch, .. } => launch.size_bytes(),
             Change::Launch(claimed) => claimed.launch.size_bytes(),
-            Change::Retry(change) => change.retries.size_bytes(),
+            Change::Retry(change) | Change::AskAgain(change) => change.retries.size_bytes(),
             Change::SalvageOutcomes { salvaged, .. } => salvaged.size_bytes(),
             Change::Salvage { launches, .. } => KnownLaunch::size_bytes(launches),
             Change::Backup(BackupChange::Load(load)) => load.size_bytes(),
+            Change::Schedule(change) => change.stored().map_or(0, |it| it.size_bytes()),
             Change::Launchers(all) => all.iter().map(|(batch, it)| it.size_bytes(batch)).sum(),
             _ => 0,
         };

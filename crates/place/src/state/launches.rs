@@ -13,7 +13,7 @@ use crate::agent::resident::Wakeup;
 use crate::command::{ClosedBatches, Rejection};
 use crate::common::fields::account_for_fields;
 use crate::common::ledger::name_bytes;
-use crate::common::version::VERSION_14;
+use crate::common::version::{VERSION_14, VERSION_15};
 use crate::handoff::letter::Letter;
 use crate::home::{Batch, Effects, Home, Launch, LaunchMut, Loss};
 use crate::ids::{LaunchKey, Name, PlaceId, Timestamp, owner_of};
@@ -58,7 +58,12 @@ impl State {
             self.witness.owe_copies();
         }
         self.note_launcher(&key.batch, launch.launcher.as_deref());
-        let record = Launch::new(&launch);
+        let mut record = Launch::new(&launch);
+        if self.version >= VERSION_15 {
+            // Visits are timed in whole milliseconds, and the first begins now.
+            let now = Timestamp(self.time_of_day().0 / 1000 * 1000);
+            record.edit_particulars(|it| it.started_at = Some(now));
+        }
         // If the home is lost, the loss recovery may have found this launch's claim before the offer came.
         let Some(batch) = self.add_record(home, key, record) else { return };
         batch.programs.insert(launch.terms.program);
@@ -178,11 +183,11 @@ impl State {
         account_for_fields! {
             State: self;
             handles: closed_bytes homes cancellations loss_recovery launchers launch_holds witness
-                forgotten sweeps;
+                forgotten sweeps options;
             ignores: version id lifecycle capacity capacity_session clock wall_offset_micros anchor
                 tables tally residents alarms appointments outbox handovers partial_handovers
                 last_home_number storage queue is_halted is_newcomer places_told sessions document
-                stamp swapped backup outside options
+                stamp swapped backup outside
         }
         if self.is_closed(&batch) && !self.forgotten.contains(&batch) {
             self.closed_bytes.subtract(owner_of(&batch), name_bytes(&batch));
@@ -196,12 +201,16 @@ impl State {
             home.newest_images.retain(|(key, _), _| key.batch != batch);
             home.forgotten.remove(&batch);
         }
+        self.drop_list_of_homes(&batch);
         self.cancellations.forget(&batch);
         self.loss_recovery.forget(&batch);
         self.launchers.forget(&batch);
         self.launch_holds.retain(|(held, _), _| *held != batch);
         self.witness.forget(&batch);
-        self.forgotten.insert(batch.clone());
+        match self.version >= crate::common::version::VERSION_15 {
+            true => self.forgotten.insert_compactly(batch.clone()),
+            false => self.forgotten.insert(batch.clone()),
+        }
         if self.loss_recovery.has_losses() {
             self.begin_sweep(Sweep::Batch(batch));
         }
@@ -334,8 +343,22 @@ impl State {
 
     /// Replaces the record of a launch that has ended by its outcome.
     pub(super) fn file_outcome(&mut self, home: PlaceId, key: &LaunchKey, events: &mut Vec<Event>) {
+        let now = self.time_of_day();
         let take = |launch: &mut LaunchMut<'_>| {
-            (launch.arguments(), launch.fingerprint, launch.take_outcome(key.id.clone(), self.id))
+            if self.version >= VERSION_15 {
+                // A record that was rebuilt has no start or has its end, and the lost home may have told its host.
+                if launch
+                    .particulars()
+                    .is_some_and(|it| it.started_at.is_some() && it.ended_at.is_none())
+                {
+                    events.push(Event::Concluded(home, Box::new(key.clone())));
+                }
+                let last =
+                    launch.main_failure().map(|it| it.trail.visits(it.hops, it.place).last_time());
+                launch.edit_particulars(|it| it.end(now, last));
+            }
+            let arguments = launch.claimed_arguments();
+            (arguments, launch.fingerprint, launch.take_outcome(key.id.clone(), self.id))
         };
         if let Some(held) = self.homes.get_mut(&home)
             && let Some((arguments, fingerprint, outcome)) = held.remove_record(key, take)
@@ -382,6 +405,9 @@ impl State {
             if cancellation.outranks(self.cancellations.of_batch(&key.batch)) {
                 self.issue(Target { launch: key.clone(), agent }, cancellation, events);
             }
+        }
+        for agent in effects.ended_cancellations {
+            self.cancellations.withdraw_one(&Target { launch: key.clone(), agent: Some(agent) });
         }
     }
 }

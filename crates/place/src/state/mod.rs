@@ -25,6 +25,7 @@ mod outcome_copies;
 pub mod outside;
 mod parked;
 mod queue;
+mod registry;
 pub mod residents;
 mod restore;
 mod retire;
@@ -32,6 +33,7 @@ mod rouse;
 mod routine;
 mod salvage;
 mod salvage_rounds;
+mod schedules;
 mod sent;
 pub mod session;
 mod sizes;
@@ -153,6 +155,8 @@ pub enum Event {
     News,
     /// A launch has ended.
     Ended { has_failed: bool },
+    /// This launch at this home has its outcome, for the first time. See `host/concluded.rs`.
+    Concluded(PlaceId, Box<LaunchKey>),
     /// Some outcomes may have lost their second copies.
     CopiesOwed,
     /// This launch at this home has changed, and has machines that wait for credit.
@@ -248,17 +252,18 @@ impl State {
     pub fn programs(&self) -> BTreeSet<ProgramHash> {
         account_for_fields! {
             State: self;
-            handles: residents homes handovers partial_handovers queue outbox witness backup;
+            handles: residents homes handovers partial_handovers queue outbox witness backup options;
             ignores: version id lifecycle capacity capacity_session clock wall_offset_micros anchor
                 tables tally alarms appointments sweeps last_home_number storage cancellations
                 loss_recovery is_halted forgotten closed_bytes launch_holds is_newcomer places_told
-                sessions launchers document stamp swapped outside options
+                sessions launchers document stamp swapped outside
         }
         let of_residents = self.residents.active().map(|(_, resident)| resident.terms.program);
         let of_residents = of_residents.chain(self.residents.parked.programs());
         let of_homes = self.stored_homes().flat_map(Home::programs);
         let on_their_way = self.queue.programs().chain(self.outbox.programs());
-        let on_their_way = on_their_way.chain(self.witness.programs());
+        let on_their_way =
+            on_their_way.chain(self.witness.programs()).chain(self.schedules().programs());
         of_residents.chain(of_homes).chain(on_their_way).chain(self.backup.programs()).collect()
     }
 
@@ -369,6 +374,7 @@ impl State {
                 Some(Item::Letter(letter)) => match verdict {
                     Verdict::Accepted => {
                         self.settle_copies(to, &letter, events);
+                        self.settle_closed_names(to, &letter, events);
                         self.continue_handover(&letter, events)
                     }
                     Verdict::Refused(reason) => self.keep_bulk(*letter, reason),
@@ -403,8 +409,11 @@ impl State {
                 self.launch_holds.insert((batch, holder), until);
                 self.launch_holds.retain(|_, until| *until > now);
             }
-            Change::Retry(change) => self.retry(*change, events),
+            Change::Retry(change) => self.retry(*change, Wakeup::Retry, events),
+            Change::AskAgain(change) => self.retry(*change, Wakeup::AskAgain, events),
             Change::Forget(batch) => self.forget(batch),
+            Change::NoteHome { batch, home } => self.note_home(batch, home),
+            Change::PassClosed { closed, places } => self.pass_closed(&closed, &places, events),
             Change::TellAddedPlaces(places) => self.tell_added_places(&places, events),
             Change::Announce(places) => self.announce(&places, events),
             Change::StopSleeper { id, cancellation } => self.stop_sleeper(id, cancellation, events),
@@ -429,6 +438,7 @@ impl State {
             Change::DropTable(name) => self.tables.remove(name),
             Change::Publish(document) => self.document = document,
             Change::Launchers(launchers) => self.learn_launchers(launchers),
+            Change::Schedule(change) => self.apply_schedule_change(*change, events),
             Change::OpenSession => self.sessions.open(self.clock, self.time_of_day()),
             Change::Remember { once, answers } => self.sessions.remember(once, answers),
         }
@@ -498,6 +508,7 @@ impl State {
             }
             Letter::HandoverPart(part) => self.receive_handover_part(from, *part, events),
             Letter::Launchers(launchers) => self.learn_launchers(launchers),
+            Letter::Schedules(copies) => self.keep_schedules(copies, events),
             Letter::Cancellations { version, predecessors, cancellations } => {
                 self.hear_of_cancellations((from, version), &predecessors, cancellations)
             }

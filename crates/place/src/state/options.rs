@@ -16,4 +16,8 @@ pub enum StateOption {
     Retirements(u32),
     /// It is never empty.
     Endings(Arc<super::due::Endings>),
+    /// It needs format 15.
+    Schedules(Arc<crate::schedules::Schedules>),
+    /// Only at a registry, and never empty. It needs format 15.
+    BatchHomes(super::registry::BatchHomes),
 }

@@ -268,6 +268,7 @@ impl State {
             | Letter::HandoverPart(_)
             | Letter::Outcomes(_)
             | Letter::Launchers(_)
+            | Letter::Schedules(_)
             | Letter::Outside(_) => None,
         }
     }
@@ -353,6 +354,8 @@ fn mail_in(machine: AgentId, posts: &[Post]) -> impl Iterator<Item = Leftover> {
         | Post::CannotUnwind
         | Post::Joined(_)
         | Post::WaitsOn
+        | Post::Cancel(_)
+        | Post::Visited(_)
         | Post::InCleanup(_) => Vec::new(),
     })
 }

@@ -13,6 +13,7 @@ use super::failure::{SAVED_BYTES_MAX, dropped};
 use super::join::Joins;
 use super::pause::{Paused, Pending};
 use super::{AgentStep, Dropped, Effects, MapUse, Reads, TableCall, Tier, TimedContact};
+use crate::agent::cancellation::is_cancelled_by_handle;
 use crate::agent::post::{Awaited, End, Post};
 use crate::agent::report::Report;
 use crate::agent::resident::{Boundary, Form, Resident, Wait, Wakeup};
@@ -63,6 +64,8 @@ pub(super) struct Meters {
     pub block: Option<Box<Block>>,
     /// How many posts there were when `main` failed, if it has gone on to close generators.
     pub posts_before_failure: Option<usize>,
+    /// For the call with which the step begins, if a retry makes that again. See `again.rs`.
+    pub earlier_response: Option<Bytes>,
 }
 
 pub(super) enum Next {
@@ -130,7 +133,9 @@ fn run_again(earlier: Run<'_>, fuel_spent: &mut u64) -> Result<Effects, Dropped>
 pub(super) fn begin(step: &AgentStep) -> Result<Paused, Dropped> {
     let mut effects = step.no_effects();
     let mut machine = Box::new(start(step, &mut effects.resident, step.budget(0))?);
-    let pending = step.unfinished_wait(&machine, &mut effects);
+    let (pending, earlier_response) = step
+        .wait_to_make_again(&mut machine)
+        .unwrap_or_else(|| (step.unfinished_wait(&machine, &mut effects), None));
     let mut meters = Meters {
         fuel_given: 0,
         joins: Joins { passed: Vec::new(), passed_max: usize::MAX },
@@ -141,6 +146,7 @@ pub(super) fn begin(step: &AgentStep) -> Result<Paused, Dropped> {
         random: None,
         block: None,
         posts_before_failure: None,
+        earlier_response,
     };
     if let Wait::Over(Wakeup::Receipt(receipt)) = &step.resident.wait {
         block::resume(&mut machine, &mut meters, receipt);
@@ -153,6 +159,10 @@ fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Ma
     // Starting copies no more than it was given, so it is not held against an inline attempt's fuel.
     let unlimited_fuel = Budget { fuel: u64::MAX, ..budget };
     let mut machine = match &resident.form {
+        Form::Arguments(json) if crate::schedules::is_plan(&resident.terms.launch.batch) => {
+            Machine::plan(program, &String::from_utf8_lossy(json), &handle, unlimited_fuel)
+                .map_err(Dropped::Failed)?
+        }
         Form::Arguments(json) => {
             Machine::launch(program, &String::from_utf8_lossy(json), &handle, unlimited_fuel)
                 .map_err(Dropped::Failed)?
@@ -346,6 +356,9 @@ impl Run<'_> {
         if is_reported {
             // It may have been retried with new code since, and the old may be gone.
             failure.saved.take_if(|it| it.program != self.step.resident.terms.program);
+        } else if is_cancelled_by_handle(&failure) {
+            // Nobody will be shown it.
+            (failure.frames, failure.traceback) = Default::default();
         } else if self.meters.saved_bytes <= SAVED_BYTES_MAX || !self.machine.has_caller() {
             failure.saved = self.save_failed_agent(&failure).map(Box::new);
         }
@@ -424,7 +437,8 @@ impl Run<'_> {
             Request::Table { name, operation } => return Ok(self.table(name, operation)),
             Request::NewHandle => {
                 let child = self.new_child(false)?;
-                self.effects.resident.boundaries.push(Boundary::new(child, false));
+                let boundary = self.new_boundary(child, false);
+                self.effects.resident.boundaries.push(boundary);
                 self.machine.resume(Answer::Bytes(child.to_handle()));
                 return self.admit_inner();
             }
@@ -462,15 +476,19 @@ impl Run<'_> {
             }
             Request::Receive { timeout_seconds } => {
                 timeout_seconds.inspect(|seconds| self.note_timer(*seconds));
-                // The agent's clock may be slightly ahead, and by that too the timeout must not be early.
-                let reading = self.effects.resident.last_reading.unwrap_or_default();
-                let lead = reading.0.saturating_sub(self.step.time_of_day.0);
-                let lead =
-                    if lead <= super::STEPS_LEAD_MAX_MICROS { lead as f64 / 1e6 } else { 0.0 };
-                return self
-                    .receive(timeout_seconds.map(|it| if it > 0.0 { it + lead } else { it }));
+                return self.receive(timeout_seconds.map(|it| self.with_lead(it)));
             }
-            Request::Join { agent } => return self.join(AgentId::from_handle(&agent)),
+            Request::Join { agent, timeout_seconds } => {
+                return self.join(AgentId::from_handle(&agent), timeout_seconds);
+            }
+            Request::Cancel { agent } => {
+                self.require_upgrade("`cancel()`")?;
+                self.post(Post::Cancel(AgentId::from_handle(&agent)));
+                Answer::Done
+            }
+            Request::NeedUpgrade { feature } => {
+                self.require_upgrade(&feature).map(|()| Answer::Done)?
+            }
             Request::Call { server, call } => {
                 return self
                     .ask_home(Awaited::Reply { server: AgentId::from_handle(&server), call });
@@ -479,8 +497,8 @@ impl Run<'_> {
                 Answer::Error(Problem::RuntimeError, "no transaction block is open".to_owned())
             }
             Request::IsBound { name } => self.is_bound(&name),
-            Request::Outside { place, name, request } => {
-                return self.call_outside(place.as_deref(), &name, *request);
+            Request::Outside { place, name, request, deadline_seconds } => {
+                return self.call_outside(place.as_deref(), &name, *request, deadline_seconds);
             }
             Request::TakeCall => return self.ask_home(Awaited::Call),
             Request::RemoteTable { place, name, operation } => {
@@ -489,6 +507,15 @@ impl Run<'_> {
         };
         self.machine.resume(answer);
         Ok(Next::Continue)
+    }
+
+    /// Stops the agent, unless every node knows this feature of format 15.
+    pub(super) fn require_upgrade(&self, feature: &str) -> Result<(), Dropped> {
+        if self.step.directory.cluster_version >= VERSION_15 {
+            return Ok(());
+        }
+        let message = format!("{feature:.80} is not supported before `waypoint upgrade finalize`");
+        Err(Dropped::Failed(Box::new(self.machine.failure("Unsupported", &message))))
     }
 
     /// Gives back the fuel that the step has used.
@@ -553,9 +580,10 @@ impl Run<'_> {
     }
 
     fn remote_table(&mut self, place: &str, table: String, operation: TableOperation) -> Next {
-        let Some(place) = self.step.directory.find(place).filter(|_| self.may_use(&table)) else {
+        let Some(place) = self.step.directory.find(place) else { return self.no_such_place(place) };
+        if !self.may_use(&table) {
             return Next::Wait(Wait::Over(Wakeup::Answer(no_such_table(&table))));
-        };
+        }
         self.effects.table_call = Some(TableCall { place, table, operation });
         Next::Wait(Wait::Table { place })
     }
@@ -579,7 +607,7 @@ impl Run<'_> {
         let agent = self.new_child(is_server)?;
         self.post(Post::Parted { agent });
         self.meters.posted_bytes += task.len();
-        let (boundary, wakeup) = self.birth_of(Boundary::new(agent, is_server));
+        let (boundary, wakeup) = self.birth_of(self.new_boundary(agent, is_server));
         self.effects.spawned.push(Resident {
             terms: self.step.resident.terms.clone(),
             boundaries: [boundary].into(),
@@ -630,6 +658,7 @@ impl Run<'_> {
             return refused(RefusalReason::Retired);
         }
         self.count_fuel_if_wanted();
+        self.note_going();
         let has_caller = self.machine.has_caller();
         if has_caller {
             self.mark_traveller()?;
@@ -667,13 +696,15 @@ impl Run<'_> {
 
     /// `go(here())`, which needs no verdict.
     fn go_nowhere(&mut self, image: Bytes, has_caller: bool) -> Next {
-        let resident = &mut self.effects.resident;
+        let (resident, here, now) =
+            (&mut self.effects.resident, self.step.place, self.step.time_of_day);
         let Some(traveller) = resident.traveller(Some(&image)).filter(|_| has_caller) else {
+            resident.boundaries.last_mut().into_iter().for_each(|it| it.trail.arrive(here, now));
             return Next::Wait(Wait::Over(Wakeup::Stayed));
         };
         let agent = traveller.boundary.agent;
         resident.boundaries.pop();
-        self.effects.spawned.push(traveller.arrive(self.step.place));
+        self.effects.spawned.push(traveller.arrive(here, here, now));
         Next::Wait(Wait::Over(Wakeup::Parted(agent)))
     }
 }

@@ -37,6 +37,7 @@ const FILES: &[(&str, &str)] = files![
     "base.css",
     "dom.js",
     "feed.js",
+    "find.js",
     "format.js",
     "headline.js",
     "icon.svg",
@@ -50,9 +51,11 @@ const FILES: &[(&str, &str)] = files![
     "places.js",
     "plot.js",
     "progress.js",
+    "schedules.js",
     "search.js",
     "session.js",
     "source.js",
+    "timeline.js",
     "trouble.js",
 ];
 

@@ -17,9 +17,9 @@ use std::time::Duration;
 use futures_util::future::select_ok;
 use futures_util::{StreamExt, stream};
 use tokio::time::sleep;
-use waypoint_api::Problem;
+use waypoint_api::{Code, Problem};
 use waypoint_node::METADATA_GROUP;
-use waypoint_place::{ClosedBatches, Command, Directory, PlaceId, Reply};
+use waypoint_place::{ClosedBatches, Command, Directory, PlaceId, Reply, VERSION_15};
 
 use super::gateway::Call;
 
@@ -67,6 +67,16 @@ impl Call {
         }
     }
 
+    /// Refuses a feature of format 15, unless the cluster has that.
+    pub async fn require_upgrade(&self, feature: &str) -> Result<(), Problem> {
+        let has_it = |directory: Arc<Directory>| directory.cluster_version >= VERSION_15;
+        if has_it(self.directory()) || has_it(self.current_directory().await?) {
+            return Ok(());
+        }
+        let message = format!("{feature} cannot be used before `waypoint upgrade finalize`");
+        Err(Problem::new(Code::Invalid, message))
+    }
+
     pub async fn place(&self, name: &str) -> Result<PlaceId, Problem> {
         let directory = self.directory_with(vec![name]).await?;
         directory.find(name).ok_or_else(|| Problem::no_such_place(name))
@@ -101,17 +111,6 @@ impl Call {
     pub fn places_not_asked(&self, asked: &mut BTreeSet<PlaceId>) -> Option<Vec<PlaceId>> {
         let places: Vec<_> = self.directory().living().filter(|it| asked.insert(*it)).collect();
         (!places.is_empty()).then_some(places)
-    }
-
-    /// Like [`Call::places_not_asked`], but for homes, which include retired and lost places.
-    /// `asked` is the number of homes, from the start of the list, that have been asked.
-    pub fn homes_not_asked(
-        &self,
-        asked: &mut usize,
-    ) -> Option<impl Iterator<Item = PlaceId> + use<>> {
-        let homes = self.directory().places();
-        let first = std::mem::replace(asked, homes.len());
-        (first < homes.len()).then(|| homes.skip(first))
     }
 
     /// Brings the map that lists a new place to a quorum of every other place, and the names of closed

@@ -4,6 +4,7 @@
 //! The [`Gateway`] holds what all requests share. Each request gets a [`Call`], which adds its
 //! caller and its timeout.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use axum::http::request::Parts;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tokio::task::unconstrained;
 use tokio::time::{Instant, sleep, timeout};
 use waypoint_api::{Code, Problem, TIMEOUT_HEADER, name_some};
 use waypoint_config::ClusterId;
@@ -65,6 +67,7 @@ pub struct Gateway {
     /// not wait while another program's top level runs.
     pub linker: Arc<Semaphore>,
     pub overviews: Overviews,
+    pub schedules: super::schedules::Driven,
     pauses: Arc<Mutex<Pauses>>,
     condition: Recent<Option<Arc<NodeMetrics>>>,
     /// The bytes that are used, and those that are free.
@@ -93,6 +96,7 @@ impl Gateway {
             renderer: Arc::new(Semaphore::new(1)),
             linker: Arc::new(Semaphore::new(1)),
             overviews: Overviews::default(),
+            schedules: Default::default(),
             pauses: Pauses::watch(),
             condition: Recent::default(),
             disk: Recent::default(),
@@ -237,10 +241,14 @@ impl Call {
                 sleep(BUSY_PAUSE).await;
             }
         };
-        match timeout(self.timeout, asking).await {
-            Ok(outcome) => outcome,
-            Err(_) => Err(self.explain_silence(&[place]).await),
-        }
+        // Many places may time out at once. See `NodeHandle::request`.
+        unconstrained(async {
+            match timeout(self.timeout, asking).await {
+                Ok(outcome) => outcome,
+                Err(_) => Err(self.explain_silence(&[place]).await),
+            }
+        })
+        .await
     }
 
     /// Like `ask`, for a reply that may be large. If it is larger than `expected_bytes`, the place says
@@ -325,16 +333,19 @@ impl Call {
         let condition = timeout(CONDITION_TIMEOUT, self.gateway.condition()).await.ok().flatten();
         let mut problem = self.unavailable(places);
         let mut halted = condition.iter().flat_map(|it| &it.halted);
-        if let Some(place) = halted.find(|place| places.contains(place)) {
-            let name = self.directory().name(*place).to_owned();
+        let (directory, silent) = (self.directory(), BTreeSet::from_iter(places));
+        if let Some(place) = halted.find(|place| silent.contains(place)) {
+            let name = directory.name(*place);
             problem.message +=
                 &format!("; {name} has halted, and `waypoint status` says what to do");
         }
         let map = self.gateway.node.map();
         let removed = map.removed();
-        let is_gone = |it: &PlaceId| places.contains(it) && map.is_beyond_repair(*it, &removed);
-        if let Some(place) = self.directory().living().find(is_gone) {
-            let name = self.directory().name(place).to_owned();
+        let is_living =
+            |it: PlaceId| directory.listing(it).is_some() && directory.resolve(it) == it;
+        let is_gone = |it: &&PlaceId| is_living(**it) && map.is_beyond_repair(**it, &removed);
+        if let Some(place) = silent.into_iter().find(is_gone) {
+            let name = directory.name(*place);
             problem.message += &format!(
                 "; {name} cannot be rebuilt, so give it up with `waypoint place declare-lost`"
             );

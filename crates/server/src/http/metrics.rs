@@ -15,7 +15,7 @@ use prometheus::proto::{
 use prometheus::{TEXT_FORMAT, TextEncoder};
 use waypoint_api::{Code, Problem};
 use waypoint_node::{Counters, Histogram, NodeMetrics};
-use waypoint_place::PlaceSummary;
+use waypoint_place::{PlaceSummary, StatusCounts};
 
 use super::gateway::{Call, Gateway};
 use super::guard::Answered;
@@ -43,12 +43,15 @@ const BUCKETS_MICROS: [u64; 15] = [
 /// Read this node's metrics, in the text format of Prometheus.
 #[utoipa::path(get, path = "/metrics", operation_id = "get_metrics",
     tag = "cluster", responses((status = OK, body = String, content_type = "text/plain")))]
-pub async fn metrics(Call { gateway, .. }: Call) -> Answered {
+pub async fn metrics(call: Call) -> Answered {
+    let gateway = call.gateway.clone();
     let silent = || Problem::new(Code::Unavailable, "the node's thread does not answer");
     let metrics = gateway.node.metrics().await.ok_or_else(silent)?;
     let mut page = Page::default();
     page.add_counters(&metrics.counters);
     page.add_places(&metrics);
+    page.add_schedules(&call, &metrics);
+    page.add_launches(&gateway.node, &metrics);
     page.add_health(&metrics);
     page.add_resources(&gateway.node);
     page.add_process(&gateway.node, &metrics);
@@ -106,6 +109,41 @@ impl Page {
         self.histogram("waypoint_hop_duration_seconds", help, &metrics.hop_times);
     }
 
+    fn add_schedules(&mut self, call: &Call, metrics: &NodeMetrics) {
+        for it in call.schedule_gauges(metrics) {
+            let owner = waypoint_api::owner_of_batch(&it.name);
+            let schedule = owner.map_or(&*it.name, |owner| &it.name["@/".len() + owner.len()..]);
+            let labels = [("owner", owner.unwrap_or_default()), ("schedule", schedule)];
+            let of = |value| {
+                labels.iter().fold(gauge(value), |it, (name, text)| labelled(it, name, text))
+            };
+            let help = "By how much its oldest waiting or running tick is late, or 0.";
+            self.add(
+                "waypoint_schedule_late_seconds",
+                help,
+                MetricType::GAUGE,
+                of(it.late_seconds),
+            );
+            let help = "1 if its last finished tick failed, or a later one was missed.";
+            self.add("waypoint_schedule_failed", help, MetricType::GAUGE, of(it.has_failed.into()));
+        }
+    }
+
+    fn add_launches(&mut self, node: &NodeHandle, metrics: &NodeMetrics) {
+        let mut owners = metrics.launches.0.clone();
+        owners.entry(Default::default()).or_default();
+        for (owner, StatusCounts { running, held, failed }) in owners {
+            for (status, count) in [("running", running), ("held", held), ("failed", failed)] {
+                let metric =
+                    labelled(labelled(gauge(count as f64), "owner", &owner), "status", status);
+                let help = "Launches at the homes led here, until they are forgotten.";
+                self.add("waypoint_launches", help, MetricType::GAUGE, metric);
+            }
+        }
+        let help = "Spans of launches' traces that the collector has not taken.";
+        self.counter("waypoint_spans_dropped_total", help, node.exporter().dropped_spans() as f64);
+    }
+
     fn add_resources(&mut self, node: &NodeHandle) {
         for (name, counts) in node.exchanges().counts() {
             let of = |metric| labelled(metric, "resource", &name);
@@ -119,6 +157,11 @@ impl Page {
             self.add("waypoint_resource_failures_total", help, MetricType::COUNTER, of(metric));
             let (help, metric) = ("Those that are under way.", gauge(counts.under_way as f64));
             self.add("waypoint_resource_attempts", help, MetricType::GAUGE, of(metric));
+            for (class, count) in (2..).zip(counts.responses.into_iter().flatten()) {
+                let metric = labelled(of(counter(count as f64)), "class", &format!("{class}xx"));
+                let help = "A service's responses, by the class of their status.";
+                self.add("waypoint_resource_responses_total", help, MetricType::COUNTER, metric);
+            }
         }
     }
 
@@ -207,7 +250,8 @@ fn labelled(mut metric: Metric, name: &str, value: &str) -> Metric {
     let mut label = LabelPair::default();
     label.set_name(name.to_owned());
     label.set_value(value.to_owned());
-    metric.set_label(vec![label]);
+    let labels = [metric.take_label(), vec![label]].concat();
+    metric.set_label(labels);
     metric
 }
 

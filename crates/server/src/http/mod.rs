@@ -12,6 +12,7 @@
 mod allowance;
 mod audit;
 mod backups;
+mod batch_homes;
 mod batch_names;
 mod batches;
 mod body;
@@ -50,6 +51,7 @@ mod restore;
 mod results;
 mod retire;
 mod retry;
+mod schedules;
 mod send;
 mod status;
 mod table_changes;
@@ -164,12 +166,22 @@ fn routes() -> Vec<Route> {
         routes!(launchers::list),
         routes!(launchers::settle),
         routes!(launchers::close),
+        routes!(schedules::routes::list),
+        routes!(schedules::routes::set),
+        routes!(schedules::routes::show),
+        routes!(schedules::routes::delete),
+        routes!(schedules::routes::pause),
+        routes!(schedules::routes::resume),
+        routes!(schedules::routes::run),
         routes!(inspect::progress::batches),
         routes!(inspect::progress::failures),
         routes!(inspect::agents::inspect),
+        routes!(inspect::history::history),
+        routes!(inspect::list::list),
         routes!(inspect::stuck::list),
         routes!(results::all),
         routes!(results::pages),
+        routes!(batch_homes::list),
         routes!(tables::create),
         routes!(catalogue::list),
         routes!(catalogue::generation),

@@ -11,7 +11,8 @@ use waypoint_api::{
 };
 use waypoint_place::launchers::{Roll, Sighting};
 use waypoint_place::{
-    CauseId, Directory, Failed, FailureGroups, InspectQuery, Name, Tally, Timestamp, View,
+    BatchChoice, CauseId, Directory, Failed, FailureGroups, InspectQuery, Name, Tally, Timestamp,
+    View,
 };
 
 use super::incomplete;
@@ -38,7 +39,7 @@ pub struct After {
 pub async fn batches(call: Call, Query(After { after }): Query<After>) -> Answered {
     let after = after.map(|name| call.batch_name(&name)).transpose()?.unwrap_or_default();
     let query = |_| InspectQuery::Batches { prefix: call.prefix(), after: after.clone() };
-    let sweep = call.sweep_homes(query).await?;
+    let sweep = call.sweep_homes(BatchChoice::WithPrefix(call.prefix()), query).await?;
     let (mut sums, mut cuts) = (BTreeMap::new(), Vec::new());
     for (_, view) in sweep.views {
         let View::Batches { batches, has_more } = view else { continue };
@@ -52,6 +53,7 @@ pub async fn batches(call: Call, Query(After { after }): Query<After>) -> Answer
     cuts.extend(sums.keys().nth(BATCHES_MAX - 1).cloned());
     let last: Option<Name> = cuts.into_iter().min();
     sums.retain(|name, _| last.as_ref().is_none_or(|last| name <= last));
+    sums.retain(|name, _| !waypoint_place::schedules::is_plan(name));
     let silent = sweep.silent.into_iter().collect();
     let (rolls, silent) =
         call.briefly().ask_keepers(sums.keys().cloned().collect(), silent).await?;
@@ -80,7 +82,8 @@ fn add(sum: &mut Tally, tally: Tally) {
 
 fn publish(name: String, sum: &Tally, roll: &Roll) -> BatchProgress {
     let awaited = roll.unfinished().filter(|it| !roll.is_cancelled && !it.launcher.is_replaced());
-    let is_sending = |it: &&Sighting| it.may_send() && it.silence < SILENCE_MAX;
+    let is_sending =
+        |it: &&Sighting| it.launcher.is_running_plan() || it.may_send() && it.silence < SILENCE_MAX;
     let now = wall_clock();
     let or_now = |time: Option<Timestamp>| time.unwrap_or(now).seconds_since_1970();
     let (began, end) = (or_now(sum.began), or_now(sum.last_ended.filter(|_| sum.running == 0)));
@@ -105,7 +108,8 @@ fn publish(name: String, sum: &Tally, roll: &Roll) -> BatchProgress {
     tag = "launches", responses((status = OK, body = Failures)))]
 pub async fn failures(call: Call, Path(batch): Path<String>) -> Answered {
     let batch = call.batch_name(&batch)?;
-    let sweep = call.sweep_homes(|_| InspectQuery::Failures(batch.clone())).await?;
+    let query = |_| InspectQuery::Failures(batch.clone());
+    let sweep = call.sweep_homes(BatchChoice::Named(batch.clone()), query).await?;
     let directory = call.directory();
     let (mut failed, mut listed) = (0, Vec::new());
     let (mut all_failed_children, mut children) = (0, Vec::new());

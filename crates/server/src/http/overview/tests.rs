@@ -18,6 +18,7 @@ fn two_places_on_three_nodes() -> ClusterMap {
         http_address: String::new(),
         membership: Membership::Member,
         region: None,
+        zone: None,
     };
     ClusterMap::new((0..3).map(node).collect(), 2, 10)
 }
@@ -47,6 +48,7 @@ fn leading(places: &[u32]) -> Option<NodeMetrics> {
         is_stalled: false,
         leaderless: Vec::new(),
         led: places.iter().map(lead).collect(),
+        launches: Default::default(),
         neighbours: 2,
         unreachable: Vec::new(),
         is_congested: false,

@@ -1,0 +1,33 @@
+//! A launch record's part in taking a plan's lines. `schedules/plan.rs` has the protocol.
+
+use std::ops::Deref;
+
+use waypoint_machine::Answer;
+
+use super::launch::{Effects, Launch};
+use super::parts::{LaunchMut, Parts, Whole};
+use crate::agent::output::Printed;
+use crate::agent::resident::Wakeup;
+use crate::ids::AgentId;
+use crate::schedules::{PLAN_READER, pause_line};
+
+impl<R: Deref<Target = Launch>, P: Deref<Target = Parts>> Whole<R, P> {
+    pub fn has_paused_after(&self, count: u64) -> bool {
+        self.is_paused_plan(AgentId::FIRST) && self.output_from(0).contains(&pause_line(count))
+    }
+
+    /// Unlike a call to a server, this wait is ended by a cancellation, because nobody would take the lines.
+    pub(super) fn is_paused_plan(&self, machine: AgentId) -> bool {
+        self.machines().get(machine).is_some_and(|it| it.calling == Some(PLAN_READER))
+    }
+}
+
+impl LaunchMut<'_> {
+    pub fn take_lines(&mut self, effects: &mut Effects) {
+        // After a loss, the output also says which letters have been read. The launch is about to end then.
+        if self.newest_output.losses.is_none() {
+            *self.all_output_mut() = Printed::default();
+        }
+        self.wake(AgentId::FIRST, Wakeup::Answer(Answer::Done), effects);
+    }
+}
