@@ -8,8 +8,8 @@ use super::arrivals::Accepted;
 use super::gate::{Discarded, Finished};
 use super::lanes::Stall;
 use crate::agent::cancellation::Cancellation;
-use crate::host::Context;
 use crate::host::long::Work;
+use crate::host::{Context, Output};
 use crate::ids::{Moment, ResidentId, Timestamp};
 use crate::leader::Leader;
 use crate::leader::draft::Draft;
@@ -22,9 +22,9 @@ use crate::store::footprint::Footprint;
 
 /// How many series each tenant may have under way. The host decides how many of them really run at once.
 /// A short one spends most of its time on the way to its worker and back.
-const SHORT_SERIES_MAX: usize = 64;
+static SHORT_SERIES_MAX: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("SHORT_SERIES_MAX").map_or(64, |it| it.parse().unwrap()));
 const LONG_SERIES_MAX: usize = 8;
-const SERIES_STEPS_MAX: usize = 64;
+static SERIES_STEPS_MAX: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("SERIES_STEPS_MAX").map_or(64, |it| it.parse().unwrap()));
 /// The images of a series' steps, besides the last.
 const SERIES_BYTES_MAX: usize = 2 << 20;
 /// The node learns of paused machines only after a turn, in which dozens may pause. So a place keeps few large ones.
@@ -118,7 +118,7 @@ impl Workers {
         let cancellation = || state.cancellation_of(state.residents.get(id)?);
         let at_once_max = match pool {
             _ if self.postponed.values().any(|it| *it == tenant) => 1,
-            Pool::Short => SHORT_SERIES_MAX,
+            Pool::Short => *SHORT_SERIES_MAX,
             _ => LONG_SERIES_MAX,
         };
         self.counts.get(&(pool, tenant)).is_none_or(|count| *count < at_once_max)
@@ -243,7 +243,7 @@ impl Leader {
         {
             return self.scheduler.lanes.get_mut(position).stall = Some(stall);
         }
-        let count_max = if lane.is_exclusive && !first.is_long { SERIES_STEPS_MAX } else { 1 };
+        let count_max = if lane.is_exclusive && !first.is_long { *SERIES_STEPS_MAX } else { 1 };
         let (mut rows, mut count, mut bytes) = (lane.rows.clone(), 0, 0);
         for (_, id) in lane.steps.iter().take(count_max) {
             // A ticket in the future would hold up the rest of a series.
@@ -495,7 +495,8 @@ impl Leader {
 
     /// Stops the long steps that must begin again, and finishes those whose turn has come.
     pub(in crate::leader) fn review_workers(&mut self, context: Context<'_>) {
-        self.scheduler.measure_drain_rate(context.now);
+        let queue = self.scheduler.measure_drain_rate(context.now, self.draft.state().id);
+        self.outputs.extend(queue.map(|it| Output::LongQueue(Box::new(it))));
         self.decide_overdue_arrivals(context);
         self.scheduler.lanes.expire(context.now);
         if self.locks.advance(context.now) {
@@ -517,7 +518,7 @@ impl Leader {
             && let Some(oldest) =
                 self.scheduler.workers.oldest_version().into_iter().chain(of_convoy).min()
         {
-            self.draft.recent_writes.trim(oldest);
+            self.draft.recent_writes.trim_to_copy(oldest);
         }
     }
 }
