@@ -157,3 +157,12 @@ pub use waypoint_map::{
     NodeEntry, NodeId, PlaceEntry, SlotAssignment, Stage,
 };
 pub use waypoint_map::{Backup, BackupEdit, Role as TokenRole, TokenTerms};
+
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<Option<usize>> =
+            std::sync::LazyLock::new(|| std::env::var($name).ok().map(|it| it.parse().unwrap()));
+        VALUE.unwrap_or($default)
+    }};
+}

@@ -209,9 +209,12 @@ impl Settings {
         let (one, threads) = (Settings::default(), if cores <= 2 { 1 } else { cores });
         Settings {
             cores: cores.try_into().unwrap_or(u16::MAX),
-            replica_threads: threads,
+            replica_threads: crate::knob!("X_RT", threads),
             turns_per_run_max: threads.min(4),
-            agents_under_way_min: one.agents_under_way_min * ((3 * cores).div_ceil(2) - 1),
+            agents_under_way_min: one.agents_under_way_min * ((3 * cores).div_ceil(2) - 1) * crate::knob!("X_FLOOR", 100) / 100,
+            batch_cost_min: crate::knob!("X_BMIN", 12),
+            batch_cost_max: crate::knob!("X_BMAX", 512),
+            batch_fuel_max: crate::knob!("X_BFUEL", 20_000) as u64,
             agents_under_way_max: one.agents_under_way_max * threads.div_ceil(2),
             unsynced_bytes_max: one.unsynced_bytes_max * threads.div_ceil(4),
             retained_bytes_max: one.retained_bytes_max * threads.div_ceil(4),

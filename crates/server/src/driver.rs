@@ -87,6 +87,7 @@ impl StepThreads {
         // With a thread for every core, they only make commits slower.
         let short =
             crate::memory_limit::short_steps_max().min((3 * cores).div_ceil(4)).min(2 * own_cores);
+        let short = waypoint_node::knob!("X_SHORT", crate::pool::SEATS.get().map_or(short, |it| it.len() - 1));
         StepThreads { short, long: long.min(cores), spare, node_bytes }
     }
 }
@@ -96,7 +97,7 @@ impl Workers {
         let checkpoint_threads_max = step_threads.long.min(CHECKPOINT_THREADS_MAX);
         let StepThreads { short, long, spare, node_bytes } = step_threads;
         // A step may wait for its replica (`handed_in.rs`), so steps must never have every thread.
-        let reserved = 1;
+        let reserved = waypoint_node::knob!("X_RESERVED", 1);
         // A step may wait several times as long as it runs. With memory for only one, none takes its place.
         let substitutes = BLOCKED_STEPS_PER_THREAD * (short - 1);
         Workers {
@@ -104,7 +105,7 @@ impl Workers {
             main: Pool::with_threads(
                 "worker",
                 Threads { common: short, spare: 0, reserved, substitutes },
-                WORKER_NICENESS,
+                waypoint_node::knob!("X_NICE", 3) as i32,
             ),
             steps: Pool::with_threads(
                 "step",

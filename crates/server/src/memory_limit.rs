@@ -53,12 +53,12 @@ pub fn text_bytes_max() -> u64 {
 
 /// The most memory in which the log keeps what it has lately written.
 pub fn log_bytes_max(settings: &Settings) -> usize {
-    (settings.cache_bytes / 4) as usize
+    waypoint_node::knob!("X_RING", ((settings.cache_bytes / 4) as usize) >> 20) << 20
 }
 
 /// The most memory in which the transport keeps agents' images, so that it need not be sent them again.
 pub fn original_bytes_max(settings: &Settings) -> usize {
-    (settings.cache_bytes.min(CACHE_BYTES_MAX) / 4) as usize
+    waypoint_node::knob!("X_ORIG", ((settings.cache_bytes.min(CACHE_BYTES_MAX) / 4) as usize) >> 20) << 20
 }
 
 /// How many long steps a node with this much memory can run at once, if each uses its default budget. The second

@@ -77,7 +77,7 @@ impl Pace {
             let rounds = window.div_duration_f64(self.busy_round) as usize;
             let cpu_before = std::mem::replace(&mut self.window_began_at_cpu, cpu_time());
             let is_short_of_cpu =
-                self.window_began_at_cpu.saturating_sub(cpu_before) * 2 > window * self.cores;
+                self.window_began_at_cpu.saturating_sub(cpu_before) * waypoint_node::knob!("X_PACE", 2) as u32 > window * self.cores;
             self.has_many_senders = self.window_senders.count_ones() >= MANY_SENDERS_MIN;
             self.is_busy = self.window_items / rounds >= BUSY_ITEMS_PER_ROUND_MIN
                 && (self.has_many_senders || is_short_of_cpu);
@@ -96,7 +96,7 @@ impl Pace {
     pub fn pause(&self, now: Instant, deadline: Option<Instant>) -> Duration {
         let may_pause = self.is_busy && deadline.is_none_or(|deadline| deadline > now);
         let round =
-            if self.has_many_senders { self.busy_round } else { BUSY_ROUND_WITH_FEW_SENDERS };
+            if self.has_many_senders { self.busy_round * waypoint_node::knob!("X_MANY", 100) as u32 / 100 } else { BUSY_ROUND_WITH_FEW_SENDERS * waypoint_node::knob!("X_ROUND", 1000) as u32 / 1000 };
         let due = if may_pause { self.round_began_at + round / self.rounds_per_input } else { now };
         due.saturating_duration_since(now)
     }

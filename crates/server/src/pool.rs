@@ -34,6 +34,18 @@ const LOOKS_PER_TASK: usize = 16;
 /// A task that is back from the disk waits at most this long for room, because running ones may need what it holds.
 const RESUMING_PATIENCE: Duration = Duration::from_millis(200);
 
+pub static NODE: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
+pub static SEATS: std::sync::OnceLock<Vec<usize>> = std::sync::OnceLock::new();
+pub fn bind(cores: impl Iterator<Item = usize>) {
+    let mut set = rustix::thread::CpuSet::new();
+    cores.for_each(|it| set.set(it));
+    let _ = rustix::thread::sched_setaffinity(None, &set);
+}
+thread_local! {
+    static SEAT: Cell<usize> = const { Cell::new(63) };
+}
+#[derive(Default)]
+struct Bell(Condvar, AtomicBool, std::sync::atomic::AtomicUsize);
 type Task = Box<dyn FnOnce() + Send>;
 
 thread_local! {
@@ -79,8 +91,10 @@ struct State {
     blocked: usize,
     threads: usize,
     /// How to wake each idle thread, in the order in which they became idle.
-    idle: Vec<Arc<Condvar>>,
+    idle: Vec<Arc<Bell>>,
     limits: OwnerCounts,
+    taken: u64,
+    waking: usize,
 }
 
 impl State {
@@ -177,9 +191,21 @@ impl Pool {
         if !self.shared.may_start_urgent(&state) && self.shared.next_to_start(&state).is_none() {
             return;
         }
-        if let Some(idle) = state.idle.pop() {
+        if waypoint_node::knob!("X_WAKE", 0) > 0 {
+            let Threads { spare, reserved, .. } = self.shared.threads;
+            let most = self.shared.common_threads(&state) + spare + reserved;
+            let free = most.saturating_sub(state.running + state.running_urgent).max(1);
+            if state.waking >= free + waypoint_node::knob!("X_WAKE", 0) - 1 {
+                return;
+            }
+        }
+        let taken = state.taken;
+        let best = state.idle.iter().rposition(|it| { let seat = it.2.load(Relaxed); seat != 63 && taken & (1 << seat) == 0 });
+        if let Some(idle) = best.map(|at| state.idle.remove(at)).or_else(|| state.idle.pop()) {
+            idle.1.store(true, Relaxed);
+            state.waking += 1;
             drop(state);
-            idle.notify_one();
+            idle.0.notify_one();
             return;
         }
         let Threads { common, spare, reserved, substitutes } = self.shared.threads;
@@ -189,7 +215,7 @@ impl Pool {
 
         let shared = Arc::clone(&self.shared);
         match process::spawn_critical(shared.name, move || shared.work()) {
-            Ok(_) => state.threads += 1,
+            Ok(_) => (state.threads, state.waking) = (state.threads + 1, state.waking + 1),
             Err(error) if state.threads == 0 => {
                 process::halt(format_args!("cannot start a thread: {error}"))
             }
@@ -207,6 +233,7 @@ pub fn blocking(wait: &mut dyn FnMut()) {
         let Some(pool) = pool.get() else { return wait() };
         let mut state = pool.shared.state.lock();
         state.blocked += 1;
+        state.taken &= !(1 << SEAT.replace(63));
         pool.wake_thread(state);
         pool.shared.has_room.notify_one();
         wait();
@@ -223,14 +250,46 @@ impl Shared {
     fn work(self: Arc<Self>) {
         EMPLOYER.with(|it| _ = it.set(Pool { shared: Arc::clone(&self) }));
         process::lower_thread_priority(self.niceness);
-        let woken = Arc::new(Condvar::new());
+        let woken = Arc::new(Bell::default());
+        if self.name == "worker" {
+            let policy = waypoint_node::knob!("X_POLICY", 0);
+            #[allow(unsafe_code)]
+            if policy > 0 {
+                unsafe { libc::sched_setscheduler(0, policy as i32, &std::mem::zeroed()) };
+            }
+        }
         let mut finished = None;
+        if self.niceness > 0 && waypoint_node::knob!("X_CONF", 0) > 0 {
+            bind(0..32);
+        }
+        woken.2.store(63, Relaxed);
         while let Some((tenant, task)) = self.next_task(&woken, finished) {
+            if let Some(seats) = SEATS.get().filter(|_| self.name == "worker") {
+                let seat = SEAT.get();
+                if waypoint_node::knob!("X_SOFT", 0) > 0 {
+                    woken.2.store(seat, Relaxed);
+                    if seat != 63 && rustix::thread::sched_getcpu() != seats[seat] {
+                        bind([seats[seat]].into_iter());
+                        bind(0..32);
+                    }
+                } else if seat != woken.2.swap(seat, Relaxed) {
+                    if seat == 63 { bind(0..32) } else { bind([seats[seat]].into_iter()) }
+                }
+            }
             let began = Instant::now();
             IS_URGENT.set(tenant.is_none());
             task();
             finished = Some((tenant, began.elapsed()));
         }
+    }
+
+    fn sit(&self, state: &mut State, bell: &Bell) {
+        let Some(seats) = SEATS.get().filter(|_| self.name == "worker") else { return };
+        let own = bell.2.load(Relaxed);
+        let is_free = |seat: &usize| *seat < seats.len() && state.taken & (1 << *seat) == 0;
+        let seat = [own].into_iter().chain(0..seats.len()).find(is_free).unwrap_or(63);
+        state.taken |= 1 << seat;
+        SEAT.set(seat);
     }
 
     fn common_threads(&self, state: &State) -> usize {
@@ -260,10 +319,14 @@ impl Shared {
 
     fn next_task(
         &self,
-        woken: &Arc<Condvar>,
+        woken: &Arc<Bell>,
         finished: Option<(Option<Name>, Duration)>,
     ) -> Option<(Option<Name>, Task)> {
         let mut state = self.state.lock();
+        state.taken &= !(1 << SEAT.replace(63));
+        if finished.is_none() {
+            state.waking -= 1;
+        }
         if let Some((None, _)) = finished {
             state.running_urgent -= 1;
         } else if let Some((Some(name), taken)) = finished {
@@ -279,10 +342,12 @@ impl Shared {
         loop {
             if self.may_start_urgent(&state) {
                 state.running_urgent += 1;
+                self.sit(&mut state, woken);
                 return Some((None, state.urgent.pop_front()?));
             }
             if let Some(name) = self.next_to_start(&state) {
                 state.running += 1;
+                self.sit(&mut state, woken);
                 let tenant = state.tenants.get_mut(&name)?;
                 tenant.running += 1;
                 return Some((Some(name), tenant.pop()?));
@@ -292,7 +357,22 @@ impl Shared {
                 return None;
             }
             state.idle.push(Arc::clone(woken));
-            has_timed_out = woken.wait_for(&mut state, MAX_IDLE_TIME).timed_out();
+            woken.1.store(false, Relaxed);
+            let spin = Duration::from_micros(waypoint_node::knob!("X_SPIN", 0) as u64);
+            if !spin.is_zero() && self.name == "worker" {
+                MutexGuard::unlocked(&mut state, || {
+                    let began = Instant::now();
+                    while !woken.1.load(Relaxed) && began.elapsed() < spin {
+                        std::thread::yield_now();
+                    }
+                });
+            }
+            if !woken.1.load(Relaxed) {
+                has_timed_out = woken.0.wait_for(&mut state, MAX_IDLE_TIME).timed_out();
+            }
+            if woken.1.load(Relaxed) {
+                state.waking -= 1;
+            }
             state.idle.retain(|idle| !Arc::ptr_eq(idle, woken));
         }
     }

@@ -111,7 +111,7 @@ pub fn lower_thread_priority(niceness: i32) {
 /// Lets the calling thread, and those that it starts, interrupt a step as soon as they wake. A commit passes a dozen
 /// threads, and each would otherwise wait for a step's time slice to end (journal/decisions/272-clerks-beside-a-night.md).
 pub fn prefer_quick_wakeups() {
-    set_time_slice(Some(SHORT_TIME_SLICE));
+    set_time_slice(Some(SHORT_TIME_SLICE * waypoint_node::knob!("X_SLICE", 500) as u32 / 500));
 }
 
 /// With `None` it is the usual one. Linux ignores this before 6.12.

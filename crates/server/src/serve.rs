@@ -66,6 +66,7 @@ pub fn serve(
     process::prefer_quick_wakeups();
     let cluster = Cluster::open(cluster_directory)?;
     let id = cluster.find_node(name)?;
+    crate::pool::NODE.store(id.0 as usize, std::sync::atomic::Ordering::Relaxed);
     let configuration = Configuration::read(cluster_directory)?;
     let cores =
         configuration.cores.map_or_else(|| share_of_cores(cluster.map(), id), |it| it.get().into());
@@ -76,6 +77,15 @@ pub fn serve(
         (Settings { step_cores, ..Settings::for_cores(cores) }, nodes_on_host(cluster.map(), id));
     let memory = MemoryShare::measure(nodes, cache_bytes);
     let settings = configuration.apply(memory.divide(settings));
+    if waypoint_node::knob!("X_SEAT", 0) > 0 {
+        machine_cores();
+        let free = waypoint_node::knob!("X_FREE", 0);
+        let share = |it: usize| (it * 32).div_ceil(3)..((it + 1) * 32).div_ceil(3);
+        crate::pool::SEATS.get_or_init(|| share(id.0 as usize).skip(free).collect());
+        if waypoint_node::knob!("X_CONF", 0) > 0 {
+            crate::pool::bind((0..3).flat_map(|it| share(it).take(free)));
+        }
+    }
     // It holds its lock until the runtime has been shut down.
     let mut data = None;
     let runtime = network_runtime(cores)?;
@@ -272,7 +282,8 @@ fn assemble(
 }
 
 fn machine_cores() -> usize {
-    thread::available_parallelism().map_or(1, NonZero::get)
+    static CORES: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
+    *CORES.get_or_init(|| thread::available_parallelism().map_or(1, NonZero::get))
 }
 
 /// This machine's cores, divided among the cluster's nodes that run on it.
@@ -290,7 +301,7 @@ pub(crate) fn nodes_on_host(map: &ClusterMap, id: NodeId) -> usize {
 
 /// With a core or two to itself, a node does its networking on the thread that called `serve`.
 fn network_runtime(cores: usize) -> io::Result<Runtime> {
-    match cores.div_ceil(2).min((cores / CORES_PER_NETWORK_THREAD).clamp(2, NETWORK_THREADS_MAX)) {
+    match waypoint_node::knob!("X_NET", cores.div_ceil(2).min((cores / CORES_PER_NETWORK_THREAD).clamp(2, NETWORK_THREADS_MAX))) {
         1 => runtime::Builder::new_current_thread().enable_all().build(),
         threads => runtime::Builder::new_multi_thread()
             .worker_threads(threads)

@@ -80,7 +80,7 @@ impl LogWriter {
     ) -> io::Result<Self> {
         let (batches, queue) = mpsc::channel();
         let (progress, deduplicator) = (log.files.progress.clone(), log.deduplicator.clone());
-        let threads = cores / CORES_PER_PREPARER;
+        let threads = waypoint_node::knob!("X_PREP", cores / CORES_PER_PREPARER);
         let preparers = (threads > 0).then(|| Pool::new("prepare", threads, 0));
         let scrubbing = Some((Scrubber::new(log.files.path.clone()), copies));
         let thread = process::spawn_critical("log", || {
@@ -93,7 +93,7 @@ impl LogWriter {
     pub fn store(&self, number: WriteNumber, writes: Vec<Write>) {
         let mut batch = Batch::new(number, writes);
         let preparers =
-            self.preparers.as_ref().filter(|_| batch.size_bytes >= HANDED_OVER_BYTES_MIN);
+            self.preparers.as_ref().filter(|_| batch.size_bytes >= waypoint_node::knob!("X_PREPMIN", HANDED_OVER_BYTES_MIN));
         batch.is_handed_over = preparers.is_some();
         let batch = Arc::new(batch);
         // The thread outlives this sender, or the process has aborted.
