@@ -157,3 +157,19 @@ pub use waypoint_map::{
     NodeEntry, NodeId, PlaceEntry, SlotAssignment, Stage,
 };
 pub use waypoint_map::{Backup, BackupEdit, Role as TokenRole, TokenTerms};
+
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<Option<usize>> =
+            std::sync::LazyLock::new(|| std::env::var($name).ok().map(|it| it.parse().unwrap()));
+        VALUE.unwrap_or($default)
+    }};
+}
+pub fn diag(text: String) {
+    use std::io::Write;
+    let now = std::time::SystemTime::now().duration_since(std::time::UNIX_EPOCH).unwrap().as_secs_f64();
+    if let Ok(mut file) = std::fs::File::options().append(true).open("/tmp/diag") {
+        let _ = file.write_all(format!("{now:.2} {text}\n").as_bytes());
+    }
+}

@@ -56,6 +56,11 @@ pub fn log_bytes_max(settings: &Settings) -> usize {
     (settings.cache_bytes / 4) as usize
 }
 
+/// The most memory in which a node that is starting keeps its log's files. It holds little else yet.
+pub fn replay_bytes_max(settings: &Settings) -> usize {
+    if waypoint_node::knob!("X_OLD", 0) > 0 { 0 } else { (settings.memory_bytes.unwrap_or(0) / 8) as usize }
+}
+
 /// The most memory in which the transport keeps agents' images, so that it need not be sent them again.
 pub fn original_bytes_max(settings: &Settings) -> usize {
     (settings.cache_bytes.min(CACHE_BYTES_MAX) / 4) as usize
@@ -93,6 +98,10 @@ impl MemoryShare {
     pub fn measure(nodes: usize, cache_bytes: Option<u64>) -> MemoryShare {
         let memory = HostMemory::measure(nodes, Sharers::AnyCommand);
         MemoryShare { cache_bytes, memory, nodes, measured_at: Instant::now() }
+    }
+
+    pub fn own_bytes(&self) -> u64 {
+        self.memory.own_bytes
     }
 
     /// Fills in the settings that depend on memory.

@@ -15,7 +15,7 @@ use crate::clock::Clock;
 use crate::data_directory::DataDirectory;
 use crate::error::ServeError;
 use crate::log::{Directory, Log, LogError, Space};
-use crate::memory_limit::log_bytes_max;
+use crate::memory_limit::{log_bytes_max, replay_bytes_max};
 use crate::store::DiskStore;
 use crate::watermark::WatermarkFile;
 
@@ -67,11 +67,15 @@ fn start_from_log(
     let (mut seed, log_seed) = ([0; 32], getrandom::u64().map_err(no_randomness)?);
     getrandom::fill(&mut seed).map_err(no_randomness)?;
 
+    let t0 = std::time::Instant::now();
     let path = data.log_path();
     let replicas = map.places.iter().filter(|place| place.replicas.contains(&id)).count();
-    let space = Space::for_replicas(replicas).with_memory(log_bytes_max(settings));
+    let space = Space::for_replicas(replicas)
+        .with_memory(log_bytes_max(settings))
+        .with_memory_for_replay(replay_bytes_max(settings));
     let (log, mut stored) = Log::open(Directory::open(&path)?, space, log_seed)
         .map_err(|source| ServeError::LogUnreadable { path, source })?;
+    let t1 = t0.elapsed().as_secs_f64();
     if data.is_new_release(release)
         && let Some(reason) = stored.find_unreadable()
     {
@@ -89,6 +93,7 @@ fn start_from_log(
         }
     });
     stored.open_states(&store)?;
+    let t2 = t0.elapsed().as_secs_f64();
     // A log that has been set aside shows that the node has run, as well as the watermark does.
     stored.watermark = watermark.read().or(data.has_set_a_log_aside().then(Watermark::default));
     stored.bookmark = bookmark.trusted;
@@ -103,7 +108,10 @@ fn start_from_log(
             watermark: watermark.path().to_owned(),
         }),
         Err(error) => Err(error.into()),
-        Ok(node) => data.finish_upgrade().map(|()| (log, store, node)),
+        Ok(node) => {
+            waypoint_node::diag(format!("S {} {t1:.1}/{t2:.1}/{:.1}", id.0, t0.elapsed().as_secs_f64()));
+            data.finish_upgrade().map(|()| (log, store, node))
+        }
     }
 }
 

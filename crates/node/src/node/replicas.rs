@@ -23,6 +23,12 @@ impl Node {
         self.uptimes.known.as_ref()
     }
 
+    pub fn diag(&self, cores: f64) -> String {
+        let load = self.scheduler.load();
+        let flags = if self.is_swamped() { "W" } else if self.account().is_behind { "B" } else { "" };
+        format!("c{cores:.0}l{}r{}m{}s{}{flags}", self.scheduler.led().len() / 10, self.scheduler.recovering().len().div_ceil(10), load.retained_bytes >> 25, self.counters.snapshots_sent)
+    }
+
     /// What a replica may know of the node now.
     pub(super) fn view(&self) -> View {
         let retained_bytes = self.scheduler.load().retained_bytes;

@@ -265,7 +265,7 @@ impl LazyFollower {
         self.marks.drain(..self.marks.len().saturating_sub(ticks_max - 1));
         let mark_before = |ticks: usize| self.marks.iter().nth_back(ticks - 2).copied();
         let (oldest, applied) = (mark_before(ticks_max), raft.applied().index);
-        let overdue = match view.pressure.retains_much {
+        let overdue = match view.pressure.retains_much && (crate::knob!("X_F2", 0) == 0 || self.roles.is_some()) {
             true => applied,
             false => mark_before(ticks).map_or(0, |mark| mark.applied),
         };
