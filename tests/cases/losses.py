@@ -178,7 +178,7 @@ def batch_without_a_trace():
         wait_until(lambda: site.dump("inventory", "depot-1"), "the launch has run")
         lose_with_their_disks(site, *site.nodes[1:8])
         site.command("place", "declare-lost", "depot-1", timeout_s=90)
-        require(site.attempt("results", "b").returncode in (1, 2), "`results` does not say that the batch is gone")
+        require(site.attempt("results", "b").returncode == 1, "`results` does not say that the batch is gone")
         for _ in range(2):
             launch("depot-9")
             statuses = [it["status"] for it in site.results("b").values()]

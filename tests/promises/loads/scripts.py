@@ -1,5 +1,6 @@
 """What a script does with the Python client: it adds, launches twice, reads, and makes mistakes."""
 
+import bisect
 import json
 import logging
 import sys
@@ -33,7 +34,9 @@ def keep_running(clerks, stop):
         launches = [(it, rng.choice(places), [0, rng.choice(places), VALUE]) for it in IDS]
         for _ in range(2):
             client.launch(AGENTS / "napper.py", name, launches)
-        seen["results"] = sorted([it.id, json.dumps(it.result)] for it in client.results(name))
+        seen["results"] = []
+        for outcome in client.results(name):
+            bisect.insort(seen["results"], [outcome.id, json.dumps(outcome.result)])
         seen["errors"] = [
             error_of(lambda: list(client.results(name, expect=len(IDS) + 1))),
             error_of(client.table(places[0], "missing").get, name),
@@ -55,8 +58,12 @@ def keep_running(clerks, stop):
 
 def met_a_loss(seen, right):
     """Once two places are lost together, a batch of that time may refuse launches, and never reads as whole."""
-    if seen.get("raised", "").startswith("PlaceLost("):
-        return seen == {"sums": right["sums"], "raised": seen["raised"]}
+    raised = seen.get("raised", "")
+    before = {"sums": right["sums"], "raised": raised}
+    if "cannot tell whether they have run already" in raised:
+        return seen == before
+    if "may be missing" in raised:
+        return seen == before | {"results": right["results"]}
     return seen == right | {"errors": ["PlaceLost", *ERRORS[1:]]}
 
 

@@ -70,6 +70,9 @@ fn a_constant_may_change_if_one_line_uses_it_or_none_has_run() {
         accepts("3", &program(top, &format!("total = 0; for n in 0, 1:;   {round}; return total")));
     }
     accepts("4", &program("RATE = «1¦2»", "sleep(0); a = RATE; return a + RATE"));
+    let main =
+        "total = 0; for n in 0, 1:;   n and sleep(0);   total += «floor¦ceil»(1.5); return total";
+    accepts("3", &program("from math import «floor¦ceil»", main));
     let main = "row = {'rate': 3}; a = row['rate']; sleep(0); return a + CONFIG['rate']";
     accepts("5", &program("CONFIG = {'rate': «1¦2»}", main));
 }

@@ -28,11 +28,8 @@ fn freed(is_of_earlier_release: bool, block: &str) -> Option<Value> {
     world.ask(HOME, Command::Cancel(the_launch()));
     world.pass(30.0);
     assert_eq!(world.summary(HOME).agents, 0, "{block}");
-    // A cleanup that joins a cancelled agent fails with `AgentFailed`.
-    let has_other_failures = world.finish().reports().any(|it| !it.is_cancellation());
-    let freed = world.row(A, "freed");
-    assert!(freed.is_none() || !has_other_failures, "{block}");
-    freed
+    assert!(world.finish().reports().all(|it| it.is_cancellation()), "{block}");
+    world.row(A, "freed")
 }
 
 #[test]
@@ -67,7 +64,8 @@ fn a_worker_is_cancelled_although_a_cleanup_names_its_function() {
         assert_eq!(freed(true, &block), None, "{block}");
     }
     for block in [
-        "from contextlib import ExitStack\n    with ExitStack() as it: it.callback(spawn(undo).join)",
+        "from contextlib import ExitStack, suppress
+    with suppress(Exception), ExitStack() as it: it.callback(spawn(undo).join)",
         "jobs = []\n    @lambda it: jobs.append(it) or it\n    def job() -> None: undo()
     try: spawn(jobs[0]).join()\n    finally: jobs or spawn(job)",
     ] {
@@ -78,12 +76,12 @@ fn a_worker_is_cancelled_although_a_cleanup_names_its_function() {
 #[test]
 #[should_panic(expected = "left == right")]
 fn known_issue_an_earlier_releases_undo_is_spared_although_other_code_names_it() {
-    let block = "action = undo\n    try: pass\n    finally: spawn(action).join()";
+    let block = "action = undo\n    try: pass\n    finally: spawn(action)";
     assert_eq!(freed(true, block), Some(json!(1)));
 }
 
 #[test]
 #[should_panic(expected = "left == right")]
 fn known_issue_an_undo_is_spared_that_this_release_has_started_in_format_14() {
-    assert_eq!(freed(false, "try: pass\n    finally: spawn(undo).join()"), Some(json!(1)));
+    assert_eq!(freed(false, "try: pass\n    finally: spawn(undo)"), Some(json!(1)));
 }

@@ -104,7 +104,14 @@ impl Rule<'_> {
             )));
         }
         // An edit that no top level has run cannot be why the value has changed, so that is a second change.
-        match edit.zip(build.readers.first()) {
+        // That does not go for a reader in the edited statement itself, which counts already.
+        let is_edited = |at: &Position| {
+            let routine = old.routine(at.routine);
+            let statement =
+                edit.filter(|it| it.module == routine.module).and_then(|it| it.old.as_ref());
+            statement.is_some_and(|it| *it.lines.start() == routine.code.lines[at.pc as usize])
+        };
+        match edit.zip(build.readers.iter().find(|it| !is_edited(it))) {
             Some((edit, reader))
                 if function_around(edit)
                     .is_some_and(|at| !self.may_have_come_to(edit, at, &build.past))
