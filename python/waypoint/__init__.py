@@ -10,6 +10,7 @@ from one wait to the next is a *step*, which is atomic, and whose effects apply 
 
 import contextlib as _contextlib
 import datetime as _datetime
+import decimal as _decimal
 import typing as _typing
 from collections import abc as _abc
 
@@ -345,7 +346,7 @@ class Table:
         """Like `post`, for a `PATCH`."""
         raise _only_in_an_agent("Table.patch")
 
-    def add(self, key: str, n: float) -> _typing.Any:
+    def add(self, key: str, n: float | _decimal.Decimal) -> _typing.Any:
         """Adds `n` to the row, which counts from 0, and returns the sum."""
         raise _only_in_an_agent("Table.add")
 

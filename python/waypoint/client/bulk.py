@@ -19,7 +19,7 @@ from .nodes import Nodes, Request, Response
 from .route import Route, check_place, refresh_map
 from .tables import Operation, Row, Sessions
 from .threads import Background, for_each
-from .values import check_name, is_flat, parse, path
+from .values import check_name, dump_flat, is_flat, parse, path
 
 # Rows are written in rounds of this size, while the next round is read.
 ROUND_BYTES = 24 << 20
@@ -64,9 +64,15 @@ def load(sessions: Sessions, table: str, rows: Iterable[tuple[str, str, object]]
                 if (type(value) is dict and not is_tracked(value) and join(value)) or is_flat(
                     value
                 ):
-                    text = join(encode_flat(value, 0))
-                    put = f'{{"put":{{"key":{encode_basestring(key)},"value":{text}}}}},'.encode()
-            except (TypeError, ValueError):
+                    try:
+                        text = join(encode_flat(value, 0))
+                    except TypeError:
+                        # A `Decimal` is not tracked either.
+                        text = dump_flat(value)
+                else:
+                    text = dump_flat(value)
+                put = f'{{"put":{{"key":{encode_basestring(key)},"value":{text}}}}},'.encode()
+            except (LookupError, TypeError, ValueError):
                 pass
             if not 0 < len(put) < SMALL_ROW_LENGTH:
                 put = _encode_with_checks(count, key, value) + b","
@@ -135,7 +141,8 @@ def _write_round(
 def dump(nodes: Nodes, table: str, place: str | None) -> Iterator[Row]:
     check_name("a table's name", table)
     if place is not None:
-        yield from _rows(place, _fetch(nodes, check_place(nodes, place), table, None))
+        pages = _fetch(nodes, check_place(nodes, place), table, None)
+        yield from _rows(place, pages, nodes.decimals)
         return
     refresh_map(nodes)
     abandoned = threading.Event()
@@ -150,7 +157,7 @@ def dump(nodes: Nodes, table: str, place: str | None) -> Iterator[Row]:
                 pages = fetch.result()
             except PlaceRetired:
                 continue
-            yield from _rows(place, pages)
+            yield from _rows(place, pages, nodes.decimals)
     finally:
         abandoned.set()
 
@@ -226,23 +233,23 @@ def _copy_pages(response: Response, pages: _Spool) -> None:
             raise Silent("a node's response was cut short")
 
 
-def _rows(place: str, pages: Iterator[bytes]) -> Iterator[Row]:
+def _rows(place: str, pages: Iterator[bytes], decimals: bool) -> Iterator[Row]:
     def rows_of(pairs: list[list[object]]) -> Iterator[Row]:
         columns = repeat(place), map(itemgetter(0), pairs), map(itemgetter(1), pairs)
         return map(tuple.__new__, repeat(Row), zip(*columns, strict=False))
 
-    return chain.from_iterable(rows_of(pairs) for page in pages for pairs in _slices(page))
+    return chain.from_iterable(rows_of(it) for page in pages for it in _slices(page, decimals))
 
 
-def _slices(page: bytes) -> Iterator[list[list[object]]]:
+def _slices(page: bytes, decimals: bool = False) -> Iterator[list[list[object]]]:
     """A page's pairs, a few at a time, so that they are gone before the garbage collector looks."""
     start = len(PAGE_START)
     while page.startswith(PAGE_START) and (end := page.find(b'],["', start + SLICE_BYTES) + 1):
         try:
-            pairs = parse(b"[%s]" % page[start:end])
+            pairs = parse(b"[%s]" % page[start:end], decimals)
         except (ValueError, IndexError):
             # That was inside a value, and not between two pairs.
             break
         yield pairs
         start = end + 1
-    yield parse(page[: len(PAGE_START)] + page[start:])["rows"]
+    yield parse(page[: len(PAGE_START)] + page[start:], decimals)["rows"]

@@ -34,6 +34,7 @@ class Client:
     or by default `WAYPOINT_TOKEN`, or else the operator's from the directory. No node has to be up.
 
     With a `timeout`, a call that failures have held up for so many seconds raises `Unavailable`.
+    With `decimals`, a number in a row or a result that has a fraction or an exponent is a `Decimal`.
     """
 
     def __init__(
@@ -45,8 +46,9 @@ class Client:
         # call. Both are off so that the client waits out whatever is down. Set one if the caller has something better
         # to do than wait. No journal entry covers that choice, and the gain was not measured.
         timeout: float | None = None,
+        decimals: bool = False,
     ) -> None:
-        self._nodes = Nodes(Directory(cluster, token), timeout)
+        self._nodes = Nodes(Directory(cluster, token), timeout, decimals)
         self._sessions = Sessions(self._nodes)
         self._senders = Senders(self._nodes)
 
@@ -145,7 +147,8 @@ class Client:
         """Waits for one launch to end or be held, or raises `TimeoutError` after `timeout` seconds."""
         route, printed_bytes = Route(self._nodes, deadline=deadline_after(timeout)), 0
         while True:
-            progress = route.call(Request("GET", f"{launch_path(batch, id)}?from={printed_bytes}"))
+            target = f"{launch_path(batch, id)}?from={printed_bytes}"
+            progress = route.call(Request("GET", target, reads_values=True))
             if progress["outcome"] is not None:
                 return parse_outcome(progress["outcome"])
             printed_bytes += len(progress["output"].encode())

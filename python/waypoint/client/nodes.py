@@ -54,13 +54,16 @@ class Request:
     path: str
     body: bytes = b""
     headers: dict[str, str] = field(default_factory=dict)
+    reads_values: bool = False
+    """Whether the answer has rows or results, to which `decimals` applies."""
 
 
 class Response:
     """A response whose body is still arriving."""
 
-    def __init__(self, node: Node, connection: Connection) -> None:
+    def __init__(self, node: Node, connection: Connection, decimals: bool = False) -> None:
         self._node = node
+        self._decimals = decimals
         self._chunks = connection.chunks()
 
     def whole(self) -> Any:
@@ -88,7 +91,7 @@ class Response:
 
     def decode(self, text: bytes) -> Any:
         try:
-            return parse(text)
+            return parse(text, self._decimals)
         except ValueError:
             raise Silent(f"what answers at {self._node.address} is not a node") from None
 
@@ -132,8 +135,9 @@ class _Pool:
 
 
 class Nodes:
-    def __init__(self, directory: Directory, timeout: float | None) -> None:
+    def __init__(self, directory: Directory, timeout: float | None, decimals: bool = False) -> None:
         self.map_cache = directory.map_cache
+        self.decimals = decimals
         self.timeout = timeout
         self.reported_at = float("-inf")
         self.builds: dict[bytes, dict[Node, Any]] = {}
@@ -276,7 +280,7 @@ class Nodes:
             if version := head.getheader("Waypoint-Map"):
                 self._removals.renew()
                 self._catch_up(node, version)
-            response = Response(node, connection)
+            response = Response(node, connection, self.decimals and request.reads_values)
             if head.status >= 300:
                 raise _refusal(node, head.status, response.whole())
             yield response

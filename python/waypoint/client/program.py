@@ -1,7 +1,8 @@
 """A program's files, and which nodes have been given them.
 
 The client has no compiler, so it sends source. It guesses which files the program imports, and names
-the others. If the node's build needs one of those, the node asks for it.
+the others. If the node's build needs one of those, the node asks for it. Each question costs a build, so a
+package's modules are sent together, and the process remembers the questions for the program's next upload.
 
 A node keeps an upload only for a while, and may lose it in a restart, so it is sent again whenever a
 node says `unknown_program`.
@@ -11,8 +12,11 @@ import base64
 import hashlib
 import io
 import os
+import site
+import sys
 import threading
 import tokenize
+from collections import deque
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from itertools import pairwise
@@ -24,7 +28,7 @@ from .directory import Node
 from .errors import Invalid, Silent
 from .nodes import Nodes, Request
 from .route import Route
-from .values import NAME_BYTES_MAX, dump
+from .values import BODY_BYTES_MAX, NAME_BYTES_MAX, dump
 
 # A node may take this long to run a program's top level.
 BUILD_TIMEOUT_SECONDS = 30.0
@@ -33,7 +37,11 @@ FILE_BYTES_MAX = 24 << 20
 # Guesses only save round trips, so they must leave room in a request for what is really needed.
 GUESSED_FILES_MAX = 4096
 GUESSED_BYTES_MAX = 4 << 20
+GUESSED_PACKAGES_BYTES_MAX = 16 << 20
 BUILDS_REMEMBERED_MAX = 256
+
+# By `Program._key`: what nodes have asked for, in order. The files themselves are read afresh.
+_questions: dict[int, list[dict[str, Any]]] = {}
 
 
 class _Directory:
@@ -44,22 +52,52 @@ class _Directory:
         self._contents: dict[str, str] = {}
         # The path of a directory ends with a slash.
         self._unsent: set[str] = set()
+        self._listed: dict[str, list[str]] = {}
+        # Unsent files that go with a request all the same, while there is room.
+        self._guessed: dict[str, str] = {}
+        self._room_for_guesses = GUESSED_PACKAGES_BYTES_MAX
         self._lock = threading.Lock()
         self._list("")
 
     def describe(self) -> dict[str, object]:
         with self._lock:
-            return {"contents": dict(self._contents), "unsent": sorted(self._unsent)}
+            contents = dict(sorted((self._guessed | self._contents).items()))
+            return {"contents": contents, "unsent": sorted(self._unsent.difference(contents))}
+
+    def stop_guessing(self) -> None:
+        with self._lock:
+            self._guessed, self._room_for_guesses = {}, 0
 
     def fetch(self, wanted: list[str]) -> None:
         with self._lock:
             # Only paths that were offered are read, whatever the node asks for.
-            for path in self._unsent.intersection(wanted):
+            paths = sorted(self._unsent.intersection(wanted))
+            for path in paths:
                 if path.endswith("/"):
                     self._list(path)
                 else:
                     self._contents[path] = self._encode(path)
                 self._unsent.remove(path)
+            for path in paths:
+                if path.endswith("/__init__.py"):
+                    self._guess_modules(path.removesuffix("__init__.py"))
+
+    def _guess_modules(self, package: str) -> None:
+        """Reads the modules of a package whose `__init__.py` is needed, from the top down."""
+        waiting = deque([package])
+        for _ in range(GUESSED_FILES_MAX):
+            if not waiting or self._room_for_guesses <= 0:
+                return
+            path = waiting.popleft()
+            if path.endswith("/") and not path.endswith(("/tests/", "/__pycache__/")):
+                if path in self._unsent:
+                    self._list(path)
+                    self._unsent.remove(path)
+                waiting.extend(self._listed[path])
+            elif path.endswith(".py") and path in self._unsent and path not in self._guessed:
+                with suppress(Invalid):
+                    self._guessed[path] = self._encode(path)
+                    self._room_for_guesses -= len(self._guessed[path])
 
     def _encode(self, path: str) -> str:
         try:
@@ -72,11 +110,13 @@ class _Directory:
         names: list[str] = []
         with suppress(OSError):
             names = os.listdir(self.path / prefix)
-        for path in (prefix + name for name in names if _is_utf_8(name)):
+        listed = self._listed[prefix] = []
+        for path in (prefix + name for name in sorted(names) if _is_utf_8(name)):
             if os.path.isdir(self.path / path):
-                self._unsent.add(f"{path}/")
+                listed.append(f"{path}/")
             elif os.path.isfile(self.path / path):
-                self._unsent.add(path)
+                listed.append(path)
+        self._unsent.update(listed)
 
 
 def _is_utf_8(name: str) -> bool:
@@ -84,16 +124,21 @@ def _is_utf_8(name: str) -> bool:
 
 
 def _installed() -> list[Path]:
-    """The active virtual environment's `site-packages`, and what its `.pth` files add."""
-    environment = os.environ.get("VIRTUAL_ENV")
+    """Where this interpreter finds packages, and then where the active virtual environment does."""
+    named = os.environ.get("PYTHONPATH", "").split(os.pathsep)
+    own = [*filter(None, named), site.getusersitepackages(), *site.getsitepackages()]
+    # `sys.path` leaves out those that the interpreter was told to ignore.
+    roots = [Path(each) for each in map(os.path.abspath, own) if each in sys.path]
+    if environment := os.environ.get("VIRTUAL_ENV"):
+        roots += sorted(Path(environment).absolute().glob("lib/*/site-packages"))
     directories: list[Path] = []
-    for packages in sorted(Path(environment).glob("lib/*/site-packages")) if environment else []:
+    for packages in roots:
         directories.append(packages)
         for file in sorted(packages.glob("*.pth")):
             with suppress(OSError, ValueError):
                 lines = map(str.rstrip, file.read_text("utf-8").split("\n"))
                 directories += [packages / line for line in lines if line]
-    return list(filter(os.path.isdir, directories))
+    return list(filter(os.path.isdir, dict.fromkeys(directories)))
 
 
 class Program:
@@ -108,6 +153,7 @@ class Program:
         self._beside: _Directory | None = None
         self._import_paths = [_Directory(path) for path in _installed()]
         self._searches: dict[str, bool] = {}
+        self._has_recalled = False
 
     @classmethod
     def from_source(cls, source: str, name: str = "agent.py") -> "Program":
@@ -146,7 +192,29 @@ class Program:
         program._beside = _Directory(main.parent)
         return program
 
+    def _directories(self) -> list[_Directory]:
+        return [each for each in [self._beside, *self._import_paths] if each]
+
+    def _key(self) -> int:
+        return hash((self.main, *self.files.items(), *(each.path for each in self._directories())))
+
+    def _recall(self) -> None:
+        """Answers in advance what nodes asked about the same source before."""
+        if not self._has_recalled:
+            # A file that can no longer be read may no longer be needed.
+            with suppress(Invalid):
+                for incomplete in _questions.get(self._key(), [])[:]:
+                    self._answer(incomplete)
+            self._has_recalled = True
+
     def _request(self, limits: Mapping[str, object]) -> Request:
+        if len(body := self._body(limits)) > BODY_BYTES_MAX:
+            for directory in self._directories():
+                directory.stop_guessing()
+            body = self._body(limits)
+        return Request("POST", "/v1/sources", body)
+
+    def _body(self, limits: Mapping[str, object]) -> bytes:
         fields = {
             "main": self.main,
             "files": self.files,
@@ -155,9 +223,16 @@ class Program:
             "searches": dict(self._searches),
             "limits": limits,
         }
-        return Request("POST", "/v1/sources", dump(fields))
+        return dump(fields)
 
     def _fetch(self, incomplete: dict[str, Any]) -> None:
+        self._answer(incomplete)
+        if len(_questions) > BUILDS_REMEMBERED_MAX:
+            _questions.clear()
+        if incomplete not in (asked := _questions.setdefault(self._key(), [])):
+            asked.append(incomplete)
+
+    def _answer(self, incomplete: dict[str, Any]) -> None:
         for directory, paths in zip([self._beside, *self._import_paths], incomplete["wanted"]):
             if directory is not None:
                 directory.fetch(paths)
@@ -167,7 +242,7 @@ class Program:
 
     def _is_also_in(self, entry: str, module: str) -> bool:
         """Whether a directory in `sys.path` has the module, and is not searched anyway."""
-        searched = [each.path for each in [self._beside, *self._import_paths] if each]
+        searched = [each.path for each in self._directories()]
         directory = os.path.join(self._beside.path if self._beside else "", entry)
         with suppress(OSError, ValueError):
             if os.path.realpath(directory) not in map(os.path.realpath, searched):
@@ -230,6 +305,7 @@ class Upload:
         self._route = Route(
             nodes, first_timeout=BUILD_TIMEOUT_SECONDS, timeout_max=BUILD_TIMEOUT_SECONDS
         )
+        program._recall()
         while True:
             request = program._request(limits)
             answers = self._answers_to(request)

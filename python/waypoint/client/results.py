@@ -128,7 +128,8 @@ class Reader:
         asked = sorted(self._unfinished)[:CURSORS_MAX]
         start = {"from": 0, "era": 0, "checksum": 0}
         cursors = [{"home": home, **self._cursors.get(home, start)} for home in asked]
-        request = Request("POST", self._path, dump({"cursors": cursors, "until": until}))
+        body = dump({"cursors": cursors, "until": until})
+        request = Request("POST", self._path, body, reads_values=True)
         route, problem, leave_at = self._route, None, float("inf")
         timeout = route.timeout(request)
         # A home that is down has been reported by then, so a later silence is the agents' own.

@@ -7,6 +7,7 @@ import threading
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
+from decimal import Decimal
 from typing import Any, NamedTuple
 
 from .errors import ConditionFailed, TooLarge
@@ -51,11 +52,11 @@ class Operation:
     @staticmethod
     def add(
         key: str,
-        n: float,
+        n: float | Decimal,
         *,
         field: str | None = None,
-        min: float | None = None,
-        max: float | None = None,
+        min: float | Decimal | None = None,
+        max: float | Decimal | None = None,
     ) -> "Operation":
         options = {b"field": field, b"min": min, b"max": max}.items()
         given = b"".join(b',"%s":%s' % (name, encode(it)) for name, it in options if it is not None)
@@ -117,8 +118,9 @@ class Sessions:
         once = self._take(place, route) if any(each._is_write for each in operations) else None
         texts = b",".join(each._text for each in operations)
         body = b'{"operations":[%s],"once":%s}' % (texts, dump(once))
+        request = Request("POST", path("places", place, "tables", table), body, reads_values=True)
         try:
-            answered = route.call(Request("POST", path("places", place, "tables", table), body))
+            answered = route.call(request)
         except ConditionFailed:
             # After any other error the session is dropped, since its write might still be under way.
             self._give_back(place, once)
@@ -166,11 +168,11 @@ class Table:
     def add(
         self,
         key: str,
-        n: float,
+        n: float | Decimal,
         *,
         field: str | None = None,
-        min: float | None = None,
-        max: float | None = None,
+        min: float | Decimal | None = None,
+        max: float | Decimal | None = None,
     ) -> Any:
         """Adds `n` to the row, or to one field of it, which counts from 0. Returns the sum.
 

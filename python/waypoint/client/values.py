@@ -2,14 +2,17 @@
 
 A node refuses a whole request for one bad item. So each is checked here as it is read, which lets
 the items before it stand. Values pass exactly: key order, big integers, `1` against `1.0`, and
-the digits of a float that was read from the cluster.
+the digits of a `Decimal`, or of a float that was read from the cluster.
 """
 
 import json
 import math
 import re
+from collections.abc import Callable
 from contextlib import suppress
+from decimal import Context, Decimal, InvalidOperation
 from itertools import accumulate
+from json.encoder import encode_basestring
 from typing import Any
 from urllib.parse import quote
 
@@ -21,7 +24,19 @@ BODY_BYTES_MAX = 40 << 20
 ARGUMENTS_DEPTH_MAX = 200
 ROW_DEPTH_MAX = 998
 
-_ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
+
+def _stand_in(value: object) -> int:
+    """`json` cannot write a `Decimal`, so `dump` only has it check the rest of such a value."""
+    if not isinstance(value, Decimal):
+        raise TypeError(f"Object of type {type(value).__name__} is not JSON serializable")
+    return 0
+
+
+_ENCODER = json.JSONEncoder(
+    ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_stand_in
+)
+# The caller's own context might turn an error into a NaN.
+_STRICT = Context(traps=[InvalidOperation])
 _PLAIN_KEYS = frozenset([str])
 _SCALARS = frozenset([str, int, float, bool, type(None)])
 _STRING_OR_BRACKET = re.compile(rb'"[^"\\]*(?:\\.[^"\\]*)*"|([][{}])')
@@ -46,7 +61,36 @@ def _parse_float(text: str) -> float:
     return spelled
 
 
-_DECODER = json.JSONDecoder(parse_float=_parse_float)
+def _parse_decimal(text: str) -> Decimal:
+    try:
+        return Decimal(text, _STRICT)
+    except InvalidOperation:
+        raise Invalid(f"no `Decimal` holds {text}", "read it without `decimals`") from None
+
+
+def _spell_decimal(number: Decimal) -> str:
+    if not number.is_finite():
+        raise ValueError(f"{number!r} is not finite")
+    return _STRICT.to_sci_string(number)
+
+
+def _spell_float(number: float) -> str:
+    if not math.isfinite(number):
+        raise ValueError(f"{number!r} is not finite")
+    return repr(number)
+
+
+_SPELLERS: dict[type, Callable[[Any], str]] = {
+    str: encode_basestring,
+    int: repr,
+    float: _spell_float,
+    bool: {True: "true", False: "false"}.__getitem__,
+    type(None): lambda _: "null",
+    Decimal: _spell_decimal,
+    _SpelledFloat: lambda number: number.text or _spell_float(number),
+}
+_FLOAT_DECODER = json.JSONDecoder(parse_float=_parse_float)
+_DECIMAL_DECODER = json.JSONDecoder(parse_float=_parse_decimal)
 
 
 def dump(value: object) -> bytes:
@@ -71,8 +115,16 @@ def is_flat(value: Any) -> bool:
     return type(value) in _SCALARS
 
 
+def dump_flat(value: object) -> str:
+    """A quick way for an object of scalars, such as a `Decimal`. It refuses any other value."""
+    if type(value) is not dict:
+        raise TypeError("it is not an object")
+    pairs = [f"{encode_basestring(key)}:{_SPELLERS[type(it)](it)}" for key, it in value.items()]
+    return f"{{{','.join(pairs)}}}"
+
+
 def _needs_own_writer(value: object) -> bool:
-    """Whether `json` would drop a float's digits, or might write a key twice, as `7` and `"7"`."""
+    """Whether `json` would drop a number's digits, or might write a key twice, as `7` and `"7"`."""
     waiting = [value]
     while waiting:
         item = waiting.pop()
@@ -80,22 +132,23 @@ def _needs_own_writer(value: object) -> bool:
             if not _PLAIN_KEYS.issuperset(map(type, item)):
                 return True
             item = list(item.values())
-        if isinstance(item, _SpelledFloat):
+        if isinstance(item, _SpelledFloat | Decimal):
             return True
         if isinstance(item, list | tuple) and not _SCALARS.issuperset(map(type, item)):
             waiting += item
     return False
 
 
-def parse(text: bytes) -> Any:
+def parse(text: bytes, decimals: bool = False) -> Any:
     """Like `json.loads`, but the depth of the caller's stack does not limit that of the value."""
+    decoder = _DECIMAL_DECODER if decimals else _FLOAT_DECODER
     try:
-        return _DECODER.decode(text.decode())
+        return decoder.decode(text.decode())
     except RecursionError:
-        return _parse_deep(text)
+        return _parse_deep(text, decoder)
 
 
-def _parse_deep(text: bytes) -> Any:
+def _parse_deep(text: bytes, decoder: json.JSONDecoder) -> Any:
     # The items of each container that is open. Those of a dict are its keys and values in turn.
     stack: list[list[Any]] = [[]]
     for token in _TOKEN.findall(text):
@@ -105,7 +158,7 @@ def _parse_deep(text: bytes) -> Any:
             items = stack.pop()
             stack[-1].append(items if token == b"]" else dict(zip(items[::2], items[1::2])))
         else:
-            stack[-1].append(_DECODER.decode(token.decode()))
+            stack[-1].append(decoder.decode(token.decode()))
     [[value]] = stack
     return value
 
@@ -125,6 +178,9 @@ def _write(value: object) -> str:
             brackets, entries = "{}", list(dict(zip(keys, item.values())).items())
         elif isinstance(item, list | tuple):
             brackets, entries = "[]", [("", each) for each in item]
+        elif isinstance(item, Decimal):
+            parts.append(_spell_decimal(item))
+            continue
         else:
             spelling = item.text if isinstance(item, _SpelledFloat) else ""
             parts.append(spelling or _ENCODER.encode(item))

@@ -135,10 +135,16 @@ class Cluster:
 
     With `nodes`, it is an ordinary replicated cluster of so many, for tests that kill nodes. No
     wait lasts longer than about `timeout` seconds, so that a test fails rather than hangs.
+    `decimals` is that of its `Client`.
     """
 
     def __init__(
-        self, places: int | Sequence[str] = 4, *, nodes: int | None = None, timeout: float = 30
+        self,
+        places: int | Sequence[str] = 4,
+        *,
+        nodes: int | None = None,
+        timeout: float = 30,
+        decimals: bool = False,
     ) -> None:
         self.binary = find_binary()
         if isinstance(places, int):
@@ -157,7 +163,7 @@ class Cluster:
             """What `--cluster` and `Client` take."""
             self._init(node_count, first_port)
             token = (self.directory / "credentials/operator.token").read_text()
-            self.client = Client(self.directory, token=token, timeout=timeout)
+            self.client = Client(self.directory, token=token, timeout=timeout, decimals=decimals)
             """The operator's."""
             resources.callback(self.client.close)
             names = (f"n{number}" for number in range(node_count))

@@ -12,7 +12,7 @@ from .cluster import Cluster
 
 
 def pytest_configure(config: pytest.Config) -> None:
-    marker = "waypoint(places=4, nodes=None, timeout=30): the shape of the test's `cluster`"
+    marker = "waypoint(places=4, nodes=None, timeout=30, decimals=False): shapes the test's `cluster`"
     config.addinivalue_line("markers", marker)
     for name, module in list(sys.modules.items()):
         if name.startswith(("waypoint.client.", "waypoint.testing.")):
