@@ -8,12 +8,16 @@
 //! Agents that wait for one busy place are spread over all the nodes, whose own commits stay quick. So in a large cluster
 //! a node must also *earn* its limit, by getting that many agents through in a short time.
 //!
+//! One place's queue counts only against the batches that go there, since it delays no others.
+//!
 //! Homes turn an owner's load into a gap between its launches (`place/src/leader/admission.rs`).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use waypoint_place::{Body, Command, Message, Moment, OwnerCounts, PlaceId, Tenant};
+use waypoint_place::{
+    BatchTag, Body, Command, LongQueue, Message, Moment, OwnerCounts, PlaceId, Tenant,
+};
 
 use crate::disk::WriteNumber;
 use crate::settings::Settings;
@@ -36,13 +40,18 @@ const UNEARNED_LIMITS: usize = 8;
 const EARNING_TIME: Duration = Duration::from_secs(1);
 const EARNING_COMMITS: u32 = 16;
 
+/// A place reports its long queue several times in this time, unless it is no longer led here.
+const QUEUE_MEMORY: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub struct LoadLimit {
     /// How many the cluster has.
     pub nodes: usize,
     earned: usize,
-    /// The owners whose agents queue at some place, which may be on another node, and until when.
-    backlogs: BTreeMap<Tenant, (PlaceId, Moment)>,
+    /// The batches whose agents queue at some place, which may be on another node, and until when.
+    backlogs: BTreeMap<BatchTag, (PlaceId, Moment)>,
+    /// Those of this node's places, and until when each report holds.
+    long_queues: BTreeMap<PlaceId, (LongQueue, Moment)>,
     /// With `None`, it is [`Settings::agents_under_way_max`].
     agents: Option<usize>,
     next_review: Moment,
@@ -74,8 +83,12 @@ impl LoadLimit {
         self.has_bystanders = true;
     }
 
-    pub fn note_backlog(&mut self, owner: Tenant, at: PlaceId, until: Moment) {
-        self.backlogs.insert(owner, (at, until));
+    pub fn note_backlog(&mut self, batch: BatchTag, at: PlaceId, until: Moment) {
+        self.backlogs.insert(batch.among(self.backlogs.keys().copied()), (at, until));
+    }
+
+    pub fn note_long_queue(&mut self, now: Moment, queue: LongQueue) {
+        self.long_queues.insert(queue.at, (queue, now + QUEUE_MEMORY));
     }
 
     /// Any verdict from a place shows whether its backlog is over.
@@ -117,6 +130,7 @@ impl LoadLimit {
             return;
         }
         self.backlogs.retain(|_, (_, until)| now < *until);
+        self.long_queues.retain(|_, (_, until)| now < *until);
         self.earn(REVIEW_INTERVAL + now.since(self.next_review));
         self.next_review = now + REVIEW_INTERVAL;
         if now >= self.next_period {
@@ -154,18 +168,40 @@ impl LoadLimit {
         self.earned = earned.max(self.earned * 7 / 8);
     }
 
-    /// Each owner's agents under way, as a percentage of its share of the limit: an equal one, or all that the others leave.
-    /// A backlog adds a full share.
+    /// The load of each owner, apart from long queues.
     pub fn percents(&self, under_way: &OwnerCounts, settings: &Settings) -> OwnerCounts {
-        let (owners, total) = (under_way.iter().count(), under_way.total());
-        let most = settings.agents_under_way_max;
-        let percent = |own| {
-            // Agents that others have spawned cannot be held back, and this owner must not pay for their delay.
-            let limit = self.agents.unwrap_or(most).max(total - own).min(most);
-            100 * own / limit.div_ceil(owners).max(limit.saturating_sub(total - own))
+        let percent = |(owner, own): (Tenant, usize)| {
+            let queued: usize = self.long_queues.values().map(|(it, _)| it.steps.of(owner)).sum();
+            (owner, self.percent(own.saturating_sub(queued), owner, under_way, settings))
         };
-        let backlogs = self.backlogs.keys().map(|owner| (*owner, 100));
-        under_way.iter().map(|(owner, own)| (owner, percent(own))).chain(backlogs).collect()
+        under_way.iter().map(percent).collect()
+    }
+
+    /// The load of the batches that are in long queues, which includes those. A backlog adds a full share.
+    pub fn percents_of_batches(
+        &self,
+        under_way: &OwnerCounts,
+        settings: &Settings,
+    ) -> Vec<(BatchTag, usize)> {
+        let queued = self.long_queues.values().flat_map(|(it, _)| &it.batches).map(|it| (*it, 0));
+        let added = BTreeMap::from_iter(queued.chain(self.backlogs.keys().map(|it| (*it, 100))));
+        let whole = |owner| self.percent(under_way.of(owner), owner, under_way, settings);
+        added.into_iter().map(|(batch, added)| (batch, added + whole(batch.owner))).collect()
+    }
+
+    /// So many agents, as a percentage of their owner's share of the limit: an equal one, or all that the others leave.
+    fn percent(
+        &self,
+        agents: usize,
+        owner: Tenant,
+        under_way: &OwnerCounts,
+        settings: &Settings,
+    ) -> usize {
+        let (owners, most) = (under_way.iter().count().max(1), settings.agents_under_way_max);
+        let others = under_way.total() - under_way.of(owner);
+        // Agents that others have spawned cannot be held back, and this owner must not pay for their delay.
+        let limit = self.agents.unwrap_or(most).max(others).min(most);
+        100 * agents / limit.div_ceil(owners).max(limit.saturating_sub(others))
     }
 }
 
@@ -241,6 +277,34 @@ mod tests {
         }
         [slow, 2 * slow].into_iter().for_each(|taken| limit.note_commit(taken));
         assert_eq!(limit.late_commits, 1);
+    }
+
+    fn tag(batch: impl ToString) -> BatchTag {
+        BatchTag::of(&waypoint_place::LaunchKey { batch: batch.to_string().into(), id: "a".into() })
+    }
+
+    #[test]
+    fn a_long_queue_counts_only_against_its_batches_and_only_while_it_is_reported() {
+        let (mut limit, settings) = (LoadLimit::default(), Settings::default());
+        let count = |agents| OwnerCounts::from_iter([(Tenant::default(), agents)]);
+        let queue = LongQueue { at: PlaceId(0), steps: count(3000), batches: vec![tag("near")] };
+        limit.note_long_queue(Moment(0), queue);
+        limit.note_backlog(tag("far"), PlaceId(1), Moment(0) + QUEUE_MEMORY);
+        assert_eq!(limit.percents(&count(3200), &settings), count(10));
+        let of_batches = BTreeMap::from_iter(limit.percents_of_batches(&count(3200), &settings));
+        assert_eq!(of_batches, [(tag("near"), 160), (tag("far"), 260)].into());
+
+        limit.advance(Moment(0) + QUEUE_MEMORY, &count(3200), &settings);
+        assert_eq!(limit.percents(&count(3200), &settings), count(160));
+        assert_eq!(limit.percents_of_batches(&count(3200), &settings), []);
+    }
+
+    #[test]
+    fn an_owner_with_a_batch_for_each_launch_is_slowed_as_a_whole() {
+        let mut limit = LoadLimit::default();
+        (0..1000).for_each(|batch| limit.note_backlog(tag(batch), PlaceId(1), Moment(1)));
+        let slowed = limit.percents_of_batches(&OwnerCounts::default(), &Settings::default());
+        assert!(slowed.len() < 20 && slowed.iter().any(|(it, _)| it.covers(tag("next"))));
     }
 
     #[test]

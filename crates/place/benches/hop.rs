@@ -141,6 +141,7 @@ fn main() {
         is_short_of_disk: false,
         is_impaired: false,
         owners_load_percent: &[],
+        batches_load_percent: &[],
         is_thread_busy: false,
         has_room_for_paused_steps: true,
         hosts: &None,

@@ -135,7 +135,7 @@ pub use common::delta::{common_prefix, common_suffix};
 pub use common::directory::{BackupOrder, Directory, Listing, Restoration, Standing};
 pub use common::encoding::Malformed;
 pub use common::ledger::Usage;
-pub use common::tenant::{OwnerCounts, Tenant};
+pub use common::tenant::{BatchTag, OwnerCounts, Tenant};
 pub use common::version::{
     BASE_VERSION, Options, SUPPORTED_VERSIONS, VERSION, VERSION_14, VERSION_15,
 };
@@ -146,8 +146,8 @@ pub use host::consent::Consent;
 pub use host::exchange::{Exchange, Task};
 pub use host::long::{Step, Stepped, Urgency};
 pub use host::{
-    Context, Counters, FreeDisk, Headroom, Hosts, MapFreshness, Output, Proposal, Room, Uptime,
-    Uptimes,
+    Context, Counters, FreeDisk, Headroom, Hosts, LongQueue, MapFreshness, Output, Proposal, Room,
+    Uptime, Uptimes,
 };
 pub use ids::{
     AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Stamp, Timestamp,

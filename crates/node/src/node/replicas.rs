@@ -49,6 +49,9 @@ impl Node {
             has_readers: self.reads.has_readers(self.now.moment),
             turns_max: self.settings.turns_per_run_max,
             owners_load_percent: self.load.percents(self.scheduler.under_way(), &self.settings),
+            batches_load_percent: self
+                .load
+                .percents_of_batches(self.scheduler.under_way(), &self.settings),
             pressure: Pressure {
                 disk: self.room,
                 load_percent: self.load_percent(),
@@ -290,7 +293,8 @@ impl Node {
             }
             Event::Acknowledged(node, taken) => self.health.note_acknowledgement(node, taken),
             Event::Hopped(time) => self.history.count_hop_time(time),
-            Event::SlowLaunches(owner, at, until) => self.load.note_backlog(owner, at, until),
+            Event::SlowLaunches(batch, at, until) => self.load.note_backlog(batch, at, until),
+            Event::LongQueue(queue) => self.load.note_long_queue(self.now.moment, *queue),
             Event::PartnerChanged => self.counters.partners_changed += 1,
             Event::SnapshotSent => self.counters.snapshots_sent += 1,
             Event::SnapshotInstalled => self.counters.snapshots_installed += 1,

@@ -199,7 +199,8 @@ pub enum Event {
     /// A follower took this long to acknowledge an entry.
     Acknowledged(NodeId, Duration),
     Hopped(Duration),
-    SlowLaunches(waypoint_place::Tenant, waypoint_place::PlaceId, Moment),
+    SlowLaunches(waypoint_place::BatchTag, waypoint_place::PlaceId, Moment),
+    LongQueue(Box<waypoint_place::LongQueue>),
     PartnerChanged,
     SnapshotSent,
     SnapshotInstalled,

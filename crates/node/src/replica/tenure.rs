@@ -213,9 +213,10 @@ impl Tenure {
                 FromPlace::Exchange(exchange) => Output::Exchange(exchange),
                 FromPlace::ConfirmMap => Output::ConfirmMap,
                 FromPlace::Broadcast(hint) => Output::Broadcast(hint),
-                FromPlace::SlowLaunches(owner, at, until) => {
-                    Output::Event(Event::SlowLaunches(owner, at, until))
+                FromPlace::SlowLaunches(batch, at, until) => {
+                    Output::Event(Event::SlowLaunches(batch, at, until))
                 }
+                FromPlace::LongQueue(queue) => Output::Event(Event::LongQueue(queue)),
                 FromPlace::Hopped(time) => Output::Event(Event::Hopped(time)),
             };
             outputs.push(output);

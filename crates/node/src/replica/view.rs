@@ -51,6 +51,7 @@ pub struct View {
     /// Whether clients have lately read tables at this node.
     pub has_readers: bool,
     pub owners_load_percent: waypoint_place::OwnerCounts,
+    pub batches_load_percent: Vec<(waypoint_place::BatchTag, usize)>,
     /// How many turns a place may take in one run. With none, the replica runs no agent.
     pub turns_max: usize,
 }
@@ -165,6 +166,7 @@ impl View {
             hints: &self.hints,
             load_percent: self.pressure.load_percent,
             owners_load_percent: self.owners_load_percent.as_slice(),
+            batches_load_percent: &self.batches_load_percent,
             is_thread_busy: self.pressure.is_thread_busy,
             convoy_backlog_min: self.settings.convoy_backlog_min,
             has_room_for_paused_steps: !self.pressure.is_full_of_paused_steps,

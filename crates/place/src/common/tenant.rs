@@ -38,6 +38,33 @@ impl Tenant {
     }
 }
 
+/// Stands for one batch of an owner, or for all of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BatchTag {
+    pub owner: Tenant,
+    batch: Option<u64>,
+}
+
+impl BatchTag {
+    /// So many of an owner's batches are told apart. Otherwise one that has a batch for each launch would never be slowed.
+    const APART_MAX: usize = 16;
+
+    pub fn of(launch: &LaunchKey) -> BatchTag {
+        let owner = Tenant::of_owner(launch.owner()).unwrap_or_default();
+        BatchTag { owner, batch: Some(hash(&launch.batch)) }
+    }
+
+    pub fn covers(self, other: BatchTag) -> bool {
+        self.owner == other.owner && self.batch.is_none_or(|it| Some(it) == other.batch)
+    }
+
+    /// What stands for it in a list that has these tags already: itself, or all of its owner's batches.
+    pub fn among(self, listed: impl Iterator<Item = BatchTag>) -> BatchTag {
+        let others = listed.filter(|it| it.owner == self.owner && *it != self).count();
+        BatchTag { batch: self.batch.filter(|_| others < BatchTag::APART_MAX), ..self }
+    }
+}
+
 fn hash(name: impl Hash) -> u64 {
     foldhash::quality::FixedState::default().hash_one(name)
 }

@@ -59,7 +59,7 @@ pub struct Advice {
     pub is_crowded: bool,
     /// The destination is slow, and fewer launches would not make it faster.
     pub is_impaired: bool,
-    /// Set while steps queue at the destination. It is for how many tenths of a second the agent's owner should launch no more.
+    /// Set while steps queue at the destination. It is for how many tenths of a second the agent's batch should launch no more.
     pub backlog_tenths: Option<u8>,
     /// How much room the destination had when it last judged copies of outcomes.
     pub free_mib: i32,

@@ -21,10 +21,10 @@ use crate::agent::hints::{Hint, Hints};
 use crate::command::{Reply, Ticket};
 use crate::common::backstop::Backstop;
 use crate::common::directory::Directory;
-use crate::common::tenant::Tenant;
+use crate::common::tenant::{BatchTag, OwnerCounts, Tenant};
 use crate::handoff::message::Message;
 use crate::host::long::Step;
-use crate::ids::{Moment, PlaceId, Timestamp};
+use crate::ids::{LaunchKey, Moment, PlaceId, Timestamp};
 
 /// What a leader needs to know of the world around it.
 #[derive(Clone, Copy)]
@@ -49,6 +49,8 @@ pub struct Context<'a> {
     pub load_percent: usize,
     /// The same for each owner that has [agents under way](crate::Place::agents_under_way) at the node.
     pub owners_load_percent: &'a [(Tenant, usize)],
+    /// The same for the few batches that go to a place with a [`LongQueue`], which counts against no other.
+    pub batches_load_percent: &'a [(BatchTag, usize)],
     /// Whether agents, waiting launches and failed agents' states hold all the memory that the node
     /// allows them. If so, the place accepts launches only from owners that have few of those.
     pub is_short_of_room: bool,
@@ -83,6 +85,22 @@ impl Context<'_> {
         let own = self.owners_load_percent.iter().find(|(each, _)| *each == owner);
         own.map_or(0, |(_, percent)| *percent).max(self.load_percent)
     }
+
+    /// `None` if the launch's batch has only its owner's load.
+    pub(crate) fn load_percent_of_batch(&self, launch: &LaunchKey) -> Option<usize> {
+        let batch = (!self.batches_load_percent.is_empty()).then(|| BatchTag::of(launch))?;
+        let own = self.batches_load_percent.iter().filter(|(each, _)| each.covers(batch));
+        own.map(|(_, percent)| self.load_percent.max(*percent)).max()
+    }
+}
+
+/// The steps that wait at one place. Slowing a batch that never goes there would not make them fewer.
+#[derive(Clone, Debug, PartialEq)]
+pub struct LongQueue {
+    pub at: PlaceId,
+    pub steps: OwnerCounts,
+    /// Those whose agents have lately joined it or left it.
+    pub batches: Vec<BatchTag>,
 }
 
 /// What a host knows of the nodes that places have in common.
@@ -203,8 +221,10 @@ pub enum Output {
     /// An agent from this place was accepted. The duration runs from the first offer to the verdict,
     /// minus the time for which the verdict was held. It is for display only.
     Hopped(Duration),
-    /// This owner's agents queue at that place. Until then, the host should report it as fully loaded to all its homes.
-    SlowLaunches(Tenant, crate::ids::PlaceId, Moment),
+    /// This batch's agents queue at that place. Until then, the host should report it as fully loaded to all its homes.
+    SlowLaunches(BatchTag, crate::ids::PlaceId, Moment),
+    /// Comes several times a second while many steps wait here, and once more, empty, when few do.
+    LongQueue(Box<LongQueue>),
     Exchange(Box<exchange::Exchange>),
 }
 

@@ -10,6 +10,7 @@
 //! slows every home. But a wait for a verdict is a sign of overload only if fewer launches would shorten
 //! it, so [`Destinations`] discounts the agents that are bound for a broken place.
 //! A place whose steps wait for too long gives its verdicts first, and reports its queue in them (`schedule/backlog.rs`).
+//! A long queue at one place is load only for the batches that go there. The owner's other launches overtake theirs.
 //!
 //! The same gap keeps launches from filling places. Two full places can refuse each other's agents for
 //! ever, so launches give way long before a place is full enough to refuse hops.
@@ -17,6 +18,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::common::tenant::BatchTag;
 use crate::handoff::message::Advice;
 use crate::host::Context;
 use crate::ids::{Moment, Name, PlaceId};
@@ -39,8 +41,11 @@ const CROWDING_MEMORY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Default)]
 pub struct Admission {
-    /// The moment from which each owner's next gap is measured.
-    last_starts: BTreeMap<Name, Moment>,
+    /// The moment from which each owner's next gap is measured. Its slowed batches together have their own.
+    last_starts: BTreeMap<(Name, bool), Moment>,
+    /// For some owners, the position in the queue before which all their launches are of the `slowed` batches.
+    overtaken: BTreeMap<Name, u64>,
+    slowed: Vec<BatchTag>,
     next_try: Moment,
     /// Until then, some agent here is taken to be waiting for room elsewhere.
     refused_until: Moment,
@@ -63,16 +68,45 @@ impl Admission {
         now < self.refused_until
     }
 
-    /// Returns whether a launch may start now, and if so counts it as started.
-    pub fn admit(&mut self, state: &State, context: Context<'_>, owner: &Name) -> bool {
-        let now = context.now;
-        let Some(gap) = self.gap(state, context, owner) else { return false };
-        let due =
-            self.last_starts.get(owner).filter(|_| !gap.is_zero()).map_or(now, |last| *last + gap);
+    /// The position in the queue of a launch of this owner's that may start now. It counts as started.
+    pub fn admit(&mut self, state: &State, context: Context<'_>, owner: &Name) -> Option<u64> {
+        let of_owner = |first| {
+            let later =
+                state.queue.starting_at(first).map(|(at, it)| (*at, &it.launch.terms.launch));
+            later.filter(|(_, launch)| *owner == launch.owner())
+        };
+        let (first, launch) = of_owner(0).next()?;
+        let batch_load = context.load_percent_of_batch(launch);
+        if self.take_turn(state, context, owner, batch_load) {
+            return Some(first);
+        }
+        batch_load?;
+        let slowed = || context.batches_load_percent.iter().map(|(batch, _)| *batch);
+        if !slowed().eq(self.slowed.iter().copied()) {
+            (self.slowed, self.overtaken) = (slowed().collect(), BTreeMap::new());
+        }
+        let overtaken = self.overtaken.entry(owner.clone()).or_default();
+        let (other, _) = of_owner(*overtaken)
+            .inspect(|(at, _)| *overtaken = *at)
+            .find(|(_, launch)| context.load_percent_of_batch(launch).is_none())?;
+        self.take_turn(state, context, owner, None).then_some(other)
+    }
+
+    fn take_turn(
+        &mut self,
+        state: &State,
+        context: Context<'_>,
+        owner: &Name,
+        batch_load: Option<usize>,
+    ) -> bool {
+        let load = batch_load.unwrap_or_else(|| context.load_percent_of(owner));
+        let Some(gap) = self.gap(state, context, load) else { return false };
+        let (now, key) = (context.now, (owner.clone(), batch_load.is_some()));
+        let due = self.last_starts.get(&key).filter(|_| !gap.is_zero()).map_or(now, |it| *it + gap);
         let is_due = due <= now;
         if is_due {
             self.last_starts
-                .insert(owner.clone(), if now.since(due) <= RECHECK_INTERVAL { due } else { now });
+                .insert(key, if now.since(due) <= RECHECK_INTERVAL { due } else { now });
             self.next_try = now;
         }
         is_due
@@ -89,7 +123,7 @@ impl Admission {
     }
 
     /// The least time between two starts, or `None` if there is no room for any.
-    fn gap(&self, state: &State, context: Context<'_>, owner: &str) -> Option<Duration> {
+    fn gap(&self, state: &State, context: Context<'_>, load: usize) -> Option<Duration> {
         let half = state.capacity.div_ceil(2);
         let has_no_room = context.is_short_of_disk
             || state.residents.agents() >= state.capacity
@@ -103,7 +137,7 @@ impl Admission {
             false => Duration::ZERO,
         };
         let trickle = TRICKLE_GAP * context.directory.places().len() as u32;
-        let for_load = match context.load_percent_of(owner).min(100) {
+        let for_load = match load.min(100) {
             ..SATURATED_PERCENT => Duration::ZERO,
             load => trickle / (1 << (DOUBLINGS * (100 - load) / (100 - SATURATED_PERCENT))),
         };

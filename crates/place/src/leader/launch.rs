@@ -193,7 +193,9 @@ impl Leader {
         let state = self.draft.state();
         let Some(launch) = launch else { return Verdict::Accepted };
         let (key, waiting) = (&launch.terms.launch, state.queue.bytes());
-        let has_its_share = context.load_percent_of(key.owner()) >= SATURATED_PERCENT
+        let load = context.load_percent_of_batch(key);
+        let has_its_share = load.unwrap_or_else(|| context.load_percent_of(key.owner()))
+            >= SATURATED_PERCENT
             && state.queue.len() * context.directory.places().len() >= BACKLOG_LAUNCHES_MAX;
         let is_queue_full = has_its_share
             || state.queue.len() >= WAITING_LAUNCHES_MAX
@@ -216,7 +218,7 @@ impl Leader {
     }
 
     /// At the home. Starts a launch, and says whether it could. The owners that have room take turns, and each
-    /// one's launches start in their order.
+    /// batch's launches start in their order.
     pub(super) fn start_launch(&mut self, context: Context<'_>) -> bool {
         let state = self.draft.state();
         if state.queue.len() == 0 {
@@ -225,16 +227,16 @@ impl Leader {
         debug_assert_eq!(state.lifecycle, Lifecycle::Open, "closing a place empties its queue");
         let owners = || state.queue.bytes().owners();
         let later = owners().filter(|owner| Some(*owner) > self.last_starter.as_ref());
-        let Some(owner) = later.chain(owners()).find(|it| {
-            may_start(state, &self.shares, context, it) && self.admission.admit(state, context, it)
-        }) else {
+        let Some((owner, position)) = later
+            .chain(owners())
+            .filter(|it| may_start(state, &self.shares, context, it))
+            .find_map(|it| Some((it, self.admission.admit(state, context, it)?)))
+        else {
             self.admission.put_off(context.now);
             return false;
         };
         self.last_starter = Some(owner.clone());
-        let may_go = |it: &NewLaunch| *owner == it.terms.launch.owner();
-        let next = state.queue.starting_at(0).find(|(_, queued)| may_go(&queued.launch));
-        let Some((&position, queued)) = next else { return false };
+        let Some((_, queued)) = state.queue.starting_at(position).next() else { return false };
         let resident = Resident::first_of(queued.launch.clone());
         let (tenant, earlier_bytes) = (Tenant::of(&resident.terms.launch), self.draft.open_bytes());
         self.draft.change(Change::Start(position));

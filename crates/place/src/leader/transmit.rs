@@ -17,7 +17,7 @@ use super::admission::{Destinations, PARTS_PER_AGENT, weight};
 use super::clock::SteadyClock;
 use super::window::Windows;
 use crate::agent::resident::{Clocks, Wait};
-use crate::common::tenant::{OwnerCounts, Tenant};
+use crate::common::tenant::{BatchTag, OwnerCounts, Tenant};
 use crate::common::version::Options;
 use crate::handoff::letter::Letter;
 use crate::handoff::message::{Advice, Body, Cargo, CargoKind, Message};
@@ -363,7 +363,7 @@ impl Leader {
         self.transmitter.destinations.hear_verdict(now, to, attempts.probes, advice.is_impaired);
         let mut witnessed = Vec::new();
         match self.draft.state().outbox.get(to, sequence) {
-            Some(Item::Hop(_)) => {
+            Some(Item::Hop(id)) => {
                 let was_full = verdict == Verdict::Refused(RefusalReason::Full);
                 match was_full {
                     true => self.transmitter.full.insert(to),
@@ -374,9 +374,11 @@ impl Leader {
                 }
                 if let Some(tenths @ 1..) = advice.backlog_tenths
                     && !advice.is_impaired
+                    && let Some(resident) = self.draft.state().residents.get(*id)
                 {
                     let time = Duration::from_millis(100) * tenths.into();
-                    self.outputs.push_back(Output::SlowLaunches(attempts.owner, to, now + time));
+                    let batch = BatchTag::of(&resident.terms.launch);
+                    self.outputs.push_back(Output::SlowLaunches(batch, to, now + time));
                 }
                 self.admission.hear_verdict(now, was_full, advice)
             }

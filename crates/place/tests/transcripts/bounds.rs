@@ -110,9 +110,13 @@ def main():
 }
 
 fn launch_500_sleepers(world: &mut World) {
+    launch_sleepers(world, "batch", 500);
+}
+
+fn launch_sleepers(world: &mut World, batch: &str, count: usize) {
     let first = world.new_launch(Limits::default(), "def main():\n    sleep(100)\n", "[]");
-    for number in 0..500 {
-        let launch = LaunchKey { batch: "batch".into(), id: number.to_string().as_str().into() };
+    for number in 0..count {
+        let launch = LaunchKey { batch: batch.into(), id: number.to_string().as_str().into() };
         let terms = Arc::new(Terms { launch, home: A, ..Terms::clone(&first.terms) });
         assert_eq!(world.submit(NewLaunch { terms, ..first.clone() }), Reply::Done);
     }
@@ -129,6 +133,18 @@ fn a_saturated_home_records_launches_but_lets_them_go_only_at_a_trickle() {
     world.set_load_percent(0);
     world.pass(0.3);
     assert_eq!(world.summary(A).agents, 500);
+}
+
+#[test]
+fn launches_overtake_those_of_a_slowed_batch_which_still_trickle() {
+    let mut world = World::new();
+    world.slow_batches(&["first", "second"]);
+    ["first", "second", "third"].into_iter().for_each(|it| launch_sleepers(&mut world, it, 100));
+    world.pass(1.0);
+    assert!((115..=118).contains(&world.summary(A).agents), "{:?}", world.summary(A));
+    world.slow_batches(&["first"]);
+    world.pass(0.3);
+    assert!((215..=225).contains(&world.summary(A).agents), "{:?}", world.summary(A));
 }
 
 #[test]

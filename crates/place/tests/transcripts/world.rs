@@ -81,6 +81,7 @@ struct Surroundings {
     hints: Hints,
     load_percent: usize,
     owners_load_percent: Vec<(waypoint_place::Tenant, usize)>,
+    batches_load_percent: Vec<(waypoint_place::BatchTag, usize)>,
     does_without_witnesses: bool,
     slowdown: u32,
     short_of_room: Option<PlaceId>,
@@ -130,6 +131,7 @@ impl Surroundings {
             load_percent: self.load_percent,
             is_impaired: false,
             owners_load_percent: &self.owners_load_percent,
+            batches_load_percent: &self.batches_load_percent,
             is_thread_busy: false,
             has_room_for_paused_steps: true,
             convoy_backlog_min: if self.convoys_at == Some(at) { 0 } else { usize::MAX },
@@ -191,6 +193,7 @@ impl World {
                 hints: Hints::default(),
                 load_percent: 0,
                 owners_load_percent: Vec::new(),
+                batches_load_percent: Vec::new(),
                 does_without_witnesses: false,
                 slowdown: 1,
                 short_of_room: None,
@@ -361,6 +364,7 @@ impl World {
                 Output::Broadcast(_)
                 | Output::Hopped(_)
                 | Output::SlowLaunches(..)
+                | Output::LongQueue(_)
                 | Output::ConfirmMap => {}
             }
         }
@@ -554,6 +558,12 @@ impl World {
     pub fn set_load_percent_of(&mut self, owner: &str, percent: usize) {
         self.around.owners_load_percent =
             vec![(waypoint_place::Tenant::of_owner(owner).unwrap(), percent)];
+    }
+
+    pub fn slow_batches(&mut self, batches: &[&str]) {
+        let key = |batch: &str| LaunchKey { batch: batch.into(), id: "any".into() };
+        let slowed = batches.iter().map(|it| (waypoint_place::BatchTag::of(&key(it)), 100));
+        self.around.batches_load_percent = slowed.collect();
     }
 
     pub fn set_load_percent(&mut self, load_percent: usize) {

@@ -11,6 +11,12 @@ def main():
         bytes(32_000)
 ";
 
+const SLEEPER: &str = "\
+from waypoint import sleep
+def main():
+    sleep(100)
+";
+
 const LAUNCHES: u64 = 3000;
 
 #[test]
@@ -50,6 +56,43 @@ fn launch_towards_a_slow_place(per_wave: usize, pause: Duration, too_many: u64) 
             sim.sleep(SECOND / 10).await;
         }
         require!((200..too_many).contains(&most), "{most} agents were at the slow place");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_batch_that_never_goes_to_a_slow_place_starts_at_once_beside_one_that_queues_there() {
+    let scenario = || {
+        let mut scenario = cluster(3, 6);
+        scenario.settings.agents_under_way_max = 200;
+        scenario
+    };
+    run(scenario, async |sim| {
+        let visitor = release(Source { name: "visitor", text: VISITOR }, 0);
+        let sleeper = release(Source { name: "sleeper", text: SLEEPER }, 0);
+        launch_as(sim, "batch", "first", PlaceId(1), &visitor, "[]").await;
+        launch_as(sim, "other", "first", PlaceId(1), &sleeper, "[]").await;
+        sim.world().host(N0).job_slowness = SECOND;
+        for wave in 0..4 {
+            let ids = Vec::from_iter((0..500).map(|id| format!("{wave}-{id}")));
+            let launches =
+                ids.iter().map(|id| launch_as(sim, "batch", id, PlaceId(1), &visitor, "[]"));
+            futures_util::future::join_all(launches).await;
+            sim.sleep(SECOND / 2).await;
+        }
+        // The first is the queueing batch's home, and the second is led by the slow place's node.
+        for (node, home) in [(N1, PlaceId(1)), (N0, PlaceId(3))] {
+            let ids = Vec::from_iter((0..100).map(|id| format!("{}-{id}", home.0)));
+            let launches = ids.iter().map(|id| launch_as(sim, "other", id, home, &sleeper, "[]"));
+            futures_util::future::join_all(launches).await;
+            sim.sleep(SECOND / 2).await;
+            let led = status(sim, node).led.into_iter().find(|it| it.place == home);
+            let agents = led.ok_or("the home has moved")?.summary.agents;
+            require!(agents >= 100, "only {agents} agents have started at {home:?}");
+        }
+        let led = status(sim, N0).led.into_iter().find(|it| it.place == PLACE);
+        let queued = led.ok_or("the place has moved")?.summary.agents;
+        require!((256..1500).contains(&queued), "{queued} agents were at the slow place");
         Ok(())
     });
 }

@@ -315,6 +315,7 @@ impl Group {
             followers: Default::default(),
             pressure: Default::default(),
             owners_load_percent: Default::default(),
+            batches_load_percent: Vec::new(),
             turns_max: 1,
         }
     }

@@ -123,6 +123,7 @@ impl Leader {
         id: ResidentId,
         mut resident: Resident,
     ) -> AgentStep {
+        self.scheduler.note_batch_of(&resident.terms.launch);
         let from_home = resident.resume_after_credit();
         let state = self.draft.state();
         let program = context.programs.get(&resident.terms.program);

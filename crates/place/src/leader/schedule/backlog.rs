@@ -3,13 +3,17 @@
 //! An agent that has been accepted no longer counts as under way at its source, however long its step then waits. So
 //! homes on other nodes would go on launching. Instead a place estimates how long each tenant's queue will take to
 //! drain. What is beyond a second is a *backlog*. The verdicts on the tenant's agents report it, and their sources' nodes slow
-//! that owner's launches for as long, or until a verdict says that it is over (`admission.rs`).
+//! those agents' batches for as long, or until a verdict says that it is over (`admission.rs`).
+//!
+//! The place's own node counts the queue as load. It is told which batches are in a long one, so that it slows only those.
 
 use std::time::Duration;
 
 use super::Scheduler;
+use crate::common::tenant::BatchTag;
 use crate::handoff::message::{Body, Cargo, Message};
-use crate::ids::Moment;
+use crate::host::LongQueue;
+use crate::ids::{LaunchKey, Moment, PlaceId};
 use crate::leader::fair::Tenant;
 
 /// A smaller or quicker queue only keeps the place busy.
@@ -26,17 +30,42 @@ pub struct DrainRate {
     since: Moment,
     pub steps: u32,
     step_time: Duration,
+    /// Of the steps that have been attempted since.
+    batches: Vec<BatchTag>,
 }
 
 impl Scheduler {
-    pub(super) fn measure_drain_rate(&mut self, now: Moment) {
+    fn has_long_queue(&self) -> bool {
+        self.retries.len() + self.runnable.len() >= STEPS_MIN
+    }
+
+    pub(super) fn note_batch_of(&mut self, launch: &LaunchKey) {
+        if self.has_long_queue() {
+            let batches = &mut self.drain_rate.batches;
+            let batch = BatchTag::of(launch).among(batches.iter().copied());
+            batches.extend((!batches.contains(&batch)).then_some(batch));
+        }
+    }
+
+    /// Returns what the host should hear, if anything.
+    pub(super) fn measure_drain_rate(&mut self, now: Moment, at: PlaceId) -> Option<LongQueue> {
         let DrainRate { since, steps, .. } = self.drain_rate;
         let step_time = match now.since(since) {
-            _ if self.retries.len() + self.runnable.len() < STEPS_MIN => Duration::ZERO,
-            length if length < MEASURING_TIME => return,
+            _ if !self.has_long_queue() => Duration::ZERO,
+            length if length < MEASURING_TIME => return None,
             length => length / steps.max(STEPS_ASSUMED_MIN),
         };
-        self.drain_rate = DrainRate { since: now, steps: 0, step_time };
+        let next = DrainRate { since: now, steps: 0, step_time, batches: Vec::new() };
+        let DrainRate { step_time: earlier, batches, .. } =
+            std::mem::replace(&mut self.drain_rate, next);
+        if step_time.is_zero() {
+            let (steps, batches) = Default::default();
+            return (!earlier.is_zero()).then_some(LongQueue { at, steps, batches });
+        }
+        // A queue whose batches are unknown must count against all of its owner's.
+        let is_known = |tenant: Tenant| batches.iter().any(|it| it.owner == tenant.owner());
+        let steps = self.lengths().filter(|(tenant, _)| is_known(*tenant)).collect();
+        Some(LongQueue { at, steps, batches })
     }
 
     /// See [`Advice::backlog_tenths`](crate::Advice::backlog_tenths). Long steps may never end, so they do not count.

@@ -8,8 +8,8 @@ use super::arrivals::Accepted;
 use super::gate::{Discarded, Finished};
 use super::lanes::Stall;
 use crate::agent::cancellation::Cancellation;
-use crate::host::Context;
 use crate::host::long::Work;
+use crate::host::{Context, Output};
 use crate::ids::{Moment, ResidentId, Timestamp};
 use crate::leader::Leader;
 use crate::leader::draft::Draft;
@@ -495,7 +495,8 @@ impl Leader {
 
     /// Stops the long steps that must begin again, and finishes those whose turn has come.
     pub(in crate::leader) fn review_workers(&mut self, context: Context<'_>) {
-        self.scheduler.measure_drain_rate(context.now);
+        let queue = self.scheduler.measure_drain_rate(context.now, self.draft.state().id);
+        self.outputs.extend(queue.map(|it| Output::LongQueue(Box::new(it))));
         self.decide_overdue_arrivals(context);
         self.scheduler.lanes.expire(context.now);
         if self.locks.advance(context.now) {
