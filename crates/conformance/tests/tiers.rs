@@ -20,6 +20,41 @@ fn both_tiers_leave_the_same_state() {
     assert!(differences.is_empty(), "{}", differences.join("\n"));
 }
 
+/// Their turns are counted beforehand. Some end early, for an overflow, a missing item or a division by zero.
+const STRAIGHT_LOOPS: &str = "
+def loops(first, stop, stride):
+    a, b, items = 1, 7, [5, 3, 8] * 9
+    for i in range(first, stop, stride):
+        a += i
+    for i in range(first, stop, stride):
+        a = (a * 31 + i) % 1009
+        b = b - a
+    for i in range(first, stop, stride):
+        b = b * 1000 + a
+    print(a, b, i)
+    try:
+        for i in range(first, stop, stride):
+            a = a + items[i]
+    except IndexError:
+        print(a, i)
+    try:
+        for i in range(first, stop, stride):
+            a = a + 1000 // i
+    except ZeroDivisionError:
+        print(a, i)
+
+loops(-20, 41, 1)
+loops(-27, 33, 3)
+loops(2**63 - 40, 2**63 - 3, 2)
+";
+
+#[test]
+fn both_tiers_agree_on_straight_loops_at_every_amount_of_fuel() {
+    let sources = Sources::single("loops.py", STRAIGHT_LOOPS);
+    let mut start = start_top_level(&sources).expect("the program builds");
+    assert_eq!((1..9000).find_map(|fuel| difference(&mut start, fuel)), None);
+}
+
 fn difference(start: &mut Machine, fuel: u64) -> Option<String> {
     let image = start.save().expect("a machine that has not run can be saved");
     let [fast, general] = [Machine::run, run_by_steps].map(|run| {

@@ -32,6 +32,8 @@ pub(super) struct IntegerLoop {
     operands: Box<[Slot]>,
     /// That of a `for` loop, which must be over a range.
     iterator: Option<Slot>,
+    /// Whether it is a `for` loop whose only jump is the one at its end.
+    is_straight: bool,
 }
 
 /// The slot for the result comes first. The left operand is the accumulator.
@@ -127,7 +129,10 @@ impl IntegerLoop {
         used.dedup();
         let (variables, operands) =
             used.split_at(used.partition_point(|it| u32::from(*it) < positions[head].top));
+        let is_straight = matches!(steps[..], [.., Step::Again(..) | Step::AgainAsItIs(..)])
+            && steps.iter_mut().all(|it| it.jump().is_none());
         Some(IntegerLoop {
+            is_straight,
             steps: steps.into(),
             origins: origins.into(),
             variables: variables.into(),
@@ -162,7 +167,8 @@ impl IntegerLoop {
         }
         self.operands.iter().for_each(|it| slots[usize::from(*it)] = Value::int(0));
         let mut progress = Progress { heap, steps: &self.steps, counter, credit: *credit };
-        let at = self.steps.len() - take_turns(slots, &mut progress);
+        let left = if self.is_straight { take_straight_turns(slots, &mut progress) } else { None };
+        let at = self.steps.len() - left.unwrap_or_else(|| take_turns(slots, &mut progress));
         (counter, *credit) = (progress.counter, progress.credit);
         if let Some(state) = iterator.and_then(|it| heap.young_iterator(it)) {
             state.position = counter.next;
@@ -288,16 +294,55 @@ struct Turn<'a, 'b> {
 fn take_turns(slots: &mut Slots, progress: &mut Progress) -> usize {
     let mut turn = Turn { slots, later: progress.steps.iter(), accumulator: 0, progress };
     while let Some(step) = turn.later.next() {
-        if turn.step(step).is_none() {
+        if turn.step::<true>(step).is_none() {
             return turn.later.len() + 1;
         }
     }
     0
 }
 
+/// The same for a straight loop. All its turns cost the same, so their number is known beforehand, and none need look
+/// at the range or at the fuel. It declines a loop of few turns.
+#[inline(never)]
+fn take_straight_turns(slots: &mut Slots, progress: &mut Progress) -> Option<usize> {
+    const TURNS_MIN: i64 = 8;
+    let [Step::Next(to), Step::Read(from), ref body @ .., last] = *progress.steps else {
+        return None;
+    };
+    let (Step::Again(_, _, skipped) | Step::AgainAsItIs(_, skipped)) = last else { return None };
+    let Counter { next: first, stop, stride } = progress.counter;
+    let (span, credit, price) =
+        (stop.checked_sub(first)?, progress.credit - 1, 1 - i64::from(skipped));
+    require(span > stride.checked_mul(TURNS_MIN)? && credit >= 0 && price > 0)?;
+    let last_number = first + ((span - 1) / stride).min(credit / price + 1) * stride;
+    let (mut number, rereads) = (first, matches!(last, Step::Again(..)));
+    let mut turn = Turn { slots, later: body.iter(), accumulator: 0, progress };
+    *turn.slot(to) = number;
+    turn.accumulator = *turn.slot(from);
+    let left = 'turns: loop {
+        let mut later = body.iter();
+        while let Some(step) = later.next() {
+            if turn.step::<false>(step).is_none() {
+                break 'turns later.len() + 2;
+            }
+        }
+        if number == last_number {
+            break 1;
+        }
+        number += stride;
+        *turn.slot(to) = number;
+        if rereads {
+            turn.accumulator = *turn.slot(from);
+        }
+    };
+    progress.counter.next = number + stride;
+    progress.credit = credit - (number - first) / stride * price;
+    Some(left)
+}
+
 impl Turn<'_, '_> {
     #[inline(always)]
-    fn step(&mut self, step: &Step) -> Option<()> {
+    fn step<const MAY_JUMP: bool>(&mut self, step: &Step) -> Option<()> {
         use Step::*;
         let left = self.accumulator;
         let (to, result) = match *step {
@@ -319,6 +364,11 @@ impl Turn<'_, '_> {
             ModularSum(to, right, ref residue) => (to, residue.of(left, *self.slot(right))?),
             WithConstant(to, op, right) => (to, op.apply(left, right)?),
             BinaryConstant(to, op, right) => (to, small_binary(op, left, right)?.as_int()?),
+            Next(_) | Go(_) | If(..) | IfConstant(..) | Again(..) | AgainAsItIs(..)
+                if !MAY_JUMP =>
+            {
+                return None;
+            }
             Next(to) => (to, self.count()?),
             Go(jump) => return self.jump_if(true, jump),
             If(when, op, right, jump) => {
