@@ -10,8 +10,8 @@ use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 use rustix::process::{Resource, getrlimit};
@@ -29,6 +29,8 @@ const SCRUB_READ_BYTES: u64 = 1 << 20;
 /// It keeps this share of the files open that the process may have, within these bounds.
 const OPEN_FILES_DIVISOR: u64 = 8;
 const OPEN_FILES: Range<u64> = 384..8192;
+/// This share of the cache's memory is for the index blocks that files keep themselves.
+const KEPT_DIVISOR: u64 = 16;
 
 thread_local! {
     static DECOMPRESSED: RefCell<Vec<u8>> = RefCell::default();
@@ -41,6 +43,8 @@ pub type Blocking = fn(&mut dyn FnMut());
 pub struct Folder {
     pub path: PathBuf,
     cache: Cache,
+    /// How much more [`File::kept`] may take, in all files together.
+    keepable_bytes: AtomicU64,
     descriptors: quick_cache::sync::Cache<u64, Arc<fs::File>>,
     blocking: Blocking,
     next_id: AtomicU64,
@@ -51,6 +55,9 @@ pub struct File {
     id: u64,
     root_handle: Handle,
     root: Block,
+    /// Index blocks that have been read, if the file is not compressed. Such files are young and small, and a read passes
+    /// most of them only to ask their filters. To find the index in the shared cache would be most of that work.
+    kept: Box<[OnceLock<Block>]>,
     folder: Arc<Folder>,
     is_listed: AtomicBool,
     /// Of all the blocks that it has put in the cache.
@@ -110,7 +117,8 @@ impl Folder {
         let open_files = getrlimit(Resource::Nofile).current.unwrap_or(0) / OPEN_FILES_DIVISOR;
         Arc::new(Folder {
             path,
-            cache: Cache::new(cache_bytes),
+            cache: Cache::new(cache_bytes - cache_bytes / KEPT_DIVISOR),
+            keepable_bytes: (cache_bytes / KEPT_DIVISOR).into(),
             descriptors: quick_cache::sync::Cache::new(
                 open_files.clamp(OPEN_FILES.start, OPEN_FILES.end) as usize,
             ),
@@ -215,6 +223,7 @@ impl File {
         Ok(Arc::new(File {
             id,
             root_handle,
+            kept: (0..root.len()).map(|_| OnceLock::new()).collect(),
             root,
             folder: folder.clone(),
             is_listed: true.into(),
@@ -272,13 +281,37 @@ impl File {
         caches: bool,
         window: &mut Window,
     ) -> Result<Option<Block>, Error> {
-        if number == self.root.len() {
-            return Ok(None);
+        let Some(kept) = self.kept.get(number) else { return Ok(None) };
+        if let Some(block) = kept.get() {
+            block.prefetch_keys();
+            return Ok(Some(block.clone()));
         }
         let (handle, _) = Handle::listed_in(&self.root, number)?;
-        let cached = caches.then(|| self.cached(&handle)).flatten();
+        if let Some(block) = caches.then(|| self.cached(&handle)).flatten() {
+            return Ok(Some(block));
+        }
         let window = if window.has(&handle) { window } else { &mut Window::default() };
-        cached.map_or_else(|| self.read(&handle, window, caches), Ok).map(Some)
+        let block = self.read(&handle, window, false)?;
+        if caches && !(Handle::listed_in(&block, 0)?.0.codec.is_none() && self.keep(kept, &block)) {
+            self.add_to_cache(&handle, &block);
+        }
+        Ok(Some(block))
+    }
+
+    /// Returns whether there was room.
+    fn keep(&self, kept: &OnceLock<Block>, block: &Block) -> bool {
+        let (room, bytes) = (&self.folder.keepable_bytes, block.memory_bytes() as u64);
+        let take = |room: u64| room.checked_sub(bytes);
+        let has_room = room.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take).is_ok();
+        if has_room && kept.set(block.clone()).is_err() {
+            room.fetch_add(bytes, Ordering::Relaxed);
+        }
+        has_room
+    }
+
+    fn add_to_cache(&self, at: &Handle, block: &Block) {
+        self.cached_bytes.fetch_add(block.memory_bytes() as u64, Ordering::Relaxed);
+        self.cache().add_block(self.id, at.offset, block.clone());
     }
 
     /// Of the keys and values before this key, to within a block.
@@ -310,8 +343,7 @@ impl File {
         window.wanted_end = window.wanted_end.min(self.disk_bytes());
         let block = self.folder.read_block(self.id, at, window)?;
         if caches {
-            self.cached_bytes.fetch_add(block.memory_bytes() as u64, Ordering::Relaxed);
-            self.cache().add_block(self.id, at.offset, block.clone());
+            self.add_to_cache(at, &block);
         }
         Ok(block)
     }
@@ -340,6 +372,8 @@ impl File {
 
 impl Drop for File {
     fn drop(&mut self) {
+        let kept = self.kept.iter().filter_map(OnceLock::get).map(Block::memory_bytes);
+        self.folder.keepable_bytes.fetch_add(kept.sum::<usize>() as u64, Ordering::Relaxed);
         if !*self.is_listed.get_mut() {
             self.folder.cache.note_deleted(self.id, *self.cached_bytes.get_mut());
             self.folder.descriptors.remove(&self.id);
