@@ -11,7 +11,7 @@ use super::writes::{PackedWrite, Writes};
 const CHUNK_BYTES_MAX: usize = if cfg!(test) { 128 } else { 32 << 10 };
 /// A new chunk has room for so many writes like its first.
 const CHUNK_WRITES_MIN: usize = 4;
-/// Keys are sorted by so many of their bytes, with their length in one more.
+/// Keys are sorted by so many of their bytes, after those that all of them share, with their length in one more.
 const HEAD_BYTES: usize = size_of::<u128>() - 1;
 
 /// Copies share their chunks, and a chunk that is shared is never added to.
@@ -82,10 +82,15 @@ impl Backlog {
     /// In the order of their keys, one write for each row, which does what all of that row's do.
     pub fn sorted(&self) -> impl Iterator<Item = PackedWrite<'_>> {
         let mut entries = Vec::with_capacity(self.chunks.iter().map(|it| it.count()).sum());
+        let mut keys = self.chunks.iter().flat_map(|it| it.iter()).map(|it| it.key.as_bytes());
+        let first = keys.next().unwrap_or_default();
+        let shared = keys.fold(first.len(), |shared, key| {
+            first[..shared].iter().zip(key).take_while(|(a, b)| a == b).count()
+        });
         for chunk in &self.chunks {
             let (mut text, mut rest) = (chunk.text(), chunk.text());
             while let Some(write) = PackedWrite::take(&mut rest) {
-                entries.push(Entry { head: head_of(write.key.as_bytes()), text });
+                entries.push(Entry { head: head_of(&write.key.as_bytes()[shared..]), text });
                 text = rest;
             }
         }
@@ -111,10 +116,14 @@ mod tests {
 
     #[test]
     fn keys_are_sorted_as_text_however_long_and_alike_they_are() {
+        ["", "é/"].into_iter().for_each(assert_sorted_after);
+    }
+
+    fn assert_sorted_after(shared: &str) {
         let mut random = fastrand::Rng::with_seed(1);
         let (mut backlog, mut expected) = (Backlog::default(), BTreeMap::new());
         for number in 0..5000 {
-            let mut key = "k".repeat(random.choice([0, 12, 14, 30]).unwrap());
+            let mut key = shared.to_owned() + &"k".repeat(random.choice([0, 12, 14, 30]).unwrap());
             key.extend((0..random.usize(..5)).map(|_| random.choice(['\0', 'k', 'é']).unwrap()));
             let mut writes = Writes::new("t".into());
             writes.push(&key, Some(&number.to_string()), 0);
