@@ -215,7 +215,7 @@ impl Footprint {
         self.tables.binary_search_by(|(name, _)| name.as_str().cmp(table))
     }
 
-    fn at_or_after(&self, table: &str, key: &str) -> Option<Span<'_>> {
+    pub fn at_or_after(&self, table: &str, key: &str) -> Option<Span<'_>> {
         let (table, spans) = &self.tables[self.position(table).ok()?];
         spans.at_or_after(key).map(|(first, end)| Span { table, first, end })
     }

@@ -518,7 +518,7 @@ impl Leader {
             && let Some(oldest) =
                 self.scheduler.workers.oldest_version().into_iter().chain(of_convoy).min()
         {
-            self.draft.recent_writes.trim(oldest);
+            self.draft.recent_writes.trim_to_copy(oldest);
         }
     }
 }
