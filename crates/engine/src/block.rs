@@ -69,11 +69,6 @@ impl Block {
         self.count as usize
     }
 
-    /// Whether one is a copy of the other.
-    pub fn is_same(&self, other: &Block) -> bool {
-        Arc::ptr_eq(&self.bytes, &other.bytes)
-    }
-
     pub fn memory_bytes(&self) -> usize {
         size_of::<Block>() + self.bytes.len()
     }
@@ -112,69 +107,6 @@ impl Block {
             if self.key(middle) < key { start = middle + 1 } else { end = middle }
         }
         start
-    }
-}
-
-/// Builds a block that is never stored. It has no deletions.
-#[derive(Default)]
-pub struct Decoded {
-    /// Of each entry, in the next two.
-    starts: Vec<[usize; 2]>,
-    keys: Vec<u8>,
-    values: Vec<u8>,
-}
-
-impl Decoded {
-    pub fn clear(&mut self) {
-        self.starts.clear();
-        self.keys.clear();
-        self.values.clear();
-    }
-
-    /// Of keys and values.
-    pub fn bytes(&self) -> usize {
-        self.keys.len() + self.values.len()
-    }
-
-    #[inline]
-    pub fn add(&mut self, key: &[u8], value: &[u8]) {
-        self.starts.push([self.keys.len(), self.values.len()]);
-        self.keys.extend_from_slice(key);
-        self.values.extend_from_slice(value);
-    }
-
-    /// The block must have no deletions either.
-    pub fn add_all(&mut self, block: &Block, entries: Range<usize>) {
-        if entries.is_empty() {
-            return;
-        }
-        let ([key, value, ..], [.., keys_end, values_end]) =
-            (block.starts(entries.start), block.starts(entries.end - 1));
-        let moved =
-            |it: [usize; 4]| [self.keys.len() + it[0] - key, self.values.len() + it[1] - value];
-        self.starts.extend(entries.map(|at| moved(block.starts(at))));
-        self.keys.extend_from_slice(&block.bytes[key..keys_end]);
-        self.values.extend_from_slice(&block.bytes[value..values_end]);
-    }
-
-    pub fn to_block(&self) -> Block {
-        let Decoded { starts, keys, values } = self;
-        let keys_at = (starts.len() + 1) * size_of::<Start>();
-        let values_at = keys_at + keys.len();
-        DECODED.with_borrow_mut(|buffer| {
-            let decoded = room_in(buffer, values_at + values.len());
-            for (at, [key, value]) in starts.iter().chain([&[keys.len(), values.len()]]).enumerate()
-            {
-                set_start(decoded, at, [keys_at + key, values_at + value]);
-            }
-            decoded[keys_at..values_at].copy_from_slice(keys);
-            decoded[values_at..].copy_from_slice(values);
-            Block {
-                bytes: Arc::from(&*decoded),
-                count: starts.len() as u32,
-                values_at: values_at as u32,
-            }
-        })
     }
 }
 

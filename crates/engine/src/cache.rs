@@ -8,6 +8,7 @@ use foldhash::HashSet;
 use foldhash::quality::{FixedState, RandomState};
 use parking_lot::Mutex;
 use quick_cache::Weighter;
+use waypoint_place::Stretch;
 
 use crate::block::Block;
 
@@ -32,8 +33,10 @@ pub struct MergedRange {
     pub prefix: Box<[u8]>,
     /// A version of the store in which these were all the entries with the prefix.
     pub version: AtomicU64,
+    /// So many bytes of the prefix are left out of each key.
+    pub omitted: usize,
     /// `None` if the scan stopped early, or found too much.
-    pub entries: Option<Block>,
+    pub entries: Option<Stretch>,
 }
 
 #[derive(Clone)]
@@ -52,7 +55,7 @@ impl<K> Weighter<K, Item> for ByMemory {
             Item::Range(it) => {
                 size_of::<MergedRange>()
                     + it.prefix.len()
-                    + it.entries.as_ref().map_or(0, Block::memory_bytes)
+                    + it.entries.as_ref().map_or(0, Stretch::memory_bytes)
             }
         };
         (OVERHEAD_BYTES + bytes) as u64

@@ -4,7 +4,7 @@ use std::ops::ControlFlow::{Break, Continue};
 use std::ops::Range;
 use std::sync::Arc;
 
-use waypoint_place::{Base, Visitor};
+use waypoint_place::{Base, Finder, Found, Visitor};
 
 use crate::Error;
 use crate::cursor::Flow;
@@ -13,12 +13,20 @@ use crate::keys::{
     HEAD_BYTES, SECTION_BYTES, Space, end_of_prefix, kind_of, split_tail, successor, tail_of,
 };
 use crate::reading::{Purpose, SEARCH_COST};
-use crate::shards::Shards;
+use crate::shards::{Shard, Shards};
 
 #[derive(Clone, Default)]
 pub struct Snapshot {
     pub(crate) shards: Arc<Shards>,
     disk_bytes: u64,
+}
+
+/// The whole keys that a scan is for, and how many bytes of each it leaves out.
+#[derive(Clone, Copy, Default)]
+struct Keys<'a> {
+    prefix: &'a [u8],
+    from: &'a [u8],
+    omitted: usize,
 }
 
 impl Snapshot {
@@ -53,8 +61,20 @@ impl Snapshot {
         from: &[u8],
         visit: &mut Visitor<'_>,
     ) -> Result<(), Error> {
+        self.scan_stretches(space, prefix, from, 0, &mut |found| found.try_for_each(&mut *visit))
+    }
+
+    /// As [`Base::scan_stretches`].
+    pub fn scan_stretches(
+        &self,
+        space: Space,
+        prefix: &[u8],
+        from: &[u8],
+        omitted: usize,
+        visit: &mut Finder<'_>,
+    ) -> Result<(), Error> {
         let purpose = if from <= prefix { Purpose::Range } else { Purpose::Blocks };
-        self.scan_keys(space, prefix, from, purpose, visit).map(drop)
+        self.scan_keys(space, Keys { prefix, from, omitted }, purpose, visit).map(drop)
     }
 
     /// As [`Base::scan_once`].
@@ -65,41 +85,43 @@ impl Snapshot {
         from: &[u8],
         visit: &mut Visitor<'_>,
     ) -> Result<(), Error> {
-        self.scan_keys(space, prefix, from, Purpose::Once, visit).map(drop)
+        let (keys, purpose) = (Keys { prefix, from, omitted: 0 }, Purpose::Once);
+        self.scan_keys(space, keys, purpose, &mut |it| it.try_for_each(&mut *visit)).map(drop)
     }
 
     fn scan_keys(
         &self,
         space: Space,
-        prefix: &[u8],
-        from: &[u8],
+        keys: Keys,
         purpose: Purpose,
-        visit: &mut Visitor<'_>,
+        visit: &mut Finder<'_>,
     ) -> Flow {
-        let from = from.max(prefix);
+        let keys @ Keys { prefix, from, .. } = Keys { from: keys.from.max(keys.prefix), ..keys };
         for head in space.heads(prefix).filter(|head| kind_of(head) >= kind_of(from)) {
             let (start, end) = (space.head(from).max(head.clone()), end_of_prefix(head));
-            if self.scan_section(start, end.as_deref(), prefix, from, purpose, visit)?.is_break() {
+            if self.scan_section(start, end.as_deref(), keys, purpose, visit)?.is_break() {
                 return Ok(Break(()));
             }
         }
         Ok(Continue(()))
     }
 
-    /// `start` and `end` bound the stored keys, and `prefix` and `from` the whole ones.
+    /// `start` and `end` bound the stored keys. For [`Purpose::Range`], `start` is a prefix that ends at `end`.
     fn scan_section(
         &self,
         start: Vec<u8>,
         end: Option<&[u8]>,
-        prefix: &[u8],
-        from: &[u8],
+        Keys { prefix, from, omitted }: Keys,
         mut purpose: Purpose,
-        visit: &mut Visitor<'_>,
+        visit: &mut Finder<'_>,
     ) -> Flow {
         let (space, mut next, mut flow) = (Space::of(&start), Some(start), Continue(()));
         while let Some(start) = next.take() {
             let mut resumed = None;
-            flow = self.entries(&start, end, purpose, |stored, value| {
+            let mut give = |found: Found<'_>| {
+                let Found::One(stored, value) = found else { return Ok(visit(found)) };
+                let mut visit =
+                    |key: &[u8], value: &[u8]| visit(Found::One(&key[omitted..], value));
                 let key = &stored[SECTION_BYTES..];
                 if key.len() <= HEAD_BYTES {
                     // The head of a long `from` may be a key too.
@@ -115,10 +137,18 @@ impl Snapshot {
                 }
                 resumed = Some(end_of_prefix(space.head(key)));
                 Ok(Break(()))
-            })?;
+            };
+            let prefix_end = end.filter(|_| purpose == Purpose::Range);
+            // What may be left after a long key is no whole prefix.
+            purpose = if purpose == Purpose::Range { Purpose::Blocks } else { purpose };
+            flow = match prefix_end.and_then(|end| Some((self.sole_shard(&start, end)?, end))) {
+                Some((shard, end)) => {
+                    let omitted = SECTION_BYTES + omitted;
+                    shard.scan_prefix((&start, end), self.shards.version, omitted, give)?
+                }
+                None => self.entries(&start, end, purpose, |key, it| give(Found::One(key, it)))?,
+            };
             if let Some(rest) = resumed {
-                // That is no whole prefix.
-                purpose = if purpose == Purpose::Range { Purpose::Blocks } else { purpose };
                 (next, flow) = (rest, Continue(()));
             }
         }
@@ -129,7 +159,7 @@ impl Snapshot {
     pub fn spaces(&self) -> Result<Vec<Space>, Error> {
         let mut spaces = Vec::new();
         for &space in &self.shards.spaces {
-            let flow = self.scan_keys(space, &[], &[], Purpose::Once, &mut |_, _| Break(()))?;
+            let flow = self.scan_keys(space, Keys::default(), Purpose::Once, &mut |_| Break(()))?;
             spaces.extend(flow.is_break().then_some(space));
         }
         Ok(spaces)
@@ -182,8 +212,14 @@ impl Snapshot {
         Ok(keys)
     }
 
-    /// Visits each stored key of `from`'s kind that has not been deleted. For [`Purpose::Range`], `from` is a prefix that
-    /// ends at `to`.
+    /// The shard that has the whole of this range, if one does.
+    fn sole_shard(&self, from: &[u8], to: &[u8]) -> Option<&Shard> {
+        let first = self.shards.position_of(from);
+        let is_in_one = self.shards.end_of(first).is_none_or(|end| *to <= **end);
+        Some(&*self.shards.list[first]).filter(|shard| is_in_one && shard.has_kind_of(from))
+    }
+
+    /// Visits each stored key of `from`'s kind that has not been deleted.
     pub(crate) fn entries(
         &self,
         from: &[u8],
@@ -194,18 +230,9 @@ impl Snapshot {
         let first = self.shards.position_of(from);
         let shards = self.shards.list[first..].iter();
         let reached = shards.take_while(|shard| to.is_none_or(|to| &shard.from[..] < to));
-        let is_in_one = |to: &&[u8]| self.shards.end_of(first).is_none_or(|end| **to <= **end);
-        let end_of_prefix = to.filter(|to| purpose == Purpose::Range && is_in_one(to));
         for shard in reached.filter(|shard| shard.has_kind_of(from)) {
-            let flow = match end_of_prefix {
-                Some(to) => shard.scan_prefix(from, to, self.shards.version, &mut visit)?,
-                None if purpose == Purpose::Range => {
-                    shard.scan(from, to, Purpose::Blocks, &mut visit)?
-                }
-                None => shard.scan(from, to, purpose, &mut visit)?,
-            };
-            if flow.is_break() {
-                return Ok(flow);
+            if shard.scan(from, to, purpose, &mut visit)?.is_break() {
+                return Ok(Break(()));
             }
         }
         Ok(Continue(()))
@@ -225,6 +252,11 @@ impl Base for SpaceBase {
 
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
         self.snapshot.get(self.space, key).unwrap_or_else(|error| (self.stop)(error))
+    }
+
+    fn scan_stretches(&self, prefix: &[u8], from: &[u8], omitted: usize, visit: &mut Finder<'_>) {
+        let scanned = self.snapshot.scan_stretches(self.space, prefix, from, omitted, visit);
+        scanned.unwrap_or_else(|error| (self.stop)(error));
     }
 
     fn scan(&self, prefix: &[u8], from: &[u8], visit: &mut Visitor<'_>) {

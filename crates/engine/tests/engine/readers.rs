@@ -16,11 +16,18 @@ const RUNS_MAX: usize = 24;
 
 fn assert_scan_agrees(snapshot: &Snapshot, model: &Model, prefix: &[u8], limit: usize) {
     let mut found = Vec::new();
+    // Most scans of a prefix leave out as much as the one before, and so can use what that has cached.
+    let omitted = usize::from(!limit.is_multiple_of(16));
     let mut visit = |key: &[u8], value: &[u8]| {
-        found.push((key.to_vec(), value.to_vec()));
+        found.push(([&prefix[..omitted], key].concat(), value.to_vec()));
         if found.len() < limit { Continue(()) } else { Break(()) }
     };
-    snapshot.scan(space(1), prefix, &[], &mut visit).unwrap();
+    match omitted {
+        0 => snapshot.scan(space(1), prefix, &[], &mut visit).unwrap(),
+        _ => snapshot
+            .scan_stretches(space(1), prefix, &[], omitted, &mut |it| it.try_for_each(&mut visit))
+            .unwrap(),
+    }
     let expected = model.range(prefix.to_vec()..).take_while(|(key, _)| key.starts_with(prefix));
     assert!(expected.take(limit).eq(found.iter().map(|(key, value)| (key, value))));
 }
@@ -63,6 +70,33 @@ fn a_cached_range_follows_every_change_and_old_snapshots_see_none() {
             let (snapshot, model) = &copies[copies.len() - 1 - age];
             let prefix = &[1, random.u8(..RANGES), random.u8(..3)][..random.usize(2..=3)];
             assert_scan_agrees(snapshot, model, prefix, random.usize(1..60));
+        }
+    }
+}
+
+#[test]
+fn a_range_is_whole_as_it_outgrows_the_cache_and_as_long_keys_come_and_go() {
+    let (folder, mut random) = (tempfile::tempdir().unwrap(), Rng::with_seed(1));
+    let engine = Engine::open(folder.path(), Options::default()).unwrap();
+    let mut model = Model::new();
+    for round in 0..120 {
+        let (mut batch, range) = (Batch::default(), round / 20);
+        for _ in 0..random.usize(..30) {
+            let tail_bytes = if random.u8(..60) == 0 { random.usize(4091..4097) } else { 0 };
+            let key = [vec![1, range, random.u8(..)], vec![7; tail_bytes]].concat();
+            let value = vec![round; random.usize(..1 + 400 * usize::from(range))];
+            batch.set(space(1), &key, Some(&value));
+            model.insert(key, value);
+        }
+        let long = model.keys().find(|key| key.len() > 3).cloned().filter(|_| random.bool());
+        if let Some(key) = long {
+            batch.set(space(1), &key, None);
+            model.remove(&key);
+        }
+        engine.flush(&mut batch).unwrap();
+        ledger::compact(&engine).unwrap();
+        for limit in [random.usize(1..400), 999, 999] {
+            assert_scan_agrees(&engine.snapshot(), &model, &[1, range], limit);
         }
     }
 }

@@ -5,10 +5,14 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 
+use super::stretch::{Found, Stretch};
+
 pub const SMALL_TABLES_BYTES_MAX: u64 = 256 << 10;
 
 /// Is given each key and its value.
 pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+/// Is given one entry at a time, or many.
+pub type Finder<'a> = dyn FnMut(Found<'_>) -> ControlFlow<()> + 'a;
 /// Is given each key that has changed, with `None` if it has been deleted.
 pub type Setter<'a> = dyn FnMut(&[u8], Option<&[u8]>) + 'a;
 
@@ -19,6 +23,11 @@ pub trait Base: Send + Sync {
 
     /// Visits in order the keys that begin with `prefix`, and are not less than `from`.
     fn scan(&self, prefix: &[u8], from: &[u8], visit: &mut Visitor<'_>);
+
+    /// Like `scan`, for a reader of many entries. Each key lacks its first `omitted` bytes, which are part of the prefix.
+    fn scan_stretches(&self, prefix: &[u8], from: &[u8], omitted: usize, visit: &mut Finder<'_>) {
+        self.scan(prefix, from, &mut |key, value| visit(Found::One(&key[omitted..], value)));
+    }
 
     /// Like `scan`, for keys that are not worth caching.
     fn scan_once(&self, prefix: &[u8], from: &[u8], visit: &mut Visitor<'_>) {
@@ -72,5 +81,24 @@ impl Base for MemoryBase {
         let later = self.0.range::<_, [u8]>((Bound::Included(from.max(prefix)), Bound::Unbounded));
         let mut found = later.take_while(|(key, _)| key.starts_with(prefix));
         let _ = found.try_for_each(|(key, value)| visit(key, value));
+    }
+
+    /// They are so short that the tables of tests and simulations have several.
+    fn scan_stretches(&self, prefix: &[u8], from: &[u8], omitted: usize, visit: &mut Finder<'_>) {
+        const ENTRIES: usize = 5;
+        let (mut stretch, mut flow) = (Stretch::default(), ControlFlow::Continue(()));
+        self.scan(prefix, from, &mut |key, value| {
+            if stretch.len() < ENTRIES {
+                stretch.push(&key[omitted..], value);
+            } else {
+                flow = visit(Found::Many(&std::mem::take(&mut stretch), 0..ENTRIES));
+                flow?;
+                flow = visit(Found::One(&key[omitted..], value));
+            }
+            flow
+        });
+        if flow.is_continue() {
+            let _ = visit(Found::Many(&stretch, 0..stretch.len()));
+        }
     }
 }

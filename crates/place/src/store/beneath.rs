@@ -11,8 +11,9 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 
-use super::base::{Base, Visitor};
+use super::base::{Base, Finder};
 use super::keys;
+use super::stretch::Found;
 use super::table::Table;
 use crate::ids::Name;
 
@@ -94,7 +95,7 @@ impl Beneath {
         keys.sort_unstable();
         let (mut keys, mut searches) = (keys.into_iter().peekable(), 0);
         while let Some(&first) = keys.peek() {
-            let end = self.stored.scan("", first, |key, _| {
+            let end = self.stored.scan_each("", first, |key, _| {
                 let last = std::iter::from_fn(|| keys.next_if(|it| it.as_bytes() <= key)).last();
                 match std::str::from_utf8(key).unwrap_or_else(|_| self.stop_for_damaged_row()) {
                     key if Some(key) == last => Continue(()),
@@ -122,12 +123,12 @@ impl Beneath {
         self.hidden.insert(first, end);
     }
 
-    /// See [`Table::scan_bytes`].
+    /// See [`Table::scan_stretches`].
     pub fn scan<Stop>(
         &self,
         prefix: &str,
         from: &str,
-        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<Stop>,
+        mut visit: impl FnMut(Found<'_>) -> ControlFlow<Stop>,
     ) -> ControlFlow<Stop> {
         if self.hidden.is_empty() {
             return self.stored.scan(prefix, from, visit);
@@ -137,12 +138,12 @@ impl Beneath {
         let mut next = Some(from);
         while let Some(from) = next.take() {
             let mut passed = 0;
-            let flow = self.stored.scan(prefix, from, |key, value| {
+            let flow = self.stored.scan_each(prefix, from, |key, value| {
                 while ranges.next_if(|(_, end)| !is_before(key, end)).is_some() {
                     passed = 0;
                 }
                 match ranges.peek().filter(|(start, _)| start.as_bytes() <= key) {
-                    None => return visit(key, value).map_break(Some),
+                    None => return visit(Found::One(key, value)).map_break(Some),
                     Some((_, end)) if passed == PASSED_ROWS_MAX => {
                         next = end.as_deref();
                         return Break(None);
@@ -160,23 +161,30 @@ impl Beneath {
 }
 
 impl Stored {
-    fn scan<Stop>(
+    fn scan_each<Stop>(
         &self,
         prefix: &str,
         from: &str,
         mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<Stop>,
     ) -> ControlFlow<Stop> {
+        self.scan(prefix, from, |found| found.try_for_each(&mut visit))
+    }
+
+    fn scan<Stop>(
+        &self,
+        prefix: &str,
+        from: &str,
+        mut visit: impl FnMut(Found<'_>) -> ControlFlow<Stop>,
+    ) -> ControlFlow<Stop> {
         let mut flow = Continue(());
-        let mut visit = |key: &[u8], value: &[u8]| {
-            flow = visit(key, value);
+        let mut visit = |found: Found<'_>| {
+            flow = visit(found);
             if flow.is_break() { Break(()) } else { Continue(()) }
         };
         match self {
             Stored::Frozen(table) => scan_frozen(table, prefix, from, &mut visit),
             Stored::Flushed(it) => {
-                it.base.scan(&it.key(prefix), &it.key(from), &mut |key, value| {
-                    visit(&key[it.prefix.len()..], value)
-                })
+                it.base.scan_stretches(&it.key(prefix), &it.key(from), it.prefix.len(), &mut visit)
             }
         }
         flow
@@ -184,8 +192,8 @@ impl Stored {
 }
 
 /// It is not generic, because the compiler cannot know that a frozen table has none beneath it.
-fn scan_frozen(table: &Table, prefix: &str, from: &str, visit: &mut Visitor<'_>) {
-    let _ = table.scan_bytes(prefix, from, visit);
+fn scan_frozen(table: &Table, prefix: &str, from: &str, visit: &mut Finder<'_>) {
+    let _ = table.scan_stretches(prefix, from, visit);
 }
 
 impl Flushed {

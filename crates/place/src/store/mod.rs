@@ -31,6 +31,7 @@ mod row_page;
 pub mod rows;
 mod scan;
 pub mod stored_tables;
+pub mod stretch;
 pub mod table;
 pub mod tables;
 pub mod writes;

@@ -65,9 +65,18 @@ impl Rows {
         self.get_paged(key).or_else(|| self.large.get(key).map(Name::as_str))
     }
 
+    /// Of a row's value.
+    pub fn length_of(&self, key: &str) -> Option<usize> {
+        self.paged_bytes(key).map(<[u8]>::len).or_else(|| Some(self.large.get(key)?.len()))
+    }
+
     fn get_paged(&self, key: &str) -> Option<&str> {
+        Some(simdutf8::basic::from_utf8(self.paged_bytes(key)?).expect("it was text"))
+    }
+
+    fn paged_bytes(&self, key: &str) -> Option<&[u8]> {
         let page = self.root.as_ref()?.page_for(key, |_| ());
-        Some(simdutf8::basic::from_utf8(page.row(page.search(key).ok()?).1).expect("it was text"))
+        Some(page.row(page.search(key).ok()?).1)
     }
 
     /// In order, from this key on.

@@ -15,6 +15,7 @@ use simdutf8::basic::from_utf8;
 use super::base::Base;
 use super::beneath::Beneath;
 use super::rows::{Rows, row_bytes};
+use super::stretch::Found;
 
 #[derive(Clone, Debug, Default)]
 pub struct Table {
@@ -46,7 +47,7 @@ impl Table {
     }
 
     pub fn bytes_at_hand(&self, key: &str) -> Option<usize> {
-        self.rows.get(key).map(str::len).or(self.beneath.is_none().then_some(0))
+        self.rows.length_of(key).or(self.beneath.is_none().then_some(0))
     }
 
     pub fn get(&self, key: &str) -> Option<Cow<'_, str>> {
@@ -79,9 +80,11 @@ impl Table {
         from: &str,
         mut visit: impl FnMut(&str, &str) -> ControlFlow<Stop>,
     ) -> ControlFlow<Stop> {
-        self.scan_bytes(prefix, from, |key, value| match (from_utf8(key), from_utf8(value)) {
-            (Ok(key), Ok(value)) => visit(key, value),
-            _ => self.stop_for_damaged_row(),
+        self.scan_stretches(prefix, from, |found| {
+            found.try_for_each(|key, value| match (from_utf8(key), from_utf8(value)) {
+                (Ok(key), Ok(value)) => visit(key, value),
+                _ => self.stop_for_damaged_row(),
+            })
         })
     }
 
@@ -91,34 +94,47 @@ impl Table {
     }
 
     /// Like `scan`, for a caller that checks for itself that the rows are text.
-    pub fn scan_bytes<Stop>(
+    pub fn scan_stretches<Stop>(
         &self,
         prefix: &str,
         from: &str,
-        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<Stop>,
+        mut visit: impl FnMut(Found<'_>) -> ControlFlow<Stop>,
     ) -> ControlFlow<Stop> {
         let from = from.max(prefix);
-        let mut overlay = self.rows.starting_at(from);
+        let later = self.rows.starting_at(from);
+        let mut overlay = later.take_while(|(key, _)| key.starts_with(prefix.as_bytes()));
         let mut newer = overlay.next();
         if let Some(beneath) = &self.beneath {
-            beneath.scan(prefix, from, |key, value| {
-                while let Some((newer_key, newer_value)) = newer
-                    && let order @ (Less | Equal) = newer_key.cmp(key)
-                {
-                    newer = overlay.next();
-                    visit(newer_key, newer_value)?;
-                    if order == Equal {
-                        return ControlFlow::Continue(());
+            beneath.scan(prefix, from, |found| match found {
+                Found::One(key, value) => {
+                    while let Some((newer_key, newer_value)) = newer
+                        && let order @ (Less | Equal) = newer_key.cmp(key)
+                    {
+                        newer = overlay.next();
+                        visit(Found::One(newer_key, newer_value))?;
+                        if order == Equal {
+                            return ControlFlow::Continue(());
+                        }
                     }
+                    visit(Found::One(key, value))
                 }
-                visit(key, value)
+                Found::Many(stretch, mut rest) => {
+                    while let Some((newer_key, newer_value)) = newer
+                        && !rest.is_empty()
+                        && newer_key <= stretch.key(rest.end - 1)
+                    {
+                        let earlier = stretch.cut_at(&mut rest, newer_key);
+                        if !earlier.is_empty() {
+                            visit(Found::Many(stretch, earlier))?;
+                        }
+                        newer = overlay.next();
+                        visit(Found::One(newer_key, newer_value))?;
+                    }
+                    visit(Found::Many(stretch, rest))
+                }
             })?;
         }
-        let mut rest = newer
-            .into_iter()
-            .chain(overlay)
-            .take_while(|(key, _)| key.starts_with(prefix.as_bytes()));
-        rest.try_for_each(|(key, value)| visit(key, value))
+        newer.into_iter().chain(overlay).try_for_each(|(key, value)| visit(Found::One(key, value)))
     }
 
     /// The same rows beneath an empty overlay, unless there is no need. A table stays all in memory if it fits in

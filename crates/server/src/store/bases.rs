@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use waypoint_engine::{Engine, Error, Snapshot};
 use waypoint_node::{DiskFull, Space};
-use waypoint_place::{Base, Visitor};
+use waypoint_place::{Base, Finder, Visitor};
 
 use super::failure::Failure;
 use super::in_engine;
@@ -98,6 +98,11 @@ impl Base for SpaceBase {
 
     fn scan_once(&self, prefix: &[u8], from: &[u8], visit: &mut Visitor<'_>) {
         let scanned = self.snapshot().scan_once(self.space, prefix, from, visit);
+        scanned.unwrap_or_else(|error| self.failure.stop(error));
+    }
+
+    fn scan_stretches(&self, prefix: &[u8], from: &[u8], omitted: usize, visit: &mut Finder<'_>) {
+        let scanned = self.snapshot().scan_stretches(self.space, prefix, from, omitted, visit);
         scanned.unwrap_or_else(|error| self.failure.stop(error));
     }
 
