@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+use waypoint_place::schedules::PLAN_LAUNCHER;
 
 use super::{Code, Problem, check_name, name_some};
 
@@ -177,6 +178,12 @@ impl Launchers {
     pub fn check_all_finished(&self, batch: &str) -> Result<(), Problem> {
         if self.unfinished.is_empty() {
             return Ok(());
+        }
+        let mut plans = self.unfinished.iter().filter(|it| it.id == PLAN_LAUNCHER);
+        if let Some(error) = plans.find_map(|it| it.name.as_ref()) {
+            let message = format!("the plan of `{batch}` has failed with {error}");
+            let remedy = "launch the rest into the batch yourself, and accept it with `waypoint close`";
+            return Err(Problem { remedy: remedy.into(), ..Problem::new(Code::LeaseExpired, message) });
         }
         let all = Vec::from_iter(self.unfinished.iter().map(UnfinishedLauncher::describe));
         let message = format!(

@@ -19,6 +19,7 @@ mod problem;
 mod resource;
 mod retire;
 mod retry;
+mod schedule;
 mod send;
 mod status;
 mod table;
@@ -59,6 +60,7 @@ pub use problem::{Code, Problem, Refusal};
 pub use resource::{Binding, BoundResource, BoundResources};
 pub use retire::{Retire, Retirement};
 pub use retry::{Retried, Retry, RetryRefusal};
+pub use schedule::{Overlap, RunStatus, Schedule, ScheduleRun, Schedules, SetSchedule};
 pub use send::{Message, SendOnce};
 pub use status::{Capacity, Condition, NodeStatus, PlaceStatus, Status, Totals, Usage};
 pub use table::{

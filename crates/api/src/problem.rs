@@ -67,6 +67,8 @@ codes! {
         "`waypoint batches` lists the batches";
     NoSuchLaunch, 404, "The batch has no launch with that id.",
         "check the batch and the id";
+    NoSuchSchedule, 404, "There is no schedule of that name. Nothing was done.",
+        "`waypoint schedule list` lists the schedules";
     UnknownProgram, 409, "No node that answered has the program. Upload it again.",
         "upload the program to this node, and try again";
     StillRunning, 409, "The batch cannot be forgotten yet.",

@@ -5,7 +5,6 @@
 use std::cmp::min_by_key;
 
 use hyper::Method;
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::DeserializeOwned;
 
 use crate::api::{Batches, Failures, Inspection, Stuck, check_name};
@@ -100,9 +99,5 @@ fn get_agents(batch: &str, id: &str, agent: Option<&str>) -> Result<Request> {
 }
 
 fn get(segments: &[&str], name: &str, value: Option<impl ToString>) -> Request {
-    let mut request = Request::new(Method::GET, segments);
-    if let Some(value) = value.map(|value| value.to_string()) {
-        request.path += &format!("?{name}={}", utf8_percent_encode(&value, NON_ALPHANUMERIC));
-    }
-    request
+    Request::new(Method::GET, segments).with_parameter(name, value)
 }

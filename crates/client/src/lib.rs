@@ -44,6 +44,7 @@ mod results;
 mod retire;
 mod retry;
 mod route;
+mod schedule;
 mod send;
 mod status;
 mod table;

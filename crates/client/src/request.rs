@@ -54,6 +54,15 @@ impl Request {
         Request { method, path, body: Bytes::new(), header: None, token: None }
     }
 
+    /// Adds to the query, if there is a value.
+    pub fn with_parameter(mut self, name: &str, value: Option<impl ToString>) -> Request {
+        if let Some(value) = value.map(|value| value.to_string()) {
+            let joint = if self.path.contains('?') { '&' } else { '?' };
+            self.path += &format!("{joint}{name}={}", utf8_percent_encode(&value, NON_ALPHANUMERIC));
+        }
+        self
+    }
+
     pub fn with(self, body: &impl Serialize) -> Request {
         let body = serde_json::to_vec(body).expect("the API's types are plain data");
         Request { body: body.into(), ..self }

@@ -20,6 +20,16 @@ impl Client {
         let program = code.map(|program| program.hash().to_owned());
         let retry = Retry { once: Some(fastrand::u64(..)), program, ..retry };
         let request = Request::new(Method::POST, &["batches", batch, "retry"]).with(&retry);
+        self.call_with_program(&request, code, read_answer).await
+    }
+
+    /// Gives each node the program before it is sent the request that names it.
+    pub(crate) async fn call_with_program<T, F: Future<Output = std::result::Result<T, RetryReason>>>(
+        &self,
+        request: &Request,
+        code: Option<&Program>,
+        read: impl Fn(Response) -> F,
+    ) -> Result<T> {
         let mut route = Route::anywhere();
         loop {
             let (node, timeout) = (route.pick(self), route.timeout());
@@ -28,7 +38,7 @@ impl Client {
                     program.note_unknown_at(node).await;
                     program.make_known_at(self, node, timeout).await?;
                 }
-                read_answer(self.nodes.send(node, &request, timeout).await?).await
+                read(self.nodes.send(node, request, timeout).await?).await
             };
             match attempt.await {
                 Ok(answer) => return Ok(answer),

@@ -214,6 +214,11 @@ impl Program {
         })
     }
 
+    /// Whether its main module defines a `plan`, for a schedule.
+    pub fn has_plan(&self) -> bool {
+        self.global(self.main_module(), "plan").is_some()
+    }
+
     /// Whether its main module defines a `main` to launch.
     pub fn has_main(&self) -> bool {
         self.global(self.main_module(), "main").is_some()

@@ -93,6 +93,7 @@ mod legacy;
 pub mod outside;
 mod place;
 mod record;
+pub mod schedules;
 mod state;
 mod step;
 mod store;

@@ -34,11 +34,20 @@ pub struct Launch {
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum OnFailure {
+pub(super) enum OnFailure {
     /// Its failure is final
     Fail,
     /// Its step is dropped, and it waits for `retry` or `cancel`
     Hold,
+}
+
+impl From<OnFailure> for api::OnFailure {
+    fn from(on_failure: OnFailure) -> api::OnFailure {
+        match on_failure {
+            OnFailure::Fail => api::OnFailure::Fail,
+            OnFailure::Hold => api::OnFailure::Hold,
+        }
+    }
 }
 
 #[derive(serde::Serialize)]
@@ -85,10 +94,7 @@ impl Launch {
     ) -> Result<(), Error> {
         let program = program::upload(client, &self.file, &self.imports, &self.budget).await?;
         let lines = input.clone();
-        let on_failure = match self.on_failure {
-            OnFailure::Fail => api::OnFailure::Fail,
-            OnFailure::Hold => api::OnFailure::Hold,
-        };
+        let on_failure = self.on_failure.into();
         let durable =
             launcher.launch(&program, self.budget.limits(), on_failure, move |item, problem| {
                 output::note(&format!("line {}: conflict: {problem}", lines.line_of(item)));

@@ -20,6 +20,7 @@ mod resource;
 mod results;
 mod retry;
 mod run;
+mod schedule;
 mod send;
 mod serve;
 mod status;
@@ -57,6 +58,9 @@ pub enum Command {
     Close(close::Close),
     /// Free the outcomes of a batch that has ended
     Forget(forget::Forget),
+    /// Have the cluster launch a program at set times
+    #[command(subcommand)]
+    Schedule(schedule::Schedule),
     /// Create, load and dump the places' tables
     #[command(subcommand)]
     Table(table::Table),
@@ -111,6 +115,7 @@ impl Command {
             Command::Cancel(cancel) => cancel.run(named),
             Command::Close(close) => close.run(named),
             Command::Forget(forget) => forget.run(named),
+            Command::Schedule(schedule) => schedule.run(named),
             Command::Table(table) => table.run(named),
             Command::Resource(resource) => resource.run(named),
             Command::Cluster(cluster) => cluster.run(named),

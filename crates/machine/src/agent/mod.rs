@@ -75,6 +75,22 @@ impl Machine {
         })
     }
 
+    /// Like [`Machine::launch`], but it calls `plan`, and prints what that yields. See `plan.py`.
+    pub fn plan(
+        program: Arc<Program>,
+        arguments_json: &str,
+        handle: &[u8],
+        budget: Budget,
+    ) -> std::result::Result<Machine, Box<Failure>> {
+        let module = program.module(program.main_module()).name.clone();
+        Machine::new(program, budget).start(handle, "_launch", |machine| {
+            let module = machine.heap.new_str(module)?;
+            let module = crate::library::modules::json::encode(machine, module)?;
+            let rest = arguments_json.get(1..).unwrap_or_default();
+            Ok(vec![machine.helper("_Plan")?, machine.heap.new_str(format!("[{module},{rest}"))?])
+        })
+    }
+
     /// An agent or a server about to run the task of a [`Request::Spawn`].
     pub fn spawn(
         program: Arc<Program>,

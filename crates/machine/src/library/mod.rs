@@ -35,6 +35,7 @@ pub const PRELUDE: &str = concat!(
     include_str!("container/reduce.py"),
     include_str!("container/sort.py"),
     include_str!("modules/prelude.py"),
+    include_str!("../agent/plan.py"),
     include_str!("pattern.py"),
     include_str!("../interpreter/imports.py"),
     include_str!("../interpreter/frames.py"),

@@ -165,6 +165,8 @@ pub enum Command {
     Outside(Box<OutsideCommand>),
     Hold(Box<hold::HoldCommand>),
     Catalogue(CatalogueCommand),
+    /// `Schedule`. It needs format 15.
+    Schedule(Box<crate::schedules::ScheduleCommand>),
 }
 
 /// A command that changes nothing, and whose reply may be large. All but `Rows` mean what the
@@ -245,6 +247,7 @@ impl Command {
     pub fn program(&self) -> Option<ProgramHash> {
         match self {
             Command::Launch(launch) => Some(launch.terms.program),
+            Command::Schedule(command) => command.program(),
             Command::Hold(command) => command.retries()?.program(),
             Command::SalvageOutcomes(salvaged) => salvaged.program,
             Command::Backup(BackupCommand::Load(load)) => load.program(),
@@ -257,6 +260,7 @@ impl Command {
             Command::Backup(BackupCommand::Load(load)) => load.size_bytes(),
             Command::Launch(launch) => launch.arguments.len(),
             Command::Outside(command) => command.size_bytes(),
+            Command::Schedule(command) => command.size_bytes(),
             Command::Send(message) => message.json.len(),
             Command::Salvage(launches) => KnownLaunch::size_bytes(launches),
             Command::Hold(command) => command.retries().map_or(0, hold::Retries::size_bytes),

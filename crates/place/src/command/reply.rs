@@ -56,6 +56,7 @@ pub enum Reply {
     Hold(Box<super::hold::HoldReply>),
     Catalogue(super::Catalogue),
     Recollection(Box<super::Recollection>),
+    Schedule(crate::schedules::ScheduleReply),
 }
 
 impl Reply {

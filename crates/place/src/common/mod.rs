@@ -7,6 +7,7 @@ pub mod ledger;
 pub mod name_set;
 pub mod sizes;
 pub mod tenant;
+mod tick_runs;
 pub mod version;
 
 pub use waypoint_primitives::{by_place, delta, encoding};

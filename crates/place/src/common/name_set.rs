@@ -7,7 +7,9 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use super::ledger::{Ledger, name_bytes};
+use super::tick_runs;
 use crate::ids::{Name, owner_of};
+use crate::schedules::TickName;
 
 /// Any number of this many digits has a successor.
 const DIGITS_MAX: usize = 18;
@@ -15,7 +17,8 @@ const DIGITS_MAX: usize = 18;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NameSet {
     unnumbered: OrdSet<Name>,
-    /// By what comes before the number, and the first number: the last. No two ranges touch.
+    /// By what comes before the number, and the first number: the last. No two ranges touch. From format 15 on,
+    /// it also has the runs of `tick_runs.rs`.
     ranges: OrdMap<(Name, u64), u64>,
     bytes: Ledger,
 }
@@ -27,7 +30,9 @@ impl NameSet {
 
     pub fn contains(&self, name: &str) -> bool {
         match split(name) {
-            None => self.unnumbered.contains(name),
+            None => {
+ self.unnumbered.contains(name) || TickName::parse(name).is_some_and(|it| tick_runs::contains(&self.ranges, it))
+}
             Some((stem, number)) => self.start_of_range(&stem, number).is_some(),
         }
     }
@@ -48,16 +53,29 @@ impl NameSet {
         self.ranges.insert((stem, first.unwrap_or(number)), last.unwrap_or(number));
     }
 
+    /// Like `insert`, but evenly spaced ticks take the room of one too. It needs format 15.
+    pub fn insert_compactly(&mut self, name: Name) {
+        let Some(tick) = TickName::parse(&name).filter(|_| !self.contains(&name)) else {
+            return self.insert(name);
+        };
+        let (before, after) = tick_runs::insert(&mut self.ranges, tick);
+        let bytes = name_bytes(&tick_runs::stem_of(tick));
+        self.bytes.replace(owner_of(&name), before * bytes, after * bytes);
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = Name> {
-        let numbered = self.ranges.iter().flat_map(|((stem, first), last)| {
+        let runs = self.ranges.iter().filter(|(key, _)| tick_runs::is_run(key));
+        let ticks = runs.flat_map(|(key, run)| tick_runs::names(key, *run));
+        let ranges = self.ranges.iter().filter(|(key, _)| !tick_runs::is_run(key));
+        let numbered = ranges.flat_map(|((stem, first), last)| {
             (*first..=*last).map(move |number| smol_str::format_smolstr!("{stem}{number}"))
         });
-        self.unnumbered.iter().cloned().chain(numbered)
+        self.unnumbered.iter().cloned().chain(numbered).chain(ticks)
     }
 
     fn start_of_range(&self, stem: &Name, number: u64) -> Option<u64> {
-        let ((found, first), last) = self.ranges.get_prev(&(stem.clone(), number))?;
-        (found == stem && number <= *last).then_some(*first)
+        let (key @ (found, first), last) = self.ranges.get_prev(&(stem.clone(), number))?;
+        (found == stem && number <= *last && !tick_runs::is_run(key)).then_some(*first)
     }
 }
 
@@ -98,6 +116,35 @@ mod tests {
             assert_eq!(BTreeSet::from_iter(set.iter()), plain);
         }
         assert_eq!(set, plain.into_iter().collect());
+    }
+
+    #[test]
+    fn it_holds_exactly_the_ticks_that_were_inserted_beside_names_that_look_like_their_runs() {
+        for seed in 0..50 {
+            let tick = |due| TickName { schedule: "uk", due }.batch();
+            let others = ["uk1", "uk17", "uk1100000000000000007", "uk1000000000000000007"];
+            let mut all = Vec::from_iter((0..60).map(tick).chain(others.map(Name::from)));
+            fastrand::Rng::with_seed(seed).shuffle(&mut all);
+            let (mut set, mut plain) = (NameSet::default(), BTreeSet::new());
+            for name in &all {
+                set.insert_compactly(name.clone());
+                plain.insert(name.clone());
+                assert!(all.iter().all(|name| set.contains(name) == plain.contains(name)));
+                assert_eq!(BTreeSet::from_iter(set.iter()), plain);
+            }
+            assert_eq!(set.ranges.len(), 1 + others.len());
+        }
+    }
+
+    #[test]
+    fn a_year_of_even_ticks_takes_the_room_of_a_week() {
+        let after = |days: i64| {
+            let mut set = NameSet::default();
+            let ticks = (0..24 * days).map(|hour| TickName { schedule: "uk", due: 3600 * hour });
+            ticks.for_each(|tick| set.insert_compactly(tick.batch()));
+            (set.ranges.len(), set.bytes().total())
+        };
+        assert_eq!(after(365), after(7));
     }
 
     #[test]

@@ -63,6 +63,8 @@ pub enum Letter {
     Outside(crate::agent::outside::CallLetter),
     /// A `Wakeup` with messages. It says whose they are, in case they must be salvaged. It needs format 14.
     Delivery { resident: ResidentId, launch: LaunchKey, agent: AgentId, wakeup: Wakeup },
+    /// From a retiring place to its successor. It needs format 15.
+    Schedules(Vec<crate::schedules::StoredSchedule>),
 }
 
 /// What a retired place leaves behind. Tables and agents are never part of it.
@@ -124,7 +126,9 @@ impl Letter {
             Letter::Wakeup { wakeup: Wakeup::Retry(release), .. } => release.program(),
             _ => None,
         };
-        let of_ends = of_ends.chain(of_retry).chain(of_copies);
+        let schedules = if let Letter::Schedules(all) = self { &all[..] } else { &[] };
+        let of_schedules = schedules.iter().flat_map(|it| it.programs.iter().copied());
+        let of_ends = of_ends.chain(of_retry).chain(of_copies).chain(of_schedules);
         of_handover_state.chain(of_ends).chain(stranded.and_then(|report| report.program()))
     }
 
@@ -161,6 +165,7 @@ impl Letter {
                 KnownLaunch::size_bytes(launches)
             }
             Letter::Cancellations { cancellations, .. } => cancellations.len() * sizes::TARGET,
+            Letter::Schedules(all) => all.iter().map(|it| it.size_bytes()).sum(),
             Letter::Launchers(all) => all.iter().map(|(batch, it)| it.size_bytes(batch)).sum(),
             _ => 0,
         };

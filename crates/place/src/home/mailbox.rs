@@ -24,7 +24,7 @@ use crate::command::failure_groups::CauseId;
 use crate::command::view::{Cause, Seen, Waited};
 use crate::common::ledger::SMALL_ANSWER_BYTES_MAX;
 use crate::common::sizes;
-use crate::common::version::VERSION_14;
+use crate::common::version::{VERSION_14, VERSION_15};
 use crate::ids::{AgentId, PlaceId, Timestamp};
 use crate::store::map::Value;
 
@@ -536,6 +536,9 @@ impl LaunchMut<'_> {
         call: Bytes,
         effects: &mut Effects,
     ) {
+        if server == crate::schedules::PLAN_READER && effects.version >= VERSION_15 {
+            return self.machines_mut().upsert(machine, |it| it.calling = Some(server));
+        }
         // A call that would form a cycle is always rejected, so this walk ends.
         let mut chain =
             std::iter::successors(Some(server), |each| self.machines().get(*each)?.calling);

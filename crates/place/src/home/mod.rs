@@ -14,6 +14,7 @@ pub mod loss_check;
 pub mod mailbox;
 pub mod outcomes;
 mod parts;
+mod plan;
 mod records;
 mod saved;
 mod senders;

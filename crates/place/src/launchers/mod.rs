@@ -89,6 +89,11 @@ impl Launcher {
         self.state <= LauncherState::Failed
     }
 
+    /// Whether it stands for a schedule's plan that has not ended.
+    pub fn is_running_plan(&self) -> bool {
+        self.state == LauncherState::Sending && self.tag.id == crate::schedules::PLAN_LAUNCHER
+    }
+
     pub fn is_replaced(&self) -> bool {
         self.replaced_attempt >= Some(self.tag.attempt)
     }

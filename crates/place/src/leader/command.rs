@@ -15,6 +15,7 @@ use crate::handoff::outcome_copies::Purpose;
 use crate::host::{Context, Output};
 use crate::ids::{LaunchKey, Moment, Name, PlaceId, SessionId};
 use crate::record::{Change, Lifecycle};
+use crate::schedules::{ScheduleCommand, ScheduleReply};
 use crate::state::{Recalled, State};
 use crate::store::tables::{Transaction, answer_bytes, is_write, too_many_answers};
 
@@ -211,6 +212,9 @@ impl Leader {
             Command::Hold(command) => return self.perform_hold(at, *command),
             Command::Catalogue(it) => {
                 return own(state, at).and_then(|()| self.perform_on_catalogue(it));
+            }
+            Command::Schedule(it) => {
+                return self.perform_on_schedules(context, at, *it).map(Reply::Schedule);
             }
             Command::CreateTable(name) => return self.create_table(name),
             Command::Launchers(it) => return self.pulses.perform(&mut self.draft, context, *it),
@@ -418,6 +422,11 @@ fn watch(committed: &State, at: PlaceId, command: &Command) -> Option<(Reply, bo
         }
         Command::Follow { launch, from, notes_from } => {
             progress(committed, at, launch, *from, *notes_from).ok()?
+        }
+        Command::Schedule(command) if let ScheduleCommand::Watch { after } = **command => {
+            committed.homes.get(&at)?;
+            let (changed, last) = committed.schedules().changes(after);
+            return Some((Reply::Schedule(ScheduleReply::Changes(changed, last)), last > after));
         }
         // A confirmed claim never changes, so this too needs no proof that it is current.
         Command::Locate(launch) => {

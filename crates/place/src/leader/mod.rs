@@ -40,6 +40,7 @@ mod salvage;
 mod saving;
 mod scan;
 mod schedule;
+mod schedules;
 mod send;
 mod shares;
 mod stuck;

@@ -720,6 +720,7 @@ impl Leader {
             | Letter::HandoverState(_)
             | Letter::HandoverPart(_)
             | Letter::Outcomes(_)
+            | Letter::Schedules(_)
             | Letter::Launchers(_) => None,
         }
     }

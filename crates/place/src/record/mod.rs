@@ -214,6 +214,8 @@ pub enum Change {
         home: PlaceId,
         launch: Box<LaunchKey>,
     },
+    /// It needs format 15.
+    Schedule(Box<crate::schedules::ScheduleChange>),
 
     /// Does nothing. It stays last, so that it changes no other variant's number.
     #[cfg(feature = "trial-version")]
@@ -242,7 +244,9 @@ impl Change {
             Change::Backup(BackupChange::Load(load)) => (load.program(), None),
             _ => (None, None),
         };
-        program.into_iter().chain(letter.into_iter().flat_map(Letter::programs))
+        let schedule = if let Change::Schedule(change) = self { change.stored() } else { None };
+        let of_schedule = schedule.into_iter().flat_map(|it| it.programs.iter().copied());
+        program.into_iter().chain(letter.into_iter().flat_map(Letter::programs)).chain(of_schedule)
     }
 
     /// Roughly what it adds to a record.
@@ -262,6 +266,7 @@ impl Change {
             Change::SalvageOutcomes { salvaged, .. } => salvaged.size_bytes(),
             Change::Salvage { launches, .. } => KnownLaunch::size_bytes(launches),
             Change::Backup(BackupChange::Load(load)) => load.size_bytes(),
+            Change::Schedule(change) => change.stored().map_or(0, |it| it.size_bytes()),
             Change::Launchers(all) => all.iter().map(|(batch, it)| it.size_bytes(batch)).sum(),
             _ => 0,
         };

@@ -23,11 +23,11 @@ impl State {
         account_for_fields! {
             State: self;
             handles: lifecycle homes clock cancellations forgotten is_newcomer loss_recovery
-                launch_holds launchers;
+                launch_holds launchers options;
             ignores: version id capacity capacity_session wall_offset_micros anchor tables tally
                 residents alarms appointments sweeps outbox handovers partial_handovers
                 last_home_number storage queue witness is_halted closed_bytes places_told sessions
-                document stamp swapped backup outside options
+                document stamp swapped backup outside
         }
         let Lifecycle::Frozen { successor, attempt } = self.lifecycle else { return };
         self.lifecycle = Lifecycle::HandedOver { successor, attempt };
@@ -47,6 +47,7 @@ impl State {
         };
         let letter = Letter::HandoverState(Box::new(handover_state));
         self.outbox.push(successor, Item::letter(letter), events);
+        self.hand_over_schedules(successor, events);
     }
 
     fn handover_part(&self, attempt: u64, from: &HandoverCursor) -> HandoverPart {

@@ -201,7 +201,10 @@ impl State {
         self.launchers.forget(&batch);
         self.launch_holds.retain(|(held, _), _| *held != batch);
         self.witness.forget(&batch);
-        self.forgotten.insert(batch.clone());
+        match self.version >= crate::common::version::VERSION_15 {
+            true => self.forgotten.insert_compactly(batch.clone()),
+            false => self.forgotten.insert(batch.clone()),
+        }
         if self.loss_recovery.has_losses() {
             self.begin_sweep(Sweep::Batch(batch));
         }

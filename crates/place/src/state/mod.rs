@@ -32,6 +32,7 @@ mod rouse;
 mod routine;
 mod salvage;
 mod salvage_rounds;
+mod schedules;
 mod sent;
 pub mod session;
 mod sizes;
@@ -248,17 +249,17 @@ impl State {
     pub fn programs(&self) -> BTreeSet<ProgramHash> {
         account_for_fields! {
             State: self;
-            handles: residents homes handovers partial_handovers queue outbox witness backup;
+            handles: residents homes handovers partial_handovers queue outbox witness backup options;
             ignores: version id lifecycle capacity capacity_session clock wall_offset_micros anchor
                 tables tally alarms appointments sweeps last_home_number storage cancellations
                 loss_recovery is_halted forgotten closed_bytes launch_holds is_newcomer places_told
-                sessions launchers document stamp swapped outside options
+                sessions launchers document stamp swapped outside
         }
         let of_residents = self.residents.active().map(|(_, resident)| resident.terms.program);
         let of_residents = of_residents.chain(self.residents.parked.programs());
         let of_homes = self.stored_homes().flat_map(Home::programs);
         let on_their_way = self.queue.programs().chain(self.outbox.programs());
-        let on_their_way = on_their_way.chain(self.witness.programs());
+        let on_their_way = on_their_way.chain(self.witness.programs()).chain(self.schedules().programs());
         of_residents.chain(of_homes).chain(on_their_way).chain(self.backup.programs()).collect()
     }
 
@@ -429,6 +430,7 @@ impl State {
             Change::DropTable(name) => self.tables.remove(name),
             Change::Publish(document) => self.document = document,
             Change::Launchers(launchers) => self.learn_launchers(launchers),
+            Change::Schedule(change) => self.apply_schedule_change(*change, events),
             Change::OpenSession => self.sessions.open(self.clock, self.time_of_day()),
             Change::Remember { once, answers } => self.sessions.remember(once, answers),
         }
@@ -498,6 +500,7 @@ impl State {
             }
             Letter::HandoverPart(part) => self.receive_handover_part(from, *part, events),
             Letter::Launchers(launchers) => self.learn_launchers(launchers),
+            Letter::Schedules(copies) => self.keep_schedules(copies, events),
             Letter::Cancellations { version, predecessors, cancellations } => {
                 self.hear_of_cancellations((from, version), &predecessors, cancellations)
             }

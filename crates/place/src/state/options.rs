@@ -16,4 +16,6 @@ pub enum StateOption {
     Retirements(u32),
     /// It is never empty.
     Endings(Arc<super::due::Endings>),
+    /// It needs format 15.
+    Schedules(Arc<crate::schedules::Schedules>),
 }

@@ -268,6 +268,7 @@ impl State {
             | Letter::HandoverPart(_)
             | Letter::Outcomes(_)
             | Letter::Launchers(_)
+            | Letter::Schedules(_)
             | Letter::Outside(_) => None,
         }
     }

@@ -108,11 +108,11 @@ impl State {
     fn sum_ledgers(&self, read: impl Fn(&Ledger) -> u64) -> Usage {
         account_for_fields! {
             State: self;
-            handles: residents queue outside homes outbox launchers forgotten closed_bytes;
+            handles: residents queue outside homes outbox launchers forgotten closed_bytes options;
             ignores: version id lifecycle capacity capacity_session clock wall_offset_micros anchor
                 tables tally alarms appointments sweeps handovers partial_handovers last_home_number
                 storage witness cancellations loss_recovery is_halted launch_holds is_newcomer
-                places_told sessions document stamp swapped backup options
+                places_told sessions document stamp swapped backup
         }
         let (agent_bytes, waiting_bytes) = (read(self.residents.bytes()), read(self.queue.bytes()));
         let agent_bytes = agent_bytes + read(&self.outside.bytes);
@@ -128,6 +128,7 @@ impl State {
             total_bytes: agent_bytes + waiting_bytes + of_homes + read(self.outbox.bytes()),
             working_bytes: active_bytes + waiting_bytes + read(self.outbox.bytes()),
             name_bytes: read(self.launchers.bytes())
+                + read(self.schedules().bytes())
                 + read(self.forgotten.bytes())
                 + read(&self.closed_bytes),
         }

@@ -153,6 +153,10 @@ fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Ma
     // Starting copies no more than it was given, so it is not held against an inline attempt's fuel.
     let unlimited_fuel = Budget { fuel: u64::MAX, ..budget };
     let mut machine = match &resident.form {
+        Form::Arguments(json) if crate::schedules::is_plan(&resident.terms.launch.batch) => {
+            Machine::plan(program, &String::from_utf8_lossy(json), &handle, unlimited_fuel)
+                .map_err(Dropped::Failed)?
+        }
         Form::Arguments(json) => {
             Machine::launch(program, &String::from_utf8_lossy(json), &handle, unlimited_fuel)
                 .map_err(Dropped::Failed)?

@@ -77,6 +77,7 @@ pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
     // would have freed their outcomes. So all places are checked first. The first check disturbs
     // no launcher. The second is made while no place takes launches, so its answer stays true.
     check_ended(&call, &batch).await?;
+    call.note_end_of_tick(&batch).await;
     let holder = fastrand::u64(..);
     let hold = |time| Command::HoldLaunches { batch: batch.clone(), holder, time };
     let checking = async {

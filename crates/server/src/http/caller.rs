@@ -57,6 +57,11 @@ const OWNERS_ROUTES: &[&str] = &[
     "/v1/batches/{batch}/close",
     "/v1/batches/{batch}/results",
     "/v1/batches/{batch}/pages",
+    "/v1/schedules",
+    "/v1/schedules/{schedule}",
+    "/v1/schedules/{schedule}/pause",
+    "/v1/schedules/{schedule}/resume",
+    "/v1/schedules/{schedule}/run",
     "/v1/places/{place}/dumps/{table}",
     "/v1/places/{place}/sessions",
     "/v1/places/{place}/tables/{table}",
@@ -83,6 +88,7 @@ const CONSOLE_ROUTES: &[&str] = &[
     "GET /v1/map",
     "GET /v1/overview",
     "GET /v1/stuck",
+    "GET /v1/schedules",
     "GET /v1/batches",
     "GET /v1/batches/{batch}/failures",
     "GET /v1/batches/{batch}/results",
@@ -119,6 +125,13 @@ enum Routes {
 }
 
 impl Caller {
+    /// The node itself, at work on the schedules of this owner, or with the operator's rights. It has no token.
+    pub fn of_schedule(owner: Option<Owner>) -> Caller {
+        let holder = Arc::new(owner.unwrap_or_else(|| Owner::new("schedules", Role::Operator)));
+        let (token, seal_key) = (TokenHash([0; 32]), SealKey([0; 32]));
+        Caller { holder, token, seal_key, version: 0, shows_a_pass: false }
+    }
+
     /// Nothing else looks at a caller's role to decide what it may do.
     fn rights(&self) -> Rights {
         match self.holder.terms.role {

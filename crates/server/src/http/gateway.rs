@@ -65,6 +65,7 @@ pub struct Gateway {
     /// not wait while another program's top level runs.
     pub linker: Arc<Semaphore>,
     pub overviews: Overviews,
+    pub schedules: super::schedules::Driven,
     pauses: Arc<Mutex<Pauses>>,
     condition: Recent<Option<Arc<NodeMetrics>>>,
     /// The bytes that are used, and those that are free.
@@ -93,6 +94,7 @@ impl Gateway {
             renderer: Arc::new(Semaphore::new(1)),
             linker: Arc::new(Semaphore::new(1)),
             overviews: Overviews::default(),
+            schedules: Default::default(),
             pauses: Pauses::watch(),
             condition: Recent::default(),
             disk: Recent::default(),

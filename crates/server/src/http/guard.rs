@@ -28,6 +28,12 @@ pub struct Refused(Problem);
 
 pub type Answered = Result<Response, Refused>;
 
+impl Refused {
+    pub fn code(&self) -> Code {
+        self.0.code
+    }
+}
+
 impl From<Problem> for Refused {
     fn from(problem: Problem) -> Refused {
         Refused(problem)

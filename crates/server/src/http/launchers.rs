@@ -144,7 +144,7 @@ impl LauncherSource for BatchLaunchers {
 }
 
 impl BatchLaunchers {
-    async fn tell_any_keeper(&self, command: Command) -> Result<Roll, Problem> {
+    pub(super) async fn tell_any_keeper(&self, command: Command) -> Result<Roll, Problem> {
         // Each keeper has a task, so that a slow one is still told after the answer has gone.
         let start = |keeper| {
             let (call, command) = (self.call.clone(), command.clone());
@@ -306,7 +306,7 @@ pub fn parse_tag(tag: api::LauncherTag) -> Result<LauncherTag, Problem> {
     })
 }
 
-fn rolls_in(reply: Reply) -> Result<Vec<Roll>, Problem> {
+pub(super) fn rolls_in(reply: Reply) -> Result<Vec<Roll>, Problem> {
     match reply {
         Reply::Launchers(rolls) => Ok(rolls),
         _ => Err(unexpected()),
@@ -319,8 +319,10 @@ fn publish(roll: &Roll) -> Launchers {
         name: launcher.tag.given_name().map(str::to_owned),
         fingerprint: launcher.tag.fingerprint().map(str::to_owned),
         attempt: launcher.tag.attempt,
-        beat: pulse.beat,
+        // A plan needs no reports to show that it lives, because no fault ends it.
+        beat: if launcher.is_running_plan() { crate::clock::wall_clock().0 / 1000 } else { pulse.beat },
         state: match (launcher.state, pulse) {
+            _ if launcher.is_running_plan() => UnfinishedState::Sending,
             (LauncherState::Sending, Pulse { is_given_up: false, .. }) => UnfinishedState::Sending,
             (LauncherState::Sending, _) => UnfinishedState::Silent,
             _ => UnfinishedState::Failed,

@@ -49,6 +49,9 @@ pub struct Position {
     responses((status = OK, body = Verdict, content_type = JSON_LINES)))]
 pub async fn launch(call: Call, Path(batch): Path<String>, mut payload: Payload) -> Answered {
     let (batch, request): (_, Launches) = (call.batch_name(&batch)?, payload.parse_list().await?);
+    if waypoint_place::schedules::is_plan(&batch) {
+        Err(Problem::new(Code::Invalid, "a name of this form is kept for the plans of schedules"))?;
+    }
     // From here on, a place that this node's directory lacks does not exist.
     call.directory_with(request.launches.iter().map(|it| &*it.place).collect()).await?;
     // If no node has the program, each launch's verdict says so.
@@ -108,7 +111,7 @@ pub async fn cancel(
     Ok(done())
 }
 
-fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<SameId>, Problem> {
+pub(super) fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<SameId>, Problem> {
     check_count("launches", request.launches.len())?;
     let program = programs::parse_name(call, &request.program)?;
     let limits = budgets::of_launch(request.limits, call.caller.owner())?;

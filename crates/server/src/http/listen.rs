@@ -85,6 +85,8 @@ impl Api {
     pub async fn serve(self, node: NodeHandle) {
         let gateway = Arc::new(Gateway::new(self.cluster, self.trust, node));
         tokio::spawn(adopt_old_token(gateway.clone()));
+        let mut driver = JoinSet::new();
+        driver.spawn(super::schedules::drive(gateway.clone()));
         let router = Arc::new(Routers::new(gateway.clone()));
         let (mut tasks, mut clients) = (JoinSet::new(), Clients::default());
         let (mut number, mut waiting) = (0, None);

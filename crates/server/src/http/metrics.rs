@@ -43,12 +43,14 @@ const BUCKETS_MICROS: [u64; 15] = [
 /// Read this node's metrics, in the text format of Prometheus.
 #[utoipa::path(get, path = "/metrics", operation_id = "get_metrics",
     tag = "cluster", responses((status = OK, body = String, content_type = "text/plain")))]
-pub async fn metrics(Call { gateway, .. }: Call) -> Answered {
+pub async fn metrics(call: Call) -> Answered {
+    let gateway = call.gateway.clone();
     let silent = || Problem::new(Code::Unavailable, "the node's thread does not answer");
     let metrics = gateway.node.metrics().await.ok_or_else(silent)?;
     let mut page = Page::default();
     page.add_counters(&metrics.counters);
     page.add_places(&metrics);
+    page.add_schedules(&call, &metrics);
     page.add_health(&metrics);
     page.add_resources(&gateway.node);
     page.add_process(&gateway.node, &metrics);
@@ -104,6 +106,19 @@ impl Page {
         self.gauge("waypoint_oldest_doubt_seconds", help, oldest.unwrap_or_default().as_secs_f64());
         let help = "From the first offer of an agent until its source hears that it was accepted.";
         self.histogram("waypoint_hop_duration_seconds", help, &metrics.hop_times);
+    }
+
+    fn add_schedules(&mut self, call: &Call, metrics: &NodeMetrics) {
+        for it in call.schedule_gauges(metrics) {
+            let owner = waypoint_api::owner_of_batch(&it.name);
+            let schedule = owner.map_or(&*it.name, |owner| &it.name["@/".len() + owner.len()..]);
+            let labels = [("owner", owner.unwrap_or_default()), ("schedule", schedule)];
+            let of = |value| labels.iter().fold(gauge(value), |it, (name, text)| labelled(it, name, text));
+            let help = "By how much its oldest waiting or running tick is late, or 0.";
+            self.add("waypoint_schedule_late_seconds", help, MetricType::GAUGE, of(it.late_seconds));
+            let help = "1 if its last finished tick failed, or a later one was missed.";
+            self.add("waypoint_schedule_failed", help, MetricType::GAUGE, of(it.has_failed.into()));
+        }
     }
 
     fn add_resources(&mut self, node: &NodeHandle) {
@@ -207,7 +222,8 @@ fn labelled(mut metric: Metric, name: &str, value: &str) -> Metric {
     let mut label = LabelPair::default();
     label.set_name(name.to_owned());
     label.set_value(value.to_owned());
-    metric.set_label(vec![label]);
+    let labels = [metric.take_label(), vec![label]].concat();
+    metric.set_label(labels);
     metric
 }
 

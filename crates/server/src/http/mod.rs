@@ -50,6 +50,7 @@ mod restore;
 mod results;
 mod retire;
 mod retry;
+mod schedules;
 mod send;
 mod status;
 mod table_changes;
@@ -164,6 +165,13 @@ fn routes() -> Vec<Route> {
         routes!(launchers::list),
         routes!(launchers::settle),
         routes!(launchers::close),
+        routes!(schedules::routes::list),
+        routes!(schedules::routes::set),
+        routes!(schedules::routes::show),
+        routes!(schedules::routes::delete),
+        routes!(schedules::routes::pause),
+        routes!(schedules::routes::resume),
+        routes!(schedules::routes::run),
         routes!(inspect::progress::batches),
         routes!(inspect::progress::failures),
         routes!(inspect::agents::inspect),

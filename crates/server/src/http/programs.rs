@@ -199,7 +199,7 @@ fn try_in_isolation<T>(
 /// Returns the name by which the caller launches a program: its hash, followed by a seal for an
 /// owner. Failure reports show source code, so whoever can launch a program can read it. Knowing
 /// the hash alone must therefore not be enough.
-fn name(call: &Call, program: ProgramHash) -> String {
+pub(super) fn name(call: &Call, program: ProgramHash) -> String {
     let hash = blake3::Hash::from(program.0);
     call.program_seal(&program.0).map_or_else(|| hash.to_string(), |seal| format!("{hash}-{seal}"))
 }

@@ -52,6 +52,7 @@ pub async fn batches(call: Call, Query(After { after }): Query<After>) -> Answer
     cuts.extend(sums.keys().nth(BATCHES_MAX - 1).cloned());
     let last: Option<Name> = cuts.into_iter().min();
     sums.retain(|name, _| last.as_ref().is_none_or(|last| name <= last));
+    sums.retain(|name, _| !waypoint_place::schedules::is_plan(name));
     let silent = sweep.silent.into_iter().collect();
     let (rolls, silent) =
         call.briefly().ask_keepers(sums.keys().cloned().collect(), silent).await?;
@@ -80,7 +81,7 @@ fn add(sum: &mut Tally, tally: Tally) {
 
 fn publish(name: String, sum: &Tally, roll: &Roll) -> BatchProgress {
     let awaited = roll.unfinished().filter(|it| !roll.is_cancelled && !it.launcher.is_replaced());
-    let is_sending = |it: &&Sighting| it.may_send() && it.silence < SILENCE_MAX;
+    let is_sending = |it: &&Sighting| it.launcher.is_running_plan() || it.may_send() && it.silence < SILENCE_MAX;
     let now = wall_clock();
     let or_now = |time: Option<Timestamp>| time.unwrap_or(now).seconds_since_1970();
     let (began, end) = (or_now(sum.began), or_now(sum.last_ended.filter(|_| sum.running == 0)));

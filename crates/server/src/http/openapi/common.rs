@@ -72,6 +72,7 @@ fn path_parameter(name: &str) -> Value {
     let short = json!({"type": "string", "minLength": 1, "maxLength": NAME_BYTES_MAX});
     let (description, schema, example) = match name {
         "batch" => ("A batch. The operator calls an owner's `@OWNER/NAME`.", short, "monday"),
+        "schedule" => ("A schedule. The operator calls an owner's `@OWNER/NAME`.", short, "uk"),
         "id" => ("A launch's id within its batch.", short, "a1"),
         "place" => ("A place's name.", text, "depot-0"),
         "node" => ("A node's name.", text, "n0"),

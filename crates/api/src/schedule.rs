@@ -1,0 +1,97 @@
+//! Schedules, which make a batch at each of their ticks.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Limits, OnFailure};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SetSchedule {
+    /// What an upload gave.
+    #[schema(pattern = "^[0-9a-fA-F]{64}(-[0-9]*)?$")]
+    pub program: String,
+    /// Five fields, or six with seconds first.
+    pub cron: String,
+    /// A name such as `Europe/London`. By default UTC.
+    pub zone: Option<String>,
+    /// Where `plan` runs. By default the first open place.
+    pub place: Option<String>,
+    #[serde(default)]
+    pub limits: Limits,
+    #[serde(default)]
+    pub on_failure: OnFailure,
+    #[serde(default)]
+    pub overlap: Overlap,
+    /// An older tick is skipped. By default 24 hours.
+    pub catch_up_seconds: Option<u64>,
+    /// A tick that has not ended so long after its time is late. By default none is.
+    pub late_after_seconds: Option<u64>,
+    /// A batch is forgotten so long after its end. By default none is.
+    pub keep_seconds: Option<u64>,
+}
+
+/// What becomes of a tick while an earlier one runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Overlap {
+    #[default]
+    Wait,
+    Skip,
+    Allow,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Schedule {
+    pub name: String,
+    pub cron: String,
+    pub zone: String,
+    pub paused: bool,
+    /// The times of the next ticks, in RFC 3339.
+    pub next: Vec<String>,
+    /// How many ticks have ever been skipped.
+    pub skipped: u64,
+    /// The last 100, oldest first.
+    pub runs: Vec<ScheduleRun>,
+    /// Where its next tick will begin.
+    pub place: String,
+    pub on_failure: OnFailure,
+    pub overlap: Overlap,
+    pub catch_up_seconds: u64,
+    pub late_after_seconds: Option<u64>,
+    pub keep_seconds: Option<u64>,
+    /// By how much its oldest waiting or running tick is late, or 0.
+    pub late_seconds: f64,
+    /// Whether its last finished tick failed, or a later one was skipped for its age or for want of a token.
+    pub failed: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ScheduleRun {
+    /// The tick, in seconds since 1970.
+    pub due: i64,
+    /// It is null for a tick that was skipped.
+    pub batch: Option<String>,
+    pub status: RunStatus,
+    /// The plan's.
+    pub error: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RunStatus {
+    Waiting,
+    Skipped,
+    Running,
+    Held,
+    Failed,
+    Done,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Schedules {
+    /// By name.
+    pub schedules: Vec<Schedule>,
+    /// The `after` of the next request, if there may be more.
+    pub next: Option<String>,
+}

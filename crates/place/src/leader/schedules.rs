@@ -1,0 +1,64 @@
+//! Carrying out the commands about schedules. `schedules/mod.rs` explains them.
+
+use super::Leader;
+use crate::command::Rejection;
+use crate::common::version::VERSION_15;
+use crate::host::Context;
+use crate::ids::{Name, PlaceId, owner_of};
+use crate::record::Change;
+use crate::schedules::{ScheduleChange, ScheduleCommand, ScheduleReply, StoredSchedule};
+
+impl Leader {
+    pub(super) fn perform_on_schedules(
+        &mut self,
+        context: Context<'_>,
+        at: PlaceId,
+        command: ScheduleCommand,
+    ) -> Result<ScheduleReply, Rejection> {
+        let state = self.draft.state();
+        // A successor answers for a place only once it has taken over.
+        let home = state.homes.get(&at).filter(|_| state.version >= VERSION_15);
+        let (home, schedules) = (home.ok_or(Rejection::Busy)?, state.schedules());
+        let revision_of = |new: &StoredSchedule| schedules.get(&new.name).map_or(0, |it| it.revision);
+        let change = match command {
+            ScheduleCommand::ListCopies { after } => {
+                return Ok(ScheduleReply::Page(schedules.page(&Name::default(), &after)));
+            }
+            ScheduleCommand::KeepCopy { stored, .. } if revision_of(&stored) >= stored.revision => {
+                return Ok(ScheduleReply::Done);
+            }
+            ScheduleCommand::KeepCopy { stored, .. } => ScheduleChange::Keep(stored),
+            ScheduleCommand::TakeLines { plan, count } => {
+                if !home.whole_launch(&plan).is_some_and(|it| it.has_paused_after(count)) {
+                    return Ok(ScheduleReply::Done);
+                }
+                ScheduleChange::TakeLines { home: at, plan }
+            }
+            ScheduleCommand::Gathered(era) => ScheduleChange::Gathered(era),
+            _ if schedules.gathered < home.era => return Ok(ScheduleReply::NeedsCopies(home.era)),
+            ScheduleCommand::Get(name) => {
+                return Ok(ScheduleReply::Page(Vec::from_iter(schedules.get(&name).cloned())));
+            }
+            ScheduleCommand::List { prefix, after } => {
+                return Ok(ScheduleReply::Page(schedules.page(&prefix, &after)));
+            }
+            // The committed state has yet to have the home.
+            ScheduleCommand::Watch { .. } => return Err(Rejection::Busy),
+            ScheduleCommand::Replace { stored, replaces, needs_room, .. } => {
+                if revision_of(&stored) != replaces || stored.revision <= replaces {
+                    return Ok(ScheduleReply::Outdated);
+                }
+                if needs_room {
+                    self.check_room_for(context, owner_of(&stored.name), stored.size_bytes())?;
+                }
+                ScheduleChange::Keep(stored)
+            }
+        };
+        let mut programs = change.stored().into_iter().flat_map(|it| &it.programs);
+        if let Some(program) = programs.find(|it| !context.programs.contains_key(it)) {
+            return Ok(ScheduleReply::Lacks(*program));
+        }
+        self.draft.change(Change::Schedule(Box::new(change)));
+        Ok(ScheduleReply::Done)
+    }
+}

@@ -1,0 +1,113 @@
+//! What places do for schedules. They store them, and they run plans. `server/src/http/schedules/` does the rest.
+//!
+//! To a place, a schedule is a document with a revision. One place, the *first keeper*, has the original of every
+//! schedule, and replaces it only for a writer that names the current revision. Other places keep copies, of which
+//! the higher revision stands. So copies can be merged in any order.
+//!
+//! - A retiring place sends all that it has to its successor, with its handover.
+//! - The stand-in of a lost first keeper serves only once it has been given the copies of every place.
+//!
+//! All of this needs format 15.
+
+mod names;
+mod plan;
+mod store;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use waypoint_machine::ProgramHash;
+
+pub use self::names::{TickName, is_plan, plan_batch};
+pub use self::plan::{PLAN_ID, PLAN_LAUNCHER, PLAN_MARK, PLAN_READER};
+pub(crate) use self::plan::pause_line;
+pub(crate) use self::store::Schedules;
+use crate::common::ledger::name_bytes;
+use crate::ids::{Era, LaunchKey, Name};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoredSchedule {
+    /// With its owner's in front, like that of a batch.
+    pub name: Name,
+    pub revision: u64,
+    /// The code that its ticks may yet need.
+    pub programs: Vec<ProgramHash>,
+    pub body: Bytes,
+}
+
+/// Each variant's comment begins with the [`ScheduleReply`] that answers it. The first keeper may also answer
+/// `NeedsCopies`, and a command that stores a schedule may get `Lacks`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ScheduleCommand {
+    // These go to the first keeper.
+    /// `Page`, of this schedule or none.
+    Get(Name),
+    /// `Page`: the first few whose names begin with the prefix, and come after `after`.
+    List { prefix: Name, after: Name },
+    /// `Changes`: the first few after this one. It waits a while for some, and may come from a deposed leader.
+    Watch { after: u64 },
+    /// `Done`, or `Outdated` unless the stored revision is `replaces`. Only what a client adds needs room.
+    Replace { stored: StoredSchedule, replaces: u64, needs_room: bool, brings: Option<ProgramHash> },
+    /// `Done`. The stand-in has been given every copy that there was in this era.
+    Gathered(Era),
+
+    // These go to any place.
+    /// `Page`, like `List`.
+    ListCopies { after: Name },
+    /// `Done`, once the place has this revision or a higher one.
+    KeepCopy { stored: StoredSchedule, brings: Option<ProgramHash> },
+
+    /// `Done`, from the plan's home. If the plan has paused after so many lines, they are dropped and it goes on.
+    TakeLines { plan: LaunchKey, count: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ScheduleReply {
+    Done,
+    /// It is empty if there are no more.
+    Page(Vec<StoredSchedule>),
+    /// With the number of the last.
+    Changes(Vec<StoredSchedule>, u64),
+    Outdated,
+    /// Send the command again, and let it bring this program.
+    Lacks(ProgramHash),
+    NeedsCopies(Era),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ScheduleChange {
+    Keep(StoredSchedule),
+    Gathered(Era),
+    TakeLines { home: crate::ids::PlaceId, plan: LaunchKey },
+}
+
+impl StoredSchedule {
+    pub(crate) fn size_bytes(&self) -> usize {
+        2 * name_bytes(&self.name) + size_of_val(&self.programs[..]) + self.body.len()
+    }
+}
+
+impl ScheduleCommand {
+    pub(crate) fn program(&self) -> Option<ProgramHash> {
+        match self {
+            ScheduleCommand::Replace { brings, .. } | ScheduleCommand::KeepCopy { brings, .. } => {
+                *brings
+            }
+            _ => None,
+        }
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        match self {
+            ScheduleCommand::Replace { stored, .. } | ScheduleCommand::KeepCopy { stored, .. } => {
+                stored.size_bytes()
+            }
+            _ => 0,
+        }
+    }
+}
+
+impl ScheduleChange {
+    pub(crate) fn stored(&self) -> Option<&StoredSchedule> {
+        if let ScheduleChange::Keep(stored) = self { Some(stored) } else { None }
+    }
+}

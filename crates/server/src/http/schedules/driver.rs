@@ -1,0 +1,292 @@
+//! The driver, which runs at the node that leads the first keeper of schedules. It has a task for each schedule, which
+//! sleeps until something is due.
+
+use std::collections::{BTreeMap, HashMap};
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+use tokio::task::{Id, JoinSet};
+use tokio::time::{Instant, sleep, timeout};
+use waypoint_api::{Code, Problem};
+use waypoint_node::NodeMetrics;
+use waypoint_place::schedules::{ScheduleCommand, ScheduleReply, TickName, plan_batch};
+use waypoint_place::{Name, PlaceId};
+use waypoint_schedule::{Expiry, Run, Schedule, Stage};
+
+use super::store::Known;
+use super::{PAUSE_MAX, PAUSE_MIN, now, persist, tick};
+use crate::clock::wall_clock;
+use crate::http::caller::Caller;
+use crate::http::gateway::{Call, Gateway, unexpected};
+use crate::http::pauses::uptime;
+
+/// How often a replica of the first keeper looks whether it leads.
+const LEAD_INTERVAL: Duration = Duration::from_millis(500);
+const TIMEOUT: Duration = Duration::from_secs(5);
+/// A task looks at the time of day at least this often, because that may be changed.
+const SLEEP_MAX: Duration = Duration::from_secs(60);
+/// Launches that are held are looked at this often, and a little less often for each tick that has some.
+const HELD_INTERVAL: Duration = Duration::from_secs(1);
+const COPY_INTERVAL: Duration = Duration::from_secs(1);
+const COPIES_AT_ONCE: usize = 64;
+const EXPIRIES_AT_ONCE: usize = 8;
+/// A batch that could not be forgotten is left alone for this many seconds.
+const EXPIRY_PAUSE: i64 = 5;
+/// Of all plans together.
+const LAUNCHES_UNDER_WAY_MAX: usize = 32_768;
+
+/// The schedules that this node drives. It has none unless it leads their place.
+pub struct Driven {
+    all: Mutex<BTreeMap<Name, Arc<Tended>>>,
+    /// Every launch of a plan takes a permit until it has its verdict.
+    pub(super) launches: Semaphore,
+}
+
+/// One schedule, as the tasks that work on it share it.
+pub(super) struct Tended {
+    pub call: Call,
+    pub name: Name,
+    known: watch::Sender<Known>,
+    /// Writes that were made together would only refuse each other.
+    turn: tokio::sync::Mutex<()>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Job {
+    Plan(i64),
+    Forget(Expiry),
+}
+
+/// What `/metrics` shows of one schedule.
+pub struct Gauges {
+    pub name: Name,
+    pub late_seconds: f64,
+    pub has_failed: bool,
+}
+
+impl Default for Driven {
+    fn default() -> Driven {
+        Driven { all: Mutex::default(), launches: Semaphore::new(LAUNCHES_UNDER_WAY_MAX) }
+    }
+}
+
+pub async fn drive(gateway: Arc<Gateway>) {
+    let call = Call { gateway, caller: Caller::of_schedule(None), timeout: TIMEOUT, read_at: uptime() };
+    loop {
+        if let Some(lead) = call.current_lead().await {
+            let deposed = async {
+                while call.current_lead().await == Some(lead) {
+                    sleep(LEAD_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                Err(problem) = lead_schedules(&call) => tracing::warn!("schedules are held up: {problem}"),
+                () = keep_copies(&call) => {}
+                () = deposed => {}
+            }
+            call.gateway.schedules.all.lock().clear();
+        }
+        sleep(LEAD_INTERVAL).await;
+    }
+}
+
+impl Call {
+    /// The place that has the schedules, and the term, if this node leads it.
+    async fn current_lead(&self) -> Option<(PlaceId, u64)> {
+        let (map, keeper) = (self.gateway.node.map(), self.directory().resolve(self.first_keeper()));
+        let is_loaded = self.has_schedules() && !map.is_placeholder() && !map.is_loading();
+        if !is_loaded || !map.members(keeper).any(|node| node == self.gateway.me) {
+            return None;
+        }
+        self.lead_in(&self.gateway.node.metrics_of(self.gateway.me, u64::MAX).await?)
+    }
+
+    fn lead_in(&self, metrics: &NodeMetrics) -> Option<(PlaceId, u64)> {
+        let keeper = self.directory().resolve(self.first_keeper());
+        metrics.led.iter().find(|led| led.place == keeper).map(|led| (keeper, led.term))
+    }
+
+    /// There are none unless this node leads the first keeper.
+    pub fn schedule_gauges(&self, metrics: &NodeMetrics) -> Vec<Gauges> {
+        let Some(_) = self.lead_in(metrics) else { return Vec::new() };
+        let all = Vec::from_iter(self.gateway.schedules.all.lock().values().cloned());
+        let gauges = |tended: Arc<Tended>| {
+            let schedule = tended.schedule();
+            let (name, late_seconds) = (tended.name.clone(), super::view::late_seconds(&schedule));
+            schedule.settings().map(|_| Gauges { name, late_seconds, has_failed: schedule.has_failed })
+        };
+        all.into_iter().filter_map(gauges).collect()
+    }
+}
+
+/// Follows the changes to all schedules. Dropping it ends all the tasks.
+async fn lead_schedules(call: &Call) -> Result<(), Problem> {
+    // A stand-in gathers its copies before it answers this.
+    let none = Name::default();
+    persist(|| call.read_schedule(&none)).await?;
+    let (mut tasks, mut after) = (JoinSet::new(), 0);
+    loop {
+        let watch = || call.ask_about_schedules(call.first_keeper(), ScheduleCommand::Watch { after });
+        let ScheduleReply::Changes(changed, last) = persist(watch).await? else {
+            return Err(unexpected());
+        };
+        after = last;
+        for stored in changed {
+            let name = stored.name.clone();
+            let Ok(known) = Known::decode(stored) else {
+                tracing::error!("the schedule {name:?} cannot be read, so it makes no ticks");
+                continue;
+            };
+            let mut all = call.gateway.schedules.all.lock();
+            let tended = all.entry(name.clone()).or_insert_with(|| {
+                let (known, turn) = (watch::Sender::new(Known::unset(&name)), Default::default());
+                let tended = Arc::new(Tended { call: call.clone(), name, known, turn });
+                tasks.spawn(tend(tended.clone()));
+                tended
+            });
+            tended.learn(known);
+        }
+    }
+}
+
+/// Keeps the other keepers up to date. First it takes what they have, in case the first keeper has lost data.
+async fn keep_copies(call: &Call) {
+    let mut copied = HashMap::<PlaceId, BTreeMap<Name, u64>>::new();
+    loop {
+        sleep(COPY_INTERVAL).await;
+        let keepers = call.other_keepers();
+        copied.retain(|keeper, _| keepers.contains(keeper));
+        for keeper in keepers {
+            if !copied.contains_key(&keeper) && call.gather_from(keeper).await.is_err() {
+                continue;
+            }
+            let revisions = copied.entry(keeper).or_default();
+            let outdated = Vec::from_iter(call.gateway.schedules.all.lock().values().filter_map(|it| {
+                let stored = &it.known.borrow().stored;
+                (revisions.get(&stored.name) != Some(&stored.revision)).then(|| stored.clone())
+            }));
+            let copy = |stored| async move {
+                call.copy_schedule(&stored, call.first_keeper(), keeper).await.map(|()| stored)
+            };
+            let mut copies = stream::iter(outdated).map(copy).buffer_unordered(COPIES_AT_ONCE);
+            while let Some(Ok(stored)) = copies.next().await {
+                revisions.insert(stored.name, stored.revision);
+            }
+        }
+    }
+}
+
+async fn tend(tended: Arc<Tended>) {
+    let (mut news, mut changed_at) = (tended.known.subscribe(), Instant::now());
+    let (mut tasks, mut jobs) = (JoinSet::new(), HashMap::<Id, Job>::new());
+    loop {
+        news.mark_unchanged();
+        let stepped = tended.step().await;
+        let schedule = tended.schedule();
+        for job in tended.jobs(&schedule) {
+            if !jobs.values().any(|it| *it == job) {
+                jobs.insert(tasks.spawn(work(tended.clone(), job)).id(), job);
+            }
+        }
+        let pause = match stepped {
+            Ok(true) => Duration::ZERO,
+            Ok(false) => pause_after(&schedule, changed_at.elapsed()),
+            Err(_) => PAUSE_MAX,
+        };
+        let is_over = schedule.settings().is_none() && jobs.is_empty();
+        tokio::select! {
+            _ = news.changed() => changed_at = Instant::now(),
+            Some(ended) = tasks.join_next_with_id() => {
+                jobs.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
+            }
+            () = async { if is_over { pending().await } else { sleep(pause).await } } => {}
+        }
+    }
+}
+
+/// How long nothing is due. Launches that have run for a while are looked at less often.
+fn pause_after(schedule: &Schedule, unchanged_for: Duration) -> Duration {
+    let (time, now) = (wall_clock().seconds_since_1970(), now());
+    let expiry = schedule.expiries.iter().map(|it| it.at).find(|at| *at > now);
+    let until = |at: i64| Duration::from_secs_f64((at as f64 - time).clamp(0.0, SLEEP_MAX.as_secs_f64()));
+    let count = |stage| schedule.runs.iter().filter(|run| run.stage == stage).count() as u32;
+    let running = (count(Stage::Running) > 0).then(|| (unchanged_for / 4).clamp(PAUSE_MIN, PAUSE_MAX));
+    let held = Some(count(Stage::Held)).filter(|it| *it > 0).map(|it| HELD_INTERVAL + PAUSE_MIN * it);
+    // It may have come due since the last step, or wait for the cluster to be resumed.
+    let waiting = schedule.has_ticks_due(now).then(|| unchanged_for.clamp(PAUSE_MIN, PAUSE_MAX));
+    let times = schedule.next_due(now).into_iter().chain(expiry).map(until);
+    times.chain(running).chain(held).chain(waiting).fold(SLEEP_MAX, Duration::min)
+}
+
+async fn work(tended: Arc<Tended>, job: Job) {
+    let worked = match job {
+        Job::Plan(due) => tick::carry_out(&tended, due).await,
+        Job::Forget(expiry) => tended.forget(expiry).await,
+    };
+    if let Err(problem) = worked {
+        if !problem.code.is_transient() {
+            tracing::warn!("the schedule {:?} is held up: {problem}", tended.name);
+        }
+        sleep(PAUSE_MAX).await;
+    }
+}
+
+impl Tended {
+    pub fn schedule(&self) -> Arc<Schedule> {
+        self.known.borrow().schedule.clone()
+    }
+
+    fn learn(&self, new: Known) {
+        self.known.send_if_modified(|known| {
+            (new.stored.revision > known.stored.revision).then(|| *known = new).is_some()
+        });
+    }
+
+    pub async fn change<T>(&self, change: impl Fn(&mut Schedule) -> T) -> Result<T, Problem> {
+        let _turn = self.turn.lock().await;
+        let known = self.known.borrow().clone();
+        let (known, result) = self.call.change_schedule(known, false, |it| Ok(change(it))).await?;
+        self.learn(known);
+        Ok(result)
+    }
+
+    /// Looks at the launches, and deals with the ticks that are due. Returns whether more of those are ready.
+    async fn step(&self) -> Result<bool, Problem> {
+        let counts = self.call.count_launches(&self.name, &self.schedule(), Run::is_launched).await;
+        self.change(|schedule| {
+            counts.iter().for_each(|(due, counts)| schedule.note_counts(*due, *counts, now()));
+            self.call.in_world_of(&self.name, |world| schedule.advance(world))
+        })
+        .await
+    }
+
+    fn jobs(&self, schedule: &Schedule) -> Vec<Job> {
+        let plans = schedule.runs.iter().filter(|run| run.stage < Stage::Running);
+        let expired = schedule.expiries.iter().take(EXPIRIES_AT_ONCE).filter(|it| it.at <= now());
+        plans.map(|run| Job::Plan(run.due)).chain(expired.copied().map(Job::Forget)).collect()
+    }
+
+    async fn forget(&self, expiry: Expiry) -> Result<(), Problem> {
+        self.call.until_resumed().await;
+        let tick = TickName { schedule: &self.name, due: expiry.due };
+        let batch = if expiry.is_plan { plan_batch(tick) } else { tick.batch() };
+        let call = Call { read_at: uptime(), ..self.call.clone() };
+        if expiry.is_plan {
+            // It still runs if it has yielded a bad line. What keeps this from working keeps the next step from it too.
+            let _ = timeout(TIMEOUT, call.stop_plan(&batch)).await;
+        }
+        let forgotten = crate::http::batches::forget(call, axum::extract::Path(batch.to_string())).await;
+        let is_gone = forgotten.err().is_none_or(|it| matches!(it.code(), Code::NoSuchBatch | Code::Forgotten));
+        let again = (!is_gone).then_some(Expiry { at: now() + EXPIRY_PAUSE, ..expiry });
+        self.change(|schedule| {
+            if schedule.expiries.remove(&expiry) {
+                schedule.expiries.extend(again);
+            }
+        })
+        .await
+    }
+}

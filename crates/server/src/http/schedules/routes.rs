@@ -1,0 +1,293 @@
+//! The routes by which owners set, change and look at their schedules.
+
+use axum::extract::{Path, Query};
+use serde::Deserialize;
+use utoipa::IntoParams;
+use waypoint_api::{self as api, BatchName, Code, Problem, Schedules, SetSchedule, check_new_name};
+use waypoint_place::schedules::{TickName, is_plan};
+use waypoint_place::{Name, Standing};
+use waypoint_schedule::{Run, Schedule, Settings, Stage, Timetable, World, parse_time};
+
+use super::now;
+use super::store::Known;
+use super::tick::Claim;
+use crate::http::body::{Done, Payload, done, json, on_a_thread};
+use crate::http::gateway::Call;
+use crate::http::guard::Answered;
+use crate::http::results::count_command;
+use crate::http::{budgets, programs};
+
+/// With its owner's in front. The names of its batches are longer.
+const NAME_BYTES_MAX: usize = 200;
+const CATCH_UP_SECONDS: u64 = 24 * 60 * 60;
+const NEXT_COUNT: usize = 5;
+const NEXT_COUNT_MAX: usize = 10_000;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Once {
+    /// A random number. A repeat of a request that has it changes nothing, and gets the same answer.
+    once: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct At {
+    /// The tick's time, in RFC 3339. By default now.
+    at: Option<String>,
+    /// A random number. A repeat of a request that has it makes no second tick.
+    once: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Next {
+    /// `next` has the ticks after this time, in RFC 3339. By default now.
+    from: Option<String>,
+    /// How many of them. By default 5.
+    #[param(maximum = 10_000)]
+    count: Option<usize>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct After {
+    /// The `next` of the answer before.
+    #[param(min_length = 1, max_length = 256)]
+    after: Option<String>,
+}
+
+/// Store a program, to be launched at each tick of a cron expression.
+///
+/// Setting a name again changes only later ticks.
+#[utoipa::path(put, path = "/v1/schedules/{schedule}", operation_id = "set_schedule",
+    tag = "schedules", params(Once), request_body = SetSchedule, responses((status = OK, body = Done)))]
+pub async fn set(
+    call: Call,
+    Path(name): Path<String>,
+    Query(Once { once }): Query<Once>,
+    mut payload: Payload,
+) -> Answered {
+    let (request, full_name): (SetSchedule, _) = (payload.parse().await?, call.batch_name(&name)?);
+    check_new_name("a schedule's name", &name)?;
+    if full_name.len() > NAME_BYTES_MAX || is_plan(&TickName { schedule: &name, due: 0 }.batch()) {
+        let rule = format!("have {NAME_BYTES_MAX} bytes at most with its owner's, and not end in ` (plan)`");
+        Err(Problem::new(Code::Invalid, format!("a schedule's name must {rule}")))?;
+    }
+    let zone = request.zone.unwrap_or_else(|| "UTC".to_owned());
+    Timetable::new(&request.cron, &zone)?;
+    budgets::of_launch(request.limits, call.caller.owner())?;
+    let program = programs::parse_name(&call, &request.program)?;
+    let named = async |place| call.place(place).await.map(Some);
+    let place = if let Some(place) = &request.place { named(place).await? } else { None };
+    let directory = call.directory();
+    let is_open = |place: &_| directory.standing(*place) == Standing::Open;
+    let Some(place) = place.or_else(|| directory.places().find(is_open)).filter(is_open) else {
+        return Err(Problem::new(Code::PlaceRetired, "the schedule's place is not open").into());
+    };
+    if !call.finds_schedules().await? {
+        let remedy = "run this release on every node, and then `waypoint upgrade finalize`".to_owned();
+        Err(Problem { remedy, ..Problem::new(Code::Invalid, "the cluster's format has no schedules yet") })?;
+    }
+    call.find_program(program).await?;
+    let linked = call.linked_program(program, directory.resolve(place)).await?;
+    if !linked.has_main() {
+        Err(Problem::new(Code::Invalid, "the program has no `main` for an agent to start in"))?;
+    }
+    let settings = Settings {
+        cron: request.cron,
+        zone,
+        place,
+        program,
+        has_plan: linked.has_plan(),
+        limits: request.limits,
+        on_failure: request.on_failure,
+        overlap: request.overlap,
+        catch_up: request.catch_up_seconds.unwrap_or(CATCH_UP_SECONDS),
+        late_after: request.late_after_seconds,
+        keep: request.keep_seconds,
+    };
+    let known = call.read_schedule(&full_name).await?;
+    let set = |it: &mut Schedule, world: &World<'_>| it.set(settings.clone(), world.now).map(|()| world.now);
+    call.change_once(known, once, true, set).await?;
+    Ok(done())
+}
+
+/// List the schedules.
+#[utoipa::path(get, path = "/v1/schedules", operation_id = "list_schedules",
+    tag = "schedules", params(After), responses((status = OK, body = Schedules)))]
+pub async fn list(call: Call, Query(After { after }): Query<After>) -> Answered {
+    let after = after.map(|name| call.batch_name(&name)).transpose()?.unwrap_or_default();
+    let page = if call.finds_schedules().await? { call.read_schedules(after).await? } else { Vec::new() };
+    let publish = move || {
+        let (mut schedules, next) = (Vec::new(), page.last().map(|it| call.own_name(&it.name)));
+        for stored in page {
+            let Known { stored, schedule } = Known::decode(stored)?;
+            schedules.extend(call.publish_schedule(&stored.name, Schedule::clone(&schedule), None, NEXT_COUNT));
+        }
+        Ok(json(&Schedules { schedules, next }))
+    };
+    Ok(on_a_thread(publish).await?)
+}
+
+/// Read a schedule, with its next times and its last runs.
+#[utoipa::path(get, path = "/v1/schedules/{schedule}", operation_id = "get_schedule",
+    tag = "schedules", params(Next), responses((status = OK, body = api::Schedule)))]
+pub async fn show(call: Call, Path(name): Path<String>, Query(Next { from, count }): Query<Next>) -> Answered {
+    let (from, count) = (from.as_deref().map(parse_time).transpose()?, count.unwrap_or(NEXT_COUNT));
+    if count > NEXT_COUNT_MAX {
+        Err(Problem::new(Code::Invalid, format!("`count` may be {NEXT_COUNT_MAX} at most")))?;
+    }
+    let Known { stored, schedule } = call.find_schedule(&name).await?;
+    // What is stored may be a second old. Whoever has just read a batch's last outcome expects to see it ended.
+    let mut schedule = Schedule::clone(&schedule);
+    let planned = schedule.runs.iter().filter(|run| run.stage == Stage::Planned).map(|run| run.due);
+    Vec::from_iter(planned).into_iter().for_each(|due| schedule.note_announced(due));
+    for (due, counts) in call.count_launches(&stored.name, &schedule, Run::is_launched).await {
+        schedule.note_counts(due, counts, now());
+    }
+    let publish = move || call.publish_schedule(&stored.name, schedule, from, count).ok_or_else(|| unknown(&name));
+    Ok(json(&on_a_thread(publish).await?))
+}
+
+/// Skip a schedule's ticks until it is resumed, and those that wait.
+#[utoipa::path(post, path = "/v1/schedules/{schedule}/pause", operation_id = "pause_schedule",
+    tag = "schedules", params(Once), responses((status = OK, body = Done)))]
+pub async fn pause(call: Call, Path(name): Path<String>, Query(Once { once }): Query<Once>) -> Answered {
+    let pause = |schedule: &mut Schedule, world: &World<'_>| {
+        // A tick that came a moment before the pause is not to be skipped for that.
+        schedule.advance(world);
+        schedule.pause();
+        Ok(world.now)
+    };
+    call.change_existing(&name, once, pause).await?;
+    Ok(done())
+}
+
+/// Let a paused schedule make its later ticks.
+#[utoipa::path(post, path = "/v1/schedules/{schedule}/resume", operation_id = "resume_schedule",
+    tag = "schedules", params(Once), responses((status = OK, body = Done)))]
+pub async fn resume(call: Call, Path(name): Path<String>, Query(Once { once }): Query<Once>) -> Answered {
+    let resume = |schedule: &mut Schedule, world: &World<'_>| {
+        schedule.resume(world.now);
+        Ok(world.now)
+    };
+    call.change_existing(&name, once, resume).await?;
+    Ok(done())
+}
+
+/// Delete a schedule. Its batches stay.
+#[utoipa::path(delete, path = "/v1/schedules/{schedule}", operation_id = "delete_schedule",
+    tag = "schedules", params(Once), responses((status = OK, body = Done)))]
+pub async fn delete(call: Call, Path(name): Path<String>, Query(Once { once }): Query<Once>) -> Answered {
+    let delete = |schedule: &mut Schedule, world: &World<'_>| {
+        schedule.delete();
+        Ok(world.now)
+    };
+    call.change_existing(&name, once, delete).await?;
+    Ok(done())
+}
+
+/// Make a tick now, unless it has been made. The answer comes once its batch exists.
+#[utoipa::path(post, path = "/v1/schedules/{schedule}/run", operation_id = "run_schedule",
+    tag = "schedules", params(At), responses((status = OK, body = BatchName)))]
+pub async fn run(call: Call, Path(name): Path<String>, Query(At { at, once }): Query<At>) -> Answered {
+    let due = at.as_deref().map_or(Ok(now()), parse_time)?;
+    let known = call.read_named(&name).await?;
+    let schedule = &known.stored.name;
+    if known.schedule.settings().is_some() && known.schedule.run(due).is_none_or(|it| it.stage == Stage::Skipped) {
+        // The tick may have been made so long ago that nothing remembers it but its forgotten name.
+        call.ask(call.first_keeper(), count_command(&TickName { schedule, due }.batch())).await?;
+    }
+    let start = |schedule: &mut Schedule, world: &World<'_>| {
+        let refuse = |message, remedy: &str| Problem { remedy: remedy.into(), ..Problem::new(Code::Invalid, message) };
+        match &world.grant {
+            _ if schedule.settings().is_none() => Err(unknown(&name)),
+            _ if !world.may_start => Err(refuse("a restored cluster makes no ticks yet", "run `waypoint cluster resume`")),
+            None => Err(refuse("the schedule's owner has no valid token", "give it one with `waypoint token create`")),
+            Some(grant) => {
+                schedule.start_now(due, grant, world);
+                Ok(due)
+            }
+        }
+    };
+    let (mut known, due) = call.change_once(known.clone(), once, true, start).await?;
+    let batch = TickName { schedule, due }.batch();
+    if known.schedule.run(due).is_some_and(|run| run.stage == Stage::Planning)
+        && let Claim::Taken(reason) = call.claim_batch(&batch).await?
+    {
+        let refuse = |schedule: &mut Schedule| {
+            schedule.refuse(due, &reason);
+            Ok(())
+        };
+        known = call.change_schedule(known, false, refuse).await?.0;
+    }
+    match known.schedule.run(due).filter(|run| run.stage == Stage::Refused) {
+        Some(Run { error, .. }) => {
+            let message = format!("the tick has failed: {}", error.as_deref().unwrap_or_default());
+            let remedy = "make the tick for another time".to_owned();
+            Err(Problem { remedy, ..Problem::new(Code::Conflict, message) }.into())
+        }
+        None => Ok(json(&BatchName { name: call.own_name(&batch) })),
+    }
+}
+
+fn unknown(name: &str) -> Problem {
+    Problem::new(Code::NoSuchSchedule, format!("there is no schedule `{name}`"))
+}
+
+impl Call {
+    /// Whether the cluster's format has schedules, even if this node has yet to hear of that.
+    async fn finds_schedules(&self) -> Result<bool, Problem> {
+        Ok(self.has_schedules() || self.current_directory().await.map(|_| self.has_schedules())?)
+    }
+
+    async fn read_named(&self, name: &str) -> Result<Known, Problem> {
+        let name: Name = self.batch_name(name)?;
+        if self.finds_schedules().await? { self.read_schedule(&name).await } else { Ok(Known::unset(&name)) }
+    }
+
+    async fn find_schedule(&self, name: &str) -> Result<Known, Problem> {
+        Some(self.read_named(name).await?).filter(|it| it.schedule.settings().is_some()).ok_or_else(|| unknown(name))
+    }
+
+    async fn change_existing(
+        &self,
+        name: &str,
+        once: Option<u64>,
+        change: impl Fn(&mut Schedule, &World<'_>) -> Result<i64, Problem>,
+    ) -> Result<(), Problem> {
+        let change = |schedule: &mut Schedule, world: &World<'_>| match schedule.settings() {
+            Some(_) => change(schedule, world),
+            None => Err(unknown(name)),
+        };
+        self.change_once(self.read_named(name).await?, once, false, change).await.map(drop)
+    }
+
+    /// Carries out a client's request, unless that has been done. `change` gives the time that the request means.
+    async fn change_once(
+        &self,
+        known: Known,
+        once: Option<u64>,
+        needs_room: bool,
+        change: impl Fn(&mut Schedule, &World<'_>) -> Result<i64, Problem>,
+    ) -> Result<(Known, i64), Problem> {
+        let name = known.stored.name.clone();
+        let change = |schedule: &mut Schedule| {
+            if let Some(time) = once.and_then(|once| schedule.recall(once)) {
+                return Ok(time);
+            }
+            self.check_not_paused()?;
+            let time = self.in_world_of(&name, |world| change(schedule, world))?;
+            once.inspect(|once| schedule.remember(*once, time));
+            Ok(time)
+        };
+        let (known, time) = self.change_schedule(known, needs_room, change).await?;
+        self.spread_schedule(&known.stored).await;
+        Ok((known, time))
+    }
+}
