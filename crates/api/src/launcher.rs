@@ -182,8 +182,12 @@ impl Launchers {
         let mut plans = self.unfinished.iter().filter(|it| it.id == PLAN_LAUNCHER);
         if let Some(error) = plans.find_map(|it| it.name.as_ref()) {
             let message = format!("the plan of `{batch}` has failed with {error}");
-            let remedy = "launch the rest into the batch yourself, and accept it with `waypoint close`";
-            return Err(Problem { remedy: remedy.into(), ..Problem::new(Code::LeaseExpired, message) });
+            let remedy =
+                "launch the rest into the batch yourself, and accept it with `waypoint close`";
+            return Err(Problem {
+                remedy: remedy.into(),
+                ..Problem::new(Code::LeaseExpired, message)
+            });
         }
         let all = Vec::from_iter(self.unfinished.iter().map(UnfinishedLauncher::describe));
         let message = format!(

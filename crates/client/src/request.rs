@@ -58,7 +58,8 @@ impl Request {
     pub fn with_parameter(mut self, name: &str, value: Option<impl ToString>) -> Request {
         if let Some(value) = value.map(|value| value.to_string()) {
             let joint = if self.path.contains('?') { '&' } else { '?' };
-            self.path += &format!("{joint}{name}={}", utf8_percent_encode(&value, NON_ALPHANUMERIC));
+            self.path +=
+                &format!("{joint}{name}={}", utf8_percent_encode(&value, NON_ALPHANUMERIC));
         }
         self
     }

@@ -24,7 +24,10 @@ impl Client {
     }
 
     /// Gives each node the program before it is sent the request that names it.
-    pub(crate) async fn call_with_program<T, F: Future<Output = std::result::Result<T, RetryReason>>>(
+    pub(crate) async fn call_with_program<
+        T,
+        F: Future<Output = std::result::Result<T, RetryReason>>,
+    >(
         &self,
         request: &Request,
         code: Option<&Program>,

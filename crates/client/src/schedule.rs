@@ -9,7 +9,12 @@ use crate::{Client, Program, Result};
 
 impl Client {
     /// Stores the program in the cluster. `settings.program` is not read.
-    pub async fn set_schedule(&self, name: &str, program: &Program, settings: SetSchedule) -> Result<()> {
+    pub async fn set_schedule(
+        &self,
+        name: &str,
+        program: &Program,
+        settings: SetSchedule,
+    ) -> Result<()> {
         let settings = SetSchedule { program: program.hash().to_owned(), ..settings };
         let request = change(Method::PUT, name, &[])?.with(&settings);
         let read = Response::whole::<serde::de::IgnoredAny>;
@@ -31,7 +36,12 @@ impl Client {
     }
 
     /// Its `next` has `count` times after `from`, which is in RFC 3339.
-    pub async fn schedule(&self, name: &str, from: Option<&str>, count: Option<usize>) -> Result<Schedule> {
+    pub async fn schedule(
+        &self,
+        name: &str,
+        from: Option<&str>,
+        count: Option<usize>,
+    ) -> Result<Schedule> {
         let request = about(Method::GET, name, &[])?.with_parameter("from", from);
         self.call_unless_down(Route::anywhere(), &request.with_parameter("count", count)).await
     }

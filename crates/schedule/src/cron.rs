@@ -84,7 +84,8 @@ impl Cron {
 
     fn first_time_from(&self, from: DateTime) -> Option<(i8, i8, i8)> {
         let (hour, minute) = (from.hour(), from.minute());
-        let (first_minute, first_second) = (self.minutes.first_from(0)?, self.seconds.first_from(0)?);
+        let (first_minute, first_second) =
+            (self.minutes.first_from(0)?, self.seconds.first_from(0)?);
         if self.hours.has(hour) {
             if let Some(second) = self.seconds.first_from(from.second())
                 && self.minutes.has(minute)

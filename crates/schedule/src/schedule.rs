@@ -106,7 +106,8 @@ impl Schedule {
     pub fn set(&mut self, settings: Settings, now: i64) -> Result<(), Problem> {
         self.begin_period(settings, self.is_paused(), now);
         if self.periods.len() > PERIODS_MAX {
-            let message = format!("ticks of {PERIODS_MAX} earlier settings of the schedule still wait");
+            let message =
+                format!("ticks of {PERIODS_MAX} earlier settings of the schedule still wait");
             let remedy = "let them run, or skip them with `waypoint schedule pause`".to_owned();
             return Err(Problem { remedy, ..Problem::new(Code::Invalid, message) });
         }
@@ -155,7 +156,8 @@ impl Schedule {
 impl Period {
     /// Those that have not been dealt with, up to this time.
     pub fn ticks(&self, time: i64) -> impl Iterator<Item = i64> + use<> {
-        let (timetable, end) = (self.settings.timetable(), self.until.map_or(time, |it| it.min(time)));
+        let (timetable, end) =
+            (self.settings.timetable(), self.until.map_or(time, |it| it.min(time)));
         let next = move |after: &i64| timetable.as_ref()?.next_after(*after);
         std::iter::successors(next(&self.after), next).take_while(move |due| *due <= end)
     }

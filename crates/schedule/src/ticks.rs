@@ -34,7 +34,8 @@ pub struct Grant {
 impl Schedule {
     /// Deals with the ticks that are due, in order, up to the first that must wait. Returns whether more are ready.
     pub fn advance(&mut self, world: &World<'_>) -> bool {
-        let count = |stages: &[Stage]| self.runs.iter().filter(|it| stages.contains(&it.stage)).count();
+        let count =
+            |stages: &[Stage]| self.runs.iter().filter(|it| stages.contains(&it.stage)).count();
         let mut plans = count(&[Stage::Planning, Stage::Planned]);
         let mut is_running = plans + count(&[Stage::Running]) > 0;
         let mut budget = TICKS_AT_ONCE_MAX;
@@ -131,7 +132,8 @@ impl Schedule {
         if self.run(due).is_some() {
             return;
         }
-        let (given, ceilings, default) = (settings.limits, grant.ceilings, waypoint_place::Limits::default());
+        let (given, ceilings, default) =
+            (settings.limits, grant.ceilings, waypoint_place::Limits::default());
         let within = |given: Option<u64>, default, ceiling: Option<u64>| {
             Some(given.unwrap_or(default).min(ceiling.unwrap_or(u64::MAX)))
         };
@@ -141,7 +143,11 @@ impl Schedule {
             has_plan: settings.has_plan,
             limits: Limits {
                 fuel: within(given.fuel, default.fuel, ceilings.fuel),
-                memory_bytes: within(given.memory_bytes, default.memory_bytes, ceilings.memory_bytes),
+                memory_bytes: within(
+                    given.memory_bytes,
+                    default.memory_bytes,
+                    ceilings.memory_bytes,
+                ),
                 children: within(given.children, default.children, ceilings.children),
                 mailbox: within(given.mailbox, default.mailbox, ceilings.mailbox),
             },
@@ -149,7 +155,14 @@ impl Schedule {
             on_failure: settings.on_failure,
         };
         let (late_after, keep, order) = (settings.late_after, settings.keep, Some(order));
-        self.runs.push(Run { due, stage: Stage::Planning, order, late_after, keep, ..Run::default() });
+        self.runs.push(Run {
+            due,
+            stage: Stage::Planning,
+            order,
+            late_after,
+            keep,
+            ..Run::default()
+        });
     }
 
     fn skip(&mut self, due: i64) {

@@ -19,8 +19,9 @@ impl Timetable {
         let invalid = |message| Problem::new(Code::Invalid, message);
         let known = TimeZone::get(zone).ok().filter(|zone| !zone.is_unknown());
         Ok(Timetable {
-            cron: Cron::parse(cron)
-                .map_err(|fault| invalid(format!("the cron expression `{cron:.80}` is wrong: {fault}")))?,
+            cron: Cron::parse(cron).map_err(|fault| {
+                invalid(format!("the cron expression `{cron:.80}` is wrong: {fault}"))
+            })?,
             zone: known.ok_or_else(|| {
                 invalid(format!("there is no time zone `{zone:.80}`, as there is `Europe/London`"))
             })?,
@@ -138,11 +139,13 @@ mod tests {
             ("America/Santiago", "2027-09-04"),
             ("Pacific/Apia", "2011-12-29"),
         ] {
-            for cron in ["*/20 * * * *", "45 1,2 * * *", "0 0 * * *", "15 */2 * * *", "0 12 30 * *"] {
+            for cron in ["*/20 * * * *", "45 1,2 * * *", "0 0 * * *", "15 */2 * * *", "0 12 30 * *"]
+            {
                 let timetable = Timetable::new(cron, zone).unwrap();
                 let Timetable { cron: matcher, zone } = &timetable;
                 let start = parse_time(&format!("{day}T00:00:00Z")).unwrap();
-                let first = TimeZone::UTC.to_datetime(Timestamp::from_second(start - 86_400).unwrap());
+                let first =
+                    TimeZone::UTC.to_datetime(Timestamp::from_second(start - 86_400).unwrap());
                 let minutes = first.series(jiff::Span::new().minutes(1)).take(7 * 1440);
                 let mut expected = std::collections::BTreeSet::new();
                 for local in minutes.filter(|it| matcher.first_from(*it) == Some(*it)) {

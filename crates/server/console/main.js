@@ -9,6 +9,7 @@ import { Feed } from "./feed.js";
 import { address, amend, here } from "./links.js";
 import { learnNodes, showNotices } from "./notices.js";
 import { batchPage, foreignPage, overviewPage } from "./pages.js";
+import { schedulesPage } from "./schedules.js";
 import { searchPage } from "./search.js";
 import {
   describe,
@@ -43,6 +44,7 @@ function showPage(complaint) {
   showNotices(feeds);
   if (pass) return signInWith(pass);
   search.hidden = who.hidden = signOut.hidden = !session();
+  document.querySelector("#schedules").hidden = !session();
   who.textContent = session() && `Signed in as ${describe(session().identity)}`;
   const fields = here();
   const subject = fields.find ?? fields.id ?? fields.batch;
@@ -69,7 +71,8 @@ async function start() {
   showPage();
 }
 
-function choosePage({ find, batch, id, isForeign }) {
+function choosePage({ find, batch, id, isForeign, page }) {
+  if (page === "schedules") return schedulesPage;
   if (isForeign) return foreignPage;
   if (find) return searchPage;
   if (batch) return id ? agentPage : batchPage;

@@ -26,6 +26,7 @@ from .errors import (
     NoSuchBatch,
     NoSuchLaunch,
     NoSuchPlace,
+    NoSuchSchedule,
     NoSuchTable,
     NotHeld,
     PlaceLost,
@@ -49,7 +50,7 @@ from .tables import Operation, Row, Table
 
 __all__ = [
     "Client", "Conflict", "LaunchEnded", "ResourceUnusable",
-    "NotHeld", "Retried", "RetryRefused",
+    "NoSuchSchedule", "NotHeld", "Retried", "RetryRefused",
     "Error", "Failure", "Forbidden", "Forgotten", "Incomplete", "Internal", "Invalid",
     "Launch", "LaunchFailed", "LeaseExpired", "Limits", "NoCluster", "NoSuchBatch", "NoSuchLaunch",
     "NoSuchPlace", "NoSuchTable", "Operation", "Outcome", "PlaceLost", "PlaceRetired", "Problem",

@@ -6,7 +6,7 @@ from dataclasses import asdict
 from typing import Any, Self, get_args
 from urllib.parse import urlencode
 
-from . import bulk, retries, status
+from . import bulk, retries, schedules, status
 from .directory import Directory
 from .errors import Invalid, Problem, Unavailable
 from .launches import Launcher, LaunchLike, Limits, OnFailure, first_id
@@ -17,6 +17,7 @@ from .program import ProgramLike, Upload, as_program
 from .results import Reader
 from .retries import Retried, RetryRefused
 from .route import Route, check_place, deadline_after, refresh_map
+from .schedules import Duration, Overlap, Time, rfc_3339, seconds
 from .senders import Senders
 from .tables import Row, Sessions, Table
 from .values import batch_path, check_name, dump, launch_path, path
@@ -216,6 +217,57 @@ class Client:
         If a try went unanswered, and may yet take effect, it raises `Unavailable` instead.
         """
         Route(self._nodes).change(Request("DELETE", batch_path(batch)))
+
+    # Schedules
+
+    def set_schedule(
+        self,
+        name: str,
+        program: ProgramLike,
+        *,
+        cron: str,
+        zone: str = "UTC",
+        place: str | None = None,
+        overlap: Overlap = "wait",
+        catch_up: Duration | None = None,
+        late_after: Duration | None = None,
+        keep: Duration | None = None,
+        limits: Limits = Limits(),
+        on_failure: OnFailure = "fail",
+    ) -> None:
+        """Stores a program, which the cluster launches at each tick, as `waypoint schedule set` does."""
+        settings: dict[str, object] = {"cron": cron, "zone": zone, "place": place, "overlap": overlap}
+        settings |= {"limits": asdict(limits), "on_failure": on_failure}
+        for what, duration in {"catch_up": catch_up, "late_after": late_after, "keep": keep}.items():
+            settings[f"{what}_seconds"] = seconds(what, duration)
+        schedules.store(self._nodes, name, settings, Upload(self._nodes, as_program(program), asdict(limits)))
+
+    def schedules(self) -> list[dict[str, Any]]:
+        """What `waypoint schedule list --json` prints."""
+        pages = [self._call("GET", "/v1/schedules")]
+        while (after := pages[-1]["next"]) is not None:
+            pages.append(self._call("GET", f"/v1/schedules?{urlencode({'after': after})}"))
+        return [schedule for page in pages for schedule in page["schedules"]]
+
+    def schedule(self, name: str, *, after: Time | None = None, count: int = 5) -> dict[str, Any]:
+        """A schedule's last `runs`, and its `next` times, which are the first `count` after a time or after now."""
+        return dict(self._call("GET", schedules.target(name, count=count, **{"from": rfc_3339("after", after)})))
+
+    def pause_schedule(self, name: str) -> None:
+        """Skips the ticks that wait, and all others until `resume_schedule`."""
+        schedules.change(self._nodes, "POST", name, "pause")
+
+    def resume_schedule(self, name: str) -> None:
+        """Lets a paused schedule make its later ticks."""
+        schedules.change(self._nodes, "POST", name, "resume")
+
+    def delete_schedule(self, name: str) -> None:
+        """Its batches stay."""
+        schedules.change(self._nodes, "DELETE", name)
+
+    def run_schedule(self, name: str, *, at: Time | None = None) -> str:
+        """Makes a tick now, or for the time `at`, and returns the name of its batch once that exists."""
+        return str(schedules.change(self._nodes, "POST", name, "run", at=rfc_3339("at", at))["name"])
 
     # Tables
 

@@ -76,6 +76,12 @@ class NoSuchBatch(Problem):
     code = "no_such_batch"
 
 
+class NoSuchSchedule(Problem):
+    """The caller has no schedule of that name."""
+
+    code = "no_such_schedule"
+
+
 class NoSuchLaunch(Problem):
     """The batch has no launch with that id."""
 

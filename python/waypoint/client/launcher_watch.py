@@ -15,6 +15,8 @@ from .nodes import Nodes, Request
 from .route import Abandoned, Route
 from .values import batch_path, dump, name_some
 
+# The id of the launcher that stands for the plan of a schedule's tick.
+PLAN_LAUNCHER = "(schedule)"
 POLL_SECONDS = 0.1
 # A launcher that has died is waited for this long. The promise is 10 s.
 SILENCE_SECONDS_MAX = 8.0
@@ -93,6 +95,12 @@ class LauncherWatch:
         return self._has_any
 
     def check_all_finished(self) -> None:
+        for each in self._unfinished:
+            if each["id"] == PLAN_LAUNCHER and each["name"] is not None:
+                raise LeaseExpired(
+                    f"the plan of `{self._batch}` has failed with {each['name']}",
+                    "launch the rest into the batch yourself, and accept it with `close`",
+                )
         if self._unfinished:
             raise LeaseExpired(
                 f"outcomes may be missing, because not every launcher of `{self._batch}` has "

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from typing import Any
 
 from .errors import Error, Problem
 from .nodes import Nodes, Request
@@ -39,18 +40,22 @@ class RetryRefused(Error):
 
 def retry(nodes: Nodes, batch: str, fields: Mapping[str, object], code: Upload | None) -> Retried:
     # With this number, a repeat of the request retries no launch again.
-    route, once = Route(nodes, first=code.first_node if code else None), chance.getrandbits(53)
+    fields = {**fields, "once": chance.getrandbits(53)}
+    answer = send_with_code(nodes, "POST", batch_path(batch, "retry"), fields, code)
+    refusals = {each["id"]: each["reason"] for each in answer["refusals"]}
+    return Retried(answer["retried"], answer["refused"], refusals)
+
+
+def send_with_code(nodes: Nodes, method: str, target: str, fields: Mapping[str, object], code: Upload | None) -> Any:
+    """Gives each node the program before it is sent the request that names it."""
+    route = Route(nodes, first=code.first_node if code else None)
     while True:
         node = route.pick()
         try:
-            body = dump({**fields, "once": once, "program": code.name_at(node) if code else None})
-            request = Request("POST", batch_path(batch, "retry"), body)
+            request = Request(method, target, dump({**fields, "program": code.name_at(node) if code else None}))
             with nodes.send(node, request, route.timeout(request)) as response:
-                answer = response.last_word()
-            break
+                return response.last_word()
         except Problem as problem:
             if code and problem.code == "unknown_program":
                 code.note_unknown_at(node)
             route.suffer(problem)
-    refusals = {each["id"]: each["reason"] for each in answer["refusals"]}
-    return Retried(answer["retried"], answer["refused"], refusals)

@@ -59,8 +59,10 @@ pub struct Named {
 }
 
 #[derive(clap::Args)]
-#[command(after_help = "Each tick makes the batch NAME-YYYYMMDDTHHMMSSZ. If the program has `plan(due)`, each dict that it
-yields is a line of `waypoint launch`. If not, the batch has one launch, which calls `main(due)`.")]
+#[command(
+    after_help = "Each tick makes the batch NAME-YYYYMMDDTHHMMSSZ. If the program has `plan(due)`, each dict that it
+yields is a line of `waypoint launch`. If not, the batch has one launch, which calls `main(due)`."
+)]
 pub struct Set {
     /// The schedule's name, with which those of its batches begin
     name: String,
@@ -108,7 +110,8 @@ enum Overlap {
 
 /// Rounds up to whole seconds.
 fn seconds(text: &str) -> Result<u64, humantime::DurationError> {
-    humantime::parse_duration(text).map(|it| it.as_secs().saturating_add((it.subsec_nanos() > 0).into()))
+    humantime::parse_duration(text)
+        .map(|it| it.as_secs().saturating_add((it.subsec_nanos() > 0).into()))
 }
 
 impl Schedule {
@@ -118,20 +121,30 @@ impl Schedule {
             Schedule::List { json } => named.with_reading_client(async |client| {
                 let all = client.schedules().await?;
                 match json {
-                    true => output::write(&all.iter().map(output::json_line).collect::<Result<String, _>>()?),
+                    true => output::write(
+                        &all.iter().map(output::json_line).collect::<Result<String, _>>()?,
+                    ),
                     false => output::write_defused(&describe_all(&all)),
                 }
             }),
-            Schedule::Show { name, json, from, count } => named.with_reading_client(async |client| {
-                let schedule = client.schedule(&name, from.as_deref(), count).await?;
-                match json {
-                    true => output::write(&output::json_line(&schedule)?),
-                    false => output::write_defused(&describe(&schedule)),
-                }
-            }),
-            Schedule::Pause(it) => named.with_client(async |client| Ok(client.pause_schedule(&it.name).await?)),
-            Schedule::Resume(it) => named.with_client(async |client| Ok(client.resume_schedule(&it.name).await?)),
-            Schedule::Delete(it) => named.with_client(async |client| Ok(client.delete_schedule(&it.name).await?)),
+            Schedule::Show { name, json, from, count } => {
+                named.with_reading_client(async |client| {
+                    let schedule = client.schedule(&name, from.as_deref(), count).await?;
+                    match json {
+                        true => output::write(&output::json_line(&schedule)?),
+                        false => output::write_defused(&describe(&schedule)),
+                    }
+                })
+            }
+            Schedule::Pause(it) => {
+                named.with_client(async |client| Ok(client.pause_schedule(&it.name).await?))
+            }
+            Schedule::Resume(it) => {
+                named.with_client(async |client| Ok(client.resume_schedule(&it.name).await?))
+            }
+            Schedule::Delete(it) => {
+                named.with_client(async |client| Ok(client.delete_schedule(&it.name).await?))
+            }
             Schedule::Run { name, at } => named.with_client(async |client| {
                 output::write_defused(&(client.run_schedule(&name, at.as_deref()).await? + "\n"))
             }),
@@ -169,17 +182,27 @@ fn describe_all(all: &[api::Schedule]) -> String {
         return "No schedules found.\n".to_owned();
     }
     let row = |it: &api::Schedule| {
-        let last = it.runs.iter().rfind(|run| !matches!(run.status, RunStatus::Waiting | RunStatus::Skipped));
+        let last = it
+            .runs
+            .iter()
+            .rfind(|run| !matches!(run.status, RunStatus::Waiting | RunStatus::Skipped));
         let [last, status] = last.map(|run| [time_of(run), word(run.status)]).unwrap_or_default();
         let next = it.next.first().cloned().unwrap_or_default();
         [it.name.clone(), state(it), it.cron.clone(), it.zone.clone(), next, last, status]
     };
-    table(["SCHEDULE", "STATE", "CRON", "ZONE", "NEXT", "LAST RUN", "STATUS"], 7, all.iter().map(row), usize::MAX)
+    table(
+        ["SCHEDULE", "STATE", "CRON", "ZONE", "NEXT", "LAST RUN", "STATUS"],
+        7,
+        all.iter().map(row),
+        usize::MAX,
+    )
 }
 
 fn describe(it: &api::Schedule) -> String {
     let duration = |seconds: Option<u64>| {
-        seconds.map_or("never".to_owned(), |it| humantime::format_duration(Duration::from_secs(it)).to_string())
+        seconds.map_or("never".to_owned(), |it| {
+            humantime::format_duration(Duration::from_secs(it)).to_string()
+        })
     };
     let mut text = format!(
         "{} is {}. It ticks at `{}` in {}, and begins at {}.\n\
@@ -209,13 +232,20 @@ fn describe(it: &api::Schedule) -> String {
 }
 
 fn state(schedule: &api::Schedule) -> String {
-    let late = (schedule.late_seconds > 0.0).then(|| format!("late by {}", describe_seconds(schedule.late_seconds)));
-    let states = [schedule.paused.then(|| "paused".into()), schedule.failed.then(|| "failing".into()), late];
-    states.into_iter().flatten().reduce(|all, next| format!("{all}, {next}")).unwrap_or("on".to_owned())
+    let late = (schedule.late_seconds > 0.0)
+        .then(|| format!("late by {}", describe_seconds(schedule.late_seconds)));
+    let states =
+        [schedule.paused.then(|| "paused".into()), schedule.failed.then(|| "failing".into()), late];
+    states
+        .into_iter()
+        .flatten()
+        .reduce(|all, next| format!("{all}, {next}"))
+        .unwrap_or("on".to_owned())
 }
 
 fn time_of(run: &ScheduleRun) -> String {
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(run.due.unsigned_abs())).to_string()
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(run.due.unsigned_abs()))
+        .to_string()
 }
 
 fn word(value: impl std::fmt::Debug) -> String {

@@ -17,13 +17,15 @@ const ROLES: [(&[Role], &str); 5] = [
     (
         &[Role::Owner, Role::Reader],
         "await_ready dump_table follow_launch get_condition get_identity get_map get_openapi get_row \
+         get_schedule list_schedules \
          end_session inspect_launch issue_onward_passes issue_pass list_batches list_failures list_launchers list_resources list_stuck \
          list_tables redeem_pass scan_table settle_launchers stream_pages stream_results transact",
     ),
     (
         &[Role::Owner],
         "cancel_batch cancel_launch close_launchers compile_source compile_sources delete_row forget_batch \
-         launch name_batch open_session put_row report_launcher retry_batch send upload_program",
+         launch name_batch open_session put_row report_launcher retry_batch send upload_program \
+         delete_schedule pause_schedule resume_schedule run_schedule set_schedule",
     ),
     (
         &[],
@@ -117,12 +119,13 @@ fn give_work(owner: &Caller) {
         let request = json!({"program": program, "launches": [launch]});
         owner.ok("POST", "batches/b/launches", &request.to_string());
     }
+    owner.ok("PUT", "schedules/x", &json!({"program": program, "cron": "0 0 29 2 *"}).to_string());
     owner.ok("PUT", &format!("{TABLE}/k"), "1");
     owner.ok("GET", "batches/b/launches/done", "");
 }
 
 fn look_at_everything(operator: &Caller) -> Vec<String> {
-    let views = ["map?current=true", "tokens", "resources", TABLE];
+    let views = ["map?current=true", "tokens", "resources", "schedules", TABLE];
     let of_batch = ["results", "launchers", "failures"].map(|it| format!("batches/@ann%2Fb/{it}"));
     let paths = views.into_iter().chain(of_batch.iter().map(String::as_str));
     paths.map(|path| operator.ok("GET", path, "")).collect()
@@ -211,7 +214,7 @@ async fn a_link_s_pass_gives_a_session_once_and_all_end_with_their_token() {
 #[tokio::test]
 async fn even_the_operator_s_pass_opens_only_the_console_s_routes() {
     const CONSOLE: &str = "cancel_batch cancel_launch end_session get_identity get_map get_overview inspect_launch \
-        issue_onward_passes list_batches list_failures list_stuck redeem_pass retry_batch stream_results";
+        issue_onward_passes list_batches list_failures list_schedules list_stuck redeem_pass retry_batch stream_results";
     let (cluster, _client) = start(1, 1).await;
     let operator = Caller::new(cluster.directory());
     let hash = waypoint_config::Token::parse(&operator.token).unwrap().hash_text();

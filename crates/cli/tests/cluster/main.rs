@@ -50,6 +50,7 @@ mod restarts;
 mod retire;
 mod rolling;
 mod saved_tables;
+mod schedules;
 mod scripts;
 mod sends;
 mod services;

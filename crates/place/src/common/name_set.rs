@@ -31,8 +31,9 @@ impl NameSet {
     pub fn contains(&self, name: &str) -> bool {
         match split(name) {
             None => {
- self.unnumbered.contains(name) || TickName::parse(name).is_some_and(|it| tick_runs::contains(&self.ranges, it))
-}
+                self.unnumbered.contains(name)
+                    || TickName::parse(name).is_some_and(|it| tick_runs::contains(&self.ranges, it))
+            }
             Some((stem, number)) => self.start_of_range(&stem, number).is_some(),
         }
     }

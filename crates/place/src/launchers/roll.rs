@@ -46,7 +46,8 @@ impl Sighting {
     }
 
     pub fn may_send(&self) -> bool {
-        self.launcher.is_running_plan() || self.launcher.state == LauncherState::Sending && !self.pulse.is_given_up
+        self.launcher.is_running_plan()
+            || self.launcher.state == LauncherState::Sending && !self.pulse.is_given_up
     }
 }
 

@@ -19,7 +19,8 @@ impl Leader {
         // A successor answers for a place only once it has taken over.
         let home = state.homes.get(&at).filter(|_| state.version >= VERSION_15);
         let (home, schedules) = (home.ok_or(Rejection::Busy)?, state.schedules());
-        let revision_of = |new: &StoredSchedule| schedules.get(&new.name).map_or(0, |it| it.revision);
+        let revision_of =
+            |new: &StoredSchedule| schedules.get(&new.name).map_or(0, |it| it.revision);
         let change = match command {
             ScheduleCommand::ListCopies { after } => {
                 return Ok(ScheduleReply::Page(schedules.page(&Name::default(), &after)));

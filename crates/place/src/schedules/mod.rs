@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
 pub use self::names::{TickName, is_plan, plan_batch};
-pub use self::plan::{PLAN_ID, PLAN_LAUNCHER, PLAN_MARK, PLAN_READER};
 pub(crate) use self::plan::pause_line;
+pub use self::plan::{PLAN_ID, PLAN_LAUNCHER, PLAN_MARK, PLAN_READER};
 pub(crate) use self::store::Schedules;
 use crate::common::ledger::name_bytes;
 use crate::ids::{Era, LaunchKey, Name};

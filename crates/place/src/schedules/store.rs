@@ -53,11 +53,14 @@ impl Schedules {
 
     pub fn page(&self, prefix: &Name, after: &Name) -> Vec<StoredSchedule> {
         let from = self.all.range(prefix.max(after).clone()..).map(|(_, (_, stored))| stored);
-        page(from.skip_while(|it| it.name == *after).take_while(|it| it.name.starts_with(&**prefix)))
+        page(
+            from.skip_while(|it| it.name == *after).take_while(|it| it.name.starts_with(&**prefix)),
+        )
     }
 
     pub fn pages(&self) -> impl Iterator<Item = Vec<StoredSchedule>> {
-        let after = |name: &Name| Some(self.page(&Name::default(), name)).filter(|it| !it.is_empty());
+        let after =
+            |name: &Name| Some(self.page(&Name::default(), name)).filter(|it| !it.is_empty());
         std::iter::successors(after(&Name::default()), move |page| after(&page.last()?.name))
     }
 

@@ -259,7 +259,8 @@ impl State {
         let of_residents = of_residents.chain(self.residents.parked.programs());
         let of_homes = self.stored_homes().flat_map(Home::programs);
         let on_their_way = self.queue.programs().chain(self.outbox.programs());
-        let on_their_way = on_their_way.chain(self.witness.programs()).chain(self.schedules().programs());
+        let on_their_way =
+            on_their_way.chain(self.witness.programs()).chain(self.schedules().programs());
         of_residents.chain(of_homes).chain(on_their_way).chain(self.backup.programs()).collect()
     }
 

@@ -24,7 +24,11 @@ impl State {
         self.options.push(StateOption::Schedules(Arc::new(all)));
     }
 
-    pub(super) fn apply_schedule_change(&mut self, change: ScheduleChange, events: &mut Vec<Event>) {
+    pub(super) fn apply_schedule_change(
+        &mut self,
+        change: ScheduleChange,
+        events: &mut Vec<Event>,
+    ) {
         match change {
             ScheduleChange::Keep(stored) => self.keep_schedules(vec![stored], events),
             ScheduleChange::Gathered(era) => {

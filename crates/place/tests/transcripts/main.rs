@@ -51,6 +51,7 @@ mod retirement;
 mod room;
 mod salvage_rounds;
 mod scans;
+mod schedules;
 mod sends;
 mod services;
 mod sharing;

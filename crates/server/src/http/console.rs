@@ -50,6 +50,7 @@ const FILES: &[(&str, &str)] = files![
     "places.js",
     "plot.js",
     "progress.js",
+    "schedules.js",
     "search.js",
     "session.js",
     "source.js",

@@ -320,7 +320,11 @@ fn publish(roll: &Roll) -> Launchers {
         fingerprint: launcher.tag.fingerprint().map(str::to_owned),
         attempt: launcher.tag.attempt,
         // A plan needs no reports to show that it lives, because no fault ends it.
-        beat: if launcher.is_running_plan() { crate::clock::wall_clock().0 / 1000 } else { pulse.beat },
+        beat: if launcher.is_running_plan() {
+            crate::clock::wall_clock().0 / 1000
+        } else {
+            pulse.beat
+        },
         state: match (launcher.state, pulse) {
             _ if launcher.is_running_plan() => UnfinishedState::Sending,
             (LauncherState::Sending, Pulse { is_given_up: false, .. }) => UnfinishedState::Sending,

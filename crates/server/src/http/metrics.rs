@@ -113,9 +113,16 @@ impl Page {
             let owner = waypoint_api::owner_of_batch(&it.name);
             let schedule = owner.map_or(&*it.name, |owner| &it.name["@/".len() + owner.len()..]);
             let labels = [("owner", owner.unwrap_or_default()), ("schedule", schedule)];
-            let of = |value| labels.iter().fold(gauge(value), |it, (name, text)| labelled(it, name, text));
+            let of = |value| {
+                labels.iter().fold(gauge(value), |it, (name, text)| labelled(it, name, text))
+            };
             let help = "By how much its oldest waiting or running tick is late, or 0.";
-            self.add("waypoint_schedule_late_seconds", help, MetricType::GAUGE, of(it.late_seconds));
+            self.add(
+                "waypoint_schedule_late_seconds",
+                help,
+                MetricType::GAUGE,
+                of(it.late_seconds),
+            );
             let help = "1 if its last finished tick failed, or a later one was missed.";
             self.add("waypoint_schedule_failed", help, MetricType::GAUGE, of(it.has_failed.into()));
         }

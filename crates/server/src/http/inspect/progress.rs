@@ -81,7 +81,8 @@ fn add(sum: &mut Tally, tally: Tally) {
 
 fn publish(name: String, sum: &Tally, roll: &Roll) -> BatchProgress {
     let awaited = roll.unfinished().filter(|it| !roll.is_cancelled && !it.launcher.is_replaced());
-    let is_sending = |it: &&Sighting| it.launcher.is_running_plan() || it.may_send() && it.silence < SILENCE_MAX;
+    let is_sending =
+        |it: &&Sighting| it.launcher.is_running_plan() || it.may_send() && it.silence < SILENCE_MAX;
     let now = wall_clock();
     let or_now = |time: Option<Timestamp>| time.unwrap_or(now).seconds_since_1970();
     let (began, end) = (or_now(sum.began), or_now(sum.last_ended.filter(|_| sum.running == 0)));

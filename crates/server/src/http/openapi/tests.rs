@@ -56,7 +56,7 @@ fn codes_keep_their_names_and_statuses() {
         superseded=409 would_reopen=409 still_serving=409 holds_rows=409 holds_results=409 forgotten=410 session_expired=410 \
         place_lost=410 place_retired=410 too_large=413 wrong_cluster=421 busy=429 internal=500 \
         launch_ended=409 nodes_behind=409 resource_unusable=409 outcome_unknown=409 answers_gone=410 not_held=409 condition_failed=412 \
-        unavailable=503 no_such_batch=404 conflict=409 lease_expired=409 unexpected_count=409 stale_cursor=409 backup_gone=410";
+        unavailable=503 no_such_batch=404 no_such_schedule=404 conflict=409 lease_expired=409 unexpected_count=409 stale_cursor=409 backup_gone=410";
     let pin = |code: &Code| format!("{}={}", errors::name(*code), code.http_status());
     let pinned: BTreeSet<_> = pinned.split(' ').map(str::to_owned).collect();
     assert_eq!(Code::ALL.iter().map(pin).collect::<BTreeSet<_>>(), pinned);

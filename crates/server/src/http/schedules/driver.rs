@@ -75,7 +75,8 @@ impl Default for Driven {
 }
 
 pub async fn drive(gateway: Arc<Gateway>) {
-    let call = Call { gateway, caller: Caller::of_schedule(None), timeout: TIMEOUT, read_at: uptime() };
+    let call =
+        Call { gateway, caller: Caller::of_schedule(None), timeout: TIMEOUT, read_at: uptime() };
     loop {
         if let Some(lead) = call.current_lead().await {
             let deposed = async {
@@ -97,7 +98,8 @@ pub async fn drive(gateway: Arc<Gateway>) {
 impl Call {
     /// The place that has the schedules, and the term, if this node leads it.
     async fn current_lead(&self) -> Option<(PlaceId, u64)> {
-        let (map, keeper) = (self.gateway.node.map(), self.directory().resolve(self.first_keeper()));
+        let (map, keeper) =
+            (self.gateway.node.map(), self.directory().resolve(self.first_keeper()));
         let is_loaded = self.has_schedules() && !map.is_placeholder() && !map.is_loading();
         if !is_loaded || !map.members(keeper).any(|node| node == self.gateway.me) {
             return None;
@@ -117,7 +119,11 @@ impl Call {
         let gauges = |tended: Arc<Tended>| {
             let schedule = tended.schedule();
             let (name, late_seconds) = (tended.name.clone(), super::view::late_seconds(&schedule));
-            schedule.settings().map(|_| Gauges { name, late_seconds, has_failed: schedule.has_failed })
+            schedule.settings().map(|_| Gauges {
+                name,
+                late_seconds,
+                has_failed: schedule.has_failed,
+            })
         };
         all.into_iter().filter_map(gauges).collect()
     }
@@ -130,7 +136,8 @@ async fn lead_schedules(call: &Call) -> Result<(), Problem> {
     persist(|| call.read_schedule(&none)).await?;
     let (mut tasks, mut after) = (JoinSet::new(), 0);
     loop {
-        let watch = || call.ask_about_schedules(call.first_keeper(), ScheduleCommand::Watch { after });
+        let watch =
+            || call.ask_about_schedules(call.first_keeper(), ScheduleCommand::Watch { after });
         let ScheduleReply::Changes(changed, last) = persist(watch).await? else {
             return Err(unexpected());
         };
@@ -165,10 +172,11 @@ async fn keep_copies(call: &Call) {
                 continue;
             }
             let revisions = copied.entry(keeper).or_default();
-            let outdated = Vec::from_iter(call.gateway.schedules.all.lock().values().filter_map(|it| {
-                let stored = &it.known.borrow().stored;
-                (revisions.get(&stored.name) != Some(&stored.revision)).then(|| stored.clone())
-            }));
+            let outdated =
+                Vec::from_iter(call.gateway.schedules.all.lock().values().filter_map(|it| {
+                    let stored = &it.known.borrow().stored;
+                    (revisions.get(&stored.name) != Some(&stored.revision)).then(|| stored.clone())
+                }));
             let copy = |stored| async move {
                 call.copy_schedule(&stored, call.first_keeper(), keeper).await.map(|()| stored)
             };
@@ -212,10 +220,13 @@ async fn tend(tended: Arc<Tended>) {
 fn pause_after(schedule: &Schedule, unchanged_for: Duration) -> Duration {
     let (time, now) = (wall_clock().seconds_since_1970(), now());
     let expiry = schedule.expiries.iter().map(|it| it.at).find(|at| *at > now);
-    let until = |at: i64| Duration::from_secs_f64((at as f64 - time).clamp(0.0, SLEEP_MAX.as_secs_f64()));
+    let until =
+        |at: i64| Duration::from_secs_f64((at as f64 - time).clamp(0.0, SLEEP_MAX.as_secs_f64()));
     let count = |stage| schedule.runs.iter().filter(|run| run.stage == stage).count() as u32;
-    let running = (count(Stage::Running) > 0).then(|| (unchanged_for / 4).clamp(PAUSE_MIN, PAUSE_MAX));
-    let held = Some(count(Stage::Held)).filter(|it| *it > 0).map(|it| HELD_INTERVAL + PAUSE_MIN * it);
+    let running =
+        (count(Stage::Running) > 0).then(|| (unchanged_for / 4).clamp(PAUSE_MIN, PAUSE_MAX));
+    let held =
+        Some(count(Stage::Held)).filter(|it| *it > 0).map(|it| HELD_INTERVAL + PAUSE_MIN * it);
     // It may have come due since the last step, or wait for the cluster to be resumed.
     let waiting = schedule.has_ticks_due(now).then(|| unchanged_for.clamp(PAUSE_MIN, PAUSE_MAX));
     let times = schedule.next_due(now).into_iter().chain(expiry).map(until);
@@ -279,8 +290,11 @@ impl Tended {
             // It still runs if it has yielded a bad line. What keeps this from working keeps the next step from it too.
             let _ = timeout(TIMEOUT, call.stop_plan(&batch)).await;
         }
-        let forgotten = crate::http::batches::forget(call, axum::extract::Path(batch.to_string())).await;
-        let is_gone = forgotten.err().is_none_or(|it| matches!(it.code(), Code::NoSuchBatch | Code::Forgotten));
+        let forgotten =
+            crate::http::batches::forget(call, axum::extract::Path(batch.to_string())).await;
+        let is_gone = forgotten
+            .err()
+            .is_none_or(|it| matches!(it.code(), Code::NoSuchBatch | Code::Forgotten));
         let again = (!is_gone).then_some(Expiry { at: now() + EXPIRY_PAUSE, ..expiry });
         self.change(|schedule| {
             if schedule.expiries.remove(&expiry) {

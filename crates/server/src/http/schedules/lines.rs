@@ -40,7 +40,8 @@ pub struct Lines {
 
 impl Lines {
     pub fn new(call: &Call, batch: Name, order: &Order) -> Lines {
-        let (call, order, (seen, hasher)) = (call.clone(), Arc::new(order.clone()), Default::default());
+        let (call, order, (seen, hasher)) =
+            (call.clone(), Arc::new(order.clone()), Default::default());
         Lines { call, batch, order, count: 0, homes: Some(BTreeSet::new()), seen, hasher }
     }
 
@@ -107,8 +108,10 @@ impl Lines {
     async fn send(&mut self, group: Vec<Launch>) -> Result<(), String> {
         let (call, batch, order) = (self.call.clone(), self.batch.clone(), self.order.clone());
         let bytes = group.iter().map(|it| size_of::<NewLaunch>() + it.args.text().len()).sum();
-        let tag = LauncherTag { id: PLAN_LAUNCHER.to_owned(), name: None, attempt: 0, fingerprint: None };
-        let prepared = in_proportion(bytes, move || call.prepare_for(&batch, &order, Some(tag), group));
+        let tag =
+            LauncherTag { id: PLAN_LAUNCHER.to_owned(), name: None, attempt: 0, fingerprint: None };
+        let prepared =
+            in_proportion(bytes, move || call.prepare_for(&batch, &order, Some(tag), group));
         let prepared = prepared.await.map_err(|problem| bad_line(self.count, &problem))?;
         let (call, first) = (&self.call, self.count);
         self.count += prepared.len() as u64;
@@ -139,14 +142,23 @@ impl Call {
         launcher: Option<LauncherTag>,
         launches: Vec<Launch>,
     ) -> Result<Vec<NewLaunch>, Problem> {
-        let ceilings = Limits { fuel: u64::MAX, memory_bytes: u64::MAX, children: u64::MAX, mailbox: u64::MAX };
-        let owner = owner_of_batch(batch)
-            .map(|name| Owner { tables: order.tables.clone(), ceilings, ..Owner::new(name, Role::Owner) });
+        let ceilings = Limits {
+            fuel: u64::MAX,
+            memory_bytes: u64::MAX,
+            children: u64::MAX,
+            mailbox: u64::MAX,
+        };
+        let owner = owner_of_batch(batch).map(|name| Owner {
+            tables: order.tables.clone(),
+            ceilings,
+            ..Owner::new(name, Role::Owner)
+        });
         let call = Call { caller: Caller::of_schedule(owner), ..self.clone() };
         let (program, trace) = (programs::name(&call, order.program), Default::default());
         let (limits, on_failure) = (order.limits, order.on_failure);
         let request = Launches { program, limits, trace, on_failure, launcher, launches };
-        let mut all = Vec::from_iter(launches::prepare(&call, batch.clone(), request)?.into_iter().flatten());
+        let mut all =
+            Vec::from_iter(launches::prepare(&call, batch.clone(), request)?.into_iter().flatten());
         all.sort_by_key(|(position, _)| *position);
         Ok(all.into_iter().map(|(_, launch)| launch).collect())
     }

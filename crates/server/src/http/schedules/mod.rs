@@ -73,7 +73,10 @@ impl Call {
             Some(owner) => (map.access.grants.iter().rev().filter_map(|it| it.owner.as_ref()))
                 .filter(|it| it.name == owner && it.terms.role == Role::Owner)
                 .find(|it| !it.has_expired(UnixTime(now as u64)))
-                .map(|it| Grant { tables: it.tables.clone(), ceilings: budgets::publish(it.ceilings) }),
+                .map(|it| Grant {
+                    tables: it.tables.clone(),
+                    ceilings: budgets::publish(it.ceilings),
+                }),
         };
         let open_place = &|place| open_place(&map, place);
         act(&World { now, may_start: map.restoration.is_none(), grant, open_place })

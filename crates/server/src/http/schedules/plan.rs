@@ -5,7 +5,9 @@ use tokio::time::sleep;
 use waypoint_api::{Code, Launch, OnFailure, Problem};
 use waypoint_machine::Failure;
 use waypoint_place::launchers::LauncherState;
-use waypoint_place::schedules::{PLAN_ID, PLAN_LAUNCHER, PLAN_MARK, ScheduleCommand, TickName, plan_batch};
+use waypoint_place::schedules::{
+    PLAN_ID, PLAN_LAUNCHER, PLAN_MARK, ScheduleCommand, TickName, plan_batch,
+};
 use waypoint_place::{Command, LaunchKey, Name, Read, Reply};
 use waypoint_schedule::{Order, Verdict};
 
@@ -31,7 +33,8 @@ pub async fn launch(call: &Call, tick: TickName<'_>, order: &Order) -> Verdict {
     let batch = tick.batch();
     let mut lines = Lines::new(call, batch.clone(), order);
     let first = |id: &str| {
-        json!({"id": id, "place": call.directory().name(order.place), "args": [tick.due]}).to_string()
+        json!({"id": id, "place": call.directory().name(order.place), "args": [tick.due]})
+            .to_string()
     };
     let launching = async {
         if !order.has_plan {
@@ -103,7 +106,9 @@ fn parse(output: &str) -> Yielded {
     let mut yielded = Yielded::default();
     for line in output.split(PLAN_MARK).skip(1).filter_map(|it| Some(it.split_once('\n')?.0)) {
         match line.split_once(' ') {
-            Some((number, json)) => yielded.lines.extend(number.parse().ok().map(|it| (it, json.to_owned()))),
+            Some((number, json)) => {
+                yielded.lines.extend(number.parse().ok().map(|it| (it, json.to_owned())))
+            }
             None => yielded.pause = line.parse().ok(),
         }
     }
@@ -112,7 +117,11 @@ fn parse(output: &str) -> Yielded {
 
 fn describe(failure: &Failure) -> String {
     let site = failure.site().map(|site| format!(" ({}, line {})", site.file, site.line));
-    let message = if failure.message.is_empty() { String::new() } else { format!(": {:.500}", failure.message) };
+    let message = if failure.message.is_empty() {
+        String::new()
+    } else {
+        format!(": {:.500}", failure.message)
+    };
     format!("{}{message}{}", failure.kind, site.unwrap_or_default())
 }
 
@@ -124,7 +133,11 @@ async fn until_given_up(call: &Call, batch: &Name) -> &'static str {
         if roll.is_cancelled {
             return "Cancelled: its batch was cancelled";
         }
-        if roll.launchers.get(PLAN_LAUNCHER).is_some_and(|it| it.launcher.state == LauncherState::Closed) {
+        if roll
+            .launchers
+            .get(PLAN_LAUNCHER)
+            .is_some_and(|it| it.launcher.state == LauncherState::Closed)
+        {
             return "Cancelled: its batch was closed";
         }
     }
@@ -143,7 +156,11 @@ mod tests {
 
     #[test]
     fn lines_are_found_among_what_the_plan_prints() {
-        let output = format!("3 {{}}\nhi{PLAN_MARK}4 {{\"id\": 1}}\nthere\n{PLAN_MARK}5\n{PLAN_MARK}6");
-        assert_eq!(parse(&output), Yielded { lines: vec![(4, "{\"id\": 1}".into())], pause: Some(5) });
+        let output =
+            format!("3 {{}}\nhi{PLAN_MARK}4 {{\"id\": 1}}\nthere\n{PLAN_MARK}5\n{PLAN_MARK}6");
+        assert_eq!(
+            parse(&output),
+            Yielded { lines: vec![(4, "{\"id\": 1}".into())], pause: Some(5) }
+        );
     }
 }

@@ -75,7 +75,9 @@ pub async fn set(
     let (request, full_name): (SetSchedule, _) = (payload.parse().await?, call.batch_name(&name)?);
     check_new_name("a schedule's name", &name)?;
     if full_name.len() > NAME_BYTES_MAX || is_plan(&TickName { schedule: &name, due: 0 }.batch()) {
-        let rule = format!("have {NAME_BYTES_MAX} bytes at most with its owner's, and not end in ` (plan)`");
+        let rule = format!(
+            "have {NAME_BYTES_MAX} bytes at most with its owner's, and not end in ` (plan)`"
+        );
         Err(Problem::new(Code::Invalid, format!("a schedule's name must {rule}")))?;
     }
     let zone = request.zone.unwrap_or_else(|| "UTC".to_owned());
@@ -90,8 +92,12 @@ pub async fn set(
         return Err(Problem::new(Code::PlaceRetired, "the schedule's place is not open").into());
     };
     if !call.finds_schedules().await? {
-        let remedy = "run this release on every node, and then `waypoint upgrade finalize`".to_owned();
-        Err(Problem { remedy, ..Problem::new(Code::Invalid, "the cluster's format has no schedules yet") })?;
+        let remedy =
+            "run this release on every node, and then `waypoint upgrade finalize`".to_owned();
+        Err(Problem {
+            remedy,
+            ..Problem::new(Code::Invalid, "the cluster's format has no schedules yet")
+        })?;
     }
     call.find_program(program).await?;
     let linked = call.linked_program(program, directory.resolve(place)).await?;
@@ -112,7 +118,9 @@ pub async fn set(
         keep: request.keep_seconds,
     };
     let known = call.read_schedule(&full_name).await?;
-    let set = |it: &mut Schedule, world: &World<'_>| it.set(settings.clone(), world.now).map(|()| world.now);
+    let set = |it: &mut Schedule, world: &World<'_>| {
+        it.set(settings.clone(), world.now).map(|()| world.now)
+    };
     call.change_once(known, once, true, set).await?;
     Ok(done())
 }
@@ -122,12 +130,18 @@ pub async fn set(
     tag = "schedules", params(After), responses((status = OK, body = Schedules)))]
 pub async fn list(call: Call, Query(After { after }): Query<After>) -> Answered {
     let after = after.map(|name| call.batch_name(&name)).transpose()?.unwrap_or_default();
-    let page = if call.finds_schedules().await? { call.read_schedules(after).await? } else { Vec::new() };
+    let page =
+        if call.finds_schedules().await? { call.read_schedules(after).await? } else { Vec::new() };
     let publish = move || {
         let (mut schedules, next) = (Vec::new(), page.last().map(|it| call.own_name(&it.name)));
         for stored in page {
             let Known { stored, schedule } = Known::decode(stored)?;
-            schedules.extend(call.publish_schedule(&stored.name, Schedule::clone(&schedule), None, NEXT_COUNT));
+            schedules.extend(call.publish_schedule(
+                &stored.name,
+                Schedule::clone(&schedule),
+                None,
+                NEXT_COUNT,
+            ));
         }
         Ok(json(&Schedules { schedules, next }))
     };
@@ -137,7 +151,11 @@ pub async fn list(call: Call, Query(After { after }): Query<After>) -> Answered 
 /// Read a schedule, with its next times and its last runs.
 #[utoipa::path(get, path = "/v1/schedules/{schedule}", operation_id = "get_schedule",
     tag = "schedules", params(Next), responses((status = OK, body = api::Schedule)))]
-pub async fn show(call: Call, Path(name): Path<String>, Query(Next { from, count }): Query<Next>) -> Answered {
+pub async fn show(
+    call: Call,
+    Path(name): Path<String>,
+    Query(Next { from, count }): Query<Next>,
+) -> Answered {
     let (from, count) = (from.as_deref().map(parse_time).transpose()?, count.unwrap_or(NEXT_COUNT));
     if count > NEXT_COUNT_MAX {
         Err(Problem::new(Code::Invalid, format!("`count` may be {NEXT_COUNT_MAX} at most")))?;
@@ -150,14 +168,20 @@ pub async fn show(call: Call, Path(name): Path<String>, Query(Next { from, count
     for (due, counts) in call.count_launches(&stored.name, &schedule, Run::is_launched).await {
         schedule.note_counts(due, counts, now());
     }
-    let publish = move || call.publish_schedule(&stored.name, schedule, from, count).ok_or_else(|| unknown(&name));
+    let publish = move || {
+        call.publish_schedule(&stored.name, schedule, from, count).ok_or_else(|| unknown(&name))
+    };
     Ok(json(&on_a_thread(publish).await?))
 }
 
 /// Skip a schedule's ticks until it is resumed, and those that wait.
 #[utoipa::path(post, path = "/v1/schedules/{schedule}/pause", operation_id = "pause_schedule",
     tag = "schedules", params(Once), responses((status = OK, body = Done)))]
-pub async fn pause(call: Call, Path(name): Path<String>, Query(Once { once }): Query<Once>) -> Answered {
+pub async fn pause(
+    call: Call,
+    Path(name): Path<String>,
+    Query(Once { once }): Query<Once>,
+) -> Answered {
     let pause = |schedule: &mut Schedule, world: &World<'_>| {
         // A tick that came a moment before the pause is not to be skipped for that.
         schedule.advance(world);
@@ -171,7 +195,11 @@ pub async fn pause(call: Call, Path(name): Path<String>, Query(Once { once }): Q
 /// Let a paused schedule make its later ticks.
 #[utoipa::path(post, path = "/v1/schedules/{schedule}/resume", operation_id = "resume_schedule",
     tag = "schedules", params(Once), responses((status = OK, body = Done)))]
-pub async fn resume(call: Call, Path(name): Path<String>, Query(Once { once }): Query<Once>) -> Answered {
+pub async fn resume(
+    call: Call,
+    Path(name): Path<String>,
+    Query(Once { once }): Query<Once>,
+) -> Answered {
     let resume = |schedule: &mut Schedule, world: &World<'_>| {
         schedule.resume(world.now);
         Ok(world.now)
@@ -183,7 +211,11 @@ pub async fn resume(call: Call, Path(name): Path<String>, Query(Once { once }): 
 /// Delete a schedule. Its batches stay.
 #[utoipa::path(delete, path = "/v1/schedules/{schedule}", operation_id = "delete_schedule",
     tag = "schedules", params(Once), responses((status = OK, body = Done)))]
-pub async fn delete(call: Call, Path(name): Path<String>, Query(Once { once }): Query<Once>) -> Answered {
+pub async fn delete(
+    call: Call,
+    Path(name): Path<String>,
+    Query(Once { once }): Query<Once>,
+) -> Answered {
     let delete = |schedule: &mut Schedule, world: &World<'_>| {
         schedule.delete();
         Ok(world.now)
@@ -195,20 +227,35 @@ pub async fn delete(call: Call, Path(name): Path<String>, Query(Once { once }): 
 /// Make a tick now, unless it has been made. The answer comes once its batch exists.
 #[utoipa::path(post, path = "/v1/schedules/{schedule}/run", operation_id = "run_schedule",
     tag = "schedules", params(At), responses((status = OK, body = BatchName)))]
-pub async fn run(call: Call, Path(name): Path<String>, Query(At { at, once }): Query<At>) -> Answered {
+pub async fn run(
+    call: Call,
+    Path(name): Path<String>,
+    Query(At { at, once }): Query<At>,
+) -> Answered {
     let due = at.as_deref().map_or(Ok(now()), parse_time)?;
     let known = call.read_named(&name).await?;
     let schedule = &known.stored.name;
-    if known.schedule.settings().is_some() && known.schedule.run(due).is_none_or(|it| it.stage == Stage::Skipped) {
+    if known.schedule.settings().is_some()
+        && known.schedule.run(due).is_none_or(|it| it.stage == Stage::Skipped)
+    {
         // The tick may have been made so long ago that nothing remembers it but its forgotten name.
         call.ask(call.first_keeper(), count_command(&TickName { schedule, due }.batch())).await?;
     }
     let start = |schedule: &mut Schedule, world: &World<'_>| {
-        let refuse = |message, remedy: &str| Problem { remedy: remedy.into(), ..Problem::new(Code::Invalid, message) };
+        let refuse = |message, remedy: &str| Problem {
+            remedy: remedy.into(),
+            ..Problem::new(Code::Invalid, message)
+        };
         match &world.grant {
             _ if schedule.settings().is_none() => Err(unknown(&name)),
-            _ if !world.may_start => Err(refuse("a restored cluster makes no ticks yet", "run `waypoint cluster resume`")),
-            None => Err(refuse("the schedule's owner has no valid token", "give it one with `waypoint token create`")),
+            _ if !world.may_start => Err(refuse(
+                "a restored cluster makes no ticks yet",
+                "run `waypoint cluster resume`",
+            )),
+            None => Err(refuse(
+                "the schedule's owner has no valid token",
+                "give it one with `waypoint token create`",
+            )),
             Some(grant) => {
                 schedule.start_now(due, grant, world);
                 Ok(due)
@@ -248,11 +295,17 @@ impl Call {
 
     async fn read_named(&self, name: &str) -> Result<Known, Problem> {
         let name: Name = self.batch_name(name)?;
-        if self.finds_schedules().await? { self.read_schedule(&name).await } else { Ok(Known::unset(&name)) }
+        if self.finds_schedules().await? {
+            self.read_schedule(&name).await
+        } else {
+            Ok(Known::unset(&name))
+        }
     }
 
     async fn find_schedule(&self, name: &str) -> Result<Known, Problem> {
-        Some(self.read_named(name).await?).filter(|it| it.schedule.settings().is_some()).ok_or_else(|| unknown(name))
+        Some(self.read_named(name).await?)
+            .filter(|it| it.schedule.settings().is_some())
+            .ok_or_else(|| unknown(name))
     }
 
     async fn change_existing(

@@ -29,12 +29,18 @@ pub struct Known {
 impl Known {
     pub fn unset(name: &Name) -> Known {
         let (programs, body, schedule) = Default::default();
-        Known { stored: StoredSchedule { name: name.clone(), revision: 0, programs, body }, schedule }
+        Known {
+            stored: StoredSchedule { name: name.clone(), revision: 0, programs, body },
+            schedule,
+        }
     }
 
     pub fn decode(stored: StoredSchedule) -> Result<Known, Problem> {
         let damaged = || Problem::new(Code::Internal, "a stored schedule cannot be read");
-        Ok(Known { schedule: Arc::new(Schedule::decode(&stored.body).ok_or_else(damaged)?), stored })
+        Ok(Known {
+            schedule: Arc::new(Schedule::decode(&stored.body).ok_or_else(damaged)?),
+            stored,
+        })
     }
 
     /// Revisions follow the time of day, so that a keeper that has lost some goes on above its copies.
@@ -94,10 +100,13 @@ impl Call {
     pub(super) async fn gather_from(&self, place: PlaceId) -> Result<(), Problem> {
         let mut after = Name::default();
         loop {
-            let page = page_in(self.ask_about_schedules(place, ScheduleCommand::ListCopies { after }).await?)?;
+            let page = page_in(
+                self.ask_about_schedules(place, ScheduleCommand::ListCopies { after }).await?,
+            )?;
             let Some(last) = page.last() else { return Ok(()) };
             after = last.name.clone();
-            try_join_all(page.iter().map(|it| self.copy_schedule(it, place, self.first_keeper()))).await?;
+            try_join_all(page.iter().map(|it| self.copy_schedule(it, place, self.first_keeper())))
+                .await?;
         }
     }
 
@@ -128,7 +137,9 @@ impl Call {
     }
 
     pub(super) async fn read_schedules(&self, after: Name) -> Result<Vec<StoredSchedule>, Problem> {
-        page_in(self.ask_first_keeper(ScheduleCommand::List { prefix: self.prefix(), after }).await?)
+        page_in(
+            self.ask_first_keeper(ScheduleCommand::List { prefix: self.prefix(), after }).await?,
+        )
     }
 
     /// Stores what `change` makes of the schedule. If `known` is out of date, it begins again from what is stored.
@@ -151,7 +162,9 @@ impl Call {
             match self.ask_first_keeper(replace).await? {
                 ScheduleReply::Done => return Ok((revised, result)),
                 ScheduleReply::Outdated => known = self.read_schedule(&known.stored.name).await?,
-                ScheduleReply::Lacks(it) => brings = Some(self.bring(it, self.first_keeper()).await?),
+                ScheduleReply::Lacks(it) => {
+                    brings = Some(self.bring(it, self.first_keeper()).await?)
+                }
                 _ => return Err(unexpected()),
             }
         }

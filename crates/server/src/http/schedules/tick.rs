@@ -50,7 +50,8 @@ pub async fn carry_out(tended: &Tended, due: i64) -> Result<(), Problem> {
         persist(|| tended.change(|it| it.end_plan(due, &verdict))).await?;
     }
     if let Some(run) = tended.schedule().run(due).filter(|run| run.stage == Stage::Planned) {
-        let state = if run.error.is_some() { LauncherState::Failed } else { LauncherState::Finished };
+        let state =
+            if run.error.is_some() { LauncherState::Failed } else { LauncherState::Finished };
         persist(|| call.report_plan(&batch, state, run.error.as_deref())).await?;
         tended.change(|it| it.note_announced(due)).await?;
     }
@@ -69,19 +70,27 @@ impl Call {
         // Any launch has a claim at a registrar, and the keepers are registrars too.
         let directory = self.directory();
         let registrars = directory.registrars().map(|it| directory.resolve(PlaceId(it)));
-        let places = std::collections::BTreeSet::from_iter(registrars.chain(directory.keepers_of(batch)));
-        let asking = places.into_iter().map(|place| self.ask(place, Command::KnowsBatch(batch.clone())));
+        let places =
+            std::collections::BTreeSet::from_iter(registrars.chain(directory.keepers_of(batch)));
+        let asking =
+            places.into_iter().map(|place| self.ask(place, Command::KnowsBatch(batch.clone())));
         if !try_join_all(asking).await?.contains(&Reply::KnowsBatch(true)) {
-            return self.report_plan(batch, LauncherState::Sending, None).await.map(|()| Claim::Ours);
+            return self
+                .report_plan(batch, LauncherState::Sending, None)
+                .await
+                .map(|()| Claim::Ours);
         }
         // This comes second, because another try may make the batch at any moment.
-        Ok(match self.plan_roll(batch).await?.launchers.remove(PLAN_LAUNCHER).map(|it| it.launcher) {
-            Some(Launcher { state: LauncherState::Sending, .. }) => Claim::Ours,
-            Some(Launcher { tag, .. }) => {
-                Claim::Made(Verdict { error: tag.name.map(String::from), homes: None })
-            }
-            None => Claim::Taken("the name of its batch had been used already".to_owned()),
-        })
+        Ok(
+            match self.plan_roll(batch).await?.launchers.remove(PLAN_LAUNCHER).map(|it| it.launcher)
+            {
+                Some(Launcher { state: LauncherState::Sending, .. }) => Claim::Ours,
+                Some(Launcher { tag, .. }) => {
+                    Claim::Made(Verdict { error: tag.name.map(String::from), homes: None })
+                }
+                None => Claim::Taken("the name of its batch had been used already".to_owned()),
+            },
+        )
     }
 
     /// What the batch's keepers know of the launcher that stands for its plan.
@@ -95,12 +104,22 @@ impl Call {
         Ok(roll)
     }
 
-    async fn report_plan(&self, batch: &Name, state: LauncherState, error: Option<&str>) -> Result<(), Problem> {
+    async fn report_plan(
+        &self,
+        batch: &Name,
+        state: LauncherState,
+        error: Option<&str>,
+    ) -> Result<(), Problem> {
         // A zero would begin a fingerprint.
         let name = error.map(|error| error.replace('\0', " ").into());
         let tag = LauncherTag { id: PLAN_LAUNCHER.into(), name, attempt: 0 };
         let launcher = Launcher { state, ..Launcher::begun(tag) };
-        let report = LauncherCommand::Report { batch: batch.clone(), launcher, beat: 0, replaces: Vec::new() };
+        let report = LauncherCommand::Report {
+            batch: batch.clone(),
+            launcher,
+            beat: 0,
+            replaces: Vec::new(),
+        };
         let launchers = BatchLaunchers { call: self.clone(), batch: batch.clone() };
         launchers.tell_any_keeper(report.into()).await.map(drop)
     }
@@ -117,7 +136,8 @@ impl Call {
             counting.push(self.count_launches_of(name, run));
         }
         let counted = stream::iter(counting).buffer_unordered(COUNTS_AT_ONCE);
-        let (mut counted, mut all) = (std::pin::pin!(counted.take_until(sleep(COUNT_TIMEOUT))), BTreeMap::new());
+        let (mut counted, mut all) =
+            (std::pin::pin!(counted.take_until(sleep(COUNT_TIMEOUT))), BTreeMap::new());
         while let Some(counts) = counted.next().await {
             all.extend(counts.ok());
         }
@@ -129,7 +149,8 @@ impl Call {
         let homes = run.homes.clone().unwrap_or_else(|| self.directory().places().collect());
         let query = InspectQuery::Batches { prefix: batch.clone(), after: Name::default() };
         let mut counts = Counts::default();
-        for reply in self.ask_each(Vec::from_iter(homes), Command::Inspect(Box::new(query))).await? {
+        for reply in self.ask_each(Vec::from_iter(homes), Command::Inspect(Box::new(query))).await?
+        {
             let Reply::View(view) = reply? else { return Err(unexpected()) };
             let View::Batches { batches, .. } = *view else { return Err(unexpected()) };
             for (_, tally) in batches.into_iter().filter(|(name, _)| *name == batch) {
@@ -146,7 +167,9 @@ impl Call {
         let Some(tick) = TickName::parse(batch).filter(|_| self.has_schedules()) else { return };
         let noting = async {
             let known = self.read_schedule(&tick.schedule.into()).await?;
-            let is_open = |run: &Run| run.due == tick.due && (Stage::Planned..=Stage::Held).contains(&run.stage);
+            let is_open = |run: &Run| {
+                run.due == tick.due && (Stage::Planned..=Stage::Held).contains(&run.stage)
+            };
             let counts = self.count_launches(tick.schedule, &known.schedule, is_open).await;
             let note = |schedule: &mut Schedule| {
                 counts.iter().for_each(|(due, counts)| schedule.note_counts(*due, *counts, now()));

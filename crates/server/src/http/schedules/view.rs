@@ -32,7 +32,8 @@ impl Call {
         let next = timetable.iter().flat_map(|it| it.after(from.unwrap_or(now))).take(count);
         let publish = |(due, run): (i64, Option<&Run>)| {
             let status = run.map_or(RunStatus::Waiting, Run::status);
-            let batch = (status != RunStatus::Skipped).then(|| TickName { schedule: &name, due }.to_string());
+            let batch = (status != RunStatus::Skipped)
+                .then(|| TickName { schedule: &name, due }.to_string());
             ScheduleRun { due, batch, status, error: run.and_then(|run| run.error.clone()) }
         };
         Some(api::Schedule {

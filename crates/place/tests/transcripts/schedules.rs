@@ -1,0 +1,96 @@
+//! What places do for schedules, when two drivers are at work on one.
+
+use std::sync::Arc;
+
+use waypoint_place::schedules::ScheduleCommand::{Gathered, Get, KeepCopy, Replace, TakeLines};
+use waypoint_place::schedules::ScheduleReply::{Done, NeedsCopies, Outdated, Page};
+use waypoint_place::schedules::{
+    PLAN_ID, PLAN_MARK, ScheduleCommand, ScheduleReply, StoredSchedule, TickName, plan_batch,
+};
+use waypoint_place::{Command, Era, LaunchKey, Limits, NewLaunch, PlaceId, Reply, Terms};
+
+use crate::launches::lose;
+use crate::world::{A, B, HOME, World};
+
+fn ask(world: &mut World, at: PlaceId, command: ScheduleCommand) -> ScheduleReply {
+    match world.ask(at, Command::Schedule(Box::new(command))) {
+        Reply::Schedule(reply) => reply,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn stored(revision: u64) -> StoredSchedule {
+    StoredSchedule { name: "uk".into(), revision, programs: Vec::new(), body: "body".into() }
+}
+
+fn replace(replaces: u64, revision: u64) -> ScheduleCommand {
+    Replace { stored: stored(revision), replaces, needs_room: true, brings: None }
+}
+
+#[test]
+fn a_write_applies_only_to_its_revision_even_at_a_successor_that_had_an_old_copy() {
+    let mut world = World::new();
+    let programs =
+        vec![world.new_launch(Limits::default(), "def main(): pass", "[]").terms.program];
+    let latest = StoredSchedule { programs: programs.clone(), ..stored(2) };
+    assert_eq!(ask(&mut world, A, replace(0, 1)), Done);
+    assert_eq!(ask(&mut world, B, KeepCopy { stored: stored(1), brings: None }), Done);
+    let second = Replace { stored: latest.clone(), replaces: 1, needs_room: false, brings: None };
+    assert_eq!(ask(&mut world, A, second), Done);
+    world.flush(A);
+    world.restart(A);
+    world.retire(A, B);
+    assert_eq!(ask(&mut world, B, KeepCopy { stored: stored(1), brings: None }), Done);
+    assert_eq!(ask(&mut world, A, replace(1, 3)), Outdated);
+    assert_eq!(ask(&mut world, A, Get("uk".into())), Page(vec![latest]));
+    assert!(world.state(B).programs().into_iter().eq(programs));
+}
+
+#[test]
+fn a_stand_in_serves_no_schedule_until_it_has_been_given_the_copies() {
+    let mut world = World::new();
+    lose(&mut world, &[A]);
+    assert_eq!(ask(&mut world, A, replace(0, 1)), NeedsCopies(Era(1)));
+    assert_eq!(ask(&mut world, A, KeepCopy { stored: stored(7), brings: None }), Done);
+    assert_eq!(ask(&mut world, A, Gathered(Era(1))), Done);
+    assert_eq!(ask(&mut world, A, Get("uk".into())), Page(vec![stored(7)]));
+}
+
+#[test]
+fn a_plan_holds_few_lines_and_a_late_request_drops_none_that_were_not_taken() {
+    let mut world = World::new();
+    let source = "
+def plan(due):
+    travel('a')
+    for number in range(due):
+        yield 'x' * 50_000
+def main():
+    pass
+";
+    let launch = world.new_launch(Limits::default(), source, "[]");
+    let plan =
+        LaunchKey { batch: plan_batch(TickName { schedule: "uk", due: 0 }), id: PLAN_ID.into() };
+    let terms = Arc::new(Terms { launch: plan.clone(), ..Terms::clone(&launch.terms) });
+    assert_eq!(world.submit(NewLaunch::new(terms, "[300]".into())), Reply::Done);
+    let (mut numbers, mut pauses) = (Vec::new(), Vec::new());
+    loop {
+        world.pass(5.0);
+        for count in &pauses {
+            ask(&mut world, HOME, TakeLines { plan: plan.clone(), count: *count });
+        }
+        let follow = Command::Follow { launch: plan.clone(), from: 0, notes_from: 0 };
+        let Reply::Progress { output, outcome, .. } = world.ask(HOME, follow) else { panic!() };
+        assert!(output.len() < 5 << 20);
+        let number = |line: &str| line.split([' ', '\n']).next().unwrap().parse::<u64>().unwrap();
+        numbers.extend(output.split(PLAN_MARK).skip(1).map(number));
+        if let Some(outcome) = outcome {
+            assert!(outcome.result.is_ok(), "{:?}", outcome.result);
+            break;
+        }
+        let count = numbers.pop().unwrap();
+        world.fail_over(HOME);
+        ask(&mut world, HOME, TakeLines { plan: plan.clone(), count });
+        pauses.push(count);
+    }
+    assert!(pauses.len() >= 3 && numbers.into_iter().eq(0..300));
+}
