@@ -219,7 +219,8 @@ def main():
     assert!(metric(&cluster, r#"waypoint_schedule_late_seconds{owner="",schedule="slow"}"#) > 1e9);
     cluster.run(&["forget", &kept], "").fails(1, "still");
     cluster.run(&["cancel", &cancelled], "").succeeds();
-    cluster.run(&["results", &cancelled, "--wait"], "").fails(1, "cancelled");
+    cluster.outcomes(&cancelled);
+    assert!(cluster.runs("slow", "failed")[0]["error"].as_str().unwrap().contains("cancelled"));
     cluster.run(&["schedule", "delete", "slow"], "").succeeds();
     cluster.open_gate("depot-0", "gate 1");
     assert_eq!(reader.finish().succeeds().lines().len(), 2);

@@ -82,12 +82,8 @@ impl Machine {
         handle: &[u8],
         budget: Budget,
     ) -> std::result::Result<Machine, Box<Failure>> {
-        let module = program.module(program.main_module()).name.clone();
         Machine::new(program, budget).start(handle, "_launch", |machine| {
-            let module = machine.heap.new_str(module)?;
-            let module = crate::library::modules::json::encode(machine, module)?;
-            let rest = arguments_json.get(1..).unwrap_or_default();
-            Ok(vec![machine.helper("_Plan")?, machine.heap.new_str(format!("[{module},{rest}"))?])
+            Ok(vec![machine.helper("_Plan")?, machine.heap.new_str(arguments_json)?])
         })
     }
 

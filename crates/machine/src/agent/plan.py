@@ -4,9 +4,9 @@
 class _Plan:
     """Stands for the main module in `_launch`."""
 
-    def main(name: str, due: int) -> None:  # noqa: N805
+    def main(due: int) -> None:  # noqa: N805
         count = step_ends_at = step_length = round_length = round_began_at = 0
-        lines = _modules[name].plan(due)
+        lines = _main_module().plan(due)
         if lines is None:
             raise TypeError("`plan` must yield its launches, but it has returned None")
         for line in lines:

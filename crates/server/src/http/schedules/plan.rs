@@ -67,7 +67,7 @@ async fn start(call: &Call, plan: &LaunchKey, order: &Order, line: &str) -> Resu
 async fn read(call: &Call, plan: &LaunchKey, lines: &mut Lines) -> Result<(), String> {
     let failed = |problem: Problem| problem.message;
     let home = persist(|| call.find_home(plan)).await.map_err(failed)?;
-    let (watching, mut from, mut silent_polls) = (call.watching(), 0, 0);
+    let (watching, mut from, mut silent_polls, mut taken) = (call.watching(), 0, 0, None);
     loop {
         let follow = Read::Follow { launch: plan.clone(), from, notes_from: 0 };
         let following = persist(|| watching.read(home, follow.clone(), FREE_BYTES_MAX));
@@ -93,10 +93,11 @@ async fn read(call: &Call, plan: &LaunchKey, lines: &mut Lines) -> Result<(), St
         }
         from += output.len() as u64;
         lines.launch(new).await?;
-        if let Some(count) = pause {
+        // The output stays as it is if the plan was cancelled during its pause.
+        if let Some(count) = pause.filter(|_| pause > taken) {
             let take = ScheduleCommand::TakeLines { plan: plan.clone(), count };
             persist(|| call.ask_about_schedules(home, take.clone())).await.map_err(failed)?;
-            from = 0;
+            (from, taken) = (0, pause);
         }
     }
 }
