@@ -102,7 +102,8 @@ impl LaunchMut<'_> {
             if let Wants::Retry(_) = waiter.wants {
                 return Some((agent, self.cancellation?));
             }
-            Some((agent, self.interruption_of(agent, self.is_calling(waiter.machine))?))
+            let is_call = self.is_calling(waiter.machine) && !self.is_paused_plan(waiter.machine);
+            Some((agent, self.interruption_of(agent, is_call)?))
         }));
         for (agent, cancellation) in &interrupted {
             let joins = self.members_mut().update(*agent, |member| member.joins.take());

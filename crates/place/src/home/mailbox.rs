@@ -26,6 +26,7 @@ use crate::common::ledger::SMALL_ANSWER_BYTES_MAX;
 use crate::common::sizes;
 use crate::common::version::{VERSION_14, VERSION_15};
 use crate::ids::{AgentId, PlaceId, Timestamp};
+use crate::schedules::PLAN_READER;
 use crate::store::map::Value;
 
 /// A receiver is given up to this much at once, to save a round trip for each message.
@@ -277,7 +278,8 @@ impl LaunchMut<'_> {
             self.cancellation
         } else {
             self.note_progress(agent);
-            self.interruption_of(agent, matches!(awaited, Awaited::Reply { .. }))
+            let is_call = matches!(awaited, Awaited::Reply { server, .. } if server != PLAN_READER);
+            self.interruption_of(agent, is_call)
         };
         let joined = match awaited {
             Awaited::End { agent: other } => Some(other),
@@ -536,7 +538,7 @@ impl LaunchMut<'_> {
         call: Bytes,
         effects: &mut Effects,
     ) {
-        if server == crate::schedules::PLAN_READER && effects.version >= VERSION_15 {
+        if server == PLAN_READER && effects.version >= VERSION_15 {
             return self.machines_mut().upsert(machine, |it| it.calling = Some(server));
         }
         // A call that would form a cycle is always rejected, so this walk ends.

@@ -13,8 +13,12 @@ use crate::schedules::{PLAN_READER, pause_line};
 
 impl<R: Deref<Target = Launch>, P: Deref<Target = Parts>> Whole<R, P> {
     pub fn has_paused_after(&self, count: u64) -> bool {
-        self.machines().get(AgentId::FIRST).is_some_and(|it| it.calling == Some(PLAN_READER))
-            && self.output_from(0).contains(&pause_line(count))
+        self.is_paused_plan(AgentId::FIRST) && self.output_from(0).contains(&pause_line(count))
+    }
+
+    /// Unlike a call to a server, this wait is ended by a cancellation, because nobody would take the lines.
+    pub(super) fn is_paused_plan(&self, machine: AgentId) -> bool {
+        self.machines().get(machine).is_some_and(|it| it.calling == Some(PLAN_READER))
     }
 }
 

@@ -56,9 +56,8 @@ fn a_stand_in_serves_no_schedule_until_it_has_been_given_the_copies() {
     assert_eq!(ask(&mut world, A, Get("uk".into())), Page(vec![stored(7)]));
 }
 
-#[test]
-fn a_plan_holds_few_lines_and_a_late_request_drops_none_that_were_not_taken() {
-    let mut world = World::new();
+/// It yields 300 long lines.
+fn start_plan(world: &mut World) -> LaunchKey {
     let source = "
 def plan(due):
     travel('a')
@@ -72,6 +71,25 @@ def main():
         LaunchKey { batch: plan_batch(TickName { schedule: "uk", due: 0 }), id: PLAN_ID.into() };
     let terms = Arc::new(Terms { launch: plan.clone(), ..Terms::clone(&launch.terms) });
     assert_eq!(world.submit(NewLaunch::new(terms, "[300]".into())), Reply::Done);
+    plan
+}
+
+#[test]
+fn a_cancellation_ends_a_plan_that_waits_for_its_lines_to_be_taken() {
+    let mut world = World::new();
+    let plan = start_plan(&mut world);
+    world.pass(5.0);
+    world.ask(HOME, Command::Cancel(plan.clone()));
+    world.pass(5.0);
+    let follow = Command::Follow { launch: plan, from: 0, notes_from: 0 };
+    let Reply::Progress { outcome, .. } = world.ask(HOME, follow) else { panic!() };
+    assert_eq!(outcome.unwrap().result.as_ref().unwrap_err().failure.kind, "Cancelled");
+}
+
+#[test]
+fn a_plan_holds_few_lines_and_a_late_request_drops_none_that_were_not_taken() {
+    let mut world = World::new();
+    let plan = start_plan(&mut world);
     let (mut numbers, mut pauses) = (Vec::new(), Vec::new());
     loop {
         world.pass(5.0);

@@ -205,7 +205,8 @@ async fn tend(tended: Arc<Tended>) {
             Ok(false) => pause_after(&schedule, changed_at.elapsed()),
             Err(_) => PAUSE_MAX,
         };
-        let is_over = schedule.settings().is_none() && jobs.is_empty() && schedule.expiries.is_empty();
+        let is_over =
+            schedule.settings().is_none() && jobs.is_empty() && schedule.expiries.is_empty();
         tokio::select! {
             _ = news.changed() => changed_at = Instant::now(),
             Some(ended) = tasks.join_next_with_id() => {
