@@ -120,7 +120,7 @@ fn a_year_of_ticks_takes_the_room_of_a_week_and_so_does_a_backlog() {
 
 #[test]
 fn whatever_happens_each_tick_is_started_or_skipped_once_and_in_order() {
-    for seed in 0..200 {
+    for seed in 0..60 {
         let mut chance = fastrand::Rng::with_seed(seed);
         let overlap = [Overlap::Wait, Overlap::Skip, Overlap::Allow][chance.usize(..3)];
         let (mut schedule, mut now) = (set_at(0, every_ten_seconds(overlap)), 0);

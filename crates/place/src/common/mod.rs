@@ -7,6 +7,7 @@ pub mod ledger;
 pub mod name_set;
 pub mod sizes;
 pub mod tenant;
+pub mod tick_names;
 mod tick_runs;
 pub mod version;
 

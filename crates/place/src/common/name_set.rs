@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::ledger::{Ledger, name_bytes};
 use super::tick_runs;
+use crate::common::tick_names::TickName;
 use crate::ids::{Name, owner_of};
-use crate::schedules::TickName;
 
 /// Any number of this many digits has a successor.
 const DIGITS_MAX: usize = 18;

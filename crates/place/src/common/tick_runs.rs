@@ -5,8 +5,8 @@
 
 use imbl::OrdMap;
 
+use crate::common::tick_names::TickName;
 use crate::ids::Name;
-use crate::schedules::TickName;
 
 const STEM_END: char = '1';
 /// A numbered name has such a stem only if its number has all its 18 digits.

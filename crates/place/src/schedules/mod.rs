@@ -9,7 +9,6 @@
 //!
 //! All of this needs format 15.
 
-mod names;
 mod plan;
 mod store;
 
@@ -17,11 +16,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
-pub use self::names::{TickName, is_plan, plan_batch};
 pub(crate) use self::plan::pause_line;
 pub use self::plan::{PLAN_ID, PLAN_LAUNCHER, PLAN_MARK, PLAN_READER};
 pub(crate) use self::store::Schedules;
 use crate::common::ledger::name_bytes;
+pub use crate::common::tick_names::{TickName, is_plan, plan_batch};
 use crate::ids::{Era, LaunchKey, Name};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
