@@ -54,6 +54,8 @@
 //!   part at a time.
 //! - `outside/`, `agent/outside.rs`, `step/outside.rs`, `state/outside.rs`, `leader/outside/`: Calls on HTTP services
 //!   and databases. `leader/outside/mod.rs` has the protocol. `leader/send.rs` has that of messages from outside.
+//! - `schedules/`, `state/schedules.rs`, `leader/schedules.rs`, `home/plan.rs`: Storing schedules, and passing on the lines
+//!   that their plans yield.
 //! - `legacy/`: The conversion of the first release's state, which `waypoint-place-v10` reads, into today's.
 //!   `tests/released/` has that release's data.
 //! - `agent/trace.rs`: The notes that a traced launch sends to its home.
