@@ -30,4 +30,4 @@ class SchedulesTest(unittest.TestCase):
         browser.wait_for(".schedule tbody", "ValueError: <b>no depots</b>")
         browser.click(".schedule a.name")
         browser.wait_for(".heading", "uk-20250330T010000Z")
-        assert browser.errors() == []
+        self.assertEqual(browser.errors(), [])

@@ -12,7 +12,7 @@ const TONES = { done: "good", failed: "bad", held: "warn" };
 
 export function schedulesPage(_fields, watch) {
   const list = h("div.stack", h("section.card", empty("Loading…")));
-  watch({ ask: fetchAll, everyMs: EVERY_MS }, ({ data }) => {
+  watch({ ask: fetchAll, everyMs: EVERY_MS, gaps: () => null }, ({ data }) => {
     if (!data) return;
     const unlisted = data.length - SCHEDULES_MAX;
     fill(
