@@ -75,6 +75,18 @@ impl Machine {
         })
     }
 
+    /// Like [`Machine::launch`], but it calls `plan`, and prints what that yields. See `plan.py`.
+    pub fn plan(
+        program: Arc<Program>,
+        arguments_json: &str,
+        handle: &[u8],
+        budget: Budget,
+    ) -> std::result::Result<Machine, Box<Failure>> {
+        Machine::new(program, budget).start(handle, "_launch", |machine| {
+            Ok(vec![machine.helper("_Plan")?, machine.heap.new_str(arguments_json)?])
+        })
+    }
+
     /// An agent or a server about to run the task of a [`Request::Spawn`].
     pub fn spawn(
         program: Arc<Program>,
