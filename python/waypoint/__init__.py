@@ -115,10 +115,18 @@ class Handle(_typing.Generic[_Result]):
     Write `Handle[int]` only in the annotations of functions, which agents never evaluate.
     """
 
-    def join(self) -> _Result:
+    def cancel(self) -> None:
+        """Raises `Cancelled` in the agent, but not in its children. It does not wait.
+
+        It does nothing if the agent has ended. On the handle of `main`, it cancels the launch.
+        """
+        raise _only_in_an_agent("Handle.cancel")
+
+    def join(self, timeout: float | None = None) -> _Result:
         """Waits for the agent's end, and returns a copy of its value. It may be repeated.
 
-        Raises `AgentFailed` if the agent failed, and `Deadlock` if it is the caller.
+        Raises `AgentFailed` if the agent failed or was cancelled, `Deadlock` if it is the caller,
+        and `TimeoutError` if it has not ended after `timeout` seconds.
         """
         raise _only_in_an_agent("Handle.join")
 
@@ -292,7 +300,8 @@ class Table:
     """A durable, ordered table from `str` keys to JSON values, which are copied in and out.
 
     The same handle serves a name that the operator has bound to something outside the cluster.
-    Every call on that is a wait.
+    Every call on that is a wait. After `deadline` seconds, such a call raises `TimeoutError` if it
+    has had no effect and never will, or `InDoubt` if a request may have reached the service.
     """
 
     def get(
@@ -302,6 +311,7 @@ class Table:
         params: _Fields = None,
         headers: _Headers = None,
         timeout: float | None = None,
+        deadline: float | None = None,
     ) -> _typing.Any:
         """The value of `key`, or `default` if there is no such row. For a service, a `GET`."""
         raise _only_in_an_agent("Table.get")
@@ -315,6 +325,7 @@ class Table:
         params: _Fields = None,
         headers: _Headers = None,
         timeout: float | None = None,
+        deadline: float | None = None,
     ) -> _typing.Any:
         """Sets the value of `key` to something that `json.dumps` takes. For a service, a `PUT`."""
         raise _only_in_an_agent("Table.put")
@@ -327,6 +338,7 @@ class Table:
         params: _Fields = None,
         headers: _Headers = None,
         timeout: float | None = None,
+        deadline: float | None = None,
     ) -> Response:
         """Sends a `POST` to a service: at most once, or until it is answered if that is idempotent.
 
@@ -342,6 +354,7 @@ class Table:
         params: _Fields = None,
         headers: _Headers = None,
         timeout: float | None = None,
+        deadline: float | None = None,
     ) -> Response:
         """Like `post`, for a `PATCH`."""
         raise _only_in_an_agent("Table.patch")
@@ -358,6 +371,7 @@ class Table:
         params: _Fields = None,
         headers: _Headers = None,
         timeout: float | None = None,
+        deadline: float | None = None,
     ) -> _typing.Any:
         """Deletes the row, if there is one. For a service, a `DELETE`."""
         raise _only_in_an_agent("Table.delete")
@@ -368,20 +382,23 @@ class Table:
         """The rows whose keys begin with `prefix`, in key order, from the first beyond `after`."""
         raise _only_in_an_agent("Table.scan")
 
-    def query(self, sql: str, /, *params: object) -> list[dict[str, _typing.Any]]:
+    def query(
+        self, sql: str, /, *params: object, deadline: float | None = None
+    ) -> list[dict[str, _typing.Any]]:
         """The rows that a database gives for a statement with the parameters `$1`, `$2`, …."""
         raise _only_in_an_agent("Table.query")
 
-    def execute(self, sql: str, /, *params: object) -> int:
+    def execute(self, sql: str, /, *params: object, deadline: float | None = None) -> int:
         """Like `query`, but returns the number of rows affected."""
         raise _only_in_an_agent("Table.execute")
 
     def transaction(
-        self, isolation: _Isolation = "serializable"
+        self, isolation: _Isolation = "serializable", deadline: float | None = None
     ) -> _contextlib.AbstractContextManager["Table", None]:
         """A block whose statements commit together, exactly once. It cannot wait for anything else.
 
         After a conflict or a fault it runs again from its start, which the program cannot observe.
+        `deadline` is for the whole block, whose `with` raises the `TimeoutError`.
         """
         raise _only_in_an_agent("Table.transaction")
 
@@ -397,15 +414,18 @@ def rebind(name: str, decimals: bool = False) -> Table:
 
     With `decimals`, a number that has a fraction is a `Decimal`, and is stored exactly.
 
-    It is looked up at each call, which raises `NoSuchResource` where the place has none. This is
-    the one function that a module's top level may call, so CPython can import such a module too.
+    It is looked up at each call, which raises `NoSuchResource` where the place has none. A module's
+    top level may call this, so CPython can import such a module too.
     """
     return Table()
 
 
-def resource(name: str, decimals: bool = False) -> Table:
+def resource(name: str, decimals: bool = False, at: str | None = None) -> Table:
     """This place's table `name`, for good: after a hop its calls come back here. They always wait.
 
-    Raises `NoSuchResource` if this place has none.
+    Raises `NoSuchResource` if this place has none. With `at`, it is that place's, and is looked up
+    at each call, so a module's top level may ask for it too.
     """
+    if at is not None:
+        return Table()
     raise _only_in_an_agent("resource")

@@ -1,11 +1,11 @@
 //! Binding names to resources outside the cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use waypoint_place::outside::{self, Kind};
+use waypoint_place::outside::{self, Kind, Manners};
 
 use super::{Code, Problem, parse_object};
 
@@ -32,6 +32,13 @@ pub struct Binding {
     pub timeout: Option<f64>,
     /// How many connections the place may use at once.
     pub connections: Option<u32>,
+    /// How many attempts may begin in any second, from this place.
+    // An earlier release refuses this field and the next.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rate: Option<u32>,
+    /// The statuses, from 400 to 599, which mean that the service has done nothing. Such a call is tried again.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub retry_on: Vec<u16>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -60,6 +67,10 @@ pub struct BoundResource {
     pub idempotent: bool,
     pub timeout: f64,
     pub connections: u32,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rate: Option<u32>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub retry_on: Vec<u16>,
     /// How many calls have no answer yet.
     pub calls: u64,
     /// Why the latest attempt failed, if any calls still wait.
@@ -87,10 +98,15 @@ impl Binding {
 
     /// The form in which a place stores it.
     pub fn lower(self) -> Result<outside::Binding, Problem> {
+        let retry_on = Vec::from_iter(BTreeSet::from_iter(self.retry_on));
+        let manners = Manners { rate: self.rate, retry_on };
         let usual = match (self.http, self.postgres) {
             (Some(url), None) => outside::Binding::new(Kind::Http, url),
             (None, Some(_)) if self.idempotent || !self.headers.is_empty() => {
                 return Err(invalid("`headers` and `idempotent` are only for `http`"));
+            }
+            (None, Some(_)) if manners != Manners::default() => {
+                return Err(invalid("`rate` and `retry_on` are only for `http`"));
             }
             (None, Some(url)) => outside::Binding::new(Kind::Postgres, url),
             _ => return Err(invalid("a binding needs either `http` or `postgres`")),
@@ -102,7 +118,14 @@ impl Binding {
         if !self.connections.is_none_or(|it| (1..=CONNECTIONS_MAX).contains(&it)) {
             return Err(invalid(format!("`connections` must be 1 to {CONNECTIONS_MAX}")));
         }
+        if manners.rate == Some(0) {
+            return Err(invalid("`rate` must be a positive integer"));
+        }
+        if !manners.retry_on.iter().all(|it| Manners::RETRIABLE.contains(it)) {
+            return Err(invalid("`retry_on` may have only the statuses 400 to 599"));
+        }
         Ok(outside::Binding {
+            manners,
             headers: self.headers.into_iter().collect(),
             is_idempotent: self.idempotent,
             ca: self.ca,

@@ -18,6 +18,10 @@ pub struct Retry {
     // A node of 0.3 refuses this field.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub keep_values: bool,
+    /// Make each agent's last wait again, if that was a `GET`, a call that has had no effect, or a refused hop.
+    // An earlier release refuses this field.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub ask_again: bool,
     /// What is left out stays as each launch has it.
     pub limits: Limits,
     /// Change nothing, and say what would happen.

@@ -189,7 +189,7 @@ impl World {
                 Wait::Message { is_timed: timeout_seconds.is_some() }
             }
             Request::TakeCall => Wait::Call,
-            Request::Join { agent } => Wait::End(agent),
+            Request::Join { agent, .. } => Wait::End(agent),
             Request::Call { server, call } => {
                 self.post(me, server, call);
                 Wait::Message { is_timed: false }

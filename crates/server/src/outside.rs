@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use waypoint_node::{Request, Response};
 use waypoint_outside::{Advance, Drivers};
-use waypoint_place::outside::AttemptResult;
+use waypoint_place::outside::{AttemptResult, Kind, status_of};
 use waypoint_place::{Backstop, Cue, Exchange, Name, Rehearsal, Rejection, Reply};
 
 use crate::backstop::isolate;
@@ -45,6 +45,8 @@ pub struct Counts {
     pub under_way: u64,
     pub succeeded: u64,
     pub failed: u64,
+    /// For a service: its responses, from the class 2xx to 5xx.
+    pub responses: Option<[u64; 4]>,
 }
 
 impl Exchanges {
@@ -113,6 +115,14 @@ impl Exchanges {
         let mut counts = self.counts.lock();
         let counts = counts.entry(exchange.resource.clone()).or_default();
         counts.under_way -= 1;
+        if exchange.binding.kind == Kind::Http {
+            let responses = counts.responses.get_or_insert_default();
+            if let AttemptResult::Answered(answer) = &result
+                && let Some(status @ 200..600) = status_of(answer)
+            {
+                responses[usize::from(status / 100 - 2)] += 1;
+            }
+        }
         match result {
             AttemptResult::Unreachable(_)
             | AttemptResult::Unanswered(_)

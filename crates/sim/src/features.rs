@@ -111,6 +111,11 @@ pub struct Features {
     /// Also kills launches in the middle of their transactions.
     #[arg(long, requires = "outside")]
     pub killed_callers: bool,
+    // It checks that no call has an effect after `TimeoutError`, and that a rate is kept (journal/decisions/920-deadlines.md).
+    // It is off to keep other seeds as they are. Use it after a change to deadlines, rates or `handle.cancel`.
+    /// Also adds launches that give their calls deadlines, call a service that has a rate, and cancel their children.
+    #[arg(long, requires = "outside")]
+    pub deadlines: bool,
 
     // It checks that a full disk loses nothing. In journal/decisions/25-segments.md, 150 of 600 seeds filled
     // disks, with no violation. It is off to keep plain seeds as they are. Use it after a change to
@@ -234,6 +239,7 @@ impl Features {
         scenario.sends_approvals = self.approvals;
         scenario.uses_outside = self.outside;
         scenario.kills_callers = self.killed_callers;
+        scenario.has_deadlines = self.deadlines;
         scenario.workloads.extend([workloads::BORROWERS; 3].iter().filter(|_| self.unwinding));
         scenario.workloads.extend([workloads::TIDIERS; 3].iter().filter(|_| self.cleanups));
         scenario.workloads.extend([workloads::STUMBLERS; 3].iter().filter(|_| self.holds));

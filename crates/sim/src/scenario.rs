@@ -49,6 +49,7 @@ pub struct Scenario {
     pub sends_approvals: bool,
     pub uses_outside: bool,
     pub kills_callers: bool,
+    pub has_deadlines: bool,
     pub allows_known_issues: bool,
     /// How many faults may be under way at once.
     pub saboteurs: u64,
@@ -87,6 +88,7 @@ impl Scenario {
             sends_approvals: false,
             uses_outside: false,
             kills_callers: false,
+            has_deadlines: false,
             allows_known_issues: false,
             lasting_cuts_seed: None,
             place_names: place_names(&map),

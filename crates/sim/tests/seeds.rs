@@ -141,3 +141,14 @@ fn stores_fill_and_roll_back_apart_from_their_logs() {
     ];
     check(&[(0..24, "--store-faults"), (0..24, "--store-faults --frenzy")], &paths);
 }
+
+#[test]
+fn no_call_has_an_effect_after_its_timeout_and_rates_are_kept() {
+    let paths = [
+        "deadlines: a request timed out",
+        "deadlines: a request was in doubt",
+        "deadlines: a request was declined",
+        "deadlines: a transaction timed out",
+    ];
+    check(&[(0..12, "--outside --deadlines"), (12..16, "--outside --deadlines --frenzy")], &paths);
+}

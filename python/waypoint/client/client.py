@@ -178,6 +178,7 @@ class Client:
         error: str | None = None,
         code: ProgramLike | None = None,
         keep_values: bool = False,
+        ask_again: bool = False,
         limits: Limits = Limits(),
         dry_run: bool = False,
     ) -> Retried:
@@ -187,12 +188,17 @@ class Client:
         With `code`, they go on in that corrected program. With `keep_values` too, it may edit any
         code that they have run, although their values are not computed again.
 
+        With `ask_again`, an agent makes its last wait again, if that was a `GET`, a call that raised
+        `TimeoutError` or whose status is now in `retry_on`, or a refused hop.
+
         What `limits` leaves out stays as it is. If some launches cannot go on, it retries the others,
         and raises `RetryRefused`. A `dry_run` changes nothing, and returns those refusals instead.
         """
         fields = {"id": id, "error": error, "limits": asdict(limits), "dry_run": dry_run}
         if keep_values:  # A node of 0.3 refuses the field.
             fields["keep_values"] = True
+        if ask_again:  # An earlier release refuses the field.
+            fields["ask_again"] = True
         upload = None if code is None else Upload(self._nodes, as_program(code), asdict(limits))
         result = retries.retry(self._nodes, batch, fields, upload)
         if result.refused and not dry_run:

@@ -108,11 +108,17 @@ class Run:
         code: ProgramLike | None = None,
         *,
         keep_values: bool = False,
+        ask_again: bool = False,
         limits: Limits = Limits(),
     ) -> None:
         """Resumes its held agents: see `Client.retry`."""
         self._cluster.client.retry(
-            self.batch, self.id, code=code, keep_values=keep_values, limits=limits
+            self.batch,
+            self.id,
+            code=code,
+            keep_values=keep_values,
+            ask_again=ask_again,
+            limits=limits,
         )
 
     def cancel(self, *, kill: bool = False) -> None:

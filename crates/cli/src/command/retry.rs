@@ -26,6 +26,9 @@ pub struct Retry {
     /// Take the corrected program however it edits code that has run. The agents' values are not computed again
     #[arg(long, requires = "code")]
     keep_values: bool,
+    /// Make each agent's last wait again, if that was a GET, a call that raised TimeoutError or whose status is now in retry_on, or a refused hop
+    #[arg(long)]
+    ask_again: bool,
     /// Change nothing, and say how many launches could go on, and why the others could not
     #[arg(long)]
     dry_run: bool,
@@ -45,6 +48,7 @@ impl Retry {
             error: self.error,
             limits: self.budget.limits(),
             keep_values: self.keep_values,
+            ask_again: self.ask_again,
             dry_run: self.dry_run,
             ..api::Retry::default()
         };

@@ -19,6 +19,7 @@ mod credentials;
 mod csv_cells;
 mod database_setups;
 mod databases;
+mod deadlines;
 mod disks;
 mod documents;
 mod doubt;

@@ -153,7 +153,7 @@ impl Request {
             Go { .. } | Sleep { .. } | Receive { .. } | Join { .. } => true,
             SleepUntil { .. } | Call { .. } | TakeCall | RemoteTable { .. } => true,
             Outside { .. } | EndTransaction { .. } => true,
-            IsBound { .. } => false,
+            IsBound { .. } | Cancel { .. } | NeedUpgrade { .. } => false,
             Here | Places | Now | SteadyClock | Random { .. } | Table { .. } => false,
             NewHandle | Spawn { .. } | Send { .. } | Reply { .. } => false,
         }

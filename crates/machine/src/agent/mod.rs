@@ -4,6 +4,7 @@
 //! mark up (`shift`). The machine only offers that capture: whether the hop happens is the host's to
 //! say, and until it says so nothing has changed.
 
+mod again;
 mod cancel;
 mod changes;
 mod clause;

@@ -262,7 +262,11 @@ fn serve(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     machine.request(Request::Spawn { task, is_server: true })
 }
 
+/// `send(to, message)`. With no message, it cancels that agent: older nodes could not link a program with a new native.
 fn send(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    if let [agent] = *args.any_number()? {
+        return machine.request(Request::Cancel { agent: machine.bytes(agent)? });
+    }
     let [to, message] = args.exactly()?;
     let (to, message) = (machine.bytes(to)?, machine.pack(message)?);
     machine.request(Request::Send { to, message })
@@ -275,8 +279,9 @@ fn receive(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 }
 
 fn join(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let [agent] = args.exactly()?;
-    machine.request(Request::Join { agent: machine.bytes(agent)? })
+    let ([agent], [timeout]) = args.bind([""], [""])?;
+    let timeout_seconds = timeout.map(|it| machine.seconds(it)).transpose()?;
+    machine.request(Request::Join { agent: machine.bytes(agent)?, timeout_seconds })
 }
 
 fn call(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
@@ -326,6 +331,9 @@ fn table(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         (Some("page"), &[prefix, after, limit]) => {
             let (prefix, after, limit) = range(machine, prefix, after, limit)?;
             TableOperation::Page { prefix, after, limit }
+        }
+        (Some("needs_upgrade"), []) => {
+            return machine.request(Request::NeedUpgrade { feature: machine.string(name)? });
         }
         (Some("other_pages"), &[token]) => return machine.other_pages(token),
         (Some("watch_page"), &[page, token, is_here, others]) => {

@@ -103,14 +103,88 @@ class _Outside(Table):
         super().__init__(place, name)
         self._decimals = decimals
 
-    def get(self, path, params=None, headers=None, timeout=None):
+    def get(self, path, params=None, headers=None, timeout=None, deadline=None):
+        self = _within(self, deadline)
         return _http(self, "GET", path, params, headers, timeout)
 
-    def put(self, path, data=None, json=None, params=None, headers=None, timeout=None):
+    def put(self, path, data=None, json=None, params=None, headers=None, timeout=None, deadline=None):
+        self = _within(self, deadline)
         return _http(self, "PUT", path, params, headers, timeout, json, data)
 
-    def delete(self, path, json=None, data=None, params=None, headers=None, timeout=None):
+    def delete(self, path, json=None, data=None, params=None, headers=None, timeout=None, deadline=None):
+        self = _within(self, deadline)
         return _http(self, "DELETE", path, params, headers, timeout, json, data)
+
+
+class _Elsewhere(_Outside):
+    """What `resource` returns with `at`. Only that place knows whether the name is a table's, so a call that could be
+    for either tries the table first."""
+
+    def __init__(self, place: str, name: str, decimals: bool) -> None:
+        if not isinstance(place, str):
+            raise TypeError(f"`at` is the name of a place, not '{type(place).__name__}'")
+        super().__init__(place, name, decimals)
+
+    def _rows(self) -> Table:
+        _need_upgrade("`resource(at=)`")
+        if not self._place:
+            raise NoSuchResource("there is no place named ''")
+        return (_DecimalTable if self._decimals else Table)(self._place, self._name)
+
+    def _is_table(self) -> bool:
+        try:
+            _table(self._place, self._name, "check")
+        except TypeError:
+            return False
+        return True
+
+    def get(self, key, default=None, params=None, headers=None, timeout=None, deadline=None):
+        if params is headers is timeout is deadline is None:
+            try:
+                return self._rows().get(key, default)
+            except TypeError:
+                pass
+        return super().get(key, params or default, headers, timeout, deadline)
+
+    def put(self, key, value=_ABSENT, json=None, data=None, params=None, headers=None, timeout=None, deadline=None):
+        if value is not _ABSENT and json is data is params is headers is timeout is deadline is None:
+            try:
+                return self._rows().put(key, value)
+            except TypeError:
+                pass
+            if self._is_table():
+                return self._rows().put(key, value)
+        return super().put(key, data if value is _ABSENT else value, json, params, headers, timeout, deadline)
+
+    def delete(self, key, json=None, data=None, params=None, headers=None, timeout=None, deadline=None):
+        if json is data is params is headers is timeout is deadline is None:
+            try:
+                return self._rows().delete(key)
+            except TypeError:
+                pass
+        return super().delete(key, json, data, params, headers, timeout, deadline)
+
+    def add(self, key, n):
+        return self._rows().add(key, n)
+
+    def scan(self, prefix="", after=None, limit=None):
+        return self._rows().scan(prefix, after, limit)
+
+    def items(self, prefix="", after=None):
+        return self._rows().items(prefix, after)
+
+
+def _within(handle: Table, deadline: float | None) -> Table:
+    """A handle for one call. Its name comes in a pair with the deadline, which leaves the calls that stored agents wait
+    in as they were. Those agents could otherwise take no new code."""
+    if deadline is None:
+        return handle
+    if not (seconds := 0.0 + (float(deadline) if hasattr(deadline, "__float__") else deadline)) >= 0:
+        raise ValueError("a deadline must be a number of seconds, 0 or more")
+    _need_upgrade("`deadline=`")
+    timed = _Outside(handle._place, handle._name, handle._decimals)
+    timed._name = handle._name, seconds
+    return timed
 
 
 def _is_outside(handle):

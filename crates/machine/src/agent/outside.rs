@@ -14,6 +14,8 @@ use crate::value::Value;
 
 /// Each says what answers it. `Text` can answer any, and raises `InDoubt`. `Missing` makes the agent ask a database again.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+// The pinned formats know this name as that of the enum in which a place stores one.
+#[serde(rename = "BareRequest")]
 pub enum OutsideRequest {
     /// `Bytes`: a line of JSON, which is `[status, [[name, value], …]]`, and then the body.
     Http(HttpRequest),
@@ -106,7 +108,12 @@ fn begin(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 }
 
 fn http(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let [place, name, method, target, headers, body, timeout] = args.exactly()?;
+    let request = http_request(machine, args.exactly()?)?;
+    machine.request(request)
+}
+
+pub(super) fn http_request(machine: &mut Machine, arguments: [Value; 7]) -> Result<Request> {
+    let [place, name, method, target, headers, body, timeout] = arguments;
     let headers = machine.heap.items(headers)?.as_chunks().0.iter();
     let header = |&[name, value]: &[Value; 2]| Ok((machine.string(name)?, machine.string(value)?));
     let request = HttpRequest {
@@ -116,15 +123,26 @@ fn http(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         body: machine.bytes(body)?,
         timeout_seconds: if timeout.is_none() { None } else { Some(machine.seconds(timeout)?) },
     };
-    ask(machine, place, name, OutsideRequest::Http(request))
+    address(machine, place, name, OutsideRequest::Http(request))
 }
 
-/// The place is `None` for a `rebind` handle.
 fn ask(machine: &mut Machine, place: Value, name: Value, request: OutsideRequest) -> Result<Value> {
+    let request = address(machine, place, name, request)?;
+    machine.request(request)
+}
+
+/// The place is `None` for a `rebind` handle. The name may come in a pair with a deadline.
+fn address(
+    machine: &mut Machine,
+    place: Value,
+    name: Value,
+    request: OutsideRequest,
+) -> Result<Request> {
     let place = if place.is_none() { None } else { Some(machine.string(place)?) };
-    machine.request(Request::Outside {
-        place,
-        name: machine.string(name)?,
-        request: Box::new(request),
-    })
+    let (name, deadline_seconds) = match machine.heap.items(name) {
+        Ok(&[name, deadline]) => (name, Some(machine.seconds(deadline)?)),
+        _ => (name, None),
+    };
+    let (name, request) = (machine.string(name)?, Box::new(request));
+    Ok(Request::Outside { place, name, request, deadline_seconds })
 }

@@ -36,6 +36,10 @@ pub enum Request {
     Reply { reply: Bytes },
     /// `Done` if the name is bound here to something outside the cluster, and otherwise `Missing`.
     IsBound { name: String },
+    /// `Done`. That agent is to be cancelled, but not its children.
+    Cancel { agent: Bytes },
+    /// `Done`. The host stops the agent instead, if its cluster cannot have this feature of format 15 yet.
+    NeedUpgrade { feature: String },
 
     // The rest are waits: each ends a step.
     /// `Refused` here. Or `Arrived` there, and `Departed` here if a caller stays behind.
@@ -48,7 +52,8 @@ pub enum Request {
     /// `Parcel`: the next message. `Missing` once the time is up.
     Receive { timeout_seconds: Option<f64> },
     /// `Parcel`, or `Json` for the launch's first agent: its value. Or [`Failure::answer`](super::Failure::answer).
-    Join { agent: Bytes },
+    /// `Missing` once the time is up.
+    Join { agent: Bytes, timeout_seconds: Option<f64> },
     /// `Parcel`: the server's reply.
     Call { server: Bytes, call: Bytes },
     /// `Parcel`: the next call for this server.
@@ -56,7 +61,12 @@ pub enum Request {
     /// A call on a table of any place, by a `resource` handle.
     RemoteTable { place: String, name: String, operation: TableOperation },
     /// A call on what the name is bound to at that place, or else at this one.
-    Outside { place: Option<String>, name: String, request: Box<super::OutsideRequest> },
+    Outside {
+        place: Option<String>,
+        name: String,
+        request: Box<super::OutsideRequest>,
+        deadline_seconds: Option<f64>,
+    },
     /// `Done`, or the `Json` of an error. It ends a step only if the transaction commits.
     EndTransaction { commits: bool },
 }
@@ -156,6 +166,8 @@ pub enum Problem {
     Cancelled,
     ConditionFailed,
     RuntimeError,
+    /// It needs format 15.
+    TimeoutError,
 }
 
 impl Problem {
@@ -169,6 +181,7 @@ impl Problem {
             Problem::ValueError | Problem::ConditionFailed => Type::ValueError,
             Problem::RuntimeError => Type::RuntimeError,
             Problem::Cancelled => Type::Cancelled,
+            Problem::TimeoutError => Type::TimeoutError,
         }
     }
 }

@@ -210,3 +210,15 @@ class Transaction:
 
     def __exit__(self, kind, error, traceback):
         _ask(_native("agent.end_transaction"), kind is None)
+
+
+class TimedTransaction(Transaction):
+    """`timed` is the handle with the deadline, which is the block's and not its statements'."""
+
+    def __init__(self, handle: object, isolation: str, timed: object) -> None:
+        super().__init__(handle, isolation)
+        self._start = Transaction(timed, isolation)
+
+    def __enter__(self) -> object:
+        self._start.__enter__()
+        return self._handle

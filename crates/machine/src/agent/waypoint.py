@@ -155,10 +155,19 @@ class Handle(_Token):
     def __class_getitem__(cls, result):
         return _generic_alias(cls, result)
 
-    def join(self):
+    def cancel(self) -> None:
+        _need_upgrade("`cancel()`")
+        _native("agent.send")(self._token)
+
+    def join(self, timeout=None):
         if self._token == _native("agent.me")():
             raise Deadlock("an agent cannot wait for its own end")
-        result = _native("agent.join")(self._token)
+        if timeout is None:
+            result = _native("agent.join")(self._token)
+        else:
+            _need_upgrade("`join(timeout=)`")
+            if (result := _native("agent.join")(self._token, timeout)) is _EXHAUSTED:
+                raise TimeoutError("the agent has not ended in time")
         if _has_class(result, tuple) and len(result) == 3 and result[0] is _EXHAUSTED:
             _collect_loans(self._token, result[2])
             raise AgentFailed(result[1])
@@ -287,7 +296,9 @@ class Table:
         self._place = place
         self._name = name
 
-    def get(self, key, default=None, params=None, headers=None, timeout=None):
+    def get(self, key, default=None, params=None, headers=None, timeout=None, deadline=None):
+        if deadline is not None:
+            return _within(self, deadline).get(key, params or default, headers, timeout)
         try:
             value = _table(self._place, self._name, "get", key)
             return default if value is _EXHAUSTED else value
@@ -296,15 +307,19 @@ class Table:
                 raise
         return _http(self, "GET", key, params or default, headers, timeout)
 
-    def put(self, key, value=_ABSENT, json=None, data=None, params=None, headers=None, timeout=None):
+    def put(self, key, value=_ABSENT, json=None, data=None, params=None, headers=None, timeout=None, deadline=None):
+        if deadline is not None:
+            return _within(self, deadline).put(key, data if value is _ABSENT else value, json, params, headers, timeout)
         if value is _ABSENT:
             return _http(self, "PUT", key, params, headers, timeout, json, data)
         _table(self._place, self._name, "put", key, value)
 
-    def post(self, path, data=None, json=None, params=None, headers=None, timeout=None):
+    def post(self, path, data=None, json=None, params=None, headers=None, timeout=None, deadline=None):
+        self = _within(self, deadline)
         return _http(self, "POST", path, params, headers, timeout, json, data)
 
-    def patch(self, path, data=None, json=None, params=None, headers=None, timeout=None):
+    def patch(self, path, data=None, json=None, params=None, headers=None, timeout=None, deadline=None):
+        self = _within(self, deadline)
         return _http(self, "PATCH", path, params, headers, timeout, json, data)
 
     def add(self, key, n):
@@ -312,7 +327,9 @@ class Table:
             raise TypeError(f"only a number can be added, not '{type(n).__name__}'")
         return _table(self._place, self._name, "add", key, n + 0)
 
-    def delete(self, key, json=None, data=None, params=None, headers=None, timeout=None):
+    def delete(self, key, json=None, data=None, params=None, headers=None, timeout=None, deadline=None):
+        if deadline is not None:
+            return _within(self, deadline).delete(key, json, data, params, headers, timeout)
         try:
             return _table(self._place, self._name, "delete", key)
         except TypeError:
@@ -372,19 +389,23 @@ class Table:
             _need_decimal()
         return _table(self._place, self._name, "page", prefix, after, limit)
 
-    def query(self, sql, /, *params):
+    def query(self, sql, /, *params, deadline=None):
         import _waypoint_sql
 
+        self = _within(self, deadline)
         return _waypoint_sql.perform(self, sql, params, True)
 
-    def execute(self, sql, /, *params):
+    def execute(self, sql, /, *params, deadline=None):
         import _waypoint_sql
 
+        self = _within(self, deadline)
         return _waypoint_sql.perform(self, sql, params, False)
 
-    def transaction(self, isolation="serializable"):
+    def transaction(self, isolation="serializable", deadline=None):
         import _waypoint_sql
 
+        if deadline is not None:
+            return _waypoint_sql.TimedTransaction(self, isolation, _within(self, deadline))
         return _waypoint_sql.Transaction(self, isolation)
 
     def __eq__(self, other):
@@ -405,11 +426,15 @@ class _DecimalTable(Table):
         super().__init__(place, name)
         _import("decimal")
 
-    def get(self, key, default=None, params=None, headers=None, timeout=None):
+    def get(self, key, default=None, params=None, headers=None, timeout=None, deadline=None):
         _need_decimal()
+        if deadline is not None:
+            return Table.get(self, key, default, params, headers, timeout, deadline)
         return Table.get(self, key, default, params, headers, timeout)
 
-    def put(self, key, value=_ABSENT, json=None, data=None, params=None, headers=None, timeout=None):
+    def put(self, key, value=_ABSENT, json=None, data=None, params=None, headers=None, timeout=None, deadline=None):
+        if deadline is not None:
+            return Table.put(self, key, value, json, data, params, headers, timeout, deadline)
         if value is _ABSENT:
             return _http(self, "PUT", key, params, headers, timeout, json, data)
         if _table(self._place, self._name, "put_decimals", key, value) is NotImplemented:
@@ -434,6 +459,16 @@ def _ask_of_page(name, *question):
         return False
 
 
+def _need_upgrade(feature: str) -> None:
+    """Stops the agent unless the cluster has format 15."""
+    try:
+        return _table(None, feature, "needs_upgrade")
+    except TypeError:
+        # A node of format 14 does not know the question.
+        pass
+    _unsupported(f"{feature} before `waypoint upgrade finalize`")
+
+
 def _need_decimal():
     """The machine makes decimals for the methods of this class. The table may have come in a message."""
     if "decimal" not in _modules:
@@ -444,7 +479,9 @@ def rebind(name, decimals=False):
     return (_DecimalTable if decimals else Table)(None, name)
 
 
-def resource(name, decimals=False):
+def resource(name, decimals=False, at=None):
+    if at is not None:
+        return _Elsewhere(at, name, decimals)
     if _is_outside(Table(None, name)):
         return _Outside(here(), name, decimals)
     _table(None, name, "check")

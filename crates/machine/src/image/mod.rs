@@ -27,7 +27,7 @@ pub use arrival::NATIVES;
 pub use capture::Captured;
 pub use codec::{Arena, Context, Decoder, Encoder, Externals, Leaf, Locals, Names};
 pub use header::program_named_in;
-pub(crate) use migrate::FINDERS_OF_METHODS;
+pub(crate) use migrate::{FINDERS_OF_METHODS, attribute};
 pub use migrate::{Migration, Mismatch, edits};
 pub(crate) use restore::read_identities;
 pub use save::History;

@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use waypoint_machine::BUDGET_EXCEEDED;
+use waypoint_machine::{BUDGET_EXCEEDED, Failure};
 
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, Timestamp};
 
@@ -57,6 +57,10 @@ pub enum Cancellation {
     /// Not a reason. Only a [`Boundary`](super::resident::Boundary) has it, to say that a cleanup has started its agent, in which
     /// `Cancelled` is therefore never raised. It needs format 15.
     PartOfCleanup,
+    /// Another agent has called `cancel` on this one's handle. The rest of the launch goes on. It needs format 15.
+    ByHandle,
+    /// The same for the handle of `main`, which cancels the launch. It needs format 15.
+    MainCancelled,
 }
 
 /// A wait that a cancellation has ended. If the step finds that it is a cleanup's, it goes on. That happens only to a wait
@@ -78,7 +82,9 @@ pub enum Kill {
 impl Cancellation {
     pub fn as_kill(self) -> Cancellation {
         match self {
-            Cancellation::Requested => Cancellation::Killed,
+            Cancellation::Requested | Cancellation::ByHandle | Cancellation::MainCancelled => {
+                Cancellation::Killed
+            }
             Cancellation::MainFailed => Cancellation::KilledWithMain,
             Cancellation::WaitsForStoppedAgent => Cancellation::KilledWithStoppedAgent,
             kill => kill,
@@ -89,9 +95,15 @@ impl Cancellation {
         self.as_kill() == self
     }
 
+    /// Itself, unless the agent's callers and children are spared.
+    pub fn of_launch(self) -> Option<Cancellation> {
+        Some(self).filter(|it| *it != Cancellation::ByHandle)
+    }
+
     /// Whether it replaces an earlier one. A launch keeps its first reason, unless only the later one kills.
     pub fn outranks(self, earlier: Option<Cancellation>) -> bool {
-        earlier.is_none_or(|earlier| self.kills() && !earlier.kills())
+        let rank = |it: Cancellation| (it.kills(), it.of_launch().is_some());
+        earlier.is_none_or(|earlier| rank(self) > rank(earlier))
     }
 
     /// The one that remains if these come in turn.
@@ -107,6 +119,10 @@ impl Cancellation {
             }
             Cancellation::MainFailed | Cancellation::KilledWithMain => {
                 ("Cancelled", "the launch's first agent failed")
+            }
+            Cancellation::ByHandle => ("Cancelled", "the agent was cancelled through its handle"),
+            Cancellation::MainCancelled => {
+                ("Cancelled", "the launch was cancelled through the handle of its first agent")
             }
             Cancellation::LaunchEnded => ("Cancelled", "the launch has ended"),
             Cancellation::EndedWithFailures => {
@@ -158,6 +174,12 @@ impl Cancellation {
             ),
         }
     }
+}
+
+/// Whether the agent has ended as [`Cancellation::ByHandle`] means it to, which is no failure of its launch.
+pub fn is_cancelled_by_handle(failure: &Failure) -> bool {
+    !failure.is_exception
+        && (&*failure.kind, &*failure.message) == Cancellation::ByHandle.describe()
 }
 
 /// A whole launch, or one of its agents.
@@ -222,6 +244,10 @@ impl Cancellations {
         if self.issued.extract_if(first..=last, |_, _| true).count() > 0 {
             self.version += 1;
         }
+    }
+
+    pub fn withdraw_one(&mut self, target: &Target) {
+        self.version += u64::from(self.issued.remove(target).is_some());
     }
 
     pub fn forget(&mut self, batch: &Name) {

@@ -72,6 +72,10 @@ impl Resident {
         let Some(wakeup) = self.held.take() else { return };
         match std::mem::replace(answer, *wakeup) {
             Wakeup::Retry(release) => self.release(*release),
+            Wakeup::AskAgain(release) => {
+                self.options.push(ResidentOption::AsksAgain);
+                self.release(*release)
+            }
             Wakeup::Cancelled(cancellation) => self.cancel_hold(cancellation),
             _ => {}
         }
@@ -147,6 +151,11 @@ impl Resident {
 }
 
 impl Wakeup {
+    /// What it brings, if it ends a hold by a retry.
+    pub fn release(&self) -> Option<&Release> {
+        if let Wakeup::Retry(it) | Wakeup::AskAgain(it) = self { Some(it) } else { None }
+    }
+
     /// Whether the image still has the frames of an inner agent that has left or ended.
     pub fn drops_a_boundary(&self) -> bool {
         matches!(self, Wakeup::Parted(_) | Wakeup::Answer(Answer::Ended | Answer::Unwound(_)))

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waypoint_machine::OutsideRequest;
+use waypoint_machine::{HttpRequest, Isolation, OutsideRequest, Statement};
 
 use super::post::Address;
 use crate::common::sizes;
-use crate::ids::{AgentId, LaunchKey, Name, PlaceId};
+use crate::ids::{AgentId, LaunchKey, Name, PlaceId, Timestamp};
 use crate::outside::request_bytes;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,6 +21,7 @@ pub struct OutsideWait {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StoredCall", into = "StoredCall")]
 pub struct Call {
     pub launch: LaunchKey,
     pub agent: AgentId,
@@ -29,6 +31,72 @@ pub struct Call {
     /// Names the call. For HTTP, it is the same if a cluster that is restored from a backup makes the call again.
     pub key: u128,
     pub request: OutsideRequest,
+    pub timing: Timing,
+}
+
+/// When a call may be made. Any but the default needs format 15.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Timing {
+    pub deadline: Option<Deadline>,
+    /// What the service has asked for with `Retry-After`, by the steady clock of the resource's place.
+    pub not_before: Option<Timestamp>,
+    /// What a held agent at another place was answered. It gets that again, unless the status is now in the binding's `retry_on`.
+    pub earlier_response: Option<Bytes>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Deadline {
+    /// So many seconds after the call reaches the resource's place.
+    After(f64),
+    /// By the steady clock of that place.
+    At(Timestamp),
+}
+
+/// The released struct has no list of options, so a timing is in a last variant of the request.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Call")]
+struct StoredCall {
+    launch: LaunchKey,
+    agent: AgentId,
+    is_interruptible: bool,
+    resource: Name,
+    key: u128,
+    request: StoredRequest,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "OutsideRequest")]
+enum StoredRequest {
+    Http(HttpRequest),
+    Sql(Statement),
+    Transaction(Isolation),
+    Timed(OutsideRequest, Timing),
+}
+
+impl From<Call> for StoredCall {
+    fn from(call: Call) -> StoredCall {
+        let Call { launch, agent, is_interruptible, resource, key, request, timing } = call;
+        let request = match request {
+            request if timing != Timing::default() => StoredRequest::Timed(request, timing),
+            OutsideRequest::Http(it) => StoredRequest::Http(it),
+            OutsideRequest::Sql(it) => StoredRequest::Sql(it),
+            OutsideRequest::Transaction(it) => StoredRequest::Transaction(it),
+        };
+        StoredCall { launch, agent, is_interruptible, resource, key, request }
+    }
+}
+
+impl From<StoredCall> for Call {
+    fn from(stored: StoredCall) -> Call {
+        let StoredCall { launch, agent, is_interruptible, resource, key, request } = stored;
+        let (request, timing) = match request {
+            StoredRequest::Http(it) => (OutsideRequest::Http(it), Timing::default()),
+            StoredRequest::Sql(it) => (OutsideRequest::Sql(it), Timing::default()),
+            StoredRequest::Transaction(it) => (OutsideRequest::Transaction(it), Timing::default()),
+            StoredRequest::Timed(request, timing) => (request, timing),
+        };
+        Call { launch, agent, is_interruptible, resource, key, request, timing }
+    }
 }
 
 /// A call on its way to the place whose resource it uses.
@@ -40,7 +108,13 @@ pub struct CallLetter {
 
 impl Call {
     pub fn size_bytes(&self) -> usize {
-        sizes::OUTSIDE_CALL + request_bytes(&self.request)
+        let earlier_bytes = self.timing.earlier_response.as_ref().map_or(0, Bytes::len);
+        sizes::OUTSIDE_CALL + request_bytes(&self.request) + earlier_bytes
+    }
+
+    /// Its deadline, once it has reached the resource's place.
+    pub fn due(&self) -> Option<Timestamp> {
+        if let Some(Deadline::At(due)) = self.timing.deadline { Some(due) } else { None }
     }
 
     /// Whether an attempt may change something outside, so that a record must first say that it is being made.

@@ -94,6 +94,8 @@ pub enum Post {
     InCleanup(AgentId),
     /// A cleanup goes on with a wait that the home has interrupted, so its machine will forget the cancellation. It needs format 15.
     WaitsOn,
+    /// `handle.cancel()`. It needs format 15.
+    Cancel(AgentId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -117,6 +119,11 @@ pub enum Awaited {
     Retry(std::sync::Arc<super::hold::Hold>),
     /// The end of one of its own children.
     Ends(Siblings),
+    /// `join` with a timeout. It needs format 15.
+    EndWithin {
+        agent: AgentId,
+        seconds: f64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -57,6 +57,8 @@ pub enum ResidentOption {
     ReadingAtAlarm(Timestamp),
     /// A retry has ended its hold, or a cancellation that only the step can apply. Until the step has run, a cancellation still treats it as held.
     Retried,
+    /// That retry makes its last wait again, if it may. See `step/again.rs`. It needs format 15.
+    AsksAgain,
 }
 
 /// A series of consecutive hops that were refused as full, with at most one sleep after each.
@@ -163,6 +165,8 @@ pub enum Wakeup {
     Ends(Arc<Ends>),
     /// `Cancelled`, unless the machine turns out to be in a cleanup. It needs format 15.
     Interrupted(Cancellation, Box<InterruptedWait>),
+    /// Like `Retry`, for `retry --ask-again`. It needs format 15.
+    AskAgain(Box<super::hold::Release>),
 }
 
 /// An agent on its way to a place.
@@ -243,6 +247,7 @@ impl Wakeup {
             | Wakeup::Stranded
             | Wakeup::Stayed
             | Wakeup::Retry(_)
+            | Wakeup::AskAgain(_)
             | Wakeup::Receipt(_)
             | Wakeup::Ends(_) => &[],
         }
@@ -254,7 +259,7 @@ impl Wakeup {
             Wakeup::Receipt(receipt) => receipt.size_bytes(),
             Wakeup::Ends(ends) => ends.bytes as usize,
             Wakeup::Answer(answer) => answer_bytes(answer),
-            Wakeup::Retry(release) => release.size_bytes(),
+            Wakeup::Retry(release) | Wakeup::AskAgain(release) => release.size_bytes(),
             _ => 0,
         }
     }
@@ -319,7 +324,9 @@ impl Resident {
 
     /// The cancellation that the machine itself has been told of.
     pub fn cancellation(&self) -> Option<Cancellation> {
-        let raised = || self.boundaries.iter().find_map(Boundary::known_cancellation);
+        let of_launch = |it: &Boundary| it.known_cancellation()?.of_launch();
+        let own = || self.boundaries.last()?.known_cancellation();
+        let raised = || self.boundaries.iter().find_map(of_launch).or_else(own);
         match self.wait {
             Wait::Over(Wakeup::Cancelled(cancellation) | Wakeup::Interrupted(cancellation, _)) => {
                 Some(cancellation)
@@ -333,7 +340,8 @@ impl Resident {
             ResidentOption::CancelledInCleanup(cancellation) => Some(cancellation),
             ResidentOption::InCleanup
             | ResidentOption::ReadingAtAlarm(_)
-            | ResidentOption::Retried => None,
+            | ResidentOption::Retried
+            | ResidentOption::AsksAgain => None,
         })
     }
 

@@ -29,6 +29,8 @@ pub enum HoldCommand {
     /// `Retried`, from a home. From now on this request retries nothing there, so a late copy of it cannot undo a
     /// later retry. It needs version 14.
     Finish(Selection),
+    /// Like `Retry`, but the agents make their last waits again if those can have had no effect. It needs version 15.
+    AskAgain(Retries),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -136,7 +138,7 @@ pub struct RetryChange {
 
 impl HoldCommand {
     pub(crate) fn retries(&self) -> Option<&Retries> {
-        if let HoldCommand::Retry(retries) = self { Some(retries) } else { None }
+        if let HoldCommand::Retry(it) | HoldCommand::AskAgain(it) = self { Some(it) } else { None }
     }
 }
 

@@ -121,7 +121,9 @@ impl Letter {
             handover_state.into_iter().flat_map(|handover_state| handover_state.programs());
         let of_copies = if let Letter::Outcomes(it) = self { it.programs() } else { Vec::new() };
         let of_retry = match self {
-            Letter::Wakeup { wakeup: Wakeup::Retry(release), .. } => release.program(),
+            Letter::Wakeup { wakeup, .. } if let Some(release) = wakeup.release() => {
+                release.program()
+            }
             _ => None,
         };
         let of_ends = of_ends.chain(of_retry).chain(of_copies);

@@ -22,7 +22,7 @@ impl Launch {
     pub fn cancelled_at(&self) -> Option<Timestamp> {
         self.options.iter().find_map(|option| match *option {
             LaunchOption::CancelledAt(time) => Some(time),
-            LaunchOption::RetriedBy(_) => None,
+            _ => None,
         })
     }
 
@@ -70,7 +70,7 @@ impl LaunchMut<'_> {
 
     /// The cancellation that ends this agent's wait, if any does. Only a kill interrupts a call.
     pub(super) fn interruption_of(&self, agent: AgentId, is_call: bool) -> Option<Cancellation> {
-        self.cancellation.filter(|cancellation| {
+        self.cancellation_of(agent).filter(|cancellation| {
             let is_due = |member: &Member| !is_call && !member.is_server && !member.is_unwinding;
             cancellation.kills() || self.members().get(agent).is_some_and(is_due)
         })
@@ -90,7 +90,7 @@ impl LaunchMut<'_> {
                 Some(InterruptedWait::Receive { seconds_left })
             }
             Some(Wants::Other | Wants::Ends(_)) => joined.map(InterruptedWait::Join),
-            Some(Wants::Call | Wants::Credit | Wants::Retry(_)) | None => None,
+            Some(Wants::Call | Wants::Credit | Wants::Retry(_) | Wants::End { .. }) | None => None,
         };
         self.wake(agent, Wakeup::interrupting(wait, by, effects.version), effects);
     }
@@ -128,7 +128,7 @@ impl LaunchMut<'_> {
         effects: &mut Effects,
     ) {
         unwinding.into_iter().for_each(|agent| self.spare_next_wait(agent));
-        self.cancel(reason, effects);
+        reason.of_launch().into_iter().for_each(|reason| self.cancel(reason, effects));
     }
 
     pub(super) fn spare_next_wait(&mut self, agent: AgentId) {

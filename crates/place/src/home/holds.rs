@@ -10,7 +10,7 @@ use waypoint_machine::{Answer, ProgramHash, program_named_in};
 use super::launch::{Effects, Launch, LaunchOption};
 use super::mailbox::Wants;
 use super::parts::{LaunchMut, Parts, Whole};
-use crate::agent::hold::Hold;
+use crate::agent::hold::{Hold, Release};
 use crate::agent::post::Address;
 use crate::agent::resident::Wakeup;
 use crate::command::failure_groups::CauseId;
@@ -193,11 +193,12 @@ impl LaunchMut<'_> {
         &mut self,
         selection: &Selection,
         retry: LaunchRetry,
+        wakeup: fn(Box<Release>) -> Wakeup,
         version: u8,
         effects: &mut Effects,
     ) {
         for agent in self.agents_to_retry(selection, &retry) {
-            self.wake(agent, Wakeup::Retry(Box::new(retry.release.clone())), effects);
+            self.wake(agent, wakeup(Box::new(retry.release.clone())), effects);
         }
         self.limits = retry.release.limits;
         if let Some(program) = retry.release.program().filter(|_| !self.is_cancelled()) {

@@ -19,7 +19,7 @@ use super::holds::{HoldNews, Holds};
 use super::loss_check::LossCheck;
 use super::mailbox::Member;
 use super::parts::{LaunchMut, LaunchRef, PartCounts, Parts, Roster, Whole};
-use crate::agent::cancellation::Cancellation;
+use crate::agent::cancellation::{Cancellation, is_cancelled_by_handle};
 use crate::agent::credit::ShareNews;
 use crate::agent::fingerprint::Fingerprint;
 use crate::agent::launch::{Limits, NewLaunch};
@@ -105,12 +105,14 @@ pub struct Launch {
     pub(crate) options: Vec<LaunchOption>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum LaunchOption {
     /// A request that has retried the launch, before the last one. It needs version 14.
     RetriedBy(u64),
     /// When it was cancelled, for display. It needs version 15.
     CancelledAt(Timestamp),
+    /// The living agents that have been cancelled through their handles. It is never empty, and needs version 15.
+    CancelledAgents(Arc<BTreeSet<AgentId>>),
 }
 
 /// A machine, as its home knows it.
@@ -184,6 +186,8 @@ pub struct Effects {
     /// The timeouts to set (`true`) or to clear (`false`).
     pub alarms: Vec<(AgentId, Timestamp, bool)>,
     pub cancellations: Vec<(Option<AgentId>, Cancellation)>,
+    /// The agents whose own cancellations are over, because they have ended.
+    pub ended_cancellations: Vec<AgentId>,
     pub has_news: bool,
     /// The children that have just failed, other than by being cancelled.
     pub failed_children: Vec<Failed>,
@@ -202,6 +206,7 @@ impl Effects {
             wakeups: Vec::new(),
             alarms: Vec::new(),
             cancellations: Vec::new(),
+            ended_cancellations: Vec::new(),
             has_news: false,
             failed_children: Vec::new(),
             leaves_orphans: false,
@@ -296,6 +301,7 @@ impl Launch {
         let texts = self.short_arguments.len() + OUTPUT_COPIES * self.newest_output.size_bytes();
         let kept = self.holds.as_ref().map_or(0, |holds| holds.size_bytes())
             + self.options.len() * size_of::<u64>()
+            + self.cancelled_agents().map_or(0, |it| it.len() * sizes::AGENT_ID)
             + self.leftovers.as_ref().map_or(0, |it| it.size_bytes());
         sizes::LAUNCH + texts + of_main + kept
     }
@@ -617,6 +623,7 @@ impl LaunchMut<'_> {
             Post::Cancelled { reason, unwinding } => {
                 self.hear_of_cancellation(reason, unwinding, effects)
             }
+            Post::Cancel(agent) => self.cancel_agent(agent, effects),
             Post::InCleanup(agent) => self.spare_next_wait(agent),
             Post::WaitsOn => effects.cancellations.extend(self.cancellation.map(|it| (None, it))),
             Post::CannotUnwind => self.hear_that_it_cannot_unwind(effects),
@@ -687,7 +694,9 @@ impl LaunchMut<'_> {
         let Some(is_server) = self.close_mailbox(agent, &end, inbox, effects) else { return };
         *(if is_server { &mut self.live_servers } else { &mut self.live_agents }) -= 1;
         self.machines_mut().remove(agent);
+        let was_cancelled = self.end_cancellation_of(agent, effects);
         match end {
+            End::Failed(report) if was_cancelled && is_cancelled_by_handle(&report.failure) => {}
             End::Failed(report) if agent == AgentId::FIRST => {
                 let was_lost = report.may_be_stale();
                 self.result = Some(Err(Box::new(self.complete(agent, *report))));

@@ -105,12 +105,27 @@ pub enum Wants {
     Retry(CauseId),
     /// Like `Other`, for the end of a child.
     Ends(Siblings),
+    /// Like `Other`, for a `join` with a timeout. It needs format 15.
+    End {
+        due: Timestamp,
+    },
+}
+
+impl Wants {
+    /// When the wait times out.
+    fn due(self) -> Option<Timestamp> {
+        match self {
+            Wants::Message { due } => due,
+            Wants::End { due } => Some(due),
+            Wants::Call | Wants::Other | Wants::Credit | Wants::Retry(_) | Wants::Ends(_) => None,
+        }
+    }
 }
 
 impl Waiter {
     /// Whether only another agent can end the wait.
     fn is_untimed(&self) -> bool {
-        !matches!(self.wants, Wants::Message { due: Some(_) } | Wants::Credit | Wants::Retry(_))
+        self.wants.due().is_none() && !matches!(self.wants, Wants::Credit | Wants::Retry(_))
     }
 }
 
@@ -230,6 +245,7 @@ impl<R: Deref<Target = Launch>, P: Deref<Target = Parts>> Whole<R, P> {
             Wants::Retry(_) => (Cause::Held, None),
             Wants::Other if self.is_calling(waiter.machine) => (Cause::Reply, None),
             Wants::Other | Wants::Ends(_) => (Cause::Join, None),
+            Wants::End { due } => (Cause::Join, Some(due)),
         };
         let left = due.map(|due| due.since(now));
         let wait = Waited { left, ..Waited::new(cause, Some(waiter.since), now) };
@@ -249,7 +265,7 @@ impl LaunchMut<'_> {
         let Some(Some(waiter)) = self.members_mut().update(agent, end_wait) else { return };
         self.untimed_waiters -= u64::from(waiter.is_untimed());
         self.end_hold(agent, waiter.wants, effects);
-        if let Wants::Message { due: Some(due) } = waiter.wants {
+        if let Some(due) = waiter.wants.due() {
             effects.alarms.push((agent, due, false));
         }
         if let Some(credits) = &mut self.credits {
@@ -274,13 +290,13 @@ impl LaunchMut<'_> {
         effects: &mut Effects,
     ) {
         let interruption = if let Awaited::Retry(_) = awaited {
-            self.cancellation
+            self.cancellation_of(agent)
         } else {
             self.note_progress(agent);
             self.interruption_of(agent, matches!(awaited, Awaited::Reply { .. }))
         };
         let joined = match awaited {
-            Awaited::End { agent: other } => Some(other),
+            Awaited::End { agent: other } | Awaited::EndWithin { agent: other, .. } => Some(other),
             Awaited::Ends(siblings) => Some(agent.child(siblings.number)),
             _ => None,
         };
@@ -291,6 +307,9 @@ impl LaunchMut<'_> {
             }
             Awaited::Call => Wants::Call,
             Awaited::End { .. } | Awaited::Reply { .. } => Wants::Other,
+            Awaited::EndWithin { seconds, .. } => {
+                Wants::End { due: effects.clock.after_seconds(seconds) }
+            }
             Awaited::Credit { .. } => Wants::Credit,
             Awaited::Retry(ref hold) => Wants::Retry(CauseId::of(&hold.report.failure)),
             Awaited::Ends(siblings) => Wants::Ends(siblings),
@@ -304,7 +323,7 @@ impl LaunchMut<'_> {
         }) else {
             return;
         };
-        if let Wants::Message { due: Some(due) } = wants {
+        if let Some(due) = wants.due() {
             effects.alarms.push((agent, due, true));
         }
         self.untimed_waiters += u64::from(is_untimed);
@@ -316,7 +335,9 @@ impl LaunchMut<'_> {
         }
         match awaited {
             Awaited::Message { .. } | Awaited::Call => self.hand_over(agent, effects),
-            Awaited::End { agent: other } => self.join(agent, other, effects),
+            Awaited::End { agent: other } | Awaited::EndWithin { agent: other, .. } => {
+                self.join(agent, other, effects)
+            }
             Awaited::Ends(siblings) => self.join(agent, agent.child(siblings.number), effects),
             Awaited::Reply { server, call } => self.call(agent, machine, server, call, effects),
             Awaited::Retry(hold) => self.begin_hold(agent, hold, effects),
@@ -439,7 +460,27 @@ impl LaunchMut<'_> {
     }
 
     pub fn time_out(&mut self, agent: AgentId, effects: &mut Effects) {
+        let joiner =
+            self.members().get(agent).filter(|it| matches!(it.wants(), Some(Wants::End { .. })));
+        match joiner.and_then(|it| it.joins) {
+            // It has ended in time, and its large value waits for its turn.
+            Some(joined) if self.has_seen_end_of(joined) => return,
+            Some(_) => _ = self.give_up_join(agent),
+            None => {}
+        }
         self.answer(agent, Answer::Missing, effects);
+    }
+
+    /// Keeps the agent's `join`, if it waits in one, from answering a later wait. Returns the agent that it has joined.
+    pub(super) fn give_up_join(&mut self, agent: AgentId) -> Option<AgentId> {
+        let joined = self.members().get(agent)?.joins?;
+        self.members_mut().update(agent, |member| member.joins = None);
+        self.members_mut().update(joined, |member| member.joiners.retain(|it| *it != agent));
+        self.owed.retain(|_, joins| {
+            joins.retain(|(joiner, _)| *joiner != agent);
+            !joins.is_empty()
+        });
+        Some(joined)
     }
 
     pub(super) fn deposit(

@@ -3,6 +3,7 @@
 
 mod batch;
 mod cancel;
+mod cancel_one;
 pub mod claims;
 mod coverage;
 pub mod credits;

@@ -47,6 +47,10 @@ impl Consent {
         self.update(|it| it.is_unwanted = true)
     }
 
+    pub(crate) fn is_claimed(&self) -> bool {
+        self.0.lock().is_claimed
+    }
+
     /// Whether the leader has tried to withdraw it, in time or not.
     pub fn is_unwanted(&self) -> bool {
         self.0.lock().is_unwanted

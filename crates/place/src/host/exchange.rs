@@ -9,7 +9,7 @@ use super::baseline::Baseline;
 use super::consent::Consent;
 use crate::command::{Command, OutsideCommand};
 use crate::ids::{Name, PlaceId};
-use crate::outside::{Attempt, AttemptResult, Binding, Slot};
+use crate::outside::{Attempt, AttemptResult, Binding, ResponseHead, Slot, status_of};
 use crate::step::Script;
 
 /// One attempt to reach a resource. The host must not repeat it. It must send the place [`Exchange::report`] until
@@ -63,6 +63,17 @@ impl Exchange {
     pub const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
     pub fn report(&self, result: AttemptResult) -> Command {
+        let result = self.refusal_in(&result).map_or(result, AttemptResult::Declined);
         OutsideCommand::Report(self.attempt, result).into()
+    }
+
+    /// The name may have been bound to another service by now, so the leader could not tell.
+    fn refusal_in(&self, result: &AttemptResult) -> Option<ResponseHead> {
+        let AttemptResult::Answered(answer) = result else { return None };
+        self.binding
+            .manners
+            .retry_on
+            .contains(&status_of(answer)?)
+            .then(|| ResponseHead::of(answer))?
     }
 }

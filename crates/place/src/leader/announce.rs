@@ -5,8 +5,8 @@
 //! still running a second later, the home sends letters, which cost a commit at every place and cannot
 //! be lost.
 
-use std::collections::BTreeMap;
 use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Leader;
@@ -134,7 +134,8 @@ impl Leader {
         let parked = &self.draft.state().residents.parked;
         let launches =
             hints.launches_since(std::mem::replace(&mut self.announcer.hints_seen, hints.count));
-        let hinted = launches.flat_map(|launch| parked.of_launch(launch));
+        let hinted =
+            BTreeSet::from_iter(launches).into_iter().flat_map(|launch| parked.of_launch(launch));
         let cancelled = BTreeMap::from_iter(hinted.filter_map(|(id, outline)| {
             let sleeper =
                 Some(&outline.resident).filter(|it| matches!(it.wait, Wait::Sleep { .. }))?;

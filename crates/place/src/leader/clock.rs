@@ -205,7 +205,8 @@ impl Clock {
             boot: it.boot,
             offset_micros: (self.now().0 as i64).wrapping_sub(it.micros),
         });
-        let matters = || state.clock > self.inherited || state.next_alarm().is_some();
+        let is_timing = || state.next_alarm().is_some() || !state.outside.calls.is_empty();
+        let matters = || state.clock > self.inherited || is_timing();
         (anchor != state.anchor && matters()).then_some(Change::Anchor(anchor))
     }
 

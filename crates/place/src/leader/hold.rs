@@ -40,12 +40,14 @@ impl Leader {
             let resident = own(state, at).ok().and(state.residents.get(address.resident));
             resident.filter(|it| it.held.is_some() && it.terms.launch == launch)
         };
+        let asks_again = matches!(command, HoldCommand::AskAgain(_));
         Ok(Reply::Hold(Box::new(match command {
             HoldCommand::List { selection, from, detail } => {
                 let home = state.home_for(at, &selection.batch)?;
                 HoldReply::Page(home.held_page(&selection, from, detail))
             }
-            HoldCommand::Retry(Retries { selection, mut launches }) => {
+            HoldCommand::Retry(retries) | HoldCommand::AskAgain(retries) => {
+                let Retries { selection, mut launches } = retries;
                 let home = state.home_for(at, &selection.batch)?;
                 launches.retain(|_| !has_finished(home, &selection));
                 launches.retain(|retry| {
@@ -57,7 +59,8 @@ impl Leader {
                 let count = earlier + launches.len() as u64;
                 if !launches.is_empty() {
                     let change = RetryChange { home: at, retries: Retries { selection, launches } };
-                    self.draft.change(Change::Retry(Box::new(change)));
+                    let kind = if asks_again { Change::AskAgain } else { Change::Retry };
+                    self.draft.change(kind(Box::new(change)));
                 }
                 HoldReply::Retried(count)
             }

@@ -230,7 +230,7 @@ impl Leader {
             pulses: launchers::Pulses::default(),
             announcer: Announcer::default(),
             transmitter: Transmitter::new(committed, context.now),
-            dispatcher: outside::Dispatcher::new(committed, seed),
+            dispatcher: outside::Dispatcher::new(committed, seed, context.now),
             watchers: Vec::new(),
             editions: Default::default(),
             inspect_queue: InspectQueue::default(),

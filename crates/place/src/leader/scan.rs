@@ -222,9 +222,11 @@ impl Leader {
             return self.draft.change(Change::Read { at, from, letter });
         };
         let mut transaction = Transaction::new(self.draft.tables());
-        let answer = match at == self.draft.state().id {
-            true => transaction.perform(table, operation),
-            false => no_such_table(table),
+        let state = self.draft.state();
+        let answer = match state.outside.bindings.0.get(&**table) {
+            _ if at != state.id => no_such_table(table),
+            Some(bound) => bound.binding.is_not(table, "a table"),
+            None => transaction.perform(table, operation),
         };
         let writes = transaction.into_writes();
         self.draft.write(writes);

@@ -8,16 +8,32 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, OutsideRequest, Problem};
 
+use super::stored::StoredBinding;
 use crate::ids::{Name, digest};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Kind {
     Http,
     Postgres,
 }
 
+/// How a service wants to be called. Any but the default needs format 15.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Manners {
+    /// How many attempts may begin in any second.
+    pub rate: Option<u32>,
+    /// The statuses which mean that nothing was done.
+    pub retry_on: Vec<u16>,
+}
+
+impl Manners {
+    /// The statuses that `retry_on` may have.
+    pub const RETRIABLE: std::ops::RangeInclusive<u16> = 400..=599;
+}
+
 /// The URL and the headers are secrets.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "StoredBinding", into = "StoredBinding")]
 pub struct Binding {
     pub kind: Kind,
     pub url: String,
@@ -29,6 +45,7 @@ pub struct Binding {
     pub timeout: Duration,
     /// How many connections the place may use at once.
     pub connections: u32,
+    pub manners: Manners,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,6 +99,7 @@ impl Binding {
             ca: None,
             timeout,
             connections,
+            manners: Manners::default(),
         }
     }
 
@@ -116,6 +134,12 @@ impl Binding {
 }
 
 impl Bindings {
+    /// Whether the status of this response is in the name's `retry_on`.
+    pub fn retry_on(&self, name: &str, response: &Answer) -> bool {
+        let statuses = self.0.get(name).map_or(&[][..], |it| &it.binding.manners.retry_on);
+        super::status_of(response).is_some_and(|it| statuses.contains(&it))
+    }
+
     /// What the request is for, or the exception that it raises.
     pub fn find(&self, name: &str, request: &OutsideRequest) -> Result<&Bound, Answer> {
         let bound = self.0.get(name).ok_or_else(|| crate::store::tables::no_such_table(name))?;

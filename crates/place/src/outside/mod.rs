@@ -5,18 +5,21 @@ mod binding;
 mod history;
 mod http;
 mod receipt;
+mod response;
 mod secrets;
 mod sql;
+mod stored;
 
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, OutsideRequest, Problem};
 
-pub use self::binding::{Binding, Kind};
+pub use self::binding::{Binding, Kind, Manners};
 pub(crate) use self::binding::{Bindings, Bound};
 pub(crate) use self::history::{FormerDatabase, History};
 pub use self::http::is_about_the_connection;
 pub(crate) use self::receipt::{BlockStart, input_bytes};
 pub use self::receipt::{Divergence, Receipt, Slot, SlotRow, aborts, sql_error};
+pub use self::response::{ResponseHead, status_of};
 pub use self::sql::{may_outlast_a_reset, schema_refusal};
 
 /// Of a request, and of its answer. Each is stored in a record.
@@ -65,6 +68,8 @@ pub enum AttemptResult {
     Aborted(String),
     /// The slots that a fence was for, in any order.
     Fenced(Vec<SlotRow>),
+    /// The status is in the `retry_on` of the binding under which it left, so it has had no effect. It needs format 15.
+    Declined(ResponseHead),
 }
 
 impl AttemptResult {
@@ -108,4 +113,10 @@ pub(crate) fn check(request: &OutsideRequest, version: u8) -> Result<(), Answer>
 
 pub(crate) fn in_doubt(resource: &str, why: &str) -> Answer {
     Answer::Text(format!("the call to '{resource}' may or may not have had its effect: {why}"))
+}
+
+/// The exception for making this request of a table.
+pub(crate) fn is_a_table(name: &str, request: &OutsideRequest) -> Answer {
+    let message = format!("'{name}' is a table, not {}", Kind::of(request).describe());
+    Answer::Error(Problem::TypeError, message)
 }

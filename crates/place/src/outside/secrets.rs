@@ -48,8 +48,8 @@ impl Binding {
     }
 
     fn to_blank(&self) -> Binding {
-        let Binding { kind, ref url, headers: _, is_idempotent, ca: _, timeout, connections } =
-            *self;
+        let Binding { kind, url, headers: _, is_idempotent, ca: _, timeout, connections, manners } =
+            self.clone();
         let is_url = ["postgres://", "postgresql://"].iter().any(|it| url.starts_with(it));
         let url = match kind {
             Kind::Http => BLANK_SERVICE.to_owned(),
@@ -57,7 +57,16 @@ impl Binding {
             // The location of `host=… password=…` is a hash of the password too.
             Kind::Postgres => BLANK_DATABASE.to_owned(),
         };
-        Binding { kind, url, headers: Vec::new(), is_idempotent, ca: None, timeout, connections }
+        Binding {
+            kind,
+            url,
+            headers: Vec::new(),
+            is_idempotent,
+            ca: None,
+            timeout,
+            connections,
+            manners,
+        }
     }
 }
 

@@ -214,6 +214,8 @@ pub enum Change {
         home: PlaceId,
         launch: Box<LaunchKey>,
     },
+    /// Like `Retry`, for `retry --ask-again`. It needs format 15.
+    AskAgain(Box<crate::command::hold::RetryChange>),
 
     /// Does nothing. It stays last, so that it changes no other variant's number.
     #[cfg(feature = "trial-version")]
@@ -237,7 +239,7 @@ impl Change {
             Change::Claim { launch, .. } => (Some(launch.terms.program), None),
             Change::Launch(claimed) => (Some(claimed.launch.terms.program), None),
             Change::Mail { letter, .. } | Change::Read { letter, .. } => (None, Some(&**letter)),
-            Change::Retry(change) => (change.retries.program(), None),
+            Change::Retry(change) | Change::AskAgain(change) => (change.retries.program(), None),
             Change::SalvageOutcomes { salvaged, .. } => (salvaged.program, None),
             Change::Backup(BackupChange::Load(load)) => (load.program(), None),
             _ => (None, None),
@@ -258,7 +260,7 @@ impl Change {
             Change::Send { message, .. } => message.json.len(),
             Change::Claim { launch, .. } => launch.size_bytes(),
             Change::Launch(claimed) => claimed.launch.size_bytes(),
-            Change::Retry(change) => change.retries.size_bytes(),
+            Change::Retry(change) | Change::AskAgain(change) => change.retries.size_bytes(),
             Change::SalvageOutcomes { salvaged, .. } => salvaged.size_bytes(),
             Change::Salvage { launches, .. } => KnownLaunch::size_bytes(launches),
             Change::Backup(BackupChange::Load(load)) => load.size_bytes(),

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::agent::resident::Wakeup;
-use crate::ids::{Name, SessionId};
+use crate::ids::{Name, SessionId, Timestamp};
 use crate::outside::{Attempt, Bound, CallId, Divergence, History};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,6 +42,8 @@ pub enum OutsideChange {
     },
     /// Replaces what is remembered of a name's earlier bindings. Since version 14.
     History(Name, History),
+    /// No attempt of the call may begin before this time, by the steady clock. Since version 15.
+    PutOff(CallId, Timestamp),
 }
 
 impl OutsideChange {

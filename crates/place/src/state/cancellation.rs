@@ -84,7 +84,10 @@ impl State {
 
     fn heard_of(&self, launch: &LaunchKey, agent: Option<AgentId>) -> Option<Cancellation> {
         let heard = Target::find(&self.cancellations.heard, launch, agent).map(|(it, _)| *it);
-        Cancellation::strongest([self.cancellations.of_batch(&launch.batch), heard])
+        // An agent that is at its home need not wait for the announcement.
+        let issued = Target::find(&self.cancellations.issued, launch, agent);
+        let own = issued.copied().filter(|it| *it == Cancellation::ByHandle);
+        Cancellation::strongest([self.cancellations.of_batch(&launch.batch), heard, own])
     }
 
     /// The wakeup that ends this resident's sleep at once, if there is one.

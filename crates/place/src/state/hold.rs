@@ -1,11 +1,18 @@
 //! How a retry applies at a home. See `agent/hold.rs`.
 
 use super::{Event, State};
+use crate::agent::hold::Release;
+use crate::agent::resident::Wakeup;
 use crate::command::hold::{Retries, RetryChange};
 use crate::common::version::VERSION_14;
 
 impl State {
-    pub(super) fn retry(&mut self, change: RetryChange, events: &mut Vec<Event>) {
+    pub(super) fn retry(
+        &mut self,
+        change: RetryChange,
+        wakeup: fn(Box<Release>) -> Wakeup,
+        events: &mut Vec<Event>,
+    ) {
         let (home, program) = (change.home, change.retries.program());
         let Retries { selection, launches } = change.retries;
         // The end of a request must be remembered even where the batch has no launch yet.
@@ -21,7 +28,7 @@ impl State {
         let version = self.version;
         for retry in launches {
             self.with_launch(home, &selection.key(&retry.id), events, |launch, effects| {
-                launch.retry(&selection, retry, version, effects)
+                launch.retry(&selection, retry, wakeup, version, effects)
             });
         }
     }

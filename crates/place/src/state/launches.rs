@@ -383,5 +383,8 @@ impl State {
                 self.issue(Target { launch: key.clone(), agent }, cancellation, events);
             }
         }
+        for agent in effects.ended_cancellations {
+            self.cancellations.withdraw_one(&Target { launch: key.clone(), agent: Some(agent) });
+        }
     }
 }

@@ -403,7 +403,8 @@ impl State {
                 self.launch_holds.insert((batch, holder), until);
                 self.launch_holds.retain(|_, until| *until > now);
             }
-            Change::Retry(change) => self.retry(*change, events),
+            Change::Retry(change) => self.retry(*change, Wakeup::Retry, events),
+            Change::AskAgain(change) => self.retry(*change, Wakeup::AskAgain, events),
             Change::Forget(batch) => self.forget(batch),
             Change::TellAddedPlaces(places) => self.tell_added_places(&places, events),
             Change::Announce(places) => self.announce(&places, events),

@@ -6,10 +6,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use waypoint_machine::Answer;
 
 use super::options::StateOption;
 use super::{Event, Item, State};
-use crate::agent::outside::{Call, CallLetter, OutsideWait};
+use crate::agent::outside::{Call, CallLetter, Deadline, OutsideWait};
 use crate::agent::post::Address;
 use crate::agent::resident::Wakeup;
 use crate::common::ledger::Ledger;
@@ -100,7 +101,17 @@ impl State {
     }
 
     pub(super) fn take_call(&mut self, at: PlaceId, letter: CallLetter, events: &mut Vec<Event>) {
-        let CallLetter { reply_to, call } = letter;
+        let CallLetter { reply_to, mut call } = letter;
+        if let Some(earlier) = call.timing.earlier_response.clone().map(Answer::Bytes) {
+            if at != self.id || !self.outside.bindings.retry_on(&call.resource, &earlier) {
+                return self.answer(reply_to, &call.launch, Wakeup::Answer(earlier), events);
+            }
+            Arc::make_mut(&mut call).timing.earlier_response = None;
+        }
+        if let Some(Deadline::After(seconds)) = call.timing.deadline {
+            let due = self.clock.after_seconds(seconds);
+            Arc::make_mut(&mut call).timing.deadline = Some(Deadline::At(due));
+        }
         if at != self.id {
             let wakeup = Wakeup::Answer(no_such_table(&call.resource));
             return self.answer(reply_to, &call.launch, wakeup, events);
@@ -165,6 +176,11 @@ impl State {
                     .and_modify(|it| it.resumed = (session, divergence));
             }
             OutsideChange::History(name, history) => self.set_history(name, history),
+            OutsideChange::PutOff(call, until) => {
+                if let Some(pending) = outside.calls.get_mut(&call) {
+                    Arc::make_mut(&mut pending.call).timing.not_before = Some(until);
+                }
+            }
         }
     }
 }

@@ -52,7 +52,7 @@ impl Value for Outline {
 /// Its own, and the one that a retry is about to give it.
 fn programs_of(resident: &Resident) -> impl Iterator<Item = ProgramHash> + use<> {
     let next = match &resident.wait {
-        Wait::Swapped(wakeup) if let Wakeup::Retry(release) = &**wakeup => release.program(),
+        Wait::Swapped(wakeup) if let Some(release) = wakeup.release() => release.program(),
         _ => None,
     };
     [resident.terms.program].into_iter().chain(next)

@@ -272,7 +272,9 @@ impl State {
         mut resident: Arc<Resident>,
         events: &mut Vec<Event>,
     ) {
-        if matches!(resident.wait, Wait::Over(Wakeup::Retry(_))) && self.version >= VERSION_14 {
+        if matches!(&resident.wait, Wait::Over(it) if it.release().is_some())
+            && self.version >= VERSION_14
+        {
             Arc::make_mut(&mut resident).options.push(ResidentOption::Retried);
         }
         if resident.held.is_some() && self.version >= crate::common::version::VERSION_15 {

@@ -353,6 +353,7 @@ fn mail_in(machine: AgentId, posts: &[Post]) -> impl Iterator<Item = Leftover> {
         | Post::CannotUnwind
         | Post::Joined(_)
         | Post::WaitsOn
+        | Post::Cancel(_)
         | Post::InCleanup(_) => Vec::new(),
     })
 }

@@ -122,9 +122,10 @@ pub(super) fn resume(machine: &mut Machine, meters: &mut Meters, receipt: &Arc<R
 impl Run<'_> {
     /// Handles a request inside a block, unless it is handled there as anywhere.
     pub(super) fn request_in_block(&mut self, request: &Request) -> Result<Option<Next>, Dropped> {
-        use Request::{Here, Random, Reply, Send, Spawn};
+        use Request::{Cancel, Here, NeedUpgrade, Random, Reply, Send, Spawn};
         let is_usual =
-            matches!(request, Here | Random { .. } | Spawn { .. } | Send { .. } | Reply { .. });
+            matches!(request, Here | Random { .. } | Spawn { .. } | Send { .. } | Reply { .. })
+                || matches!(request, Cancel { .. } | NeedUpgrade { .. });
         let Some(mut block) = self.meters.block.take_if(|_| !is_usual) else { return Ok(None) };
         self.machine.spend_fuel(REQUEST_FUEL);
         let answer = self.answer_in_block(&mut block, request);
@@ -158,10 +159,17 @@ impl Run<'_> {
                 && block.receipt.block.as_ref().is_some_and(|it| it.resource == name)
         };
         let of_place = match request {
-            Request::Outside { place, name, request } if is_its_own(place, name) => {
+            Request::Outside { place, name, request, deadline_seconds }
+                if is_its_own(place, name) =>
+            {
                 let OutsideRequest::Sql(statement) = &**request else {
                     return Ok(Some(refusal("a transaction cannot begin")));
                 };
+                if deadline_seconds.is_some() {
+                    return Ok(Some(refusal(
+                        "only `transaction()` takes a deadline for a statement",
+                    )));
+                }
                 self.machine.spend_fuel((outside::request_bytes(request) / BYTES_PER_FUEL) as u64);
                 let hash = digest(&[&postcard::to_stdvec(statement).expect("it is plain data")]);
                 let version = block.version_for(hash as u64, self.step.directory.cluster_version);

@@ -56,6 +56,11 @@ pub(super) fn note_origin(resident: &Resident, machine: &mut Machine) {
 }
 
 impl AgentStep {
+    /// The cancellation that holds for new agents too.
+    fn cancellation_of_launch(&self) -> Option<Cancellation> {
+        self.cancellation?.of_launch()
+    }
+
     /// Whether the machine is in a cleanup, and the cluster's format has a way to say so.
     pub(super) fn declares_cleanup(&self, machine: &Machine) -> bool {
         self.directory.cluster_version >= VERSION_14 && machine.is_cleaning_up()
@@ -104,7 +109,9 @@ impl AgentStep {
             InterruptedWait::Receive { seconds_left } => {
                 Request::Receive { timeout_seconds: seconds_left }
             }
-            InterruptedWait::Join(agent) => Request::Join { agent: agent.to_handle() },
+            InterruptedWait::Join(agent) => {
+                Request::Join { agent: agent.to_handle(), timeout_seconds: None }
+            }
         }))
     }
 
@@ -130,6 +137,12 @@ impl AgentStep {
 impl Run<'_> {
     /// The cancellation for which `Cancelled` has yet to be raised in the innermost agent.
     fn due_cancellation(&self) -> Option<Cancellation> {
+        // One that came through a handle is only for the agent with which the step began.
+        if self.step.cancellation?.of_launch().is_none()
+            && self.effects.resident.innermost() != self.step.resident.innermost()
+        {
+            return None;
+        }
         self.step.cancellation.filter(|it| self.effects.resident.is_interrupted_by(*it))
     }
 
@@ -175,7 +188,7 @@ impl Run<'_> {
     /// The boundary and the first wakeup of a spawned child. A server runs even in a cancelled launch,
     /// because a handler may need it.
     pub(super) fn birth_of(&mut self, boundary: Boundary) -> (Boundary, Wakeup) {
-        let cancellation = self.step.cancellation;
+        let cancellation = self.step.cancellation_of_launch();
         if !boundary.is_server && self.machine.is_cleaning_up() {
             return (
                 Boundary { cancellation: self.step.mark_of_cleanup(), ..boundary },
@@ -193,7 +206,7 @@ impl Run<'_> {
 
     /// Decides the fate of the boundary that `agent(f)` has just been given a handle for.
     pub(super) fn admit_inner(&mut self) -> Result<Next, Dropped> {
-        match self.step.cancellation.filter(|_| !self.machine.is_cleaning_up()) {
+        match self.step.cancellation_of_launch().filter(|_| !self.machine.is_cleaning_up()) {
             Some(cancellation) => self.end_inner_unrun(cancellation),
             None => Ok(Next::Continue),
         }
@@ -254,6 +267,10 @@ impl Run<'_> {
             );
             failure.kind = kind.to_owned();
             return Ok(failure);
+        }
+        if cancellation == Cancellation::ByHandle {
+            // The launch goes on, so those who join it need the state of what was lent to it.
+            return Ok(Failure { message: message.to_owned(), is_exception: false, ..failure });
         }
         let is_new =
             matches!(&self.step.resident.boundaries[..], [only] if only.cancellation.is_none());

@@ -7,7 +7,7 @@
 //! An agent may hop to a place whose clock is slightly behind. It carries its last reading, and its next ticket is later,
 //! so it does not see time go backwards.
 
-use waypoint_machine::{Answer, BUDGET_EXCEEDED, Failure};
+use waypoint_machine::{Answer, BUDGET_EXCEEDED, Failure, Problem};
 
 use super::run::Run;
 use super::{AgentStep, Dropped};
@@ -171,6 +171,14 @@ impl Run<'_> {
             && !self.step.program.may_poll_the_time()
     }
 
+    /// The length of a timeout. The agent's clock may be slightly ahead, and by that too it must not end early.
+    pub(super) fn with_lead(&self, seconds: f64) -> f64 {
+        let reading = self.effects.resident.last_reading.unwrap_or_default();
+        let lead = reading.0.saturating_sub(self.step.time_of_day.0);
+        let is_ahead = seconds > 0.0 && lead <= super::STEPS_LEAD_MAX_MICROS;
+        if is_ahead { seconds + lead as f64 / 1e6 } else { seconds }
+    }
+
     /// Call this when a sleep or a timeout begins. By the agent's own clock too, that must not end early.
     pub(super) fn note_timer(&mut self, seconds: f64) {
         let resident = &mut self.effects.resident;
@@ -208,7 +216,9 @@ impl Resident {
     /// Its last reading, moved on by its sleep or timeout if that has run out.
     pub(super) fn reading_at_wakeup(&self) -> Option<Timestamp> {
         match self.wait {
-            Wait::Over(Wakeup::Answer(Answer::Done | Answer::Missing)) => self.reading_at_alarm(),
+            Wait::Over(Wakeup::Answer(
+                Answer::Done | Answer::Missing | Answer::Error(Problem::TimeoutError, _),
+            )) => self.reading_at_alarm(),
             _ => self.last_reading,
         }
     }

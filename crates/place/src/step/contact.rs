@@ -61,10 +61,11 @@ impl Contact {
 
     fn of_post(post: &Post) -> Option<Contact> {
         match post {
-            Post::Send { .. } | Post::Reply { .. } => Some(Contact::Acts),
+            Post::Send { .. } | Post::Reply { .. } | Post::Cancel(_) => Some(Contact::Acts),
             Post::Await { awaited, .. } => match awaited {
                 Awaited::Reply { .. } => Some(Contact::Acts),
                 Awaited::Message { timeout_seconds } => timeout_seconds.and(Some(Contact::Looks)),
+                Awaited::EndWithin { .. } => Some(Contact::Looks),
                 Awaited::End { .. } | Awaited::Ends(_) | Awaited::Call => None,
                 Awaited::Credit { .. } | Awaited::Retry(_) => None,
             },

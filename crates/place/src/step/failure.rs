@@ -27,7 +27,8 @@ pub(super) fn dropped(kind: &str, message: &str) -> Dropped {
 impl AgentStep {
     pub(super) fn cancelled(&self, cancellation: Cancellation) -> Effects {
         let (kind, message) = cancellation.describe();
-        let exempts_others = cancellation == Cancellation::MailboxFull;
+        let exempts_others =
+            matches!(cancellation, Cancellation::MailboxFull | Cancellation::ByHandle);
         let mut effects = self.fail(exempts_others, |machine, is_server| match machine {
             _ if is_server && cancellation == Cancellation::LaunchEnded => None,
             Some(machine) => Some(machine.failure(kind, message)),

@@ -39,7 +39,11 @@ pub struct Joins {
 }
 
 impl<'a> Run<'a> {
-    pub(super) fn join(&mut self, agent: AgentId) -> Result<Next, Dropped> {
+    pub(super) fn join(
+        &mut self,
+        agent: AgentId,
+        timeout_seconds: Option<f64>,
+    ) -> Result<Next, Dropped> {
         if self.effects.resident.boundaries.iter().any(|boundary| boundary.agent == agent) {
             let message = "that agent is waiting for this one to leave or end".to_owned();
             self.machine.resume(Answer::Error(Problem::Deadlock, message));
@@ -58,6 +62,11 @@ impl<'a> Run<'a> {
         let Joins { passed, passed_max } = &self.meters.joins;
         if passed.len() == *passed_max {
             self.effects.next_seed = Some(self.seed_after(passed.len() + 1).into());
+        }
+        if let Some(seconds) = timeout_seconds {
+            self.require_upgrade("`join(timeout=)`")?;
+            self.note_timer(seconds);
+            return self.ask_home(Awaited::EndWithin { agent, seconds: self.with_lead(seconds) });
         }
         self.ask_home(self.siblings_of(agent).map_or(Awaited::End { agent }, Awaited::Ends))
     }

@@ -3,6 +3,7 @@
 //! A step is a pure function of what it is given, and changes nothing: it returns what should
 //! change. So it can be dropped, run again, or paused and taken to another thread while its place carries on.
 
+mod again;
 mod backstop;
 mod block;
 mod cancel;

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use waypoint_machine::{Answer, OutsideRequest, Problem, Request};
 
-use super::Dropped;
 use super::run::{Next, Run};
-use crate::agent::outside::{Call, OutsideWait};
-use crate::agent::resident::Wait;
+use super::{Dropped, MapUse};
+use crate::agent::outside::{Call, Deadline, OutsideWait, Timing};
+use crate::agent::resident::{Wait, Wakeup};
 use crate::ids::{Name, PlaceId, digest};
-use crate::outside::{self, Kind};
+use crate::outside::{self, is_a_table};
 use crate::store::footprint::ABSENT_TABLES;
 use crate::store::tables::no_such_table;
 
@@ -47,8 +47,23 @@ impl Run<'_> {
         place: Option<&str>,
         name: &str,
         request: OutsideRequest,
+        deadline_seconds: Option<f64>,
     ) -> Result<Next, Dropped> {
+        let mut earlier_response = self.meters.earlier_response.take();
+        if deadline_seconds.is_some() {
+            self.require_upgrade("`deadline=`")?;
+        }
+        if let Some(unknown) = place.filter(|it| self.step.directory.find(it).is_none()) {
+            return Ok(self.no_such_place(unknown));
+        }
         self.note_bindings();
+        let is_here = || place.is_none_or(|it| it == self.step.directory.name(self.step.place));
+        if let Some(earlier) = earlier_response.take_if(|_| is_here()).map(Answer::Bytes)
+            && !self.step.bindings.retry_on(name, &earlier)
+        {
+            self.machine.resume(earlier);
+            return Ok(Next::Continue);
+        }
         let place = match self.place_to_call(place, name, &request) {
             Ok(place) => place,
             Err(answer) => {
@@ -76,10 +91,27 @@ impl Run<'_> {
         let (batch, id) = (launch.batch.as_bytes(), launch.id.as_bytes());
         let key =
             digest(&[batch, id, &agent.to_handle(), &count.to_le_bytes(), purpose[0], purpose[1]]);
-        let call =
-            Call { launch, agent, is_interruptible, resource: resource.clone(), key, request };
+        deadline_seconds.inspect(|seconds| self.note_timer(*seconds));
+        let deadline = deadline_seconds.map(|it| Deadline::After(self.with_lead(it)));
+        let timing = Timing { deadline, not_before: None, earlier_response };
+        let call = Call {
+            launch,
+            agent,
+            is_interruptible,
+            resource: resource.clone(),
+            key,
+            request,
+            timing,
+        };
         let wait = OutsideWait { place, resource, call: Some(Arc::new(call)) };
         Ok(Next::Wait(Wait::Outside(Box::new(wait))))
+    }
+
+    /// The step ends here, because the gate must first confirm that the map is current.
+    pub(super) fn no_such_place(&mut self, name: &str) -> Next {
+        self.effects.map_use = MapUse::NotFound;
+        let message = format!("there is no place named '{name:.200}'");
+        Next::Wait(Wait::Over(Wakeup::Answer(Answer::Error(Problem::NoSuchResource, message))))
     }
 
     fn place_to_call(
@@ -94,9 +126,7 @@ impl Run<'_> {
         if place == step.place
             && let Err(answer) = step.bindings.find(name, request)
         {
-            let message = format!("'{name}' is a table, not {}", Kind::of(request).describe());
-            let is_table = step.tables.exists(name);
-            return Err(if is_table { Answer::Error(Problem::TypeError, message) } else { answer });
+            return Err(if step.tables.exists(name) { is_a_table(name, request) } else { answer });
         }
         if place != step.place && matches!(request, OutsideRequest::Transaction(_)) {
             let message = "a transaction block needs the agent to be at the database's place";

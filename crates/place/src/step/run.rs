@@ -13,6 +13,7 @@ use super::failure::{SAVED_BYTES_MAX, dropped};
 use super::join::Joins;
 use super::pause::{Paused, Pending};
 use super::{AgentStep, Dropped, Effects, MapUse, Reads, TableCall, Tier, TimedContact};
+use crate::agent::cancellation::is_cancelled_by_handle;
 use crate::agent::post::{Awaited, End, Post};
 use crate::agent::report::Report;
 use crate::agent::resident::{Boundary, Form, Resident, Wait, Wakeup};
@@ -63,6 +64,8 @@ pub(super) struct Meters {
     pub block: Option<Box<Block>>,
     /// How many posts there were when `main` failed, if it has gone on to close generators.
     pub posts_before_failure: Option<usize>,
+    /// For the call with which the step begins, if a retry makes that again. See `again.rs`.
+    pub earlier_response: Option<Bytes>,
 }
 
 pub(super) enum Next {
@@ -130,7 +133,9 @@ fn run_again(earlier: Run<'_>, fuel_spent: &mut u64) -> Result<Effects, Dropped>
 pub(super) fn begin(step: &AgentStep) -> Result<Paused, Dropped> {
     let mut effects = step.no_effects();
     let mut machine = Box::new(start(step, &mut effects.resident, step.budget(0))?);
-    let pending = step.unfinished_wait(&machine, &mut effects);
+    let (pending, earlier_response) = step
+        .wait_to_make_again(&mut machine)
+        .unwrap_or_else(|| (step.unfinished_wait(&machine, &mut effects), None));
     let mut meters = Meters {
         fuel_given: 0,
         joins: Joins { passed: Vec::new(), passed_max: usize::MAX },
@@ -141,6 +146,7 @@ pub(super) fn begin(step: &AgentStep) -> Result<Paused, Dropped> {
         random: None,
         block: None,
         posts_before_failure: None,
+        earlier_response,
     };
     if let Wait::Over(Wakeup::Receipt(receipt)) = &step.resident.wait {
         block::resume(&mut machine, &mut meters, receipt);
@@ -346,6 +352,9 @@ impl Run<'_> {
         if is_reported {
             // It may have been retried with new code since, and the old may be gone.
             failure.saved.take_if(|it| it.program != self.step.resident.terms.program);
+        } else if is_cancelled_by_handle(&failure) {
+            // Nobody will be shown it.
+            (failure.frames, failure.traceback) = Default::default();
         } else if self.meters.saved_bytes <= SAVED_BYTES_MAX || !self.machine.has_caller() {
             failure.saved = self.save_failed_agent(&failure).map(Box::new);
         }
@@ -462,15 +471,19 @@ impl Run<'_> {
             }
             Request::Receive { timeout_seconds } => {
                 timeout_seconds.inspect(|seconds| self.note_timer(*seconds));
-                // The agent's clock may be slightly ahead, and by that too the timeout must not be early.
-                let reading = self.effects.resident.last_reading.unwrap_or_default();
-                let lead = reading.0.saturating_sub(self.step.time_of_day.0);
-                let lead =
-                    if lead <= super::STEPS_LEAD_MAX_MICROS { lead as f64 / 1e6 } else { 0.0 };
-                return self
-                    .receive(timeout_seconds.map(|it| if it > 0.0 { it + lead } else { it }));
+                return self.receive(timeout_seconds.map(|it| self.with_lead(it)));
             }
-            Request::Join { agent } => return self.join(AgentId::from_handle(&agent)),
+            Request::Join { agent, timeout_seconds } => {
+                return self.join(AgentId::from_handle(&agent), timeout_seconds);
+            }
+            Request::Cancel { agent } => {
+                self.require_upgrade("`cancel()`")?;
+                self.post(Post::Cancel(AgentId::from_handle(&agent)));
+                Answer::Done
+            }
+            Request::NeedUpgrade { feature } => {
+                self.require_upgrade(&feature).map(|()| Answer::Done)?
+            }
             Request::Call { server, call } => {
                 return self
                     .ask_home(Awaited::Reply { server: AgentId::from_handle(&server), call });
@@ -479,8 +492,8 @@ impl Run<'_> {
                 Answer::Error(Problem::RuntimeError, "no transaction block is open".to_owned())
             }
             Request::IsBound { name } => self.is_bound(&name),
-            Request::Outside { place, name, request } => {
-                return self.call_outside(place.as_deref(), &name, *request);
+            Request::Outside { place, name, request, deadline_seconds } => {
+                return self.call_outside(place.as_deref(), &name, *request, deadline_seconds);
             }
             Request::TakeCall => return self.ask_home(Awaited::Call),
             Request::RemoteTable { place, name, operation } => {
@@ -489,6 +502,15 @@ impl Run<'_> {
         };
         self.machine.resume(answer);
         Ok(Next::Continue)
+    }
+
+    /// Stops the agent, unless every node knows this feature of format 15.
+    pub(super) fn require_upgrade(&self, feature: &str) -> Result<(), Dropped> {
+        if self.step.directory.cluster_version >= VERSION_15 {
+            return Ok(());
+        }
+        let message = format!("{feature:.80} is not supported before `waypoint upgrade finalize`");
+        Err(Dropped::Failed(Box::new(self.machine.failure("Unsupported", &message))))
     }
 
     /// Gives back the fuel that the step has used.
@@ -553,9 +575,10 @@ impl Run<'_> {
     }
 
     fn remote_table(&mut self, place: &str, table: String, operation: TableOperation) -> Next {
-        let Some(place) = self.step.directory.find(place).filter(|_| self.may_use(&table)) else {
+        let Some(place) = self.step.directory.find(place) else { return self.no_such_place(place) };
+        if !self.may_use(&table) {
             return Next::Wait(Wait::Over(Wakeup::Answer(no_such_table(&table))));
-        };
+        }
         self.effects.table_call = Some(TableCall { place, table, operation });
         Next::Wait(Wait::Table { place })
     }

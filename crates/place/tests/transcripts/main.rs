@@ -3,12 +3,14 @@
 //! and these pin down the ones that somebody did.
 
 mod arrivals;
+mod asking_again;
 mod attempts;
 mod audits;
 mod backstop;
 mod backups;
 mod boundaries;
 mod bounds;
+mod cancelled_children;
 mod capacity;
 mod catalogue;
 mod cleanup;
@@ -20,6 +22,7 @@ mod conflicts;
 mod convoys;
 mod credits;
 mod databases;
+mod deadlines;
 mod elision;
 mod failed_generators;
 mod flow;
@@ -44,6 +47,7 @@ mod outcome_copies;
 mod output;
 mod parallel;
 mod parking;
+mod rates;
 mod reads;
 mod repeats;
 mod reports;

@@ -17,9 +17,9 @@ use std::time::Duration;
 use futures_util::future::select_ok;
 use futures_util::{StreamExt, stream};
 use tokio::time::sleep;
-use waypoint_api::Problem;
+use waypoint_api::{Code, Problem};
 use waypoint_node::METADATA_GROUP;
-use waypoint_place::{ClosedBatches, Command, Directory, PlaceId, Reply};
+use waypoint_place::{ClosedBatches, Command, Directory, PlaceId, Reply, VERSION_15};
 
 use super::gateway::Call;
 
@@ -65,6 +65,16 @@ impl Call {
             true => Ok(directory),
             false => self.current_directory().await,
         }
+    }
+
+    /// Refuses a feature of format 15, unless the cluster has that.
+    pub async fn require_upgrade(&self, feature: &str) -> Result<(), Problem> {
+        let has_it = |directory: Arc<Directory>| directory.cluster_version >= VERSION_15;
+        if has_it(self.directory()) || has_it(self.current_directory().await?) {
+            return Ok(());
+        }
+        let message = format!("{feature} cannot be used before `waypoint upgrade finalize`");
+        Err(Problem::new(Code::Invalid, message))
     }
 
     pub async fn place(&self, name: &str) -> Result<PlaceId, Problem> {

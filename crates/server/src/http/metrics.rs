@@ -119,6 +119,11 @@ impl Page {
             self.add("waypoint_resource_failures_total", help, MetricType::COUNTER, of(metric));
             let (help, metric) = ("Those that are under way.", gauge(counts.under_way as f64));
             self.add("waypoint_resource_attempts", help, MetricType::GAUGE, of(metric));
+            for (class, count) in (2..).zip(counts.responses.into_iter().flatten()) {
+                let metric = labelled(of(counter(count as f64)), "class", &format!("{class}xx"));
+                let help = "A service's responses, by the class of their status.";
+                self.add("waypoint_resource_responses_total", help, MetricType::COUNTER, metric);
+            }
         }
     }
 
@@ -207,7 +212,9 @@ fn labelled(mut metric: Metric, name: &str, value: &str) -> Metric {
     let mut label = LabelPair::default();
     label.set_name(name.to_owned());
     label.set_value(value.to_owned());
-    metric.set_label(vec![label]);
+    let mut labels = metric.take_label();
+    labels.push(label);
+    metric.set_label(labels);
     metric
 }
 

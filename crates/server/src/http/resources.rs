@@ -76,6 +76,9 @@ pub async fn bind(
         );
     }
     let (id, binding) = (call.place(&place).await?, binding.lower()?);
+    if binding.manners != outside::Manners::default() {
+        call.require_upgrade("`rate` and `retry_on`").await?;
+    }
     let binding = on_a_thread(|| address_of(&binding).map(|_| binding)).await?;
     let session = Order::session(&call, id, &headers).await?;
     let storing = waypoint_outside::to_store(binding).await;
@@ -197,6 +200,8 @@ fn publish(call: &Call, place: PlaceId, status: ResourceStatus) -> BoundResource
         idempotent: binding.is_idempotent,
         timeout: binding.timeout.as_secs_f64(),
         connections: binding.connections,
+        rate: binding.manners.rate,
+        retry_on: binding.manners.retry_on,
         calls,
         trouble,
     }

@@ -137,6 +137,21 @@ impl Database {
         Ok(true)
     }
 
+    /// A transaction that has raised `TimeoutError` must not have committed, and no late commit may change that.
+    pub fn check_never_commits(&self, label: &str) -> Checked {
+        require!(!self.ledger.borrow().contains_key(label), "{label} timed out, and has committed");
+        let can_commit = |it: &Commit| {
+            let stored = self.slots.borrow().get(&(it.identity, it.row.slot.number)).cloned();
+            stored.is_some_and(|row| row.slot == it.row.slot)
+                && it.lines.iter().any(|it| it.0 == label)
+        };
+        require!(
+            !self.late.borrow().iter().any(can_commit),
+            "{label} timed out, and may still commit"
+        );
+        Ok(())
+    }
+
     /// An agent must have been given the number of the attempt that committed.
     pub fn check_answer(&self, label: &str, answer: &Value) -> Checked {
         let line = self.ledger.borrow().get(label).copied();

@@ -21,7 +21,7 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy)]
 pub struct Driver<'a> {
     pub sim: &'a Sim,
-    node: NodeId,
+    pub node: NodeId,
     life: Option<u64>,
 }
 
@@ -46,6 +46,7 @@ impl Driver<'_> {
         resources: &Resources,
         exchange: &Exchange,
     ) -> Result<AttemptResult, String> {
+        let began = self.sim.now();
         self.travel().await;
         if self.meets_a_fault() {
             return Ok(AttemptResult::Unreachable("refused".to_owned()));
@@ -59,6 +60,9 @@ impl Driver<'_> {
                 resources.database.transact(self, *identity, *slot, script, &exchange.consent).await
             }
             Task::Http { .. } if !exchange.consent.claim() => Ok(AttemptResult::withdrawn()),
+            Task::Http { request, .. } if exchange.binding.manners.rate.is_some() => {
+                resources.carrier.call(self, exchange, request, began).await
+            }
             Task::Http { request, idempotency_key, .. } => {
                 resources.service.call(self, request, *idempotency_key).await
             }

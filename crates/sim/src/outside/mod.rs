@@ -1,15 +1,18 @@
 //! The world outside the cluster: owners who send messages, and the resources that agents call.
 //!
 //! `host.rs` stands for a node's drivers, `service.rs` for an HTTP service, and `database.rs` for a database.
+//! `carrier.rs` is a service that has a rate, and `hurriers.rs` has the launches that give their calls deadlines.
 
+mod carrier;
 mod database;
 mod host;
+mod hurriers;
 mod service;
 
 use std::pin::pin;
 use std::sync::Arc;
 
-use futures_util::future::{select, try_join, try_join_all};
+use futures_util::future::{select, try_join, try_join_all, try_join3};
 use serde_json::{Value, json};
 use waypoint_place::outside::{Binding, Kind};
 use waypoint_place::{
@@ -17,11 +20,12 @@ use waypoint_place::{
     PlaceId, Rejection, Reply, Terms,
 };
 
+use self::carrier::Carrier;
 use self::database::Database;
 use self::service::Service;
 use crate::check::{Checked, require};
 use crate::clients::Client;
-use crate::programs::{self, source};
+use crate::programs::{self, Source, source};
 use crate::sim::Sim;
 
 pub const BATCH: &str = "callers";
@@ -31,6 +35,7 @@ const VICTIMS: usize = 3;
 #[derive(Default)]
 struct Resources {
     service: Service,
+    carrier: Carrier,
     database: Database,
 }
 
@@ -45,7 +50,9 @@ pub async fn use_outside(sim: &Sim) -> Checked {
         let callers = launches.map(|number| own(sim, &resources, format!("caller-{number}")));
         let victims = 0..if sim.scenario.kills_callers { VICTIMS } else { 0 };
         let victims = victims.map(|number| kill(sim, &resources, format!("victim-{number}")));
-        try_join(try_join_all(callers), try_join_all(victims)).await.map(drop)
+        try_join3(try_join_all(callers), try_join_all(victims), hurriers::own_all(sim, &resources))
+            .await
+            .map(drop)
     };
     select(pin!(host::serve(sim, &resources)), pin!(owners)).await.factor_first().0
 }
@@ -53,9 +60,10 @@ pub async fn use_outside(sim: &Sim) -> Checked {
 async fn bind(sim: &Sim, place: PlaceId) -> Checked {
     let (mut client, plain) = (Client::new(sim), Binding::new(Kind::Http, String::new()));
     let keyed = Binding { is_idempotent: true, connections: 1, ..plain.clone() };
-    for (name, binding) in
-        [("plain", plain), ("keyed", keyed), ("db", Binding::new(Kind::Postgres, String::new()))]
-    {
+    let usual =
+        [("plain", plain), ("keyed", keyed), ("db", Binding::new(Kind::Postgres, String::new()))];
+    let carriers = Carrier::bindings().into_iter().filter(|_| sim.scenario.has_deadlines);
+    for (name, binding) in usual.into_iter().chain(carriers) {
         let Reply::Session(session) = client.command(place, Command::OpenSession).await else {
             return Err(format!("{place:?} opens no session"));
         };
@@ -68,7 +76,7 @@ async fn bind(sim: &Sim, place: PlaceId) -> Checked {
 }
 
 /// Returns the launch, its home, and how many stops it makes.
-async fn launch_caller(sim: &Sim, id: &str) -> (LaunchKey, PlaceId, u64) {
+async fn launch_caller(sim: &Sim, id: &str, source: Source) -> (LaunchKey, PlaceId, u64) {
     let (mut client, scenario) = (Client::new(sim), &sim.scenario);
     sim.sleep(client.random.millis(1..=scenario.storm.as_millis() as u64 / 2)).await;
     let home = client.random.pick(&[sim.open_places(), scenario.retiring.clone()].concat());
@@ -76,7 +84,7 @@ async fn launch_caller(sim: &Sim, id: &str) -> (LaunchKey, PlaceId, u64) {
     let stop = |_| &scenario.place_names[client.random.pick(&sim.open_places()).0 as usize];
     let arguments = json!([id, Vec::from_iter((0..stops).map(stop))]).to_string();
     let launch = LaunchKey { batch: BATCH.into(), id: id.into() };
-    let code = programs::release(source!("callers"), 0);
+    let code = programs::release(source, 0);
     let terms = Terms {
         launch: launch.clone(),
         home,
@@ -108,7 +116,7 @@ async fn follow(sim: &Sim, launch: &LaunchKey, home: PlaceId) -> Result<Arc<Outc
 
 /// Kills a caller soon after it has begun a transaction. Nothing of its own may commit once it has an outcome.
 async fn kill(sim: &Sim, resources: &Resources, id: String) -> Checked {
-    let (launch, home, _) = launch_caller(sim, &id).await;
+    let (launch, home, _) = launch_caller(sim, &id, source!("callers")).await;
     send(sim, &launch, home, 1).await?;
     let mut client = Client::new(sim);
     let killing = async {
@@ -124,7 +132,7 @@ async fn kill(sim: &Sim, resources: &Resources, id: String) -> Checked {
 }
 
 async fn own(sim: &Sim, resources: &Resources, id: String) -> Checked {
-    let (launch, home, stops) = launch_caller(sim, &id).await;
+    let (launch, home, stops) = launch_caller(sim, &id, source!("callers")).await;
     let (outcome, ()) =
         try_join(follow(sim, &launch, home), send(sim, &launch, home, stops)).await?;
     let result: Vec<Value> = match &outcome.result {

@@ -15,6 +15,8 @@ pub struct Clock {
     steady_offset_us: u64,
     wall_offset_us: u64,
     has_jumped: bool,
+    /// The sum of the steady clock's jumps.
+    pub steady_jumps: Duration,
     boots: u64,
     uptime_offset_us: u64,
     stored_uptimes: Vec<Uptime>,
@@ -26,6 +28,7 @@ impl Clock {
             rate_percent: if random.percent(20) { random.number(60..=160) } else { 100 },
             steady_offset_us: 0,
             has_jumped: false,
+            steady_jumps: Duration::ZERO,
             boots: 0,
             uptime_offset_us: 0,
             stored_uptimes: Vec::new(),
@@ -87,11 +90,12 @@ impl Clock {
     }
 
     pub fn jump_steady_clock(&mut self, by: Duration) {
+        self.steady_jumps += by;
         self.uptime_offset_us = self.uptime_offset_us.wrapping_add(by.as_micros() as u64);
         self.steady_offset_us = self.steady_offset_us.wrapping_add(by.as_micros() as u64);
     }
 
-    fn elapsed_us(&self, time: Duration) -> u64 {
+    pub fn elapsed_us(&self, time: Duration) -> u64 {
         time.as_micros() as u64 * self.rate_percent / 100
     }
 }

@@ -38,6 +38,7 @@ mod stored_keys;
 mod translate;
 mod variables;
 
+pub use anatomy::attribute;
 pub use past::FINDERS_OF_METHODS;
 
 use std::collections::BTreeMap;

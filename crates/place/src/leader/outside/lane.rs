@@ -80,6 +80,19 @@ impl Lane {
         self.binding.as_ref().is_some_and(|it| it.kind == Kind::Postgres)
     }
 
+    pub fn rate(&self) -> Option<u32> {
+        self.binding.as_ref()?.manners.rate
+    }
+
+    /// Notes that a call has ended. Those that time out during an outage would otherwise fill the queue.
+    pub fn note_ended(&mut self, is_pending: impl Fn(&CallId) -> bool) {
+        self.calls -= 1;
+        self.trouble.take_if(|_| self.calls == 0);
+        if self.queue.len() as u64 > 2 * self.calls {
+            self.queue.retain(is_pending);
+        }
+    }
+
     pub fn is_up(&self) -> bool {
         self.reach == Reach::Up
     }
@@ -170,8 +183,9 @@ impl Lane {
         self.is_up() && self.closed_until.is_none() && !self.binding.as_ref().is_some_and(is_full)
     }
 
-    pub fn next_deadline(&self) -> Option<Moment> {
-        let next_call = (self.queue.len() > 0 && self.has_room()).then_some(Moment(0));
+    /// `next_start` is when its rate lets an attempt begin.
+    pub fn next_deadline(&self, next_start: Option<Moment>) -> Option<Moment> {
+        let next_call = next_start.filter(|_| self.queue.len() > 0 && self.has_room());
         self.next_probe().or(self.closed_until).or(next_call)
     }
 

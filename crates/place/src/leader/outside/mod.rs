@@ -10,6 +10,7 @@
 //! | an attempt | what happens to its call |
 //! |---|---|
 //! | is answered | The answer wakes the agent, unless it says nothing about an earlier attempt (`repeats.rs`). |
+//! | is declined, with a status in `retry_on` | It is unmarked, and tried again no sooner than its `Retry-After`. |
 //! | cannot connect | It is unmarked. The resource's calls wait until a probe connects, and make no records meanwhile. |
 //! | gets no answer | It is tried again if it is a `GET` or the service is idempotent. Otherwise it raises `InDoubt`. |
 //! | was marked by an earlier leader | It counts as unanswered once its host has stopped saying that it is under way. |
@@ -18,11 +19,14 @@
 //! probes before it marks a call that it has inherited, so no crash puts in doubt a call that waits out an outage.
 //! A call on a database needs no marks, because the database can be asked (`slots.rs`).
 //!
-//! An attempt stays its leader's until the request or the commit is sent. `withdraw.rs` takes back those that nobody wants.
+//! An attempt stays its leader's until the request or the commit is sent. `withdraw.rs` takes back those that nobody wants,
+//! and `deadline.rs` those whose time is up. `rate.rs` spaces a service's attempts.
 
 mod commands;
+mod deadline;
 mod identity;
 mod lane;
+mod rate;
 mod repeats;
 mod results;
 mod slots;
@@ -34,6 +38,7 @@ use std::sync::Arc;
 use waypoint_machine::OutsideRequest;
 
 use self::lane::Lane;
+use self::rate::{NEW_LEADERS_WAIT, Turns};
 use super::Leader;
 use super::draft::Held;
 use super::fair::Tenant;
@@ -41,8 +46,8 @@ use crate::agent::resident::Wakeup;
 use crate::host::Context;
 use crate::host::consent::Consent;
 use crate::host::exchange::{Exchange, Task};
-use crate::ids::{Moment, Name, digest};
-use crate::outside::{Attempt, Bound, CallId, in_doubt};
+use crate::ids::{Moment, Name, Timestamp, digest};
+use crate::outside::{Attempt, Bound, CallId, in_doubt, is_a_table};
 use crate::record::{Change, OutsideChange};
 use crate::state::State;
 use crate::state::outside::Pending;
@@ -67,6 +72,12 @@ pub struct Dispatcher {
     /// This leader's attempts that have no result yet.
     under_way: BTreeMap<Attempt, OwnAttempt>,
     timers: BTreeSet<(Moment, CallId)>,
+    /// Those of the calls that have one, by the steady clock, until it has passed.
+    deadlines: BTreeSet<(Timestamp, CallId)>,
+    /// Of the names that have a rate. They outlast a lane, and an unbinding.
+    turns: BTreeMap<Name, Turns>,
+    /// Until then, an earlier leader may have used up any rate.
+    rated_from: Moment,
     /// When the search for cancelled calls goes on, and from where.
     sweep: (Moment, CallId),
 }
@@ -113,10 +124,10 @@ impl Stage {
 
 impl Dispatcher {
     pub fn has_calls(&self) -> bool {
-        !self.calls.is_empty() || !self.lanes.is_empty()
+        !self.calls.is_empty() || !self.lanes.is_empty() || !self.turns.is_empty()
     }
 
-    pub fn new(committed: &State, seed: [u8; 32]) -> Dispatcher {
+    pub fn new(committed: &State, seed: [u8; 32], now: Moment) -> Dispatcher {
         Dispatcher {
             tenure: digest(&[&seed]) as u64,
             attempts: 0,
@@ -126,12 +137,22 @@ impl Dispatcher {
             lanes: BTreeMap::new(),
             under_way: BTreeMap::new(),
             timers: BTreeSet::new(),
+            deadlines: BTreeSet::new(),
+            turns: BTreeMap::new(),
+            rated_from: now + NEW_LEADERS_WAIT,
             sweep: Default::default(),
         }
     }
 
     fn lane(&mut self, identity: u128) -> &mut Lane {
         self.lanes.get_mut(&identity).expect("a lane outlasts its calls and attempts")
+    }
+
+    /// When the rate lets the lane's next attempt begin, if that is known.
+    fn next_start(&self, lane: &Lane) -> Option<Moment> {
+        let Some(rate) = lane.rate() else { return Some(Moment(0)) };
+        let by_turns = self.turns.get(&lane.name).map_or(Some(Moment(0)), |it| it.next_start(rate));
+        by_turns.map(|it| it.max(self.rated_from))
     }
 
     fn set_stage(&mut self, id: CallId, stage: Stage) {
@@ -149,6 +170,11 @@ impl Leader {
             return;
         }
         self.track_new_calls(context);
+        self.end_overdue_calls();
+        self.dispatcher.turns.retain(|_, turns| {
+            turns.advance(context.now);
+            !turns.is_empty()
+        });
         while let Some(&(_, id)) = self.dispatcher.timers.first().filter(|it| it.0 <= context.now) {
             match self.dispatcher.calls[&id].stage {
                 Stage::Inherited { .. } => {
@@ -169,19 +195,22 @@ impl Leader {
         if !self.may_dispatch() {
             return None;
         }
-        let Dispatcher { unseen, calls, lanes, timers, sweep, .. } = &self.dispatcher;
+        let Dispatcher { unseen, calls, lanes, timers, turns, sweep, .. } = &self.dispatcher;
+        let first_due = self.dispatcher.deadlines.first().filter(|_| self.may_run_agents());
         let deadlines = [
             (*unseen < self.draft.state().outside.next_call).then_some(now),
             timers.first().map(|(due, _)| *due),
             (!calls.is_empty()).then_some(sweep.0),
+            first_due.map(|(due, _)| self.clock.next_deadline(*due)),
+            turns.values().filter_map(Turns::next_deadline).min(),
         ];
-        let of_lanes = lanes.values().filter(|lane| self.may_serve(lane)).map(Lane::next_deadline);
+        let of_lanes = lanes.values().filter(|lane| self.may_serve(lane));
+        let of_lanes = of_lanes.map(|lane| lane.next_deadline(self.dispatcher.next_start(lane)));
         deadlines.into_iter().chain(of_lanes).flatten().min().map(|due| due.max(now))
     }
 
     fn may_dispatch(&self) -> bool {
-        let is_idle =
-            self.draft.state().outside.calls.is_empty() && self.dispatcher.lanes.is_empty();
+        let is_idle = self.draft.state().outside.calls.is_empty() && !self.dispatcher.has_calls();
         !is_idle && self.can_work()
     }
 
@@ -232,8 +261,13 @@ impl Leader {
                 id,
                 Tracked { identity, stage: Stage::Queued, failures: 0, withheld: None },
             );
+            self.dispatcher.deadlines.extend(pending.call.due().map(|due| (due, id)));
+            let not_before = pending.call.timing.not_before.filter(|it| *it > self.clock.now());
             match pending.mark {
                 Some(_) => self.dispatcher.set_stage(id, Stage::inherited(context, false)),
+                None if let Some(time) = not_before => {
+                    self.dispatcher.set_stage(id, Stage::BackingOff(self.clock.moment_of(time)))
+                }
                 None if id < self.dispatcher.first_own => self.queue_inherited(context.now, id),
                 None => self.queue_call(id),
             }
@@ -260,9 +294,12 @@ impl Leader {
     fn end_call(&mut self, id: CallId, wakeup: Wakeup) {
         self.dispatcher.set_stage(id, Stage::Queued);
         let tracked = self.dispatcher.calls.remove(&id).expect("it has just been given a stage");
-        let lane = self.dispatcher.lane(tracked.identity);
-        lane.calls -= 1;
-        lane.trouble.take_if(|_| lane.calls == 0);
+        if let Some(due) = self.pending(id).call.due() {
+            self.dispatcher.deadlines.remove(&(due, id));
+        }
+        let Dispatcher { lanes, calls, .. } = &mut self.dispatcher;
+        let lane = lanes.get_mut(&tracked.identity).expect("a lane outlasts its calls");
+        lane.note_ended(|id| calls.contains_key(id));
         self.draft.change(Change::Clock(self.clock.now()));
         self.change_outside(OutsideChange::Answer(id, wakeup));
     }
@@ -283,12 +320,17 @@ impl Leader {
         {
             let task =
                 if lane.is_database() { self.fence(context.now, identity) } else { Task::Probe };
-            self.begin_attempt(bound, None, task);
+            self.begin_attempt(context.now, bound, None, task);
         }
         for _ in 0..CALLS_PER_TURN_MAX {
-            let next = self.can_work().then(|| self.dispatcher.lane(identity).poll_call());
+            let start = self.dispatcher.next_start(&self.dispatcher.lanes[&identity]);
+            let may_begin = self.can_work() && start.is_some_and(|it| it <= context.now);
+            let next = may_begin.then(|| self.dispatcher.lane(identity).poll_call());
             let Some(id) = next.flatten() else { return };
-            if self.dispatcher.calls.contains_key(&id) && !self.end_if_cancelled(context, id) {
+            if self.dispatcher.calls.contains_key(&id)
+                && !self.end_if_cancelled(context, id)
+                && !self.end_if_overdue(id)
+            {
                 self.attempt_call(context, id, bound.as_ref());
             }
         }
@@ -305,12 +347,15 @@ impl Leader {
             (None, _) if self.may_have_committed(id) => {
                 in_doubt(&call.resource, "the database has been unbound")
             }
+            (None, _) if self.draft.tables().exists(&call.resource) => {
+                is_a_table(&call.resource, &call.request)
+            }
             (None, _) => no_such_table(&call.resource),
             (_, Err(answer)) => answer,
             (Some(bound), Ok(_)) => {
                 assert!(!self.may_have_committed(id), "a transaction in doubt is run again");
                 let task = self.task_for(context, bound.identity, id);
-                return self.begin_attempt(bound, Some(id), task);
+                return self.begin_attempt(context.now, bound, Some(id), task);
             }
         };
         self.end_call(id, Wakeup::Answer(answer));
@@ -337,7 +382,7 @@ impl Leader {
         self.transact(identity, id, script)
     }
 
-    fn begin_attempt(&mut self, bound: &Bound, call: Option<CallId>, task: Task) {
+    fn begin_attempt(&mut self, now: Moment, bound: &Bound, call: Option<CallId>, task: Task) {
         let dispatcher = &mut self.dispatcher;
         dispatcher.attempts += 1;
         let only_once = if bound.binding.is_idempotent { 0 } else { Attempt::ONLY_ONCE };
@@ -350,6 +395,10 @@ impl Leader {
         let lane = dispatcher.lane(bound.identity);
         lane.attempts += 1;
         let (resource, binding) = (lane.name.clone(), bound.binding.clone());
+        if let Some(rate) = binding.manners.rate.filter(|_| call.is_some()) {
+            let turns = dispatcher.turns.entry(resource.clone()).or_default();
+            turns.take(now, rate, attempt, consent.clone());
+        }
         let marked = call.filter(|id| self.pending(*id).call.needs_marks());
         if let Some(id) = marked {
             self.change_outside(OutsideChange::Mark(id, attempt));

@@ -12,7 +12,7 @@ use super::Stage;
 use super::lane::backoff;
 use crate::ids::Moment;
 use crate::leader::Leader;
-use crate::outside::{CallId, in_doubt};
+use crate::outside::{CallId, ResponseHead, in_doubt};
 
 const CONFLICT: u16 = 409;
 /// However long a service asks for, a new binding or an unbinding is noticed within this time.
@@ -26,14 +26,9 @@ pub struct Streak {
     refusal: Option<u16>,
 }
 
-/// The status of a response that is to be withheld, and its `Retry-After`.
-fn inconclusive(answer: &Answer) -> Option<(u16, Duration)> {
-    let Answer::Bytes(bytes) = answer else { return None };
-    let head = bytes.split(|byte| *byte == b'\n').next()?;
-    let (status, headers): (u16, Vec<(String, String)>) = serde_json::from_slice(head).ok()?;
-    let seconds = headers.iter().find(|it| it.0 == "retry-after").and_then(|it| it.1.parse().ok());
-    matches!(status, 401 | 408 | CONFLICT | 429 | 500..)
-        .then(|| (status, Duration::from_secs(seconds.unwrap_or(0))))
+/// The head of a response that is to be withheld.
+fn inconclusive(answer: &Answer) -> Option<ResponseHead> {
+    ResponseHead::of(answer).filter(|it| matches!(it.status, 401 | 408 | CONFLICT | 429 | 500..))
 }
 
 impl Leader {
@@ -46,10 +41,10 @@ impl Leader {
         streak: Option<Streak>,
     ) -> Option<Answer> {
         let (pending, tracked) = (self.pending(id), &self.dispatcher.calls[&id]);
-        let Some((status, asked)) = pending.has_left.then(|| inconclusive(&answer)).flatten()
-        else {
+        let Some(head) = pending.has_left.then(|| inconclusive(&answer)).flatten() else {
             return Some(answer);
         };
+        let (status, asked) = (head.status, head.pause(self.clock.time_of_day()));
         let (name, identity) = (&pending.call.resource, tracked.identity);
         let why = |status| format!("an attempt had no answer, and its repeats get {status}");
         let Some(bound) = self.bound(name, identity) else {

@@ -1,5 +1,7 @@
 //! Acting on what the host reports of an attempt. A report may come twice, late, or from an earlier leader's host.
 
+use std::time::Duration;
+
 use super::lane::backoff;
 use super::{OwnAttempt, Stage};
 use crate::agent::resident::Wakeup;
@@ -8,9 +10,12 @@ use crate::common::ledger::SMALL_ANSWER_BYTES_MAX;
 use crate::host::Context;
 use crate::ids::Moment;
 use crate::leader::Leader;
-use crate::outside::{Attempt, AttemptResult, CallId, in_doubt};
-use crate::record::OutsideChange;
+use crate::outside::{Attempt, AttemptResult, CallId, ResponseHead, in_doubt};
+use crate::record::{Change, OutsideChange};
 use crate::state::outside::Pending;
+
+/// It only keeps sums of times from overflowing.
+const RETRY_AFTER_MAX: Duration = Duration::from_secs(100 * 365 * 86_400);
 
 impl Leader {
     pub(super) fn take_result(
@@ -59,7 +64,8 @@ impl Leader {
                 self.end_call(id, unless_killed(Wakeup::Receipt(receipt.into())))
             }
             AttemptResult::Unanswered(why) => self.note_no_answer(context, id, &why),
-            AttemptResult::Aborted(_) => self.back_off(context, id),
+            AttemptResult::Aborted(_) => self.back_off(context, id, Duration::ZERO),
+            AttemptResult::Declined(head) => self.put_off_call(context, id, head),
             AttemptResult::Unreachable(_) | AttemptResult::Reachable | AttemptResult::Fenced(_) => {
                 self.unmark(id, false);
                 match is_own {
@@ -68,7 +74,22 @@ impl Leader {
                 }
             }
         }
+        self.end_if_overdue(id);
         Ok(())
+    }
+
+    /// For an attempt that the service has declined.
+    fn put_off_call(&mut self, context: Context<'_>, id: CallId, head: ResponseHead) {
+        self.unmark(id, false);
+        let asked = head.pause(self.clock.time_of_day()).min(RETRY_AFTER_MAX);
+        if !asked.is_zero() {
+            let until = self.clock.now().after_seconds(asked.as_secs_f64());
+            self.draft.change(Change::Clock(self.clock.now()));
+            self.change_outside(OutsideChange::PutOff(id, until));
+        }
+        let trouble = format!("the service answers {}, which is in `retry_on`", head.status);
+        self.dispatcher.lane(self.dispatcher.calls[&id].identity).trouble = Some(trouble);
+        self.back_off(context, id, asked);
     }
 
     fn tell_lane(
@@ -80,10 +101,12 @@ impl Leader {
     ) {
         use AttemptResult::*;
         let OwnAttempt { identity, consent } = own;
+        let name = &self.dispatcher.lanes[&identity].name;
+        self.dispatcher.turns.get_mut(name).into_iter().for_each(|it| it.close(now, attempt));
         let lane = self.dispatcher.lane(identity);
         lane.attempts -= 1;
         match result {
-            UnderWay | Answered(_) | Ended(_) => lane.note_answer(),
+            UnderWay | Answered(_) | Declined(_) | Ended(_) => lane.note_answer(),
             Reachable => _ = lane.note_probed(now),
             Fenced(rows) => self.finish_fence(now, identity, rows.clone()),
             Unreachable(_) if consent.is_withdrawn() => {
@@ -112,12 +135,15 @@ impl Leader {
             return self.end_call(id, Wakeup::Answer(in_doubt(&call.resource, why)));
         }
         self.unmark(id, true);
-        self.back_off(context, id);
+        self.back_off(context, id, Duration::ZERO);
     }
 
-    fn back_off(&mut self, context: Context<'_>, id: CallId) {
-        let pause = backoff(self.dispatcher.calls[&id].failures);
-        self.dispatcher.calls.entry(id).and_modify(|it| it.failures += 1);
+    fn back_off(&mut self, context: Context<'_>, id: CallId, at_least: Duration) {
+        let pause = backoff(self.dispatcher.calls[&id].failures).max(at_least);
+        self.dispatcher
+            .calls
+            .entry(id)
+            .and_modify(|it| it.failures = it.failures.saturating_add(1));
         self.dispatcher.set_stage(id, Stage::BackingOff(context.now + pause));
     }
 

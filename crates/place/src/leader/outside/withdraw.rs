@@ -63,9 +63,21 @@ impl Leader {
         let mut calls = self.dispatcher.calls.range(from..).map(|(id, _)| *id);
         let some = Vec::from_iter(calls.by_ref().take(CALLS_PER_TURN_MAX));
         let next = calls.next().unwrap_or_default();
-        let ended = some.into_iter().filter(|id| self.end_if_cancelled(context, *id)).count();
+        some.iter().for_each(|id| self.queue_if_unbound(*id));
+        let ends = |id: &CallId| self.end_if_cancelled(context, *id) || self.end_if_overdue(*id);
+        let ended = some.into_iter().filter(ends).count();
         let pause = if ended > 0 { Duration::ZERO } else { SWEEP_INTERVAL };
         self.dispatcher.sweep = (context.now + pause, next);
+    }
+
+    /// A service may have asked for a pause of days.
+    fn queue_if_unbound(&mut self, id: CallId) {
+        let tracked = &self.dispatcher.calls[&id];
+        if matches!(tracked.stage, Stage::BackingOff(_))
+            && self.bound(&self.pending(id).call.resource, tracked.identity).is_none()
+        {
+            self.queue_call(id);
+        }
     }
 
     pub(super) fn cancellation_of_call(

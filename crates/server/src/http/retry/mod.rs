@@ -26,6 +26,7 @@ struct Retrier {
     selection: Selection,
     limits: api::Limits,
     is_dry_run: bool,
+    asks_again: bool,
     /// A copy of the request may come later, and find launches that this one has not met.
     is_repeatable: bool,
     translator: Option<Translator>,
@@ -52,6 +53,9 @@ pub async fn retry(call: Call, Path(batch): Path<String>, mut payload: Payload) 
         let message = "`keep_values` is only for a retry that has a `program`";
         return Err(Problem::new(Code::Invalid, message).into());
     }
+    if request.ask_again {
+        call.require_upgrade("`--ask-again`").await?;
+    }
     let mut selection = match &request.id {
         Some(id) => call.launch_key(&batch, id)?.into(),
         None => Selection { batch: call.batch_name(&batch)?, ..Selection::default() },
@@ -76,6 +80,7 @@ pub async fn retry(call: Call, Path(batch): Path<String>, mut payload: Payload) 
         selection,
         limits,
         is_dry_run,
+        asks_again: request.ask_again,
         is_repeatable,
         translator,
         answer: Mutex::default(),
@@ -160,7 +165,8 @@ impl Retrier {
             home.counted + launches.len() as u64
         } else {
             let retries = Retries { selection: self.selection.clone(), launches };
-            match self.call.ask_about_holds(home.place, HoldCommand::Retry(retries)).await? {
+            let command = if self.asks_again { HoldCommand::AskAgain } else { HoldCommand::Retry };
+            match self.call.ask_about_holds(home.place, command(retries)).await? {
                 HoldReply::Retried(total) => total,
                 _ => return Err(unexpected()),
             }

@@ -1,0 +1,182 @@
+//! Deadlines, rates and `retry_on`, judged by the records of a real service and a real database.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use serde_json::{Value, json};
+
+use crate::databases::{lines, sql, start};
+use crate::harness::{Cluster, launches, wait_until};
+use crate::sends::first_leader;
+use crate::watching::metric;
+
+/// It makes calls with deadlines of all lengths until it is told to stop.
+const HURRIER: &str = "
+from waypoint import InDoubt, random, rebind, resource
+stock, db, carrier = rebind('inventory'), rebind('db'), resource('carrier', at='depot-0')
+def write(agent, visit, deadline):
+    with db.transaction('read committed', deadline):
+        db.execute('insert into ledger values ($1, $2)', agent, visit)
+        db.execute('select pg_sleep($1)', random() / 10)
+def post(agent, visit, deadline):
+    assert carrier.post(f'/{agent}/{visit}', deadline=deadline).status == 200
+def main(agent):
+    endings = []
+    while not stock.get('stop'):
+        try:
+            CALL(agent, len(endings), 8 * random() ** 6)
+            endings.append('done')
+        except (TimeoutError, InDoubt) as error:
+            endings.append(type(error).__name__)
+    return endings
+";
+
+/// The path and the status of each request.
+type Record = Arc<Mutex<Vec<(String, u16)>>>;
+
+/// `status` is given the number of requests so far.
+fn start_service(status: fn(usize) -> u16) -> (String, Record) {
+    let (listener, record) = (TcpListener::bind("127.0.0.1:0").unwrap(), Record::default());
+    let (url, shared) = (format!("http://{}", listener.local_addr().unwrap()), record.clone());
+    let answer = move |mut stream: &TcpStream, record: Record| -> Option<()> {
+        let mut lines = BufReader::new(stream).lines().map_while(Result::ok);
+        loop {
+            let head = Vec::from_iter(lines.by_ref().take_while(|line| !line.is_empty()));
+            let (path, mut record) = (head.first()?.split(' ').nth(1)?, record.lock().unwrap());
+            let status = status(record.len());
+            record.push((path.to_owned(), status));
+            drop(record);
+            std::thread::sleep(Duration::from_millis(20));
+            stream
+                .write_all(format!("HTTP/1.1 {status} X\r\nContent-Length: 0\r\n\r\n").as_bytes())
+                .ok()?;
+        }
+    };
+    std::thread::spawn(move || {
+        for stream in listener.incoming().flatten() {
+            let record = shared.clone();
+            std::thread::spawn(move || answer(&stream, record));
+        }
+    });
+    (url, record)
+}
+
+fn bind(cluster: &Cluster, url: &str, mut fields: Value) -> crate::harness::Run {
+    (fields["place"], fields["http"]) = (json!("depot-0"), json!(url));
+    cluster.run(&["resource", "bind", "carrier"], &fields.to_string())
+}
+
+/// Freezes one leader and kills another, and returns how each agent's calls have ended.
+fn hurry_through_faults(
+    cluster: &mut Cluster,
+    call: &str,
+    effects: impl Fn() -> u64,
+) -> Vec<Value> {
+    let wait_for_more = || {
+        let count = effects();
+        wait_until("more calls are made", || effects() > count + 15);
+    };
+    cluster.launch(&HURRIER.replace("CALL", call), "b", &launches(8, "depot-0"));
+    wait_for_more();
+    let leader = first_leader(cluster);
+    cluster.nodes.pause(leader).unwrap();
+    wait_for_more();
+    cluster.nodes.resume(leader).unwrap();
+    wait_for_more();
+    cluster.kill_nodes([first_leader(cluster)]);
+    wait_for_more();
+    cluster.open_gate("depot-0", "stop");
+    let results = cluster.results("b");
+    assert!(endings(&results).any(|it| it.2 == "TimeoutError"));
+    results
+}
+
+fn endings(results: &[Value]) -> impl Iterator<Item = (usize, usize, &str)> {
+    results.iter().enumerate().flat_map(|(agent, all)| {
+        let all = all.as_array().unwrap().iter().enumerate();
+        all.map(move |(visit, it)| (agent, visit, it.as_str().unwrap()))
+    })
+}
+
+#[test]
+fn no_request_that_timed_out_has_an_effect_through_frozen_and_killed_leaders() {
+    let (url, record) = start_service(|count| if count % 3 == 0 { 429 } else { 200 });
+    let (mut cluster, began) = (Cluster::start(3, 2), Instant::now());
+    bind(&cluster, &url, json!({"rate": 30, "retry_on": [429]})).succeeds();
+    let results =
+        hurry_through_faults(&mut cluster, "post", || record.lock().unwrap().len() as u64);
+    let record = record.lock().unwrap();
+    for (agent, visit, ending) in endings(&results) {
+        let effects = record.iter().filter(|it| **it == (format!("/{agent}/{visit}"), 200)).count();
+        let is_right =
+            matches!((ending, effects), ("done", 1) | ("TimeoutError", 0) | ("InDoubt", 0 | 1));
+        assert!(is_right, "/{agent}/{visit} is {ending}, with {effects} effects");
+    }
+    assert!(record.len() as u64 <= 30 * (began.elapsed().as_secs() + 1));
+}
+
+#[test]
+fn no_transaction_that_timed_out_commits_through_frozen_and_killed_leaders() {
+    let (mut cluster, postgres) = start(3);
+    let results = hurry_through_faults(&mut cluster, "write", || lines(&postgres));
+    assert!(endings(&results).all(|it| it.2 != "InDoubt"));
+    let done = endings(&results).filter(|it| it.2 == "done").map(|it| json!([it.0, it.1]));
+    let ledger = "select json_agg(array[agent, visit] order by agent, visit) from ledger";
+    assert_eq!(sql(&postgres, ledger), Value::from_iter(done));
+}
+
+#[test]
+fn a_statement_that_timed_out_is_ended_at_the_server() {
+    let (cluster, postgres) = start(1);
+    let source = "
+from waypoint import rebind
+def main(agent):
+    try:
+        with rebind('db').transaction(deadline=2) as db:
+            db.execute('update stock set qty = 100')
+            db.execute('select pg_sleep(3600)')
+    except TimeoutError:
+        return rebind('db').execute('update stock set qty = qty + 1', deadline=3600)
+";
+    cluster.launch(source, "b", &launches(1, "depot-0"));
+    assert_eq!(
+        (cluster.results("b"), sql(&postgres, "select sum(qty) from stock")),
+        (vec![json!(3)], json!(3))
+    );
+}
+
+#[test]
+fn a_retry_asks_again_once_the_status_is_in_retry_on() {
+    let ((url, record), cluster) =
+        (start_service(|count| if count < 3 { 429 } else { 200 }), Cluster::start(1, 2));
+    for (fields, saying) in [
+        (json!({"rate": 0}), "positive integer"),
+        (json!({"rate": 1.5}), "expected"),
+        (json!({"retry_on": [200]}), "400 to 599"),
+    ] {
+        bind(&cluster, &url, fields).fails(2, saying);
+    }
+    bind(&cluster, &url, json!({})).succeeds();
+    let source = "from waypoint import resource\ndef main(n): assert resource('carrier', at='depot-0').post(f'/{n}').status == 200";
+    cluster.write("job.py", source);
+    cluster
+        .run(&["launch", "job.py", "--batch=b", "--on-failure=hold"], &launches(3, "depot-1"))
+        .succeeds();
+    let are_all = |status: &str| cluster.outcomes("b").iter().all(|it| it["status"] == status);
+    wait_until("all are held", || are_all("held"));
+    bind(&cluster, &url, json!({"rate": 5, "retry_on": [503, 429]})).succeeds();
+    let listed = cluster.run(&["resource", "list"], "").succeeds().lines().remove(0);
+    assert_eq!((&listed["rate"], &listed["retry_on"]), (&json!(5), &json!([429, 503])));
+    cluster.run(&["retry", "b", "--ask-again"], "").succeeds();
+    wait_until("all are done", || are_all("done"));
+    assert_eq!(record.lock().unwrap().len(), 6);
+    let of = |class| {
+        metric(
+            &cluster,
+            &format!("waypoint_resource_responses_total{{resource=\"carrier\",class=\"{class}\"}}"),
+        )
+    };
+    assert_eq!(["2xx", "4xx", "5xx"].map(of), [3.0, 3.0, 0.0]);
+}

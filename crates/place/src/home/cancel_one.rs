@@ -1,0 +1,75 @@
+//! `handle.cancel()`: cancelling one agent, and not its children.
+//!
+//! The launch record lists the agent until it ends, so that the home interrupts its waits. Unless it has just done so, the
+//! cancellation is also announced, as that of a launch is. The agent's end withdraws it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::launch::{Effects, Launch, LaunchOption};
+use super::mailbox::Wants;
+use super::parts::LaunchMut;
+use crate::agent::cancellation::Cancellation;
+use crate::ids::AgentId;
+
+impl Launch {
+    pub(super) fn cancelled_agents(&self) -> Option<&BTreeSet<AgentId>> {
+        self.options.iter().find_map(|option| {
+            if let LaunchOption::CancelledAgents(all) = option { Some(&**all) } else { None }
+        })
+    }
+
+    fn is_agent_cancelled(&self, agent: AgentId) -> bool {
+        self.cancelled_agents().is_some_and(|it| it.contains(&agent))
+    }
+
+    /// The launch's cancellation, or else the agent's own.
+    pub(super) fn cancellation_of(&self, agent: AgentId) -> Option<Cancellation> {
+        self.cancellation.or(self.is_agent_cancelled(agent).then_some(Cancellation::ByHandle))
+    }
+
+    fn change_cancelled_agents(&mut self, change: impl FnOnce(&mut BTreeSet<AgentId>)) {
+        let is_list = |it: &mut _| matches!(it, LaunchOption::CancelledAgents(_));
+        let listed = self.options.extract_if(.., is_list).next();
+        let mut all = if let Some(LaunchOption::CancelledAgents(all)) = listed {
+            all
+        } else {
+            Arc::default()
+        };
+        change(Arc::make_mut(&mut all));
+        self.options.extend((!all.is_empty()).then_some(LaunchOption::CancelledAgents(all)));
+    }
+}
+
+impl LaunchMut<'_> {
+    pub(super) fn cancel_agent(&mut self, agent: AgentId, effects: &mut Effects) {
+        let living = self.members().get(agent).filter(|it| it.has_mailbox() && !it.is_server);
+        let Some(member) = living.filter(|_| self.cancellation_of(agent).is_none()) else { return };
+        if agent == AgentId::FIRST {
+            return self.cancel(Cancellation::MainCancelled, effects);
+        }
+        let wait = member.waiter.as_ref().map(|it| (it.wants, self.is_calling(it.machine)));
+        self.change_cancelled_agents(|all| _ = all.insert(agent));
+        let is_interrupted = wait.is_some_and(|(wants, is_call)| {
+            matches!(wants, Wants::Retry(_)) || self.interruption_of(agent, is_call).is_some()
+        });
+        if is_interrupted {
+            let joined = self.give_up_join(agent);
+            self.interrupt(agent, joined, Cancellation::ByHandle, effects);
+        }
+        // A hold or a wait for credit is not the program's, so its agent may go on without raising `Cancelled`.
+        if !is_interrupted || matches!(wait, Some((Wants::Retry(_) | Wants::Credit, _))) {
+            effects.cancellations.push((Some(agent), Cancellation::ByHandle));
+        }
+    }
+
+    /// For an agent that has ended. Returns whether it was cancelled through its handle.
+    pub(super) fn end_cancellation_of(&mut self, agent: AgentId, effects: &mut Effects) -> bool {
+        let was_cancelled = self.is_agent_cancelled(agent);
+        if was_cancelled {
+            self.change_cancelled_agents(|all| _ = all.remove(&agent));
+            effects.ended_cancellations.push(agent);
+        }
+        was_cancelled
+    }
+}

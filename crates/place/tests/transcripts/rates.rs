@@ -1,0 +1,98 @@
+//! A binding's `rate` and `retry_on`. The test plays the host.
+
+use serde_json::json;
+use waypoint_machine::Answer;
+use waypoint_place::outside::{AttemptResult, Binding, Kind, Manners};
+use waypoint_place::{Command, Limits, Task};
+
+use crate::deadlines::timed;
+use crate::services::{POSTER, created};
+use crate::world::{A, HOME, World, failures, result, the_launch};
+
+pub fn service(rate: Option<u32>, retry_on: &[u16]) -> Option<Binding> {
+    let manners = Manners { rate, retry_on: retry_on.to_vec() };
+    Some(Binding { manners, ..Binding::new(Kind::Http, String::new()) })
+}
+
+pub fn response(status: u16, retry_after: u64) -> AttemptResult {
+    let head = json!([status, [["retry-after", retry_after.to_string()]]]);
+    AttemptResult::Answered(Answer::Bytes(format!("{head}\n").into()))
+}
+
+fn calling(binding: Option<Binding>, source: &str) -> World {
+    let mut world = World::new();
+    world.bind(binding);
+    world.launch(Limits::default(), source);
+    world
+}
+
+#[test]
+fn no_second_has_more_attempts_than_the_rate_through_failovers_and_outages() {
+    const TICKS_A_SECOND: usize = 50;
+    let source = "def main(): return len([it.join() for it in [spawn(rebind('r').get, '/') for _ in range(100)]])";
+    let (mut world, mut sent, mut stalled) =
+        (calling(service(Some(10), &[]), source), vec![], vec![]);
+    for tick in 0..20 * TICKS_A_SECOND {
+        world.pass(1.0 / TICKS_A_SECOND as f64);
+        stalled.extend(world.exchanges.drain(..));
+        match tick {
+            160 => world.fail_over(A),
+            170 => world.restart(A),
+            // No connection completes for three seconds, and then all do.
+            400..550 => continue,
+            _ => {}
+        }
+        for exchange in stalled.drain(..).filter(|it| it.consent.claim()) {
+            sent.push(tick);
+            world.report(&exchange, created());
+        }
+    }
+    assert!(sent.windows(11).all(|it| it[10] - it[0] >= TICKS_A_SECOND), "{sent:?}");
+    assert_eq!((sent.len(), result(&world.finish())), (100, json!(100)));
+}
+
+#[test]
+fn a_declined_call_waits_for_its_retry_after_through_a_failover() {
+    let mut world = calling(service(None, &[429, 503]), POSTER);
+    let first = world.next_exchange();
+    world.report(&first, response(429, 100));
+    world.pass(50.0);
+    world.restart(A);
+    world.pass(49.0);
+    assert!(world.exchanges.is_empty());
+    for status in [503, 500] {
+        let exchange = world.next_exchange();
+        assert!(matches!(exchange.task, Task::Http { .. }));
+        world.report(&exchange, response(status, 0));
+    }
+    assert_eq!(result(&world.finish()), 500);
+}
+
+#[test]
+fn a_declined_call_has_had_no_effect_for_a_deadline_a_cancellation_or_an_unbinding() {
+    let declined = |source: &str| {
+        let mut world = calling(service(None, &[429]), source);
+        let first = world.next_exchange();
+        assert!(first.consent.claim());
+        world.report(&first, response(429, u64::MAX));
+        world
+    };
+    let mut world = declined(&timed("r.post('/', deadline=10)"));
+    assert_eq!(result(&world.finish()), json!(["TimeoutError", 10]));
+    let mut world = declined(POSTER);
+    world.ask(HOME, Command::Cancel(the_launch()));
+    assert_eq!(failures(&world.finish()), ["Cancelled"]);
+    let mut world = declined(POSTER);
+    world.bind(None);
+    assert_eq!(failures(&world.finish()), ["NoSuchResource"]);
+}
+
+#[test]
+fn a_status_is_judged_by_the_binding_under_which_its_request_left() {
+    let mut world = calling(service(None, &[]), POSTER);
+    let first = world.next_exchange();
+    assert!(first.consent.claim());
+    world.bind(service(None, &[503]));
+    world.report(&first, response(503, 0));
+    assert_eq!(result(&world.finish()), 503);
+}
