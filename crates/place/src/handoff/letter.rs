@@ -123,7 +123,9 @@ impl Letter {
             handover_state.into_iter().flat_map(|handover_state| handover_state.programs());
         let of_copies = if let Letter::Outcomes(it) = self { it.programs() } else { Vec::new() };
         let of_retry = match self {
-            Letter::Wakeup { wakeup: Wakeup::Retry(release), .. } => release.program(),
+            Letter::Wakeup { wakeup, .. } if let Some(release) = wakeup.release() => {
+                release.program()
+            }
             _ => None,
         };
         let schedules = if let Letter::Schedules(all) = self { &all[..] } else { &[] };
