@@ -52,6 +52,10 @@ NEEDS_HISTORY = f"""
 git cat-file -e {LAST_RELEASE} ||
     {{ echo 'WARNING: this checkout lacks the commit {LAST_RELEASE}, so this is SKIPPED.'; exit; }}
 """
+NEEDS_S3_SERVER = """
+command -v weed ||
+    { echo 'WARNING: this needs SeaweedFS, or conda to install it, so it is SKIPPED.'; exit; }
+"""
 BUILD_RELEASE = f"""
 [ ! -e "$WORK/{LAST_RELEASE}" ] || exit 0
 mkdir -p "$WORK/release"
@@ -96,6 +100,9 @@ def all_stages() -> Iterator[Stage]:
         yield on_debug_build(f"harness-{seed}", f"{run} --seed {seed} {flags}", cores=cores)
     disks = as_root(f"{cargo_test('nodes')} -- --ignored warnings::")
     yield on_debug_build("disks", disks, "tools")
+    yield Stage("s3-server", '.ci/tools "$WORK/tools" weed')
+    buckets = f"{NEEDS_S3_SERVER}RUST_TEST_THREADS=2 {cargo_test('nodes')} -- --ignored buckets::"
+    yield on_debug_build("buckets", buckets, "s3-server", cores=4)
     waves = f"{cargo_test('nodes')} -- --ignored full_size_waves_do_not_grow"
     yield on_debug_build("waves", waves)
     yield promises()

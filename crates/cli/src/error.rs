@@ -89,7 +89,8 @@ impl From<waypoint_client::Error> for Error {
 
 impl From<waypoint_config::Error> for Error {
     fn from(error: waypoint_config::Error) -> Error {
-        Error::judged(!matches!(error, waypoint_config::Error::Credentials(_)), error)
+        use waypoint_config::Error::{Credentials, Store};
+        Error::judged(!matches!(error, Credentials(_) | Store(_)), error)
     }
 }
 

@@ -10,19 +10,19 @@ use std::time::{Duration, SystemTime};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
-use futures_util::future::{FutureExt, ready};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use hyper::Method;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::sync::OwnedMutexGuard;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use waypoint_config::{BackupWriter, Part};
 use waypoint_map::{ClusterMap, NodeId};
 use waypoint_place::PlaceId;
 
-use crate::api::{BackupCut, Code, PieceHead, Problem};
+use crate::api::{BackupCut, Code, PieceHead, PlaceStatus, Problem};
 use crate::request::{Request, RetryReason};
 use crate::route::Route;
-use crate::{Client, Result};
+use crate::{Client, Error, Result};
 
 /// Each node reads only one of them at a time.
 const PLACES_AT_ONCE: usize = 16;
@@ -31,6 +31,7 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const END_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often a piece is asked for in vain, through different nodes, before another replica is tried.
 const TRIES_MAX: u32 = 2;
+const PLACES_NAMED_MAX: usize = 100;
 
 /// How far a backup has been read, or loaded.
 #[derive(Clone, Copy, Debug, Default)]
@@ -60,11 +61,15 @@ impl<'a> Tally<'a> {
     }
 }
 
+/// The places that have yet to be copied, once they have been told to cut.
+type Uncopied = Mutex<Option<BTreeSet<PlaceId>>>;
+
 struct Attempt<'a> {
     client: &'a Client,
     id: &'a str,
     writer: &'a BackupWriter,
     tally: Tally<'a>,
+    uncopied: &'a Uncopied,
     /// Held while a place is read from the node.
     turns: Mutex<BTreeMap<NodeId, Arc<tokio::sync::Mutex<()>>>>,
     /// The programs that have been written. It is held while one is being read.
@@ -73,28 +78,65 @@ struct Attempt<'a> {
 
 impl Client {
     /// Writes a backup that holds everything that was acknowledged before this call. It waits for places
-    /// that are down.
+    /// that are down, but gives up at the deadline.
     pub async fn back_up(
         &self,
         writer: &BackupWriter,
+        deadline: Option<Instant>,
         report: &(dyn Fn(Copied) + Sync),
     ) -> Result<Copied> {
         loop {
-            let id = fastrand::u32(..).to_string();
+            let (id, uncopied) = (fastrand::u32(..).to_string(), Uncopied::default());
             let outcome = tokio::select! {
-                outcome = self.try_backup(&id, writer, report) => outcome,
+                outcome = self.try_backup(&id, writer, &uncopied, report) => Some(outcome),
                 never = self.keep_renewing(&id) => match never {},
+                () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => None,
             };
             let end = self.tell(Route::anywhere(), Request::new(Method::DELETE, &["backups", &id]));
-            let _ = timeout(END_TIMEOUT, end).await;
+            let outcome = async {
+                match outcome {
+                    Some(outcome) => outcome,
+                    None => Err(self.timed_out(uncopied.into_inner()).await),
+                }
+            };
+            let (outcome, _) = tokio::join!(outcome, timeout(END_TIMEOUT, end));
             match outcome {
-                Err(crate::Error::Refused(problem)) if problem.code == Code::BackupGone => {
+                Err(Error::Refused(problem)) if problem.code == Code::BackupGone => {
                     self.force_report(&format!("the backup to begin again ({problem})"));
-                    writer.clear();
+                    writer.clear().await;
                 }
                 outcome => return outcome,
             }
         }
+    }
+
+    async fn timed_out(&self, uncopied: Option<BTreeSet<PlaceId>>) -> Error {
+        let directory = self.directory();
+        let (mut names, otherwise) = match uncopied {
+            Some(places) => {
+                let names = places.iter().map(|place| directory.name(*place).to_owned());
+                (Vec::from_iter(names), "its manifest to be written")
+            }
+            None => (self.silent_places().await, "the cluster to begin it: see `waypoint status`"),
+        };
+        if names.len() > PLACES_NAMED_MAX {
+            let others = names.split_off(PLACES_NAMED_MAX).len();
+            names.push(format!("and {others} more"));
+        }
+        let what = if names.is_empty() { otherwise.to_owned() } else { names.join(", ") };
+        Error::Backup(format!("the backup has timed out, waiting for {what}"))
+    }
+
+    async fn silent_places(&self) -> Vec<String> {
+        let Ok(status) = self.status().await else { return Vec::new() };
+        let up = BTreeSet::from_iter(status.nodes.iter().filter(|it| it.up).map(|it| &it.name));
+        // A leader may not know yet that it is alone.
+        let serves = |place: &&PlaceStatus| {
+            let replicas_up = place.replicas.iter().filter(|it| up.contains(it)).count();
+            place.leader.is_some() && !place.halted && 2 * replicas_up > place.replicas.len()
+        };
+        let places = status.places.iter().chain(&status.registries);
+        places.filter(|it| !serves(it)).map(|it| it.name.clone()).collect()
     }
 
     async fn keep_renewing(&self, id: &str) -> std::convert::Infallible {
@@ -110,6 +152,7 @@ impl Client {
         &self,
         id: &str,
         writer: &BackupWriter,
+        uncopied: &Uncopied,
         report: &(dyn Fn(Copied) + Sync),
     ) -> Result<Copied> {
         // Commands are a little slower from when a backup begins until every place has answered.
@@ -119,21 +162,19 @@ impl Client {
         let encoded = BASE64_STANDARD.decode(map).unwrap_or_default();
         let unreadable = || Problem::new(Code::Internal, "the backup's map cannot be read");
         let map = ClusterMap::decode(&encoded).ok_or_else(unreadable)?;
-        let mut file = writer.begin(Part::Map)?;
-        file.append(&encoded, blake3::hash(&encoded).to_string())?;
-        file.sync()?;
-        file.finish(Vec::new());
+        let directory = map.directory();
+        *uncopied.lock() = Some(directory.living().collect());
+        writer.write(Part::Map, encoded.into()).await?;
 
         let (turns, programs) = Default::default();
         let tally = Tally::new(&map, report);
-        let attempt = Attempt { client: self, id, writer, tally, turns, programs };
-        let directory = map.directory();
+        let attempt = Attempt { client: self, id, writer, tally, uncopied, turns, programs };
         let copy = |place| attempt.copy_place(place, directory.name(place));
         stream::iter(directory.living())
             .map(Ok)
             .try_for_each_concurrent(PLACES_AT_ONCE, copy)
             .await?;
-        let bytes = writer.finish(self.nodes.cluster(), map.cluster_version, began_at)?;
+        let bytes = writer.finish(self.nodes.cluster(), map.cluster_version, began_at).await?;
         Ok(Copied { bytes, ..attempt.tally.add(0, 0) })
     }
 }
@@ -150,9 +191,12 @@ impl Attempt<'_> {
             let ended = || Problem::new(Code::BackupGone, format!("{name} has retired or is lost"));
             let mut gone = (client.directory().resolve(place) != place).then(ended);
             for (source, turn) in sources {
-                let _turn = turn.lock().await;
-                match self.copy_from(&mut route, source, (place, name)).await? {
-                    Ok(()) => return Ok(_ = self.tally.add(1, 0)),
+                let turn = turn.lock_owned().await;
+                match self.copy_from(&mut route, (source, turn), (place, name)).await? {
+                    Ok(()) => {
+                        self.uncopied.lock().as_mut().map(|it| it.remove(&place));
+                        return Ok(_ = self.tally.add(1, 0));
+                    }
                     Err(RetryReason::Refused(it)) if it.code == Code::BackupGone => gone = Some(it),
                     Err(_) => {}
                 }
@@ -167,12 +211,13 @@ impl Attempt<'_> {
     async fn copy_from(
         &self,
         route: &mut Route,
-        source: NodeId,
+        (source, turn): (NodeId, OwnedMutexGuard<()>),
         (place, name): (PlaceId, &str),
     ) -> Result<std::result::Result<(), RetryReason>> {
         let path = Request::new(Method::GET, &["backups", self.id, "places", name]).path;
         let of_state = format!("{path}?node={source}&");
-        let programs = match self.copy_file(route, source, &of_state, Part::Place(place.0)).await? {
+        let copied = self.copy_file(route, source, Some(turn), &of_state, Part::Place(place.0));
+        let programs = match copied.await? {
             Ok(programs) => programs,
             Err(reason) => return Ok(Err(reason)),
         };
@@ -180,7 +225,7 @@ impl Attempt<'_> {
             let mut written = self.programs.lock().await;
             if !written.contains(&program) {
                 let (path, part) = (format!("{path}/programs/{program}?"), Part::Program(&program));
-                if let Err(reason) = self.copy_file(route, source, &path, part).await? {
+                if let Err(reason) = self.copy_file(route, source, None, &path, part).await? {
                     return Ok(Err(reason));
                 }
                 written.insert(program);
@@ -194,12 +239,11 @@ impl Attempt<'_> {
         &self,
         route: &mut Route,
         mut gateway: NodeId,
+        turn: Option<OwnedMutexGuard<()>>,
         path: &str,
         part: Part<'_>,
     ) -> Result<std::result::Result<Vec<String>, RetryReason>> {
-        let (file, mut first) = (self.writer.begin(part)?, None::<PieceHead>);
-        // Each piece is written while the next is read.
-        let mut written = ready(Ok(file)).boxed();
+        let (mut file, mut first) = (self.writer.begin(part).await?, None::<PieceHead>);
         let (mut offset, mut tries) = (0, 0);
         loop {
             let path = format!("{path}offset={offset}");
@@ -224,15 +268,11 @@ impl Attempt<'_> {
             route.succeed();
             self.tally.add(0, piece.len());
             (offset, tries) = (offset + piece.len() as u64, 0);
-            let is_last = head.last;
-            let mut file = written.await?;
-            written = on_a_thread(move || {
-                file.append(&piece, head.checksum)?;
-                if is_last { file.sync().map(|()| file) } else { Ok(file) }
-            })
-            .boxed();
-            if is_last {
-                written.await?.finish(first.programs.clone());
+            file.append(piece, head.checksum).await?;
+            if head.last {
+                // The node can be read again while the store makes the file durable.
+                drop(turn);
+                file.finish(first.programs.clone()).await?;
                 return Ok(Ok(std::mem::take(&mut first.programs)));
             }
         }
@@ -252,18 +292,4 @@ impl Attempt<'_> {
             false => Err(RetryReason::Silent("it sent a piece with a wrong checksum".to_owned())),
         }
     }
-}
-
-/// Keeps a slow disk from holding up the other transfers, and the renewals. The work begins at once.
-pub(crate) fn on_a_thread<T: Send + 'static>(
-    work: impl FnOnce() -> T + Send + 'static,
-) -> impl Future<Output = T> {
-    tokio::task::spawn_blocking(work).then(|joined| async {
-        match joined {
-            Ok(done) => done,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            // The runtime is shutting down.
-            Err(_) => std::future::pending().await,
-        }
-    })
 }

@@ -10,6 +10,9 @@ pub enum Error {
     /// The cluster's directory cannot be used.
     #[error("{0}")]
     Directory(String),
+    /// A backup cannot be written or read for now.
+    #[error("{0}")]
+    Backup(String),
     /// The request cannot succeed, as a node or the client's own checks found.
     #[error("{}: {}", .0.message, .0.remedy)]
     Refused(#[from] Problem),
@@ -31,7 +34,7 @@ impl Error {
     pub fn code(&self) -> Option<Code> {
         match self {
             Error::Directory(_) => None,
-            Error::NoNodeAnswers => Some(Code::Unavailable),
+            Error::NoNodeAnswers | Error::Backup(_) => Some(Code::Unavailable),
             Error::Refused(problem) | Error::BadLine { problem, .. } => Some(problem.code),
         }
     }
@@ -71,6 +74,9 @@ impl Error {
 
 impl From<waypoint_config::Error> for Error {
     fn from(error: waypoint_config::Error) -> Error {
-        Error::Directory(error.to_string())
+        match error {
+            waypoint_config::Error::Store(message) => Error::Backup(message),
+            other => Error::Directory(other.to_string()),
+        }
     }
 }

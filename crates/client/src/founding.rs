@@ -73,10 +73,8 @@ impl Client {
     }
 
     async fn load_if_restored(&self, cluster: &Cluster) -> Result<()> {
-        if cluster.map().is_loading()
-            && self.map().await.is_loading()
-            && let Some(backup) = cluster.backup_to_load()?
-        {
+        if cluster.map().is_loading() && self.map().await.is_loading() {
+            let backup = cluster.backup_to_load(self.waiting_hook()).await?;
             self.load_backup(&backup, &*self.on_loading).await?;
         }
         Ok(())

@@ -2,17 +2,18 @@
 //! interrupted goes on where it stopped.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::pin::pin;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use hyper::Method;
 use tokio::sync::Semaphore;
-use waypoint_config::{Backup, BackupFile, Part};
-use waypoint_place::{LOAD_BYTES_MAX, PIECE_BYTES, PlaceId};
+use waypoint_config::{Backup, Part, SPAN_BYTES};
+use waypoint_place::PlaceId;
 
 use crate::api::Loaded;
-use crate::backup::{Copied, Tally, on_a_thread};
+use crate::backup::{Copied, Tally};
 use crate::request::Request;
 use crate::route::Route;
 use crate::{Client, Result};
@@ -21,6 +22,8 @@ const PLACES_AT_ONCE: usize = 8;
 /// For all places together. A place that is alone receives one request while it commits another.
 const REQUESTS_AT_ONCE: usize = 8;
 const REQUESTS_PER_PLACE_MAX: usize = 4;
+/// How many requests' bytes are read ahead, for all places together. A store is slow to begin each answer.
+const READS_AHEAD: usize = 16;
 
 impl Client {
     pub(crate) async fn load_backup(
@@ -29,20 +32,21 @@ impl Client {
         report: &(dyn Fn(Copied) + Sync),
     ) -> Result<()> {
         let places: Vec<PlaceId> = backup.map().directory().living().collect();
-        let mut needed_at: HashMap<String, Vec<PlaceId>> = HashMap::new();
+        let mut needed_at: HashMap<&str, Vec<PlaceId>> = HashMap::new();
         for place in &places {
-            for program in backup.file(Part::Place(place.0))?.programs {
+            for program in backup.programs_of(place.0)? {
                 needed_at.entry(program).or_default().push(*place);
             }
         }
         for (hash, places) in needed_at {
-            let file = Bytes::from(backup.file(Part::Program(&hash))?.read_all()?);
-            let give = |place| self.load_program(place, &hash, &file);
+            let file = Bytes::from(backup.file(Part::Program(hash)).await?.read_all().await?);
+            let give = |place| self.load_program(place, hash, &file);
             stream::iter(places).map(Ok).try_for_each_concurrent(PLACES_AT_ONCE, give).await?;
         }
         let tally = Tally::new(backup.map(), report);
         let turns = Semaphore::new(REQUESTS_AT_ONCE);
-        let load = |place| self.load_state(place, backup, &tally, &turns);
+        let reads_ahead = READS_AHEAD / places.len().clamp(2, PLACES_AT_ONCE);
+        let load = |place| self.load_state(place, backup, &tally, &turns, reads_ahead);
         stream::iter(places).map(Ok).try_for_each_concurrent(PLACES_AT_ONCE, load).await?;
         self.tell(Route::anywhere(), Request::new(Method::POST, &["restore", "finish"])).await
     }
@@ -65,24 +69,27 @@ impl Client {
         backup: &Backup,
         tally: &Tally<'_>,
         turns: &Semaphore,
+        reads_ahead: usize,
     ) -> Result<()> {
-        let file = &Arc::new(backup.file(Part::Place(place.0))?);
-        let load = |offset| async move {
-            let _turn = turns.acquire().await;
-            self.load_pieces(place, file.clone(), offset).await
-        };
+        let file = backup.file(Part::Place(place.0)).await?;
+        let read = |offset| file.read_span(offset).map(move |span| (offset, span));
         let (mut wanted, mut count) = (0, 1);
         loop {
-            let offsets =
-                (wanted..file.size_bytes).step_by(LOAD_BYTES_MAX).chain([file.size_bytes]);
-            let mut answers =
-                stream::iter(offsets.take(count)).map(load).buffered(REQUESTS_PER_PLACE_MAX);
+            let offsets = (wanted..file.size_bytes).step_by(SPAN_BYTES).chain([file.size_bytes]);
+            let spans = stream::iter(offsets.take(count)).map(read).buffered(reads_ahead);
+            // Turns are taken in order, so that no request waits at the place for one that has no turn.
+            let with_turns = spans.then(|span| turns.acquire().map(|turn| (span, turn)));
+            let requests = with_turns.map(|((offset, span), turn)| async move {
+                let _turn = turn;
+                self.load_span(place, offset, span?).await
+            });
+            let mut answers = pin!(requests.buffered(REQUESTS_PER_PLACE_MAX));
             count = usize::MAX;
             while let Some(Loaded { next }) = answers.try_next().await? {
                 let reached = next.unwrap_or(file.size_bytes);
                 tally.add(usize::from(next.is_none()), reached.saturating_sub(wanted) as usize);
                 let Some(next) = next else { return Ok(()) };
-                let expected = file.size_bytes.min(wanted + LOAD_BYTES_MAX as u64);
+                let expected = file.size_bytes.min(wanted + SPAN_BYTES as u64);
                 wanted = next;
                 if next != expected {
                     break;
@@ -91,17 +98,16 @@ impl Client {
         }
     }
 
-    async fn load_pieces(
+    async fn load_span(
         &self,
         place: PlaceId,
-        file: Arc<BackupFile>,
         offset: u64,
+        (pieces, checksum): (Bytes, blake3::Hash),
     ) -> Result<Loaded> {
-        let (pieces, checksum) = on_a_thread(move || read_pieces(&file, offset)).await?;
         let (directory, mut route) = (self.directory(), Route::to(place).for_a_large_answer());
         let mut request = Request::new(Method::PUT, &["restore", "places", directory.name(place)]);
         request.path += &format!("?offset={offset}&checksum={checksum}");
-        request.body = pieces.into();
+        request.body = pieces;
         self.call(&mut route, &request).await
     }
 
@@ -109,14 +115,4 @@ impl Client {
     pub async fn resume(&self) -> Result<()> {
         self.tell(Route::anywhere(), Request::new(Method::POST, &["restore", "resume"])).await
     }
-}
-
-/// As many pieces from this offset as one request may carry, and their checksum.
-fn read_pieces(file: &BackupFile, offset: u64) -> Result<(Vec<u8>, blake3::Hash)> {
-    let mut bytes = Vec::new();
-    for at in (offset..file.size_bytes).step_by(PIECE_BYTES).take(LOAD_BYTES_MAX / PIECE_BYTES) {
-        bytes.extend(file.read_piece(at)?.0);
-    }
-    let checksum = blake3::hash(&bytes);
-    Ok((bytes, checksum))
 }

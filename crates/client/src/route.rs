@@ -216,6 +216,11 @@ impl Client {
         self.reporter.iter().for_each(|reporter| reporter.report(what, false));
     }
 
+    pub(crate) fn waiting_hook(&self) -> waypoint_config::WaitingHook {
+        let reporter = self.reporter.clone();
+        std::sync::Arc::new(move |line| reporter.iter().for_each(|it| (it.hook)(line)))
+    }
+
     /// For a report that the user must act on. Regular reports of retries could otherwise hide it, by
     /// using up the rate limit.
     pub(crate) fn force_report(&self, what: &str) {

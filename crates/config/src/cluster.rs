@@ -54,7 +54,7 @@ impl Cluster {
     }
 
     /// Like `init`, with the backup's places and capacities in place of those in the options. The
-    /// directory keeps a copy of the backup until the nodes have loaded it.
+    /// directory keeps a copy of the backup, or its address in a bucket, until the nodes have loaded it.
     pub fn restore(dir: &Path, options: &InitOptions, backup: &Backup) -> Result<Cluster, Error> {
         let map = backup.map().restored_on(options.to_nodes()?);
         Cluster::create(dir, map.map_err(|it| Error::BadOptions(it.to_string()))?, Some(backup))
@@ -215,7 +215,7 @@ impl Cluster {
 
     /// `cluster.json` comes last, so a directory that has it is complete.
     fn write(&self, backup: Option<&Backup>) -> Result<(), Error> {
-        backup.map_or(Ok(()), |backup| backup.copy_to(&self.layout.restore()))?;
+        backup.map_or(Ok(()), |backup| backup.keep_in(&self.layout.restore()))?;
         self.write_ticket()?;
         credentials::write(&self.layout, self.id(), self.map())?;
         files::create(&self.layout.description(), PUBLIC, &self.description.to_json())?;

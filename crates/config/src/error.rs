@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// The options of `init` make no cluster.
+    /// The options of `init` make no cluster, or the variables name no bucket.
     #[error("{0}")]
     BadOptions(String),
     /// `init` would replace the credentials of a cluster that may hold data.
@@ -32,7 +32,7 @@ pub enum Error {
     /// The map has no node of this name.
     #[error("this cluster has no node named {name:?}; its nodes are n0 to n{last}")]
     UnknownNode { name: String, last: usize },
-    #[error("{0} is not empty; name a new or empty directory for the backup")]
+    #[error("{0} is not empty; name a new or empty folder for the backup")]
     BackupExists(PathBuf),
     #[error("{0} is missing, so this is no backup, or one that was never finished; use another")]
     NoBackup(PathBuf),
@@ -43,6 +43,9 @@ pub enum Error {
         waypoint_place::VERSION
     )]
     LaterBackup { path: PathBuf, format: u8 },
+    /// An object store does not answer, or refuses. That says nothing about the backup in it.
+    #[error("{0}")]
+    Store(String),
     /// The operating system refused.
     #[error("cannot {action} {path}: {cause}")]
     Io { action: &'static str, path: PathBuf, cause: io::Error },

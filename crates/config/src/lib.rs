@@ -7,7 +7,7 @@
 //! DIR/credentials/n0.pem, n1.pem, …  secret: each node's certificate and key
 //! DIR/credentials/operator.token     secret: the operator's bearer token, which no node needs
 //! DIR/credentials/founding.ticket    lets the first command found the cluster, and is then deleted
-//! DIR/restore/                       a backup, until a restored cluster has loaded it
+//! DIR/restore/                       a backup or its address, until a restored cluster has loaded it
 //! DIR/waypoint.toml                  optional: the operator's settings, which the server reads
 //! DIR/n0.started, …                  each node's watermark, which the server keeps
 //! DIR/n0/, DIR/n0.pid, …             each node's data, by default; not this crate's concern
@@ -35,7 +35,10 @@ mod token;
 
 pub use address::is_loopback;
 pub use authority::Authorities;
-pub use backup::{Backup, BackupFile, BackupWriter, FileWriter, Part};
+pub use backup::{
+    Backup, BackupFile, BackupWriter, BucketUrl, FileWriter, Location, Part, SPAN_BYTES,
+    WaitingHook,
+};
 pub use cluster::{Cluster, ClusterId};
 pub use error::Error;
 pub use members::check_node;

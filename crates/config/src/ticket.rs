@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_map::ClusterMap;
 
 use crate::files::{self, SECRET};
-use crate::{Backup, Cluster, Error};
+use crate::{Backup, Cluster, Error, WaitingHook};
 
 /// Its files last until a reboot, and are in no image of a disk.
 const SHARED_MEMORY: &str = "/dev/shm";
@@ -111,10 +111,9 @@ impl Cluster {
         Ok(())
     }
 
-    /// The backup that the nodes are to load once they have been founded, if there is one.
-    pub fn backup_to_load(&self) -> Result<Option<Backup>, Error> {
-        let path = self.layout.restore();
-        self.map().is_loading().then(|| Backup::open(&path)).transpose()
+    /// The backup that the nodes of a restored cluster are to load, once they have been founded.
+    pub async fn backup_to_load(&self, on_waiting: WaitingHook) -> Result<Backup, Error> {
+        Backup::kept_in(&self.layout.restore(), on_waiting).await
     }
 
     /// Deletes the ticket, and the backup that came with it. If that fails, the next command tries again.

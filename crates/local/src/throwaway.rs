@@ -71,7 +71,8 @@ impl Throwaway {
         Throwaway::made_by(restore, binary, nodes)
     }
 
-    fn made_by(mut init: Command, binary: &Path, nodes: usize) -> Result<Throwaway, Error> {
+    /// `init` is a command that writes a cluster's directory. It lacks only that, and the nodes and their ports.
+    pub fn made_by(mut init: Command, binary: &Path, nodes: usize) -> Result<Throwaway, Error> {
         let ports = Ports::claim(nodes)?;
         let root = tempfile::Builder::new().prefix("waypoint-").tempdir();
         let root = root.map_err(cannot("make a temporary directory"))?;

@@ -5,14 +5,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use waypoint_client::api::{Code, NodeStatus};
-use waypoint_config::{DEFAULT_BASE_PORT, DEFAULT_CAPACITY, InitOptions};
+use waypoint_config::{DEFAULT_BASE_PORT, DEFAULT_CAPACITY, InitOptions, Location};
 use waypoint_local::Detached;
 use waypoint_map::{ClusterMap, Membership};
 
 use super::backup::open_and_verify;
 use crate::connection::{self, ClusterOption};
 use crate::error::Error;
-use crate::local_path::local_path;
+use crate::local_path::{backup_location, local_path};
 use crate::output::{count, note};
 use crate::places_file;
 
@@ -44,9 +44,9 @@ pub enum Cluster {
     Restore {
         #[command(flatten)]
         machines: Machines,
-        /// The directory that `waypoint backup` wrote
-        #[arg(long, value_name = "DEST", value_parser = local_path())]
-        from: PathBuf,
+        /// The directory, or s3://BUCKET/PREFIX, that `waypoint backup` wrote
+        #[arg(long, value_name = "DEST", value_parser = backup_location())]
+        from: Location,
     },
     /// Let the agents of a restored cluster run. Stop the original cluster first
     ///
@@ -134,7 +134,7 @@ impl Machines {
         }
     }
 
-    fn restore(self, from: &Path) -> Result<(), Error> {
+    fn restore(self, from: &Location) -> Result<(), Error> {
         let backup = open_and_verify(from)?;
         let cluster = waypoint_config::Cluster::restore(&self.directory, &self.options(), &backup)?;
         note(&format!(

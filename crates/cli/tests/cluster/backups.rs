@@ -35,7 +35,7 @@ fn load_bulk(cluster: &Cluster) -> String {
     dump(cluster, "inventory")
 }
 
-fn dump(cluster: &Cluster, table: &str) -> String {
+pub fn dump(cluster: &Cluster, table: &str) -> String {
     let rows = cluster.run(&["table", "dump", table], "").succeeds().stdout;
     String::from_iter(BTreeSet::from_iter(rows.lines()))
 }
@@ -199,4 +199,20 @@ fn a_restored_cluster_has_the_places_as_they_were_and_none_of_the_credentials() 
     assert_eq!(new.stock("annex", "at the gate"), 2);
     new.run(&["place", "retire", "depot-2"], "").succeeds();
     assert_eq!(new.results("early"), [0, 1, 2, 3]);
+}
+
+#[test]
+fn a_backup_with_a_timeout_names_the_places_that_it_waited_for_and_leaves_nothing() {
+    let (mut cluster, backup) = (Cluster::start(5, 5), TempDir::new().unwrap());
+    cluster.kill_nodes([0, 1]);
+    let attempt = |time| ["backup", text(backup.path()), "--timeout", time];
+    // On a starved machine, the status may lack places that are up.
+    let said = cluster.run(&attempt("2s"), "").fails(1, "has timed out").stderr;
+    let last = said.lines().last().unwrap();
+    assert!(last.contains("depot-0") && last.contains("depot-4"), "{said}");
+    assert!(files_in(backup.path()).is_empty());
+    cluster.run(&attempt("0s"), "").fails(2, "at once");
+    cluster.start_nodes([0, 1]);
+    cluster.run(&attempt("100000years"), "").succeeds();
+    verify(backup.path()).succeeds();
 }

@@ -1,4 +1,4 @@
-//! A backup's directory.
+//! A backup, in a directory or in a bucket.
 //!
 //! ```text
 //! DEST/places/0, 1, …      each place's state at its cut, by the place's number
@@ -10,11 +10,18 @@
 //! The manifest is written last, so a backup without one is unfinished. No byte is handed to a reader before its
 //! piece has been checked.
 
+mod bucket;
+mod folder;
+mod kept;
 mod manifest;
 mod read;
+mod store;
+mod tasks;
 mod write;
 
-pub use read::{Backup, BackupFile};
+pub use bucket::BucketUrl;
+pub use read::{Backup, BackupFile, SPAN_BYTES};
+pub use store::{Location, WaitingHook};
 pub use write::{BackupWriter, FileWriter};
 
 const MANIFEST: &str = "manifest.json";

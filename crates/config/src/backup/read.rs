@@ -1,69 +1,66 @@
-//! Reading and checking a backup's directory.
-//!
-//! Every read goes to the disk, because the page cache may have a sound copy of a file that the disk has spoilt.
+//! Reading and checking a backup.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::sync::Arc;
 
-use waypoint_engine::disk::{Trouble, read_all_uncached, read_uncached};
+use bytes::Bytes;
+use futures_util::stream::{self, StreamExt, TryStreamExt};
 use waypoint_map::ClusterMap;
-use waypoint_place::PIECE_BYTES;
+use waypoint_place::{LOAD_BYTES_MAX, PIECE_BYTES};
 
-use super::manifest::Manifest;
-use super::{BackupWriter, MANIFEST, Part};
+use super::manifest::{Listed, Manifest};
+use super::store::{Location, Store, WaitingHook};
+use super::tasks::{in_a_task, on_a_thread};
+use super::{MANIFEST, Part};
 use crate::Error;
 
-/// So many threads check a large file.
-const CHECKERS_MAX: usize = 4;
+/// The most that is read at once. A place loads as much with one request.
+pub const SPAN_BYTES: usize = LOAD_BYTES_MAX;
+const READS_AT_ONCE: usize = 16;
+/// That of 10 TB is smaller.
+const MANIFEST_BYTES_MAX: u64 = 1 << 30;
 
 /// A backup whose manifest and map are sound. [`Backup::verify`] checks the rest.
 pub struct Backup {
-    root: PathBuf,
-    manifest: Manifest,
+    pub(super) location: Location,
+    pub(super) manifest: Manifest,
+    store: Arc<dyn Store>,
     map: ClusterMap,
 }
 
+/// A file that has the size which the manifest gives.
+#[derive(Clone)]
 pub struct BackupFile {
-    path: PathBuf,
-    checksums: Vec<String>,
+    store: Arc<dyn Store>,
+    name: String,
+    checksums: Arc<[String]>,
     pub size_bytes: u64,
-    /// For a place, the programs that it needs.
-    pub programs: Vec<String>,
 }
 
-fn damaged(path: &Path, reason: impl ToString) -> Error {
+pub(super) fn damaged(path: &Path, reason: impl ToString) -> Error {
     Error::DamagedBackup { path: path.to_owned(), reason: reason.to_string() }
 }
 
-/// A copy that has just been made may not have reached the disk yet.
-fn sync(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_data().or_else(|error| match Trouble::of(&error) {
-        Trouble::Damage | Trouble::NoRoom => Err(error),
-        // Read-only media refuse it.
-        Trouble::OutOfFiles | Trouble::Other => Ok(()),
-    })
-}
-
 impl Backup {
-    pub fn open(root: &Path) -> Result<Backup, Error> {
-        let path = root.join(MANIFEST);
-        let bytes = sync(&path).and_then(|()| read_all_uncached(&path));
-        let bytes = bytes.map_err(|cause| match cause.kind() {
-            ErrorKind::NotFound | ErrorKind::NotADirectory => Error::NoBackup(path.clone()),
-            _ => Error::io("read", &path, cause),
-        })?;
+    pub async fn open(location: &Location, on_waiting: WaitingHook) -> Result<Backup, Error> {
+        let store = location.open(on_waiting)?;
+        let path = store.path(MANIFEST);
+        let bytes = match store.size(MANIFEST).await? {
+            None => return Err(Error::NoBackup(path)),
+            Some(size @ 1..=MANIFEST_BYTES_MAX) => store.read(MANIFEST, 0..size).await?,
+            Some(size) => return Err(damaged(&path, format!("it has {size} bytes"))),
+        };
         let manifest = Manifest::decode(&bytes).map_err(|reason| damaged(&path, reason))?;
         let check_format = |format| match format > waypoint_place::VERSION {
-            true => Err(Error::LaterBackup { path: root.to_owned(), format }),
+            true => Err(Error::LaterBackup { path: location.to_string().into(), format }),
             false => Ok(()),
         };
         check_format(manifest.format)?;
-        let file = BackupFile::open(root, &manifest, &Part::Map.name())?;
-        let map = ClusterMap::decode(&file.read_all()?);
-        let map = map.ok_or_else(|| damaged(&file.path, "it holds no map"))?;
+        let file = BackupFile::open(&store, &manifest, &Part::Map.name()).await?;
+        let map = ClusterMap::decode(&file.read_all().await?);
+        let map = map.ok_or_else(|| damaged(&store.path(&file.name), "it holds no map"))?;
         check_format(map.cluster_version)?;
-        Ok(Backup { root: root.to_owned(), manifest, map })
+        Ok(Backup { location: location.clone(), manifest, store, map })
     }
 
     pub fn map(&self) -> &ClusterMap {
@@ -73,7 +70,7 @@ impl Backup {
     /// The cluster that it was taken from.
     pub(crate) fn cluster(&self) -> Result<crate::ClusterId, Error> {
         let id = self.manifest.cluster.clone().try_into();
-        id.map_err(|error| damaged(&self.root.join(MANIFEST), error))
+        id.map_err(|error| damaged(&self.store.path(MANIFEST), error))
     }
 
     pub fn began_at(&self) -> &str {
@@ -84,89 +81,91 @@ impl Backup {
         self.manifest.files.values().fold(0, |sum, file| sum.saturating_add(file.bytes))
     }
 
-    pub fn file(&self, part: Part<'_>) -> Result<BackupFile, Error> {
-        BackupFile::open(&self.root, &self.manifest, &part.name())
+    pub async fn file(&self, part: Part<'_>) -> Result<BackupFile, Error> {
+        BackupFile::open(&self.store, &self.manifest, &part.name()).await
     }
 
-    /// Reads every piece, and reports the size of each to `on_read`.
-    pub fn verify(&self, on_read: impl Fn(u64) + Sync) -> Result<(), Error> {
-        for name in self.manifest.files.keys() {
-            let file = BackupFile::open(&self.root, &self.manifest, name)?;
-            let check = |first| {
-                let mut offsets = file.offsets().skip(first).step_by(CHECKERS_MAX);
-                offsets.try_for_each(|at| file.read_piece(at).map(|it| on_read(it.0.len() as u64)))
-            };
-            std::thread::scope(|threads| {
-                let others = 1..file.offsets().take(CHECKERS_MAX).count();
-                let others =
-                    Vec::from_iter(others.map(|first| threads.spawn(move || check(first))));
-                check(0)?;
-                others.into_iter().try_for_each(|it| it.join().expect("a check does not panic"))
-            })?;
+    /// The programs that a place needs.
+    pub fn programs_of(&self, place: u32) -> Result<&[String], Error> {
+        Ok(&listed(&*self.store, &self.manifest, &Part::Place(place).name())?.programs)
+    }
+
+    /// Reads every byte, and reports the size of each read to `on_read`.
+    pub async fn verify(&self, on_read: impl Fn(u64)) -> Result<(), Error> {
+        let open = |name| BackupFile::open(&self.store, &self.manifest, name);
+        let names = self.manifest.files.keys().map(String::as_str);
+        let files = stream::iter(names).map(open).buffered(READS_AT_ONCE);
+        let files: Vec<BackupFile> = files.try_collect().await?;
+        let spans = files.iter().flat_map(|file| file.offsets().map(|at| file.read_span(at)));
+        let mut spans = stream::iter(spans).buffered(READS_AT_ONCE);
+        while let Some((bytes, _)) = spans.try_next().await? {
+            on_read(bytes.len() as u64);
         }
         for place in self.map.directory().living() {
-            for program in &self.file(Part::Place(place.0))?.programs {
-                self.file(Part::Program(program))?;
+            for program in self.programs_of(place.0)? {
+                listed(&*self.store, &self.manifest, &Part::Program(program).name())?;
             }
         }
         Ok(())
     }
+}
 
-    /// Makes a copy in a new directory. On the same file system, the two share their files.
-    pub(crate) fn copy_to(&self, root: &Path) -> Result<(), Error> {
-        let writer = BackupWriter::create(root)?;
-        for name in self.manifest.files.keys() {
-            let (from, to) = (self.root.join(name), root.join(name));
-            let copy = |_| fs::copy(&from, &to).and_then(|_| File::open(&to)?.sync_all());
-            let linked = fs::canonicalize(&from).and_then(|from| fs::hard_link(from, &to));
-            linked.or_else(copy).map_err(|cause| Error::io("write", &to, cause))?;
-        }
-        writer.seal(&self.manifest)
-    }
+fn listed<'a>(store: &dyn Store, manifest: &'a Manifest, name: &str) -> Result<&'a Listed, Error> {
+    let unlisted = || damaged(&store.path(name), "the manifest does not list it");
+    manifest.files.get(name).ok_or_else(unlisted)
 }
 
 impl BackupFile {
-    fn open(root: &Path, manifest: &Manifest, name: &str) -> Result<BackupFile, Error> {
-        let path = root.join(name);
-        let listed = manifest.files.get(name);
-        let listed = listed.ok_or_else(|| damaged(&path, "the manifest does not list it"))?;
-        let opened = fs::metadata(&path).and_then(|it| match it.is_file() {
-            true => sync(&path).map(|()| it.len()),
-            false => Err(ErrorKind::NotFound.into()),
-        });
-        let size_bytes = opened.map_err(|cause| match cause.kind() {
-            ErrorKind::NotFound => damaged(&path, "it is missing"),
-            _ => Error::io("read", &path, cause),
-        })?;
+    async fn open(
+        store: &Arc<dyn Store>,
+        manifest: &Manifest,
+        name: &str,
+    ) -> Result<BackupFile, Error> {
+        let (listed, path) = (listed(&**store, manifest, name)?, store.path(name));
+        let size_bytes = store.size(name).await?.ok_or_else(|| damaged(&path, "it is missing"))?;
         if size_bytes != listed.bytes {
             return Err(damaged(&path, format!("it has {size_bytes} bytes, not {}", listed.bytes)));
         }
-        let (checksums, programs) = (listed.pieces.clone(), listed.programs.clone());
-        Ok(BackupFile { path, checksums, size_bytes, programs })
+        let checksums = listed.pieces.as_slice().into();
+        Ok(BackupFile { store: store.clone(), name: name.to_owned(), checksums, size_bytes })
     }
 
     fn offsets(&self) -> impl Iterator<Item = u64> + use<> {
-        (0..self.size_bytes).step_by(PIECE_BYTES)
+        (0..self.size_bytes).step_by(SPAN_BYTES)
     }
 
-    /// The piece that begins at this offset, and its checksum. At the end of the file it is empty.
-    pub fn read_piece(&self, offset: u64) -> Result<(Vec<u8>, String), Error> {
-        let size = self.size_bytes.saturating_sub(offset).min(PIECE_BYTES as u64);
-        let mut piece = vec![0; size as usize];
-        let read = read_uncached(&self.path, offset, &mut piece);
-        read.map_err(|cause| Error::io("read", &self.path, cause))?;
-        let checksum = blake3::hash(&piece).to_string();
-        if size > 0 && self.checksums.get(offset as usize / PIECE_BYTES) != Some(&checksum) {
-            let reason = format!("the piece at byte {offset} has the wrong checksum");
-            return Err(damaged(&self.path, reason));
+    /// Up to [`SPAN_BYTES`] from the start of a piece, and their hash. At the end of the file there are none.
+    /// The read begins at once.
+    pub fn read_span(
+        &self,
+        offset: u64,
+    ) -> impl Future<Output = Result<(Bytes, blake3::Hash), Error>> + use<> {
+        let file = self.clone();
+        in_a_task(async move {
+            let range = offset..file.size_bytes.min(offset.saturating_add(SPAN_BYTES as u64));
+            let bytes = match range.is_empty() {
+                true => Bytes::new(),
+                false => file.store.read(&file.name, range).await?,
+            };
+            on_a_thread(move || file.check(offset, &bytes).map(|hash| (bytes, hash))).await
+        })
+    }
+
+    fn check(&self, offset: u64, bytes: &[u8]) -> Result<blake3::Hash, Error> {
+        for (at, piece) in (offset..).step_by(PIECE_BYTES).zip(bytes.chunks(PIECE_BYTES)) {
+            let checksum = blake3::hash(piece).to_string();
+            if self.checksums.get(at as usize / PIECE_BYTES) != Some(&checksum) {
+                let reason = format!("the piece at byte {at} has the wrong checksum");
+                return Err(damaged(&self.store.path(&self.name), reason));
+            }
         }
-        Ok((piece, checksum))
+        Ok(blake3::hash(bytes))
     }
 
-    pub fn read_all(&self) -> Result<Vec<u8>, Error> {
+    pub async fn read_all(&self) -> Result<Vec<u8>, Error> {
         let mut bytes = Vec::new();
         for offset in self.offsets() {
-            bytes.extend(self.read_piece(offset)?.0);
+            bytes.extend_from_slice(&self.read_span(offset).await?.0);
         }
         Ok(bytes)
     }

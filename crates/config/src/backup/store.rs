@@ -1,0 +1,77 @@
+//! Where a backup's files are kept. A store knows nothing of what they hold.
+
+use std::fmt;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use super::bucket::{Bucket, BucketUrl};
+use super::folder::Folder;
+use crate::Error;
+
+/// A backup's address, as the user gave it.
+#[derive(Clone, Debug)]
+pub enum Location {
+    Folder(PathBuf),
+    Bucket(BucketUrl),
+}
+
+/// It is told what a call waits for, while a store fails.
+pub type WaitingHook = Arc<dyn Fn(&str) + Send + Sync>;
+
+impl Location {
+    pub(super) fn open(&self, on_waiting: WaitingHook) -> Result<Arc<dyn Store>, Error> {
+        Ok(match self {
+            Location::Folder(root) => Arc::new(Folder { root: root.clone() }),
+            Location::Bucket(url) => Arc::new(Bucket::connect(url, on_waiting)?),
+        })
+    }
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Location::Folder(root) => root.display().fmt(formatter),
+            Location::Bucket(url) => url.fmt(formatter),
+        }
+    }
+}
+
+#[async_trait]
+pub(super) trait Store: Send + Sync {
+    /// What messages call the file.
+    fn path(&self, name: &str) -> PathBuf;
+
+    /// Reserves the store, which must be empty. Of two concurrent calls, at most one succeeds.
+    async fn claim(&self) -> Result<(), Error>;
+
+    /// Begins a file, in place of any earlier attempt at it.
+    async fn begin(&self, name: &str) -> Result<Box<dyn Upload>, Error>;
+
+    /// Writes the manifest, once all else is durable.
+    async fn seal(&self, manifest: String) -> Result<(), Error>;
+
+    /// Deletes the files so far. What cannot be deleted is in no manifest, and so does no harm.
+    async fn clear(&self);
+
+    /// Undoes `claim` and all that followed, as far as it can.
+    async fn discard(&self);
+
+    /// `None` if there is no such file.
+    async fn size(&self, name: &str) -> Result<Option<u64>, Error>;
+
+    /// The range is not empty, and lies within the file.
+    async fn read(&self, name: &str, range: Range<u64>) -> Result<Bytes, Error>;
+}
+
+/// A file that is being written. A write may still be under way when `append` returns.
+#[async_trait]
+pub(super) trait Upload: Send {
+    async fn append(&mut self, piece: Bytes) -> Result<(), Error>;
+
+    /// Makes the file whole and durable.
+    async fn finish(self: Box<Self>) -> Result<(), Error>;
+}
