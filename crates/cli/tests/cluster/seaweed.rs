@@ -68,7 +68,9 @@ impl Seaweed {
         );
         filer.write_all(&[head.as_bytes(), body].concat()).ok()?;
         let mut answer = Vec::new();
-        filer.read_to_end(&mut answer).ok()?;
+        // After a delete, it keeps the connection open.
+        let length = if method == "DELETE" { "HTTP/1.0 204".len() as u64 } else { u64::MAX };
+        filer.take(length).read_to_end(&mut answer).ok()?;
         let start = answer.windows(4).position(|it| it == b"\r\n\r\n")? + 4;
         answer.starts_with(b"HTTP/1.0 2").then(|| answer.split_off(start))
     }
@@ -100,6 +102,9 @@ impl Drop for Seaweed {
     fn drop(&mut self) {
         let _ = self.server.kill();
         let _ = self.server.wait();
+        for (part, port) in PARTS.iter().zip((self.ports.first + 1..).step_by(2)) {
+            let _ = fs::remove_file(format!("/tmp/seaweedfs-{part}-grpc-{port}.sock"));
+        }
         if std::thread::panicking() {
             eprintln!("{}", fs::read_to_string(self.directory.path().join("log")).unwrap());
         }
