@@ -38,6 +38,8 @@ pub struct NodeStatus {
     pub name: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub region: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     pub up: bool,
     /// How many of its replicas may not vote yet, wait for a snapshot, or are readmitting a peer.
     pub recovering: Option<u64>,
@@ -163,6 +165,7 @@ impl Status {
             .map(|(id, node)| NodeStatus {
                 name: node.name.clone(),
                 region: node.region.clone(),
+                zone: node.zone.clone(),
                 ..of_node(id)
             });
         let name_of = |node: &NodeId| Some(map.node(*node)?.name.clone());

@@ -32,12 +32,20 @@ pub(crate) fn normalise_host(given: &str) -> Result<String, Error> {
 /// A region's name must be short and plain, because it is written in lists of hosts and shown in
 /// tables.
 pub(crate) fn check_region(region: &str) -> Result<(), Error> {
-    let is_plain = region.chars().all(|it| it.is_ascii_alphanumeric() || "-_.".contains(it));
-    if is_plain && (1..=REGION_BYTES_MAX).contains(&region.len()) {
+    check_label("region", region)
+}
+
+pub(crate) fn check_zone(zone: &str) -> Result<(), Error> {
+    check_label("zone", zone)
+}
+
+fn check_label(kind: &str, name: &str) -> Result<(), Error> {
+    let is_plain = name.chars().all(|it| it.is_ascii_alphanumeric() || "-_.".contains(it));
+    if is_plain && (1..=REGION_BYTES_MAX).contains(&name.len()) {
         return Ok(());
     }
     Err(Error::BadOptions(format!(
-        "{region:.80?} cannot be a region: use 1 to {REGION_BYTES_MAX} letters, digits, `-`, `_` or `.`"
+        "{name:.80?} cannot be a {kind}: use 1 to {REGION_BYTES_MAX} letters, digits, `-`, `_` or `.`"
     )))
 }
 

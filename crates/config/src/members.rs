@@ -1,5 +1,6 @@
 //! What the directory needs when a node is added: an address for it, and its certificate.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 
 use waypoint_map::{ClusterMap, Membership, NodeEntry, NodeId};
@@ -12,6 +13,7 @@ pub fn check_node(node: &NodeEntry) -> Result<(), Error> {
     if let Some(region) = &node.region {
         address::check_region(region)?;
     }
+    node.zone.as_deref().map_or(Ok(()), address::check_zone)?;
     let is_on_host =
         |it: &String| port_of(it).is_some_and(|port| *it == address::join(&host, port));
     if is_on_host(&node.peer_address) && is_on_host(&node.http_address) {
@@ -46,18 +48,21 @@ impl Cluster {
     }
 
     /// Makes the map entry for a new node. By default the node is on
-    /// the last node's host, is in that host's region, and has the ports after the highest in use.
+    /// the last node's host, is in that host's region and zone, and has the ports after the highest in use.
     pub fn prepare_node(
         &self,
         map: &ClusterMap,
         host: Option<&str>,
-        region: Option<String>,
+        (region, zone): (Option<String>, Option<String>),
         port: Option<u16>,
     ) -> Result<NodeEntry, Error> {
         let last_host = map.nodes.last().map_or("", |node| &node.host);
         let host = address::normalise_host(host.unwrap_or(last_host))?;
         let neighbour = map.nodes.iter().rfind(|node| node.host == host);
         let region = region.or_else(|| neighbour?.region.clone());
+        let on_host = map.nodes.iter().filter(|node| node.host == host);
+        let mut zones = BTreeSet::from_iter(on_host.map(|node| &node.zone));
+        let zone = zone.or_else(|| zones.pop_first().filter(|_| zones.is_empty())?.clone());
         let highest = map.nodes.iter().filter_map(|node| port_of(&node.http_address)).max();
         let port = port.or_else(|| highest?.checked_add(1)).filter(|it| (1..u16::MAX).contains(it));
         let port = port.ok_or_else(|| Error::BadOptions("give a --port from 1 to 65534".into()))?;
@@ -69,6 +74,7 @@ impl Cluster {
             membership: Membership::Joining,
             host,
             region,
+            zone,
         })
     }
 }

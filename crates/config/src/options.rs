@@ -1,5 +1,7 @@
 //! The flags of `waypoint cluster init`, and the map that they describe.
 
+use std::collections::HashMap;
+
 use waypoint_map::{ClusterMap, Membership, NodeEntry, PlannedPlace};
 
 use crate::{Error, address};
@@ -21,6 +23,8 @@ pub struct InitOptions {
     /// Host names or addresses, to which the nodes are assigned round-robin. An empty list means
     /// loopback. Either every host is written `REGION=HOST`, or none is.
     pub hosts: Vec<String>,
+    /// They are dealt out in turn: to the hosts, or to the nodes if there are fewer hosts than zones.
+    pub zones: Vec<String>,
     pub base_port: u16,
     /// How many agents a place holds before it refuses.
     pub capacity: u64,
@@ -33,6 +37,7 @@ impl InitOptions {
             places,
             planned_places: Vec::new(),
             hosts: Vec::new(),
+            zones: Vec::new(),
             base_port: DEFAULT_BASE_PORT,
             capacity: DEFAULT_CAPACITY,
         }
@@ -73,6 +78,7 @@ impl InitOptions {
     pub(crate) fn to_nodes(&self) -> Result<Vec<NodeEntry>, Error> {
         self.check().map_err(Error::BadOptions)?;
         let hosts = self.normalised_hosts()?;
+        let zones = self.deal_zones(&hosts)?;
         // No two nodes share a port even on different hosts, which may be one machine's aliases.
         let ports = (self.base_port..u16::MAX).step_by(PORTS_PER_NODE as usize);
         let nodes = (0..self.nodes).zip(hosts.iter().cycle()).zip(ports);
@@ -83,8 +89,21 @@ impl InitOptions {
             http_address: address::join(host, port + 1),
             membership: Membership::Member,
             region: region.clone(),
+            zone: zones.get(id as usize % zones.len().max(1)).cloned(),
         });
         Ok(nodes.collect())
+    }
+
+    /// The zones that the nodes take in turn. A host is in one zone, unless the hosts are too few, as in a trial on one.
+    fn deal_zones(&self, hosts: &[(Option<String>, String)]) -> Result<Vec<String>, Error> {
+        let zones = Vec::from_iter(self.zones.iter().map(|zone| zone.trim().to_owned()));
+        zones.iter().try_for_each(|zone| address::check_zone(zone))?;
+        let (mut turns, mut dealt) = (zones.iter().cycle(), HashMap::new());
+        let zone_of = |(_, host): &(_, String)| {
+            dealt.entry(host.clone()).or_insert_with(|| turns.next()).cloned()
+        };
+        let of_hosts = Vec::from_iter(hosts.iter().filter_map(zone_of));
+        Ok(if dealt.len() < zones.len() { zones } else { of_hosts })
     }
 
     fn check(&self) -> Result<(), String> {

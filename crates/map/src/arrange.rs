@@ -7,7 +7,8 @@
 //! 2. A node that is silent, and is either leaving or has been down for long, is replaced.
 //! 3. A group with too few slots grows, and a leaving node's slots move to other nodes.
 //! 4. A joining node takes slots until it has its share.
-//! 5. While agents queue, slots leave the busiest hosts (`spread.rs`).
+//! 5. A slot leaves a zone that has another of its group (`zones.rs`).
+//! 6. While agents queue, slots leave the busiest hosts (`spread.rs`).
 //!
 //! Except for the first kind, a move begins only if the group's other replicas are all *sound* (up and
 //! recovered). That only saves starting moves that could not finish. Safety comes from the barriers
@@ -112,6 +113,7 @@ impl ClusterMap {
             || !self.founding.unborn.is_empty()
             || self.nodes.iter().any(|node| is_passing(node.membership))
             || self.groups().any(is_amiss)
+            || (self.has_zones() && self.ways_to_more_zones().next().is_some())
     }
 
     pub(super) fn arrange(&mut self, survey: &Survey) {
@@ -183,7 +185,7 @@ impl ClusterMap {
     }
 
     /// Chooses the replicas of a new place. A node that is down is chosen only if the others are too
-    /// few, or share a host.
+    /// few, or share a zone or a host.
     pub(super) fn choose_replicas(
         &self,
         region: Option<&str>,
@@ -196,7 +198,7 @@ impl ClusterMap {
                 self.best_node(candidates, region, &chosen, slot, &loads)
             };
             let best = [true, false].into_iter().filter_map(best_of);
-            let best = best.min_by_key(|node| self.sharers_of_host(*node, &chosen));
+            let best = best.min_by_key(|node| self.sharers_of_fate(*node, &chosen));
             chosen.extend(best);
         }
         chosen
@@ -304,7 +306,7 @@ impl ClusterMap {
         others.all(|node| self.is_sound(survey, place, *node))
     }
 
-    fn must_give_up_slots(&self, node: NodeId) -> bool {
+    pub(super) fn must_give_up_slots(&self, node: NodeId) -> bool {
         !self.membership(node).stays() || self.down.contains(&node)
     }
 
@@ -464,13 +466,32 @@ impl ClusterMap {
         let mut joining = self.node_ids().filter(|node| {
             self.membership(*node) == Membership::Joining && survey.reports.contains_key(node)
         });
-        self.groups().find_map(grow_or_hand_on).or_else(|| {
+        let for_members = self.groups().find_map(grow_or_hand_on).or_else(|| {
             joining.find_map(|node| {
                 let known = sound().filter(|it| self.can_take_replica(survey, *it, node));
                 let known = known.filter(|it| !survey.avoided.contains(&(*it, node)));
                 let (place, from) = self.slot_to_take(node, known, loads)?;
                 Some((place, self.with_learner(place, node, Some(from))))
             })
+        });
+        for_members.or_else(|| self.next_move_to_another_zone(survey, loads))
+    }
+
+    fn next_move_to_another_zone(
+        &self,
+        survey: &Survey,
+        loads: &[Load],
+    ) -> Option<(PlaceId, Configuration)> {
+        let mut ways = self.ways_to_more_zones().filter(|it| self.may_begin_move(survey, it.0));
+        ways.find_map(|(place, slot, takers)| {
+            let mut others = self.replicas(place).to_vec();
+            let from = others.remove(slot);
+            let able = takers.into_iter().filter(|node| {
+                self.can_take_replica(survey, place, *node)
+                    && !survey.avoided.contains(&(place, *node))
+            });
+            let node = self.best_node(able, self.region_of_place(place), &others, slot, loads)?;
+            Some((place, self.with_learner(place, node, Some(from))))
         })
     }
 
@@ -566,13 +587,13 @@ impl ClusterMap {
         candidates.filter(|node| self.may_hold_replica(region, *node, others)).min_by_key(|node| {
             let Load { slots, leads } = loads[node.0 as usize];
             let sharers =
-                (self.sharers_of_region(*node, others), self.sharers_of_host(*node, others));
+                (self.sharers_of_region(*node, others), self.sharers_of_fate(*node, others));
             (sharers, if slot == 0 { leads } else { 0 }, slots)
         })
     }
 
     /// Chooses a slot for a joining node to take, and returns its group and its present node. Each such
-    /// move spreads a group over more hosts or the metadata group over more regions, or else makes the
+    /// move spreads a group over more zones or hosts, or the metadata group over more regions, or else makes the
     /// loads more even. None undoes a spread, so the moves come to an end.
     fn slot_to_take(
         &self,
@@ -596,8 +617,8 @@ impl ClusterMap {
                 false => theirs.slots > own.slots + 1 && (slot > 0 || theirs.leads > own.leads + 1),
             };
             let (sharers, sharers_now) =
-                (self.sharers_of_host(node, &others), self.sharers_of_host(from, &others));
-            // Of two replicas on one host, the one that is not the preferred leader moves.
+                (self.sharers_of_fate(node, &others), self.sharers_of_fate(from, &others));
+            // Of two replicas in one zone or on one host, the one that is not the preferred leader moves.
             let is_safer = sharers < sharers_now
                 && slot > 0
                 && self.sharers_of_region(node, &others) <= self.sharers_of_region(from, &others);
@@ -678,6 +699,7 @@ mod tests {
             http_address: String::new(),
             membership: Membership::Member,
             region: None,
+            zone: None,
         };
         ClusterMap::new((0..9).map(entry).collect(), 2, 1)
     }

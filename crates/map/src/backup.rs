@@ -100,7 +100,7 @@ impl ClusterMap {
             *new = crate::PlaceEntry { replicas, region, ..old.clone() };
         }
         map.check_regions()?;
-        Ok(ClusterMap {
+        let restored = ClusterMap {
             version: self.version + 1,
             first_places: self.first_places,
             first_registrar: self.first_registrar,
@@ -129,7 +129,8 @@ impl ClusterMap {
             down: map.down,
             milestones: map.milestones,
             founding: map.founding,
-        })
+        };
+        restored.check_zones_are_known().map(|()| restored)
     }
 }
 

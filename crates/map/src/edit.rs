@@ -129,6 +129,10 @@ pub enum EditError {
     PlaceElsewhere,
     #[error("{0} is under way, and must end first")]
     UnderWay(&'static str),
+    #[error("zones need format 15, and the cluster's is older")]
+    ZonesTooNew,
+    #[error("the cluster's nodes are in zones ({zones}), so a new one needs --zone")]
+    ZoneMissing { zones: String },
 }
 
 impl Edit {
@@ -144,6 +148,7 @@ impl EditError {
         match self {
             EditError::TooFewNodes { .. } => Some("add one first, with `waypoint node add`"),
             EditError::TooFewHosts { .. } => Some("add a node on another host there"),
+            EditError::ZonesTooNew => Some("run `waypoint upgrade finalize` first"),
             EditError::LastPlace => Some("add another first, with `waypoint place add`"),
             _ => None,
         }
@@ -298,7 +303,9 @@ impl ClusterMap {
             Some(other) if other.name == node.name => {}
             None if node.name == NodeId(self.nodes.len() as u32).to_string() => {
                 self.check_region_of(node)?;
+                self.check_zone_of(node)?;
                 self.nodes.push(NodeEntry { membership: Membership::Joining, ..node.clone() });
+                self.check_zones_are_known()?;
             }
             _ => return Err(EditError::NodeTaken),
         }

@@ -4,6 +4,7 @@
 //! for editing it. It does no IO, and knows nothing of how nodes agree on a map or spread it.
 
 mod access;
+mod appendix;
 mod arrange;
 mod backup;
 mod configuration;
@@ -17,6 +18,7 @@ mod regions;
 mod registries;
 mod slots;
 mod spread;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +30,7 @@ pub use access::{
     Access, AccessEdit, AccessError, DIRECTORY_LABEL, Grant, OPERATOR, Owner, Role, SealKey,
     TokenHash, TokenTerms, UnixTime,
 };
+pub use appendix::Appended;
 pub use arrange::{Barrier, Report, Survey};
 pub use backup::{Backup, BackupEdit};
 pub use configuration::{Arrival, Configuration, Stage};
@@ -142,6 +145,7 @@ pub struct LossRecovery {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct NodeEntry {
     pub name: String,
     /// Nodes with the same host fail together, so a place's replicas avoid sharing one.
@@ -154,6 +158,9 @@ pub struct NodeEntry {
     pub membership: Membership,
     #[serde(default)]
     pub region: Option<String>,
+    /// Nodes with the same zone may fail together too. `zones.rs` says how it is stored.
+    #[serde(skip)]
+    pub zone: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -266,9 +273,11 @@ impl ClusterMap {
     }
 
     pub fn encode(&self) -> Bytes {
-        let bytes = match self.milestones.is_empty() {
-            true => postcard::to_extend(self, HEADER.to_vec()),
-            false => postcard::to_extend(&(self, &self.milestones), HEADER.to_vec()),
+        let (appendix, header) = (self.appendix(), HEADER.to_vec());
+        let bytes = match (self.milestones.is_empty(), appendix.is_empty()) {
+            (true, true) => postcard::to_extend(self, header),
+            (false, true) => postcard::to_extend(&(self, &self.milestones), header),
+            (_, false) => postcard::to_extend(&(self, &self.milestones, appendix), header),
         };
         bytes.expect("writing to a vector cannot fail").into()
     }
@@ -277,7 +286,12 @@ impl ClusterMap {
         let map = match bytes.strip_prefix(&HEADER) {
             Some(rest) => postcard::take_from_bytes(rest).and_then(|(map, rest)| match rest {
                 [] => Ok(map),
-                _ => Ok(ClusterMap { milestones: postcard::from_bytes(rest)?, ..map }),
+                _ => {
+                    let (milestones, rest) = postcard::take_from_bytes(rest)?;
+                    let appendix =
+                        if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? };
+                    Ok(ClusterMap { milestones, ..map }.with_appendix(appendix))
+                }
             }),
             None if bytes.first() == HEADER.first() => return None,
             None => postcard::from_bytes::<legacy::ClusterMap>(bytes).map(Into::into),
@@ -464,24 +478,30 @@ fn deal_in_ring(nodes: &[NodeEntry], region: &Option<String>, place_in_ring: usi
 /// Chooses a place's replicas from a ring of nodes: the place's own node, and either the next two nodes
 /// or the two at `FAR_STEPS`. A node thus shares groups with at most eight others, however large the
 /// cluster. A node's places take turns among those four as their second replica, so that all four share
-/// its load if it dies.
+/// its load if it dies. A node in a zone or on a host that the place has already is passed over, if others are left.
 fn deal_replicas(nodes: &[&NodeEntry], place: usize) -> Vec<usize> {
     let wanted = nodes.len().min(REPLICAS_MAX);
     let is_far = (place / nodes.len()) % 4 >= 2 && nodes.len() > FAR_STEPS[2];
     let steps = || FAR_STEPS.into_iter().filter(|_| is_far).chain(0..nodes.len());
     let ring = || steps().map(|step| (place + step) % nodes.len());
-    let mut hosts = BTreeSet::new();
-    let mut chosen: Vec<usize> =
-        ring().filter(|node| hosts.insert(&nodes[*node].host)).take(wanted).collect();
-    for node in ring() {
-        if chosen.len() < wanted && !chosen.contains(&node) {
-            chosen.push(node);
-        }
+    let mut chosen: Vec<usize> = Vec::new();
+    while chosen.len() < wanted {
+        let shared = |node: &usize| fate_shared(nodes[*node], chosen.iter().map(|it| nodes[*it]));
+        let free = || ring().filter(|node| !chosen.contains(node));
+        let best = free().find(|it| shared(it) == (0, false)).or_else(|| free().min_by_key(shared));
+        chosen.extend(best);
     }
     if wanted == REPLICAS_MAX && (place / nodes.len()) % 2 == 1 {
         chosen.swap(1, 2);
     }
     chosen
+}
+
+/// How many of the others are in the node's zone, and whether any is on its host.
+fn fate_shared<'a>(node: &NodeEntry, others: impl Iterator<Item = &'a NodeEntry>) -> (usize, bool) {
+    others.fold((0, false), |(in_zone, on_host), other| {
+        (in_zone + usize::from(node.shares_zone_with(other)), on_host || other.host == node.host)
+    })
 }
 
 /// Chooses the metadata group's replicas in different regions and far apart in the ring, so that losing
@@ -492,9 +512,9 @@ fn deal_metadata_replicas(nodes: &[NodeEntry]) -> Vec<NodeId> {
     for rank in 0..wanted {
         let ring = (0..nodes.len()).map(|step| (rank * nodes.len() / wanted + step) % nodes.len());
         let node = ring.filter(|node| !chosen.contains(node)).min_by_key(|node| {
-            let (entry, mut others) = (&nodes[*node], chosen.iter().map(|other| &nodes[*other]));
+            let (entry, others) = (&nodes[*node], chosen.iter().map(|other| &nodes[*other]));
             let in_region = others.clone().filter(|other| other.region == entry.region).count();
-            (in_region, others.any(|other| other.host == entry.host))
+            (in_region, fate_shared(entry, others))
         });
         chosen.extend(node);
     }

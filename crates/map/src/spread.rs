@@ -138,8 +138,12 @@ impl ClusterMap {
         let (mut best, mut peak) = (None, source.busyness_with(0.0));
         let ceiling = MARGIN * peak;
         for slot in source.movable.iter().filter(|it| it.work > NEGLIGIBLE * source.work) {
+            let mut others = self.replicas(slot.place).to_vec();
+            others.retain(|node| *node != slot.node);
             let suits = |node: &&NodeId| {
                 self.sharers_of_host(**node, self.replicas(slot.place)) == 0
+                    && self.sharers_of_zone(**node, &others)
+                        <= self.sharers_of_zone(slot.node, &others)
                     && may_take(slot.place, **node)
             };
             for (index, target) in targets.iter().enumerate() {

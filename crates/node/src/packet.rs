@@ -712,6 +712,7 @@ mod tests {
         Format::default()
             .with::<ClusterMap>()
             .with::<waypoint_map::Milestones>()
+            .with::<waypoint_map::Appended>()
             .assert_pinned("maps");
     }
 }

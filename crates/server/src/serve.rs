@@ -315,6 +315,7 @@ mod tests {
             http_address: String::new(),
             membership: Membership::Member,
             region: None,
+            zone: None,
         };
         let mut map = ClusterMap::new((0..4).map(entry).collect(), 1, 1);
         map.nodes[0].membership = Membership::Removed;

@@ -338,6 +338,7 @@ pub fn node_entry(number: u32) -> NodeEntry {
         http_address: String::new(),
         membership: Membership::Member,
         region: None,
+        zone: None,
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use waypoint_client::api::{Code, NodeStatus};
 use waypoint_config::{DEFAULT_BASE_PORT, DEFAULT_CAPACITY, InitOptions, Location};
 use waypoint_local::Detached;
-use waypoint_map::{ClusterMap, Membership};
+use waypoint_map::{ClusterMap, METADATA_GROUP, Membership};
 
 use super::backup::open_and_verify;
 use crate::connection::{self, ClusterOption};
@@ -90,6 +90,11 @@ pub struct Machines {
     /// Write each as REGION=HOST to keep every place's replicas in one region.
     #[arg(long, value_name = "H1,H2,…", value_delimiter = ',')]
     hosts: Vec<String>,
+    /// The zones, such as racks, that are dealt out in turn. A place's replicas avoid sharing one
+    ///
+    /// They go to the hosts, or to the nodes if there are fewer hosts than zones.
+    #[arg(long, value_name = "Z1,Z2,…", value_delimiter = ',')]
+    zones: Vec<String>,
     #[arg(long, value_name = "P", help = defaulted("The lowest port to use", DEFAULT_BASE_PORT))]
     base_port: Option<u16>,
 }
@@ -129,6 +134,7 @@ impl Machines {
     fn options(&self) -> InitOptions {
         InitOptions {
             hosts: self.hosts.clone(),
+            zones: self.zones.clone(),
             base_port: self.base_port.unwrap_or(DEFAULT_BASE_PORT),
             ..InitOptions::new(self.nodes.unwrap_or(DEFAULT_NODES), DEFAULT_PLACES)
         }
@@ -144,6 +150,7 @@ impl Machines {
             self.directory.display(),
             backup.began_at()
         ));
+        warn_of_shared_zones(cluster.map());
         Ok(())
     }
 }
@@ -166,12 +173,13 @@ impl Layout {
         }
         let cluster = waypoint_config::Cluster::init(&self.machines.directory, &options)?;
         note(&format!("made a cluster of {} in {}", size(cluster.map()), cluster.dir().display()));
+        warn_of_shared_zones(cluster.map());
         Ok(cluster)
     }
 
     /// The command that made a cluster can be repeated to start it again.
     fn open_or_init(self) -> Result<waypoint_config::Cluster, Error> {
-        let Machines { directory, nodes, hosts, base_port } = &self.machines;
+        let Machines { directory, nodes, hosts, zones, base_port } = &self.machines;
         if !waypoint_config::Cluster::exists(directory) {
             return self.init();
         }
@@ -192,6 +200,14 @@ impl Layout {
             let message =
                 format!("{directory} exists, and lacks `{}`: use `waypoint place add`", new.name);
             return Err(Error::Input(message));
+        }
+        if !zones
+            .iter()
+            .all(|zone| map.nodes.iter().any(|it| it.zone.as_deref() == Some(zone.trim())))
+        {
+            note(&format!(
+                "warning: {directory} keeps the zones that it has, and lacks some of these"
+            ));
         }
         if !hosts.is_empty() || base_port.is_some() || self.capacity.is_some() {
             note(&format!("{directory} keeps the hosts, ports and capacities that it has"));
@@ -325,6 +341,20 @@ fn local_nodes(map: &ClusterMap) -> Result<Vec<String>, Error> {
 pub fn is_this_machine(host: &str) -> bool {
     let addresses = (host, 0).to_socket_addrs();
     addresses.is_ok_and(|mut addresses| addresses.any(|address| UdpSocket::bind(address).is_ok()))
+}
+
+pub fn warn_of_shared_zones(map: &ClusterMap) {
+    let (own, places): (Vec<_>, Vec<_>) =
+        map.groups_that_share_a_zone().partition(|group| *group == METADATA_GROUP);
+    let places = (!places.is_empty()).then(|| count(places.len(), "place"));
+    let what =
+        Vec::from_iter(places.into_iter().chain(own.iter().map(|_| "the cluster map".into())));
+    if !what.is_empty() {
+        note(&format!(
+            "warning: the loss of one zone can stop {}. That takes three zones to avoid, in each region if there are any",
+            what.join(" and ")
+        ));
+    }
 }
 
 fn size(map: &ClusterMap) -> String {

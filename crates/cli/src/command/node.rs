@@ -8,7 +8,7 @@ use waypoint_config::Cluster;
 use waypoint_local::Detached;
 use waypoint_map::{ClusterMap, NodeEntry, NodeId};
 
-use super::cluster::is_this_machine;
+use super::cluster::{is_this_machine, warn_of_shared_zones};
 use crate::connection::{self, ClusterOption};
 use crate::error::Error;
 use crate::output::{count, note};
@@ -26,6 +26,9 @@ pub enum Node {
         /// Its region, if the cluster has regions [default: that of other nodes on its host]
         #[arg(long)]
         region: Option<String>,
+        /// Its zone, such as a rack [default: that of the other nodes on its host]
+        #[arg(long)]
+        zone: Option<String>,
         /// Its port for peers. The next is for clients [default: after the highest in use]
         #[arg(long, value_name = "P")]
         port: Option<u16>,
@@ -57,8 +60,8 @@ impl Node {
         named.with_client(async |client| {
             let mut cluster = Cluster::open(named.directory().unwrap_or(Path::new("")))?;
             match self {
-                Node::Add { host, region, port, no_start } => {
-                    let node = add(&client, &mut cluster, host.as_deref(), region, port).await?;
+                Node::Add { host, region, zone, port, no_start } => {
+                    let node = add(&client, &mut cluster, host.as_deref(), (region, zone), port).await?;
                     if !no_start && is_this_machine(&node.host) {
                         // The tokens may have been replaced.
                         let client = connection::connect(cluster.dir()).await?;
@@ -83,7 +86,7 @@ async fn add(
     client: &Client,
     cluster: &mut Cluster,
     host: Option<&str>,
-    region: Option<String>,
+    region_and_zone: (Option<String>, Option<String>),
     port: Option<u16>,
 ) -> Result<NodeEntry, Error> {
     let _turn = cluster.lock_credentials()?;
@@ -93,7 +96,7 @@ async fn add(
         Some(current) => cluster.replace_map(&known, current)?,
         None => cluster.record_map(known)?,
     }
-    let node = cluster.prepare_node(cluster.map(), host, region, port)?;
+    let node = cluster.prepare_node(cluster.map(), host, region_and_zone, port)?;
     let id = NodeId(cluster.map().nodes.len() as u32);
     // The certificate comes first, in case this command is interrupted. But one that is there already
     // may belong to a node that this map lacks, so it stays until the name has been won.
@@ -189,6 +192,7 @@ async fn remove(
         let replicas = count(unreplaced as usize, "replica");
         note(&format!("no node is free to take {replicas}: use `waypoint node add`"));
     }
+    warn_of_shared_zones(&map);
     let removed = map.removed();
     let is_half_a_pair =
         |it: &_| map.is_stopped(*it, &removed) && !map.is_beyond_repair(*it, &removed);

@@ -93,8 +93,12 @@ fn describe(mut status: api::Status, rows_max: usize) -> String {
         });
     }
     let nodes = status.nodes.iter().map(|node| node_row(node, &status.places));
-    let nodes =
-        table(["NODE", "REGION", "STATE", "VERSION", "LEADS", "REPLICAS"], 4, nodes, rows_max);
+    let nodes = table(
+        ["NODE", "REGION", "ZONE", "STATE", "VERSION", "LEADS", "REPLICAS"],
+        5,
+        nodes,
+        rows_max,
+    );
     if status.places.len() > rows_max {
         let load = |place: &PlaceStatus| std::cmp::Reverse((place.in_doubt, place.agents));
         status.places.sort_by_key(|place| (place.leader.is_some(), load(place)));
@@ -189,12 +193,12 @@ fn state(node: &NodeStatus) -> String {
     }
 }
 
-fn node_row(node: &NodeStatus, places: &[PlaceStatus]) -> [String; 6] {
+fn node_row(node: &NodeStatus, places: &[PlaceStatus]) -> [String; 7] {
     let version = node.version.clone().unwrap_or_else(|| "-".to_owned());
     let leads = places.iter().filter(|place| place.leader.as_ref() == Some(&node.name)).count();
     let replicas = places.iter().filter(|place| place.replicas.contains(&node.name)).count();
-    let region = node.region.clone().unwrap_or_default();
-    [node.name.clone(), region, state(node), version, leads.to_string(), replicas.to_string()]
+    let [region, zone] = [&node.region, &node.zone].map(|it| it.clone().unwrap_or_default());
+    [node.name.clone(), region, zone, state(node), version, leads.to_string(), replicas.to_string()]
 }
 
 fn place_row(place: &PlaceStatus) -> [String; 9] {

@@ -69,3 +69,4 @@ mod upgrade;
 mod urls;
 mod warnings;
 mod watching;
+mod zones;

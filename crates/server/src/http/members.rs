@@ -48,6 +48,7 @@ struct NodeFields {
     #[serde(default)]
     membership: Membership,
     region: Option<String>,
+    zone: Option<String>,
 }
 
 /// Add a node, whose name must be the next.

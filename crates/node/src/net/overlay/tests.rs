@@ -37,6 +37,7 @@ impl Square {
             http_address: String::new(),
             membership: Default::default(),
             region: None,
+            zone: None,
         };
         let map = Arc::new(ClusterMap::new((0..9).map(entry).collect(), 9, 1));
         let settings =

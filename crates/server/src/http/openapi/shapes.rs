@@ -46,6 +46,8 @@ pub struct Node {
     /// `host:port`.
     http_address: String,
     region: Option<String>,
+    /// Nodes with the same zone may fail together too.
+    zone: Option<String>,
 }
 
 #[derive(ToSchema)]

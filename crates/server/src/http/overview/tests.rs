@@ -18,6 +18,7 @@ fn two_places_on_three_nodes() -> ClusterMap {
         http_address: String::new(),
         membership: Membership::Member,
         region: None,
+        zone: None,
     };
     ClusterMap::new((0..3).map(node).collect(), 2, 10)
 }

@@ -1,0 +1,65 @@
+//! With three zones, the loss of any one stops nothing, whatever has happened to the nodes before.
+
+use super::*;
+
+const ZONES: u32 = 3;
+
+fn entry(number: u32, zone: u32) -> waypoint_node::NodeEntry {
+    waypoint_node::NodeEntry { zone: Some(zone.to_string()), ..node_entry(number) }
+}
+
+/// Neighbours in the ring share a zone, as in racks that were filled one after another.
+fn racks() -> Scenario {
+    let map = ClusterMap::new((0..9).map(|it| entry(it, it / 3)).collect(), 18, ROOMY);
+    let calm = Scenario::calm(9);
+    let settings = waypoint_node::Settings { replace_after: 10 * SECOND, ..calm.settings };
+    Scenario { map: Arc::new(map), settings, ..calm }
+}
+
+async fn lose_each_zone(sim: &Sim, dead: &[NodeId]) -> Checked {
+    for zone in 0..ZONES {
+        let map = sim.map();
+        let is_in_zone = |it: &NodeId| {
+            map.nodes[it.0 as usize].zone == Some(zone.to_string()) && !dead.contains(it)
+        };
+        let nodes = Vec::from_iter(map.node_ids().filter(is_in_zone));
+        nodes.iter().try_for_each(|node| sim.world().stop(*node, Stop::PowerLost))?;
+        sim.sleep(2 * SECOND).await;
+        let survivor = map.node_ids().find(|it| !nodes.contains(it) && !dead.contains(it));
+        let survivor = survivor.ok_or("no node is left")?;
+        for place in map.place_ids() {
+            let write = Request::Command { place, command: Command::OpenSession };
+            let answer = sim.ask(survivor, write, SECOND / 10).await;
+            require!(answer.is_some(), "{place:?} has stopped with zone {zone}");
+        }
+        edit(sim, Edit::AddTable(format!("after-{zone}").into())).await?;
+        nodes.iter().try_for_each(|node| sim.world().start(*node))?;
+        for node in nodes {
+            wait_until_recovered(sim, node).await?;
+        }
+        sim.sleep(2 * SECOND).await;
+    }
+    Ok(())
+}
+
+#[test]
+fn every_place_takes_writes_two_seconds_after_the_loss_of_a_zone() {
+    run(racks, async |sim| lose_each_zone(sim, &[]).await);
+}
+
+#[test]
+fn that_holds_after_an_addition_a_removal_and_a_replacement() {
+    run(racks, async |sim| {
+        let map = edit(sim, Edit::AddNode(entry(9, 1))).await?;
+        sim.world().host(NodeId(9)).first_map = Some(map);
+        sim.world().start(NodeId(9))?;
+        wait_until_arranged(sim).await?;
+        require!(sim.map().groups_at(NodeId(9)).count() >= 3, "the new node has no share");
+        edit(sim, Edit::DrainNode(N0)).await?;
+        wait_until_arranged(sim).await?;
+        sim.world().stop(NodeId(6), Stop::PowerLost)?;
+        wait_until(sim, "n6 is marked as down", || sim.map().down.contains(&NodeId(6))).await?;
+        wait_until_arranged(sim).await?;
+        lose_each_zone(sim, &[N0, NodeId(6)]).await
+    });
+}
