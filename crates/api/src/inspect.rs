@@ -211,6 +211,9 @@ pub struct Stuck {
     pub older_than: f64,
     /// Those that need attention come first. Then they are in the order of [`Cause`], longest first.
     pub groups: Vec<WaitGroup>,
+    /// The places at which most work queues, however short its waits. The longest queue is first.
+    #[serde(default)]
+    pub queues: Vec<Queue>,
     /// The nodes that have so little room that places refuse launches.
     #[serde(default)]
     pub shortages: Vec<Shortage>,
@@ -221,6 +224,26 @@ pub struct Stuck {
     /// Why the answer is not whole, if it is not.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<Problem>,
+}
+
+/// The agents that wait for one place, wherever they are.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Queue {
+    pub place: String,
+    /// The sum of the next five.
+    pub agents: u64,
+    /// Those that are taking a step there, or are in line for one.
+    pub running: u64,
+    /// Those whose hop to it has no verdict yet, or that wait for room there.
+    pub arriving: u64,
+    /// Launches that wait to start there.
+    pub starting: u64,
+    /// Those that wait for one of its outside resources.
+    pub outside: u64,
+    /// Those that wait for its tables, or for it as their launch's home.
+    pub other: u64,
+    /// The longest of their waits.
+    pub seconds: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

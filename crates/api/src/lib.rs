@@ -34,7 +34,7 @@ pub use cursors::{Cursors, extend_checksum};
 pub use founding::{Found, Founding};
 pub use inspect::{
     Agent, BatchProgress, Batches, FailedChild, FailedLaunch, FailureGroup, Failures, Inspection,
-    LaunchStatus, Shortage, SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
+    LaunchStatus, Queue, Shortage, SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
 };
 pub use json::{Json, from_slice};
 pub use launch::{

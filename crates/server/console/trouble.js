@@ -5,9 +5,10 @@ import { atLeast, count, duration, plural, sum } from "./format.js";
 import { batchLink, launchLink } from "./links.js";
 
 const EXAMPLES_MAX = 3;
+const QUEUES_MAX = 3;
 const OTHER_CAUSES = "(others)";
 
-export function waitsPanel({ groups, shortages, older_than, unreachable }) {
+export function waitsPanel({ groups, queues = [], shortages, older_than, unreachable }) {
   const attention = groups.filter((group) => group.needs_attention).length + shortages.length;
   const aside = h("span.soft", `over ${duration(older_than)}`);
   const title = h("h2", "Long waits ", attention > 0 && badge("warn", `${attention} to look at`));
@@ -17,7 +18,11 @@ export function waitsPanel({ groups, shortages, older_than, unreachable }) {
     groups.length > 0
       ? h("div.scroll", table(headings, groups.map((group) => waitRow(group, unreachable.length > 0))))
       : empty(`No hop is stuck in doubt, and nothing has waited long${where}.`);
-  return [h("header", title, aside), ...shortages.map(shortageLine), body];
+  return [h("header", title, aside), ...shortages.map(shortageLine), body, ...queues.slice(0, QUEUES_MAX).map(queueLine)];
+}
+
+function queueLine({ place, agents, seconds }) {
+  return h("p.soft", "Work queues at ", h("b", inOrder(place)), `: ${count(agents)} agents, for up to ${duration(seconds)}.`);
 }
 
 function shortageLine({ node, lacks, places }) {

@@ -1,7 +1,7 @@
 //! `waypoint stuck`: what the cluster is holding up and what to do, then what waits of its own accord.
 
 use waypoint_client::api::{
-    self, FailedChild, Resource, Shortage, WaitGroup, Waiting, describe_seconds,
+    self, FailedChild, Queue, Resource, Shortage, WaitGroup, Waiting, describe_seconds,
 };
 
 use crate::connection::ClusterOption;
@@ -39,7 +39,7 @@ impl Stuck {
 }
 
 fn describe(
-    api::Stuck { older_than, groups, shortages, failed_children, unreachable, .. }: &api::Stuck,
+    api::Stuck { older_than, groups, queues, shortages, failed_children, unreachable, .. }: &api::Stuck,
 ) -> String {
     let (held_up, others): (Vec<_>, Vec<_>) = groups.iter().partition(|it| it.needs_attention);
     let mut parts: Vec<String> = held_up.into_iter().map(describe_held_up).collect();
@@ -48,6 +48,19 @@ fn describe(
         let scope = if unreachable.is_empty() { "" } else { " at the places that answer" };
         let time = describe_seconds(*older_than);
         parts.push(format!("Nothing{scope} has been held up for over {time}.\n"));
+    }
+    if !queues.is_empty() {
+        let headings = [
+            "WORK QUEUES AT",
+            "AGENTS",
+            "TO RUN",
+            "TO ARRIVE",
+            "TO START",
+            "FOR A RESOURCE",
+            "OTHER",
+            "LONGEST",
+        ];
+        parts.push(table(headings, 1, queues.iter().map(queue_row), usize::MAX));
     }
     if !failed_children.is_empty() {
         parts.push(describe_failed_children(failed_children));
@@ -104,6 +117,13 @@ fn describe_held_up(group: &WaitGroup) -> String {
         group.advice.iter().map(|advice| format!("  → {}\n", advice.replace('\n', "\n    "))),
     );
     text
+}
+
+fn queue_row(queue: &Queue) -> [String; 8] {
+    let Queue { agents, running, arriving, starting, outside, other, .. } = *queue;
+    let [a, b, c, d, e, f] = [agents, running, arriving, starting, outside, other]
+        .map(|count| if count == 0 { String::new() } else { count.to_string() });
+    [queue.place.clone(), a, b, c, d, e, f, describe_seconds(queue.seconds)]
 }
 
 fn row(group: &WaitGroup) -> [String; 4] {

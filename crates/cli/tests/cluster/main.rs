@@ -41,6 +41,7 @@ mod overload;
 mod parking;
 mod passwords;
 mod paths;
+mod queues;
 mod references;
 mod regions;
 mod registries;

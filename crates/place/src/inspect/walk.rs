@@ -19,6 +19,9 @@ use crate::store::map::Value;
 /// for this long.
 const RETRY_TIME_MAX: Duration = Duration::from_secs(2);
 
+/// An agent whose sleep ended so long ago is in line for a step.
+const OVERDUE_MIN: Duration = Duration::from_millis(20);
+
 /// Reading this much of a launch record takes about as long as any other item of a walk.
 const BYTES_PER_STOP: usize = 1 << 10;
 
@@ -153,7 +156,11 @@ impl<'a> Inspector<'a> {
             Wait::Hop { to, .. } => (waited(Cause::InDoubt).towards(to), is_brief),
             Wait::Sleep { until, is_time_of_day } => {
                 let until = self.state.steady_time(until, is_time_of_day);
-                let wait = Waited { left: Some(until.since(self.now)), ..waited(Cause::Timer) };
+                let due = Some(until).max(resident.since);
+                let wait = match Waited::new(Cause::Running, due, self.now) {
+                    in_line if in_line.length >= Some(OVERDUE_MIN) => in_line,
+                    _ => Waited { left: Some(until.since(self.now)), ..waited(Cause::Timer) },
+                };
                 (wait, is_in_a_loop)
             }
             Wait::Home { .. } if resident.held.is_some() => (waited(Cause::Held), false),

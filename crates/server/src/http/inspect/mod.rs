@@ -14,6 +14,7 @@
 pub mod agents;
 mod full;
 pub mod progress;
+mod queues;
 pub mod stuck;
 mod waits;
 

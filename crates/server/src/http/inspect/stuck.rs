@@ -17,7 +17,7 @@ use waypoint_place::{
     Cause, Example, InspectQuery, PlaceId, Seen, Shortfall, Undelivered, View, WaitGroup, Waited,
 };
 
-use super::{Sweep, waits};
+use super::{Sweep, queues, waits};
 use crate::http::body::json;
 use crate::http::gateway::Call;
 use crate::http::guard::Answered;
@@ -62,6 +62,7 @@ pub async fn list(call: Call, Query(threshold): Query<Threshold>) -> Answered {
     sweep.absorb(addressees);
     sweep.silent.sort_unstable();
     sweep.silent.dedup();
+    let queues = queues::find(&call, &sweep.silent).await?;
     let unreachable = call.place_names(&sweep.silent);
     let failed_children = list_failed_children(&call, &sweep);
     let shortages = list_shortages(&call, &sweep);
@@ -77,7 +78,15 @@ pub async fn list(call: Call, Query(threshold): Query<Threshold>) -> Answered {
     }
     let groups = published;
     let error = super::incomplete(&unreachable);
-    Ok(json(&Stuck { older_than: seconds, groups, shortages, failed_children, unreachable, error }))
+    Ok(json(&Stuck {
+        older_than: seconds,
+        groups,
+        queues,
+        shortages,
+        failed_children,
+        unreachable,
+        error,
+    }))
 }
 
 fn list_shortages(call: &Call, sweep: &Sweep) -> Vec<api::Shortage> {
