@@ -72,6 +72,9 @@ def all_stages() -> Iterator[Stage]:
     yield Stage("format", "cargo fmt --all --check", needs=("tools",))
     yield Stage("lint-python", '"$WORK/venv/bin/python" -B .ci/lint_python.py', needs=("venv",))
     yield Stage("patches", "crates/sim/planted/run --check")
+    yield Stage("promtool", '.ci/tools "$WORK/monitoring" promtool')
+    rules = 'PATH="$PATH:$WORK/monitoring/bin" python3 -B -m unittest discover -s tests/monitoring'
+    yield Stage("monitoring", rules, needs=("promtool",), priority=Priority.LOW)
     yield Stage("promise-list", "tests/promises/run --list")
     # With a directory of its own, it need not wait for the debug build.
     yield clippy('--workspace --target-dir "$WORK/clippy"')

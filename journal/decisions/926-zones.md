@@ -1,0 +1,16 @@
+# 926. Zones
+
+Killing four neighbours of twelve nodes stopped a quarter of the places, because half of the places have their replicas on three nodes in a row. Replicas avoided sharing only a host.
+
+**A zone is a preference, and not a rule.** The other design was that of regions: refuse whatever would put two replicas in one zone. Then a place whose third zone is dead for good stays at two replicas,
+and either other zone stops it. With a third replica in a shared zone, only one of them does. The price is a new kind of move, for a slot that had to share a zone.
+A node that joins already took such slots from a shared host, but a node that was silent for a moment never joins. The test `a_slot_that_had_to_share_a_zone_leaves_it_once_it_can` has that case.
+
+**The zone comes before the host,** so that a trial on one machine behaves like the real thing. Without zones, every choice is as it was, so the simulator's seeds are too.
+
+**`--zones` is dealt to the hosts** if there are enough. Dealt to the nodes, eight nodes on four hosts would put every host in two zones.
+
+**`node add` refuses to guess.** The next zone in turn was the alternative, but a machine is in the rack that it is in.
+
+**The format.** A field in `NodeEntry` would change every stored map. So JSON has `zone` on each node, and an encoded map has a list after its milestones, only if some node has a zone.
+A release of format 14 would read such a map and drop the list, so zones are refused until format 15.
