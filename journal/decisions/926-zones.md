@@ -8,9 +8,14 @@ A node that joins already took such slots from a shared host, but a node that wa
 
 **The zone comes before the host,** so that a trial on one machine behaves like the real thing. Without zones, every choice is as it was, so the simulator's seeds are too.
 
+**The ring interleaves the zones.** At first a place only passed over the nodes of zones that it had. With nine nodes listed rack by rack, the simulator then showed a rack's first node with most of its replicas.
+
 **`--zones` is dealt to the hosts** if there are enough. Dealt to the nodes, eight nodes on four hosts would put every host in two zones.
 
 **`node add` refuses to guess.** The next zone in turn was the alternative, but a machine is in the rack that it is in.
 
 **The format.** A field in `NodeEntry` would change every stored map. So JSON has `zone` on each node, and an encoded map has a list after its milestones, only if some node has a zone.
 A release of format 14 would read such a map and drop the list, so zones are refused until format 15.
+
+**The simulator's test** at first waited 2 s, and then gave one node 100 ms for each write. That failed once a node's guess of a leader was a dead node that it does not watch, because it finds out only by a retry.
+Nothing promises 100 ms there. Now every surviving node sends a write to every place at the instant of the loss, and each must be done within the 2 s that are promised.

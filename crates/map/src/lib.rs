@@ -483,7 +483,9 @@ fn deal_replicas(nodes: &[&NodeEntry], place: usize) -> Vec<usize> {
     let wanted = nodes.len().min(REPLICAS_MAX);
     let is_far = (place / nodes.len()) % 4 >= 2 && nodes.len() > FAR_STEPS[2];
     let steps = || FAR_STEPS.into_iter().filter(|_| is_far).chain(0..nodes.len());
-    let ring = || steps().map(|step| (place + step) % nodes.len());
+    let order = zones::interleaved(nodes);
+    let first = order.iter().position(|node| *node == place % nodes.len()).unwrap_or_default();
+    let ring = || steps().map(|step| order[(first + step) % nodes.len()]);
     let mut chosen: Vec<usize> = Vec::new();
     while chosen.len() < wanted {
         let shared = |node: &usize| fate_shared(nodes[*node], chosen.iter().map(|it| nodes[*it]));

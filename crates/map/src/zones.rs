@@ -17,6 +17,20 @@ impl NodeEntry {
     }
 }
 
+/// The nodes' positions, in an order in which the zones take turns. Otherwise the first node of a zone would have the
+/// replicas of every place that is led in the zone before it.
+pub(crate) fn interleaved(nodes: &[&NodeEntry]) -> Vec<usize> {
+    let mut order = Vec::from_iter(0..nodes.len());
+    if nodes.iter().any(|node| node.zone.is_some()) {
+        let mut sizes = BTreeMap::<_, usize>::new();
+        let rank = |node| *sizes.entry(node).and_modify(|size| *size += 1).or_insert(1);
+        let ranks = Vec::from_iter(nodes.iter().map(|node| &node.zone).map(rank));
+        // Each zone's nodes are spaced evenly around the ring.
+        order.sort_by_cached_key(|it| (2 * ranks[*it] - 1) * nodes.len() / sizes[&nodes[*it].zone]);
+    }
+    order
+}
+
 /// A node as JSON has it. In an encoded map the zones follow the rest, which keeps the form that earlier releases read.
 #[derive(Serialize, Deserialize)]
 struct WithZone {
@@ -171,6 +185,13 @@ mod tests {
                 assert!(map.node_ids().all(|it| matches!(slots(it), 12 | 13)), "{zones} {count}");
             }
         }
+    }
+
+    #[test]
+    fn loads_are_even_when_the_nodes_are_listed_zone_by_zone() {
+        let map = ClusterMap::new(nodes("aaaabbbbcccc"), 48, 1);
+        assert_spread(&map);
+        assert!(map.node_ids().all(|it| matches!(map.groups_at(it).count(), 12 | 13)));
     }
 
     #[test]

@@ -33,8 +33,9 @@ fn the_loss_of_a_zone_stops_nothing_after_nodes_have_come_and_gone() {
     cluster.run(&["node", "add", "--no-start", "--zone", "b"], "").succeeds();
     let added = cluster.nodes.add_node();
     cluster.start_nodes([added]);
-    cluster.run(&["node", "remove", "n1"], "").succeeds();
+    cluster.run(&["status", "--wait-healthy"], "").succeeds();
     cluster.kill_nodes([1]);
+    cluster.run(&["node", "remove", "n1"], "").succeeds();
     cluster.run(&["place", "add", "annex"], "").succeeds();
     wait_until("every place is in three zones", || {
         let status = cluster.status();

@@ -1,5 +1,8 @@
 //! With three zones, the loss of any one stops nothing, whatever has happened to the nodes before.
 
+use futures_util::future::try_join_all;
+use waypoint_node::Response;
+
 use super::*;
 
 const ZONES: u32 = 3;
@@ -24,14 +27,16 @@ async fn lose_each_zone(sim: &Sim, dead: &[NodeId]) -> Checked {
         };
         let nodes = Vec::from_iter(map.node_ids().filter(is_in_zone));
         nodes.iter().try_for_each(|node| sim.world().stop(*node, Stop::PowerLost))?;
-        sim.sleep(2 * SECOND).await;
-        let survivor = map.node_ids().find(|it| !nodes.contains(it) && !dead.contains(it));
-        let survivor = survivor.ok_or("no node is left")?;
-        for place in map.place_ids() {
+        let write = async |(node, place): (NodeId, PlaceId)| {
             let write = Request::Command { place, command: Command::OpenSession };
-            let answer = sim.ask(survivor, write, SECOND / 10).await;
-            require!(answer.is_some(), "{place:?} has stopped with zone {zone}");
-        }
+            let answer = sim.ask(node, write, 2 * SECOND).await;
+            let is_done = matches!(answer, Some(Response::Reply(Reply::Session(_))));
+            require!(is_done, "{place:?} has stopped for {node} with zone {zone}: {answer:?}");
+            Ok(())
+        };
+        let survivors = map.node_ids().filter(|it| !nodes.contains(it) && !dead.contains(it));
+        let pairs = survivors.flat_map(|node| map.place_ids().map(move |place| (node, place)));
+        try_join_all(pairs.map(write)).await?;
         edit(sim, Edit::AddTable(format!("after-{zone}").into())).await?;
         nodes.iter().try_for_each(|node| sim.world().start(*node))?;
         for node in nodes {
@@ -43,7 +48,7 @@ async fn lose_each_zone(sim: &Sim, dead: &[NodeId]) -> Checked {
 }
 
 #[test]
-fn every_place_takes_writes_two_seconds_after_the_loss_of_a_zone() {
+fn a_write_that_is_sent_as_a_zone_is_lost_takes_under_two_seconds_from_any_node() {
     run(racks, async |sim| lose_each_zone(sim, &[]).await);
 }
 

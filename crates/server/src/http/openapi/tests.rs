@@ -70,7 +70,7 @@ fn the_guide_has_the_table_of_codes() {
 
 #[test]
 fn the_real_map_has_the_fields_that_are_promised() {
-    let node = json!({"name": "node-0", "host": "a", "peer_address": "a:1", "http_address": "a:2"});
+    let node = json!({"name": "node-0", "host": "a", "peer_address": "a:1", "http_address": "a:2", "zone": "z"});
     let map = json!(ClusterMap::new(vec![serde_json::from_value(node).unwrap()], 1, 1));
     let place = &map["places"][0];
     let schemas = &document()["components"]["schemas"];
