@@ -10,10 +10,10 @@ use waypoint_local::Throwaway;
 use crate::harness::{BINARY, Cluster, launches, run, text, wait_until, waypoint};
 
 const TOURIST: &str = "
-from waypoint import go, places
+from waypoint import places, travel
 def main(number):
     for place in places():
-        go(place)
+        travel(place)
     return number
 ";
 
