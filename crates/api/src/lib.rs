@@ -3,6 +3,7 @@
 
 mod backup;
 mod cursors;
+mod finding;
 mod founding;
 mod inspect;
 mod json;
@@ -31,6 +32,7 @@ use std::borrow::Borrow;
 
 pub use backup::{BackupCut, Loaded, PieceHead};
 pub use cursors::{Cursors, extend_checksum};
+pub use finding::{Awaited, History, ListLine, ListedLaunch, Search, Visit, spell, word};
 pub use founding::{Found, Founding};
 pub use inspect::{
     Agent, BatchProgress, Batches, FailedChild, FailedLaunch, FailureGroup, Failures, Inspection,
@@ -74,7 +76,7 @@ pub use token::{
 pub use trace::{Happening, Note, Site, Trace};
 pub use upgrade::Finalized;
 pub use waypoint_place::outside::Divergence;
-pub use waypoint_place::{Cause, OnFailure, Resource, Tracing};
+pub use waypoint_place::{Cause, OnFailure, Progression, Resource, Tracing};
 
 /// Names the cluster that a request is meant for. Optional.
 pub const CLUSTER_HEADER: &str = "waypoint-cluster";

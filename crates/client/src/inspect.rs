@@ -67,7 +67,7 @@ impl Client {
 
     /// Sends an inspection request. If the answer is not whole, its node may be the one that is cut
     /// off, or an election may be under way. So it asks once more, and keeps the more complete answer.
-    async fn call_to_inspect<T: DeserializeOwned>(
+    pub(crate) async fn call_to_inspect<T: DeserializeOwned>(
         &self,
         request: &Request,
         unreachable: fn(&T) -> &Vec<String>,

@@ -21,6 +21,7 @@ mod console;
 mod due_queue;
 mod dump;
 mod error;
+mod finding;
 mod fingerprint;
 mod founding;
 mod health;

@@ -87,6 +87,11 @@ impl Route {
         Route { timeouts: 2 * TIMEOUT_DOUBLINGS_MAX, ..self.for_a_large_answer() }
     }
 
+    /// For a request that leaves out the places which do not answer in time, and is not tried again for that.
+    pub fn for_a_search(self) -> Route {
+        Route { timeouts: 2, ..self }
+    }
+
     /// Chooses the node for the next attempt. The place's replicas come first, because one of them
     /// leads it. After each round of them comes a random node, which may reach replicas that this
     /// client cannot.

@@ -85,6 +85,8 @@ pub enum Output {
     },
     /// Make an attempt on a resource outside the cluster, and report on it by a [`Request::Command`].
     Exchange(Box<waypoint_place::Exchange>),
+    /// A launch has ended. It is only for telemetry.
+    Concluded(Box<waypoint_place::Concluded>),
 }
 
 /// A request from the host. Each variant's comment names the [`Response`] that answers it.

@@ -4,6 +4,7 @@
 //! a request has left.
 
 mod codings;
+pub mod collector;
 mod reading;
 mod socket;
 

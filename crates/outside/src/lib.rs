@@ -28,6 +28,7 @@ use waypoint_place::{Exchange, Task};
 
 pub use crate::advance::Advance;
 use crate::http::Service;
+pub use crate::http::collector::Collector;
 use crate::postgres::{Database, Fence, Warrant};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);

@@ -52,6 +52,8 @@
 //!   retried. `command/failure_groups.rs` counts failures by their cause.
 //! - `command/view.rs`, `inspect/`: The queries and answers for `inspect`, `stuck` and `batches`, computed a bounded
 //!   part at a time.
+//! - `agent/labels.rs`, `agent/particulars.rs`, `step/visits.rs`: A launch's labels and times, and its agents' visits.
+//!   `command/search.rs`, `home/search.rs` and `home/visits.rs` answer `list` and `history` from those.
 //! - `outside/`, `agent/outside.rs`, `step/outside.rs`, `state/outside.rs`, `leader/outside/`: Calls on HTTP services
 //!   and databases. `leader/outside/mod.rs` has the protocol. `leader/send.rs` has that of messages from outside.
 //! - `schedules/`, `state/schedules.rs`, `leader/schedules.rs`, `home/plan.rs`: Storing schedules, and passing on the lines
@@ -101,6 +103,7 @@ mod step;
 mod store;
 
 use waypoint_primitives::ids;
+pub use waypoint_primitives::visits::Visits;
 
 pub use agent::cancellation::{Cancellation, Kill};
 pub use agent::fingerprint::{Difference, Fingerprint};
@@ -121,6 +124,7 @@ pub use command::hold::{
     Detail, HeldAgent, HeldCursor, HeldLaunch, HeldPage, HeldState, HoldCommand, HoldReply,
     LaunchRetry, Retries, Selection,
 };
+pub use command::search::{Filter, Keeper, KeptVisits, Match, Matches, Progression, Scope, Search};
 pub use command::view::{
     AgentDump, Bookmark, Cause, Example, Failed, InspectQuery, Resource, Seen, Shortfall, Tally,
     Undelivered, View, WaitGroup, Waited,
@@ -147,6 +151,7 @@ pub use common::version::{
 pub use handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 pub use home::Verdict;
 pub use host::baseline::Baseline;
+pub use host::concluded::Concluded;
 pub use host::consent::Consent;
 pub use host::exchange::{Exchange, Task};
 pub use host::long::{Step, Stepped, Urgency};
@@ -157,6 +162,7 @@ pub use host::{
 pub use ids::{
     AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Stamp, Timestamp,
 };
+pub use inspect::launch_counts::{LaunchCounts, StatusCounts};
 pub use inspect::place_summary::{OldestDoubt, PlaceSummary};
 pub use leader::{Costs, PublishedTables, SteadyClock};
 pub use legacy::VersionedState;

@@ -280,6 +280,10 @@ impl Place {
         PlaceSummary::of(&self.committed.to_current(), self.oldest_doubt(now))
     }
 
+    pub fn launch_counts(&self) -> crate::inspect::launch_counts::LaunchCounts {
+        crate::inspect::launch_counts::LaunchCounts::of(&self.committed.to_current())
+    }
+
     pub fn oldest_doubt(&self, now: Moment) -> Option<crate::inspect::place_summary::OldestDoubt> {
         self.leader.as_ref()?.oldest_doubt(now)
     }

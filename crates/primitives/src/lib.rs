@@ -8,3 +8,4 @@ pub mod delta;
 pub mod encoding;
 pub mod ids;
 pub mod trail;
+pub mod visits;

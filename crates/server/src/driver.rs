@@ -391,6 +391,7 @@ impl Driver {
                     process::restart([])
                 }
                 Output::Exchange(it) => self.handle.exchanges().start(self.handle.clone(), it),
+                Output::Concluded(launch) => self.handle.exporter().offer(*launch),
                 Output::Removed => self.removed.notify_one(),
                 Output::OutOfReach { detoured, silent } => {
                     logging::tell_of_reach(self.node.map(), detoured, silent)

@@ -40,6 +40,7 @@ pub struct Parts {
     pub release: String,
     pub cores: usize,
     pub exchanges: Arc<crate::outside::Exchanges>,
+    pub exporter: crate::otlp::Exporter,
 }
 
 struct Shared {
@@ -124,6 +125,10 @@ impl NodeHandle {
 
     pub(crate) fn exchanges(&self) -> &Arc<crate::outside::Exchanges> {
         &self.shared.parts.exchanges
+    }
+
+    pub(crate) fn exporter(&self) -> &crate::otlp::Exporter {
+        &self.shared.parts.exporter
     }
 
     pub fn release(&self) -> &str {

@@ -66,6 +66,7 @@ mod keepalive;
 mod log;
 mod logging;
 mod memory_limit;
+mod otlp;
 mod outside;
 mod pace;
 mod pings;

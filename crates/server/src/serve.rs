@@ -114,6 +114,7 @@ async fn run(
     tracing::info!(event = "serving", node = name, %address, "the ports are open");
     tokio::spawn(scrub_identity(Arc::clone(data)));
     tokio::spawn(crate::damaged_data::make_room(handle.clone()));
+    tokio::spawn(crate::otlp::export(handle.clone()));
     tokio::spawn(tell_if_without_a_map(handle.clone()));
     let outgrown = follow_version(handle.clone(), Arc::clone(data), Arc::clone(&driver.transport));
     let (stopped, has_stopped) = oneshot::channel();
@@ -238,6 +239,7 @@ fn assemble(
         data_path: data.path().to_owned(),
         release: release.to_owned(),
         exchanges: exchanges.into(),
+        exporter: crate::otlp::Exporter::from_environment(),
         cores,
     });
     let pinger = Arc::clone(&transport);

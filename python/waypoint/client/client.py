@@ -1,12 +1,13 @@
 """The calls themselves."""
 
 import os
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import asdict
+from datetime import datetime, timedelta
 from typing import Any, Self, get_args
 from urllib.parse import urlencode
 
-from . import bulk, retries, schedules, status
+from . import bulk, finding, retries, schedules, status
 from .directory import Directory
 from .errors import Invalid, Problem, Unavailable
 from .launches import Launcher, LaunchLike, Limits, OnFailure, first_id
@@ -87,6 +88,8 @@ class Client:
         on_acknowledged: Callable[[str], object] | None = None,
     ) -> int:
         """Starts an agent for each `(id, place, args)`, and returns how many once all are durable.
+
+        A fourth item is the launch's labels, a dict of strings by which `launches` can find it.
 
         It reads `launches` no faster than the cluster takes them. The first launch with an id wins,
         so it is safe to call again with the same input. A bad launch raises, once all before it are
@@ -206,6 +209,31 @@ class Client:
         while (after := pages[-1]["next"]) is not None:
             pages.append(status.look(self._nodes, f"/v1/batches?{urlencode({'after': after})}"))
         return [batch for page in pages for batch in page["batches"]]
+
+    def launches(
+        self,
+        *batches: str,
+        id: str | None = None,
+        labels: Mapping[str, str] | None = None,
+        status: str | Iterable[str] = (),
+        waiting: str | None = None,
+        since: datetime | timedelta | None = None,
+        limit: int | None = None,
+    ) -> Iterator[dict[str, Any]]:
+        """What `waypoint list --json` prints: each launch that passes every filter, in any order.
+
+        In `batches`, `*` stands for any text and `?` for one character. If a place does not answer,
+        it gives the rest, and then raises `Incomplete`.
+        """
+        return finding.list_launches(self._nodes, finding.query_for(batches, id, labels, status, waiting, since, limit))
+
+    def history(self, batch: str, id: str, *, agent: str | None = None) -> dict[str, Any]:
+        """The `visits` of a launch's `main`, or of a child that is running or has failed.
+
+        It raises `Incomplete` if the agent may be at a place that does not answer.
+        """
+        query = "" if agent is None else f"?{urlencode({'agent': agent})}"
+        return status.look(self._nodes, launch_path(batch, id, "history") + query)
 
     def failures(self, batch: str) -> dict[str, Any]:
         """A batch's failures, in `groups` by their `type` and `line`, each with its `count`."""

@@ -180,7 +180,7 @@ class Unavailable(Problem):
 
 
 class Incomplete(Unavailable):
-    """Some places did not answer `inspect` or `stuck`. What the others said is in `answer`."""
+    """Some places did not answer a call such as `inspect`. What the others said is in `answer`."""
 
     answer: dict[str, Any]
 

@@ -11,8 +11,10 @@ mod cluster;
 mod completions;
 mod console;
 mod forget;
+mod history;
 mod inspect;
 mod launch;
+mod list;
 mod night;
 mod node;
 mod place;
@@ -46,6 +48,10 @@ pub enum Command {
     Send(send::Send),
     /// Show how far each batch has got
     Batches(batches::Batches),
+    /// Find launches by their batch, id, labels, status or start
+    List(list::List),
+    /// Show the places that a launch has visited, and when
+    History(history::History),
     /// Show where a launch's agents are, their variables, and what each waits for
     Inspect(inspect::Inspect),
     /// Show the longest waits, grouped by cause, and what to do about them
@@ -109,6 +115,8 @@ impl Command {
             Command::Results(results) => results.run(named),
             Command::Send(send) => send.run(named),
             Command::Batches(batches) => batches.run(named),
+            Command::List(list) => list.run(named),
+            Command::History(history) => history.run(named),
             Command::Inspect(inspect) => inspect.run(named),
             Command::Stuck(stuck) => stuck.run(named),
             Command::Retry(retry) => retry.run(named),

@@ -7,7 +7,7 @@ use crate::harness::Cluster;
 const JOB: &str = "
 from waypoint import go
 def main(number):
-    go('depot-1')
+    assert go('depot-1')
     return 6 // number
 ";
 const LAUNCH: [&str; 6] = ["launch", "job.py", "--batch", "b", "--on-failure", "hold"];
@@ -27,7 +27,9 @@ fn labels_are_checked_are_part_of_a_launch_and_are_in_its_results() {
     let too_many = Value::from_iter((0..17).map(|it| (it.to_string(), "")));
     let long = json!({"k": "v".repeat(257)});
     for bad in [json!({"a=b": ""}), json!({"": ""}), json!({"k": 1}), json!(null), long, too_many] {
-        cluster.run(&LAUNCH, &line("bad", 1, &bad)).fails(2, "line 1");
+        cluster
+            .run(&["launch", "job.py", "--batch", "bad"], &line("a", 1, &bad))
+            .fails(2, "line 1");
     }
     for other in [line("done", 2, &none), line("plain", 3, &acme)] {
         cluster.run(&LAUNCH, &other).fails(1, "other arguments or labels");

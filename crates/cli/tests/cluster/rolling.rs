@@ -3,6 +3,7 @@
 
 mod from_format_13;
 mod from_its_json;
+mod from_its_launches;
 mod from_its_library;
 
 use std::path::{Path, PathBuf};

@@ -120,6 +120,19 @@ impl Machine {
         Some([self.site(outermost), self.site(visible.next_back().unwrap_or(outermost))])
     }
 
+    /// The file and the line of the innermost of the program's own frames. It allocates nothing.
+    pub fn innermost_line(&self) -> Option<(&str, u32)> {
+        let position = self.frames.iter().map(Frame::position).rfind(|it| self.is_visible(*it))?;
+        Some(self.file_and_line(position))
+    }
+
+    fn file_and_line(&self, position: Position) -> (&str, u32) {
+        let program = self.heap.program();
+        let routine = program.routine(position.routine);
+        let line = routine.code.lines.get(position.pc as usize).copied().unwrap_or(0);
+        (cut(&program.module(routine.module).file, VARIABLE_BYTES_MAX), line)
+    }
+
     /// The same number whenever the machine stands at the same call, reached by the same calls.
     pub fn fingerprint_of_calls(&self) -> u64 {
         const FNV_PRIME: u64 = 0x100_0000_01b3;
@@ -128,11 +141,11 @@ impl Machine {
     }
 
     pub(super) fn site(&self, position: Position) -> Site {
-        let program = self.heap.program();
-        let routine = program.routine(position.routine);
+        let (routine, (file, line)) =
+            (self.heap.program().routine(position.routine), self.file_and_line(position));
         Site {
-            file: cut(&program.module(routine.module).file, VARIABLE_BYTES_MAX).to_owned(),
-            line: routine.code.lines.get(position.pc as usize).copied().unwrap_or(0),
+            file: file.to_owned(),
+            line,
             function: cut(&routine.code.name, VARIABLE_BYTES_MAX).to_owned(),
         }
     }

@@ -34,6 +34,9 @@ pub struct NodeMetrics {
     pub halted: Vec<PlaceId>,
     /// The places that the node leads, not including the metadata group.
     pub led: Vec<PlaceMetrics>,
+    /// Those whose homes it leads. Other nodes are not sent this.
+    #[serde(skip)]
+    pub launches: waypoint_place::LaunchCounts,
     /// How many nodes share a group with it.
     pub neighbours: u64,
     /// The neighbours that the node considers dead.

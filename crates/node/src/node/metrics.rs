@@ -27,9 +27,11 @@ impl Node {
         let history = self.history.page(self.now.moment, since);
         let (view, peers) = (self.view(), &self.peers);
         let (mut leaderless, mut led) = (Vec::new(), Vec::new());
+        let mut launches = waypoint_place::LaunchCounts::default();
         for (id, sighting) in self.scheduler.sightings(&view, age_max) {
             leaderless.extend((!sighting.has_leader).then_some(id.place()));
             led.extend(sighting.metrics.filter(|it| it.place != METADATA_GROUP));
+            launches.absorb(&sighting.launches);
         }
         let dead = peers.neighbours().filter(|node| !peers.is_alive(*node));
         NodeMetrics {
@@ -40,6 +42,7 @@ impl Node {
             leaderless,
             halted: self.halted_replicas().map(|(place, _)| place).collect(),
             led,
+            launches,
             neighbours: peers.neighbours().count() as u64,
             unreachable: dead
                 .map(|node| Unreachable {

@@ -266,6 +266,7 @@ impl Node {
             Output::Flush(part) => self.flusher.add(self.now.moment, id, part),
             Output::Forget(generation) => self.forget_once_synced(Space { group: id, generation }),
             Output::Exchange(exchange) => self.outputs.push(interface::Output::Exchange(exchange)),
+            Output::Concluded(launch) => self.outputs.push(interface::Output::Concluded(launch)),
             Output::Park(hash, from, item) => self.park(hash, from, *item),
             Output::ConfirmMap => self.freshness.want_confirmation(self.now.moment),
             Output::WantRoom => _ = self.awaiting_room.insert(id),

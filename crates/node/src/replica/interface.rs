@@ -163,6 +163,7 @@ pub enum Output {
     ReturnPermit(Permit),
     Event(Event),
     Exchange(Box<waypoint_place::Exchange>),
+    Concluded(Box<waypoint_place::Concluded>),
 }
 
 /// Work that only a few of a node's replicas may do at a time.

@@ -685,6 +685,11 @@ impl Replica {
         })
     }
 
+    /// It is empty unless the replica leads.
+    pub fn launch_counts(&self) -> waypoint_place::LaunchCounts {
+        self.leading_term().map(|_| self.place.launch_counts()).unwrap_or_default()
+    }
+
     /// The index of the last entry that has been applied, and the state after it.
     pub fn applied(&self) -> (u64, &VersionedState) {
         (self.raft.applied().index, self.place.state())

@@ -211,6 +211,7 @@ impl Tenure {
                 }
                 FromPlace::Run(step) => Output::Job(Work::Step(outputs.group, step)),
                 FromPlace::Exchange(exchange) => Output::Exchange(exchange),
+                FromPlace::Concluded(launch) => Output::Concluded(launch),
                 FromPlace::ConfirmMap => Output::ConfirmMap,
                 FromPlace::Broadcast(hint) => Output::Broadcast(hint),
                 FromPlace::SlowLaunches(batch, at, until) => {

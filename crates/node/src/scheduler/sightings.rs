@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use waypoint_place::Moment;
+use waypoint_place::{LaunchCounts, Moment};
 
 use super::Scheduler;
 use crate::disk::GroupId;
@@ -14,6 +14,7 @@ pub struct Sighting {
     pub has_leader: bool,
     /// Present if the replica leads.
     pub metrics: Option<PlaceMetrics>,
+    pub launches: LaunchCounts,
 }
 
 impl Scheduler {
@@ -34,7 +35,8 @@ impl Scheduler {
                 if is_recent { queue.replica.try_lock() } else { Some(queue.replica.lock()) };
             if let Some(replica) = replica {
                 let (at, has_leader) = (view.now, replica.serving_leader(view).is_some());
-                queue.sighting = Some(Sighting { at, has_leader, metrics: replica.metrics(at) });
+                let (metrics, launches) = (replica.metrics(at), replica.launch_counts());
+                queue.sighting = Some(Sighting { at, has_leader, metrics, launches });
             }
             Some((GroupId::of_slot(slot), queue.sighting.as_ref()?))
         })

@@ -94,6 +94,8 @@ pub enum Post {
     InCleanup(AgentId),
     /// A cleanup goes on with a wait that the home has interrupted, so its machine will forget the cancellation. It needs format 15.
     WaitsOn,
+    /// Comes before the end of a `main` that has returned. It needs format 15.
+    Visited(std::sync::Arc<waypoint_primitives::visits::Visits>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -199,6 +201,7 @@ impl Post {
             Post::Output(text) => text.len(),
             Post::Joined(agents) => agents.len() * sizes::AGENT_ID,
             Post::Note(note) => note.size_bytes(),
+            Post::Visited(visits) => visits.size_bytes(),
             Post::Ended { end, .. } => end.size_bytes() + self.bulk_bytes(),
             Post::Await { awaited: Awaited::Retry(hold), .. } => hold.report.size_bytes(),
             Post::Send { message: parcel, .. }

@@ -246,6 +246,7 @@ impl Report {
         let Failure { message, traceback, frames, help, memory, parting, .. } = &self.failure;
         let variables = frames.iter().flat_map(|frame| &frame.variables);
         sizes::REPORT
+            + self.trail.size_bytes()
             + memory.as_deref().map_or(0, memory_bytes)
             + help.as_ref().map_or(0, String::len)
             + parting.as_ref().map_or(0, |it| it.len())

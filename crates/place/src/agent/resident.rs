@@ -365,7 +365,8 @@ impl Resident {
             + self.answer_bytes()
             + self.held.as_ref().map_or(0, |it| it.size_bytes())
             + self.spent.as_ref().map_or(0, |it| it.size_bytes());
-        sizes::RESIDENT + self.form.bytes().len() + traveller + unread
+        let visits: usize = self.boundaries.iter().map(|it| it.trail.size_bytes()).sum();
+        sizes::RESIDENT + self.form.bytes().len() + traveller + unread + visits
     }
 
     /// The messages that the home has handed over, and that no step has received, each with its agent.
@@ -507,9 +508,10 @@ impl Traveller {
         self.steady_lead_micros = self.steady_lead_micros.wrapping_add(gap).wrapping_add(transit);
     }
 
-    pub fn arrive(mut self, from: PlaceId) -> Resident {
+    pub fn arrive(mut self, from: PlaceId, at: PlaceId, time_of_day: Timestamp) -> Resident {
         self.boundary.hops = self.boundary.hops.saturating_add(1);
         self.boundary.trail.leave(from);
+        self.boundary.trail.arrive(at, time_of_day);
         let Traveller {
             terms,
             boundary,

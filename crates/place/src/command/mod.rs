@@ -12,6 +12,7 @@ mod outside;
 mod reply;
 mod salvage;
 mod saving;
+pub mod search;
 pub mod view;
 
 use std::time::Duration;

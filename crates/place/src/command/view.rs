@@ -46,6 +46,11 @@ pub enum InspectQuery {
 
     /// `Waits`, of the agents at this place that still wait for these answers.
     Addressees { prefix: Name, answers: Vec<Undelivered> },
+
+    /// `Matches`, from a home. It needs version 15.
+    Search(Box<super::search::Search>),
+    /// `Visits`, from a home. `agent` is an [`AgentId::tag`], and `from` is at first 0. It needs version 15.
+    Visits { launch: LaunchKey, agent: u32, from: u64 },
 }
 
 impl InspectQuery {
@@ -110,6 +115,8 @@ pub enum View {
     StateLeft(PlaceId, AgentId),
     /// A part of their bytes, and how many more come after it.
     Leftovers(Bytes, u64),
+    Matches(Box<super::search::Matches>),
+    Visits(Box<super::search::KeptVisits>),
 }
 
 /// What a place lacks, and the number of the node that has least of it.

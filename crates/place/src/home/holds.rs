@@ -68,6 +68,10 @@ impl Launch {
         self.holds.as_ref().is_some_and(|holds| !holds.all.is_empty())
     }
 
+    pub(super) fn all_holds(&self) -> impl Iterator<Item = &Arc<Hold>> {
+        self.holds.iter().flat_map(|holds| holds.all.values()).map(|(_, hold)| hold)
+    }
+
     /// The holds that are selected, in the order of their causes, each with its number.
     pub(crate) fn selected_holds<'a>(
         &'a self,

@@ -623,6 +623,7 @@ impl LaunchMut<'_> {
             Post::Cancelled { reason, unwinding } => {
                 self.hear_of_cancellation(reason, unwinding, effects)
             }
+            Post::Visited(visits) => self.edit_particulars(|it| it.visits = Some(visits)),
             Post::InCleanup(agent) => self.spare_next_wait(agent),
             Post::WaitsOn => effects.cancellations.extend(self.cancellation.map(|it| (None, it))),
             Post::CannotUnwind => self.hear_that_it_cannot_unwind(effects),

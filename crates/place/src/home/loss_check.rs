@@ -219,6 +219,7 @@ impl LaunchMut<'_> {
                 Post::Send { to, message } => {
                     self.keep(LeftoverKind::Message, to, message, LEFTOVERS_BYTES_MAX)
                 }
+                Post::Visited(visits) => self.edit_particulars(|it| it.visits = Some(visits)),
                 Post::Ended { agent, end, inbox, .. } => {
                     for message in inbox {
                         self.keep(LeftoverKind::Message, agent, message, LEFTOVERS_BYTES_MAX);

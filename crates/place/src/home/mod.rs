@@ -18,8 +18,10 @@ mod parts;
 mod plan;
 mod records;
 mod saved;
+pub mod search;
 mod senders;
 mod sent;
+mod visits;
 mod witnessed;
 
 use std::collections::{BTreeMap, BTreeSet};

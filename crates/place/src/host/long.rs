@@ -69,6 +69,10 @@ pub enum Work {
         ticket: Ticket,
         pending_dump: Box<PendingDump>,
     },
+    Search {
+        ticket: Ticket,
+        search: Box<crate::home::search::PendingSearch>,
+    },
 }
 
 pub enum Done {
@@ -77,6 +81,7 @@ pub enum Done {
     Read { ticket: Ticket, answers: Option<Vec<Answer>>, bytes_max: usize },
     RemoteScan { call: Box<RemoteScan>, answer: Answer },
     Dump { ticket: Ticket, view: Box<View> },
+    Search { ticket: Ticket, matches: Box<crate::command::search::Matches> },
 }
 
 /// A scan through a `resource` handle, whose offer has no verdict yet.
@@ -143,7 +148,7 @@ impl Step {
             }
             Work::Convoy(stint) => (!stint.is_suspect).then_some((&stint.launch, stint.unmetered)),
             Work::Dump { pending_dump, .. } => pending_dump.owners_work(),
-            Work::Read { .. } | Work::RemoteScan { .. } => None,
+            Work::Read { .. } | Work::RemoteScan { .. } | Work::Search { .. } => None,
         }
     }
 
@@ -163,7 +168,8 @@ impl Step {
             Work::Agents(series) if series.steps.len() > 1 => series.steps.truncate(1),
             Work::Agents(series) => series.steps[0].blame(fault),
             Work::Dump { pending_dump, .. } => pending_dump.drop_images(),
-            Work::Convoy(_) | Work::Read { .. } | Work::RemoteScan { .. } => {}
+            Work::Convoy(_) | Work::Read { .. } | Work::RemoteScan { .. } | Work::Search { .. } => {
+            }
         }
     }
 
@@ -185,6 +191,9 @@ impl Step {
                     .perform_within(&call.table, &call.operation, REMOTE_SCAN_BYTES_MAX)
                     .unwrap_or_else(too_large);
                 Done::RemoteScan { call, answer }
+            }
+            Work::Search { ticket, search } => {
+                Done::Search { ticket, matches: Box::new(search.run()) }
             }
             Work::Dump { ticket, pending_dump } => {
                 Done::Dump { ticket, view: Box::new(pending_dump.finish()) }

@@ -1,6 +1,7 @@
 //! What passes between a place and its host, besides messages and commands.
 
 pub mod baseline;
+pub mod concluded;
 pub mod consent;
 pub mod exchange;
 pub mod long;
@@ -226,6 +227,7 @@ pub enum Output {
     /// Comes several times a second while many steps wait here, and once more, empty, when few do.
     LongQueue(Box<LongQueue>),
     Exchange(Box<exchange::Exchange>),
+    Concluded(Box<concluded::Concluded>),
 }
 
 /// A record to replicate. Proposals must be committed in the order in which they were polled. If that

@@ -17,6 +17,7 @@ use crate::command::view::{
     Bookmark, Cause, Example, Failed, InspectQuery, Seen, Undelivered, View, WaitGroup, Waited,
 };
 use crate::home::Home;
+use crate::home::search::PendingSearch;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, Sequence, Timestamp};
 use crate::state::State;
 
@@ -25,6 +26,12 @@ const STOPS_MAX: usize = 8192;
 const AGENTS_MAX: usize = 64;
 const SOURCES_BYTES_MAX: usize = 1 << 20;
 const SAVED_BYTES_MAX: usize = 512 << 10;
+
+/// What is left of a query once it has taken what it needs from the state.
+pub enum PendingView {
+    Dump(Box<PendingDump>),
+    Search(Box<PendingSearch>),
+}
 
 #[derive(Clone, Copy)]
 pub struct Inspector<'a> {
@@ -41,7 +48,7 @@ pub struct Inspector<'a> {
 }
 
 impl<'a> Inspector<'a> {
-    pub fn inspect(self, at: PlaceId, query: InspectQuery) -> Result<PendingDump, Rejection> {
+    pub fn inspect(self, at: PlaceId, query: InspectQuery) -> Result<PendingView, Rejection> {
         let view = match query {
             InspectQuery::Waits { .. }
             | InspectQuery::Agents { .. }
@@ -54,7 +61,7 @@ impl<'a> Inspector<'a> {
                 self.waits(&prefix, older_than, &from)
             }
             InspectQuery::Agents { launch, only, from } => {
-                return Ok(self.agents(&launch, only, &from));
+                return Ok(PendingView::Dump(Box::new(self.agents(&launch, only, &from))));
             }
             InspectQuery::Addressees { prefix, answers } => self.addressees(&prefix, answers),
             InspectQuery::Sources(program) => self.sources(program),
@@ -67,11 +74,19 @@ impl<'a> Inspector<'a> {
             InspectQuery::SavedState { launch, child, from } => {
                 self.saved_state(at, &launch, child, from)?
             }
+            InspectQuery::Search(search) => {
+                let home = self.state.home_for(at, &search.batch)?;
+                return Ok(PendingView::Search(Box::new(home.prepare_search(*search))));
+            }
+            InspectQuery::Visits { launch, agent, from } => {
+                let home = self.state.home_for(at, &launch.batch)?;
+                View::Visits(Box::new(home.visits(at, &launch, agent, from)?))
+            }
             InspectQuery::LeftState { launch, agent, from } => {
                 part_of(self.state.left_state(at, &launch, agent)?, from)
             }
         };
-        Ok(PendingDump::new(view))
+        Ok(PendingView::Dump(Box::new(PendingDump::new(view))))
     }
 
     fn waits(self, prefix: &str, older_than: Duration, from: &Bookmark) -> View {

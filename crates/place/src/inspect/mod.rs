@@ -2,8 +2,9 @@
 
 mod dump;
 mod gather;
+pub mod launch_counts;
 pub mod place_summary;
 mod walk;
 
 pub(crate) use self::dump::PendingDump;
-pub(crate) use self::gather::Inspector;
+pub(crate) use self::gather::{Inspector, PendingView};

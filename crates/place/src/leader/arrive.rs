@@ -225,16 +225,18 @@ impl Leader {
             && verdict == Verdict::Accepted
             && self.expects_worker(context, &traveller.terms.launch)
         {
-            let resident = traveller.clone().arrive(message.from);
+            let resident =
+                traveller.clone().arrive(message.from, message.to, self.clock.time_of_day());
             return self.run_before_verdict(context, message, resident);
         }
         self.record_verdict(&message, floor, counted_as, verdict);
         match message.body {
             // A letter that is refused is read all the same, without its bulk.
             _ if verdict != Verdict::Accepted && kind != CargoKind::Letter => {}
-            Body::Offer { cargo: Cargo::Agent(traveller), .. } => {
-                self.receive_agent(context, traveller.arrive(message.from))
-            }
+            Body::Offer { cargo: Cargo::Agent(traveller), .. } => self.receive_agent(
+                context,
+                traveller.arrive(message.from, message.to, self.clock.time_of_day()),
+            ),
             Body::Offer { cargo: Cargo::Launch(claimed), .. } => {
                 self.draft.change(Change::Clock(self.clock.now()));
                 self.draft.change(Change::Launch(claimed));

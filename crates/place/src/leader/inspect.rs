@@ -9,17 +9,20 @@ use std::time::Duration;
 
 use super::Leader;
 use super::schedule::Blocked;
+use crate::command::search::Matches;
 use crate::command::view::{InspectQuery, View};
 use crate::command::{Rejection, Reply, Ticket};
 use crate::host::long::Work;
 use crate::host::{Context, Output};
 use crate::ids::PlaceId;
-use crate::inspect::Inspector;
+use crate::inspect::{Inspector, PendingView};
 use crate::state::State;
 
 /// Beyond this limit a query is rejected as busy, and its sender tries again. So is a second one that needs a
 /// worker thread.
 const WAITING_MAX: usize = 64;
+/// So is a search beyond this many on worker threads.
+const SEARCHES_MAX: usize = 32;
 
 #[derive(Clone, Copy)]
 pub struct Asker {
@@ -32,6 +35,7 @@ pub struct InspectQueue {
     waiting: VecDeque<(Asker, PlaceId, InspectQuery)>,
     /// Who waits for the query that a worker thread is finishing.
     pending_dump: Option<Asker>,
+    searches: usize,
 }
 
 impl InspectQueue {
@@ -71,9 +75,17 @@ impl Leader {
             _ => None,
         };
         let is_isolated = launch.as_ref().is_some_and(|it| context.backstop.is_isolated(it));
-        let pending_dump = inspector
-            .inspect(at, query.clone())
-            .map(|pending_dump| pending_dump.of_launch(launch.clone()));
+        let may_search =
+            self.inspect_queue.searches < SEARCHES_MAX && !committed.lifecycle.is_frozen();
+        let pending_dump = match inspector.inspect(at, query.clone()) {
+            Ok(PendingView::Dump(pending_dump)) => Ok(pending_dump.of_launch(launch.clone())),
+            Ok(PendingView::Search(search)) if may_search => {
+                self.inspect_queue.searches += 1;
+                return self.run_elsewhere(Work::Search { ticket: asker.ticket, search });
+            }
+            Ok(PendingView::Search(_)) => Err(Rejection::Busy),
+            Err(rejection) => Err(rejection),
+        };
         let mut reply = match pending_dump {
             // The client will retry, and the successor will answer once it has taken over.
             _ if committed.lifecycle.is_frozen() => Reply::Rejected(Rejection::Busy),
@@ -104,6 +116,11 @@ impl Leader {
     pub(super) fn finish_inspect(&mut self, ticket: Ticket, view: Box<View>) {
         let is_glance = self.inspect_queue.pending_dump.take().is_some_and(|it| it.is_glance);
         self.reply_to_query(Asker { ticket, is_glance }, Reply::View(view));
+    }
+
+    pub(super) fn finish_search(&mut self, ticket: Ticket, matches: Box<Matches>) {
+        self.inspect_queue.searches -= 1;
+        self.reply(ticket, Ok(Reply::View(Box::new(View::Matches(matches)))), usize::MAX);
     }
 
     fn reply_to_query(&mut self, Asker { ticket, is_glance }: Asker, reply: Reply) {

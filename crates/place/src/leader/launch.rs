@@ -16,9 +16,10 @@ use crate::agent::fingerprint::Difference;
 use crate::agent::launch::NewLaunch;
 use crate::agent::resident::Resident;
 use crate::command::{Rejection, Reply, Ticket};
+use crate::common::version::VERSION_15;
 use crate::home::Verdict;
 use crate::host::{Context, Output};
-use crate::ids::{LaunchKey, Moment, PlaceId, owner_of};
+use crate::ids::{LaunchKey, Moment, PlaceId, Timestamp, owner_of};
 use crate::launchers::LauncherState;
 use crate::record::{Change, Lifecycle};
 use crate::state::State;
@@ -237,7 +238,12 @@ impl Leader {
         };
         self.last_starter = Some(owner.clone());
         let Some((_, queued)) = state.queue.starting_at(position).next() else { return false };
-        let resident = Resident::first_of(queued.launch.clone());
+        let mut resident = Resident::first_of(queued.launch.clone());
+        if state.version >= VERSION_15 {
+            let accepted_at =
+                Timestamp(queued.since.0.saturating_add_signed(state.wall_offset_micros));
+            resident.boundaries[0].trail.begin(state.id, accepted_at);
+        }
         let (tenant, earlier_bytes) = (Tenant::of(&resident.terms.launch), self.draft.open_bytes());
         self.draft.change(Change::Start(position));
         self.receive_agent(context, resident);

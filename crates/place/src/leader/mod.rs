@@ -511,7 +511,7 @@ impl Leader {
                 Event::Runnable(id) => self.scheduler.wake(id),
                 Event::Due(due) => self.loader.push(*due),
                 Event::CreditMayBeDue(home, launch) => self.credit_reviews.hasten((home, *launch)),
-                Event::Outbound { .. } | Event::News => {}
+                Event::Outbound { .. } | Event::News | Event::Concluded(..) => {}
                 Event::Ended { .. } | Event::CopiesOwed => self.copier.note_owed(),
                 Event::Cancelled(..) => {}
             }
@@ -565,6 +565,10 @@ impl Leader {
                 }
                 Event::Cancelled(target, cancellation) => {
                     self.announcer.hint(Target::clone(target), *cancellation)
+                }
+                Event::Concluded(home, launch) => {
+                    let concluded = crate::host::concluded::Concluded::of(committed, *home, launch);
+                    self.outputs.extend(concluded.map(|it| Output::Concluded(Box::new(it))))
                 }
                 _ => {}
             }

@@ -60,7 +60,9 @@ impl State {
         self.note_launcher(&key.batch, launch.launcher.as_deref());
         let mut record = Launch::new(&launch);
         if self.version >= VERSION_15 {
-            record.edit_particulars(|it| it.started_at = Some(self.time_of_day()));
+            // Visits are timed in whole milliseconds, and the first begins now.
+            let now = Timestamp(self.time_of_day().0 / 1000 * 1000);
+            record.edit_particulars(|it| it.started_at = Some(now));
         }
         // If the home is lost, the loss recovery may have found this launch's claim before the offer came.
         let Some(batch) = self.add_record(home, key, record) else { return };
@@ -343,7 +345,16 @@ impl State {
         let now = self.time_of_day();
         let take = |launch: &mut LaunchMut<'_>| {
             if self.version >= VERSION_15 {
-                launch.edit_particulars(|it| it.end(now));
+                // A record that was rebuilt has no start or has its end, and the lost home may have told its host.
+                if launch
+                    .particulars()
+                    .is_some_and(|it| it.started_at.is_some() && it.ended_at.is_none())
+                {
+                    events.push(Event::Concluded(home, Box::new(key.clone())));
+                }
+                let last =
+                    launch.main_failure().map(|it| it.trail.visits(it.hops, it.place).last_time());
+                launch.edit_particulars(|it| it.end(now, last));
             }
             let arguments = launch.claimed_arguments();
             (arguments, launch.fingerprint, launch.take_outcome(key.id.clone(), self.id))

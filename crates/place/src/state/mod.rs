@@ -154,6 +154,8 @@ pub enum Event {
     News,
     /// A launch has ended.
     Ended { has_failed: bool },
+    /// This launch at this home has its outcome, for the first time. See `host/concluded.rs`.
+    Concluded(PlaceId, Box<LaunchKey>),
     /// Some outcomes may have lost their second copies.
     CopiesOwed,
     /// This launch at this home has changed, and has machines that wait for credit.

@@ -354,6 +354,7 @@ fn mail_in(machine: AgentId, posts: &[Post]) -> impl Iterator<Item = Leftover> {
         | Post::CannotUnwind
         | Post::Joined(_)
         | Post::WaitsOn
+        | Post::Visited(_)
         | Post::InCleanup(_) => Vec::new(),
     })
 }

@@ -71,7 +71,7 @@ impl Contact {
             Post::Ended { .. } | Post::Born { .. } => Some(Contact::Looks),
             Post::Output(_) | Post::Note(_) | Post::Parted { .. } | Post::Joined(_) => None,
             Post::Cancelled { .. } | Post::CannotUnwind | Post::InCleanup(_) => None,
-            Post::OutOfRoom | Post::Interrupted | Post::WaitsOn => None,
+            Post::OutOfRoom | Post::Interrupted | Post::WaitsOn | Post::Visited(_) => None,
         }
     }
 }

@@ -22,6 +22,7 @@ mod run;
 mod series;
 mod size;
 mod tier;
+mod visits;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;

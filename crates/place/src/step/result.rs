@@ -14,6 +14,7 @@ const END_BYTES: usize = 1 << 10;
 impl Run<'_> {
     /// Ends `main`, with a copy of its value if another agent may join it and the JSON would give another value.
     pub(super) fn end_main(&mut self, json: String) -> Result<Next, Dropped> {
+        self.post_visits()?;
         if self.innermost()?.children == 0 {
             return self.end(End::Json(json));
         }

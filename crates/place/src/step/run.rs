@@ -428,7 +428,8 @@ impl Run<'_> {
             Request::Table { name, operation } => return Ok(self.table(name, operation)),
             Request::NewHandle => {
                 let child = self.new_child(false)?;
-                self.effects.resident.boundaries.push(Boundary::new(child, false));
+                let boundary = self.new_boundary(child, false);
+                self.effects.resident.boundaries.push(boundary);
                 self.machine.resume(Answer::Bytes(child.to_handle()));
                 return self.admit_inner();
             }
@@ -583,7 +584,7 @@ impl Run<'_> {
         let agent = self.new_child(is_server)?;
         self.post(Post::Parted { agent });
         self.meters.posted_bytes += task.len();
-        let (boundary, wakeup) = self.birth_of(Boundary::new(agent, is_server));
+        let (boundary, wakeup) = self.birth_of(self.new_boundary(agent, is_server));
         self.effects.spawned.push(Resident {
             terms: self.step.resident.terms.clone(),
             boundaries: [boundary].into(),
@@ -634,6 +635,7 @@ impl Run<'_> {
             return refused(RefusalReason::Retired);
         }
         self.count_fuel_if_wanted();
+        self.note_going();
         let has_caller = self.machine.has_caller();
         if has_caller {
             self.mark_traveller()?;
@@ -671,13 +673,15 @@ impl Run<'_> {
 
     /// `go(here())`, which needs no verdict.
     fn go_nowhere(&mut self, image: Bytes, has_caller: bool) -> Next {
-        let resident = &mut self.effects.resident;
+        let (resident, here, now) =
+            (&mut self.effects.resident, self.step.place, self.step.time_of_day);
         let Some(traveller) = resident.traveller(Some(&image)).filter(|_| has_caller) else {
+            resident.boundaries.last_mut().into_iter().for_each(|it| it.trail.arrive(here, now));
             return Next::Wait(Wait::Over(Wakeup::Stayed));
         };
         let agent = traveller.boundary.agent;
         resident.boundaries.pop();
-        self.effects.spawned.push(traveller.arrive(self.step.place));
+        self.effects.spawned.push(traveller.arrive(here, here, now));
         Next::Wait(Wait::Over(Wakeup::Parted(agent)))
     }
 }

@@ -22,6 +22,7 @@ mod credits;
 mod databases;
 mod elision;
 mod failed_generators;
+mod finding;
 mod flow;
 mod flushing;
 mod following;

@@ -362,6 +362,7 @@ impl World {
                 Output::Exchange(exchange) => self.exchanges.push_back(exchange),
                 Output::Broadcast(hint) if !self.loses_hints => hints.push(hint),
                 Output::Broadcast(_)
+                | Output::Concluded(_)
                 | Output::Hopped(_)
                 | Output::SlowLaunches(..)
                 | Output::LongQueue(_)

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream, Bytes, HttpBody};
 use axum::extract::{FromRequest, Request};
+use axum::http::Version;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures_util::{FutureExt, Stream, StreamExt, stream};
@@ -196,6 +197,16 @@ pub async fn large_json<T: Serialize>(
 
 pub fn done() -> Response {
     json(&Done {})
+}
+
+/// For a stream that has no closing line, so that only its last chunk shows that it is complete.
+pub fn check_shows_its_end(version: Version) -> Result<(), Problem> {
+    if version >= Version::HTTP_11 {
+        return Ok(());
+    }
+    let message = "in HTTP/1.0, results that break off would look complete";
+    let remedy = "use HTTP/1.1, also between a proxy and the node".to_owned();
+    Err(Problem { remedy, ..Problem::new(Code::Invalid, message) })
 }
 
 /// The stream is polled only as fast as the client reads, and dropped when the client hangs up.

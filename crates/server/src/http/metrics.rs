@@ -15,7 +15,7 @@ use prometheus::proto::{
 use prometheus::{TEXT_FORMAT, TextEncoder};
 use waypoint_api::{Code, Problem};
 use waypoint_node::{Counters, Histogram, NodeMetrics};
-use waypoint_place::PlaceSummary;
+use waypoint_place::{PlaceSummary, StatusCounts};
 
 use super::gateway::{Call, Gateway};
 use super::guard::Answered;
@@ -51,6 +51,7 @@ pub async fn metrics(call: Call) -> Answered {
     page.add_counters(&metrics.counters);
     page.add_places(&metrics);
     page.add_schedules(&call, &metrics);
+    page.add_launches(&gateway.node, &metrics);
     page.add_health(&metrics);
     page.add_resources(&gateway.node);
     page.add_process(&gateway.node, &metrics);
@@ -126,6 +127,21 @@ impl Page {
             let help = "1 if its last finished tick failed, or a later one was missed.";
             self.add("waypoint_schedule_failed", help, MetricType::GAUGE, of(it.has_failed.into()));
         }
+    }
+
+    fn add_launches(&mut self, node: &NodeHandle, metrics: &NodeMetrics) {
+        let mut owners = metrics.launches.0.clone();
+        owners.entry(Default::default()).or_default();
+        for (owner, StatusCounts { running, held, failed }) in owners {
+            for (status, count) in [("running", running), ("held", held), ("failed", failed)] {
+                let metric =
+                    labelled(labelled(gauge(count as f64), "owner", &owner), "status", status);
+                let help = "Launches at the homes led here, until they are forgotten.";
+                self.add("waypoint_launches", help, MetricType::GAUGE, metric);
+            }
+        }
+        let help = "Spans of launches' traces that the collector has not taken.";
+        self.counter("waypoint_spans_dropped_total", help, node.exporter().dropped_spans() as f64);
     }
 
     fn add_resources(&mut self, node: &NodeHandle) {

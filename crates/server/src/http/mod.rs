@@ -175,6 +175,8 @@ fn routes() -> Vec<Route> {
         routes!(inspect::progress::batches),
         routes!(inspect::progress::failures),
         routes!(inspect::agents::inspect),
+        routes!(inspect::history::history),
+        routes!(inspect::list::list),
         routes!(inspect::stuck::list),
         routes!(results::all),
         routes!(results::pages),

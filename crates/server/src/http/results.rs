@@ -29,7 +29,9 @@ use waypoint_place::{
 };
 
 use super::allowance::FREE_BYTES_MAX;
-use super::body::{JSON_LINES, Payload, check_count, in_proportion, line, lines};
+use super::body::{
+    JSON_LINES, Payload, check_count, check_shows_its_end, in_proportion, line, lines,
+};
 use super::gateway::{Call, Held, unexpected};
 use super::guard::Answered;
 use super::launchers::BatchLaunchers;
@@ -156,12 +158,7 @@ pub async fn all(
     Path(batch): Path<String>,
     options: Query<Options>,
 ) -> Answered {
-    // This stream has no closing line, so only its last chunk shows that it is complete.
-    if version < Version::HTTP_11 {
-        let message = "in HTTP/1.0, results that break off would look complete";
-        let remedy = "use HTTP/1.1, also between a proxy and the node".to_owned();
-        return Err(Problem { remedy, ..Problem::new(api::Code::Invalid, message) }.into());
-    }
+    check_shows_its_end(version)?;
     let name = call.batch_name(&batch)?;
     let mut watch = LauncherWatch::new(BatchLaunchers { call: call.clone(), batch: name.clone() });
     check_exists(&call, &name, options.wait.then_some(&mut watch)).await?;

@@ -167,6 +167,7 @@ impl Leader {
             Done::RemoteScan { call, answer } => {
                 self.finish_remote_scan(context.now, *call, answer)
             }
+            Done::Search { ticket, matches } => self.finish_search(ticket, matches),
             Done::Dump { ticket, view } => self.finish_inspect(ticket, view),
         }
     }

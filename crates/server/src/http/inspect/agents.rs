@@ -117,7 +117,7 @@ pub async fn inspect(
     Ok(large_json(Held { bytes: INSPECTION_BYTES, room }, || Ok(inspection)).await?)
 }
 
-fn tag(id: &str) -> Result<u32, Problem> {
+pub(super) fn tag(id: &str) -> Result<u32, Problem> {
     let invalid = |_| Problem::new(Code::Invalid, "an agent is `main`, or eight hex digits");
     if id == MAIN { Ok(AgentId::FIRST.tag()) } else { u32::from_str_radix(id, 16).map_err(invalid) }
 }

@@ -13,6 +13,8 @@
 
 pub mod agents;
 mod full;
+pub mod history;
+pub mod list;
 pub mod progress;
 pub mod stuck;
 mod waits;

@@ -47,6 +47,7 @@ fn leading(places: &[u32]) -> Option<NodeMetrics> {
         is_stalled: false,
         leaderless: Vec::new(),
         led: places.iter().map(lead).collect(),
+        launches: Default::default(),
         neighbours: 2,
         unreachable: Vec::new(),
         is_congested: false,

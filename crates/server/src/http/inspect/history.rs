@@ -1,0 +1,167 @@
+//! Gives the visits of one agent. Its home has them once it has ended or is held, and until then it carries them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Path, Query};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use serde::Deserialize;
+use tokio::time::sleep;
+use utoipa::IntoParams;
+use waypoint_api::{self as api, Code, History, Problem};
+use waypoint_place::{
+    AgentId, Cause, Command, InspectQuery, Keeper, KeptVisits, LaunchKey, PlaceId, Reply, Seen,
+    Timestamp, View, Visits,
+};
+
+use super::agents::tag;
+use super::incomplete;
+use crate::http::body::json;
+use crate::http::gateway::{Call, unexpected};
+use crate::http::guard::Answered;
+use crate::http::outcomes::MAIN;
+
+/// The places answer at different moments, so an agent that moves fast can be missed.
+const SWEEPS_MAX: u32 = 8;
+const SWEEP_PAUSE: Duration = Duration::from_millis(10);
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Whose {
+    /// The `id` of a child that is running or has failed. By default it is `main`.
+    #[param(pattern = "^(main|[0-9a-fA-F]{1,8})$")]
+    agent: Option<String>,
+}
+
+struct Tracker {
+    call: Call,
+    launch: LaunchKey,
+    home: PlaceId,
+    tag: u32,
+    silent: BTreeSet<PlaceId>,
+}
+
+/// Show where an agent of a launch has been, and when.
+#[utoipa::path(get, path = "/v1/batches/{batch}/launches/{id}/history", operation_id = "get_history",
+    tag = "launches", params(Whose), responses((status = OK, body = History)))]
+pub async fn history(
+    call: Call,
+    Path((batch, id)): Path<(String, String)>,
+    Query(Whose { agent }): Query<Whose>,
+) -> Answered {
+    let (launch, tag) = (call.launch_key(&batch, &id)?, tag(agent.as_deref().unwrap_or(MAIN))?);
+    call.check_finalized("`history`").await?;
+    let home = call.find_home(&launch).await?;
+    let mut tracker = Tracker { call, launch, home, tag, silent: BTreeSet::new() };
+    Ok(json(&tracker.track().await?))
+}
+
+impl Tracker {
+    async fn track(&mut self) -> Result<History, Problem> {
+        let mut kept = self.ask_home().await?;
+        for sweep in 0..SWEEPS_MAX {
+            if kept.whereabouts != Keeper::Agent {
+                break;
+            }
+            sleep(SWEEP_PAUSE * sweep).await;
+            if let Some((seen, is_current)) = self.ask_places().await? {
+                let visits = match seen.wait.cause {
+                    Cause::NotStarted => {
+                        Arc::new(Visits::beginning(self.home, kept.launch.started_at))
+                    }
+                    _ => seen.trail.visits(seen.hops, seen.place),
+                };
+                return Ok(self.publish(kept, &visits, is_current));
+            }
+            kept = self.ask_home().await?;
+        }
+        match kept.whereabouts.clone() {
+            Keeper::Home { visits, is_whole } => {
+                Ok(History { complete: is_whole, ..self.publish(kept, &visits, true) })
+            }
+            Keeper::Agent if !self.silent.is_empty() => {
+                Ok(self.publish(kept, &Visits::default(), false))
+            }
+            Keeper::Agent if self.tag == AgentId::FIRST.tag() => {
+                Err(Problem::new(Code::Unavailable, "`main` was on the move, and no place had it"))
+            }
+            _ => Err(Problem {
+                remedy: "`waypoint inspect` lists its agents".to_owned(),
+                ..Problem::new(
+                    Code::Invalid,
+                    "the launch has no such agent that is running or has failed",
+                )
+            }),
+        }
+    }
+
+    async fn ask_home(&self) -> Result<KeptVisits, Problem> {
+        let mut from = 0;
+        loop {
+            let query = InspectQuery::Visits { launch: self.launch.clone(), agent: self.tag, from };
+            let reply = self.call.ask(self.home, Command::Inspect(Box::new(query))).await?;
+            let Reply::View(view) = reply else { return Err(unexpected()) };
+            let View::Visits(kept) = *view else { return Err(unexpected()) };
+            let Keeper::Unsure(next) = kept.whereabouts else { return Ok(*kept) };
+            from = next;
+        }
+    }
+
+    /// Returns the latest sign of the agent, and whether no silent place can have a later one. Once a place has the agent
+    /// for certain, the others are not waited for.
+    async fn ask_places(&mut self) -> Result<Option<(Seen, bool)>, Problem> {
+        let query =
+            |from| InspectQuery::Agents { launch: self.launch.clone(), only: Some(self.tag), from };
+        let (mut asked, mut latest) = (self.silent.clone(), None::<Seen>);
+        while let Some(places) = self.call.places_not_asked(&mut asked) {
+            let mut walks: FuturesUnordered<_> =
+                places.into_iter().map(|it| self.call.walk(it, &query)).collect();
+            while let Some(walk) = walks.next().await.transpose()? {
+                self.silent.extend(&walk.silent);
+                for (_, view) in walk.views {
+                    let View::Agents { agents, .. } = view else { continue };
+                    // The visits of an agent that has ended are on their way to its home.
+                    for seen in agents.into_iter().filter(|it| it.wait.cause != Cause::Reporting) {
+                        if seen.wait.cause != Cause::InDoubt && walk.unconfirmed.is_empty() {
+                            return Ok(Some((seen, true)));
+                        }
+                        latest = latest.into_iter().chain([seen]).max_by_key(|it| it.hops);
+                    }
+                }
+            }
+        }
+        Ok(latest.map(|seen| {
+            let mut places = seen.wait.towards.into_iter().chain([seen.place]);
+            let is_current = !places.any(|it| self.silent.contains(&it));
+            (seen, is_current)
+        }))
+    }
+
+    fn publish(&self, kept: KeptVisits, visits: &Visits, is_current: bool) -> History {
+        let directory = self.call.directory();
+        let shown = visits.shown().map(|visit| api::Visit {
+            place: directory.name(visit.place).to_owned(),
+            arrived_at: visit.arrived_at.map(Timestamp::seconds_since_1970),
+            file: visit.site.map(|(file, _)| file.to_owned()),
+            line: visit.site.map(|(_, line)| line),
+        });
+        let silent = Vec::from_iter(self.silent.iter().copied().filter(|_| !is_current));
+        let unreachable = self.call.place_names(&silent);
+        History {
+            launch: self.call.publish_match(self.home, &self.launch.batch, kept.launch),
+            agent: if self.tag == AgentId::FIRST.tag() {
+                MAIN.to_owned()
+            } else {
+                format!("{:08x}", self.tag)
+            },
+            visits: shown.collect(),
+            visits_left_out: visits.left_out(),
+            complete: is_current,
+            error: incomplete(&unreachable),
+            unreachable,
+        }
+    }
+}
