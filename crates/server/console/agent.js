@@ -9,6 +9,7 @@ import { address, batchLink } from "./links.js";
 import { silentPlaces } from "./notices.js";
 import { get } from "./session.js";
 import { listing } from "./source.js";
+import { timelinePanel } from "./timeline.js";
 
 /** Finding an agent asks every place. */
 const EVERY_MS = 3000;
@@ -64,7 +65,7 @@ export function agentPage({ batch, id, agent }, watch) {
     draw();
   });
   const breadcrumbs = h("nav", h("a", { href: "#" }, "Overview"), " / ", batchLink(batch), " / launch");
-  return [h("div.heading", breadcrumbs, h("h1", id), status), actions.element, body];
+  return [h("div.heading", breadcrumbs, h("h1", id), status), actions.element, body, timelinePanel({ batch, id, agent }, watch)];
 }
 
 /** Only the first few agents come with their frames, so a later one must be asked for by name. */

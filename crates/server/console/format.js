@@ -50,6 +50,11 @@ export function clock(unixMs) {
   return new Date(unixMs).toTimeString().slice(0, 8);
 }
 
+/** The local date and time. */
+export function dateAndClock(unixMs) {
+  return `${new Date(unixMs).toLocaleDateString("sv")} ${clock(unixMs)}`;
+}
+
 export function names(list) {
   const shown = list.slice(0, NAMES_SHOWN_MAX).join(", ");
   const rest = list.length - NAMES_SHOWN_MAX;

@@ -6,6 +6,7 @@
 import { agentPage } from "./agent.js";
 import { h, prose } from "./dom.js";
 import { Feed } from "./feed.js";
+import { findPage } from "./find.js";
 import { address, amend, here } from "./links.js";
 import { learnNodes, showNotices } from "./notices.js";
 import { batchPage, foreignPage, overviewPage } from "./pages.js";
@@ -29,6 +30,7 @@ const ONWARD_EVERY_MS = 15_000;
 
 const main = document.querySelector("main");
 const search = document.querySelector("#search");
+const finder = document.querySelector("#find");
 const who = document.querySelector("#who");
 const signOut = document.querySelector("#sign-out");
 const theme = document.querySelector("#theme");
@@ -43,7 +45,7 @@ function showPage(complaint) {
   feeds = [];
   showNotices(feeds);
   if (pass) return signInWith(pass);
-  search.hidden = who.hidden = signOut.hidden = !session();
+  search.hidden = finder.hidden = who.hidden = signOut.hidden = !session();
   document.querySelector("#schedules").hidden = !session();
   who.textContent = session() && `Signed in as ${describe(session().identity)}`;
   const fields = here();
@@ -71,10 +73,11 @@ async function start() {
   showPage();
 }
 
-function choosePage({ find, batch, id, isForeign, page }) {
+function choosePage({ find, launches, batch, id, isForeign, page }) {
   if (page === "schedules") return schedulesPage;
   if (isForeign) return foreignPage;
   if (find) return searchPage;
+  if (launches !== undefined) return findPage;
   if (batch) return id ? agentPage : batchPage;
   return overviewPage;
 }

@@ -1,4 +1,4 @@
-// Finds what the search box was given: a place, a batch, a launch's id, or `BATCH ID`.
+// Finds what the search box was given: a place, a batch, a launch's id, `BATCH ID`, or a label as `KEY=VALUE`.
 //
 // A launch's record is found by its batch and id together, so a bare id is tried in every batch, the
 // likeliest first. Whatever is left out, the page says so. If nothing is, and just one thing matches,
@@ -6,6 +6,7 @@
 
 import { exists } from "./agent.js";
 import { card, empty, fill, h, table } from "./dom.js";
+import { findLaunches, labelAddress } from "./find.js";
 import { plural } from "./format.js";
 import { address } from "./links.js";
 import { silentPlaces } from "./notices.js";
@@ -46,10 +47,11 @@ function gaps(answer) {
 
 /** It ends early once `results` has left the page. */
 async function search(text, results) {
-  const [listed, named, overview] = await Promise.all([
+  const [listed, named, overview, labelled] = await Promise.all([
     listBatches(),
     findBatch(text).catch(noMatch),
     get(["overview"]).catch(noMatch),
+    text.includes("=") ? findLaunches({ label: text }, 1).catch(noMatch) : null,
   ]);
   const known = byInterest([...listed.batches, ...(named?.batches ?? [])]).map(nameOf);
   const batches = [...new Set(known)];
@@ -63,6 +65,7 @@ async function search(text, results) {
     ...launches.filter(exists).map(({ batch, id }) => match(`launch of ${batch}`, id, { batch, id })),
     ...matching(batches, text).map((name) => match("batch", name, { batch: name })),
     ...matching(places, text).map((name) => match("place", name, { place: name })),
+    ...(labelled?.launches[0] || labelled?.error ? [{ kind: "label", name: text, href: labelAddress(text) }] : []),
   ];
   const unreachable = [listed, ...launches].flatMap((answer) => answer?.unreachable ?? []);
   const skipped = listed.next ? "Some batches were" : plural(untried.length, "batch was", "batches were");

@@ -103,21 +103,21 @@ export function onwardPass(node) {
 }
 
 /** `get(["batches", name], {after})` gives the JSON of `/v1/batches/NAME?after=…`. */
-export function get(segments, query = {}, parse = JSON.parse) {
+export function get(segments, query = {}, parse = JSON.parse, waitSeconds) {
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-  return send(segments, query, { signal }, async (response) => parse(await response.text()));
+  return send(segments, query, { signal, ...waiting(waitSeconds) }, async (response) => parse(await response.text()));
 }
 
 /** `waitSeconds` is how long the node may wait for a place. */
 export function post(segments, body, waitSeconds) {
   const options = { method: "POST", body: JSON.stringify(body), signal: AbortSignal.timeout(LONG_TIMEOUT_MS) };
-  if (waitSeconds) options.headers = { ...headersFor(session()?.pass), "Waypoint-Timeout": waitSeconds };
-  return send(segments, {}, options, (response) => response.json());
+  return send(segments, {}, { ...options, ...waiting(waitSeconds) }, (response) => response.json());
 }
 
 /** Gives `take` each line of a stream of JSON, until it returns false. Returns whether the stream was read to its end. */
-export function readLines(segments, take) {
-  return send(segments, {}, { signal: AbortSignal.timeout(LONG_TIMEOUT_MS) }, async (response) => {
+export function readLines(segments, take, query = {}, waitSeconds) {
+  const options = { signal: AbortSignal.timeout(LONG_TIMEOUT_MS), ...waiting(waitSeconds) };
+  return send(segments, query, options, async (response) => {
     let rest = "";
     for await (const text of response.body.pipeThrough(new TextDecoderStream())) {
       const lines = (rest + text).split("\n");
@@ -128,12 +128,16 @@ export function readLines(segments, take) {
   });
 }
 
+function waiting(waitSeconds) {
+  return waitSeconds && { headers: { ...headersFor(session()?.pass), "Waypoint-Timeout": waitSeconds } };
+}
+
 function headersFor(secret) {
   return { Authorization: `Bearer ${encodeURI(secret)}`, "Content-Type": "application/json" };
 }
 
 async function send(segments, query, options, read) {
-  const given = Object.entries(query).filter(([, value]) => value !== undefined);
+  const given = Object.entries(query).flatMap(([name, values]) => [values ?? []].flat().map((value) => [name, value]));
   const url = `../v1/${segments.map(encodeSegment).join("/")}?${new URLSearchParams(given)}`;
   const headers = headersFor(session()?.pass);
   let response, body;

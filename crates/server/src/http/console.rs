@@ -37,6 +37,7 @@ const FILES: &[(&str, &str)] = files![
     "base.css",
     "dom.js",
     "feed.js",
+    "find.js",
     "format.js",
     "headline.js",
     "icon.svg",
@@ -54,6 +55,7 @@ const FILES: &[(&str, &str)] = files![
     "search.js",
     "session.js",
     "source.js",
+    "timeline.js",
     "trouble.js",
 ];
 
