@@ -215,6 +215,7 @@ async fn a_link_s_pass_gives_a_session_once_and_all_end_with_their_token() {
 #[tokio::test]
 async fn even_the_operator_s_pass_opens_only_the_console_s_routes() {
     const CONSOLE: &str = "cancel_batch cancel_launch end_session get_identity get_map get_overview inspect_launch \
+        get_history list_launches \
         issue_onward_passes list_batches list_failures list_schedules list_stuck redeem_pass retry_batch stream_results";
     let (cluster, _client) = start(1, 1).await;
     let operator = Caller::new(cluster.directory());
