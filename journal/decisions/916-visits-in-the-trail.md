@@ -15,7 +15,3 @@ The pinned formats cannot see this, so the unit tests pin the bytes. The eight p
 A visit is three or four varints: the place, the milliseconds since the last visit, and the line. Microseconds would add a byte or two to each. File names are in a table, and not indexes into the program, because a retry can
 change the program, and a finished launch's program is freed. An arrival appends to bytes that it has just decoded, and `go` writes nothing if its call is the same as last time, as in a loop.
 The oldest are dropped 33 at a time, since that means encoding the rest again.
-
-## What it costs
-
-MEASURED

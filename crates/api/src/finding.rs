@@ -26,6 +26,7 @@ pub struct Search {
     /// Only with one of these.
     #[param(required = false)]
     pub status: Vec<Progression>,
+    #[param(inline)]
     pub waiting: Option<Awaited>,
     /// Only those that started then or later, in seconds since 1970.
     #[param(minimum = 0)]

@@ -243,7 +243,7 @@ mod tests {
             place: PlaceId(number as u32 % 300),
             arrived_at: at(1_800_000_000_000 + number * number),
             site: (number > 0)
-                .then_some((files[usize::from(number % 7 == 0)], number as u32 % 90 + 1)),
+                .then_some((files[usize::from(number.is_multiple_of(7))], number as u32 % 90 + 1)),
         };
         let mut visits = Visits::beginning(PlaceId(0), visit(0).arrived_at);
         for count in 1..700 {
