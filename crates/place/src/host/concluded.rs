@@ -7,6 +7,7 @@ use waypoint_primitives::visits::Visits;
 use crate::agent::labels::Labels;
 use crate::command::search::Keeper;
 use crate::command::view::Failed;
+use crate::common::tick_names::is_plan;
 use crate::ids::{LaunchKey, PlaceId, Timestamp};
 use crate::state::State;
 
@@ -25,6 +26,9 @@ pub struct Concluded {
 
 impl Concluded {
     pub(crate) fn of(state: &State, home: PlaceId, launch: &LaunchKey) -> Option<Concluded> {
+        if is_plan(&launch.batch) {
+            return None;
+        }
         let outcome = state.homes.get(&home)?.outcomes(&launch.batch).get(&launch.id)?;
         let particulars = outcome.particulars()?;
         let Keeper::Home { visits, .. } = outcome.keeper_of_main(home) else { return None };

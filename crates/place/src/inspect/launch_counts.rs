@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::common::tick_names::is_plan;
 use crate::ids::{Name, owner_of};
 use crate::state::State;
 
@@ -22,7 +23,8 @@ impl LaunchCounts {
         let mut counts = LaunchCounts::default();
         // A frozen place has given its homes to a successor, which may count them by now.
         let homes = state.homes.values().filter(|_| !state.lifecycle.is_frozen());
-        for (name, batch) in homes.flat_map(|home| &home.batches) {
+        for (name, batch) in homes.flat_map(|home| &home.batches).filter(|(name, _)| !is_plan(name))
+        {
             let tally = batch.tally();
             let running = tally.running.saturating_sub(tally.held);
             counts.add(

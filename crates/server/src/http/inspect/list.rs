@@ -176,6 +176,7 @@ impl Lister {
     }
 
     fn keep_matching(&self, index: usize, batches: &mut Vec<(Name, Tally)>) {
+        batches.retain(|(name, _)| !waypoint_place::schedules::is_plan(name));
         for (at, pattern) in self.patterns[..=index].iter().enumerate() {
             if !batches.is_empty() {
                 let pattern = WildMatch::new(pattern);
