@@ -113,7 +113,7 @@ class StillRunning(Problem):
 
 
 class Conflict(Problem):
-    """Some `ids` have been launched with another first place, other arguments or other source."""
+    """Some `ids` have been launched with another first place, other arguments or labels, or other source."""
 
     code = "conflict"
     ids: list[str]
@@ -180,7 +180,7 @@ class Unavailable(Problem):
 
 
 class Incomplete(Unavailable):
-    """Some places did not answer `inspect` or `stuck`. What the others said is in `answer`."""
+    """Some places did not answer a call such as `inspect`. What the others said is in `answer`."""
 
     answer: dict[str, Any]
 

@@ -19,6 +19,7 @@ const ROLES: [(&[Role], &str); 5] = [
         "await_ready dump_table follow_launch get_condition get_identity get_map get_openapi get_row \
          get_schedule list_schedules \
          end_session inspect_launch issue_onward_passes issue_pass list_batches list_failures list_launchers list_resources list_stuck \
+         get_history list_launches \
          list_tables redeem_pass scan_table settle_launchers stream_pages stream_results transact",
     ),
     (
@@ -214,6 +215,7 @@ async fn a_link_s_pass_gives_a_session_once_and_all_end_with_their_token() {
 #[tokio::test]
 async fn even_the_operator_s_pass_opens_only_the_console_s_routes() {
     const CONSOLE: &str = "cancel_batch cancel_launch end_session get_identity get_map get_overview inspect_launch \
+        get_history list_launches \
         issue_onward_passes list_batches list_failures list_schedules list_stuck redeem_pass retry_batch stream_results";
     let (cluster, _client) = start(1, 1).await;
     let operator = Caller::new(cluster.directory());

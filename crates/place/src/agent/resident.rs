@@ -11,6 +11,7 @@ use waypoint_machine::{Answer, Encoding, SavedState};
 use crate::agent::cancellation::{Cancellation, InterruptedWait};
 use crate::agent::credit::Spent;
 use crate::agent::joins::Ends;
+use crate::agent::labels::Labels;
 use crate::agent::launch::{NewLaunch, Terms};
 use crate::agent::trail::Trail;
 use crate::common::sizes;
@@ -297,7 +298,7 @@ impl Resident {
             spent: None,
             last_reading: None,
             steady_lead_micros: 0,
-            form: Form::Arguments(arguments),
+            form: Form::Arguments(Labels::detach_from(&arguments)),
             wait: Wait::Over(Wakeup::Start),
             held: None,
             since: None,
@@ -372,7 +373,8 @@ impl Resident {
             + self.answer_bytes()
             + self.held.as_ref().map_or(0, |it| it.size_bytes())
             + self.spent.as_ref().map_or(0, |it| it.size_bytes());
-        sizes::RESIDENT + self.form.bytes().len() + traveller + unread
+        let visits: usize = self.boundaries.iter().map(|it| it.trail.size_bytes()).sum();
+        sizes::RESIDENT + self.form.bytes().len() + traveller + unread + visits
     }
 
     /// The messages that the home has handed over, and that no step has received, each with its agent.
@@ -514,9 +516,10 @@ impl Traveller {
         self.steady_lead_micros = self.steady_lead_micros.wrapping_add(gap).wrapping_add(transit);
     }
 
-    pub fn arrive(mut self, from: PlaceId) -> Resident {
+    pub fn arrive(mut self, from: PlaceId, at: PlaceId, time_of_day: Timestamp) -> Resident {
         self.boundary.hops = self.boundary.hops.saturating_add(1);
         self.boundary.trail.leave(from);
+        self.boundary.trail.arrive(at, time_of_day);
         let Traveller {
             terms,
             boundary,

@@ -11,6 +11,7 @@ use waypoint_machine::{Encoding, Migration, Mismatch, ProgramHash, SavedState};
 
 use super::Command;
 use crate::agent::hold::{Hold, NewCode, Release};
+use crate::agent::labels::Labels;
 use crate::agent::launch::Limits;
 use crate::agent::post::Address;
 use crate::command::failure_groups::CauseId;
@@ -31,6 +32,8 @@ pub enum HoldCommand {
     Finish(Selection),
     /// Like `Retry`, but the agents make their last waits again if those can have had no effect. It needs version 15.
     AskAgain(Retries),
+    /// `LabelledPage`, from a home: a list with [`Detail::Reports`]. It needs version 15.
+    ListLabelled { selection: Selection, from: HeldCursor },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,6 +45,8 @@ pub enum HoldReply {
     State(Option<HeldState>),
     /// The only tables that the launch may use, if it is restricted. The outer `None` is as for `State`.
     Tables(Option<Option<Vec<Name>>>),
+    /// With the labels of each of its launches.
+    LabelledPage(HeldPage, Vec<Labels>),
 }
 
 /// What a list has of each launch, besides its first held agent.

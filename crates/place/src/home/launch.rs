@@ -25,13 +25,13 @@ use crate::agent::fingerprint::Fingerprint;
 use crate::agent::launch::{Limits, NewLaunch};
 use crate::agent::leftovers::{Leftover, LeftoverKind, Leftovers};
 use crate::agent::output::{Mark, OUTPUT_BYTES_MAX, Printed, Sorted, announced};
+use crate::agent::particulars::Particulars;
 use crate::agent::post::{Address, End, Post, Posts};
-use crate::agent::report::{Outcome, Report};
+use crate::agent::report::{Outcome, OutcomeOption, Report};
 use crate::agent::resident::Wakeup;
 use crate::agent::trace::{Happening, Note, Trace};
 use crate::command::view::Failed;
 use crate::common::sizes;
-use crate::common::version::Options;
 use crate::ids::{AgentId, Name, PlaceId, Stamp, Timestamp};
 use crate::store::map::Value;
 
@@ -113,6 +113,8 @@ pub enum LaunchOption {
     CancelledAt(Timestamp),
     /// The living agents that have been cancelled through their handles. It is never empty, and needs version 15.
     CancelledAgents(Arc<BTreeSet<AgentId>>),
+    /// It needs version 15.
+    Particulars(Particulars),
 }
 
 /// A machine, as its home knows it.
@@ -218,13 +220,14 @@ impl Effects {
 
 impl Launch {
     pub fn new(NewLaunch { terms, arguments, fingerprint, .. }: &NewLaunch) -> Launch {
-        Launch {
+        let mut launch = Launch {
             limits: terms.limits,
-            short_arguments: arguments.clone(),
             fingerprint: *fingerprint,
             trace: Trace::new(terms.tracing),
             ..Launch::blank()
-        }
+        };
+        launch.set_arguments(arguments);
+        launch
     }
 
     fn blank() -> Launch {
@@ -302,6 +305,7 @@ impl Launch {
         let kept = self.holds.as_ref().map_or(0, |holds| holds.size_bytes())
             + self.options.len() * size_of::<u64>()
             + self.cancelled_agents().map_or(0, |it| it.len() * sizes::AGENT_ID)
+            + self.particulars().map_or(0, Particulars::size_bytes)
             + self.leftovers.as_ref().map_or(0, |it| it.size_bytes());
         sizes::LAUNCH + texts + of_main + kept
     }
@@ -403,7 +407,7 @@ impl LaunchMut<'_> {
     pub fn restore_arguments(&mut self, arguments: Bytes, fingerprint: Fingerprint) {
         self.fingerprint = self.fingerprint.or(fingerprint);
         if self.arguments().is_empty() {
-            self.short_arguments = arguments;
+            self.set_arguments(&arguments);
         }
     }
 
@@ -475,7 +479,7 @@ impl LaunchMut<'_> {
             trace,
             has_dropped_output,
             leftovers,
-            options: Options,
+            options: self.take_particulars().map(OutcomeOption::Particulars).into_iter().collect(),
         }
     }
 
@@ -483,6 +487,7 @@ impl LaunchMut<'_> {
     pub fn end_with(&mut self, outcome: Outcome, effects: &mut Effects) {
         effects.failed_children.extend(outcome.failed_children(effects.clock));
         let (newest_output, short_arguments) = (Printed::of_outcome(&outcome), self.arguments());
+        let particulars = outcome.particulars().cloned().or(self.take_particulars());
         let Outcome { result, failures, dead_letters, trace, .. } = outcome;
         let (result, live_agents) = (Some(result), 0);
         self.drop_parts();
@@ -497,6 +502,7 @@ impl LaunchMut<'_> {
             live_agents,
             short_arguments,
             fingerprint: self.fingerprint,
+            options: particulars.map(LaunchOption::Particulars).into_iter().collect(),
             ..Launch::blank()
         };
         failures.into_iter().for_each(|report| self.add_failure(report));
@@ -624,6 +630,7 @@ impl LaunchMut<'_> {
                 self.hear_of_cancellation(reason, unwinding, effects)
             }
             Post::Cancel(agent) => self.cancel_agent(agent, effects),
+            Post::Visited(visits) => self.edit_particulars(|it| it.visits = Some(visits)),
             Post::InCleanup(agent) => self.spare_next_wait(agent),
             Post::WaitsOn => effects.cancellations.extend(self.cancellation.map(|it| (None, it))),
             Post::CannotUnwind => self.hear_that_it_cannot_unwind(effects),

@@ -25,6 +25,7 @@ mod databases;
 mod deadlines;
 mod elision;
 mod failed_generators;
+mod finding;
 mod flow;
 mod flushing;
 mod following;

@@ -29,7 +29,9 @@ use waypoint_place::{
 };
 
 use super::allowance::FREE_BYTES_MAX;
-use super::body::{JSON_LINES, Payload, check_count, in_proportion, line, lines};
+use super::body::{
+    JSON_LINES, Payload, check_count, check_shows_its_end, in_proportion, line, lines,
+};
 use super::gateway::{Call, Held, unexpected};
 use super::guard::Answered;
 use super::launchers::BatchLaunchers;
@@ -156,12 +158,7 @@ pub async fn all(
     Path(batch): Path<String>,
     options: Query<Options>,
 ) -> Answered {
-    // This stream has no closing line, so only its last chunk shows that it is complete.
-    if version < Version::HTTP_11 {
-        let message = "in HTTP/1.0, results that break off would look complete";
-        let remedy = "use HTTP/1.1, also between a proxy and the node".to_owned();
-        return Err(Problem { remedy, ..Problem::new(api::Code::Invalid, message) }.into());
-    }
+    check_shows_its_end(version)?;
     let name = call.batch_name(&batch)?;
     let mut watch = LauncherWatch::new(BatchLaunchers { call: call.clone(), batch: name.clone() });
     check_exists(&call, &name, options.wait.then_some(&mut watch)).await?;
@@ -367,7 +364,7 @@ impl Reader {
         let mut room = self.call.reserve(2 * PAGE_BYTES).await;
         let selection = Selection { batch: self.batch.clone(), ..Selection::default() };
         let from = self.held_from.take().unwrap_or_default();
-        let page = self.call.held_page(self.home, selection, from, place::Detail::Reports).await?;
+        let (page, labels) = self.call.reports_on_holds(self.home, selection, from).await?;
         if page.released != self.released && self.until == Until::Ended {
             self.next = Next::Count;
             return Ok(Default::default());
@@ -376,7 +373,8 @@ impl Reader {
         let (call, bytes) =
             (self.call.clone(), page.launches.iter().map(|it| it.size_bytes()).sum());
         room.shrink_to(2 * bytes);
-        let publish = move || Ok(page.launches.iter().map(|it| call.publish_held(it)).collect());
+        let all = page.launches.into_iter().zip(labels);
+        let publish = move || Ok(all.map(|(it, labels)| call.publish_held(&it, &labels)).collect());
         Ok((in_proportion(bytes, publish).await?, Held { bytes, room }))
     }
 
