@@ -7,6 +7,16 @@ use crate::faults::restart;
 
 const N4: NodeId = NodeId(4);
 
+/// N4 may be replaced in the last rounds, which come after ten minutes. What that adds to the map is no milestone.
+fn size_without_n4(map: &ClusterMap, first: &ClusterMap) -> usize {
+    let mut map = map.clone();
+    map.down.remove(&N4);
+    for group in first.groups_at(N4) {
+        map.slot_assignments.remove(&group.0);
+    }
+    map.encode().len()
+}
+
 #[test]
 fn a_node_rejoins_after_more_elections_than_the_map_has_room_for_milestones() {
     run_within(
@@ -22,7 +32,9 @@ fn a_node_rejoins_after_more_elections_than_the_map_has_room_for_milestones() {
                     restart(sim, leader, Stop::Killed, Duration::ZERO).await?;
                 }
                 sim.sleep(2 * SECOND).await;
-                sizes.extend((sim.map().version > map.version).then(|| sim.map().encode().len()));
+                sizes.extend(
+                    (sim.map().version > map.version).then(|| size_without_n4(&sim.map(), &first)),
+                );
             }
             require!(!sim.map().reaches_back_to(&first), "the map still has every milestone");
             require!(sizes[299] < sizes[269] + 60, "the map keeps growing: {sizes:?}");
