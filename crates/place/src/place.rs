@@ -229,13 +229,18 @@ impl Place {
         self.leader.as_mut().is_some_and(|leader| leader.stop_hinted_sleepers(hints))
     }
 
-    /// Call this when messages to `place`, or to the places that it answers for, may have been lost,
-    /// because it has a new leader or a connection to it broke. This only makes the retries happen
-    /// sooner.
-    pub fn handle_rerouted(&mut self, context: Context<'_>, place: PlaceId) {
+    /// Call this when messages to these places, or to those that they answer for, may have been lost,
+    /// because they have new leaders or a connection broke. This only makes the retries happen
+    /// sooner. The places must be in ascending order.
+    pub fn handle_rerouted(&mut self, context: Context<'_>, places: &[PlaceId]) {
         if let Some(leader) = &mut self.leader {
-            leader.handle_rerouted(context, place);
+            leader.handle_rerouted(context, places);
         }
+    }
+
+    /// Without any, [`Place::handle_rerouted`] does nothing.
+    pub fn has_open_offers(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.has_open_offers())
     }
 
     /// After a commit or a verdict: whether to call [`Place::advance`] even if the next deadline has not come.

@@ -152,6 +152,12 @@ impl NodeHandle {
     /// Sends a request to the node and waits for the response, with no timeout. Dropping the future
     /// stops the node from trying further, though a command may still take effect.
     pub async fn request(&self, request: Request) -> Response {
+        // One task may await a request to each of many places. Tokio's budget lets it advance only 128 of them in a
+        // turn, in which it polls them all, and that would cost the square of their number.
+        tokio::task::unconstrained(self.exchange(request)).await
+    }
+
+    async fn exchange(&self, request: Request) -> Response {
         let shared = &*self.shared;
         let _permit = shared.permits.acquire().await;
         let id = RequestId(shared.next_request.fetch_add(1, Ordering::Relaxed));

@@ -5,7 +5,7 @@
 //! retry come sooner. It runs a *search*, in which it asks the place's replicas who leads. As soon as
 //! it has a better guess, it reports the place as *rerouted*, and the senders retry at once.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use waypoint_map::{ClusterMap, METADATA_GROUP, NodeId};
@@ -38,6 +38,8 @@ pub struct Router {
     routes: Vec<Route>,
     searches: Timers<PlaceId>,
     rerouted: BTreeSet<PlaceId>,
+    /// When a place that each node leads has last sent anything here.
+    heard_at: BTreeMap<NodeId, Moment>,
 }
 
 #[derive(Default)]
@@ -47,7 +49,6 @@ struct Route {
     term: u64,
     /// `None` if nothing was ever sent.
     demand_ends_at: Option<Moment>,
-    heard_at: Option<Moment>,
     /// Whether something that was sent to this leader has probably not arrived.
     has_lost: bool,
     /// How often the replicas have been asked in this search, if there is one.
@@ -68,8 +69,8 @@ fn slot(place: PlaceId) -> usize {
 
 impl Router {
     pub fn new(search_interval: Duration) -> Router {
-        let (routes, searches, rerouted) = Default::default();
-        Router { search_interval, slowdown: 1, routes, searches, rerouted }
+        let (routes, searches, rerouted, heard_at) = Default::default();
+        Router { search_interval, slowdown: 1, routes, searches, rerouted, heard_at }
     }
 
     /// Adopts a new map. A known leader is kept if it is still one of its place's replicas.
@@ -109,16 +110,13 @@ impl Router {
     /// Notes that the place, led by `from` in this term, has sent a message to a place on this node.
     pub fn hear(&mut self, now: Moment, from: NodeId, place: PlaceId, term: u64) {
         self.learn(from, place, from, term);
-        if let Some(route) = self.routes.get_mut(slot(place)) {
-            route.heard_at = Some(now);
-        }
+        self.heard_at.insert(from, now);
     }
 
     /// The nodes whose places have lately sent anything here.
     pub fn correspondents(&self, now: Moment) -> BTreeSet<NodeId> {
-        let is_recent = |moment: Moment| now.since(moment) < DEMAND_LASTS;
-        let heard = self.routes.iter().filter(|route| route.heard_at.is_some_and(is_recent));
-        heard.map(|route| route.leader).collect()
+        let recent = self.heard_at.iter().filter(|(_, at)| now.since(**at) < DEMAND_LASTS);
+        recent.map(|(node, _)| *node).collect()
     }
 
     /// `from` says that `leader` leads the place.
@@ -201,6 +199,7 @@ impl Router {
         self.searches.limit(now + self.search_interval);
     }
 
+    /// They come in ascending order.
     pub fn pop_rerouted(&mut self) -> Option<PlaceId> {
         self.rerouted.pop_first()
     }

@@ -170,7 +170,7 @@ impl Node {
         if !rerouted.is_empty() {
             rerouted.iter().for_each(|place| self.requests.handle_rerouted(*place));
             let places: Arc<[PlaceId]> = rerouted.into();
-            self.scheduler.post_to_leaders(|| Input::Rerouted(places.clone()));
+            self.scheduler.post_to_offerers(|| Input::Rerouted(places.clone()));
         }
         self.requests.advance(self.now.moment, &self.settings, &mut self.router, &mut self.peers);
         // Items that these handlers send wait for the next round, which bounds the work of this one.

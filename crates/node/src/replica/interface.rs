@@ -223,6 +223,8 @@ pub struct RunSummary {
     pub costs: waypoint_place::Costs,
     /// The term in which the place acts as leader.
     pub leading_term: Option<u64>,
+    /// Whether it leads, and awaits a verdict from another place.
+    pub has_open_offers: bool,
     pub lazy_follower: Option<NodeId>,
     pub commit: u64,
     pub standby: Option<Standby>,

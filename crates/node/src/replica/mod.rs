@@ -304,6 +304,7 @@ impl Replica {
             fuel,
             costs,
             leading_term: self.leading_term(),
+            has_open_offers: self.place.has_open_offers(),
             lazy_follower: self
                 .followers
                 .iter()

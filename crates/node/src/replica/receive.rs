@@ -102,7 +102,7 @@ impl Replica {
                 self.talks.ask_now();
             }
             Input::Rerouted(places) => {
-                places.iter().for_each(|place| self.place.handle_rerouted(view.context(), *place));
+                self.place.handle_rerouted(view.context(), &places);
                 self.request_turn();
             }
             Input::SpedUp => {

@@ -70,6 +70,8 @@ pub struct Scheduler {
     load: Totals,
     under_way: OwnerCounts,
     led: BTreeSet<GroupId>,
+    /// The leaders with open offers, and some that have had none since they were listed.
+    offerers: Vec<GroupId>,
     /// The replicas whose disk cannot be relied on yet. One that has caught up stays here until the
     /// given batch of writes is synced, because a power cut would lose its new entries.
     recovering: BTreeMap<GroupId, Option<WriteNumber>>,
@@ -92,6 +94,7 @@ struct InputQueue {
     summary: RunSummary,
     sighting: Option<sightings::Sighting>,
     is_in_retained: bool,
+    is_in_offerers: bool,
     /// The batch of writes that must be synced before the replica's votes and acknowledgements are sent.
     last_write: WriteNumber,
 }
@@ -184,6 +187,7 @@ impl Scheduler {
             load: Totals::default(),
             under_way: OwnerCounts::default(),
             led: BTreeSet::new(),
+            offerers: Vec::new(),
             recovering: BTreeMap::new(),
             readmitting: BTreeSet::new(),
             intact: IntactGroups::default(),
@@ -205,6 +209,7 @@ impl Scheduler {
             summary: RunSummary { is_intact, ..RunSummary::default() },
             sighting: None,
             is_in_retained: false,
+            is_in_offerers: false,
             last_write: WriteNumber::default(),
         }));
         self.count += 1;
@@ -233,6 +238,7 @@ impl Scheduler {
         queue.summary.under_way.iter().for_each(|(it, count)| self.under_way.subtract(it, count));
         self.load.replace(queue.summary.load, Totals::default());
         self.led.remove(&id);
+        self.offerers.retain(|offerer| *offerer != id);
         self.recovering.remove(&id);
         self.readmitting.remove(&id);
         self.intact.set(id, false);
@@ -347,6 +353,18 @@ impl Scheduler {
         self.led.clone().into_iter().for_each(|id| self.post(id, input()));
     }
 
+    /// Posts only to the leaders that await a verdict, so the idle ones cost nothing.
+    pub fn post_to_offerers(&mut self, input: impl Fn() -> Input) {
+        for id in take(&mut self.offerers) {
+            let queue = self.queue(id).expect("a removed replica offers nothing");
+            queue.is_in_offerers = queue.summary.has_open_offers;
+            if queue.is_in_offerers {
+                self.offerers.push(id);
+                self.post(id, input());
+            }
+        }
+    }
+
     pub fn handle_synced(&mut self, writer: &Writer) {
         self.recovering.retain(|_, write| !write.is_some_and(|write| writer.is_synced(write)));
     }
@@ -433,7 +451,10 @@ impl Scheduler {
         spawn: impl FnMut(ReplicaBatch),
     ) -> Option<ReplicaBatch> {
         let &Settings { replica_threads, batch_cost_min, batch_cost_max, .. } = &*self.settings;
-        let cost: usize = self.ready.iter().map(|id| self.cost(*id)).sum();
+        // More than this changes nothing below, and all the replicas of a node may be ready for many rounds.
+        let largest = batch_cost_max.max(batch_cost_min).max(self.settings.handed_over_cost_min);
+        let counted = self.ready.iter().take(largest.saturating_mul(replica_threads.max(1)));
+        let cost: usize = counted.map(|id| self.cost(*id)).sum();
         // Even one input may take a replica long, for example to read the disk. A busy node cannot risk waiting for that.
         let is_small = cost < self.settings.handed_over_cost_min && !view.pressure.is_thread_busy;
         if replica_threads <= 1 || is_small {
@@ -565,6 +586,9 @@ impl Scheduler {
             let bytes = summary.load.retained_bytes;
             let until = now + self.settings.retained_age_max;
             self.retained.push_back(Retained { group: id, index, bytes, since: now, until });
+        }
+        if summary.has_open_offers && !replace(&mut queue.is_in_offerers, true) {
+            self.offerers.push(id);
         }
         if !summary.has_caught_up {
             self.recovering.insert(id, None);

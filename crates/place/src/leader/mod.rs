@@ -375,8 +375,12 @@ impl Leader {
         }
     }
 
-    pub fn handle_rerouted(&mut self, context: Context<'_>, place: PlaceId) {
-        self.transmitter.retry_now(context, place);
+    pub fn handle_rerouted(&mut self, context: Context<'_>, places: &[PlaceId]) {
+        self.transmitter.retry_now(context, places);
+    }
+
+    pub fn has_open_offers(&self) -> bool {
+        self.transmitter.has_open_offers()
     }
 
     /// Queues an input, and returns whether there was room for it.

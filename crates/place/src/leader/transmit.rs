@@ -284,10 +284,14 @@ impl Transmitter {
         }
     }
 
-    /// Makes every offer to the place due, because earlier attempts may have gone to the wrong node.
-    pub fn retry_now(&mut self, context: Context<'_>, place: PlaceId) {
-        let affected =
-            self.unsettled.keys().filter(|(to, _)| context.directory.resolve(*to) == place);
+    pub fn has_open_offers(&self) -> bool {
+        !self.unsettled.is_empty()
+    }
+
+    /// Makes every offer to these sorted places due, because earlier attempts may have gone to the wrong node.
+    pub fn retry_now(&mut self, context: Context<'_>, places: &[PlaceId]) {
+        let is_listed = |to: PlaceId| places.binary_search(&context.directory.resolve(to)).is_ok();
+        let affected = self.unsettled.keys().filter(|(to, _)| is_listed(*to));
         for key in affected.copied().collect::<Vec<Key>>() {
             let attempts = self.untrack(key).expect("it was just seen");
             self.track(key, Attempts { due: context.now, ..attempts });

@@ -4,6 +4,7 @@
 //! The [`Gateway`] holds what all requests share. Each request gets a [`Call`], which adds its
 //! caller and its timeout.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -327,16 +328,19 @@ impl Call {
         let condition = timeout(CONDITION_TIMEOUT, self.gateway.condition()).await.ok().flatten();
         let mut problem = self.unavailable(places);
         let mut halted = condition.iter().flat_map(|it| &it.halted);
-        if let Some(place) = halted.find(|place| places.contains(place)) {
-            let name = self.directory().name(*place).to_owned();
+        let (directory, silent) = (self.directory(), BTreeSet::from_iter(places));
+        if let Some(place) = halted.find(|place| silent.contains(place)) {
+            let name = directory.name(*place);
             problem.message +=
                 &format!("; {name} has halted, and `waypoint status` says what to do");
         }
         let map = self.gateway.node.map();
         let removed = map.removed();
-        let is_gone = |it: &PlaceId| places.contains(it) && map.is_beyond_repair(*it, &removed);
-        if let Some(place) = self.directory().living().find(is_gone) {
-            let name = self.directory().name(place).to_owned();
+        let is_living =
+            |it: PlaceId| directory.listing(it).is_some() && directory.resolve(it) == it;
+        let is_gone = |it: &&PlaceId| is_living(**it) && map.is_beyond_repair(**it, &removed);
+        if let Some(place) = silent.into_iter().find(is_gone) {
+            let name = directory.name(*place);
             problem.message += &format!(
                 "; {name} cannot be rebuilt, so give it up with `waypoint place declare-lost`"
             );

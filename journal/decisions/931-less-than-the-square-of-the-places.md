@@ -1,0 +1,26 @@
+# Less than the square of the places
+
+## The problem
+
+On three nodes, ten times the places made a failover cost 109 times the CPU, and with 30,000 places one `results --wait` took 3.7 cores. Profiles and the code gave these causes.
+
+| cause | now |
+|---|---|
+| Each list of rerouted places went to every leader, which walked all of it. | It goes only to leaders with an open offer, and each looks its own offers up in the list. |
+| Each change of leader scanned every route, to find the nodes that had lately sent something. | The router keeps that time by node. |
+| For each place that timed out, `explain_silence` walked all places. | It looks only at the silent ones. |
+| A request to every place is one task that awaits them all. Tokio lets a task advance 128 things in a turn, and each turn polled all of them. | A request to the node is outside that budget. |
+| Each round added up the cost of all the replicas that were ready. | It stops where the sum no longer matters. |
+| A reader polled every place, and asked each for failures. | It asks the batch's homes (930). |
+
+Putting many places in one Raft group would remove more, such as the memory of an idle replica. It was not tried.
+
+## Measured
+
+These are single runs of a debug build, on a machine with a load average above 50. With 30,000 places, a waiting reader takes 0.21 cores and ends with its agent, and `batches` answers in 1.6 s.
+
+## A test that was wrong
+
+`regressions/absences.rs` compares the map's size after 270 and 300 elections, two seconds apart, while one node is down. That node is replaced after 600 s, which adds about 30 bytes in the last rounds, against a margin of 30.
+It failed once idle leaders were no longer woken, because that changes what a seed draws. Of 12 seeds, 3 fail with the old waking and 4 with the new, and exactly those runs that reach the replacement grow by more than 35 bytes.
+The test now leaves that node's slots out of the size. Its rounds, seeds and limit are the same.
