@@ -121,6 +121,19 @@ pub struct BatchName {
     pub name: String,
 }
 
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Homes {
+    /// The first places of the batch's launches so far. It is `null` if they are not recorded, and may be any.
+    pub homes: Option<Vec<String>>,
+    /// It rises whenever a place is declared lost. A reader that sees it rise must read every home again.
+    pub era: u64,
+}
+
+/// How long a reader that follows a batch waits before it asks for new homes. A long list is asked for less often.
+pub fn pause_between_lists_of_homes(known: usize) -> std::time::Duration {
+    std::time::Duration::from_micros(if known == 0 { 50_000 } else { 200_000 + 50 * known as u64 })
+}
+
 /// Without an error, the launch is durable.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Verdict {

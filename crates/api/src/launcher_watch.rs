@@ -30,7 +30,7 @@ pub trait LauncherSource {
     /// Asks only the batch's keepers, so it is cheap, but proves nothing.
     fn list(&self) -> impl Future<Output = Result<Launchers, Self::Error>> + Send;
 
-    /// Asks every place, and closes the replaced launchers that no longer send.
+    /// Asks every place that may know more, and closes the replaced launchers that no longer send.
     fn settle(&self, it: Settle) -> impl Future<Output = Result<Settlement, Self::Error>> + Send;
 }
 

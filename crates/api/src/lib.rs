@@ -38,8 +38,8 @@ pub use inspect::{
 };
 pub use json::{Json, from_slice};
 pub use launch::{
-    BatchName, Compiled, Launch, Launches, Limits, SourceDirectory, SourceFiles, Upload, Uploaded,
-    Verdict,
+    BatchName, Compiled, Homes, Launch, Launches, Limits, SourceDirectory, SourceFiles, Upload,
+    Uploaded, Verdict, pause_between_lists_of_homes,
 };
 pub use launcher::{
     Attempt, Close, ClosedLaunchers, LastBeat, LauncherReport, LauncherStanding, LauncherTag,

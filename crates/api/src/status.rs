@@ -9,7 +9,7 @@ use waypoint_place::{PlaceId, Standing};
 pub struct Status {
     pub nodes: Vec<NodeStatus>,
     pub places: Vec<PlaceStatus>,
-    /// The groups that keep the claims on launches' ids, in a cluster that began with three or more regions.
+    /// The groups that keep the claims on launches' ids, in a cluster that began large, or with three or more regions.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub registries: Vec<PlaceStatus>,
     /// The metadata group that leads the cluster map.

@@ -11,7 +11,7 @@ use waypoint_client::api::Cause;
 
 use crate::{output, report};
 
-/// Each question goes to every place, so the pause grows while the wait lasts.
+/// Each question may go to every place, so the pause grows while the wait lasts.
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const PAUSE_MAX: Duration = Duration::from_secs(4);
 /// After so many lines about single children, only their number is reported.

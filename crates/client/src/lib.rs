@@ -25,6 +25,7 @@ mod fingerprint;
 mod founding;
 mod health;
 mod hedge;
+mod homes;
 mod inspect;
 mod launch;
 mod launcher;

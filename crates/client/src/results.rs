@@ -21,6 +21,7 @@ use crate::api::{
     check_name,
 };
 use crate::due_queue::{DuePlaces, DueQueue, Outlet, produce};
+use crate::homes::Homes;
 use crate::launcher::BatchLaunchers;
 use crate::request::{Request, RetryReason};
 use crate::{Client, Result};
@@ -153,28 +154,13 @@ impl Reader {
         let mut due_queue = DueQueue::new(&self.client, GATHER_PAUSE);
         let (news, mut inbox) = mpsc::channel(PAGES_WAITING_MAX);
         let mut page_requests = JoinSet::new();
-        let (mut asked, mut unfinished) = (0, 0);
-        let mut era = self.client.directory().era();
+        let mut homes = Homes::new(&self.client, &self.batch, until);
         loop {
-            // Any place can be a home, so before finishing, confirm that no place has been added.
-            let is_over = asked > 0 && unfinished == 0;
-            let directory = if is_over {
-                self.client.current_directory().await?
-            } else {
-                self.client.directory()
-            };
-            // A home that has been lost meanwhile may have been read from one of its old replicas.
-            if is_over && era != directory.era() {
-                (era, asked) = (directory.era(), 0);
-            }
-            for home in directory.places().skip(asked) {
-                due_queue.add(home);
-                (asked, unfinished) = (asked + 1, unfinished + 1);
-            }
-            if unfinished == 0 {
-                break;
-            }
             tokio::select! {
+                more = homes.more() => match more? {
+                    Some(new) => new.into_iter().for_each(|home| due_queue.add(home)),
+                    None => return Ok(()),
+                },
                 due_by_node = due_queue.next() => {
                     while page_requests.try_join_next().is_some() {}
                     for (node, due_places) in due_by_node {
@@ -187,13 +173,14 @@ impl Reader {
                         self.has_launches |= page.shows_launches();
                         self.losses.note(&mut page);
                         due_queue.succeed(home);
-                        unfinished -= usize::from(page.finished);
+                        if page.finished {
+                            homes.finish(home);
+                        }
                         self.deliver(page).await;
                     }
                 },
             }
         }
-        Ok(())
     }
 
     fn report_losses(&self) -> Result<()> {

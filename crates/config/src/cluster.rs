@@ -29,6 +29,7 @@ struct Description {
     id: ClusterId,
     /// See [`checksum`].
     checksum: u32,
+    #[serde(with = "crate::written_map")]
     map: ClusterMap,
     /// Those of the map that added nodes, by which a node knows the data of a namesake.
     #[serde(default, skip_serializing_if = "Milestones::is_empty")]

@@ -32,6 +32,7 @@ mod signature;
 mod ticket;
 mod tls;
 mod token;
+mod written_map;
 
 pub use address::is_loopback;
 pub use authority::Authorities;

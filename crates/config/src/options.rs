@@ -44,7 +44,7 @@ impl InitOptions {
             false => self.to_planned_map()?,
         };
         map.check_regions().map_err(|error| Error::BadOptions(error.to_string()))?;
-        let (places, map) = (map.directory(), map.with_registries());
+        let (places, map) = (map.directory(), map.with_registries().with_panels_if_large());
         let mut registries = map.places[places.places().len()..].iter().map(|it| &it.listing.name);
         match registries.find(|name| places.find(name).is_some()) {
             Some(name) => Err(Error::BadOptions(format!(

@@ -100,6 +100,8 @@ impl ClusterMap {
             *new = crate::PlaceEntry { replicas, region, ..old.clone() };
         }
         map.check_regions()?;
+        (map.first_registrar, map.first_places) = (self.first_registrar, self.first_places);
+        map.deal_panels_again();
         Ok(ClusterMap {
             version: self.version + 1,
             first_places: self.first_places,

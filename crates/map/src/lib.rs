@@ -12,6 +12,7 @@ mod founding;
 mod ids;
 mod legacy;
 mod milestones;
+mod panels;
 mod plan;
 mod regions;
 mod registries;

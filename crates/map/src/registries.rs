@@ -1,8 +1,9 @@
-//! Registries: groups that span regions, and keep the claims on launches' ids.
+//! Registries: groups that keep the claims on launches' ids, and depend on no one region or place.
 //!
 //! A launch needs its registrar, which a hash chooses. If places were the registrars, a region that is cut off
 //! would hold up launches everywhere. So a cluster that begins with three or more regions has *registries*
-//! instead. Each has its replicas in three regions, and serves while any one region is away.
+//! instead. Each has its replicas in three regions, and serves while any one region is away. A large cluster
+//! without regions has them too (`panels.rs`).
 //!
 //! To the nodes a registry is a place, which is replicated, backed up, repaired and declared lost like any
 //! other. But it is never open, and no agent or table is found there.
@@ -10,28 +11,37 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use waypoint_place::panels::UNDIVIDED_MAX;
 use waypoint_place::{Listing, PlaceId, Standing};
 
 use crate::{
     ClusterMap, METADATA_GROUP, NodeEntry, NodeId, PlaceEntry, REPLICAS_MAX, deal_replicas,
 };
 
-/// This many take more launches than any client can send.
-const REGISTRIES_MAX: usize = 24;
-
 impl ClusterMap {
     /// Completes a new cluster's map, if it has enough regions. There is about one registry for each node.
-    pub fn with_registries(mut self) -> ClusterMap {
-        if by_region(&self.nodes).len() < REPLICAS_MAX {
+    pub fn with_registries(self) -> ClusterMap {
+        if self.count_regions() < REPLICAS_MAX {
             return self;
         }
-        let registry = |number| {
+        let numbers = 0..self.nodes.len().min(UNDIVIDED_MAX as usize);
+        let replicas = numbers.map(|number| deal_across_regions(&self.nodes, number)).collect();
+        self.with_registries_at(replicas)
+    }
+
+    /// A cluster without regions counts as one.
+    pub(crate) fn count_regions(&self) -> usize {
+        by_region(&self.nodes).len()
+    }
+
+    pub(crate) fn with_registries_at(mut self, replicas: Vec<Vec<NodeId>>) -> ClusterMap {
+        let registry = |(number, replicas)| {
             let listing =
                 Listing { name: format!("@registry-{number}"), standing: Standing::Registry };
-            PlaceEntry::new(listing, deal_across_regions(&self.nodes, number), None)
+            PlaceEntry::new(listing, replicas, None)
         };
         self.first_registrar = self.places.len() as u32;
-        self.places.extend((0..self.nodes.len().min(REGISTRIES_MAX)).map(registry));
+        self.places.extend(replicas.into_iter().enumerate().map(registry));
         self.first_places = self.places.len() as u32;
         self
     }
@@ -46,7 +56,7 @@ impl ClusterMap {
         self.places.len() - if self.first_registrar > 0 { self.registrars().len() } else { 0 }
     }
 
-    /// Whether the group's replicas are meant to be in different regions.
+    /// Whether the group belongs to no region, so that its replicas are in different ones if there are several.
     pub fn spans_regions(&self, group: PlaceId) -> bool {
         group == METADATA_GROUP || self.standing(group) == Some(Standing::Registry)
     }

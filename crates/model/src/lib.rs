@@ -7,6 +7,7 @@
 //! [`founding`] the birth of a group.
 //! [`outcomes`] models the two copies of an outcome, while places are lost or retire.
 //! [`launchers`] models how a reader of results knows that a batch is whole.
+//! [`registry`] models how a batch is cancelled or forgotten while places are offline.
 //! [`slots`] models how a transaction in an outside database commits exactly once.
 //!
 //! Liveness ("the protocol can always finish") is checked as an invariant: from each reachable
@@ -21,6 +22,7 @@ pub mod handoff;
 pub mod launchers;
 pub mod outcomes;
 pub mod recovery;
+pub mod registry;
 pub mod slots;
 
 use std::fmt::Debug;

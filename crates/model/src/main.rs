@@ -4,7 +4,9 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use waypoint_model::{check, cut, founding, handoff, launchers, outcomes, recovery, slots};
+use waypoint_model::{
+    check, cut, founding, handoff, launchers, outcomes, recovery, registry, slots,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -25,6 +27,7 @@ enum Protocol {
     Handoff(handoff::Handoff),
     Outcomes(outcomes::Outcomes),
     Launchers(launchers::Launchers),
+    Registry(registry::Registry),
     Slots(slots::Slots),
     Recovery(recovery::RecoveryModel),
     /// Takes random walks through the model of recovery, on one thread, instead of visiting every state.
@@ -46,6 +49,7 @@ fn main() -> ExitCode {
         Protocol::Handoff(model) => check(model, threads),
         Protocol::Outcomes(model) => check(model, threads),
         Protocol::Launchers(model) => check(model, threads),
+        Protocol::Registry(model) => check(model, threads),
         Protocol::Slots(model) => check(model, threads),
         Protocol::Recovery(model) => check(model, threads),
         Protocol::Walk { walks, from, model } => model.walk(from..from.saturating_add(walks)),

@@ -101,6 +101,7 @@ mod step;
 mod store;
 
 use waypoint_primitives::ids;
+pub use waypoint_primitives::panels;
 
 pub use agent::cancellation::{Cancellation, Kill};
 pub use agent::fingerprint::{Difference, Fingerprint};
@@ -125,6 +126,7 @@ pub use command::view::{
 };
 pub use command::{AuditCommand, Decided, Fact, Recollection};
 pub use command::{BackupCommand, BackupReply, LOAD_BYTES_MAX, Load, PIECE_BYTES, Piece};
+pub use command::{BatchChoice, Closing, RegistryCommand};
 pub use command::{Catalogue, CatalogueCommand};
 pub use command::{
     ClosedBatches, Command, Document, HandoverFit, LossRecoveryOrder, Occupancy, Once, Phase, Read,

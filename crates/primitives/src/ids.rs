@@ -69,8 +69,10 @@ impl LaunchKey {
         owner.map_or(&self.batch, |(owner, _)| &self.batch[..=owner.len()])
     }
 
+    /// The launch's registrar, given all those of the cluster.
     pub fn registrar_among(&self, registrars: &std::ops::Range<u32>) -> PlaceId {
-        PlaceId(registrars.start + self.registrar(registrars.len() as u32).0)
+        let panel = crate::panels::panel_of(&self.batch, registrars);
+        PlaceId(panel.start + self.registrar(panel.len() as u32).0)
     }
 
     pub fn registrar(&self, registrars: u32) -> PlaceId {

@@ -7,4 +7,5 @@ pub mod by_place;
 pub mod delta;
 pub mod encoding;
 pub mod ids;
+pub mod panels;
 pub mod trail;

@@ -36,7 +36,12 @@ class MapCache:
     def __init__(self, map: dict[str, Any]) -> None:
         nodes = [Node(it["name"], it["http_address"], it.get("region")) for it in map["nodes"]]
         memberships = (each["membership"] for each in map["nodes"])
-        listings = [each["listing"] for each in map["places"]]
+        # `cluster.json` may list the registries apart.
+        first_registrar: int = map.get("first_registrar", 0)
+        places = list(map["places"])
+        places[first_registrar:first_registrar] = map.get("registries", [])
+        listings = [each["listing"] for each in places]
+        self.has_registries = first_registrar > 0
         self.version: int = map["version"]
         self.cluster_version: int = map.get("cluster_version", 0)
         self.listings: list[dict[str, Any]] = listings
@@ -45,7 +50,7 @@ class MapCache:
         self.removed = {node.name for node in set(nodes) - set(self.nodes)}
         self.replicas: dict[str, list[Node]] = {
             each["listing"]["name"]: [nodes[number] for number in each["replicas"]]
-            for each in map["places"]
+            for each in places
         }
         # A launch's home is where it starts, and a place that has ended still has its outcomes.
         self.homes: list[str] = [each["name"] for each in listings]

@@ -18,7 +18,8 @@ from contextlib import closing
 from typing import Any
 
 from .errors import (
-    NoSuchBatch, PlaceLost, Problem, Silent, UnexpectedCount, is_transient, parse_problem,
+    Forgotten, NoSuchBatch, PlaceLost, Problem, Silent, UnexpectedCount, is_transient,
+    parse_problem,
 )  # fmt: skip
 from .launcher_watch import LauncherWatch
 from .nodes import Nodes, Request
@@ -31,6 +32,8 @@ CURSORS_MAX = 16_384
 LINGER_SECONDS = 2.0
 # Usually no launcher is sending, and it is cheaper to find that out first.
 FOLLOW_AFTER_SECONDS = 0.2
+# How often a reader that follows a batch asks whether it has new homes.
+HOMES_INTERVAL_SECONDS = 0.5
 
 
 class Reader:
@@ -38,6 +41,7 @@ class Reader:
         self._route = Route(nodes, deadline=deadline)
         self._batch = batch
         self._path = batch_path(batch, "pages")
+        self._deadline = deadline
         self._wait = wait
         self._watch = LauncherWatch(nodes, batch, deadline)
         self._cursors: dict[str, dict[str, int]] = {}
@@ -53,6 +57,11 @@ class Reader:
         self._is_known = False
         self._given_count = 0
         self._ended_places = self._count_ended_places()
+        # The homes that this reading has asked for.
+        self._asked: set[str] = set()
+        # That of the last list of homes, and when to ask for the next.
+        self._era: int | None = None
+        self._list_homes_at = float("inf")
 
     def read(self, expect: int | None = None) -> Iterator[Outcome]:
         with closing(self._watch) as watch:
@@ -94,9 +103,15 @@ class Reader:
 
     def _read(self, until: str, goes_on: Callable[[], bool] = lambda: True) -> Iterator[Outcome]:
         self._route.succeed()
-        asked: set[str] = set()
-        self._unfinished = set()
-        while goes_on() and self._find_homes(asked):
+        self._asked, self._unfinished = set(), set()
+        while goes_on():
+            if not self._find_homes():
+                if until != "closed":
+                    return
+                # The batch has no home yet.
+                self._route.check_deadline(f"the batch `{self._batch}`")
+                time.sleep(FOLLOW_AFTER_SECONDS)
+                continue
             try:
                 problem = yield from self._page_request(until, goes_on)
             except Problem as error:
@@ -104,18 +119,52 @@ class Reader:
             if problem is not None:
                 self._route.suffer(problem)
 
-    def _find_homes(self, asked: set[str]) -> bool:
-        """Says whether any home is unfinished, counting the places that have been added."""
-        if asked and not self._unfinished:
-            refresh_map(self._route.nodes)
-            # A home that has been lost meanwhile may have been read from one of its old replicas.
-            if self._ended_places != (ended := self._count_ended_places()):
-                self._ended_places = ended
-                asked.clear()
-        added = set(self._route.nodes.map_cache.homes) - asked
-        asked |= added
+    def _find_homes(self) -> bool:
+        """Says whether any home is unfinished, counting those that have been added."""
+        is_last = bool(self._asked) and not self._unfinished
+        era, homes = self._era, self._list_homes()
+        has_lost_one = era not in (None, self._era)
+        if homes is None:
+            if is_last:
+                refresh_map(self._route.nodes)
+                ended, self._ended_places = self._ended_places, self._count_ended_places()
+                has_lost_one |= ended != self._ended_places
+            homes = self._route.nodes.map_cache.homes
+        # A home that has been lost meanwhile may have been read from one of its old replicas.
+        if has_lost_one:
+            self._asked.clear()
+        added = set(homes) - self._asked
+        self._asked |= added
         self._unfinished |= added
         return bool(self._unfinished)
+
+    def _list_homes(self) -> list[str] | None:
+        """The homes that the batch's registries have recorded, or `None` if it may have any."""
+        self._list_homes_at = float("inf")
+        if not self._route.nodes.map_cache.has_registries:
+            return None
+        request = Request("GET", batch_path(self._batch, "homes"))
+        try:
+            answer = Route(self._route.nodes, deadline=self._deadline).call(request)
+        except Problem as problem:
+            if isinstance(problem, Forgotten) or is_transient(problem):
+                raise
+            # A node of the last release lacks the route. The homes give any other refusal again.
+            return None
+        homes: list[str] | None = answer["homes"]
+        self._era = answer["era"]
+        if homes is not None:
+            self._list_homes_at = time.monotonic() + HOMES_INTERVAL_SECONDS
+        return homes
+
+    def _has_new_homes(self) -> bool:
+        if time.monotonic() < self._list_homes_at:
+            return False
+        era, homes = self._era, self._list_homes()
+        is_new = homes is None or era != self._era or not self._asked.issuperset(homes)
+        # Only `_find_homes` acts on a new era.
+        self._era = era
+        return is_new
 
     def _count_ended_places(self) -> int:
         map_cache = self._route.nodes.map_cache
@@ -144,7 +193,7 @@ class Reader:
                     route.succeed()
                 if time.monotonic() > leave_at:
                     break
-                if not goes_on():
+                if not goes_on() or (until == "closed" and self._has_new_homes()):
                     return None
                 if self._unfinished:
                     route.check_deadline(f"the batch `{self._batch}`")

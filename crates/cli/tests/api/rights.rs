@@ -18,7 +18,7 @@ const ROLES: [(&[Role], &str); 5] = [
         &[Role::Owner, Role::Reader],
         "await_ready dump_table follow_launch get_condition get_identity get_map get_openapi get_row \
          get_schedule list_schedules \
-         end_session inspect_launch issue_onward_passes issue_pass list_batches list_failures list_launchers list_resources list_stuck \
+         end_session inspect_launch issue_onward_passes issue_pass list_batches list_failures list_homes list_launchers list_resources list_stuck \
          list_tables redeem_pass scan_table settle_launchers stream_pages stream_results transact",
     ),
     (

@@ -35,6 +35,7 @@ mod lost;
 mod members;
 mod names;
 mod night;
+mod offline;
 mod overload;
 mod parking;
 mod passwords;

@@ -108,7 +108,7 @@ impl Replica {
     /// need to wait if another replica has waited, and has `proposed` the same peer.
     fn update_wish(&mut self, view: &View, proposed: Option<NodeId>) -> Option<Moment> {
         let (talks, configuration) = (&mut self.talks, &self.slots.configuration);
-        let may_exclude = !view.topology.directory.is_registry(self.outputs.group.place());
+        let may_exclude = !view.topology.directory.is_regional_registry(self.outputs.group.place());
         let pact_without = |node: NodeId| {
             let is_trusted = |node| self.slots.trusted_peers.contains(&node);
             let pact = Pact::of(configuration, view.me, node).filter(|_| may_exclude)?;

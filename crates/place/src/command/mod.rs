@@ -9,6 +9,7 @@ pub mod hold;
 mod loss_recovery;
 mod occupancy;
 mod outside;
+mod registry;
 mod reply;
 mod salvage;
 mod saving;
@@ -32,6 +33,7 @@ pub use catalogue::{Catalogue, CatalogueCommand};
 pub use loss_recovery::{LossRecoveryOrder, Phase};
 pub use occupancy::{HandoverFit, Occupancy};
 pub use outside::{OutsideCommand, OutsideReply, ResourceStatus};
+pub use registry::{BatchChoice, Closing, RegistryCommand};
 pub use reply::{Rejection, Reply, Results};
 pub use salvage::{Found, Printed, Salvaged, SalvagedLeftovers, Trust};
 pub use saving::{Revision, SaveCommand, Saving};
@@ -167,6 +169,7 @@ pub enum Command {
     Catalogue(CatalogueCommand),
     /// `Schedule`. It needs format 15.
     Schedule(Box<crate::schedules::ScheduleCommand>),
+    Registry(Box<RegistryCommand>),
 }
 
 /// A command that changes nothing, and whose reply may be large. All but `Rows` mean what the
@@ -230,6 +233,12 @@ pub struct ClosedBatches {
 impl From<LauncherCommand> for Command {
     fn from(command: LauncherCommand) -> Command {
         Command::Launchers(Box::new(command))
+    }
+}
+
+impl From<RegistryCommand> for Command {
+    fn from(command: RegistryCommand) -> Command {
+        Command::Registry(Box::new(command))
     }
 }
 

@@ -57,6 +57,8 @@ pub enum Reply {
     Catalogue(super::Catalogue),
     Recollection(Box<super::Recollection>),
     Schedule(crate::schedules::ScheduleReply),
+    /// `None` if they have not been recorded, so that any place may be one.
+    Homes(Option<Vec<PlaceId>>),
 }
 
 impl Reply {

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
+use waypoint_primitives::panels;
 
 use crate::ids::{Era, LaunchKey, Name, PlaceId};
 
@@ -35,7 +36,7 @@ pub enum Standing {
         /// later era.
         era: Era,
     },
-    /// It only keeps claims, and its replicas are in several regions. No agent can go there.
+    /// It only keeps claims, and depends on no one region or place. No agent can go there.
     Registry,
 }
 
@@ -202,19 +203,35 @@ impl Directory {
         self.first_registrar..self.first_places
     }
 
+    /// Those of the registrars at which the batch's ids are claimed.
+    pub fn registrars_of(&self, batch: &str) -> Range<u32> {
+        panels::panel_of(batch, &self.registrars())
+    }
+
+    /// Whether it is a registry with a replica in each of three regions, as opposed to one of a panel.
+    pub fn is_regional_registry(&self, place: PlaceId) -> bool {
+        self.is_registry(place) && !panels::has_panels(&self.registrars())
+    }
+
+    /// Whether there are registries, and they note the homes of new batches. See `state/registry.rs`.
+    pub fn records_homes(&self) -> bool {
+        self.first_registrar > 0 && self.cluster_version >= super::version::VERSION_15
+    }
+
     /// The place where the launch's id is claimed. The answer never changes, so a repeated launch finds
     /// its earlier claim.
     pub fn registrar_of(&self, launch: &LaunchKey) -> PlaceId {
         launch.registrar_among(&self.registrars())
     }
 
-    /// The places to which the batch's launchers report. Its name chooses them among the registrars, as far
+    /// The places to which the batch's launchers report. Its name chooses them among its registrars, as far
     /// apart as they can be, because neighbouring places share nodes. If that gives too few, the oldest
     /// other places make up the number.
     pub fn keepers_of(&self, batch: &Name) -> Vec<PlaceId> {
         let first = self.registrar_of(&LaunchKey { batch: batch.clone(), id: Name::default() });
-        let count = self.registrars().len();
-        let from_first = self.registrars().map(PlaceId).cycle().skip_while(|it| *it != first);
+        let registrars = self.registrars_of(batch);
+        let count = registrars.len();
+        let from_first = registrars.map(PlaceId).cycle().skip_while(|it| *it != first);
         let chosen = from_first.step_by((count / KEEPERS).max(1)).take(KEEPERS.min(count));
         let candidates = chosen.chain(self.places()).map(|place| self.resolve(place));
         let mut seen = BTreeSet::new();

@@ -80,6 +80,10 @@ impl Claims {
         self.all.get(&(self.batches.get(&key.batch)?.number, key.id.clone()))
     }
 
+    pub fn has_any_in(&self, batch: &Name) -> bool {
+        self.batches.contains_key(batch)
+    }
+
     /// The launches whose claims are confirmed, or with `false`, those whose claims are not.
     pub fn launches(&self, is_confirmed: bool) -> impl Iterator<Item = KnownLaunch> {
         self.batches.iter().flat_map(move |(batch, list)| {

@@ -13,7 +13,8 @@
 //! 4. A living launcher that hears of its replacement begins its next *attempt*, which is not replaced.
 //! 5. A reader gathers the facts from every place. It *closes* each replaced launcher that has fallen
 //!    silent, at every place. A registrar then refuses that launcher's launches, and answers the reader
-//!    only once those that it had claimed have reached their homes.
+//!    only once those that it had claimed have reached their homes. If the batch has registries, only they are
+//!    asked, and only they and its homes are told.
 //! 6. The reader reads the outcomes, and gathers the facts again. It succeeds only if they name the same
 //!    launchers, and each has finished or is closed.
 //!

@@ -100,7 +100,8 @@ impl Announcer {
 }
 
 /// `place add` copies the names of closed batches to the new place, but it may be interrupted. So the
-/// oldest few places send them too, whenever they first hear of it.
+/// oldest few places send them too, whenever they first hear of it. Those may have missed a name in an outage, so the
+/// registries do the same.
 fn tell_added_places(draft: &mut Draft, context: Context<'_>) {
     let (state, directory) = (draft.state(), context.directory);
     if state.is_newcomer {
@@ -115,7 +116,8 @@ fn tell_added_places(draft: &mut Draft, context: Context<'_>) {
     let first = state.places_told.0.max(directory.registrars().end);
     let untold: Vec<_> = (first..directory.places().len() as u32).map(PlaceId).collect();
     let is_among_oldest = || directory.living().take(TELLERS_MAX).any(|place| place == state.id);
-    if !untold.is_empty() && !state.lifecycle.is_frozen() && is_among_oldest() {
+    let tells = || is_among_oldest() || directory.is_registry(state.id);
+    if !untold.is_empty() && !state.lifecycle.is_frozen() && tells() {
         draft.change(Change::TellAddedPlaces(untold));
     }
 }

@@ -216,6 +216,7 @@ impl Leader {
             Command::Schedule(it) => {
                 return self.perform_on_schedules(context, at, *it).map(Reply::Schedule);
             }
+            Command::Registry(it) => return self.perform_at_registry(context, at, *it),
             Command::CreateTable(name) => return self.create_table(name),
             Command::Launchers(it) => return self.pulses.perform(&mut self.draft, context, *it),
             Command::KnowsBatch(batch) => {
@@ -294,6 +295,7 @@ impl Leader {
         }
         if !loss_recovery.has_begun(&order) {
             self.draft.change(Change::Clock(self.clock.now()));
+            self.pass_closed_for_lost_registry(context, &order);
             self.draft.change(Change::LossRecovery(order));
         }
         self.end_calls_of_lost_agents(context)?;

@@ -139,6 +139,8 @@ impl Leader {
                 check_new_claim(state, &self.shares, context, at, &launch)?;
                 if state.homes.contains_key(&home) {
                     self.prepare_own_launch(context, &launch)?;
+                } else if context.directory.is_registry(state.id) {
+                    self.prepare_claim_at_registry(&key.batch, home)?;
                 }
                 self.draft.change(Change::Claim { registrar: at, launch });
                 home

@@ -31,6 +31,7 @@ mod outside;
 mod pace;
 mod publish;
 mod recent_writes;
+mod registry;
 mod rest;
 mod restore;
 mod retire;

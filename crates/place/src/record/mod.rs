@@ -216,6 +216,16 @@ pub enum Change {
     },
     /// It needs format 15.
     Schedule(Box<crate::schedules::ScheduleChange>),
+    /// At a registry: a launch of the batch is about to be claimed for this home. It needs format 15.
+    NoteHome {
+        batch: Name,
+        home: PlaceId,
+    },
+    /// Sends these places the names by letter. It needs format 15. See `state/registry.rs`.
+    PassClosed {
+        closed: Box<crate::command::ClosedBatches>,
+        places: Vec<PlaceId>,
+    },
 
     /// Does nothing. It stays last, so that it changes no other variant's number.
     #[cfg(feature = "trial-version")]

@@ -46,7 +46,12 @@ impl State {
         // The batch may have been forgotten meanwhile, and the claim with it.
         match verdict {
             Verdict::Accepted => registrar.claims.confirm(key),
-            Verdict::Refused(_) => registrar.claims.remove(key),
+            Verdict::Refused(_) => {
+                registrar.claims.remove(key);
+                if !self.has_own_claims_in(&key.batch) {
+                    self.drop_list_of_homes(&key.batch);
+                }
+            }
         }
     }
 
@@ -59,6 +64,7 @@ impl State {
         launches.retain(|it| {
             !self.forgotten.contains(&it.key.batch) && self.home_mut(registrar).claims.learn(it)
         });
+        launches.iter().for_each(|it| self.drop_list_of_homes(&it.key.batch));
         launches
     }
 

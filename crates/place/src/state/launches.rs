@@ -178,11 +178,11 @@ impl State {
         account_for_fields! {
             State: self;
             handles: closed_bytes homes cancellations loss_recovery launchers launch_holds witness
-                forgotten sweeps;
+                forgotten sweeps options;
             ignores: version id lifecycle capacity capacity_session clock wall_offset_micros anchor
                 tables tally residents alarms appointments outbox handovers partial_handovers
                 last_home_number storage queue is_halted is_newcomer places_told sessions document
-                stamp swapped backup outside options
+                stamp swapped backup outside
         }
         if self.is_closed(&batch) && !self.forgotten.contains(&batch) {
             self.closed_bytes.subtract(owner_of(&batch), name_bytes(&batch));
@@ -196,6 +196,7 @@ impl State {
             home.newest_images.retain(|(key, _), _| key.batch != batch);
             home.forgotten.remove(&batch);
         }
+        self.drop_list_of_homes(&batch);
         self.cancellations.forget(&batch);
         self.loss_recovery.forget(&batch);
         self.launchers.forget(&batch);

@@ -32,6 +32,7 @@ use crate::agent::launch::KnownLaunch;
 use crate::agent::post::{LiveAgent, LiveAgents};
 use crate::agent::resident::{Resident, Wait, Wakeup};
 use crate::command::{LossRecoveryOrder, Phase};
+use crate::common::version::VERSION_15;
 use crate::handoff::letter::Letter;
 use crate::home::{Home, Loss};
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Sequence};
@@ -303,7 +304,11 @@ impl State {
         let is_added = |place: PlaceId| place.0 >= order.registrars.end;
         let mut letters = Vec::new();
         for &(lost, stand_in) in &order.lost {
-            if !is_added(lost) && is_added(stand_in) {
+            // From format 15 on, a place that was down may have heard of a name only from a registry.
+            let is_registry = order.registrars.start > 0 && order.registrars.contains(&lost.0);
+            if (!is_added(lost) && is_added(stand_in))
+                || (is_registry && self.version >= VERSION_15)
+            {
                 letters.push((stand_in, Letter::ClosedBatches(self.closed_batches())));
             }
             let claims =

@@ -25,6 +25,7 @@ mod outcome_copies;
 pub mod outside;
 mod parked;
 mod queue;
+mod registry;
 pub mod residents;
 mod restore;
 mod retire;
@@ -371,6 +372,7 @@ impl State {
                 Some(Item::Letter(letter)) => match verdict {
                     Verdict::Accepted => {
                         self.settle_copies(to, &letter, events);
+                        self.settle_closed_names(to, &letter, events);
                         self.continue_handover(&letter, events)
                     }
                     Verdict::Refused(reason) => self.keep_bulk(*letter, reason),
@@ -407,6 +409,8 @@ impl State {
             }
             Change::Retry(change) => self.retry(*change, events),
             Change::Forget(batch) => self.forget(batch),
+            Change::NoteHome { batch, home } => self.note_home(batch, home),
+            Change::PassClosed { closed, places } => self.pass_closed(&closed, &places, events),
             Change::TellAddedPlaces(places) => self.tell_added_places(&places, events),
             Change::Announce(places) => self.announce(&places, events),
             Change::StopSleeper { id, cancellation } => self.stop_sleeper(id, cancellation, events),

@@ -18,4 +18,6 @@ pub enum StateOption {
     Endings(Arc<super::due::Endings>),
     /// It needs format 15.
     Schedules(Arc<crate::schedules::Schedules>),
+    /// Only at a registry, and never empty. It needs format 15.
+    BatchHomes(super::registry::BatchHomes),
 }

@@ -1,5 +1,5 @@
 //! Cancelling and forgetting a whole batch. Both commands go to every place, and are safe to
-//! repeat.
+//! repeat. If the batch's homes are recorded, they wait only for those (`batch_homes.rs`).
 //!
 //! Every place then stores the batch's name permanently, so both handlers first check that the
 //! batch exists.
@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use axum::extract::{Path, Query};
 use futures_util::StreamExt;
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use futures_util::stream::FuturesUnordered;
 use serde::Deserialize;
 use tokio::time::timeout;
 use utoipa::IntoParams;
 use waypoint_api::{Code, LauncherWatch, Problem};
-use waypoint_place::{Command, Kill, Name, Reply};
+use waypoint_place::{Cancellation, Closing, Command, Kill, Name, Reply};
 
 use super::body::{Done, done};
 use super::gateway::{Call, unexpected};
@@ -37,7 +37,7 @@ pub struct CancelOptions {
     pub kill: bool,
 }
 
-/// Cancel a batch, at every place.
+/// Cancel a batch. It succeeds once every home has heard, and every other place is bound to.
 #[utoipa::path(post, path = "/v1/batches/{batch}/cancel", operation_id = "cancel_batch",
     tag = "launches", params(CancelOptions), responses((status = OK, body = Done)))]
 pub async fn cancel(
@@ -47,9 +47,18 @@ pub async fn cancel(
 ) -> Answered {
     let batch = call.batch_name(&batch)?;
     call.check_batch_exists(&batch).await?;
-    let command =
-        if kill { Command::Kill(Kill::Batch(batch)) } else { Command::CancelBatch(batch) };
-    call.tell_everywhere(command).await?;
+    let (command, reason) = match kill {
+        true => (Command::Kill(Kill::Batch(batch.clone())), Cancellation::Killed),
+        false => (Command::CancelBatch(batch.clone()), Cancellation::Requested),
+    };
+    let Some(registries) = call.registries_of(&batch) else {
+        call.tell_everywhere(command).await?;
+        return Ok(done());
+    };
+    let telling_others = call.tell_those_that_answer(&command, registries.into_iter().collect());
+    let (told, heard) = join(call.tell_batch(&batch, command.clone()), telling_others).await;
+    told?;
+    call.pass_to_the_rest(&batch, Closing::Cancelled(reason), heard).await?;
     Ok(done())
 }
 
@@ -81,7 +90,7 @@ pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
     let holder = fastrand::u64(..);
     let hold = |time| Command::HoldLaunches { batch: batch.clone(), holder, time };
     let checking = async {
-        call.tell_everywhere(hold(HOLD_TIMEOUTS * call.timeout + HOLD_MARGIN)).await?;
+        call.tell_batch(&batch, hold(HOLD_TIMEOUTS * call.timeout + HOLD_MARGIN)).await?;
         check_ended(&call, &batch).await?;
         // The checks may have waited long for a place. The next try finds out whether this launcher lives.
         watch.poll().await?;
@@ -99,27 +108,54 @@ pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
         return Err(problem.into());
     }
     // If this call is interrupted, no launch may get into a batch that has lost some of its outcomes.
-    call.tell_everywhere(hold(Duration::MAX)).await?;
+    call.tell_batch(&batch, hold(Duration::MAX)).await?;
     // The first holds may have ended before these arrived.
     call.check_not_paused()?;
-    call.tell_everywhere(Command::Forget(batch)).await.map_err(|problem| match problem.code {
+    free(&call, &batch).await.map_err(|problem| match problem.code {
         Code::StillRunning => half_forgotten(),
         _ => problem,
     })?;
     Ok(done())
 }
 
+/// The registries come last, because a repeat needs their lists of homes.
+async fn free(call: &Call, batch: &Name) -> Result<(), Problem> {
+    let forget = Command::Forget(batch.clone());
+    let Some(registries) = call.registries_of(batch) else {
+        return call.tell_everywhere(forget).await;
+    };
+    let mut heard = BTreeSet::from_iter(registries.iter().copied());
+    if let Some(homes) = call.homes_to_tell(batch).await? {
+        heard.extend(&homes);
+        call.tell_each(homes, forget.clone()).await?;
+        let heard = call.tell_those_that_answer(&forget, heard).await;
+        call.pass_to_the_rest(batch, Closing::Forgotten, heard).await?;
+    } else {
+        while let Some(places) = call.places_not_asked(&mut heard) {
+            call.tell_each(places, forget.clone()).await?;
+        }
+    }
+    call.tell_each(registries, forget).await
+}
+
 /// A home that is down does not count, or a refusal would wait for it, and outlast its reason.
 async fn is_partly_forgotten(call: &Call, batch: &Name) -> bool {
-    let homes = call.homes_not_asked(&mut 0).into_iter().flatten();
+    let homes = match call.homes_of(batch).not_asked().await {
+        Ok(homes) => homes.into_iter().flatten(),
+        Err(problem) => return problem.code == Code::Forgotten,
+    };
     let replies = join_all(homes.map(|home| call.ask(home, count_command(batch)))).await;
     replies.iter().any(|reply| reply.as_ref().is_err_and(|it| it.code == Code::Forgotten))
 }
 
 async fn check_ended(call: &Call, batch: &Name) -> Result<(), Problem> {
-    let (mut asked, mut replies) = (0, Vec::new());
-    while let Some(homes) = call.homes_not_asked(&mut asked) {
-        replies.extend(call.ask_each(homes.collect(), count_command(batch)).await?);
+    let (mut homes, mut replies) = (call.homes_of(batch), Vec::new());
+    loop {
+        match homes.not_asked().await {
+            Ok(Some(new)) => replies.extend(call.ask_each(new, count_command(batch)).await?),
+            Ok(None) => break,
+            Err(problem) => break replies.push(Err(problem)),
+        }
     }
     let (mut running, mut held, mut has_begun) = (0, 0, false);
     for reply in replies {
@@ -152,12 +188,16 @@ fn half_forgotten() -> Problem {
 impl Call {
     /// Checks that a batch exists, without writing anything. The check succeeds as soon as one
     /// place knows the batch, so a place that is down seldom matters. It reports that there is no
-    /// such batch only if every place has answered.
+    /// such batch only if its registries have answered, or without those, every place.
     pub async fn check_batch_exists(&self, batch: &Name) -> Result<(), Problem> {
         let ask = |place| self.ask(place, Command::KnowsBatch(batch.clone()));
         let mut failure = Problem::no_such_batch(&self.own_name(batch));
         let mut asked = BTreeSet::new();
-        while let Some(places) = self.places_not_asked(&mut asked) {
+        let mut next_places = || match self.registries_of(batch) {
+            Some(all) => Some(Vec::from_iter(all.into_iter().filter(|it| asked.insert(*it)))),
+            None => self.places_not_asked(&mut asked),
+        };
+        while let Some(places) = next_places().filter(|places| !places.is_empty()) {
             let mut replies: FuturesUnordered<_> = places.into_iter().map(ask).collect();
             while let Some(reply) = replies.next().await {
                 match reply {

@@ -56,6 +56,7 @@ const OWNERS_ROUTES: &[&str] = &[
     "/v1/batches/{batch}/settle",
     "/v1/batches/{batch}/close",
     "/v1/batches/{batch}/results",
+    "/v1/batches/{batch}/homes",
     "/v1/batches/{batch}/pages",
     "/v1/schedules",
     "/v1/schedules/{schedule}",

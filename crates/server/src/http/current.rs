@@ -103,17 +103,6 @@ impl Call {
         (!places.is_empty()).then_some(places)
     }
 
-    /// Like [`Call::places_not_asked`], but for homes, which include retired and lost places.
-    /// `asked` is the number of homes, from the start of the list, that have been asked.
-    pub fn homes_not_asked(
-        &self,
-        asked: &mut usize,
-    ) -> Option<impl Iterator<Item = PlaceId> + use<>> {
-        let homes = self.directory().places();
-        let first = std::mem::replace(asked, homes.len());
-        (first < homes.len()).then(|| homes.skip(first))
-    }
-
     /// Brings the map that lists a new place to a quorum of every other place, and the names of closed
     /// batches to the new one.
     pub async fn announce_place(&self, added: PlaceId) -> Result<(), Problem> {

@@ -82,7 +82,7 @@ pub async fn list(call: Call, Path(batch): Path<String>) -> Answered {
     Ok(json(&BatchLaunchers { batch: call.batch_name(&batch)?, call }.list().await?))
 }
 
-/// Ask every place for a batch's launchers, and close those that are replaced and no longer send.
+/// Gather all that is known of a batch's launchers, and close those that are replaced and no longer send.
 #[utoipa::path(post, path = "/v1/batches/{batch}/settle", operation_id = "settle_launchers",
     tag = "results", request_body = Settle, responses((status = OK, body = Settlement)))]
 pub async fn settle(call: Call, Path(batch): Path<String>, mut payload: Payload) -> Answered {
@@ -101,7 +101,7 @@ pub async fn close(call: Call, Path(batch): Path<String>, mut body: Payload) -> 
     let batch = call.batch_name(&batch)?;
     call.check_batch_exists(&batch).await?;
     let launchers = BatchLaunchers { call, batch };
-    let mut roll = launchers.ask_every_place().await?;
+    let mut roll = launchers.gather().await?;
     // The owner may have had this request answered elsewhere, and have started another launcher since.
     launchers.call.check_not_paused()?;
     let is_meant = |id: &str| ids.as_ref().is_none_or(|ids| ids.contains(id));
@@ -133,7 +133,7 @@ impl LauncherSource for BatchLaunchers {
             silent
                 .retain(|last| sighting(&last.id).is_some_and(|it| it.silence >= api::SILENCE_MAX));
         }
-        let mut roll = self.ask_every_place().await?;
+        let mut roll = self.gather().await?;
         silent.iter().for_each(|last| roll.give_up(&last.id, last.beat));
         roll.close_replaced();
         self.enforce(&roll).await?;
@@ -169,10 +169,19 @@ impl BatchLaunchers {
         Ok(rolls.into_iter().collect())
     }
 
-    async fn ask_every_place(&self) -> Result<Roll, Problem> {
-        let list = LauncherCommand::List(vec![(self.batch.clone(), Wanted::All)]);
+    /// All that any place knows. A home learns of a launcher only from a registrar, so the registries are enough.
+    async fn gather(&self) -> Result<Roll, Problem> {
+        let list = Command::from(LauncherCommand::List(vec![(self.batch.clone(), Wanted::All)]));
+        let mut replies = Vec::new();
+        if let Some(registries) = self.call.registries_of(&self.batch) {
+            replies = self.call.ask_each(registries, list.clone()).await?;
+        }
+        // The replies may have brought the news that a registry is lost.
+        if self.call.registries_of(&self.batch).is_none() || replies.is_empty() {
+            replies = self.call.ask_everywhere(list).await?;
+        }
         let mut roll = Roll::default();
-        for reply in self.call.ask_everywhere(list.into()).await? {
+        for reply in replies {
             roll.extend(rolls_in(reply?)?);
         }
         Ok(roll)
@@ -187,7 +196,7 @@ impl BatchLaunchers {
         let closed = all().filter(|it| it.launcher.state == LauncherState::Closed);
         let closed = Vec::from_iter(closed.cloned());
         if !closed.is_empty() {
-            self.call.tell_everywhere(learn(closed)).await?;
+            self.call.tell_batch(&self.batch, learn(closed)).await?;
         }
         if !roll.launchers.is_empty() {
             let keepers = self.call.directory().keepers_of(&self.batch);

@@ -12,6 +12,7 @@
 mod allowance;
 mod audit;
 mod backups;
+mod batch_homes;
 mod batch_names;
 mod batches;
 mod body;
@@ -178,6 +179,7 @@ fn routes() -> Vec<Route> {
         routes!(inspect::stuck::list),
         routes!(results::all),
         routes!(results::pages),
+        routes!(batch_homes::list),
         routes!(tables::create),
         routes!(catalogue::list),
         routes!(catalogue::generation),

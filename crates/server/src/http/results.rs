@@ -20,6 +20,7 @@ use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
 use serde::Deserialize;
 use tokio::sync::{Semaphore, mpsc};
+use tokio::time::sleep;
 use utoipa::IntoParams;
 use waypoint_api::{
     self as api, Cursor, Cursors, LauncherWatch, Losses, Page, Problem, Read, Refusal, Until,
@@ -213,7 +214,7 @@ impl AllHomes {
     ) -> Result<(), Problem> {
         loop {
             tokio::select! {
-                stopped = self.read(Until::Closed) => stopped?,
+                stopped = self.follow() => stopped?,
                 ended = watch.until_none_sends() => ended?,
             }
             self.read(Until::Ended).await?;
@@ -223,15 +224,36 @@ impl AllHomes {
         }
     }
 
+    /// Streams outcomes as they come, also from the homes that the batch gains meanwhile. This is cancel-safe.
+    async fn follow(&mut self) -> Result<(), Problem> {
+        let (mut homes, mut known) = (self.call.homes_of(&self.batch), Vec::new());
+        loop {
+            let finding = async {
+                loop {
+                    sleep(api::pause_between_lists_of_homes(known.len())).await;
+                    if let Some(found) = homes.not_asked().await.transpose() {
+                        return found;
+                    }
+                }
+            };
+            let reading = self.read_homes(known.clone(), Until::Closed);
+            let found = tokio::select! {
+                Err(problem) = reading => return Err(problem),
+                found = finding => found?,
+            };
+            known.extend(found);
+        }
+    }
+
     /// Streams the outcomes of every home. This is cancel-safe: the cursors advance only past what
     /// was sent.
     async fn read(&mut self, until: Until) -> Result<(), Problem> {
         // The homes' replies may tell this node of places that have been added, or lost. A lost one
         // may have been read from one of its old replicas, so then all are read again.
         loop {
-            let (era, mut asked) = (self.call.directory().era(), 0);
-            while let Some(homes) = self.call.homes_not_asked(&mut asked) {
-                self.read_homes(homes, until).await?;
+            let (era, mut homes) = (self.call.directory().era(), self.call.homes_of(&self.batch));
+            while let Some(new) = homes.not_asked().await? {
+                self.read_homes(new, until).await?;
             }
             if self.call.directory().era() == era {
                 return Ok(());
@@ -239,15 +261,11 @@ impl AllHomes {
         }
     }
 
-    async fn read_homes(
-        &mut self,
-        homes: impl Iterator<Item = PlaceId>,
-        until: Until,
-    ) -> Result<(), Problem> {
+    async fn read_homes(&mut self, homes: Vec<PlaceId>, until: Until) -> Result<(), Problem> {
         let directory = self.call.directory();
         let cursor = |home| (home, self.cursors.of(directory.name(home)));
-        let mut pages =
-            read(self.call.clone(), self.batch.clone(), homes.map(cursor).collect(), until);
+        let cursors = homes.into_iter().map(cursor).collect();
+        let mut pages = read(self.call.clone(), self.batch.clone(), cursors, until);
         while let Some((mut page, held)) = pages.next().await {
             self.losses.note(&mut page);
             page.error.take().map_or(Ok(()), Err)?;

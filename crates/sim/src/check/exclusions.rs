@@ -57,7 +57,7 @@ fn is_free_to_exclude(sim: &Sim, group: PlaceId, dead: NodeId) -> bool {
         && map.founding.is_born(group)
         && !sim.world().network.cut_off_places.contains(&group)
         && map.configuration(group).arrival.is_none()
-        && !map.directory().is_registry(group)
+        && !map.directory().is_regional_registry(group)
         && !sim.is_excluded(group, dead)
         && others.iter().all(is_undisturbed)
 }

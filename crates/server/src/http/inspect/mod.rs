@@ -23,7 +23,9 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 use waypoint_api::{Code, FailedChild, Problem, full_batch_name};
-use waypoint_place::{Bookmark, Command, Failed, InspectQuery, Name, PlaceId, Reply, View};
+use waypoint_place::{
+    BatchChoice, Bookmark, Command, Failed, InspectQuery, Name, PlaceId, Reply, View,
+};
 
 use super::gateway::{Call, unexpected};
 use super::outcomes::agent_id;
@@ -120,14 +122,16 @@ impl Call {
         Ok(sweep)
     }
 
-    /// Queries every home, including homes that this node learns of from the answers.
+    /// Queries every home of these batches, including homes that this node learns of from the answers.
     async fn sweep_homes(
         &self,
+        batches: BatchChoice,
         query: impl Fn(Bookmark) -> InspectQuery,
     ) -> Result<Sweep, Problem> {
-        let (mut sweep, mut asked) = (Sweep::default(), 0);
-        while let Some(homes) = self.homes_not_asked(&mut asked) {
-            sweep.absorb(self.sweep(homes, &query).await?);
+        let mut sweep = Sweep::default();
+        let mut homes = self.briefly().homes_of_all(batches).or_every_place();
+        while let Some(new) = homes.not_asked().await? {
+            sweep.absorb(self.sweep(new.into_iter(), &query).await?);
         }
         Ok(sweep)
     }

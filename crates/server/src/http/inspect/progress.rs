@@ -11,7 +11,8 @@ use waypoint_api::{
 };
 use waypoint_place::launchers::{Roll, Sighting};
 use waypoint_place::{
-    CauseId, Directory, Failed, FailureGroups, InspectQuery, Name, Tally, Timestamp, View,
+    BatchChoice, CauseId, Directory, Failed, FailureGroups, InspectQuery, Name, Tally, Timestamp,
+    View,
 };
 
 use super::incomplete;
@@ -38,7 +39,7 @@ pub struct After {
 pub async fn batches(call: Call, Query(After { after }): Query<After>) -> Answered {
     let after = after.map(|name| call.batch_name(&name)).transpose()?.unwrap_or_default();
     let query = |_| InspectQuery::Batches { prefix: call.prefix(), after: after.clone() };
-    let sweep = call.sweep_homes(query).await?;
+    let sweep = call.sweep_homes(BatchChoice::WithPrefix(call.prefix()), query).await?;
     let (mut sums, mut cuts) = (BTreeMap::new(), Vec::new());
     for (_, view) in sweep.views {
         let View::Batches { batches, has_more } = view else { continue };
@@ -107,7 +108,8 @@ fn publish(name: String, sum: &Tally, roll: &Roll) -> BatchProgress {
     tag = "launches", responses((status = OK, body = Failures)))]
 pub async fn failures(call: Call, Path(batch): Path<String>) -> Answered {
     let batch = call.batch_name(&batch)?;
-    let sweep = call.sweep_homes(|_| InspectQuery::Failures(batch.clone())).await?;
+    let query = |_| InspectQuery::Failures(batch.clone());
+    let sweep = call.sweep_homes(BatchChoice::Named(batch.clone()), query).await?;
     let directory = call.directory();
     let (mut failed, mut listed) = (0, Vec::new());
     let (mut all_failed_children, mut children) = (0, Vec::new());

@@ -101,9 +101,10 @@ impl Retrier {
 
     /// A home that does not answer holds up no other.
     async fn retry_everywhere(&self) -> Result<(), Problem> {
-        let (mut asked, mut ends) = (0, Vec::new());
-        while let Some(homes) = self.call.homes_not_asked(&mut asked) {
-            let retries = Vec::from_iter(homes.map(|home| self.retry_at(home)));
+        let mut homes = self.call.homes_of(&self.selection.batch).or_every_place();
+        let mut ends = Vec::new();
+        while let Some(new) = homes.not_asked().await? {
+            let retries = Vec::from_iter(new.into_iter().map(|home| self.retry_at(home)));
             ends.extend(
                 stream::iter(retries).buffer_unordered(HOMES_AT_ONCE).collect::<Vec<_>>().await,
             );
