@@ -13,6 +13,7 @@ use axum::http::request::Parts;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tokio::task::unconstrained;
 use tokio::time::{Instant, sleep, timeout};
 use waypoint_api::{Code, Problem, TIMEOUT_HEADER, name_some};
 use waypoint_config::ClusterId;
@@ -240,10 +241,14 @@ impl Call {
                 sleep(BUSY_PAUSE).await;
             }
         };
-        match timeout(self.timeout, asking).await {
-            Ok(outcome) => outcome,
-            Err(_) => Err(self.explain_silence(&[place]).await),
-        }
+        // Many places may time out at once. See `NodeHandle::request`.
+        unconstrained(async {
+            match timeout(self.timeout, asking).await {
+                Ok(outcome) => outcome,
+                Err(_) => Err(self.explain_silence(&[place]).await),
+            }
+        })
+        .await
     }
 
     /// Like `ask`, for a reply that may be large. If it is larger than `expected_bytes`, the place says

@@ -69,7 +69,7 @@ impl Call {
     pub(super) async fn claim_batch(&self, batch: &Name) -> Result<Claim, Problem> {
         // Any launch has a claim at a registrar, and the keepers are registrars too.
         let directory = self.directory();
-        let registrars = directory.registrars().map(|it| directory.resolve(PlaceId(it)));
+        let registrars = directory.registrars_of(batch).map(|it| directory.resolve(PlaceId(it)));
         let places =
             std::collections::BTreeSet::from_iter(registrars.chain(directory.keepers_of(batch)));
         let asking =
@@ -146,11 +146,13 @@ impl Call {
 
     async fn count_launches_of(&self, schedule: &str, run: &Run) -> Result<(i64, Counts), Problem> {
         let batch = TickName { schedule, due: run.due }.batch();
-        let homes = run.homes.clone().unwrap_or_else(|| self.directory().places().collect());
+        let homes = match &run.homes {
+            Some(homes) => Vec::from_iter(homes.iter().copied()),
+            None => self.homes_of(&batch).or_every_place().not_asked().await?.unwrap_or_default(),
+        };
         let query = InspectQuery::Batches { prefix: batch.clone(), after: Name::default() };
         let mut counts = Counts::default();
-        for reply in self.ask_each(Vec::from_iter(homes), Command::Inspect(Box::new(query))).await?
-        {
+        for reply in self.ask_each(homes, Command::Inspect(Box::new(query))).await? {
             let Reply::View(view) = reply? else { return Err(unexpected()) };
             let View::Batches { batches, .. } = *view else { return Err(unexpected()) };
             for (_, tally) in batches.into_iter().filter(|(name, _)| *name == batch) {
