@@ -218,6 +218,16 @@ pub enum Change {
     Schedule(Box<crate::schedules::ScheduleChange>),
     /// Like `Retry`, for `retry --ask-again`. It needs format 15.
     AskAgain(Box<crate::command::hold::RetryChange>),
+    /// At a registry: a launch of the batch is about to be claimed for this home. It needs format 15.
+    NoteHome {
+        batch: Name,
+        home: PlaceId,
+    },
+    /// Sends these places the names by letter. It needs format 15. See `state/registry.rs`.
+    PassClosed {
+        closed: Box<crate::command::ClosedBatches>,
+        places: Vec<PlaceId>,
+    },
 
     /// Does nothing. It stays last, so that it changes no other variant's number.
     #[cfg(feature = "trial-version")]
