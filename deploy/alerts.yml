@@ -83,3 +83,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Over 1% of launches fail. The console lists them."
+
+      - alert: WaypointLaunchesHeld
+        expr: sum by (owner) (waypoint_launches{status="held"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | printf \"%.0f\" }} launches of {{ or $labels.owner \"the operator\" }} are held. `waypoint stuck` names some, and `waypoint retry` lets them go on."
+
+      - alert: WaypointScheduleLate
+        expr: max by (owner, schedule) (waypoint_schedule_late_seconds) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The schedule {{ $labels.schedule }} of {{ or $labels.owner \"the operator\" }} is {{ $value | humanizeDuration }} late. `waypoint stuck` says what its launches wait for."
+
+      - alert: WaypointScheduleFailed
+        expr: max by (owner, schedule) (waypoint_schedule_failed) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The last run of the schedule {{ $labels.schedule }} of {{ or $labels.owner \"the operator\" }} failed or was missed. `waypoint schedule show` has its runs."

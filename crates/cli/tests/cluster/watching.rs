@@ -99,16 +99,27 @@ fn the_overview_and_the_metrics_show_hops_in_doubt_and_then_count_them() {
     assert_eq!(metric(&cluster, "waypoint_launches_failed_total"), 1.0);
     assert!(metric(&cluster, "waypoint_hop_duration_seconds_count") >= 10.0);
     assert!(metric(&cluster, "waypoint_sync_duration_seconds_count") > 0.0);
-    assert_every_alert_has_its_metrics(&get(&cluster, 0, "/metrics", true).unwrap().1);
+    assert_every_alert_has_its_metrics(&cluster);
 }
 
-fn assert_every_alert_has_its_metrics(page: &str) {
+fn assert_every_alert_has_its_metrics(cluster: &Cluster) {
+    let page_of = |node| get(cluster, node, "/metrics", true).map(|it| it.1).unwrap_or_default();
+    let has = |page: &str, name| page.lines().any(|it| it.split([' ', '{']).next() == Some(name));
     let words = include_str!("../../../../deploy/alerts.yml")
         .split(|it: char| it != '_' && !it.is_ascii_lowercase());
-    for name in words.filter(|word| word.starts_with("waypoint_") || word.starts_with("process_")) {
-        let is_its = |line: &str| line.split([' ', '{']).next() == Some(name);
-        assert!(page.lines().any(is_its), "there is no {name}");
-    }
+    let (of_schedules, others): (Vec<_>, Vec<_>) = words
+        .filter(|word| word.starts_with("waypoint_") || word.starts_with("process_"))
+        .partition(|name| name.starts_with("waypoint_schedule_"));
+    let page = page_of(0);
+    others.into_iter().for_each(|name| assert!(has(&page, name), "there is no {name}"));
+
+    // Only one node has these, and only if there is a schedule.
+    cluster.write("tick.py", "def main(due): pass");
+    cluster.run(&["schedule", "set", "tick", "tick.py", "--cron", "0 0 29 2 *"], "").succeeds();
+    wait_until(&format!("a node has {of_schedules:?}"), || {
+        let mut pages = (0..cluster.nodes.node_count()).map(page_of);
+        pages.any(|page| of_schedules.iter().all(|name| has(&page, name)))
+    });
 }
 
 #[test]
