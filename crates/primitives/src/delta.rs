@@ -119,7 +119,9 @@ pub fn common_suffix(left: &[u8], right: &[u8]) -> usize {
     let runs = left.as_rchunks::<COMPARED_AT_ONCE>().1.iter().rev();
     let runs = runs.zip(right.as_rchunks().1.iter().rev());
     let same = COMPARED_AT_ONCE * runs.take_while(|(left, right)| left == right).count();
-    let rest = left.iter().rev().zip(right.iter().rev()).skip(same);
+    // `skip` on these iterators would take a step for each byte.
+    let rest = left[..left.len() - same].iter().rev();
+    let rest = rest.zip(right[..right.len() - same].iter().rev());
     same + rest.take_while(|(left, right)| left == right).count()
 }
 
