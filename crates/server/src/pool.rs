@@ -13,6 +13,8 @@
 //!
 //! While a task waits for the disk, its core is free, so a pool may start one more (see [`blocking`]).
 //!
+//! No more threads are woken than there are tasks that may start. On a full machine a woken thread may wait milliseconds
+//! for a core, and one that then finds nothing to do has only been in the way (journal/decisions/940-idle-cores.md).
 //! The thread that became idle last is woken first. Its core's caches are the most likely to be still
 //! warm, and the threads that are not needed can end.
 
@@ -80,6 +82,8 @@ struct State {
     threads: usize,
     /// How to wake each idle thread, in the order in which they became idle.
     idle: Vec<Arc<Condvar>>,
+    /// The threads that have been started or woken, and have yet to look for a task.
+    waking: usize,
     limits: OwnerCounts,
 }
 
@@ -111,8 +115,12 @@ struct Waiting {
 }
 
 impl Tenant {
+    fn waiting_count(&self) -> usize {
+        self.waiting.len() + self.awaited.len()
+    }
+
     fn is_waiting(&self) -> bool {
-        !self.waiting.is_empty() || !self.awaited.is_empty()
+        self.waiting_count() > 0
     }
 
     fn push(&mut self, Urgency { since, is_awaited }: Urgency, task: Task) {
@@ -172,12 +180,13 @@ impl Pool {
         (0..self.shared.threads.common).for_each(|_| self.wake_thread(self.shared.state.lock()));
     }
 
-    /// Unless no task may start.
+    /// Unless a thread is already on its way for each task that may start.
     fn wake_thread(&self, mut state: MutexGuard<'_, State>) {
-        if !self.shared.may_start_urgent(&state) && self.shared.next_to_start(&state).is_none() {
+        if state.waking >= self.shared.tasks_that_may_start(&state) {
             return;
         }
         if let Some(idle) = state.idle.pop() {
+            state.waking += 1;
             drop(state);
             idle.notify_one();
             return;
@@ -189,7 +198,7 @@ impl Pool {
 
         let shared = Arc::clone(&self.shared);
         match process::spawn_critical(shared.name, move || shared.work()) {
-            Ok(_) => state.threads += 1,
+            Ok(_) => (state.threads, state.waking) = (state.threads + 1, state.waking + 1),
             Err(error) if state.threads == 0 => {
                 process::halt(format_args!("cannot start a thread: {error}"))
             }
@@ -248,6 +257,23 @@ impl Shared {
             && (state.running_urgent < self.threads.reserved || !self.is_full(state))
     }
 
+    /// This may count too many if several tenants are waiting, but never too few.
+    fn tasks_that_may_start(&self, state: &State) -> usize {
+        let Threads { spare, reserved, .. } = self.threads;
+        let for_tenants = self.common_threads(state) + spare;
+        let free = (for_tenants + reserved).saturating_sub(state.running + state.running_urgent);
+        let urgent =
+            state.urgent.len().min(free.max(reserved.saturating_sub(state.running_urgent)));
+        let waiting = match self.next_to_start(state) {
+            Some(_) => state.tenants.values().map(Tenant::waiting_count).sum(),
+            None => 0,
+        };
+        urgent
+            + waiting
+                .min(for_tenants.saturating_sub(state.running))
+                .min(free.saturating_sub(urgent))
+    }
+
     /// The tenant whose task may start now, if there is one.
     fn next_to_start(&self, state: &State) -> Option<Name> {
         let waiting = state.tenants.iter().filter(|(_, it)| it.is_waiting());
@@ -274,6 +300,8 @@ impl Shared {
             if tenant.running == 0 && !tenant.is_waiting() {
                 state.tenants.remove(&name);
             }
+        } else {
+            state.waking -= 1;
         }
         let mut has_timed_out = false;
         loop {
@@ -293,7 +321,10 @@ impl Shared {
             }
             state.idle.push(Arc::clone(woken));
             has_timed_out = woken.wait_for(&mut state, MAX_IDLE_TIME).timed_out();
-            state.idle.retain(|idle| !Arc::ptr_eq(idle, woken));
+            match state.idle.iter().position(|idle| Arc::ptr_eq(idle, woken)) {
+                Some(position) => _ = state.idle.remove(position),
+                None => state.waking -= 1,
+            }
         }
     }
 }
@@ -426,6 +457,23 @@ mod tests {
         for _ in 0..3 {
             assert_eq!(finished.recv_timeout(Duration::from_secs(60)), Ok("@bob/"));
         }
+    }
+
+    #[test]
+    fn a_burst_of_tasks_wakes_no_more_threads_than_may_run() {
+        let threads = Threads { common: 2, reserved: 1, substitutes: 50, ..Threads::default() };
+        let (pool, gate) = (Pool::with_threads("test", threads, 0), Arc::new(Mutex::new(())));
+        let (closed, (done, finished)) = (gate.lock(), mpsc::channel());
+        for _ in 0..100 {
+            let (gate, done) = (Arc::clone(&gate), done.clone());
+            pool.run_for("ann".into(), Urgency::default(), move || {
+                drop(gate.lock());
+                done.send(()).unwrap();
+            });
+        }
+        let started = pool.shared.state.lock().threads;
+        drop(closed);
+        assert_eq!((finished.iter().take(100).count(), started), (100, 2));
     }
 
     #[test]
