@@ -20,6 +20,7 @@ use crate::data_directory::{self, Copies, DataDirectory, Identity};
 use crate::driver::{Driver, StepThreads, Workers};
 use crate::error::ServeError;
 use crate::handle::{NodeHandle, Parts};
+use crate::heap::{HeapGovernor, HeapMode};
 use crate::http::Api;
 use crate::http::founding::WITHOUT_A_MAP;
 use crate::inbox::{Inbox, Input};
@@ -54,13 +55,14 @@ pub fn compatibility() -> String {
 }
 
 /// Runs the node named `name` of the cluster in `cluster_directory`, with all of its state under
-/// `data_path`, until SIGTERM or SIGINT. `release` names this binary.
+/// `data_path`, until SIGTERM or SIGINT. `release` names this binary, and `set_heap_mode` tunes its allocator.
 pub fn serve(
     cluster_directory: &Path,
     name: &str,
     data_path: &Path,
     cache_bytes: Option<u64>,
     release: &str,
+    set_heap_mode: fn(HeapMode),
 ) -> Result<(), ServeError> {
     process::raise_open_file_limit();
     process::prefer_quick_wakeups();
@@ -76,6 +78,7 @@ pub fn serve(
         (Settings { step_cores, ..Settings::for_cores(cores) }, nodes_on_host(cluster.map(), id));
     let memory = MemoryShare::measure(nodes, cache_bytes);
     let settings = configuration.apply(memory.divide(settings));
+    let heap = HeapGovernor::start(set_heap_mode, memory.own_bytes());
     // It holds its lock until the runtime has been shut down.
     let mut data = None;
     let runtime = network_runtime(cores)?;
@@ -86,7 +89,7 @@ pub fn serve(
         let copies = Copies::at_start(id, cluster.map());
         let data = data.insert(Arc::new(DataDirectory::claim(data_path, &identity, copies)?));
         configuration.log(&settings, cores);
-        run(&cluster, id, data, &settings, (cores, memory), (release, releases)).await
+        run(&cluster, id, data, &settings, (cores, memory, heap), (release, releases)).await
     });
     runtime.shutdown_background();
     outcome
@@ -97,7 +100,7 @@ async fn run(
     id: NodeId,
     data: &Arc<DataDirectory>,
     settings: &Settings,
-    (cores, memory): (usize, MemoryShare),
+    (cores, memory, heap): (usize, MemoryShare, HeapGovernor),
     (release, releases): (&str, Releases),
 ) -> Result<(), ServeError> {
     let stop = StopSignals::catch()?;
@@ -107,8 +110,15 @@ async fn run(
     let mut watermark = WatermarkFile::new(cluster, name, data.path());
     watermark.copies = data.copies();
     let may_have_grown = watermark.may_be_restored();
-    let (driver, handle, api) =
-        assemble(cluster, id, data, watermark, settings, (cores, memory), (release, releases))?;
+    let (driver, handle, api) = assemble(
+        cluster,
+        id,
+        data,
+        watermark,
+        settings,
+        (cores, memory, heap),
+        (release, releases),
+    )?;
     let (inbox, removed) = (Arc::clone(&driver.inbox), Arc::clone(&driver.removed));
     let address = cluster.http_listen_address(id)?;
     tracing::info!(event = "serving", node = name, %address, "the ports are open");
@@ -190,7 +200,7 @@ fn assemble(
     data: &DataDirectory,
     mut watermark: WatermarkFile,
     settings: &Settings,
-    (cores, memory): (usize, MemoryShare),
+    (cores, memory, heap): (usize, MemoryShare, HeapGovernor),
     (release, releases): (&str, Releases),
 ) -> Result<(Driver, NodeHandle, Api), ServeError> {
     let clock = Clock::start();
@@ -264,6 +274,7 @@ fn assemble(
         transport,
         workers,
         memory,
+        heap,
         pace: Pace::new(Instant::now(), settings.replica_threads, cores),
         cpu: crate::cpu::CpuMeter::new(cores, machine_cores()),
         responders: Default::default(),

@@ -5,14 +5,20 @@
 //! still in the cache. It can also return the free pages that lie between blocks in use, which
 //! matters to a host that runs hundreds of nodes.
 
+#[cfg(target_os = "linux")]
+mod modes;
+
+#[cfg(target_os = "linux")]
+pub use modes::set_mode;
+
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-// Huge pages are off. On two cores they made a hop take 135 to 141 µs of CPU instead of 162 to 180,
-// in two pairs of short nights on a busy machine (journal/decisions/110-replicas-on-any-thread.md). They are
-// off because on a large machine the gain was within the noise, and with them on while a node was
-// busy, one night left 776 MiB behind instead of 697 (journal/decisions/94-jemalloc.md). Try
-// `_RJEM_MALLOC_CONF=thp:always` on a small machine that is short of CPU and not of memory.
+#[cfg(not(target_os = "linux"))]
+pub fn set_mode(_: waypoint_server::HeapMode) {}
+
+/// These are the settings of the frugal mode, in which every process begins. A large node leaves it while it is busy (`modes.rs`).
+///
 /// Without a background thread, free memory is returned only while the process allocates, so an
 /// idle node would keep its peak. Transparent huge pages would keep 2 MiB resident for one block.
 /// Free pages are kept for 2 s and not 10, in which a node that moves large values frees a gigabyte.
