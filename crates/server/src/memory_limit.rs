@@ -56,6 +56,11 @@ pub fn log_bytes_max(settings: &Settings) -> usize {
     (settings.cache_bytes / 4) as usize
 }
 
+/// The most memory in which a node that is starting keeps its log's files. It holds little else yet.
+pub fn replay_bytes_max(settings: &Settings) -> usize {
+    (settings.memory_bytes.unwrap_or(0) / 8) as usize
+}
+
 /// The most memory in which the transport keeps agents' images, so that it need not be sent them again.
 pub fn original_bytes_max(settings: &Settings) -> usize {
     (settings.cache_bytes.min(CACHE_BYTES_MAX) / 4) as usize

@@ -15,7 +15,7 @@ use crate::clock::Clock;
 use crate::data_directory::DataDirectory;
 use crate::error::ServeError;
 use crate::log::{Directory, Log, LogError, Space};
-use crate::memory_limit::log_bytes_max;
+use crate::memory_limit::{log_bytes_max, replay_bytes_max};
 use crate::store::DiskStore;
 use crate::watermark::WatermarkFile;
 
@@ -69,7 +69,9 @@ fn start_from_log(
 
     let path = data.log_path();
     let replicas = map.places.iter().filter(|place| place.replicas.contains(&id)).count();
-    let space = Space::for_replicas(replicas).with_memory(log_bytes_max(settings));
+    let space = Space::for_replicas(replicas)
+        .with_memory(log_bytes_max(settings))
+        .with_memory_for_replay(replay_bytes_max(settings));
     let (log, mut stored) = Log::open(Directory::open(&path)?, space, log_seed)
         .map_err(|source| ServeError::LogUnreadable { path, source })?;
     if data.is_new_release(release)

@@ -14,6 +14,7 @@
 //! Any thread may deduplicate, so a segment may be freed before the draft that refers to it is written.
 //! Its number is never used again, and the log's thread checks those numbers before it writes a draft.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -176,9 +177,11 @@ impl Search<'_> {
     }
 }
 
-/// Reads an item's value, resolves any references in it, and verifies its checksums.
+/// Reads an item's value, resolves any references in it, and verifies its checksums. `in_memory` has the bytes of
+/// some segments, by number.
 pub fn read_value<'a>(
     files: &mut impl Files,
+    in_memory: &BTreeMap<u64, Vec<u8>>,
     segments: impl Iterator<Item = &'a Segment> + Clone,
     location: Location,
 ) -> Result<(Digest, Bytes), LogError> {
@@ -187,6 +190,10 @@ pub fn read_value<'a>(
     let mut read_onto = |bytes: &mut Vec<u8>, number: u64, offset: usize, size_bytes: usize| {
         let holds = |it: &&Segment| it.number == number && size_bytes <= it.used_bytes;
         let (segment, start) = (segments.clone().find(holds).ok_or_else(altered)?, bytes.len());
+        if let Some(held) = in_memory.get(&number) {
+            let part = held.get(offset..).and_then(|rest| rest.get(..size_bytes));
+            return part.map(|part| bytes.extend_from_slice(part)).ok_or_else(altered);
+        }
         bytes.resize(start + size_bytes, 0);
         files.read(&segment.name, offset, &mut bytes[start..]).map_err(LogError::of_reading)
     };
@@ -199,7 +206,7 @@ pub fn read_value<'a>(
         return Ok((location.value, stored.into()));
     }
     let (recipe, mut kept) = postcard::take_from_bytes::<Recipe>(&stored).map_err(|_| altered())?;
-    let mut whole = Vec::new();
+    let mut whole = Vec::with_capacity(recipe.whole.size_bytes);
     for Reference { place, segment, offset } in recipe.references {
         let gap = place.start.checked_sub(whole.len()).and_then(|gap| kept.split_off(..gap));
         whole.extend_from_slice(gap.ok_or_else(altered)?);

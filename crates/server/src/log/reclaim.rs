@@ -56,6 +56,8 @@ const RESERVE_BYTES: usize = 256 << 10;
 pub struct Space {
     usual_budget_bytes: usize,
     pub(super) ring_bytes: usize,
+    /// How much of the log may be in memory while it is opened.
+    pub(super) replay_bytes: usize,
     /// The free space on the disk and the size of the log's own files together, as last measured.
     usable_bytes: usize,
     pub is_short: bool,
@@ -78,6 +80,7 @@ impl Space {
         Space {
             usual_budget_bytes,
             ring_bytes: usual_budget_bytes / BUDGET_PER_REFERABLE_BYTE,
+            replay_bytes: usual_budget_bytes / 2,
             usable_bytes: usize::MAX,
             is_short: false,
             has_reserve: false,
@@ -89,6 +92,10 @@ impl Space {
 
     pub fn with_memory(self, bytes_max: usize) -> Space {
         Space { ring_bytes: self.ring_bytes.min(bytes_max), ..self }
+    }
+
+    pub fn with_memory_for_replay(self, replay_bytes: usize) -> Space {
+        Space { replay_bytes, ..self }
     }
 
     pub fn segment_bytes(&self) -> usize {
@@ -315,7 +322,8 @@ impl<F: Files> Log<F> {
         }
         let mut draft = Draft::default();
         for (key, location) in items {
-            let read = read_value(&mut self.files, self.segments.iter(), location);
+            let read =
+                read_value(&mut self.files, &BTreeMap::new(), self.segments.iter(), location);
             let (value, bytes) = read.inspect_err(|_| self.space.obstacle = Some(location))?;
             draft.put_again(key, value, &bytes);
         }

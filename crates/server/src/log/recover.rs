@@ -11,6 +11,8 @@
 //! becomes idle or is closed ends with an empty frame, the *end marker*, whose loss does not
 //! matter.
 
+use std::collections::BTreeMap;
+
 use waypoint_node::Stored;
 
 use super::LogError;
@@ -33,11 +35,17 @@ pub struct Replay {
     begun: Sequence,
 }
 
-pub fn recover(files: &mut impl Files) -> Result<(Replay, Stored), LogError> {
+/// Up to `kept_bytes_max` of the newest segments stay in memory until the values have been taken from them. A busy log
+/// has tens of thousands, and to read each from the disk takes several times as long as to read the whole log.
+pub fn recover(
+    files: &mut impl Files,
+    kept_bytes_max: usize,
+) -> Result<(Replay, Stored), LogError> {
     let names = files.list().map_err(LogError::of_reading)?;
     let mut segments: Vec<_> = names.iter().filter_map(|it| Segment::named(it)).collect();
     segments.sort_by_key(|segment| segment.number);
     let (mut replay, mut bytes) = (Replay::default(), Vec::new());
+    let (mut kept, mut kept_bytes) = (BTreeMap::new(), 0);
     for mut segment in segments {
         segment.size_bytes = files.size_bytes(&segment.name).map_err(LogError::of_reading)?;
         // The node must act only on what its disk holds. A killed process may have left its last frame
@@ -47,14 +55,24 @@ pub fn recover(files: &mut impl Files) -> Result<(Replay, Stored), LogError> {
         files.sync(&segment.name).map_err(LogError::Sync)?;
         bytes.resize(segment.size_bytes, 0);
         files.read_uncached(&segment.name, &mut bytes).map_err(LogError::of_reading)?;
-        replay.read_segment(segment, &bytes);
+        let Segment { number, used_bytes, .. } = *replay.read_segment(segment, &bytes);
+        if used_bytes > 0 && bytes.capacity() <= kept_bytes_max {
+            kept_bytes += bytes.capacity();
+            kept.insert(number, std::mem::take(&mut bytes));
+            while kept_bytes > kept_bytes_max
+                && let Some((_, oldest)) = kept.pop_first()
+            {
+                kept_bytes -= oldest.capacity();
+                bytes = oldest;
+            }
+        }
     }
     replay.check()?;
     drop(bytes);
     // The values are read only now, because most of what the segments hold has been replaced.
     let mut stored = Stored::default();
     for (key, location) in replay.index.items() {
-        let (_, value) = read_value(files, replay.segments.iter(), location)?;
+        let (_, value) = read_value(files, &kept, replay.segments.iter(), location)?;
         item::add_item(&mut stored, key, value).ok_or(LogError::Senseless)?;
     }
     replay.segments.iter().try_for_each(|segment| files.drop_cache(&segment.name))?;
@@ -62,7 +80,7 @@ pub fn recover(files: &mut impl Files) -> Result<(Replay, Stored), LogError> {
 }
 
 impl Replay {
-    fn read_segment(&mut self, mut segment: Segment, bytes: &[u8]) {
+    fn read_segment(&mut self, mut segment: Segment, bytes: &[u8]) -> &Segment {
         let mut offset = 0;
         while offset < bytes.len() {
             match frame::find(&bytes[offset..], segment.salt) {
@@ -79,7 +97,7 @@ impl Replay {
             }
         }
         segment.end = self.next;
-        self.segments.push(segment);
+        self.segments.push_mut(segment)
     }
 
     fn apply(&mut self, frame: &Frame, segment: u64, offset: usize) {

@@ -98,7 +98,7 @@ impl<F: Files> Log<F> {
     /// segments' salts, so it must be unpredictable.
     pub fn open(mut files: F, space: Space, seed: u64) -> Result<(Log<F>, Stored), LogError> {
         let (Replay { mut segments, index, oldest_needed, next, .. }, stored) =
-            recover(&mut files)?;
+            recover(&mut files, space.replay_bytes)?;
         let last_number = segments.last().map_or(0, |segment| segment.number);
         let last_used = segments.iter().rposition(|segment| segment.used_bytes > 0);
         let spares = segments.split_off(last_used.map_or(0, |position| position + 1));

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use waypoint_node::{Entry, GroupId, Write};
 
-use super::{Disk, Log, LogError, Model, batch, open};
+use super::{BUDGET_BYTES, Disk, Log, LogError, Model, Space, batch, open};
 
 const IMAGE_BYTES: usize = 40_000;
 
@@ -40,6 +40,25 @@ fn an_image_that_has_shifted_and_changed_is_mostly_referenced() {
     image.splice(20_000..20_010, [2; 77]);
     assert!(write(&mut log, &mut model, 1, &image) < IMAGE_BYTES / 8);
     assert!(open(disk, &mut model).unwrap().1 == model.stored);
+}
+
+#[test]
+fn a_start_reads_each_segment_once_if_they_fit_in_memory_and_finds_the_same_if_not() {
+    let (disk, mut model) = (Disk::default(), Model::new(0));
+    let (mut log, _) = open(disk.clone(), &mut model).unwrap();
+    let images = [(); 5].map(|()| random_image(&mut model));
+    for (group, image) in (0..20).zip(images.iter().cycle()) {
+        write(&mut log, &mut model, group, image);
+    }
+    assert!(log.index.deduplicated().count() > 10 && log.segments.len() > 3);
+    let [none, some, all] = [0, BUDGET_BYTES / 6, BUDGET_BYTES].map(|memory_bytes| {
+        disk.contents().reads = 0;
+        let space = Space::with_budget(BUDGET_BYTES).with_memory_for_replay(memory_bytes);
+        assert!(Log::open(disk.clone(), space, 0).unwrap().1 == model.stored);
+        disk.contents().reads
+    });
+    assert!(none > some && some > all, "{none}, {some}, {all}");
+    assert_eq!(all, log.segments.len());
 }
 
 #[test]

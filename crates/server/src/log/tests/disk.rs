@@ -25,6 +25,7 @@ pub struct Contents {
     /// The next sync fails in this way, and later ones succeed. As on Linux, what it should have
     /// written can still be read from the cache, but is never written.
     pub sync_failure: Option<ErrorKind>,
+    pub reads: usize,
     synced_files: Vec<Vec<u8>>,
     synced_names: BTreeMap<String, usize>,
     unsynced: Vec<(usize, usize, Vec<u8>)>,
@@ -105,7 +106,8 @@ impl Files for Disk {
     }
 
     fn read(&mut self, name: &str, offset: usize, into: &mut [u8]) -> io::Result<()> {
-        let disk = self.contents();
+        let mut disk = self.contents();
+        disk.reads += 1;
         let bytes = disk.files[disk.names[name]].get(offset..offset + into.len());
         into.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())
