@@ -15,7 +15,8 @@ use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use tikv_jemalloc_sys::{extent_hooks_t, mallctl};
 use waypoint_server::HeapMode;
 
-const HUGE_REGION_BYTES_MIN: usize = 4 << 20;
+/// The smaller regions of an arena add up to 33 MiB.
+const HUGE_REGION_BYTES_MIN: usize = 8 << 20;
 /// Each region of an arena is about a fifth larger than the last, so these cover terabytes.
 const REGIONS_MAX: usize = 512;
 /// To return a page splits the huge page that it is in.
