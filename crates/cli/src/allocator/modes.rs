@@ -151,7 +151,11 @@ mod tests {
         set_mode(HeapMode::Fast);
         // Their pages are never touched.
         let blocks = Vec::from_iter((0..256).map(|_| Vec::<u8>::with_capacity(1 << 20)));
-        let last = blocks[255].as_ptr().addr();
+        let spans = regions().spans;
+        let is_noted =
+            |at: &usize| spans.iter().any(|(start, size)| (*start..start + size).contains(at));
+        let noted = Vec::from_iter(blocks.iter().map(|it| it.as_ptr().addr()).filter(is_noted));
+        assert!(noted.len() > blocks.len() / 2);
         let has_huge_pages = std::fs::exists("/sys/kernel/mm/transparent_hugepage").unwrap();
         for (mode, flag, decay_millis) in [
             (HeapMode::Fast, " hg", 10_000),
@@ -159,7 +163,7 @@ mod tests {
             (HeapMode::Fast, " hg", 10_000),
         ] {
             set_mode(mode);
-            assert_eq!(flags_at(last).contains(flag), has_huge_pages);
+            assert_eq!(flags_at(noted[0]).contains(flag), has_huge_pages);
             // SAFETY: the manual gives this type.
             assert_eq!(unsafe { read::<isize>("arena.3.dirty_decay_ms") }, Some(decay_millis));
         }
