@@ -103,8 +103,8 @@ mod step;
 mod store;
 
 use waypoint_primitives::ids;
-pub use waypoint_primitives::visits::Visits;
 pub use waypoint_primitives::panels;
+pub use waypoint_primitives::visits::Visits;
 
 pub use agent::cancellation::{Cancellation, Kill};
 pub use agent::fingerprint::{Difference, Fingerprint};

@@ -16,8 +16,8 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use waypoint_api::{self as api, Code, ListLine, ListedLaunch, Problem, name_some};
 use waypoint_place::{
-    Command, Era, Filter, InspectQuery, Match, Matches, Name, PlaceId, Progression, Reply, Scope,
-    Search, Tally, Timestamp, View,
+    BatchChoice, Command, Era, Filter, InspectQuery, Match, Matches, Name, PlaceId, Progression,
+    Reply, Scope, Search, Tally, Timestamp, View,
 };
 use wildmatch::WildMatch;
 
@@ -133,9 +133,13 @@ impl Lister {
 
     /// Lists the batches that match this pattern, and no earlier one.
     async fn list_pattern(&self, index: usize) -> Result<(), Problem> {
-        let mut asked = 0;
-        while let Some(homes) = self.call.homes_not_asked(&mut asked) {
-            let homes = Vec::from_iter(homes);
+        let pattern = &self.patterns[index];
+        let batches = match pattern.split_once(WILDCARDS) {
+            Some((prefix, _)) => BatchChoice::WithPrefix(prefix.into()),
+            None => BatchChoice::Named(pattern.into()),
+        };
+        let mut unasked = self.call.homes_of_all(batches).or_every_place();
+        while let Some(homes) = unasked.not_asked().await? {
             let listed = join_all(homes.iter().map(|home| self.list_home(*home, index))).await;
             for (home, listed) in homes.into_iter().zip(listed) {
                 match listed {
