@@ -377,3 +377,25 @@
 | [871](871-what-ci-waits-for.md) | What CI waits for |
 | [900](900-luggage.md) | Luggage: an image names the bytes that it only carries |
 | [901](901-one-budget.md) | One budget for a node's memory and disk |
+
+## Release 0.4: features, and the night
+
+| entry | decision |
+|---|---|
+| [910](910-schedules.md) | Schedules: a document, and a driver that may run twice |
+| [911](911-how-a-plan-s-lines-leave.md) | How a plan's lines leave it |
+| [912](912-forgotten-ticks.md) | The names of forgotten ticks |
+| [915](915-labels-travel-with-the-arguments.md) | Labels travel with the arguments |
+| [916](916-visits-in-the-trail.md) | An agent carries its visits in its trail |
+| [917](917-list-scans-on-workers.md) | `list` scans on worker threads, and has no index |
+| [918](918-traces-from-the-committing-leader.md) | The leader that commits a launch's end sends its trace |
+| [920](920-deadlines.md) | A deadline is kept by the resource's place, and `TimeoutError` means "no effect" |
+| [921](921-a-services-rate.md) | A rate is a number of turns, which are not replicated |
+| [922](922-cancelling-one-agent.md) | `handle.cancel()` uses the announcements of a launch's cancellation |
+| [923](923-asking-again.md) | `--ask-again` finds the request in the waiting frame |
+| [925](925-backups-in-a-bucket.md) | Backups in a bucket |
+| [926](926-zones.md) | Zones |
+| [927](927-queues-in-stuck.md) | Queues in `stuck` |
+| [930](930-an-offline-place-holds-up-only-its-own-work.md) | An offline place holds up only its own work |
+| [931](931-less-than-the-square-of-the-places.md) | Less than the square of the places |
+| [960](960-where-the-night-goes.md) | Where the real night's time goes |
