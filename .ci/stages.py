@@ -82,8 +82,9 @@ def all_stages() -> Iterator[Stage]:
     quick = "cargo build --locked --profile quick -p waypoint -p waypoint-sim"
     yield Stage("build-quick", quick, priority=Priority.LOW)
 
-    cases = as_root('WAYPOINT="$BUILT/quick/waypoint" tests/cases/run --logs "$LOGS/cases"')
-    yield Stage("cases", cases, needs=("tools", "build-quick"), after=BUILDS, cores=CORES / 2)
+    yield cases("cases", "--without wakeups", after=BUILDS, cores=CORES / 2)
+    # Each writes up to 200 MB/s, so only a few fit one disk, and none beside the other large cases.
+    yield cases("wakeups", "wakeups", after=(*BUILDS, "cases"), cores=min(8, CORES / 2))
     test_nodes = f"RUST_TEST_THREADS={max(2, CORES // 3)} {cargo_test('nodes')}"
     yield on_debug_build("test-nodes", test_nodes, cores=max(2, CORES / 4))
     trial = 'cargo build --locked -p waypoint --features trial-version --target-dir "$WORK/trial"'
@@ -123,6 +124,12 @@ def all_stages() -> Iterator[Stage]:
 
 def as_root(script: str) -> str:
     return script if os.geteuid() == 0 else "echo 'WARNING: this needs root, so it is SKIPPED.'"
+
+
+def cases(name: str, selection: str, after: tuple[str, ...], cores: float) -> Stage:
+    run = f'tests/cases/run {selection} --cores {cores} --logs "$LOGS/{name}"'
+    script = as_root(f'WAYPOINT="$BUILT/quick/waypoint" {run}')
+    return Stage(name, script, needs=("tools", "build-quick"), after=after, cores=cores)
 
 
 def promises() -> Stage:
