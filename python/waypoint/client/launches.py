@@ -43,7 +43,7 @@ class Launch(NamedTuple):
     id: str
     place: str
     args: Sequence[object] = ()
-    labels: Mapping[str, str] | None = None
+    labels: Mapping[str, str] = {}
     """For finding the launch: at most 16 pairs of strings."""
 
 
@@ -189,7 +189,7 @@ class Launcher:
                 raise Invalid(f"`args` must be a list, not {type(args).__name__}")
             check_name("a launch's id", id)
             fields = dump(id), dump(check_place(self._nodes, place)), encode(args, ARGUMENTS_DEPTH_MAX)
-            pairs = {} if labels is None else check_labels(labels)
+            pairs = check_labels(labels)
         except Problem as problem:
             raise type(problem)(f"launch {number}: {problem.message}", problem.remedy) from None
         rest = b',"labels":' + dump(pairs) if pairs else b""
