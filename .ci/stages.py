@@ -89,7 +89,7 @@ def all_stages() -> Iterator[Stage]:
     yield on_debug_build("test-nodes", test_nodes, cores=max(2, CORES / 4))
     trial = 'cargo build --locked -p waypoint --features trial-version --target-dir "$WORK/trial"'
     yield Stage("wheel", WHEEL, needs=("venv",), priority=Priority.LOW)
-    yield Stage("build-trial", trial, after=("wheel",), priority=Priority.IDLE)
+    yield Stage("build-trial", trial, after=("wheel",), priority=Priority.LOW)
     upgrade = f"{cargo_test('nodes')} -- --ignored rolling::"
     to_trial = f'WAYPOINT_TRIAL="$WORK/trial/debug/waypoint" {upgrade}to_'
     yield on_debug_build("upgrade", to_trial, "build-trial")
@@ -111,9 +111,10 @@ def all_stages() -> Iterator[Stage]:
     yield on_debug_build("waves", waves)
     yield promises()
 
-    # The programs of `rest` run one after another, and would end last at idle priority.
-    for share, priority in (("sim", Priority.IDLE), ("rest", Priority.LOW)):
-        yield Stage(f"test-{share}", cargo_test(share), needs=("build-debug",), priority=priority)
+    # The programs of a share run one after another, and would end last at idle priority.
+    for share in ("sim", "rest"):
+        script = cargo_test(share)
+        yield Stage(f"test-{share}", script, needs=("build-debug",), priority=Priority.LOW)
     slots = f"{cargo_test('rest')} -- --ignored slots::"
     yield Stage("slots", slots, needs=("build-debug",), priority=Priority.IDLE)
     seeds = '"$BUILT/quick/waypoint-sim" suite'
