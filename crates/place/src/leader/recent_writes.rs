@@ -22,8 +22,9 @@ const BYTES_MAX: usize = 32 << 20;
 const ENTRY_BYTES: usize = 64;
 const TIMED_BYTES: usize = size_of::<(u64, Timestamp)>();
 const UNTRIMMED_BYTES_MIN: usize = 32 << 10;
-/// So many changes stay unsorted, if none has more writes or more bytes than this.
-const UNSORTED_MAX: usize = 256;
+/// So many changes stay unsorted, if none has more writes or more bytes than this. Each check goes through them, so
+/// 256 cost a very busy place 7% of its steps (journal/decisions/952-one-busy-depot.md).
+const UNSORTED_MAX: usize = 32;
 const UNSORTED_WRITES_MAX: usize = 32;
 const UNSORTED_BYTES_MAX: usize = 8 << 10;
 /// The unsorted changes are worth a trim once there are so many more.
