@@ -263,13 +263,8 @@ impl LazyFollower {
             None => (TICKS_MAX, TICKS_MAX),
         };
         self.marks.drain(..self.marks.len().saturating_sub(ticks_max - 1));
-        let mark_before = |ticks: usize| self.marks.iter().nth_back(ticks - 2).copied();
-        let (oldest, applied) = (mark_before(ticks_max), raft.applied().index);
-        let overdue = match view.pressure.retains_much {
-            true => applied,
-            false => mark_before(ticks).map_or(0, |mark| mark.applied),
-        };
-        self.elide(raft, place, overdue);
+        let (oldest, applied) = (self.mark_before(ticks_max), raft.applied().index);
+        self.elide(raft, place, self.overdue(ticks, applied, view.pressure.retains_much));
         let mut sent = 0;
         if let Some(Roles { lazy, .. }) = self.roles {
             let is_answering = raft.progress(lazy).matched >= oldest.map_or(0, |mark| mark.sent)
@@ -283,6 +278,20 @@ impl LazyFollower {
         }
         self.ticks_in_roles += 1;
         self.marks.push_back(Mark { applied, sent });
+    }
+
+    fn mark_before(&self, ticks: usize) -> Option<Mark> {
+        self.marks.iter().nth_back(ticks - 2).copied()
+    }
+
+    /// The last entry that waits no longer for its agents to leave. A node that retains much sends the lazy follower
+    /// all at once, so that it can drop them. Without one, the entries stay anyway, and would only keep their images
+    /// (journal/decisions/942-a-crash-after-a-restart.md).
+    fn overdue(&self, ticks: usize, applied: u64, retains_much: bool) -> u64 {
+        match retains_much && self.roles.is_some() {
+            true => applied,
+            false => self.mark_before(ticks).map_or(0, |mark| mark.applied),
+        }
     }
 
     /// Elides the applied entries. Those up to `overdue` count as finished even if they still have
@@ -320,5 +329,20 @@ impl LazyFollower {
 
     pub fn shrink(&mut self) {
         self.marks.shrink_to_fit();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lack_of_memory_hurries_only_the_entries_that_a_lazy_follower_can_take() {
+        let marks = [10, 20, 30].map(|applied| Mark { applied, sent: 0 }).into();
+        let mut lazy = LazyFollower { marks, ..LazyFollower::default() };
+        let overdue = |it: &LazyFollower| [false, true].map(|much| it.overdue(TICKS_MAX, 40, much));
+        assert_eq!(overdue(&lazy), [10, 10]);
+        lazy.roles = Some(Roles { partner: NodeId(1), lazy: NodeId(2) });
+        assert_eq!(overdue(&lazy), [10, 40]);
     }
 }
