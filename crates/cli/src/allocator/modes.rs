@@ -5,7 +5,7 @@
 //! grow in size, it prefers the oldest, and it never unmaps one. The first few always have ordinary pages, so a
 //! small heap stays small.
 //!
-//! The fast mode saves about 7% of the real night's CPU (journal/decisions/941-huge-pages-while-busy.md).
+//! The fast mode saves up to 7% of the real night's CPU (journal/decisions/941-huge-pages-while-busy.md).
 #![allow(unsafe_code)]
 
 use std::ffi::{CString, c_uint, c_void};
@@ -22,7 +22,6 @@ const REGIONS_MAX: usize = 512;
 /// To return a page splits the huge page that it is in.
 const FAST_DECAY_MILLIS: isize = 10_000;
 
-/// It is used inside the allocator, so whoever holds it must not allocate.
 static REGIONS: Mutex<Regions> =
     Mutex::new(Regions { mode: HeapMode::Frugal, count: 0, spans: [(0, 0); REGIONS_MAX] });
 /// `jemalloc`'s own hooks.
@@ -88,8 +87,12 @@ unsafe extern "C" fn map_region(
     let address = unsafe {
         map(hooks, wanted_address, size_bytes, alignment, is_zeroed, is_committed, arena)
     };
-    if !address.is_null() && size_bytes >= HUGE_REGION_BYTES_MIN {
-        let Regions { mode, count, spans } = &mut *regions();
+    // A child that was forked while the lock was held would wait for ever. A region that is missed keeps ordinary pages.
+    if !address.is_null()
+        && size_bytes >= HUGE_REGION_BYTES_MIN
+        && let Ok(mut regions) = REGIONS.try_lock()
+    {
+        let Regions { mode, count, spans } = &mut *regions;
         if let Some(span) = spans.get_mut(*count) {
             (*span, *count) = ((address.expose_provenance(), size_bytes), *count + 1);
             advise(*span, *mode);
