@@ -51,6 +51,23 @@ More threads always lost. The p99 of a hop then rose up to eightfold, so we take
 We did not trace the kernel. Linux stops searching for an idle core once its cores are about 85% busy, which fits every row without binding or spinning.
 The last idle cores are also worth little here: the one layout that used them was no faster.
 
+## The result
+
+These alternate one build with and without a switch that undoes this change and [huge pages](941-huge-pages-while-busy.md). The real night had 20 million rows, and launched for 15 s. The others launched for 5 s.
+
+| | before | after |
+|---|---|---|
+| the real night: thousands of hops/s | 29.6 · 26.3 · 29.4 | 31.2 · 32.7 · 33.4 |
+| CPU a hop, µs | 848 · 940 · 853 | 830 · 787 · 779 |
+| idle, % | 17 · 17 · 17 | 12 · 15 · 13 |
+| p99 at the busiest depot, of reads; of writes, ms | 29 · 27 · 24; 97 · 96 · 83 | 23 · 22 · 24; 79 · 89 · 84 |
+| 4 KiB: thousands of hops/s | 111.7 | 110.6 · 118.4 |
+| the mix | 79.8 | 94.2 |
+| the mix on 16 nodes | 68.0 | 65.0 |
+
+The single runs show nothing: the mix had made 94,000 in the first set, without either change. Eight slots in place of nine made 36,500 · 34,500 against 34,700 · 34,100, which is too close to call.
+The goal of a machine that is at most a tenth idle is missed.
+
 ## Pacing
 
 A node with few peers pauses between rounds only while it uses half of its cores. We tried pausing whenever inputs are frequent, together with the fix above. These are plain hops of 4 KiB.

@@ -19,6 +19,9 @@ These are the short real nights of [decision 940](940-idle-cores.md), with `jema
 
 Neither does much alone. To return a free page splits the huge page that it is in. Plain hops and the mix gained nothing on this machine, on 3 nodes or on 16.
 
+**A later set, with the pool's fix of decision 940, did not confirm that gain.** With 2 million rows, a hop took 723 · 734 µs with the code below, and 706 · 753 without.
+With 20 million rows the two changes together gave 0.92 of the CPU, where the pool's alone had given 0.97 with 2 million. So we put the gain at between nothing and 7%, and keep it for large tables.
+
 ## The options
 
 | option | why not |
@@ -33,3 +36,5 @@ A node with 3 GiB or more is *fast* from its start, and whenever it has used hal
 ## What failed
 
 At first every region of 4 MiB or more had huge pages. An idle node of 600 places then held 48 to 54 MiB, against 35 to 37. So only regions of 8 MiB or more have them.
+
+The hook at first waited for our lock. The backstop forks without `exec`, so a child could have waited for ever. A review found that.
