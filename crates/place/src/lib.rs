@@ -49,7 +49,7 @@
 //! - `agent/cancellation.rs`, `agent/hints.rs`: The lists of agents to stop, which are sent to every place because
 //!   nobody knows where the agents are.
 //! - `agent/hold.rs`, `step/hold.rs`, `home/holds.rs`, `home/held_index.rs`: Holding a failed agent until it is
-//!   retried. `command/failure_groups.rs` counts failures by their cause.
+//!   retried. `step/again.rs` makes its last wait again. `command/failure_groups.rs` counts failures by their cause.
 //! - `command/view.rs`, `inspect/`: The queries and answers for `inspect`, `stuck` and `batches`, computed a bounded
 //!   part at a time.
 //! - `agent/labels.rs`, `agent/particulars.rs`, `step/visits.rs`: A launch's labels and times, and its agents' visits.
@@ -74,7 +74,7 @@
 //!   to start.
 //! - `witness.rs`: Keeping a copy of a claim at a second place, if the claim and the launch record are at the same one.
 //! - `cancellation.rs`: Unwinding or killing agents without knowing where they are. `home/cancel.rs` ends their waits
-//!   at the home, and `step/cancel.rs` raises `Cancelled`.
+//!   at the home, and `step/cancel.rs` raises `Cancelled`. `home/cancel_one.rs` cancels a single agent.
 //! - `session.rs`, `launchers.rs`: Clients' sessions, which make a repeated write apply once; and the facts about
 //!   launchers, which show whether a batch is whole. `place/src/launchers/` describes that protocol.
 //! - `retire.rs`, `handover.rs`: Closing a place, and handing its records over to a successor.
