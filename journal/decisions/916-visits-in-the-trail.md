@@ -15,3 +15,6 @@ The pinned formats cannot see this, so the unit tests pin the bytes. The eight p
 A visit is three or four varints: the place, the milliseconds since the last visit, and the line. Microseconds would add a byte or two to each. File names are in a table, and not indexes into the program, because a retry can
 change the program, and a finished launch's program is freed. An arrival appends to bytes that it has just decoded, and `go` writes nothing if its call is the same as last time, as in a loop.
 The oldest are dropped 33 at a time, since that means encoding the rest again.
+
+**Cost.** In a profile of a night of 1,500 agents of 4 KiB, the functions of `Trail` and `Visits` had 0.9% of 9,000 samples, and that includes the eight places that a trail had before.
+This is a lower bound: it misses what is inlined elsewhere, and the allocator's share. It was the `quick` profile, on a machine with a load of 200. No night has been timed with and without history.

@@ -14,3 +14,5 @@ The batch's counts rule out most of the work for `--status`, and `--id` is a loo
 there were, and an outcome with a later position and an id in that page's range is skipped. That takes one number for each page.
 
 A client whose node dies in the middle does not start again, because it would have to remember all that it has printed. It exits 1.
+
+**The target has not been measured.** `benches/finding.py` does that, but the machine was too busy for it to get through its 2,000,000 launches.
