@@ -19,6 +19,7 @@ const OPTIONAL_PRELUDE_NAMES: &[&str] = &[
     "_Cancelled",
     "_Lent",
     "_MARKS_EVERY_CLEANUP",
+    "_Plan",
     "_collect_cycles",
     "_has_lost_a_payload",
     "_needs_init",

@@ -219,6 +219,11 @@ impl Program {
         self.global(self.main_module(), "plan").is_some()
     }
 
+    /// Whether the release that built it could run a `plan`.
+    pub fn can_plan(&self) -> bool {
+        self.global(ModuleId::PRELUDE, "_Plan").is_some()
+    }
+
     /// Whether its main module defines a `main` to launch.
     pub fn has_main(&self) -> bool {
         self.global(self.main_module(), "main").is_some()

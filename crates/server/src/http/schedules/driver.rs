@@ -100,7 +100,7 @@ impl Call {
     async fn current_lead(&self) -> Option<(PlaceId, u64)> {
         let (map, keeper) =
             (self.gateway.node.map(), self.directory().resolve(self.first_keeper()));
-        let is_loaded = self.has_schedules() && !map.is_placeholder() && !map.is_loading();
+        let is_loaded = self.is_finalized() && !map.is_placeholder() && !map.is_loading();
         if !is_loaded || !map.members(keeper).any(|node| node == self.gateway.me) {
             return None;
         }

@@ -91,18 +91,17 @@ pub async fn set(
     let Some(place) = place.or_else(|| directory.places().find(is_open)).filter(is_open) else {
         return Err(Problem::new(Code::PlaceRetired, "the schedule's place is not open").into());
     };
-    if !call.finds_schedules().await? {
-        let remedy =
-            "run this release on every node, and then `waypoint upgrade finalize`".to_owned();
-        Err(Problem {
-            remedy,
-            ..Problem::new(Code::Invalid, "the cluster's format has no schedules yet")
-        })?;
-    }
+    call.check_finalized("schedules").await?;
     call.find_program(program).await?;
     let linked = call.linked_program(program, directory.resolve(place)).await?;
     if !linked.has_main() {
         Err(Problem::new(Code::Invalid, "the program has no `main` for an agent to start in"))?;
+    }
+    if linked.has_plan() && !linked.can_plan() {
+        Err(Problem::new(
+            Code::Invalid,
+            "an earlier release has built the program, so its `plan` cannot run",
+        ))?;
     }
     let settings = Settings {
         cron: request.cron,
@@ -290,7 +289,7 @@ fn unknown(name: &str) -> Problem {
 impl Call {
     /// Whether the cluster's format has schedules, even if this node has yet to hear of that.
     async fn finds_schedules(&self) -> Result<bool, Problem> {
-        Ok(self.has_schedules() || self.current_directory().await.map(|_| self.has_schedules())?)
+        Ok(self.is_finalized() || self.current_directory().await.map(|_| self.is_finalized())?)
     }
 
     async fn read_named(&self, name: &str) -> Result<Known, Problem> {

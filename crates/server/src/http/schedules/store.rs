@@ -1,5 +1,6 @@
 //! Reading and writing schedules at the places that keep them. `waypoint_place::schedules` has their side.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use tokio::time::timeout;
 use waypoint_api::{Code, Problem};
 use waypoint_machine::ProgramHash;
 use waypoint_place::schedules::{ScheduleCommand, ScheduleReply, StoredSchedule};
-use waypoint_place::{Command, Name, PlaceId, Reply, VERSION_15};
+use waypoint_place::{Command, Name, PlaceId, Reply};
 use waypoint_schedule::Schedule;
 
 use crate::clock::wall_clock;
@@ -56,21 +57,18 @@ impl Known {
 }
 
 impl Call {
-    pub(super) fn has_schedules(&self) -> bool {
-        self.gateway.node.map().cluster_version >= VERSION_15
-    }
-
     /// It is a registry if the cluster has those, and then spans regions. It may have retired or been lost since.
     pub(super) fn first_keeper(&self) -> PlaceId {
         PlaceId(self.directory().registrars().start)
     }
 
-    /// The places that are to have copies.
+    /// The places that are to have copies. They are far apart among the registrars, because neighbours share nodes.
     pub(super) fn other_keepers(&self) -> Vec<PlaceId> {
         let directory = self.directory();
-        let first = directory.resolve(self.first_keeper());
-        let others = directory.keepers_of(&Name::default()).into_iter().filter(|it| *it != first);
-        others.take(KEEPERS - 1).collect()
+        let spread = directory.registrars().step_by(directory.registrars().len().div_ceil(KEEPERS));
+        let all = spread.map(PlaceId).chain(directory.places()).map(|it| directory.resolve(it));
+        let mut seen = BTreeSet::new();
+        all.filter(|place| seen.insert(*place)).take(KEEPERS).skip(1).collect()
     }
 
     pub(super) async fn ask_about_schedules(

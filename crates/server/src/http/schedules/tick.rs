@@ -166,7 +166,7 @@ impl Call {
 
     /// For a batch that is about to be forgotten. If a tick has made it, its schedule learns how it has ended.
     pub async fn note_end_of_tick(&self, batch: &str) {
-        let Some(tick) = TickName::parse(batch).filter(|_| self.has_schedules()) else { return };
+        let Some(tick) = TickName::parse(batch).filter(|_| self.is_finalized()) else { return };
         let noting = async {
             let known = self.read_schedule(&tick.schedule.into()).await?;
             let is_open = |run: &Run| {
