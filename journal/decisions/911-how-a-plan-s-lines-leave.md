@@ -15,6 +15,10 @@ A step that runs out of fuel is dropped with its lines. So each of the first 32 
 
 The plan runs in a hidden batch of its own. In the tick's batch, every count, cursor and checksum of outcomes would have had to leave it out.
 
-**Conflicts.** `waypoint launch` goes on past a conflict, but a plan must stop at one, and lines are sent 8,192 at a time. The driver keeps a hash of the first 900,000 ids (17 MiB), and sends a line alone if its id has had another line. Beyond those, later lines of the same group may be launched.
+**Conflicts.** `waypoint launch` goes on past a conflict, but a plan must stop at one, and lines are sent 8,192 at a time. The driver keeps a hash of the first 900,000 ids (17 MiB), and sends a line alone if its id has had another line. Beyond those, some later lines may be launched.
+
+**A silent place.** At first the driver waited for the verdicts on each part of the output before it read the next. A plan that yields a line for each depot then stopped at the first depot that was down. It now waits only at a pause, and a line whose place is silent leaves the window.
+
+**A cancelled plan** first stayed in its pause for ever, because only a kill interrupts a call. A test that counted the agents that were left found that.
 
 **A wrong guess.** The plan's entry first found the main module in `sys.modules`. It is there only once something has imported `sys`, so a plan with no imports failed with `KeyError`.

@@ -1,11 +1,13 @@
 //! Schedules. Ticks come by the clock, so these tests count on none but those that they wait for.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use waypoint_local::{Host, Throwaway};
 
-use crate::harness::{Cluster, Run, Running, launches, text, wait_until};
+use crate::harness::{BINARY, Cluster, Run, Running, launches, text, wait_until};
 use crate::storm::Storm;
 use crate::tokens::Owner;
 use crate::watching::metric;
@@ -161,6 +163,32 @@ def main(number, _):
     assert_eq!(outcomes.len(), 3000);
     assert!(outcomes.iter().all(|outcome| outcome["result"] == 1));
     assert_eq!(cluster.batch_names(), [batch].into());
+}
+
+/// `depot-K` and node K are in region K mod 3.
+#[test]
+fn a_region_that_is_down_holds_up_only_its_own_lines_of_a_plan() {
+    let nodes = Throwaway::start_on(Path::new(BINARY), Host::on_loopback(9, 3), 3);
+    let mut cluster = Cluster::of(nodes.unwrap());
+    cluster.run(&["status", "--wait-healthy"], "").succeeds();
+    let source = "
+from gates import wait_at
+def plan(due):
+    yield {'id': 'down', 'place': 'depot-0'}
+    wait_at('gate')
+    yield {'id': 'up', 'place': 'depot-2'}
+def main():
+    pass
+";
+    cluster.set_schedule("uk", source, &[NEVER, "--place=depot-1"]);
+    cluster.kill_nodes([0, 3, 6]);
+    let batch = cluster.batch_of_tick("uk", 0);
+    let reader = Running::start(&mut cluster.command(&["results", &batch, "--wait"]));
+    cluster.wait_for_agents_at("depot-1", "gate", 1);
+    cluster.open_gate("depot-1", "gate");
+    wait_until("the later line has run", || reader.stdout().contains("\"up\""));
+    cluster.start_nodes([0, 3, 6]);
+    assert_eq!(reader.finish().succeeds().lines().len(), 2);
 }
 
 #[test]

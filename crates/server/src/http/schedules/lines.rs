@@ -7,7 +7,10 @@ use std::sync::Arc;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use waypoint_api::{Launch, LauncherTag, Launches, Problem, Role, owner_of_batch};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use waypoint_api::{Code, Launch, LauncherTag, Launches, Problem, Role, owner_of_batch};
 use waypoint_node::Owner;
 use waypoint_place::schedules::PLAN_LAUNCHER;
 use waypoint_place::{Limits, Name, NewLaunch, PlaceId};
@@ -19,30 +22,39 @@ use crate::http::caller::Caller;
 use crate::http::gateway::Call;
 use crate::http::{launches, programs};
 
-/// The most lines that are sent together.
-const GROUP_MAX: usize = 8192;
-/// These take 17 MiB. A later line may still conflict with one that is not remembered, but the lines that were sent
-/// together with it are launched then.
+/// The most lines that wait for their verdicts, without those whose places are silent.
+const WINDOW_MAX: usize = 8192;
+/// These take 17 MiB. A later line may still conflict with one that is not remembered, but some lines after it
+/// are launched then.
 const IDS_REMEMBERED_MAX: usize = 900_000;
 
 pub struct Lines {
     call: Call,
     batch: Name,
     order: Arc<Order>,
-    /// How many lines have been launched, by this driver or an earlier one.
+    /// How many lines have been sent, by this driver or an earlier one.
     count: u64,
     /// It is `None` if an earlier driver has launched lines that this one has not seen.
     homes: Option<BTreeSet<PlaceId>>,
     /// The hash of a line, by that of its id.
     seen: HashMap<u64, u64>,
     hasher: RandomState,
+    window: Arc<Semaphore>,
+    sending: JoinSet<Vec<Refused>>,
+    refused: Vec<Refused>,
 }
+
+/// A line's number, and why it cannot be launched.
+type Refused = (u64, Problem);
 
 impl Lines {
     pub fn new(call: &Call, batch: Name, order: &Order) -> Lines {
         let (call, order, (seen, hasher)) =
             (call.clone(), Arc::new(order.clone()), Default::default());
-        Lines { call, batch, order, count: 0, homes: Some(BTreeSet::new()), seen, hasher }
+        let (window, (sending, refused)) =
+            (Arc::new(Semaphore::new(WINDOW_MAX)), Default::default());
+        let homes = Some(BTreeSet::new());
+        Lines { call, batch, order, count: 0, homes, seen, hasher, window, sending, refused }
     }
 
     pub fn count(&self) -> u64 {
@@ -53,8 +65,14 @@ impl Lines {
         self.homes
     }
 
-    /// Takes lines with their numbers, and passes over those that it has had.
+    /// Takes lines with their numbers, and passes over those that it has had. It does not wait for their verdicts.
     pub async fn launch(&mut self, mut lines: Vec<(u64, String)>) -> Result<(), String> {
+        while let Some(ended) = self.sending.try_join_next() {
+            self.refused.extend(ended.map_err(|error| error.to_string())?);
+        }
+        if !self.refused.is_empty() {
+            return self.settle().await;
+        }
         lines.retain(|(number, _)| *number >= self.count);
         let Some(&(first, _)) = lines.first() else { return Ok(()) };
         self.homes.take_if(|_| first > self.count);
@@ -78,17 +96,21 @@ impl Lines {
                 Ok(placed) => placed,
                 Err(problem) => {
                     self.send(group).await?;
+                    self.settle().await?;
                     return Err(bad_line(self.count, &problem));
                 }
             };
             self.homes.iter_mut().for_each(|homes| _ = homes.insert(home));
-            // A line that may conflict is sent alone, so that it neither overtakes nor is overtaken.
-            let may_conflict = self.differs(id, text);
-            if may_conflict || group.len() >= GROUP_MAX {
-                self.send(std::mem::take(&mut group)).await?;
+            if self.differs(id, text) {
+                // A line that may conflict is sent alone, so that it neither overtakes nor is overtaken.
+                for group in [std::mem::take(&mut group), vec![launch]] {
+                    self.send(group).await?;
+                    self.settle().await?;
+                }
+            } else {
+                group.push(launch);
             }
-            group.push(launch);
-            if may_conflict {
+            if group.len() >= WINDOW_MAX {
                 self.send(std::mem::take(&mut group)).await?;
             }
         }
@@ -113,20 +135,45 @@ impl Lines {
         let prepared =
             in_proportion(bytes, move || call.prepare_for(&batch, &order, Some(tag), group));
         let prepared = prepared.await.map_err(|problem| bad_line(self.count, &problem))?;
-        let (call, first) = (&self.call, self.count);
+        let first = self.count;
         self.count += prepared.len() as u64;
-        let send = |(launch, number): (NewLaunch, u64)| async move {
-            let attempt = || async {
-                let _permit = call.gateway.schedules.launches.acquire().await;
-                call.launch(launch.clone()).await.map_err(|(problem, _)| problem)
-            };
-            persist(attempt).await.err().map(|problem| (number, problem))
-        };
-        let verdicts = FuturesUnordered::from_iter(prepared.into_iter().zip(first..).map(send));
-        let refused: Vec<_> = verdicts.filter_map(std::future::ready).collect().await;
-        let earliest = refused.into_iter().min_by_key(|(number, _)| *number);
-        earliest.map_or(Ok(()), |(number, problem)| Err(bad_line(number, &problem)))
+        let (call, window) = (self.call.clone(), self.window.clone());
+        self.sending.spawn(async move {
+            let send = |(launch, number)| send_one(&call, &window, launch, number);
+            let verdicts = FuturesUnordered::from_iter(prepared.into_iter().zip(first..).map(send));
+            verdicts.filter_map(std::future::ready).collect().await
+        });
+        Ok(())
     }
+
+    /// Waits until every line so far has had its verdict.
+    pub async fn settle(&mut self) -> Result<(), String> {
+        while let Some(ended) = self.sending.join_next().await {
+            self.refused.extend(ended.map_err(|error| error.to_string())?);
+        }
+        let earliest = self.refused.iter().min_by_key(|(number, _)| *number);
+        earliest.map_or(Ok(()), |(number, problem)| Err(bad_line(*number, problem)))
+    }
+}
+
+async fn send_one(
+    call: &Call,
+    window: &Semaphore,
+    launch: NewLaunch,
+    number: u64,
+) -> Option<Refused> {
+    let room = &Mutex::new(window.acquire().await.ok());
+    let attempt = || async {
+        let _permit = call.gateway.schedules.launches.acquire().await;
+        let (problem, _) = match call.launch(launch.clone()).await {
+            Ok(()) => return Ok(()),
+            Err(refusal) => refusal,
+        };
+        // A place that is busy slows the plan down. One that is silent must not keep the others from their work.
+        room.lock().take_if(|_| problem.code == Code::Unavailable);
+        Err(problem)
+    };
+    persist(attempt).await.err().map(|problem| (number, problem))
 }
 
 fn bad_line(number: u64, problem: &Problem) -> String {

@@ -38,7 +38,8 @@ pub async fn launch(call: &Call, tick: TickName<'_>, order: &Order) -> Verdict {
     };
     let launching = async {
         if !order.has_plan {
-            return lines.launch(vec![(0, first("main"))]).await;
+            lines.launch(vec![(0, first("main"))]).await?;
+            return lines.settle().await;
         }
         let plan = LaunchKey { batch: plan_batch(tick), id: PLAN_ID.into() };
         let order = Order { on_failure: OnFailure::Fail, ..order.clone() };
@@ -76,6 +77,7 @@ async fn read(call: &Call, plan: &LaunchKey, lines: &mut Lines) -> Result<(), St
         };
         if let Some(outcome) = outcome {
             lines.launch(parse(outcome.output_around_gap().0).lines).await?;
+            lines.settle().await?;
             return outcome.result.as_ref().map(drop).map_err(|report| describe(&report.failure));
         }
         let Yielded { lines: new, pause } = parse(&output);
@@ -95,6 +97,7 @@ async fn read(call: &Call, plan: &LaunchKey, lines: &mut Lines) -> Result<(), St
         lines.launch(new).await?;
         // The output stays as it is if the plan was cancelled during its pause.
         if let Some(count) = pause.filter(|_| pause > taken) {
+            lines.settle().await?;
             let take = ScheduleCommand::TakeLines { plan: plan.clone(), count };
             persist(|| call.ask_about_schedules(home, take.clone())).await.map_err(failed)?;
             (from, taken) = (0, pause);
