@@ -50,7 +50,10 @@ fn the_loss_of_a_zone_stops_nothing_after_nodes_have_come_and_gone() {
     cluster.kill_nodes([0, 3]);
     cluster.launch(TOURIST, "tour", &launches(3, "depot-0"));
     assert_eq!(cluster.results("tour"), [0, 1, 2]);
-    cluster.run(&["token", "create", "ann"], "").succeeds();
+    // This needs the map's quorum, and then one for the new place.
+    cluster.run(&["place", "add", "shed"], "").succeeds();
+    cluster.launch(TOURIST, "again", &launches(1, "shed"));
+    assert_eq!(cluster.results("again"), [0]);
 }
 
 #[test]
