@@ -108,11 +108,12 @@ impl Dealer<'_> {
     }
 
     /// The most important comes first.
-    fn cost(&self, nodes: &[NodeId]) -> [usize; 4] {
+    fn cost(&self, nodes: &[NodeId]) -> [usize; 5] {
         let host = |node: NodeId| self.map.node(node).map(|it| &it.host);
         let dealt = |pair| self.dealt.get(&pair).copied().unwrap_or(0);
         let is_neighbourly = pairs(nodes).any(|pair| self.neighbours.contains(&pair));
         [
+            pairs(nodes).map(|(one, other)| self.map.sharers_of_zone(one, &[other])).sum(),
             pairs(nodes).filter(|(one, other)| host(*one) == host(*other)).count(),
             usize::from(is_neighbourly),
             pairs(nodes).map(dealt).sum(),

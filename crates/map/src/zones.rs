@@ -195,6 +195,16 @@ mod tests {
     }
 
     #[test]
+    fn the_registries_of_a_large_cluster_are_in_three_zones_too() {
+        for count in 3..30 {
+            let zoned = nodes(&String::from_iter("abc".chars().cycle().take(count)));
+            let map = ClusterMap::new(zoned.clone(), 100, 1).with_panels();
+            assert_spread(&map);
+            assert_spread(&map.restored_on(zoned).unwrap());
+        }
+    }
+
+    #[test]
     fn groups_stay_in_three_zones_through_any_adds_and_removals() {
         for seed in 0..40 {
             let (mut random, mut map) =
