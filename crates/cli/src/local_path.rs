@@ -13,6 +13,10 @@ pub fn local_path() -> impl TypedValueParser<Value = PathBuf> {
 pub fn backup_location() -> impl TypedValueParser<Value = Location> {
     PathBufValueParser::new().try_map(|path| match path.to_str() {
         Some(url) if url.starts_with(BucketUrl::SCHEME) => url.parse().map(Location::Bucket),
+        // As a script leaves it that tidies its paths.
+        _ if path.starts_with("s3:") => {
+            Err("write it as s3://BUCKET/PREFIX, with two slashes".into())
+        }
         _ => unless_a_url(path, "give s3://BUCKET/PREFIX, or").map(Location::Folder),
     })
 }

@@ -42,14 +42,12 @@ impl Backup {
         let deadline = self.timeout.and_then(|it| Instant::now().checked_add(it));
         named.with_reading_client(async |client| {
             let (mut interrupts, bar) = (Interrupts::catch()?, Bar::new("backing up"));
-            let creating = BackupWriter::create(path, Arc::new(bar.notes()));
-            let writer = tokio::select! {
-                biased;
-                created = timeout(self.timeout.unwrap_or(Duration::MAX), creating) => created.map_err(|_| {
-                    Error::Work(format!("the backup has timed out, waiting for the store of {path}"))
-                })??,
-                error = interrupts.next() => return Err(error),
+            let give_up = async {
+                let ended = timeout(self.timeout.unwrap_or(Duration::MAX), interrupts.next()).await;
+                let late = format!("the backup has timed out, waiting for the store of {path}");
+                ended.unwrap_or(Error::Work(late))
             };
+            let writer = BackupWriter::create(path, Arc::new(bar.notes()), give_up).await?;
             let (client, report) = (client.on_waiting(bar.notes()), |it| bar.show_places(it));
             let outcome = tokio::select! {
                 outcome = client.back_up(&writer, deadline, &report) => outcome.map_err(|error| match error {

@@ -57,7 +57,7 @@ pub(super) trait Store: Send + Sync {
     /// Deletes the files so far. What cannot be deleted is in no manifest, and so does no harm.
     async fn clear(&self);
 
-    /// Undoes `claim` and all that followed, as far as it can.
+    /// Undoes a `claim` that succeeded or was cut short, and all that followed, as far as it can.
     async fn discard(&self);
 
     /// `None` if there is no such file.

@@ -27,10 +27,23 @@ pub struct FileWriter<'a> {
 }
 
 impl BackupWriter {
-    /// The location must be new or empty. Of two concurrent calls, at most one succeeds.
-    pub async fn create(at: &Location, on_waiting: WaitingHook) -> Result<BackupWriter, Error> {
+    /// The location must be new or empty. Of two concurrent calls, at most one succeeds. If `give_up` ends first, this
+    /// returns its error, and leaves the location as it was.
+    pub async fn create<E: From<Error>>(
+        at: &Location,
+        on_waiting: WaitingHook,
+        give_up: impl Future<Output = E>,
+    ) -> Result<BackupWriter, E> {
         let store = at.open(on_waiting)?;
-        store.claim().await?;
+        tokio::select! {
+            // A folder's claim never waits, and so is never cut short.
+            biased;
+            claimed = store.claim() => claimed?,
+            error = give_up => {
+                store.discard().await;
+                return Err(error);
+            }
+        }
         Ok(BackupWriter { store, files: Mutex::default() })
     }
 

@@ -11,8 +11,8 @@ mod upload;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -60,6 +60,8 @@ struct Shared {
     has_answered: AtomicBool,
     on_waiting: WaitingHook,
     reported_at: Mutex<Option<Instant>>,
+    /// What this command has tried to write into the claim.
+    mark: OnceLock<Bytes>,
     /// The files that may have an object.
     written: Mutex<BTreeSet<String>>,
     /// The uploads in parts that have not ended, by file.
@@ -85,6 +87,7 @@ impl Bucket {
             has_answered: false.into(),
             on_waiting,
             reported_at: Mutex::default(),
+            mark: OnceLock::new(),
             written: Mutex::default(),
             open_uploads: Mutex::default(),
             room: Semaphore::new(upload::SENDING_MIB_MAX).into(),
@@ -214,6 +217,11 @@ impl Bucket {
         }
     }
 
+    async fn holds_claim(&self) -> Result<bool, Error> {
+        let Some(mark) = self.0.mark.get() else { return Ok(false) };
+        Ok(self.read(CLAIM, 0..mark.len() as u64).await? == mark)
+    }
+
     fn written(&self) -> Vec<String> {
         self.0.written.lock().iter().cloned().collect()
     }
@@ -231,9 +239,8 @@ impl Store for Bucket {
             return Err(taken());
         }
         let mark = Bytes::from(format!("{:032x}\n", credentials::random_bits()?));
-        if !self.create(CLAIM, &mark.clone().into()).await?
-            && self.read(CLAIM, 0..mark.len() as u64).await? != mark
-        {
+        let mark = self.0.mark.get_or_init(|| mark).clone();
+        if !self.create(CLAIM, &mark.into()).await? && !self.holds_claim().await? {
             return Err(taken());
         }
         // Another backup may have begun and ended since the first look.
@@ -269,6 +276,7 @@ impl Store for Bucket {
             self.written().into_iter().partition(|it| it == MANIFEST);
         let _ = self.delete(manifest).await
             && self.delete(others).await
+            && matches!(timeout(TIDY_TIMEOUT, self.holds_claim()).await, Ok(Ok(true)))
             && self.delete([CLAIM.to_owned()]).await;
     }
 
