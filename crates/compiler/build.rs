@@ -29,7 +29,9 @@ fn main() {
     for (name, (is_package, source)) in modules {
         let is_within = |package: &str| format!("{name}.").starts_with(&format!("{package}."));
         let start = sources.len();
-        let needs_host = HOST_MODULES.split_whitespace().any(is_within);
+        let is_excepted = |entry: &str| entry.strip_prefix('!') == Some(&name);
+        let entries = || HOST_MODULES.split_whitespace();
+        let needs_host = entries().any(is_within) && !entries().any(is_excepted);
         sources += if needs_host { "" } else { &source };
         let span = (!needs_host).then_some(start..sources.len());
         writeln!(index, "({name:?}, {is_package}, {span:?}),").expect("a string can be written");

@@ -24,7 +24,7 @@ use waypoint_machine::{
 use crate::imports::Import;
 use crate::load::{COMPILED_PRELUDE, Loader, with_deep_stack};
 use crate::unit::{Compiled, package_of, parent_of};
-use crate::{Diagnostics, Sources, generated, standard};
+use crate::{Diagnostics, Sources, generated, standard, trials};
 
 /// What each module of the library adds to the budget, so that a program's small one cannot break it.
 const LIBRARY_BUDGET: Budget = Budget { fuel: 5_000_000, memory_bytes: 1 << 20 };
@@ -42,14 +42,18 @@ const STATELESS: [&str; 5] = ["__future__", "math", "cmath", "itertools", "datac
 const ALWAYS_IMPORTED_EARLY: [&str; 3] = ["warnings", "linecache", "copyreg"];
 /// The library's functions that import something, and that a program reaches without naming them. Each is given with its
 /// module, and with the word by which a program reaches it, unless most uses of the module can.
-const REACHED_INDIRECTLY: [(&str, &str, Option<&str>); 22] = [
+const REACHED_INDIRECTLY: [(&str, &str, Option<&str>); 26] = [
     ("argparse", "_copy_items", None),
     ("argparse", "_fill_text", None),
     ("argparse", "_split_lines", None),
     ("collections", "most_common", Some("statistics")),
     ("copyreg", "pickle_union", Some("deepcopy")),
+    ("email.message", "MIMEPart", None),
+    ("email.message", "as_string", None),
     ("functools", "singledispatch", Some("singledispatchmethod")),
-    ("gettext", "_expand_lang", None),
+    ("gettext", "_expand_lang", Some("translation")),
+    ("gettext", "_parse", Some("translation")),
+    ("gettext", "c2py", Some("translation")),
     ("gettext", "translation", None),
     ("gzip", "read", None),
     ("http.cookies", "_getdate", None),
@@ -67,9 +71,22 @@ const REACHED_INDIRECTLY: [(&str, &str, Option<&str>); 22] = [
     ("xml.sax", "_create_parser", None),
 ];
 /// What the library imports without a statement: the importer, a word by which a program gets there, and the module.
-const IMPORTED_BY_CALL: [(&str, &str, &str); 6] = [
+const IMPORTED_BY_CALL: [(&str, &str, &str); 19] = [
     ("builtins", "__reduce__", "copyreg"),
     ("builtins", "__reduce_ex__", "copyreg"),
+    ("builtins", "idna", "encodings.idna"),
+    ("builtins", "idna", "encodings.punycode"),
+    ("builtins", "punycode", "encodings.punycode"),
+    ("codecs", "base64", "encodings.base64_codec"),
+    ("codecs", "base64_codec", "encodings.base64_codec"),
+    ("codecs", "hex", "encodings.hex_codec"),
+    ("codecs", "hex_codec", "encodings.hex_codec"),
+    ("codecs", "rot13", "encodings.rot_13"),
+    ("codecs", "rot_13", "encodings.rot_13"),
+    ("codecs", "zlib", "encodings.zlib_codec"),
+    ("codecs", "zlib_codec", "encodings.zlib_codec"),
+    ("importlib.metadata", "entry_points", "<entry points>"),
+    ("six", "HTMLInputStream", "urllib.response"),
     ("sys", "__excepthook__", "traceback"),
     ("sys", "excepthook", "traceback"),
     ("waypoint", "decimals", "decimal"),
@@ -132,19 +149,17 @@ pub fn build(sources: &Sources, budget: Budget) -> Result<Built, BuildError> {
     with_deep_stack(|| {
         let mut loader = Loader::new(sources)?;
         let mut builder = Builder::finished(&mut loader, budget)?;
-        let mut modules = builder.freeze()?;
-        // Twins differ in size, so each attempt keeps fewer of them than its excess suggests, and the last keeps none.
-        for percent in [95, 80, 50, 0] {
-            let bytes = modules.iter().map(|it| it.bytes().len()).sum::<usize>();
-            if bytes <= WITH_TWINS_BYTES_MAX {
-                break;
-            }
-            let kept = percent * WITH_TWINS_BYTES_MAX / bytes;
-            builder.must_call(&mut loader, "_keep_twins", &[&kept.to_string()])?;
-            modules = builder.freeze()?;
+        let built = builder.built(&mut loader)?;
+        let found = trials::run(builder, &mut loader);
+        if found.is_empty() {
+            return Ok(built);
         }
-        let (has_main, has_run_out) = (builder.machine.has_main(), loader.has_run_out);
-        Ok(Built { modules, has_main, has_run_out, output: builder.output })
+        // The program may never need what trials have found, so that must not make it too large.
+        let fuller = Builder::built_with(found, &mut loader, budget);
+        Ok(fuller
+            .ok()
+            .filter(|it| total_bytes(&it.modules) <= WITH_TWINS_BYTES_MAX)
+            .unwrap_or(built))
     })
 }
 
@@ -177,10 +192,10 @@ type Outcome = Result<(), Box<Failure>>;
 const OUTPUT_BYTES_MAX: usize = 64 << 20;
 
 /// One attempt at a build.
-struct Builder {
-    machine: Machine,
+pub(crate) struct Builder {
+    pub machine: Machine,
     /// The modules that the machine has, with the main one first.
-    added: Vec<Arc<Compiled>>,
+    pub added: Vec<Arc<Compiled>>,
     output: String,
     /// The modules that were asked for and are not installed.
     absent: BTreeSet<String>,
@@ -198,7 +213,7 @@ struct Wanted {
 }
 
 impl Builder {
-    fn new(loader: &Loader, budget: Budget) -> Result<Builder, BuildError> {
+    pub fn new(loader: &Loader, budget: Budget) -> Result<Builder, BuildError> {
         loader.bundled.start_imports_of(&loader.main);
         let machine = Machine::top_level(&PRELUDE, loader.main.unit.clone(), budget)?;
         Ok(Builder {
@@ -249,6 +264,39 @@ impl Builder {
         Ok([PRELUDE.clone(), self.machine.freeze()?].concat())
     }
 
+    fn built(&mut self, loader: &mut Loader) -> Result<Built, BuildError> {
+        let mut modules = self.freeze()?;
+        // Twins differ in size, so each attempt keeps fewer of them than its excess suggests, and the last keeps none.
+        for percent in [95, 80, 50, 0] {
+            let bytes = total_bytes(&modules);
+            if bytes <= WITH_TWINS_BYTES_MAX {
+                break;
+            }
+            let kept = percent * WITH_TWINS_BYTES_MAX / bytes;
+            self.must_call(loader, "_keep_twins", &[&kept.to_string()])?;
+            modules = self.freeze()?;
+        }
+        let (has_main, has_run_out) = (self.machine.has_main(), loader.has_run_out);
+        Ok(Built { modules, has_main, has_run_out, output: self.output.clone() })
+    }
+
+    /// Builds the program again, with the texts and the modules that [`trials`] have found.
+    fn built_with(
+        found: Vec<Arc<Compiled>>,
+        loader: &mut Loader,
+        budget: Budget,
+    ) -> Result<Built, BuildError> {
+        let (texts, modules): (Vec<_>, _) = found.into_iter().partition(|it| is_text(it));
+        loader.found_by_trials = modules.iter().map(|it| it.unit.name.clone()).collect();
+        let mut builder = Builder::finished(loader, budget)?;
+        for text in texts {
+            if !builder.has(&text.unit.name) {
+                builder.add(text)?;
+            }
+        }
+        builder.built(loader)
+    }
+
     fn failed(&self, failure: Box<Failure>) -> BuildError {
         BuildError::Failed { output: self.output.clone(), failure }
     }
@@ -278,7 +326,7 @@ impl Builder {
         }
     }
 
-    fn call(
+    pub fn call(
         &mut self,
         loader: &mut Loader,
         function: &str,
@@ -342,6 +390,10 @@ impl Builder {
                     runaways += usize::from(failure.kind == BUDGET_EXCEEDED);
                     failing.insert(module.clone());
                 }
+                // Tables that nothing names could make the program too large for a cluster.
+                if !is_named && !is_library(&module) && loader.is_large(&module) {
+                    continue;
+                }
                 match self.add_without_running(loader, &module) {
                     Err(BuildError::Compile(_) | BuildError::Read { .. }) if is_optional => {}
                     added => added?,
@@ -392,7 +444,7 @@ impl Builder {
             let function = match rehearsed.get(name) {
                 _ if failing.contains(name) || self.machine.has_run(name) => continue,
                 Some(true) if is_self_contained(compiled) => "_run_early",
-                None if is_library(name) && compiled.unit.file != "<string>" => "_import_early",
+                None if is_library(name) && !is_text(compiled) => "_import_early",
                 _ => continue,
             };
             if self.call(loader, function, &[name])?.is_err() {
@@ -421,6 +473,8 @@ impl Builder {
         let mentioned: BTreeSet<&str> = self.own_modules().flat_map(Compiled::words).collect();
         let (mut wanted, mut packages) = (Vec::new(), BTreeSet::new());
         let certain = |module, is_named| Wanted { module, is_named, is_optional: false };
+        let found = loader.found_by_trials.iter().filter(|it| !self.machine.has_run(it));
+        wanted.extend(found.map(|it| certain(it.clone(), true)));
         for (importer, word, module) in IMPORTED_BY_CALL {
             if self.has(importer) && mentioned.contains(word) && !self.machine.has_run(module) {
                 wanted.push(certain(module.to_owned(), true));
@@ -438,7 +492,9 @@ impl Builder {
                 None => !has_run,
                 Some(_) if compiled.unit.origin == Origin::Program => {
                     // One such import could bring in all of `setuptools`, for a case that never arises.
-                    let is_unlikely = import.is_fallback || !has_run;
+                    let is_unlikely = import.is_fallback
+                        || !has_run
+                        || package_of(&import.module) == "pkg_resources";
                     !(is_unlikely && is_between_packages(loader, name, &import.module))
                 }
                 Some(_) if ALWAYS_IMPORTED_EARLY.contains(&&*import.module) => true,
@@ -462,20 +518,32 @@ impl Builder {
             if computes_imports(compiled) {
                 packages.insert(package_of(&compiled.unit.name));
             }
-            if reads_own_path(compiled) && loader.is_package(package_of(name)) {
+            if reads_own_path(compiled) && (name.contains('.') || loader.is_package(name)) {
                 wanted.push(certain(generated::files_module(package_of(name)), true));
+            }
+            if unpickles_own_data(compiled) {
+                // The data names classes, which are in the package's main modules.
+                let (package, children) = (package_of(name), loader.children(package_of(name)));
+                let modules = children.iter().map(|child| format!("{package}.{child}"));
+                let modules =
+                    modules.filter(|it| !loader.is_package(it) && !self.machine.has_run(it));
+                wanted.extend(modules.map(|it| certain(it, true)));
             }
             if reads_data(compiled) {
                 // It may read its own package's files, or those of one that it names.
                 let named = BTreeSet::from_iter(compiled.words().chain([&**name]).map(package_of));
-                let is_fallback =
-                    |name| compiled.imports.iter().any(|it| it.is_fallback && it.module == name);
+                // Whether a package that it imports is needed has been decided above.
+                let is_left_out = |name| {
+                    let mut imports = compiled.imports.iter().filter(|it| it.module == name);
+                    imports.any(|it| it.is_fallback || !self.has(name))
+                };
                 for package in
-                    named.into_iter().filter(|it| loader.is_package(it) && !is_fallback(*it))
+                    named.into_iter().filter(|it| loader.is_package(it) && !is_left_out(*it))
                 {
                     wanted.extend([
                         certain(package.to_owned(), true),
                         certain(generated::data_module(package), true),
+                        certain(generated::files_module(package), true),
                     ]);
                 }
             }
@@ -556,6 +624,15 @@ impl Builder {
     }
 }
 
+fn total_bytes(modules: &[Module]) -> usize {
+    modules.iter().map(|it| it.bytes().len()).sum()
+}
+
+/// Whether it is what was given to `compile`, `eval` or `exec`.
+fn is_text(compiled: &Compiled) -> bool {
+    compiled.unit.file == "<string>"
+}
+
 fn is_library(module: &str) -> bool {
     standard::owns(module) || module.starts_with('<')
 }
@@ -584,6 +661,12 @@ fn computes_imports(compiled: &Compiled) -> bool {
 fn reads_data(compiled: &Compiled) -> bool {
     let is_reader = |import: &Import| matches!(&*import.module, "importlib.resources" | "pkgutil");
     compiled.unit.origin == Origin::Program && compiled.imports.iter().any(is_reader)
+}
+
+fn unpickles_own_data(compiled: &Compiled) -> bool {
+    !compiled.unit.is_own
+        && compiled.imports.iter().any(|it| it.module == "pickle")
+        && reads_own_path(compiled)
 }
 
 fn reads_own_path(Compiled { unit, .. }: &Compiled) -> bool {

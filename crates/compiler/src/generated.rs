@@ -4,7 +4,10 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::io::Read;
 
+use flate2::Compression;
+use flate2::read::ZlibEncoder;
 use waypoint_machine::bytecode::{Constant, Origin};
 
 use crate::load::file;
@@ -12,8 +15,11 @@ use crate::sources::{Located, Location};
 use crate::unit::{self, Compiled, File, Mode};
 use crate::{BuildError, Sources};
 
-/// For all the data files of one package.
+/// For all the data files of one package, as they ship. More than that are compressed.
 const DATA_BYTES_MAX: usize = 16 << 20;
+const UNPACKED_BYTES_MAX: usize = 48 << 20;
+/// A package's data has a file of this name if all the others are compressed.
+const PACKED: &str = "<packed>";
 /// Bounds a walk through a cycle of symbolic links.
 const DATA_FILES_MAX: usize = 10_000;
 /// CPython has these before it looks in any directory, so no file can hide them.
@@ -44,6 +50,14 @@ pub fn files_module(package: &str) -> String {
     format!("<files of {package}>")
 }
 
+/// The inverse of [`files_module`]. Any path that a program opens leads to such a name.
+pub fn package_with_files(module: &str) -> Option<&str> {
+    let package = module.strip_prefix("<files of ")?.strip_suffix('>')?;
+    let is_name =
+        !package.is_empty() && package.chars().all(|it| it.is_alphanumeric() || it == '_');
+    is_name.then_some(package)
+}
+
 /// The module that exists if one of the program's own files hides this standard module.
 pub fn hiding_module(standard: &str) -> String {
     format!("<hiding {standard}>")
@@ -56,17 +70,30 @@ pub fn compile(module: &str, sources: &Sources) -> Result<Option<Compiled>, Buil
             .map(Some);
     }
     if let Some(package) = module.strip_prefix("<data of ").and_then(|it| it.strip_suffix('>')) {
-        return with_files(module, data_files(package, sources)?).map(Some);
+        return with_files(module, packed_if_large(package, data_files(package, sources)?)?)
+            .map(Some);
     }
-    if let Some(package) = module.strip_prefix("<files of ").and_then(|it| it.strip_suffix('>')) {
+    if let Some(package) = package_with_files(module) {
         let is_data = |path: &String| !path.ends_with(".py") && !path.starts_with('<');
-        let has_data = package.chars().all(|it| it.is_alphanumeric() || it == '_')
-            && matches!(sources.locate(package), Some(Located::Package(_)))
-            && data_files(package, sources).is_ok_and(|files| files.keys().any(is_data));
+        // An installed package may also list its own modules.
+        let has_enough = |at: &Location| {
+            let files = data_files(package, sources).ok();
+            files.is_some_and(|it| !at.is_own() || it.keys().any(is_data))
+        };
+        let has_data = match sources.locate(package) {
+            Some(Located::Package(at)) => has_enough(&at),
+            Some(Located::Namespace(all)) => {
+                all.iter().all(|at| !at.is_own()) && has_enough(&all[0])
+            }
+            _ => false,
+        };
         let data = literal(&data_module(package));
         let source = format!("import _files as files\n_import({data})");
         let file = File { origin: Origin::Library, ..file(module, module, &source) };
-        return (has_data && !package.is_empty()).then(|| unit::compile(&file)).transpose();
+        return has_data.then(|| unit::compile(&file)).transpose();
+    }
+    if module == "<entry points>" {
+        return with_files(module, sources.entry_points()?).map(Some);
     }
     if let Some(name) = module.strip_prefix("<version of ").and_then(|it| it.strip_suffix('>')) {
         let source =
@@ -86,6 +113,10 @@ pub fn compile(module: &str, sources: &Sources) -> Result<Option<Compiled>, Buil
         let found =
             question.split_once(" in ").filter(|(name, path)| sources.is_also_in(path, name));
         return found.map(|_| empty()).transpose();
+    }
+    if let Some(source) = module.strip_prefix(crate::trials::PREFIX) {
+        let file = File { mode: Mode::Exec, is_own: true, ..file(module, "<string>", source) };
+        return unit::compile(&file).map(Some);
     }
     let (mode, source) = match module.split_at_checked("<eval>".len()) {
         Some(("<eval>", source)) => (Mode::Eval, source),
@@ -114,6 +145,9 @@ fn literal(text: &str) -> String {
 fn with_files(module: &str, files: BTreeMap<String, Vec<u8>>) -> Result<Compiled, BuildError> {
     // Each literal holds only a number, which is quicker to parse, and is then swapped for the contents.
     let (mut source, mut numbers) = (String::from("FILES = {}\n"), BTreeMap::new());
+    if files.contains_key(PACKED) {
+        source += "from zlib import decompress\n";
+    }
     for (path, contents) in &files {
         let next = numbers.len();
         _ = writeln!(
@@ -157,16 +191,41 @@ fn data_files(package: &str, sources: &Sources) -> Result<BTreeMap<String, Vec<u
             }
             continue;
         }
-        let limit = if at.path.ends_with(".py") { 0 } else { DATA_BYTES_MAX + 1 };
+        let limit = if at.path.ends_with(".py") { 0 } else { UNPACKED_BYTES_MAX + 1 };
         let contents = sources.read_bytes(&at, limit)?;
         total_bytes += contents.len();
-        if total_bytes > DATA_BYTES_MAX {
+        if total_bytes > UNPACKED_BYTES_MAX {
             break;
         }
         files.entry(at.path).or_insert(contents);
     }
-    Err(BuildError::TooLarge(format!(
-        "the package `{package}` has over {} MiB or {DATA_FILES_MAX} files of data",
-        DATA_BYTES_MAX >> 20
-    )))
+    Err(too_much_data(package))
+}
+
+fn too_much_data(package: &str) -> BuildError {
+    BuildError::TooLarge(format!(
+        "the package `{package}` has over {} MiB of data once compressed, {} MiB before, or {DATA_FILES_MAX} files",
+        DATA_BYTES_MAX >> 20,
+        UNPACKED_BYTES_MAX >> 20
+    ))
+}
+
+fn packed_if_large(
+    package: &str,
+    mut files: BTreeMap<String, Vec<u8>>,
+) -> Result<BTreeMap<String, Vec<u8>>, BuildError> {
+    let fit = |files: &BTreeMap<_, Vec<u8>>| {
+        files.values().map(Vec::len).sum::<usize>() <= DATA_BYTES_MAX
+    };
+    if fit(&files) {
+        return Ok(files);
+    }
+    for contents in files.values_mut() {
+        let mut packed = Vec::new();
+        let read = ZlibEncoder::new(&contents[..], Compression::new(2)).read_to_end(&mut packed);
+        read.expect("memory can be read");
+        *contents = packed;
+    }
+    files.insert(PACKED.to_owned(), Vec::new());
+    if fit(&files) { Ok(files) } else { Err(too_much_data(package)) }
 }

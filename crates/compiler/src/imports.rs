@@ -39,6 +39,33 @@ pub fn list(body: &[Stmt], package: &str) -> Vec<Import> {
     finder.found
 }
 
+/// The modules that are spelled out in calls of `import_module`. They count only if they are installed.
+pub fn by_calls(body: &[Stmt]) -> Vec<Import> {
+    struct Finder(Vec<Import>);
+    impl<'t> Visitor<'t> for Finder {
+        fn visit_expr(&mut self, expression: &'t Expr) {
+            if let Expr::Call(call) = expression
+                && last_name(&call.func) == Some("import_module")
+                && let [Expr::StringLiteral(name)] = &*call.arguments.args
+            {
+                self.0.push(Import {
+                    module: name.value.to_string(),
+                    at: name.range,
+                    may_be_attribute: true,
+                    function: Some("import_module".to_owned()),
+                    is_guarded: false,
+                    is_conditional: true,
+                    is_fallback: false,
+                });
+            }
+            visitor::walk_expr(self, expression);
+        }
+    }
+    let mut finder = Finder(Vec::new());
+    finder.visit_body(body);
+    finder.0
+}
+
 /// The absolute name of the module after `from`, or `None` if there are too many dots.
 pub fn absolute_name(import: &StmtImportFrom, package: &str) -> Option<String> {
     let name = import.module.as_deref();

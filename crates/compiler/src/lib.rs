@@ -15,6 +15,7 @@ mod build;
 mod builtins;
 mod check;
 mod diagnostic;
+mod extensions;
 mod generate;
 mod generated;
 mod imports;
@@ -26,6 +27,8 @@ mod sources;
 mod standard;
 mod statements;
 mod subset;
+mod surrogates;
+mod trials;
 mod unit;
 
 pub use build::{BuildError, Built, build, build_library_only, compile};

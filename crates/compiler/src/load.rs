@@ -9,9 +9,9 @@ use waypoint_machine::bytecode::Origin;
 
 use crate::diagnostic::Reporter;
 use crate::prefetch::Prefetcher;
-use crate::sources::{Located, Location};
+use crate::sources::{FILE_BYTES_MAX, Located, Location};
 use crate::unit::{self, Compiled, File, Mode, package_of};
-use crate::{BuildError, Sources, generated, standard};
+use crate::{BuildError, Sources, extensions, generated, standard};
 
 /// Enough to walk and to free the deepest tree that a file can hold. It is only address space
 /// until it is touched.
@@ -52,6 +52,12 @@ pub struct Loader<'a> {
     pub bundled: Prefetcher,
     /// Whether a module has exhausted the budget, in any attempt at the build.
     pub has_run_out: bool,
+    /// How often a C extension, or a package that needs one, has been asked for.
+    pub extensions_refused: usize,
+    /// The modules that trials have imported.
+    pub found_by_trials: Vec<String>,
+    /// For each package that has been examined, whether it needs a C extension.
+    needs_extension: BTreeMap<String, bool>,
     installed: RefCell<BTreeMap<String, bool>>,
     /// The modules that are not bundled.
     compiled: BTreeMap<String, Arc<Compiled>>,
@@ -75,6 +81,9 @@ impl<'a> Loader<'a> {
             main,
             bundled: Prefetcher::default(),
             has_run_out: false,
+            extensions_refused: 0,
+            found_by_trials: Vec::new(),
+            needs_extension: BTreeMap::new(),
             installed: RefCell::default(),
             compiled: BTreeMap::new(),
         };
@@ -90,13 +99,43 @@ impl<'a> Loader<'a> {
         if standard::owns(module) {
             return Ok(self.bundled.get(module));
         }
+        extensions::examine(self, package_of(module))?;
         if !self.compiled.contains_key(module)
             && let Some(compiled) = self.compile(module)?
         {
+            // A package whose data is too large to ship may still work without it.
+            if let Some(package) = generated::package_with_files(module)
+                && !matches!(self.load(&generated::data_module(package)), Ok(Some(_)))
+            {
+                return Ok(None);
+            }
             self.refuse_hidden_modules(&compiled)?;
             self.compiled.insert(module.to_owned(), Arc::new(compiled));
         }
-        Ok(self.compiled.get(module).cloned())
+        let compiled = self.compiled.get(module).cloned();
+        let is_extension = |it: &Arc<Compiled>| it.unit.origin == Origin::Library;
+        self.extensions_refused +=
+            usize::from(!module.starts_with('<') && compiled.as_ref().is_some_and(is_extension));
+        Ok(compiled)
+    }
+
+    /// Whether this is the first time. Meanwhile the package counts as needing no extension.
+    pub fn begin_examining(&mut self, package: &str) -> bool {
+        !self.needs_extension.contains_key(package)
+            && self.needs_extension.insert(package.to_owned(), false).is_none()
+    }
+
+    /// From now on, the package is taken for one C extension.
+    pub fn refuse_package(&mut self, package: &str) {
+        self.needs_extension.insert(package.to_owned(), true);
+        self.compiled.retain(|module, _| package_of(module) != package);
+    }
+
+    fn locate(&self, module: &str) -> Option<Located> {
+        match self.needs_extension.get(package_of(module)) {
+            Some(true) => (!module.contains('.')).then_some(Located::Extension),
+            _ => self.sources.locate(module),
+        }
     }
 
     pub fn is_installed(&self, module: &str) -> bool {
@@ -109,7 +148,14 @@ impl<'a> Loader<'a> {
 
     /// Whether it is a package of the program's that has an `__init__.py`.
     pub fn is_package(&self, module: &str) -> bool {
-        !standard::owns(module) && matches!(self.sources.locate(module), Some(Located::Package(_)))
+        !standard::owns(module) && matches!(self.locate(module), Some(Located::Package(_)))
+    }
+
+    /// Whether it is one file, of a size that only an installed one may have.
+    pub fn is_large(&self, module: &str) -> bool {
+        let Some(Located::File(at)) = self.sources.locate(module) else { return false };
+        let start = self.sources.read_bytes(&at, FILE_BYTES_MAX + 1);
+        !at.is_own() && start.is_ok_and(|it| it.len() > FILE_BYTES_MAX)
     }
 
     /// Whether the module is in the program's own directory.
@@ -125,7 +171,13 @@ impl<'a> Loader<'a> {
 
     fn compile(&self, module: &str) -> Result<Option<Compiled>, BuildError> {
         if module.starts_with('<') {
-            return generated::compile(module, self.sources);
+            let is_refused = |(package, needs): (&String, &bool)| {
+                *needs && generated::data_module(package) == module
+            };
+            return match self.needs_extension.iter().any(is_refused) {
+                true => Ok(None),
+                false => generated::compile(module, self.sources),
+            };
         }
         let from_file = |at: Location, is_package| {
             let source = self.sources.read(&at)?;
@@ -135,32 +187,15 @@ impl<'a> Loader<'a> {
                 ..file(module, &at.path, &source)
             })
         };
-        Ok(Some(match self.sources.locate(module) {
+        Ok(Some(match self.locate(module) {
             None => return Ok(None),
             Some(Located::File(at)) => from_file(at, false)?,
             Some(Located::Package(at)) => from_file(at.join("__init__.py"), true)?,
             Some(Located::Namespace(_)) => from_text(module, "", Origin::Program, true)?,
-            Some(Located::Extension) if self.is_optional(module) => return Ok(None),
-            Some(Located::Extension) => from_text(
-                module,
-                "_unsupported(f'the C extension `{__name__}`')",
-                Origin::Library,
-                false,
-            )?,
+            Some(Located::Extension) => {
+                from_text(module, "raise _extension_error(__name__)", Origin::Library, false)?
+            }
         }))
-    }
-
-    /// Whether a module's own package imports it in a `try`, as it does an accelerator that it can do without. That
-    /// may be through one other module.
-    fn is_optional(&self, module: &str) -> bool {
-        // This one is installed beside its package.
-        let owner = if module == "pvectorc" { "pyrsistent" } else { package_of(module) };
-        let package = || self.compiled.values().filter(|it| package_of(&it.unit.name) == owner);
-        let is_guarded = |name: &str| {
-            package().flat_map(|it| &it.imports).any(|it| it.module == name && it.is_guarded)
-        };
-        let mut importers = package().filter(|it| it.imports.iter().any(|it| it.module == module));
-        is_guarded(module) || importers.any(|it| is_guarded(&it.unit.name))
     }
 
     /// CPython would import the program's file, and the standard library's own imports would then get it too.
@@ -186,8 +221,9 @@ pub fn from_text(
     origin: Origin,
     is_package: bool,
 ) -> Result<Compiled, BuildError> {
-    let name = module.replace('.', "/") + if is_package { "/__init__.py" } else { ".py" };
-    unit::compile(&File { origin, is_package, ..file(module, &name, source) })
+    let own_name = module.trim_end_matches(standard::COPY);
+    let name = own_name.replace('.', "/") + if is_package { "/__init__.py" } else { ".py" };
+    unit::compile(&File { own_name, origin, is_package, ..file(module, &name, source) })
 }
 
 pub fn file<'a>(module: &'a str, name: &'a str, source: &'a str) -> File<'a> {

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 
+use ruff_python_ast::token::TokenKind;
 use ruff_python_ast::visitor::{self, Visitor};
 use ruff_python_ast::{Expr, InterpolatedStringElement, ModModule, Pattern, PythonVersion, Stmt};
 use ruff_python_parser::semantic_errors::{
@@ -11,7 +12,7 @@ use ruff_python_parser::{Mode, ParseOptions, parse_unchecked};
 use ruff_text_size::{Ranged, TextRange, TextSize};
 
 use crate::diagnostic::{Diagnostics, Reporter};
-use crate::sources::FILE_BYTES_MAX;
+use crate::sources::{FILE_BYTES_MAX, INSTALLED_BYTES_MAX};
 
 /// Of statements, expressions and patterns together. A long `a + b + …` nests too.
 const DEPTH_MAX: usize = 3000;
@@ -63,13 +64,25 @@ pub fn parse(reporter: &mut Reporter, is_trusted: bool) -> Result<ModModule, Dia
 }
 
 /// Refuses a user's file whose syntax tree could be too deep even to free.
-pub fn check_size(file: &str, source: &str) -> Result<(), Diagnostics> {
-    if source.len() <= FILE_BYTES_MAX {
+pub fn check_size(file: &str, source: &str, is_own: bool) -> Result<(), Diagnostics> {
+    let has_few_tokens = || {
+        let mut lexer = ruff_python_parser::lexer::lex(source, Mode::Module);
+        (0..FILE_BYTES_MAX).any(|_| lexer.next_token() == TokenKind::EndOfFile)
+    };
+    if source.len() <= FILE_BYTES_MAX
+        || !is_own && source.len() <= INSTALLED_BYTES_MAX && has_few_tokens()
+    {
         return Ok(());
     }
     let mut reporter =
         Reporter::new(file, &source[..source.floor_char_boundary(EXCERPT_BYTES_MAX)]);
-    let construct = format!("a file of more than {} KiB", FILE_BYTES_MAX >> 10);
+    let construct = match is_own {
+        true => format!("a file of more than {} KiB", FILE_BYTES_MAX >> 10),
+        false => format!(
+            "a file of more than {} MiB or {FILE_BYTES_MAX} tokens",
+            INSTALLED_BYTES_MAX >> 20
+        ),
+    };
     reporter.unsupported(TextRange::default(), construct, "split it into files that it imports");
     Err(reporter.take())
 }

@@ -10,6 +10,8 @@ use crate::BuildError;
 
 /// Bounds how deeply a file can nest, and so the stack that its syntax tree needs.
 pub(crate) const FILE_BYTES_MAX: usize = 256 << 10;
+/// A user cannot split an installed file. It nests no deeper than it has tokens, so those are counted instead.
+pub(crate) const INSTALLED_BYTES_MAX: usize = 4 << 20;
 
 /// A main file, and the places in which its imports are looked for.
 #[derive(Clone, Debug)]
@@ -17,6 +19,8 @@ pub struct Sources {
     main: String,
     /// The first is the program's own.
     roots: Vec<Root>,
+    /// The files on disk that have been read, and the directories that have been looked into. Copies share it.
+    looked_at: Arc<Mutex<BTreeSet<PathBuf>>>,
 }
 
 #[derive(Clone, Debug)]
@@ -137,7 +141,11 @@ impl Sources {
         let path = path.as_ref();
         let main = path.file_name().unwrap_or(path.as_os_str()).to_string_lossy().into_owned();
         let directory = path.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
-        Sources { main, roots: vec![Root::Directory(directory.to_owned())] }
+        Sources {
+            main,
+            roots: vec![Root::Directory(directory.to_owned())],
+            looked_at: <_>::default(),
+        }
     }
 
     /// Sources by path, such as `audit.py` or `rules/rates.py`, of which `main` is one.
@@ -149,7 +157,11 @@ impl Sources {
     /// The program's own directory, and those in which imports are looked for after it.
     pub fn sent(main: &str, own: SentDirectory, import_paths: &[SentDirectory]) -> Sources {
         let directories = std::iter::once(own).chain(import_paths.iter().cloned());
-        Sources { main: main.to_owned(), roots: directories.map(Root::Memory).collect() }
+        Sources {
+            main: main.to_owned(),
+            roots: directories.map(Root::Memory).collect(),
+            looked_at: <_>::default(),
+        }
     }
 
     /// A program of one file.
@@ -161,6 +173,16 @@ impl Sources {
     pub fn with_import_paths(mut self, paths: impl IntoIterator<Item = PathBuf>) -> Sources {
         self.roots.extend(paths.into_iter().map(Root::Directory));
         self
+    }
+
+    /// Until one of these files or directories changes, another build gives the same program.
+    pub fn looked_at(&self) -> Vec<PathBuf> {
+        self.looked_at.lock().unwrap_or_else(PoisonError::into_inner).iter().cloned().collect()
+    }
+
+    fn look_at(&self, path: PathBuf) -> PathBuf {
+        self.looked_at.lock().unwrap_or_else(PoisonError::into_inner).insert(path.clone());
+        path
     }
 
     pub(crate) fn main(&self) -> Location {
@@ -274,9 +296,30 @@ impl Sources {
         })
     }
 
+    /// The `entry_points.txt` of each installed distribution that has one, by the distribution's name.
+    pub(crate) fn entry_points(&self) -> Result<BTreeMap<String, Vec<u8>>, BuildError> {
+        let mut files = BTreeMap::new();
+        for root in self.top() {
+            for directory in self.list(&root).iter().filter(|it| it.ends_with(".dist-info")) {
+                let file = root.join(directory).join("entry_points.txt");
+                if self.is_file(&file) {
+                    let name = directory.split('-').next().unwrap_or_default().to_lowercase();
+                    files.entry(name).or_insert(self.read_bytes(&file, FILE_BYTES_MAX)?);
+                }
+            }
+        }
+        Ok(files)
+    }
+
     pub(crate) fn is_file(&self, at: &Location) -> bool {
         match &self.roots[at.root] {
-            Root::Directory(root) => root.join(&at.path).is_file(),
+            Root::Directory(root) => {
+                let path = root.join(&at.path);
+                // The nearest directory that exists changes when the file comes or goes.
+                let mut around = path.ancestors().skip(1);
+                around.find(|it| it.is_dir()).map(|it| self.look_at(it.to_owned()));
+                path.is_file()
+            }
             Root::Memory(sent) => sent.is_file(&at.path),
         }
     }
@@ -285,7 +328,12 @@ impl Sources {
     pub(crate) fn list(&self, directory: &Location) -> Vec<String> {
         let mut names: Vec<String> = match &self.roots[directory.root] {
             Root::Directory(root) => {
-                let entries = root.join(&directory.path).read_dir().into_iter().flatten().flatten();
+                let entries = self
+                    .look_at(root.join(&directory.path))
+                    .read_dir()
+                    .into_iter()
+                    .flatten()
+                    .flatten();
                 entries.filter_map(|entry| entry.file_name().into_string().ok()).collect()
             }
             Root::Memory(sent) => sent.list(&directory.join("").path),
@@ -297,8 +345,9 @@ impl Sources {
 
     /// Reads no more than it takes for the compiler to see that a file is too large.
     pub(crate) fn read(&self, file: &Location) -> Result<String, BuildError> {
-        let bytes = self.read_bytes(file, FILE_BYTES_MAX + 1)?;
-        if bytes.len() > FILE_BYTES_MAX {
+        let bytes_max = if file.is_own() { FILE_BYTES_MAX } else { INSTALLED_BYTES_MAX };
+        let bytes = self.read_bytes(file, bytes_max + 1)?;
+        if bytes.len() > bytes_max {
             return Ok(String::from_utf8_lossy(&bytes).into_owned());
         }
         let refuse = |why| self.unreadable(file, io::Error::new(io::ErrorKind::InvalidData, why));
@@ -306,9 +355,12 @@ impl Sources {
             bytes.split(|it| *it == b'\n').filter(|it| !it.trim_ascii().starts_with(b"#"));
         match declared_encoding(&bytes).as_deref() {
             Some("latin1" | "iso88591") => Ok(bytes.into_iter().map(char::from).collect()),
-            Some(name) if !name.starts_with("utf8") && !code.all(<[u8]>::is_ascii) => {
-                Err(refuse("its `coding` line names an encoding other than UTF-8 and Latin-1"))
+            Some("cp1252" | "windows1252") => {
+                Ok(encoding_rs::WINDOWS_1252.decode_without_bom_handling(&bytes).0.into_owned())
             }
+            Some(name) if !name.starts_with("utf8") && !code.all(<[u8]>::is_ascii) => Err(refuse(
+                "its `coding` line names an encoding other than UTF-8, Latin-1 and Windows 1252",
+            )),
             _ => String::from_utf8(bytes).map_err(|_| refuse("it is not UTF-8 text")),
         }
     }
@@ -316,7 +368,7 @@ impl Sources {
     pub(crate) fn read_bytes(&self, file: &Location, limit: usize) -> Result<Vec<u8>, BuildError> {
         let mut bytes = Vec::new();
         let read = match &self.roots[file.root] {
-            Root::Directory(root) => std::fs::File::open(root.join(&file.path))
+            Root::Directory(root) => std::fs::File::open(self.look_at(root.join(&file.path)))
                 .and_then(|file| file.take(limit as u64).read_to_end(&mut bytes)),
             Root::Memory(sent) => (sent.contents(&file.path, limit))
                 .ok_or(io::ErrorKind::NotFound.into())

@@ -18,6 +18,9 @@ static INDEX: &[(&str, bool, Option<Range<usize>>)] =
     include!(concat!(env!("OUT_DIR"), "/index.rs"));
 const NAMES: &str = include_str!("../standard/names.txt");
 
+/// Ends the name of a second instance of one of CPython's modules. See `_take_copy` in the prelude.
+pub const COPY: &str = "<copy>";
+
 pub struct Bundled {
     pub source: Cow<'static, str>,
     pub origin: Origin,
@@ -28,8 +31,8 @@ pub struct Bundled {
 
 /// Whether the module is ours to supply, if it exists at all.
 pub fn owns(module: &str) -> bool {
-    let top = package_of(module);
-    is_in_cpython(top) || library_source(top).is_some() || entry(top).is_some()
+    let top = package_of(module.trim_end_matches(COPY));
+    is_in_cpython(top) || find(top).is_some()
 }
 
 pub fn is_in_cpython(module: &str) -> bool {
@@ -38,15 +41,27 @@ pub fn is_in_cpython(module: &str) -> bool {
 }
 
 pub fn find(module: &str) -> Option<Bundled> {
-    let entry = entry(module);
+    if let Some(original) = module.strip_suffix(COPY) {
+        return find(original).filter(|it| it.origin == Origin::Standard && !it.is_package);
+    }
+    // `gettext` needs the names of locales, which our own `locale` lacks.
+    let entry = entry(if module == "_cpython_locale" { "locale" } else { module });
     let is_package = entry.is_some_and(|(_, is_package, _)| *is_package);
     let (source, origin) = match (library_source(module), entry) {
+        // Unlike those of other C modules, its classes can be changed.
+        (Some(source), _) if module == "_ast" => (source, Origin::Standard),
         (Some(source), _) => (source, Origin::Library),
         (None, Some((_, _, Some(span)))) => (&SOURCES[span.clone()], Origin::Standard),
         // CPython's own modules do without a private C module if they cannot import it.
         (None, None) if module.starts_with('_') || !is_in_cpython(module) => return None,
         (None, _) => {
-            let source = "__getattr__ = _stub_getattr(__name__)".into();
+            // Programs rely on its importing these.
+            let imports = if module == "urllib.request" {
+                "from . import error, parse, response\n"
+            } else {
+                ""
+            };
+            let source = format!("{imports}__getattr__ = _stub_getattr(__name__)").into();
             return Some(Bundled { source, origin: Origin::Library, is_package, is_stub: true });
         }
     };

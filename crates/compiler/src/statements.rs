@@ -18,7 +18,7 @@ use crate::parse::{check_size, parse};
 
 /// Returns `None` for a source that does not compile.
 pub fn statements(source: &str) -> Option<Vec<Statement>> {
-    check_size("", source).ok()?;
+    check_size("", source, false).ok()?;
     let list = || {
         let reporter = &mut Reporter::new("", source);
         let module = parse(reporter, false).ok();

@@ -17,8 +17,9 @@ const INSTEAD_OF_ASYNC: &str =
 /// The statements that cannot run, each with the construct that is to blame.
 pub type Gaps = HashMap<TextRange, &'static str>;
 
-pub fn check(body: &[Stmt], reporter: &mut Reporter) -> Gaps {
-    let mut subset = Subset { reporter, gaps: Gaps::new(), statement: TextRange::default() };
+pub fn check(body: &[Stmt], is_own: bool, reporter: &mut Reporter) -> Gaps {
+    let mut subset =
+        Subset { reporter, is_own, gaps: Gaps::new(), statement: TextRange::default() };
     subset.visit_body(body);
     subset.gaps
 }
@@ -30,6 +31,7 @@ pub fn forbidden_in_class(name: &str) -> Option<&'static str> {
 
 struct Subset<'r, 'a> {
     reporter: &'r mut Reporter<'a>,
+    is_own: bool,
     gaps: Gaps,
     /// The innermost statement that is being visited.
     statement: TextRange,
@@ -119,7 +121,9 @@ impl<'t> Visitor<'t> for Subset<'_, '_> {
     }
 
     fn visit_string_literal(&mut self, literal: &'t ast::StringLiteral) {
-        self.text(&literal.value, literal.range());
+        if self.is_own || crate::surrogates::as_pattern(literal, self.reporter.source).is_none() {
+            self.text(&literal.value, literal.range());
+        }
     }
 
     fn visit_interpolated_string_element(&mut self, element: &'t ast::InterpolatedStringElement) {

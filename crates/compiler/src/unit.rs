@@ -75,17 +75,20 @@ impl Compiled {
 
 pub fn compile(file: &File) -> Result<Compiled, BuildError> {
     if file.origin == Origin::Program {
-        parse::check_size(file.name, file.source)?;
+        parse::check_size(file.name, file.source, file.is_own)?;
     }
     let source = parse::normalize(file.source);
     let mut reporter = Reporter::new(file.name, &source);
     let body = parse::parse(&mut reporter, file.origin != Origin::Program)?.body;
-    let gaps = subset::check(&body, &mut reporter);
+    let gaps = subset::check(&body, file.is_own, &mut reporter);
     let scopes = scope::analyse(&body, file, &mut reporter);
     let unit = generate::unit(&body, file, &scopes, &gaps, &mut reporter);
     reporter.verdict()?;
     let defines = scopes[scope::MODULE].bound.keys().cloned().collect();
-    let imports = imports::list(&body, file.package());
+    let mut imports = imports::list(&body, file.package());
+    if file.origin == Origin::Program && !file.is_own {
+        imports.extend(imports::by_calls(&body));
+    }
     let search_paths = if file.is_own { imports::search_paths(&body) } else { None };
     let passes_decimals = file.origin == Origin::Program && imports::passes_decimals(&body);
     Ok(Compiled {

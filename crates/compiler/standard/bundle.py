@@ -23,6 +23,7 @@ def contents():
         parts = path.relative_to(library).with_suffix("").parts
         if parts[0] in names and LEFT_OUT.isdisjoint(parts):
             needs_host = any(".".join(parts[:length + 1]) in host for length in range(len(parts)))
+            needs_host &= "!" + ".".join(parts) not in host
             files[path.relative_to(library).as_posix()] = b"" if needs_host else path.read_bytes()
     return files
 

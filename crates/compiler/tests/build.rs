@@ -397,7 +397,7 @@ fn a_question_about_the_host_gets_the_true_answer_or_none() {
             "from importlib.metadata import version\ndef main(): importlib.util.find_spec('a'), version('a')",
             "did not ship",
         ),
-        ("gettext.translation('a', 'locale', ['de'], fallback=True)", "catalogue"),
+        ("gettext.translation('a', 'locale', ['de'], fallback=True)", "needs the host"),
         (&format!("{files} / '.hidden').read_text()"), "does not ship"),
         (&format!("{files} / 'tests' / 'rows.csv').exists()"), "does not ship"),
         (&format!("{files} / '.hidden').is_file(), 1"), "[true,1]"),
@@ -423,8 +423,9 @@ fn a_coding_line_is_followed_or_refused() {
     };
     assert_eq!(result("# -*- coding: latin-1 -*-", "é").as_deref(), Some("2"));
     assert_eq!(result("# coding=UTF_8", "é").as_deref(), Some("1"));
-    assert_eq!(result("# coding: cp1252", "e").as_deref(), Some("1"));
-    assert_eq!(result("# coding: cp1252", "é"), None);
+    assert_eq!(result("# coding: cp1252", "é").as_deref(), Some("2"));
+    assert_eq!(result("# coding: cp1251", "e").as_deref(), Some("1"));
+    assert_eq!(result("# coding: cp1251", "é"), None);
 }
 
 #[test]

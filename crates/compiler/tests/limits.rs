@@ -61,3 +61,18 @@ for number in range(10):
     let built = waypoint_compiler::build(&sources, waypoint_machine::Budget::default());
     assert!(matches!(built, Err(BuildError::TooLarge(message)) if message.contains("print")));
 }
+
+#[test]
+fn an_installed_file_is_bounded_by_its_tokens() {
+    use waypoint_compiler::{SentDirectory, Sources, build};
+    let built = |source: String| {
+        let directory = |name: &str, text: String| {
+            SentDirectory::new([(name.into(), text.into_bytes())].into(), [].into())
+        };
+        let own = directory("main.py", "import large".into());
+        build(&Sources::sent("main.py", own, &[directory("large.py", source)]), <_>::default())
+    };
+    assert!(built("name = 'some words of a long table'\n".repeat(20_000)).is_ok());
+    let error = built("-".repeat(300_000) + "x").err().unwrap();
+    assert!(error.to_string().contains("tokens"), "{error}");
+}

@@ -32,7 +32,9 @@ impl<'a> Generator<'a, '_> {
     /// The value of an expression that [`is_constant`].
     pub fn constant(&mut self, expression: &Expr) -> Constant {
         match expression {
-            Expr::StringLiteral(text) => Constant::Str(text.value.to_str().to_owned()),
+            Expr::StringLiteral(text) => {
+                Constant::Str(text.value.iter().map(|part| self.text_of(part)).collect())
+            }
             Expr::BytesLiteral(bytes) => Constant::Bytes(bytes.value.bytes().collect()),
             Expr::BooleanLiteral(truth) => Constant::Bool(truth.value),
             Expr::EllipsisLiteral(_) => Constant::Ellipsis,
@@ -60,6 +62,11 @@ impl<'a> Generator<'a, '_> {
         }
     }
 
+    fn text_of(&self, literal: &ast::StringLiteral) -> String {
+        let pattern = crate::surrogates::as_pattern(literal, self.reporter.source);
+        pattern.unwrap_or_else(|| literal.value.to_string())
+    }
+
     fn integer(&mut self, literal: &ast::ExprNumberLiteral) -> BigInt {
         let text = self.reporter.source[literal.range()].replace('_', "").to_ascii_lowercase();
         let (radix, digits) = match text.split_at_checked(2) {
@@ -83,7 +90,7 @@ impl<'a> Generator<'a, '_> {
         let mut pieces = Pieces::default();
         for part in &string.value {
             match part {
-                ast::FStringPart::Literal(literal) => pieces.text.push_str(&literal.value),
+                ast::FStringPart::Literal(literal) => pieces.text.push_str(&self.text_of(literal)),
                 ast::FStringPart::FString(part) => self.elements(&part.elements, &mut pieces),
             }
         }

@@ -34,6 +34,10 @@ impl Generator<'_, '_> {
                 self.builtin("_spec_of");
                 self.emit(Op::Call(0));
             }
+            Home::Global if name == "__builtins__" && !self.file.is_own && !self.defines(&name) => {
+                self.builtin("_builtins_dict");
+                self.emit(Op::Call(0));
+            }
             Home::Global if self.is_missing_builtin(node) => {
                 self.unsupported(&format!("the builtin `{name}`"))
             }

@@ -2,6 +2,7 @@
 
 mod aliases;
 mod corners;
+mod installed;
 mod json;
 mod lending;
 mod lifetimes;

@@ -438,6 +438,11 @@ pub(super) fn fail(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         }
         failure.kind = cut(heap.bare_type_name(*exception), VARIABLE_BYTES_MAX).to_owned();
         failure.message = cut(heap.str(message)?, MESSAGE_BYTES_MAX).to_owned();
+        // See `_extension_error` in the prelude.
+        if failure.kind == "ModuleNotFoundError" && failure.message.starts_with("the C extension `")
+        {
+            failure.kind = "Unsupported".into();
+        }
         let passed = heap.exception(*exception)?.map_or(&[][..], |payload| &payload.traceback);
         let positions: Vec<Position> = passed.iter().rev().copied().collect();
         failure.traceback += &machine.format_traceback(&positions, &failure.kind, &failure.message);

@@ -146,7 +146,10 @@ impl Machine {
             return self.heap.insert(own, name, defaults).map(drop);
         }
         let Some(Object::Function(old)) = self.heap.object(function)? else { return Ok(()) };
-        let parameters = self.program().routine(old.routine).code.parameters.positional as usize;
+        let shape = self.program().routine(old.routine).code.parameters;
+        // Decorators copy defaults to a wrapper of `*args` alone, which never uses them.
+        let is_wrapper = shape.positional == 0 && shape.has_star_args;
+        let parameters = if is_wrapper { usize::MAX } else { shape.positional as usize };
         match (self.heap.view(&defaults)?, are_positional) {
             (View::None, _) | (View::Dict(_), false) => {}
             (View::Tuple(items), true) if items.len() <= parameters => {}

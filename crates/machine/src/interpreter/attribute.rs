@@ -193,7 +193,11 @@ impl Machine {
                 self.heap.instance_dict_or_new(&instance).map(Found::Value)
             }
             None if name == "__weakref__" && instance.class.as_object().is_some() => {
-                Err(unsupported("the attribute `__weakref__`"))
+                // A package comes to it only by reading every attribute that `dir` lists.
+                match self.program().module_of(self.frame().routine).is_own {
+                    true => Err(unsupported("the attribute `__weakref__`")),
+                    false => Ok(Found::Value(Value::NONE)),
+                }
             }
             None => self.builtin_attribute(object, name),
         }
@@ -257,6 +261,11 @@ impl Machine {
         let builtin = if is_inherited { Type::Object } else { builtin };
         if lacks_hash(builtin, name) {
             return Ok(Found::Value(Value::NONE));
+        }
+        if let Some(found) =
+            self.stand_in_for_rare_method(class.as_type().is_some(), builtin, name)?
+        {
+            return Ok(found);
         }
         let Some(native) = native_member(builtin, name)? else { return Ok(Found::Missing) };
         match super::slots::of_object_itself(builtin, name).or_else(|| slot(builtin, native)) {

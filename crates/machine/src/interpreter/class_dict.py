@@ -124,6 +124,8 @@ class _BuiltinEntries:
             doc = "The base class of the class hierarchy.\n\nWhen called, it accepts no arguments and returns a new featureless\n"
             doc += "instance that has no instance attributes and cannot be given any.\n"
             return {"__class__": _ImplicitEntry(), "__sizeof__": _refusal("object.__sizeof__").__func__, "__doc__": doc}[name]
+        if self.cls is type and name == "__dict__":
+            return property(_class_dict)
         if name in ("__class__", "__dict__"):
             self.copy()
         return getattr(self.cls, name)

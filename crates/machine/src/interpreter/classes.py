@@ -16,6 +16,8 @@ def _build_class(body, name, /, *written, **keywords):
         namespace["__classcell__"] = cell
     if bases is not written:
         namespace["__orig_bases__"] = written
+    if type(namespace) is dict and "__del__" in namespace and _is_for_package():
+        return _build_class_with_finalizer(metaclass, name, bases, namespace, keywords)
     if metaclass is type:
         return _make_class(type, name, bases, namespace, keywords)
     cls = metaclass(name, bases, namespace, **keywords)

@@ -16,6 +16,20 @@ def _close_when_dropped(stream: object) -> object:
     return stream
 
 
+def _build_class_with_finalizer(metaclass: type, name: str, bases: tuple, namespace: dict, keywords: dict) -> type:
+    """The instances of an installed package's class that has a `__del__` are watched as streams are."""
+    own = namespace.get("__new__")
+
+    def __new__(cls, /, *args, **named):
+        make = own or super(owner, cls).__new__
+        made = make(cls) if make is object.__new__ else make(cls, *args, **named)
+        return _close_when_dropped(made) if isinstance(made, owner) else made
+
+    namespace["__new__"], namespace["_del__"] = __new__, lambda self: type(self).__del__(self)
+    owner = metaclass(name, bases, namespace, **keywords)
+    return owner
+
+
 def _close_wrapper_when_dropped(wrapper: object, slot: str) -> None:
     """Nobody could tell if it only closes a stream of the library's that needs no closing, and that only its slot holds."""
     slots = _slots_of(wrapper)

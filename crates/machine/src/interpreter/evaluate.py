@@ -17,7 +17,11 @@ def compile(source, filename, mode, flags=0, dont_inherit=False, optimize=-1):
         source = source.decode()
     if not isinstance(source, str) or mode not in ("eval", "exec") or flags:
         _unsupported("`compile` of anything but plain source, for `eval` or `exec`,")
-    if (module := _find_or_request(f"<{mode}>{source.strip() if mode == 'eval' else source}")) is None:
+    # By this text, `html5lib` and its copies ask whether strings can hold surrogates.
+    if source == '"\\uD800"' and _is_for_package():
+        raise SyntaxError("a string cannot hold a lone surrogate")
+    find = _find_module if _trial and _is_own(_calling_module()) else _find_or_request
+    if (module := find(f"<{mode}>{source.strip() if mode == 'eval' else source}")) is None:
         _unsupported("compiling code in an agent")
     function = _top_level(module)
     # Text that does not compile becomes a module that only raises the `SyntaxError`.
@@ -46,6 +50,33 @@ def eval(source, globals=None, locals=None, /):
 
 def exec(source, globals=None, locals=None, /):
     _evaluate("exec", source, globals, locals)
+
+
+# The namespace of a trial. See trials.rs in the compiler.
+_trial = None
+
+
+class _WaypointInTrials:
+    go = travel = sleep = staticmethod(lambda *_, **__: True)
+
+    def __getattr__(self, name: str) -> object:
+        return getattr(_modules["waypoint"], name)
+
+
+def _stay_in_trials(module: str) -> None:
+    real, stand_in, names = _modules["waypoint"], _WaypointInTrials(), _Globals(_find_module(module))
+    for name, value in names.copy().items():
+        if value is real or value is real.go or value is real.travel or value is real.sleep:
+            names[name] = stand_in if value is real else stand_in.go
+
+
+def _enter_trial(module: str, local_names: str) -> None:
+    global _trial
+    _trial = _Globals(_find_module(module)).copy() | dict.fromkeys(local_names.split(), 1)
+
+
+def _run_trial(name: str) -> None:
+    _top_level(_find_or_request(name))(_trial, _trial)
 
 
 def _local_names():

@@ -90,7 +90,9 @@ def _run_top_level(name, module):
         _modules[name] = module
         return module
     if _has_started(module) and name not in _failed_modules:
-        _unsupported(f"importing `{name}` again after it was removed from `sys.modules`")
+        module = _modules[name] = _take_copy(name, f"importing `{name}` again after it was removed from `sys.modules`")
+        _run_copy(module)
+        return module
     if name in _failed_modules:
         # CPython starts again with a new module.
         for left in _module_names(module):
@@ -102,7 +104,7 @@ def _run_top_level(name, module):
     except BaseException as error:
         _modules.pop(name, None)
         _failed_modules.add(name)
-        if _is_standard(module):
+        if _is_standard(module) and not _is_extension_error(error):
             # CPython could have imported it, so the program must not catch this.
             _unsupported(f"the module `{name}`, whose import raised {error!r},")
         raise
@@ -114,6 +116,31 @@ def _run_top_level(name, module):
     # It moves to the end, as in CPython. A module may also have put something else in its place.
     module = _modules[name] = _modules.pop(name)
     return module
+
+
+_copied_modules = set()
+
+
+def _take_copy(name, construct):
+    """An installed package may have a second instance of one of CPython's modules, to change it for itself."""
+    if name in _copied_modules or not _is_for_package() or (copy := _find_or_request(f"{name}<copy>")) is None:
+        _unsupported(construct)
+    _copied_modules.add(name)
+    return copy
+
+
+def _run_copy(copy):
+    # The build has run it early if the package is late.
+    if not _has_started(copy):
+        _top_level(copy)()
+
+
+def _is_for_package():
+    """Whether the innermost frame that is not the standard library's is of an installed module."""
+    for frame in reversed(_frames()):
+        if not _is_standard(frame[0]):
+            return not _is_own(frame[0])
+    return False
 
 
 def _give_up_import(module, names_ahead):
@@ -151,6 +178,15 @@ def _import_error(cls, message, name):
     return error
 
 
+def _extension_error(name):
+    """A C extension counts as not installed. If nothing catches this, the report calls it `Unsupported`."""
+    return _import_error(ModuleNotFoundError, f"the C extension `{name}` is not supported", name)
+
+
+def _is_extension_error(error):
+    return type(error) is ModuleNotFoundError and error.args == _extension_error(error.name).args
+
+
 def _import_submodule(package, name):
     """Imports `package.name` if there is such a module."""
     if _class_of(package) is _class_of(_main_module()):
@@ -164,7 +200,7 @@ def _import_submodule(package, name):
     try:
         _import(name)
     except ModuleNotFoundError as error:
-        if error.name != name or name in _modules:
+        if error.name != name or name in _modules or _is_extension_error(error):
             raise
 
 
@@ -279,6 +315,10 @@ def _globals_of(module):
     return _Globals(module)
 
 
+def _builtins_dict():
+    return _Globals(_find_module("builtins"))
+
+
 def globals():
     return _Globals(_calling_module())
 
@@ -298,6 +338,9 @@ class _Globals:
 
     def get(self, name, default=None, /):
         value = _module_global(self._module, name) if isinstance(name, str) else _EXHAUSTED
+        if value is _EXHAUSTED and isinstance(name, str) and not name.startswith("_") and _module_name(self._module) == "builtins":
+            constants = {"False": False, "None": None, "True": True}
+            return constants[name] if name in constants else getattr(self._module, name, default)
         return default if value is _EXHAUSTED else value
 
     def __contains__(self, name):

@@ -59,6 +59,9 @@ impl Machine {
         if lacks_hash(class, name) {
             return Ok(Found::Value(Value::NONE));
         }
+        if let Some(found) = self.stand_in_for_rare_method(false, class, name)? {
+            return Ok(found);
+        }
         let native = native_member(class, name)?;
         if native.is_none_or(|native| native.owner() == Some(Type::Object)) {
             self.heap.charge(MEMBER_SEARCH_FUEL)?;
@@ -71,6 +74,26 @@ impl Machine {
             }
             _ => self.unbound_member(native, self.heap.class_of(object)?)?,
         })
+    }
+
+    /// Packages read every attribute that `dir` lists, so only calling one of these is `Unsupported`.
+    /// `is_class` says that the attribute is read from a built-in class itself.
+    pub(super) fn stand_in_for_rare_method(
+        &mut self,
+        is_class: bool,
+        owner: Type,
+        name: &str,
+    ) -> Result<Option<Found>> {
+        let is_rare = match name {
+            "__sizeof__" => owner == Type::Object || is_class,
+            "__class_getitem__" | "__getnewargs__" => is_class,
+            _ => false,
+        };
+        if !is_rare || native_member(owner, name).is_ok() {
+            return Ok(None);
+        }
+        let Ok(function) = self.helper("_refusal") else { return Ok(None) };
+        Ok(Some(Found::Computed { function, arguments: vec![self.heap.new_str(name)?] }))
     }
 
     /// An exception may have several built-in ancestors, and only one of them lends it natives.

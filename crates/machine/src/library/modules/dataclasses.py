@@ -28,6 +28,8 @@ class _KW_ONLY_TYPE:
 
 MISSING = _MISSING_TYPE()
 KW_ONLY = _KW_ONLY_TYPE()
+# Packages that convert dataclasses use these private names of CPython's.
+_FIELDS, _FIELD, _FIELD_CLASSVAR, _FIELD_INITVAR = "__dataclass_fields__", object(), object(), object()
 # Stands for the value of a field whose factory has yet to be called.
 _FROM_FACTORY = type("_HAS_DEFAULT_FACTORY_CLASS", (), {"__repr__": lambda self: "<factory>"})()
 
@@ -57,6 +59,8 @@ class Field:
         self._kind = "field"
 
     def __getattr__(self, name):
+        if name == "_field_type":
+            return {"field": _FIELD, "ClassVar": _FIELD_CLASSVAR, "InitVar": _FIELD_INITVAR}[self._kind]
         if name == "type":
             return None if self.name is None else _unsupported("the type of a field after `from __future__ import annotations`")
         raise AttributeError(f"'Field' object has no attribute {name!r}")
@@ -76,7 +80,9 @@ class _Signature:
     """Stands for the `__doc__` that CPython writes from the values of the annotations."""
 
     def __get__(self, instance, owner):
-        _unsupported("the generated `__doc__` of a dataclass")
+        if "inspect" not in _modules:
+            _unsupported("the generated `__doc__` of a dataclass, in a program that does not import `inspect`,")
+        return owner.__name__ + str(_modules["inspect"].signature(owner)).replace(" -> None", "")
 
 
 class _DataclassParams:

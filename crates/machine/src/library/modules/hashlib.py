@@ -1,5 +1,8 @@
 """`hashlib`. A hash's whole state is one short `bytes`: see hashlib.rs."""
 
+from _blake2 import blake2b, blake2s
+from _shake import shake_128, shake_256
+
 _advance = _native("hashlib.advance")
 
 # The sizes of a digest and of a block.
@@ -89,6 +92,10 @@ def new(name, data=b"", *, usedforsecurity=True):
     if not isinstance(name, str):
         raise TypeError("name must be a string")
     known = name.lower().replace("sha3-", "sha3_").replace("sha-", "sha")
+    if name in ("blake2b", "blake2s"):
+        return (blake2b if name == "blake2b" else blake2s)(data)
+    if name in ("shake_128", "shake128", "shake_256", "shake256"):
+        return (shake_128 if name.endswith("128") else shake_256)(data)
     if known not in _SIZES:
         if known.startswith(("blake", "sha", "ripemd", "rmd", "sm3", "md", "ssl3", "whirlpool")):
             _unsupported(f"the hash {name!r}")
@@ -101,6 +108,8 @@ def new(name, data=b"", *, usedforsecurity=True):
 def pbkdf2_hmac(hash_name, password, salt, iterations, dklen=None):
     empty, password = new(hash_name), b"" + password
     name, size = empty.name, empty.digest_size
+    if name not in _SIZES:
+        _unsupported(f"`pbkdf2_hmac` with {name!r}")
     dklen = size if dklen is None else dklen
     if iterations < 1 or dklen < 1:
         raise ValueError("iteration value and key length must be greater than 0.")

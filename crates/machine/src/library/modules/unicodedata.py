@@ -47,22 +47,77 @@ def decimal(character, /, *default):
     return int(character) if category(character) == "Nd" else _default(default, "not a decimal")
 
 
-def _value(character):
-    if category(character) != "Nd":
-        _unsupported("the value of a numeric character that is not a decimal digit")
-    return int(character)
+def _in_table(table, character):
+    """Only a program that names one of the functions below has the tables."""
+    category(character)
+    starts, values = table
+    code, low, high = ord(character), 0, len(starts)
+    while high - low > 1:
+        middle = (low + high) // 2
+        low, high = (middle, high) if starts[middle] <= code else (low, middle)
+    return values[low]
 
 
 def digit(character, /, *default):
-    return _value(character) if category(character) and character.isdigit() else _default(default, "not a digit")
+    from _unicode_tables import DIGIT
+
+    text = character if category(character) == "Nd" else _in_table(DIGIT, character)
+    return int(text) if text else _default(default, "not a digit")
 
 
 def numeric(character, /, *default):
-    is_numeric = category(character) and character.isnumeric()
-    return float(_value(character)) if is_numeric else _default(default, "not a numeric character")
+    from _unicode_tables import NUMERIC
+
+    text = character if category(character) == "Nd" else _in_table(NUMERIC, character)
+    return float(text) if text else _default(default, "not a numeric character")
 
 
 def east_asian_width(character, /):
-    if category(character) and not character.isascii():
-        _unsupported("the width of a character that is not ASCII")
-    return "Na" if character.isprintable() else "N"
+    from _unicode_tables import WIDTH
+
+    return _in_table(WIDTH, character)
+
+
+def bidirectional(character, /):
+    from _unicode_tables import BIDIRECTIONAL
+
+    return _in_table(BIDIRECTIONAL, character)
+
+
+def decomposition(character, /):
+    from _unicode_tables import DECOMPOSITION
+
+    return _in_table(DECOMPOSITION, character).replace("_", " ")
+
+
+def mirrored(character, /):
+    from _unicode_tables import MIRRORED
+
+    return int(_in_table(MIRRORED, character))
+
+
+class _Unicode32:
+    """As much of it as the encoding `idna` needs. Our patch to `stringprep` imports the tables."""
+
+    unidata_version = "3.2.0"
+
+    def category(self, character, /):
+        return _in_table(_import("_unicode_tables").OLD_CATEGORY, character)
+
+    def bidirectional(self, character, /):
+        return _in_table(_import("_unicode_tables").OLD_BIDIRECTIONAL, character)
+
+    def normalize(self, form, text, /):
+        # Later versions corrected these five, and the rest of the differences are in characters that they added.
+        normal = normalize(form, text)
+        if normal != text and any([self.category(it) == "Cn" or it in "\U0002f868\U0002f874\U0002f91f\U0002f95f\U0002f9bf" for it in text]):
+            _unsupported("normalizing this text as Unicode 3.2 did")
+        return normal
+
+    def __getattr__(self, name):
+        if name.startswith("__"):
+            raise AttributeError(name)
+        _unsupported(f"`unicodedata.ucd_3_2_0.{name}`")
+
+
+ucd_3_2_0 = _Unicode32()

@@ -17,7 +17,9 @@ pub const NATIVES: &[Native] = &[
     Native::constructor("str()", construct),
     Native::method("str.encode", |machine, args| {
         let ([text], options) = args.bind([""], ["encoding", "errors"])?;
-        encode(&mut machine.heap, text, options)
+        encode(&mut machine.heap, text, options).or_else(|error| {
+            delegate_if_in_python(machine, "encode", text, options).and(Err(error))
+        })
     }),
     Native::method("bytes.decode", decode_method),
     Native::method("bytearray.decode", decode_method),
@@ -30,6 +32,26 @@ const LABEL: &str = "waypoint.label";
 fn decode_method(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let ([bytes], options) = args.bind([""], ["encoding", "errors"])?;
     decode(&mut machine.heap, bytes, options)
+        .or_else(|error| delegate_if_in_python(machine, "decode", bytes, options).and(Err(error)))
+}
+
+/// An encoding that we lack may be one of CPython's modules, or have been registered. Programs of earlier releases lack the helper.
+fn delegate_if_in_python(
+    machine: &Machine,
+    direction: &str,
+    subject: Value,
+    [encoding, errors]: [Option<Value>; 2],
+) -> Result<()> {
+    let Some(encoding) = encoding else { return Ok(()) };
+    let is_label = errors.is_some_and(|it| machine.heap.str(&it).is_ok_and(|it| it == LABEL));
+    if !is_label && machine.heap.str(&encoding).is_ok_and(|it| Encoding::named(it).is_err()) {
+        let helper = format!("_{direction}_in_python");
+        if machine.helper(&helper).is_ok() {
+            let arguments = Vec::from_iter([subject, encoding].into_iter().chain(errors));
+            return machine.delegate(&helper, &arguments);
+        }
+    }
+    Ok(())
 }
 
 /// The encoding, and the name of the handler for errors, which matters only once there is one.
@@ -83,7 +105,7 @@ pub fn encode(heap: &mut Heap, string: Value, choices: [Option<Value>; 2]) -> Re
                 let problem = encoding.out_of_range(position..position + run);
                 return Err(problem.raise(heap, Type::UnicodeEncodeError, string)?);
             }
-            _ => return Err(other_handler(handler)),
+            _ => return Err(other_handler(heap, handler)),
         }
         if !replacement.chars().all(|each| encoding.encode(each, &mut out)) {
             return Err(unsupported("a replacement that the encoding lacks too"));
@@ -121,7 +143,7 @@ fn decode(heap: &mut Heap, source: Value, choices: [Option<Value>; 2]) -> Result
                 let copy = bytes.piece().store(heap)?;
                 return Err(problem.raise(heap, Type::UnicodeDecodeError, copy)?);
             }
-            _ => return Err(other_handler(handler)),
+            _ => return Err(other_handler(heap, handler)),
         }
     }
     heap.new_str(out)
@@ -135,8 +157,14 @@ impl Problem {
     }
 }
 
-fn other_handler(name: &str) -> Interrupt {
+fn other_handler(heap: &Heap, name: &str) -> Interrupt {
+    let registered = || {
+        let codecs = heap.program().module_named("_codecs")?;
+        let handlers = heap.dict(heap.program().global(codecs, "_registered_handlers")?).ok()?;
+        heap.lookup_str(handlers, name).ok()?
+    };
     match name {
+        _ if registered().is_some() => unsupported(format!("the error handler '{name:.40}'")),
         "surrogateescape" | "surrogatepass" | "namereplace" => {
             unsupported(format!("the error handler '{name}'"))
         }

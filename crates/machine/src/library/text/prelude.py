@@ -136,3 +136,19 @@ def _hash_of_view(view):
     hash(view.obj)
     return hash(view.tobytes())
 
+
+def _codec_in_python(encoding: str) -> object:
+    if encoding.lower() in ("idna", "punycode"):
+        return _import(f"encodings.{encoding.lower()}").Codec()
+    for search in _modules["_codecs"]._searchers if "_codecs" in _modules else ():
+        if (found := search(encoding.lower().replace("-", "_").replace(" ", "_"))) is not None and found._is_text_encoding:
+            return found
+    _unsupported(f"the encoding '{encoding[:40]}'")
+
+
+def _encode_in_python(text: str, encoding: str, errors: str = "strict") -> bytes:
+    return _codec_in_python(encoding).encode(text, errors)[0]
+
+
+def _decode_in_python(data: bytes, encoding: str, errors: str = "strict") -> str:
+    return _codec_in_python(encoding).decode(bytes(data), errors)[0]

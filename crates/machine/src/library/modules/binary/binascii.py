@@ -59,11 +59,28 @@ def crc_hqx(data, crc, /):
     return crc
 
 
+def a2b_qp(data, header=False):
+    data, pieces, at = _ascii(data), [], 0
+    data = data.replace(b"_", b" ") if header else data
+    while (mark := data.find(b"=", at)) >= 0:
+        pieces.append(data[at:mark])
+        pair = data[mark + 1:mark + 3]
+        if pair[:1] in b"\r\n":
+            at = data.find(b"\n", mark) + 1 or len(data)
+        elif len(pair) == 2 and not pair.translate(None, b"0123456789abcdefABCDEF"):
+            pieces.append(a2b_hex(pair))
+            at = mark + 3
+        else:
+            pieces.append(b"=")
+            at = mark + 1 + pair.startswith(b"=")
+    return b"".join(pieces) + data[at:]
+
+
 # Other modules import these by name, and seldom call them.
 
 
-def a2b_qp(*args, **keywords):
+def b2a_qp(*args, **keywords):
     _unsupported("quoted-printable encoding and uuencoding")
 
 
-b2a_qp = a2b_uu = b2a_uu = a2b_qp
+a2b_uu = b2a_uu = b2a_qp

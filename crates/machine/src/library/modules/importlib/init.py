@@ -14,3 +14,7 @@ def import_module(name, package=None):
 
 def invalidate_caches():
     pass
+
+
+def reload(module: object) -> None:
+    _unsupported("`importlib.reload`")

@@ -6,6 +6,8 @@ __getattr__ = _stub_getattr(__name__)
 
 
 class _Resource:
+    _unpacked = None
+
     def __init__(self, files, path):
         self._files, self._path = files, path
         self.name = path.rpartition("/")[2]
@@ -53,7 +55,12 @@ class _Resource:
             raise OSError(*((21, "Is a directory") if self.is_dir() else (2, "No such file or directory")))
         if self._path.endswith(".py"):
             _unsupported("reading a module's source as a resource")
-        return self._files[self._path]
+        if "<packed>" not in self._files:
+            return self._files[self._path]
+        # An open file reads its contents for each block.
+        if self._unpacked is None:
+            self._unpacked = _import("zlib").decompress(self._files[self._path])
+        return self._unpacked
 
     def read_text(self, encoding=None, errors=None):
         return self.open("r", encoding=encoding, errors=errors).read()
@@ -66,7 +73,7 @@ class _Resource:
         return _StringIO(self.read_bytes().decode(encoding or "utf-8", errors or "strict"), newline)
 
     def __fspath__(self):
-        _unsupported("the path of a package's file, which needs the host,")
+        return _PROGRAM_ROOT + self._path
 
     __str__ = __fspath__
 
@@ -80,7 +87,17 @@ def files(package):
             raise TypeError(f"{package!r} is not a package")
         if not _Resource(data, path).is_dir():
             _import(name)
+    # A program that uses `pathlib` may expect one of its paths, as CPython gives.
+    if "pathlib" in _modules and not _is_own(_find_module(name) or _main_module()) and _files_with(path):
+        return _modules["pathlib"].Path(_PROGRAM_ROOT + path)
     return _Resource(data, path)
+
+
+def as_file(resource: _Resource) -> object:
+    from contextlib import nullcontext
+    from pathlib import Path
+
+    return nullcontext(Path(resource))
 
 
 def open_binary(package, resource):

@@ -21,4 +21,15 @@ def find_spec(name, package=None):
             return None if package_name else _check_search_path(name, False)
         if package_name not in _installed_modules:
             _unsupported(f"looking for `{name}`, which did not ship with the program,")
-    return _ModuleSpec(name, None)
+    return _ModuleSpec(name, _Loader())
+
+
+class _Loader:
+    def exec_module(self, module: object) -> None:
+        if type(module) is not type(_main_module()) or not _module_name(module).endswith("<copy>"):
+            _unsupported("running a module in another that `module_from_spec` did not make")
+        _run_copy(module)
+
+
+def module_from_spec(spec: object) -> object:
+    return _take_copy(spec.name, f"`importlib.util.module_from_spec` for `{spec.name}`")

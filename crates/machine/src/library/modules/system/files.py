@@ -71,6 +71,9 @@ class _Status:
             self.st_mode, self.st_mtime, self.st_size = _modes.S_IFREG | 0o600, found.changed_at, len(found.contents)
 
     def __getattr__(self, name: object) -> int:
+        # Loaders of templates ask, to notice a change. A package's files never change.
+        if name == "st_mtime" and _is_for_package():
+            return 0.0
         if name != "st_size" or not self._found.is_file():
             _unsupported(f"`{name}` in the status of a file, which needs the host,")
         return len(self._found.read_bytes())
@@ -139,6 +142,10 @@ def stat(path: object, *, follow_symlinks: bool = True) -> _Status:
 
 
 lstat = stat
+
+
+def status_of_root() -> _Status:
+    return _Status(_Resource({}, ""))
 
 
 def listdir(path: object) -> list:

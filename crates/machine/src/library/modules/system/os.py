@@ -31,11 +31,52 @@ class PathLike(_ABC):
         return _check_methods(subclass, "__fspath__") if cls is PathLike else NotImplemented
 
 
+def _only_for_packages(name):
+    for frame in reversed(_frames()):
+        if not _is_own(frame[0]) and _Globals(frame[0]).get("__package__"):
+            return
+        if not _is_standard(frame[0]):
+            break
+    _unsupported(f"`os.{name}`, which needs the host,")
+
+
+def cpu_count():
+    return 1
+
+
+def getpid():
+    """Packages use it to notice a fork. A program might take it for a name of its own, which it is not."""
+    _only_for_packages("getpid")
+    return 1
+
+
+def getcwd():
+    _only_for_packages("getcwd")
+    return _PROGRAM_ROOT.rstrip("/")
+
+
+def readlink(path):
+    """This is how packages learn the local time zone."""
+    _only_for_packages("readlink")
+    return "/usr/share/zoneinfo/UTC" if fspath(path) == "/etc/localtime" else __getattr__("readlink")()
+
+
+# What installed packages have put in the environment.
+_settings = {}
+
+
 def getenv(key, default=None):
-    """Many installed packages look for a setting when they are imported. For them the environment is empty."""
-    if _is_own(module := _frames()[-1][0]) or not _Globals(module).get("__package__"):
-        _unsupported("`os.environ`, which needs the host,")
-    return default
+    """Many installed packages look for a setting when they are imported. For them the environment starts empty."""
+    _only_for_packages("environ")
+    return _settings.get(key, default)
+
+
+def putenv(key: str, value: str = "", /) -> None:
+    """This changes only what other processes and C code would see."""
+    _only_for_packages("putenv")
+
+
+unsetenv = putenv
 
 
 class _Environ:
@@ -45,15 +86,43 @@ class _Environ:
         return getenv(key, default)
 
     def __contains__(self, key):
-        return getenv(key, False)
+        return getenv(key) is not None
 
     def __getitem__(self, key):
-        raise KeyError(getenv(key, key))
+        getenv(key)
+        return _settings[key]
 
-    def __iter__(self, *_):
+    def __setitem__(self, key, value):
+        getenv(key)
+        if not isinstance(key, str) or not isinstance(value, str):
+            raise TypeError("str expected")
+        _settings[key] = value
+
+    def __delitem__(self, key):
+        getenv(key)
+        del _settings[key]
+
+    def setdefault(self, key, value):
+        if key not in self:
+            self[key] = value
+        return self[key]
+
+    def __getattr__(self, name):
+        getenv("")
+        if name not in ("copy", "items", "keys", "pop", "values"):
+            _unsupported(f"`os.environ.{name}`")
+        return getattr(_settings, name)
+
+    def __iter__(self):
+        return iter(self.copy())
+
+    def __len__(self):
+        return len(self.copy())
+
+    def __repr__(self, *_):
         _unsupported("`os.environ`, which needs the host,")
 
-    __getattr__ = __setitem__ = __delitem__ = __len__ = __repr__ = __eq__ = __or__ = __ror__ = __iter__
+    __eq__ = __or__ = __ror__ = __repr__
 
 
 environ = _Environ()
@@ -78,6 +147,12 @@ def fsdecode(filename):
 def _on_own_files(name):
     def function(path=".", **keywords):
         files = _files_with(path)
+        # Packages take either a text or a file's name, and ask which it is.
+        if name == "stat" and type(path) is str and "\n" in path and _is_for_package():
+            raise FileNotFoundError(2, "No such file or directory")
+        # `realpath` asks about each directory on the way to a package's file.
+        if name == "lstat" and path == _PROGRAM_ROOT.rstrip("/") and "_files" in _modules:
+            return _modules["_files"].status_of_root()
         return (getattr(files, name) if files else __getattr__(name))(path, **keywords)
 
     function.__name__ = function.__qualname__ = name
@@ -85,6 +160,22 @@ def _on_own_files(name):
 
 
 stat, lstat, listdir, scandir, remove, unlink = map(_on_own_files, ("stat", "lstat", "listdir", "scandir", "remove", "unlink"))
+
+
+def walk(top, topdown=True, onerror=None, followlinks=False):
+    try:
+        names = listdir(top := fspath(top))
+    except OSError as error:
+        onerror and onerror(error)
+        return
+    directories = [name for name in names if path.isdir(path.join(top, name))]
+    entry = top, directories, [name for name in names if name not in directories]
+    if topdown:
+        yield entry
+    for name in directories:
+        yield from walk(path.join(top, name), topdown, onerror)
+    if not topdown:
+        yield entry
 
 
 def _root_of(path):

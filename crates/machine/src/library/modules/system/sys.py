@@ -98,7 +98,9 @@ class _Output:
     readable = seekable = isatty
 
     def __getattr__(self, name):
-        if name in ("buffer", "close", "detach", "fileno", "reconfigure", "read", "readline", "seek", "tell"):
+        if name == "buffer":
+            return _stub_getattr(self.name)("buffer")
+        if name in ("close", "detach", "fileno", "reconfigure", "read", "readline", "seek", "tell"):
             _unsupported(f"`{name}` of `{self.name}`, which needs the host,")
         raise AttributeError(f"'_io.TextIOWrapper' object has no attribute {name!r}")
 
@@ -110,6 +112,7 @@ _lent_stdout = _lent_stderr = None
 # The machine counts these up, and `returning.py` turns them into stamps.
 _stdout_assignments = _stderr_assignments = 0
 stdin = __stdin__ = _stub_getattr("sys")("stdin")
+stdin.buffer = _stub_getattr("<stdin>")("buffer")
 
 _recursion_limit = 1000
 _is_recursion_limit_set = False
