@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 import waypoint
-from waypoint.client import Client, program
+from waypoint.client import Client, Invalid, Program, prebuilt, program
 from waypoint.client.nodes import Nodes
 
 SCRIPT = """
@@ -77,6 +77,41 @@ def test_a_program_is_uploaded_once(cluster, tmp_path, chain, uploads):
 
 def test_guesses_give_way_to_what_is_needed(cluster, tmp_path, chain, uploads, monkeypatch):
     monkeypatch.setattr(program, "BODY_BYTES_MAX", 1 << 20)
+    monkeypatch.setattr(prebuilt, "build", lambda *_: None)
     (chain / "unused.py").write_text("#" * (1 << 20))
     assert cluster.run(tmp_path / "job.py") == 1
     assert max(uploads) < 1 << 20
+
+
+@pytest.fixture
+def builds(chain, monkeypatch):
+    """Makes the package a large one, and lists the builds on this machine."""
+    commands, run = [], prebuilt._run
+    (chain / "table.py").write_text("#" * program.SENT_PACKAGES_BYTES_MAX)
+    monkeypatch.setattr(prebuilt, "SETTLED_NANOSECONDS", 0)
+    monkeypatch.setattr(prebuilt, "_run", lambda command: commands.append(command) or run(command))
+    return commands
+
+
+def test_a_large_package_is_built_here_until_it_changes(cluster, tmp_path, chain, builds, uploads):
+    assert [cluster.run(tmp_path / "job.py") for _ in range(2)] == [1, 1]
+    assert len(builds) == 1
+    assert max(uploads) < program.SENT_PACKAGES_BYTES_MAX
+    (chain / "links/m30.py").write_text("END = 2")
+    assert cluster.run(tmp_path / "job.py") == 2
+    write(chain, {"links/m30/__init__.py": "END = 3"})
+    assert cluster.run(tmp_path / "job.py") == 3
+    assert cluster.run(Program.from_source("import chain\ndef main(): return -chain.END")) == -3
+    with pytest.raises(Invalid, match="ZeroDivisionError"):
+        cluster.run(Program.from_source("import chain\n1 / 0"))
+    assert len(builds) == 5
+
+
+def test_a_node_builds_what_cannot_be_built_here(cluster, tmp_path, builds, monkeypatch):
+    earlier = Program.from_file(tmp_path / "job.py")
+    (tmp_path / "job.py").write_text("from chain import END\ndef main(): return -END")
+    assert (cluster.run(earlier), builds) == (1, [])
+    monkeypatch.setenv("WAYPOINT_BINARY", "false")
+    assert (cluster.run(tmp_path / "job.py"), len(builds)) == (-1, 1)
+    monkeypatch.setattr(prebuilt, "build", lambda *_: b'{"modules":["AAAA"]}')
+    assert cluster.run(tmp_path / "job.py") == -1

@@ -100,6 +100,8 @@ pub const NAME_BYTES_MAX: usize = 256;
 /// Of a launch's arguments, or of a row.
 pub const VALUE_BYTES_MAX: usize = waypoint_machine::ROW_BYTES_MAX;
 pub const BODY_BYTES_MAX: usize = 40 << 20;
+/// The most that a compiled upload can carry in Base64. A program of source is held to the same.
+pub const PROGRAM_BYTES_MAX: usize = BODY_BYTES_MAX / 4 * 3;
 /// Of launches or operations in one request.
 pub const ITEMS_MAX: usize = 16_384;
 /// Of those that one message lists.

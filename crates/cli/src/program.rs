@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use waypoint_client::api::PROGRAM_BYTES_MAX;
 use waypoint_compiler::{BuildError, Built, Sources};
 use waypoint_machine::Budget;
 
@@ -71,13 +72,12 @@ pub fn lacks_main(file: &Path) -> Error {
     Error::Input(format!("{} has no `main` for an agent to start in: define one", file.display()))
 }
 
-/// Builds a program that has a `main`, and gives it to the cluster. What its top level prints goes to standard error.
-pub async fn upload(
-    client: &waypoint_client::Client,
+/// Builds a program that has a `main`. What its top level prints goes to standard error.
+pub fn build_to_launch(
     file: &Path,
     imports: &ImportPaths,
     budget: &crate::budget::BudgetOptions,
-) -> Result<waypoint_client::Program, Error> {
+) -> Result<Built, Error> {
     let built = build(&imports.sources(file)?, budget.top_level_budget(), |printed| {
         printed.lines().for_each(crate::output::note);
         Ok(())
@@ -85,7 +85,24 @@ pub async fn upload(
     if !built.has_main {
         return Err(lacks_main(file));
     }
-    Ok(client.put_program(&built.modules).await?)
+    let bytes: usize = built.modules.iter().map(|module| module.bytes().len()).sum();
+    if bytes > PROGRAM_BYTES_MAX {
+        let remedy = "keep large data in a table, or make it in `main`";
+        return Err(Error::Input(format!(
+            "a built program may have {PROGRAM_BYTES_MAX} bytes, not {bytes}: {remedy}"
+        )));
+    }
+    Ok(built)
+}
+
+/// Builds a program that has a `main`, and gives it to the cluster.
+pub async fn upload(
+    client: &waypoint_client::Client,
+    file: &Path,
+    imports: &ImportPaths,
+    budget: &crate::budget::BudgetOptions,
+) -> Result<waypoint_client::Program, Error> {
+    Ok(client.put_program(&build_to_launch(file, imports, budget)?.modules).await?)
 }
 
 #[cfg(test)]

@@ -37,8 +37,15 @@ impl Run {
 }
 
 #[test]
-fn check_runs_nothing() {
-    waypoint("print(1 / 0)", &["check", "job.py"]).expect(0, "", "");
+fn check_runs_the_top_level_and_not_main() {
+    let check = |source| waypoint(source, &["check", "job.py"]);
+    check("def main(): print(1 / 0)").expect(0, "", "");
+    check("print('top')\ndef main(): pass").expect(0, "", "top");
+    check("print(1 / 0)\ndef main(): pass").expect(1, "", "ZeroDivisionError");
+    check("import absent\ndef main(): pass").expect(1, "", "ModuleNotFoundError");
+    check("x = 'a' * (31 << 20)\ndef main(): pass").expect(2, "", "a built program may have");
+    check("x = 1").expect(2, "", "has no `main`");
+    check("def main():\n from waypoint import tavel").expect(0, "", "has no `tavel`");
 }
 
 #[test]

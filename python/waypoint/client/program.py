@@ -4,6 +4,8 @@ The client has no compiler, so it sends source. It guesses which files the progr
 the others. If the node's build needs one of those, the node asks for it. Each question costs a build, so a
 package's modules are sent together, and the process remembers the questions for the program's next upload.
 
+A program with large packages is built on this machine instead, if it can be: see `prebuilt`.
+
 A node keeps an upload only for a while, and may lose it in a restart, so it is sent again whenever a
 node says `unknown_program`.
 """
@@ -24,6 +26,7 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
+from . import prebuilt
 from .directory import Node
 from .errors import Invalid, Silent
 from .nodes import Nodes, Request
@@ -39,6 +42,8 @@ GUESSED_FILES_MAX = 4096
 GUESSED_BYTES_MAX = 4 << 20
 GUESSED_PACKAGES_BYTES_MAX = 16 << 20
 BUILDS_REMEMBERED_MAX = 256
+# A program that needs more than this of installed packages is better built on this machine.
+SENT_PACKAGES_BYTES_MAX = 64 << 10
 
 # By `Program._key`: what nodes have asked for, in order. The files themselves are read afresh.
 _questions: dict[int, list[dict[str, Any]]] = {}
@@ -63,6 +68,10 @@ class _Directory:
         with self._lock:
             contents = dict(sorted((self._guessed | self._contents).items()))
             return {"contents": contents, "unsent": sorted(self._unsent.difference(contents))}
+
+    def size(self) -> int:
+        with self._lock:
+            return sum(map(len, (self._guessed | self._contents).values()))
 
     def stop_guessing(self) -> None:
         with self._lock:
@@ -154,6 +163,8 @@ class Program:
         self._import_paths = [_Directory(path) for path in _installed()]
         self._searches: dict[str, bool] = {}
         self._has_recalled = False
+        # By its limits: the program as it was built here, or `None` if nodes must build it.
+        self._prebuilt: dict[bytes, bytes | None] = {}
 
     @classmethod
     def from_source(cls, source: str, name: str = "agent.py") -> "Program":
@@ -208,6 +219,14 @@ class Program:
             self._has_recalled = True
 
     def _request(self, limits: Mapping[str, object]) -> Request:
+        is_large = sum(each.size() for each in self._import_paths) > SENT_PACKAGES_BYTES_MAX
+        if is_large and dump(limits) not in self._prebuilt:
+            beside = self._beside.path if self._beside else None
+            paths = [each.path for each in self._import_paths]
+            built = prebuilt.build(self.main, self.files, beside, paths, limits)
+            self._prebuilt.setdefault(dump(limits), built)
+        if built := self._prebuilt.get(dump(limits)):
+            return Request("POST", "/v1/programs", built)
         if len(body := self._body(limits)) > BODY_BYTES_MAX:
             for directory in self._directories():
                 directory.stop_guessing()
@@ -310,7 +329,14 @@ class Upload:
             request = program._request(limits)
             answers = self._answers_to(request)
             known = [each for each in list(answers.items()) if each[0] in nodes.map_cache.nodes]
-            node, uploaded = known[0] if known else self._route.call_somewhere(request)
+            try:
+                node, uploaded = known[0] if known else self._route.call_somewhere(request)
+            except Invalid:
+                if request.path != "/v1/programs":
+                    raise
+                # The binary may be of a later release than the node.
+                program._prebuilt[dump(limits)] = None
+                continue
             answers[node] = uploaded
             if "wanted" not in uploaded:
                 break

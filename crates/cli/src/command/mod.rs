@@ -36,7 +36,7 @@ use crate::error::Error;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Compile a program, and show each error in its source line
+    /// Build a program as `launch` does, top levels included. It cannot find what only a function would meet
     Check(check::Check),
     /// Run a program's top level and then its `main`, printing its output and its result
     Run(run::Run),

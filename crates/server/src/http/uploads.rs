@@ -9,14 +9,12 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use waypoint_api::{BODY_BYTES_MAX, Code, Problem};
+use waypoint_api::{Code, PROGRAM_BYTES_MAX, Problem};
 use waypoint_machine::{Module, ModuleHash};
 
 use super::caller::Caller;
 use crate::memory_limit::build_bytes_max;
 
-/// The most that a compiled upload can carry in Base64. A program of source is held to the same.
-const PROGRAM_BYTES_MAX: usize = BODY_BYTES_MAX / 4 * 3;
 const RECENT_TIME: Duration = Duration::from_secs(60);
 const OWNERS_RECENT_BYTES_MAX: usize = 128 << 20;
 const OPERATORS_RECENT_BYTES_MAX: usize = 256 << 20;
