@@ -61,7 +61,8 @@ impl Backup {
                 writer.discard().await;
             }
             let copied = outcome?;
-            let (places, size) = (count(copied.places, "place"), ByteSize(copied.bytes));
+            let places = count(client.map().await.directory().inhabitable().count(), "place");
+            let size = ByteSize(copied.bytes);
             note(&format!("backed up {places}, {size}, to {path}"));
             Ok(())
         })
