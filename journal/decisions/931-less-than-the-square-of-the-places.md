@@ -19,6 +19,9 @@ Putting many places in one Raft group would remove more, such as the memory of a
 
 These are single runs of a debug build, on a machine with a load average above 50. With 30,000 places, a waiting reader takes 0.21 cores and ends with its agent, and `batches` answers in 1.6 s.
 
+The failover is better, and still not linear. In an optimised build, at a load average of 150 to 190, it took 0.9 s of CPU with 4,000 places and 28.7 s with 40,000: 33 times, against 109 before and a goal of 20. All places served 23 s after the kill.
+The profile is flat, and is mostly the running of replicas. I suspect work that touches every replica again and again while the failover lasts, such as `handle_sped_up` and the searches for leaders, but did not confirm that. The changes were not measured one by one.
+
 ## A test that was wrong
 
 `regressions/absences.rs` compares the map's size after 270 and 300 elections, two seconds apart, while one node is down. That node is replaced after 600 s, which adds about 30 bytes in the last rounds, against a margin of 30.
