@@ -382,6 +382,10 @@
 
 | entry | decision |
 |---|---|
+| [880](880-what-packages-need.md) | What ordinary packages need |
+| [881](881-one-upload-of-a-program.md) | One upload of a program |
+| [882](882-trials.md) | Text that packages compile |
+| [883](883-packages-that-need-c.md) | Packages that need C |
 | [910](910-schedules.md) | Schedules: a document, and a driver that may run twice |
 | [911](911-how-a-plan-s-lines-leave.md) | How a plan's lines leave it |
 | [912](912-forgotten-ticks.md) | The names of forgotten ticks |
@@ -398,4 +402,10 @@
 | [927](927-queues-in-stuck.md) | Queues in `stuck` |
 | [930](930-an-offline-place-holds-up-only-its-own-work.md) | An offline place holds up only its own work |
 | [931](931-less-than-the-square-of-the-places.md) | Less than the square of the places |
+| [940](940-idle-cores.md) | Why a sixth of the machine is idle |
+| [941](941-huge-pages-while-busy.md) | Huge pages while a large node is busy |
+| [942](942-a-crash-after-a-restart.md) | A crash just after another node's restart |
+| [950](950-a-cheaper-visit.md) | A cheaper visit |
+| [951](951-a-queue-slows-only-its-batches.md) | A queue slows only the batches that are in it |
+| [952](952-one-busy-depot.md) | What bounds one busy depot |
 | [960](960-where-the-night-goes.md) | Where the real night's time goes |
