@@ -27,3 +27,12 @@ The profile is flat, and is mostly the running of replicas. I suspect work that 
 `regressions/absences.rs` compares the map's size after 270 and 300 elections, two seconds apart, while one node is down. That node is replaced after 600 s, which adds about 30 bytes in the last rounds, against a margin of 30.
 It failed once idle leaders were no longer woken, because that changes what a seed draws. Of 12 seeds, 3 fail with the old waking and 4 with the new, and exactly those runs that reach the replacement grow by more than 35 bytes.
 The test now leaves that node's slots out of the size. Its rounds, seeds and limit are the same.
+
+## A seed that fails
+
+After the seeds had drifted, `trace 21000081 --lasting-cuts --overlapping-commands` failed the check that two survivors exclude a dead node in time. Both had stored the pact on time, at 8.65 s, and one vouched.
+The other may vouch only once it has its ally's entries. One of those named a program that it lacked, and its request for that, from 9.10 s, arrived at 11.22 s, because a fault slowed the normal lane by up to 2.7 s.
+The check allows only for a slow control lane. Vouching sooner would be unsafe.
+
+I gave the check more time whenever one survivor vouches and another lane has been slow, and the seed then passed. Its reviewer found that looser, since it did not show that the replica was behind, so it was left out.
+The check is as it was, and the seed still fails. A strict fix would grant the time only while that replica's log is behind, or send requests for code in the control lane.
