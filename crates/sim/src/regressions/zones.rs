@@ -48,13 +48,13 @@ async fn lose_each_zone(sim: &Sim, dead: &[NodeId]) -> Checked {
 }
 
 #[test]
-#[ignore = "it fails: a few writes take 3.6 s. See docs/known-issues.md"]
+#[ignore = "it fails: a few writes take up to 4.6 s. See docs/known-issues.md"]
 fn a_write_that_is_sent_as_a_zone_is_lost_takes_under_two_seconds_from_any_node() {
     run(racks, async |sim| lose_each_zone(sim, &[]).await);
 }
 
 #[test]
-#[ignore = "it fails: a few writes take 3.6 s. See docs/known-issues.md"]
+#[ignore = "it fails: a few writes take up to 4.6 s. See docs/known-issues.md"]
 fn that_holds_after_an_addition_a_removal_and_a_replacement() {
     run(racks, async |sim| {
         let map = edit(sim, Edit::AddNode(entry(9, 1))).await?;
