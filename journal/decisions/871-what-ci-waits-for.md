@@ -34,3 +34,11 @@ In the next run three cases failed, all of which move much data. The load averag
 The new report then showed the cause. The run-queue delay had been under 2 ms, but a sync had taken 111 to 165 ms on average, against 3 to 24 in the run before. Another run of real nodes had shared the disk.
 
 The change that the guess led to is kept: `seeds` waits for `cases`, and the other deterministic stages run at idle priority. It was not measured by itself.
+
+## The cases that write most
+
+On a machine whose disk writes about 500 MB/s, `wakeups:remote_reads` and `wakeups:pairs` missed their limits of 180 s and 120 s. They had started first, beside the builds and the other large cases. `wakeups:corrections` took 210 s, against its usual 70.
+All three launch at one place, and the admission of launches had just changed, so we suspected that. But side by side on a memory file system, `remote_reads` took 97 s before the change and 98 s after it.
+
+A case of that group writes 2 to 17 GB, at up to 200 MB/s, and the runner counted a case's space but not its rate. The group is now a stage of its own, after the other cases, with eight cores. No limit or workload has changed.
+That the disk starved them is likely, and not proved: a sync took 10 to 15 ms on average before the two failures.
