@@ -14,6 +14,9 @@ We fixed what one set showed, and then wrote a new set, further down the list of
 | third | 50 | 36 |
 | fourth, with all the fixes, and still held out | 36 | 33 |
 
+The whole of `cases.txt` was not run again after the last fixes. Of 20 well-known ones that were, 18 passed. tqdm met a second obstacle, `atexit.register` in a function.
+dateutil had passed, but a later install replaced it with 2.9.0, whose `gettz` looks in the host's files. That stopped before this work too. So the survey should pin versions.
+
 A first run stops at the first obstacle, and most packages had only one. The tail is long: few causes in the third set stopped more than one package.
 
 ## Choices
