@@ -35,4 +35,4 @@ The other may vouch only once it has its ally's entries. One of those named a pr
 The check allows only for a slow control lane. Vouching sooner would be unsafe.
 
 I gave the check more time whenever one survivor vouches and another lane has been slow, and the seed then passed. Its reviewer found that looser, since it did not show that the replica was behind, so it was left out.
-The check is as it was, and the seed still fails. A strict fix would grant the time only while that replica's log is behind, or send requests for code in the control lane.
+The limit is as it was, and the seed still fails. The check names that failure K19, and the seed is listed as an expected failure, so any other seed that meets it fails CI. A fix would grant the time only while that replica's log is behind, or send requests for code in the control lane.
