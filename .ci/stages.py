@@ -16,6 +16,9 @@ LOGS = WORK / "logs"
 
 # A build writes gigabytes, which would delay the syncs of real nodes.
 BUILDS = ("build-debug", "build-quick")
+ALL_BUILDS = (*BUILDS, "build-trial", "build-release")
+# These put gigabytes through one place, a sync at a time, so they need the disk to themselves.
+AT_ONE_PLACE = "wakeups:corrections wakeups:pairs wakeups:remote_reads"
 # Each run's seed, its flags, and the cores that it keeps busy.
 HARNESS_RUNS = {
     1: ("--nodes 6", 4),
@@ -84,7 +87,8 @@ def all_stages() -> Iterator[Stage]:
 
     yield cases("cases", "--without wakeups", after=BUILDS, cores=CORES / 2)
     # Each writes up to 200 MB/s, so only a few fit one disk, and none beside the other large cases.
-    yield cases("wakeups", "wakeups", after=(*BUILDS, "cases"), cores=min(8, CORES / 2))
+    wakeups = f"wakeups --without {AT_ONE_PLACE}"
+    yield cases("wakeups", wakeups, after=(*BUILDS, "cases"), cores=min(8, CORES / 2))
     test_nodes = f"RUST_TEST_THREADS={max(2, CORES // 3)} {cargo_test('nodes')}"
     yield on_debug_build("test-nodes", test_nodes, cores=max(2, CORES / 4))
     trial = 'cargo build --locked -p waypoint --features trial-version --target-dir "$WORK/trial"'
@@ -109,6 +113,7 @@ def all_stages() -> Iterator[Stage]:
     yield on_debug_build("buckets", buckets, "s3-server", cores=4)
     waves = f"{cargo_test('nodes')} -- --ignored full_size_waves_do_not_grow"
     yield on_debug_build("waves", waves)
+    yield cases("one-place", AT_ONE_PLACE, after=ALL_BUILDS, cores=CORES)
     yield promises()
 
     # The programs of a share run one after another, and would end last at idle priority.
@@ -140,8 +145,7 @@ def promises() -> Stage:
         'WAYPOINT="$BUILT/quick/waypoint" tests/promises/run --out "$LOGS/promises" --seed 1 '
         f"--minutes 0 --seconds 30 --cores-each {cores_each} --profiles {','.join(PROMISE_PROFILES)}"
     )
-    builds = (*BUILDS, "build-trial", "build-release")
-    return Stage("promises", script, needs=("tools", "build-quick"), after=builds, cores=CORES)
+    return Stage("promises", script, needs=("tools", "build-quick"), after=ALL_BUILDS, cores=CORES)
 
 
 def on_debug_build(name: str, script: str, *needs: str, cores: float = 2) -> Stage:

@@ -40,5 +40,6 @@ The change that the guess led to is kept: `seeds` waits for `cases`, and the oth
 On a machine whose disk writes about 500 MB/s, `wakeups:remote_reads` and `wakeups:pairs` missed their limits of 180 s and 120 s. They had started first, beside the builds and the other large cases. `wakeups:corrections` took 210 s, against its usual 70.
 All three launch at one place, and the admission of launches had just changed, so we suspected that. But side by side on a memory file system, `remote_reads` took 97 s before the change and 98 s after it.
 
-A case of that group writes 2 to 17 GB, at up to 200 MB/s, and the runner counted a case's space but not its rate. The group is now a stage of its own, after the other cases, with eight cores. No limit or workload has changed.
+A case of that group writes 2 to 17 GB, at up to 200 MB/s, and the runner counted a case's space but not its rate. The group is now a stage of its own, after the other cases, with eight cores.
+There `remote_reads` still took 174 s, with the disk 90% busy, so the three at one place have a further stage, beside no other real nodes. No limit or workload has changed.
 That the disk starved them is likely, and not proved: a sync took 10 to 15 ms on average before the two failures.
