@@ -36,13 +36,16 @@ fn require_all_cancelled(cluster: &Cluster, batch: &str, count: usize) {
 fn use_batches_at(cluster: &Cluster, home: &str) {
     cluster.launch(ECHO, "ended", &launches(COUNT, home));
     assert_eq!(cluster.results("ended").len(), COUNT);
+    assert_eq!(cluster.run(&["list", "ended", "--json"], "").succeeds().lines().len(), COUNT);
     cluster.run(&["forget", "ended"], "").succeeds();
     cluster.run(&["forget", "ended"], "").succeeds();
+    assert_eq!(cluster.run(&["list", "ended", "--json"], "").succeeds().stdout, "");
     cluster.run(&["results", "ended"], "").fails(2, "forgotten");
     cluster.run(&["results", "unused"], "").fails(2, "no batch");
     cluster.run(&["cancel", "unused"], "").fails(2, "no batch");
 
     cluster.launch(SLEEPER, "asleep", &line("a", home, json!(home)));
+    cluster.run(&["history", "asleep", "a"], "").succeeds();
     cluster.run(&["forget", "asleep"], "").fails(1, "still running");
     cluster.run(&["cancel", "asleep"], "").succeeds();
     require_all_cancelled(cluster, "asleep", 1);

@@ -49,10 +49,18 @@ impl BatchHomes {
     /// The homes that have not been given yet, if there are any. Call it until there are none, since the homes' replies
     /// may tell this node of added places. It is cancel-safe.
     pub async fn not_asked(&mut self) -> Result<Option<Vec<PlaceId>>, Problem> {
-        let recorded = match self.may_be_any {
-            true => None,
-            false if self.needs_registries => self.call.recorded_homes(&self.choice).await?,
-            false => self.call.recorded_homes(&self.choice).await.unwrap_or(None),
+        let answer = match self.may_be_any {
+            true => Ok(None),
+            false => self.call.recorded_homes(&self.choice).await,
+        };
+        let recorded = match (answer, &self.choice) {
+            (Ok(recorded), _) => recorded,
+            (Err(problem), _) if self.needs_registries => return Err(problem),
+            // They answer for a forgotten batch as any place does.
+            (Err(problem), BatchChoice::Named(batch)) if problem.code == Code::Forgotten => {
+                self.call.registries_of(batch).map(BTreeSet::from_iter)
+            }
+            (Err(_), _) => None,
         };
         self.may_be_any = recorded.is_none();
         let all = recorded.unwrap_or_else(|| self.call.directory().places().collect());

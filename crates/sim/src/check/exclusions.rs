@@ -16,15 +16,19 @@ const POLL_EVERY: Duration = Duration::from_millis(20);
 const AGREED_WITHIN: Duration = Duration::from_secs(2);
 /// A slow control lane delays each of these: two round trips.
 const MESSAGES: u32 = 4;
+/// A replica vouches only once it has its ally's entries, and their programs. Any slow lane may delay each of these: a
+/// round trip for the entries, one for a manifest and one for its modules.
+const MESSAGES_TO_CATCH_UP: u32 = 6;
 
 /// Fails if a group that no second fault disturbs does not exclude the dead node in time. Otherwise it never returns.
 pub async fn watch(sim: &Sim, dead: NodeId) -> Checked {
     let mut free_since = BTreeMap::new();
-    let mut delay_max = Duration::ZERO;
+    let (mut delay_max, mut other_delay_max) = (Duration::ZERO, Duration::ZERO);
     loop {
         for weather in &sim.world().network.weather {
-            if let Weather::SlowLane { lane: Lane::Control, delay_max_ms } = *weather {
-                delay_max = delay_max.max(Duration::from_millis(delay_max_ms));
+            if let Weather::SlowLane { lane, delay_max_ms } = *weather {
+                let max = if lane == Lane::Control { &mut delay_max } else { &mut other_delay_max };
+                *max = Duration::from_millis(delay_max_ms).max(*max);
             }
         }
         let patience = sim.scenario.settings.exclude_after + AGREED_WITHIN + MESSAGES * delay_max;
@@ -33,11 +37,27 @@ pub async fn watch(sim: &Sim, dead: NodeId) -> Checked {
         let since = |group| (group, free_since.get(&group).copied().unwrap_or(sim.now()));
         free_since = free.map(since).collect::<BTreeMap<PlaceId, Duration>>();
         for (group, since) in &free_since {
-            let is_due = sim.now() > *since + patience;
+            let catching_up = match is_one_catching_up(sim, *group, dead) {
+                true => MESSAGES_TO_CATCH_UP * other_delay_max,
+                false => Duration::ZERO,
+            };
+            let is_due = sim.now() > *since + patience + catching_up;
             require!(!is_due, "{group:?} has not excluded {dead}, and could since {since:?}");
         }
         sim.sleep(POLL_EVERY).await;
     }
+}
+
+/// Whether both survivors have stored the pact, and one of them vouches already.
+fn is_one_catching_up(sim: &Sim, group: PlaceId, dead: NodeId) -> bool {
+    let vouches = |node: NodeId| {
+        let mut world = sim.world();
+        let promises = &world.host(node).disk.durable.groups.get(&group.into())?.exclusion;
+        promises.pacts.iter().any(|pact| pact.excluded == dead).then_some(promises.vouches)
+    };
+    let map = sim.map();
+    let all: Option<Vec<bool>> = map.members(group).filter(|it| *it != dead).map(vouches).collect();
+    all.is_some_and(|all| all.contains(&true))
 }
 
 fn is_free_to_exclude(sim: &Sim, group: PlaceId, dead: NodeId) -> bool {
