@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+use waypoint_place::Labels;
 
 use super::{Code, Json, LauncherTag, Problem, Tracing, check_name, check_size, parse_object};
 
@@ -81,6 +82,9 @@ pub struct Launch {
     #[serde(default = "no_arguments")]
     #[schema(value_type = Vec<Json>)]
     pub args: Json,
+    /// For finding the launch: at most 16. A key has 1 to 64 bytes and no `=`, and a value has up to 256 bytes.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub labels: BTreeMap<String, String>,
 }
 
 /// The budget of each agent of a launch. What is left out has its default.
@@ -150,7 +154,12 @@ impl Launch {
             return Err(Problem::new(Code::Invalid, "`args` must be an array"));
         }
         self.args.check_nesting(ARGUMENTS_NESTING_MAX)?;
+        self.stored_labels()?;
         check_size("`args`", self.args.text().len())
+    }
+
+    pub fn stored_labels(&self) -> Result<Labels, Problem> {
+        Labels::new(&self.labels).map_err(|message| Problem::new(Code::Invalid, message))
     }
 }
 

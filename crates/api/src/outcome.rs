@@ -1,5 +1,7 @@
 //! How launches ended, and the cursors by which that is read.
 
+use std::collections::BTreeMap;
+
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -31,6 +33,8 @@ pub struct Outcome {
     /// Of its other agents.
     pub failures: Vec<Report>,
     pub dead_letters: u64,
+    #[serde(default)]
+    pub labels: BTreeMap<String, String>,
     /// Only in an inspection with `full`, if an agent has failed and something is left over.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leftovers: Option<Leftovers>,
@@ -267,6 +271,7 @@ impl Outcome {
             output_incomplete: false,
             failures: reports.collect(),
             dead_letters: 0,
+            labels: BTreeMap::new(),
             leftovers: None,
         }
     }

@@ -73,7 +73,7 @@ codes! {
         "wait for the batch to end, or cancel it";
     NotHeld, 409, "The launch has no held agent, or none with that error.",
         "`waypoint inspect` shows what it is doing";
-    Conflict, 409, "The id has been launched with another first place, other arguments or other source. Nothing was done.",
+    Conflict, 409, "The id has been launched with another first place, other arguments or labels, or other source. Nothing was done.",
         "give it another id, or use another batch";
     NodesBehind, 409, "A node is down, or runs an earlier release, so the upgrade was not finalized.",
         "start those nodes with the new release, or remove them";

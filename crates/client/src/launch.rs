@@ -600,9 +600,11 @@ impl Size {
 }
 
 impl Pending {
-    /// An upper bound on the JSON size of the launch's fields. An escaped byte of the id can take
-    /// six bytes.
+    /// An upper bound on the JSON size of the launch's fields. An escaped byte of the id or of a label
+    /// can take six bytes.
     fn size_bytes(&self) -> usize {
-        6 * self.launch.id.len() + self.launch.place.len() + self.launch.args.text().len()
+        let Launch { id, place, args, labels } = &self.launch;
+        let labels: usize = labels.iter().map(|(key, value)| key.len() + value.len() + 3).sum();
+        6 * (id.len() + labels) + place.len() + args.text().len()
     }
 }

@@ -79,7 +79,12 @@ async fn only_if(condition: bool, work: impl Future) {
 async fn launch(stage: &Stage, plan: Plan) -> bool {
     let sending = async {
         let args = Json::of(&(&stage.name, &plan))?;
-        let lines = stream::iter([Launch { id: plan.id.clone(), place: plan.start.clone(), args }]);
+        let lines = stream::iter([Launch {
+            id: plan.id.clone(),
+            place: plan.start.clone(),
+            args,
+            labels: Default::default(),
+        }]);
         let mut acks = stage.client.launch(&stage.program, &stage.name, Limits::default(), lines);
         match acks.next().await.context("the launch was never acknowledged")? {
             Err(error) if error.code() == Some(Code::PlaceLost) => {

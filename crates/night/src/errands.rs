@@ -102,7 +102,7 @@ impl Errands {
         let id = format!("errand-{number}");
         self.under_way.lock().insert(id.clone(), (due, expected));
         let args = Json::of(&[stops]).expect("names are JSON");
-        Launch { id, place: name(plan.start).clone(), args }
+        Launch { id, place: name(plan.start).clone(), args, labels: Default::default() }
     }
 }
 

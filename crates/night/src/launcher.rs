@@ -178,6 +178,7 @@ impl Launcher {
             id: self.choose_id(client, batch, agent),
             place: self.workload.depots()[plan.start].clone(),
             args: Json::parse(&self.workload.arguments(&plan)).expect("the arguments are JSON"),
+            labels: Default::default(),
         };
         self.timing.note_launch();
         self.hops.fetch_add(plan.route.len() as u64, Ordering::Relaxed);

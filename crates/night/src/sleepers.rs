@@ -49,6 +49,7 @@ impl Sleepers {
                 id: format!("{ID_PREFIX}{number}"),
                 place: workload.depots()[depot].clone(),
                 args: Json::of(&args).expect("the arguments are JSON"),
+                labels: Default::default(),
             }
         });
         let acknowledged = self.client.launch(&program, &self.batch, Limits::default(), launches);

@@ -107,7 +107,7 @@ class StillRunning(Problem):
 
 
 class Conflict(Problem):
-    """Some `ids` have been launched with another first place, other arguments or other source."""
+    """Some `ids` have been launched with another first place, other arguments or labels, or other source."""
 
     code = "conflict"
     ids: list[str]

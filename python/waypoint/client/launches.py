@@ -11,12 +11,13 @@ verdict on the first, and shares it if it is the same. That is how the first lau
 import logging
 import threading
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import asdict, dataclass, field
 from typing import Literal, NamedTuple
 
 from .errors import Conflict, Invalid, PlaceLost, Problem, Silent, is_transient, parse_problem
+from .labels import check_labels
 from .launchers import Reporter
 from .nodes import Nodes, Request
 from .program import Upload
@@ -42,6 +43,8 @@ class Launch(NamedTuple):
     id: str
     place: str
     args: Sequence[object] = ()
+    labels: Mapping[str, str] | None = None
+    """For finding the launch: at most 16 pairs of strings."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -57,7 +60,9 @@ class Limits:
 
 
 OnFailure = Literal["fail", "hold"]
-LaunchLike = tuple[str, str, Sequence[object]] | tuple[str, str]
+LaunchLike = (
+    tuple[str, str, Sequence[object], Mapping[str, str] | None] | tuple[str, str, Sequence[object]] | tuple[str, str]
+)
 
 
 def first_id(launches: Iterable[LaunchLike]) -> str | None:
@@ -177,16 +182,18 @@ class Launcher:
 
     def _check(self, number: int, given: LaunchLike) -> _Pending:
         try:
-            if not isinstance(given, tuple | list) or len(given) not in (2, 3):
-                raise Invalid("a launch must be (id, place, args)")
-            id, place, args = Launch(*given)
+            if not isinstance(given, tuple | list) or len(given) not in (2, 3, 4):
+                raise Invalid("a launch must be (id, place, args), or (id, place, args, labels)")
+            id, place, args, labels = Launch(*given)
             if not isinstance(args, tuple | list):
                 raise Invalid(f"`args` must be a list, not {type(args).__name__}")
             check_name("a launch's id", id)
             fields = dump(id), dump(check_place(self._nodes, place)), encode(args, ARGUMENTS_DEPTH_MAX)
+            pairs = {} if labels is None else check_labels(labels)
         except Problem as problem:
             raise type(problem)(f"launch {number}: {problem.message}", problem.remedy) from None
-        return _Pending(id, b'{"id":%s,"place":%s,"args":%s}' % fields)
+        rest = b',"labels":' + dump(pairs) if pairs else b""
+        return _Pending(id, b'{"id":%s,"place":%s,"args":%s%s}' % (*fields, rest))
 
     def _admit(self, pending: _Pending) -> None:
         with self._progress:

@@ -64,6 +64,7 @@ class Outcome:
     """Whether lines may be missing from `output`, as when an agent was lost with a place."""
     output_after_gap: list[str] = field(default_factory=list)
     """If letters were lost, `output` ends there, and this is what survives of the later lines."""
+    labels: dict[str, str] = field(default_factory=dict)
 
     def check(self) -> Any:
         """Returns the result, or raises `LaunchFailed` if any of the launch's agents failed."""
@@ -101,6 +102,7 @@ def parse_outcome(fields: dict[str, Any]) -> Outcome:
         dead_letters=fields["dead_letters"],
         output_after_gap=fields.get("output_after_gap", []),
         output_incomplete=fields.get("output_incomplete", False),
+        labels=fields.get("labels", {}),
     )
 
 

@@ -13,8 +13,9 @@ use crate::{output, program};
 
 #[derive(clap::Args)]
 #[command(after_help = r#"Each line of input is {"id": "a1", "place": "depot-0", "args": […]}.
+It may have "labels" too, such as {"customer": "acme"}, by which the launch can be found.
 An id that the batch already has makes no second agent. It is acknowledged again if its place,
-its arguments, the source and its data files are the same, and is otherwise a conflict."#)]
+its arguments, its labels, the source and its data files are the same, and is otherwise a conflict."#)]
 pub struct Launch {
     /// The program's main file
     file: PathBuf,

@@ -179,7 +179,12 @@ impl Job {
         let program = client.put_program(&self.modules).await?;
         let places = client.open_places().await;
         let place = places.first().cloned().unwrap_or_default();
-        let launch = Launch { id: LAUNCH_ID.to_owned(), place, args: self.arguments.clone() };
+        let launch = Launch {
+            id: LAUNCH_ID.to_owned(),
+            place,
+            args: self.arguments.clone(),
+            labels: Default::default(),
+        };
         let tracing = match (self.shows_memory, self.shows_path) {
             (true, _) => Tracing::Memory,
             (false, true) => Tracing::Path,

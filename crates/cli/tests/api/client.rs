@@ -16,7 +16,12 @@ use crate::{start, upload};
 const ECHO: &str = "def main(value):\n    return value\n";
 
 fn launch(id: impl ToString, value: u64) -> Launch {
-    Launch { id: id.to_string(), place: "depot-0".to_owned(), args: Json::of(&[value]).unwrap() }
+    Launch {
+        id: id.to_string(),
+        place: "depot-0".to_owned(),
+        args: Json::of(&[value]).unwrap(),
+        labels: Default::default(),
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -95,7 +95,7 @@ async fn a_value_passes_exactly_from_a_row_through_an_agent_to_a_result() {
     assert_eq!(parse(rival)["error"]["code"], "conflict");
 
     let outcome = api.ok("GET", "batches/b/results?wait=true", "").replace(' ', "");
-    let rest = r#""output":[],"failures":[],"dead_letters":0"#;
+    let rest = r#""output":[],"failures":[],"dead_letters":0,"labels":{}"#;
     assert_eq!(outcome, format!(r#"{{"id":"a","status":"done","result":{value},{rest}}}"#));
 }
 

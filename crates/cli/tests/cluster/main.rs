@@ -29,6 +29,7 @@ mod harness;
 mod holds;
 mod inspect;
 mod inspect_edges;
+mod labels;
 mod launchers;
 mod lifetime;
 mod lost;

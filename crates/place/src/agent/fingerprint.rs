@@ -9,6 +9,7 @@ use std::num::NonZeroU64;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::Program;
 
+use crate::agent::labels::Labels;
 use crate::common::version::{BASE_VERSION, VERSION_14};
 
 /// Deeper arguments are hashed as text. The API refuses them long before.
@@ -26,7 +27,7 @@ pub struct Fingerprint {
 pub enum Difference {
     #[error("another first place")]
     Place,
-    #[error("other arguments")]
+    #[error("other arguments or labels")]
     Arguments,
     #[error("other source or data files")]
     Source,
@@ -39,6 +40,14 @@ impl Fingerprint {
         let is_json = write_canonical(&mut &*json, &mut canonical, NESTING_MAX).is_some();
         let hash = blake3::hash(if is_json { &canonical } else { json });
         Fingerprint { arguments: shorten(hash.as_bytes()), source: None }
+    }
+
+    /// Labels count as a part of the arguments.
+    pub(crate) fn with_labels(self, labels: &Labels) -> Fingerprint {
+        let Some(arguments) = self.arguments.filter(|_| !labels.is_empty()) else { return self };
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&arguments.get().to_le_bytes()).update(labels.as_bytes());
+        Fingerprint { arguments: shorten(hasher.finalize().as_bytes()), ..self }
     }
 
     /// `version` is the registrar's. Data files count only from 14 on.

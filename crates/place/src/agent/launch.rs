@@ -8,6 +8,7 @@ use waypoint_machine::{Budget, ProgramHash};
 
 use crate::agent::cancellation::Cancellation;
 use crate::agent::fingerprint::Fingerprint;
+use crate::agent::labels::Labels;
 use crate::agent::trace::Tracing;
 use crate::common::sizes;
 use crate::common::version::Options;
@@ -51,7 +52,7 @@ impl Default for Limits {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NewLaunch {
     pub terms: Arc<Terms>,
-    /// A JSON array.
+    /// A JSON array, with any [labels](crate::agent::labels) attached.
     pub arguments: Bytes,
     pub fingerprint: Fingerprint,
     /// It is `None` if the client does not report as a launcher.
@@ -67,6 +68,12 @@ impl NewLaunch {
             arguments,
             launcher: None,
         }
+    }
+
+    /// Call it at most once. Unless there are none, it needs version 15.
+    pub fn with_labels(self, labels: &Labels) -> NewLaunch {
+        let fingerprint = self.fingerprint.with_labels(labels);
+        NewLaunch { arguments: labels.attach_to(self.arguments), fingerprint, ..self }
     }
 
     pub fn size_bytes(&self) -> usize {

@@ -9,11 +9,11 @@ use waypoint_machine::{Encoding, Failure, FrameReport, ProgramHash, SavedState};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::launch::ARGUMENTS_SHOWN_BYTES_MAX;
 use crate::agent::leftovers::Leftovers;
+use crate::agent::particulars::Particulars;
 use crate::agent::resident::Boundary;
 use crate::agent::trace::{Trace, memory_bytes};
 use crate::agent::trail::Trail;
 use crate::common::sizes;
-use crate::common::version::Options;
 use crate::ids::{AgentId, Name, PlaceId};
 
 /// Ends the traceback of a report that [is unconfirmed](Report::is_unconfirmed). Every format can carry it there.
@@ -39,7 +39,13 @@ pub struct Outcome {
     pub has_dropped_output: bool,
     /// Only if an agent has failed. Like the whole states, they are sent only on request.
     pub leftovers: Option<Arc<Leftovers>>,
-    pub options: Options,
+    pub options: Vec<OutcomeOption>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum OutcomeOption {
+    /// It needs version 15.
+    Particulars(Particulars),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +60,10 @@ pub struct Report {
 }
 
 impl Outcome {
+    pub fn particulars(&self) -> Option<&Particulars> {
+        self.options.first().map(|OutcomeOption::Particulars(it)| it)
+    }
+
     /// The output before the gap that a reader lacks who has followed the running launch for so many bytes.
     pub fn output_unread_after(&self, read_bytes: usize) -> String {
         let (before_gap, _) = self.output_around_gap();
@@ -76,7 +86,8 @@ impl Outcome {
         let trace = self.trace.as_ref().map_or(0, |trace| trace.size_bytes());
         let texts =
             self.id.len() + self.output_bytes() + self.result.as_ref().map_or(0, String::len);
-        sizes::OUTCOME + texts + trace + reports.sum::<usize>() + self.saved_bytes()
+        let particulars = self.particulars().map_or(0, Particulars::size_bytes);
+        sizes::OUTCOME + texts + trace + particulars + reports.sum::<usize>() + self.saved_bytes()
     }
 
     fn output_bytes(&self) -> usize {
@@ -127,6 +138,7 @@ pub(crate) fn outcome_bytes(outcome: &Outcome) -> usize {
         + outcome.id.len()
         + result
         + outcome.output_bytes()
+        + outcome.particulars().map_or(0, Particulars::size_bytes)
         + outcome.trace.as_ref().map_or(0, |trace| trace.size_bytes())
         + outcome.failures.iter().map(Report::size_bytes).sum::<usize>()
 }

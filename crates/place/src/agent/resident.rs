@@ -11,6 +11,7 @@ use waypoint_machine::{Answer, Encoding, SavedState};
 use crate::agent::cancellation::{Cancellation, InterruptedWait};
 use crate::agent::credit::Spent;
 use crate::agent::joins::Ends;
+use crate::agent::labels::Labels;
 use crate::agent::launch::{NewLaunch, Terms};
 use crate::agent::trail::Trail;
 use crate::common::sizes;
@@ -292,7 +293,7 @@ impl Resident {
             spent: None,
             last_reading: None,
             steady_lead_micros: 0,
-            form: Form::Arguments(arguments),
+            form: Form::Arguments(Labels::detach_from(&arguments)),
             wait: Wait::Over(Wakeup::Start),
             held: None,
             since: None,

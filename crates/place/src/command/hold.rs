@@ -11,6 +11,7 @@ use waypoint_machine::{Encoding, Migration, Mismatch, ProgramHash, SavedState};
 
 use super::Command;
 use crate::agent::hold::{Hold, NewCode, Release};
+use crate::agent::labels::Labels;
 use crate::agent::launch::Limits;
 use crate::agent::post::Address;
 use crate::command::failure_groups::CauseId;
@@ -29,6 +30,8 @@ pub enum HoldCommand {
     /// `Retried`, from a home. From now on this request retries nothing there, so a late copy of it cannot undo a
     /// later retry. It needs version 14.
     Finish(Selection),
+    /// `LabelledPage`, from a home: a list with [`Detail::Reports`]. It needs version 15.
+    ListLabelled { selection: Selection, from: HeldCursor },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,6 +43,8 @@ pub enum HoldReply {
     State(Option<HeldState>),
     /// The only tables that the launch may use, if it is restricted. The outer `None` is as for `State`.
     Tables(Option<Option<Vec<Name>>>),
+    /// With the labels of each of its launches.
+    LabelledPage(HeldPage, Vec<Labels>),
 }
 
 /// What a list has of each launch, besides its first held agent.

@@ -25,6 +25,7 @@ pub const OUTCOME: usize = 136;
 pub const OUTCOME_ENTRY: usize = 64;
 pub const OUTPUT_PART: usize = 16;
 pub const OUTSIDE_CALL: usize = 384;
+pub const PARTICULARS: usize = 64;
 pub const POST: usize = 160;
 pub const PRINTED: usize = 96;
 pub const REPORT: usize = 256;

@@ -22,7 +22,7 @@ impl Launch {
     pub fn cancelled_at(&self) -> Option<Timestamp> {
         self.options.iter().find_map(|option| match *option {
             LaunchOption::CancelledAt(time) => Some(time),
-            LaunchOption::RetriedBy(_) => None,
+            LaunchOption::RetriedBy(_) | LaunchOption::Particulars(_) => None,
         })
     }
 

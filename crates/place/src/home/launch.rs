@@ -25,13 +25,13 @@ use crate::agent::fingerprint::Fingerprint;
 use crate::agent::launch::{Limits, NewLaunch};
 use crate::agent::leftovers::{Leftover, LeftoverKind, Leftovers};
 use crate::agent::output::{Mark, OUTPUT_BYTES_MAX, Printed, Sorted, announced};
+use crate::agent::particulars::Particulars;
 use crate::agent::post::{Address, End, Post, Posts};
-use crate::agent::report::{Outcome, Report};
+use crate::agent::report::{Outcome, OutcomeOption, Report};
 use crate::agent::resident::Wakeup;
 use crate::agent::trace::{Happening, Note, Trace};
 use crate::command::view::Failed;
 use crate::common::sizes;
-use crate::common::version::Options;
 use crate::ids::{AgentId, Name, PlaceId, Stamp, Timestamp};
 use crate::store::map::Value;
 
@@ -105,12 +105,14 @@ pub struct Launch {
     pub(crate) options: Vec<LaunchOption>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum LaunchOption {
     /// A request that has retried the launch, before the last one. It needs version 14.
     RetriedBy(u64),
     /// When it was cancelled, for display. It needs version 15.
     CancelledAt(Timestamp),
+    /// It needs version 15.
+    Particulars(Particulars),
 }
 
 /// A machine, as its home knows it.
@@ -213,13 +215,14 @@ impl Effects {
 
 impl Launch {
     pub fn new(NewLaunch { terms, arguments, fingerprint, .. }: &NewLaunch) -> Launch {
-        Launch {
+        let mut launch = Launch {
             limits: terms.limits,
-            short_arguments: arguments.clone(),
             fingerprint: *fingerprint,
             trace: Trace::new(terms.tracing),
             ..Launch::blank()
-        }
+        };
+        launch.set_arguments(arguments);
+        launch
     }
 
     fn blank() -> Launch {
@@ -296,6 +299,7 @@ impl Launch {
         let texts = self.short_arguments.len() + OUTPUT_COPIES * self.newest_output.size_bytes();
         let kept = self.holds.as_ref().map_or(0, |holds| holds.size_bytes())
             + self.options.len() * size_of::<u64>()
+            + self.particulars().map_or(0, Particulars::size_bytes)
             + self.leftovers.as_ref().map_or(0, |it| it.size_bytes());
         sizes::LAUNCH + texts + of_main + kept
     }
@@ -397,7 +401,7 @@ impl LaunchMut<'_> {
     pub fn restore_arguments(&mut self, arguments: Bytes, fingerprint: Fingerprint) {
         self.fingerprint = self.fingerprint.or(fingerprint);
         if self.arguments().is_empty() {
-            self.short_arguments = arguments;
+            self.set_arguments(&arguments);
         }
     }
 
@@ -469,7 +473,7 @@ impl LaunchMut<'_> {
             trace,
             has_dropped_output,
             leftovers,
-            options: Options,
+            options: self.take_particulars().map(OutcomeOption::Particulars).into_iter().collect(),
         }
     }
 
@@ -477,6 +481,7 @@ impl LaunchMut<'_> {
     pub fn end_with(&mut self, outcome: Outcome, effects: &mut Effects) {
         effects.failed_children.extend(outcome.failed_children(effects.clock));
         let (newest_output, short_arguments) = (Printed::of_outcome(&outcome), self.arguments());
+        let particulars = outcome.particulars().cloned().or(self.take_particulars());
         let Outcome { result, failures, dead_letters, trace, .. } = outcome;
         let (result, live_agents) = (Some(result), 0);
         self.drop_parts();
@@ -491,6 +496,7 @@ impl LaunchMut<'_> {
             live_agents,
             short_arguments,
             fingerprint: self.fingerprint,
+            options: particulars.map(LaunchOption::Particulars).into_iter().collect(),
             ..Launch::blank()
         };
         failures.into_iter().for_each(|report| self.add_failure(report));

@@ -13,6 +13,7 @@ pub mod launch;
 pub mod loss_check;
 pub mod mailbox;
 pub mod outcomes;
+mod particulars;
 mod parts;
 mod records;
 mod saved;
@@ -296,7 +297,7 @@ impl Home {
         let recorded = self.batches.iter().flat_map(move |(name, batch)| {
             let running =
                 self.records_in(name, Name::default()).map(move |(key, launch)| KnownLaunch {
-                    arguments: self.with_parts(&launch).arguments(),
+                    arguments: self.with_parts(&launch).claimed_arguments(),
                     cancellation: launch.owners_cancellation(),
                     fingerprint: launch.fingerprint,
                     ..KnownLaunch::new(key, id)

@@ -8,8 +8,10 @@ use super::command::{CommandResult, own};
 use crate::agent::post::Address;
 use crate::agent::resident::Wakeup;
 use crate::command::Reply;
-use crate::command::hold::{HeldState, HoldCommand, HoldReply, Retries, RetryChange, Selection};
-use crate::home::Home;
+use crate::command::hold::{
+    Detail, HeldState, HoldCommand, HoldReply, Retries, RetryChange, Selection,
+};
+use crate::home::{Home, Launch};
 use crate::ids::{LaunchKey, PlaceId, digest};
 use crate::record::Change;
 
@@ -44,6 +46,13 @@ impl Leader {
             HoldCommand::List { selection, from, detail } => {
                 let home = state.home_for(at, &selection.batch)?;
                 HoldReply::Page(home.held_page(&selection, from, detail))
+            }
+            HoldCommand::ListLabelled { selection, from } => {
+                let home = state.home_for(at, &selection.batch)?;
+                let page = home.held_page(&selection, from, Detail::Reports);
+                let records = page.launches.iter().map(|it| home.launch(&selection.key(&it.id)));
+                let labels = records.map(|it| it.map(Launch::labels).unwrap_or_default()).collect();
+                HoldReply::LabelledPage(page, labels)
             }
             HoldCommand::Retry(Retries { selection, mut launches }) => {
                 let home = state.home_for(at, &selection.batch)?;

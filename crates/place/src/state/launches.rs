@@ -13,7 +13,7 @@ use crate::agent::resident::Wakeup;
 use crate::command::{ClosedBatches, Rejection};
 use crate::common::fields::account_for_fields;
 use crate::common::ledger::name_bytes;
-use crate::common::version::VERSION_14;
+use crate::common::version::{VERSION_14, VERSION_15};
 use crate::handoff::letter::Letter;
 use crate::home::{Batch, Effects, Home, Launch, LaunchMut, Loss};
 use crate::ids::{LaunchKey, Name, PlaceId, Timestamp, owner_of};
@@ -58,7 +58,10 @@ impl State {
             self.witness.owe_copies();
         }
         self.note_launcher(&key.batch, launch.launcher.as_deref());
-        let record = Launch::new(&launch);
+        let mut record = Launch::new(&launch);
+        if self.version >= VERSION_15 {
+            record.edit_particulars(|it| it.started_at = Some(self.time_of_day()));
+        }
         // If the home is lost, the loss recovery may have found this launch's claim before the offer came.
         let Some(batch) = self.add_record(home, key, record) else { return };
         batch.programs.insert(launch.terms.program);
@@ -334,8 +337,13 @@ impl State {
 
     /// Replaces the record of a launch that has ended by its outcome.
     pub(super) fn file_outcome(&mut self, home: PlaceId, key: &LaunchKey, events: &mut Vec<Event>) {
+        let now = self.time_of_day();
         let take = |launch: &mut LaunchMut<'_>| {
-            (launch.arguments(), launch.fingerprint, launch.take_outcome(key.id.clone(), self.id))
+            if self.version >= VERSION_15 {
+                launch.edit_particulars(|it| it.end(now));
+            }
+            let arguments = launch.claimed_arguments();
+            (arguments, launch.fingerprint, launch.take_outcome(key.id.clone(), self.id))
         };
         if let Some(held) = self.homes.get_mut(&home)
             && let Some((arguments, fingerprint, outcome)) = held.remove_record(key, take)

@@ -2,7 +2,7 @@
 
 use waypoint_api::{self as api, Problem};
 use waypoint_place::{
-    Address, Detail, HeldCursor, HeldLaunch, HeldPage, HeldState, HoldCommand, HoldReply,
+    Address, Detail, HeldCursor, HeldLaunch, HeldPage, HeldState, HoldCommand, HoldReply, Labels,
     LaunchKey, PlaceId, Reply, Selection,
 };
 
@@ -34,21 +34,45 @@ impl Call {
         }
     }
 
+    /// A page with the reports on each launch's agents, and the labels of each launch.
+    pub async fn reports_on_holds(
+        &self,
+        home: PlaceId,
+        selection: Selection,
+        from: HeldCursor,
+    ) -> Result<(HeldPage, Vec<Labels>), Problem> {
+        if !self.is_finalized() {
+            let page =
+                self.held_page(home, selection.clone(), from.clone(), Detail::Reports).await?;
+            // The reply may have brought a newer map.
+            if !self.is_finalized() {
+                let labels = vec![Labels::default(); page.launches.len()];
+                return Ok((page, labels));
+            }
+        }
+        match self.ask_about_holds(home, HoldCommand::ListLabelled { selection, from }).await? {
+            HoldReply::LabelledPage(page, labels) => Ok((page, labels)),
+            _ => Err(unexpected()),
+        }
+    }
+
     pub async fn held_launch(
         &self,
         home: PlaceId,
         launch: &LaunchKey,
-    ) -> Result<Option<HeldLaunch>, Problem> {
-        let page =
-            self.held_page(home, launch.clone().into(), HeldCursor::default(), Detail::Reports);
-        Ok(page.await?.launches.pop())
+    ) -> Result<Option<(HeldLaunch, Labels)>, Problem> {
+        let (mut page, mut labels) =
+            self.reports_on_holds(home, launch.clone().into(), HeldCursor::default()).await?;
+        Ok(page.launches.pop().zip(labels.pop()))
     }
 
     /// The line that stands for a held launch among the results.
-    pub fn publish_held(&self, launch: &HeldLaunch) -> api::Outcome {
+    pub fn publish_held(&self, launch: &HeldLaunch, labels: &Labels) -> api::Outcome {
         let directory = self.directory();
         let reports = launch.agents.iter().map(|it| outcomes::report(&directory, &it.hold.report));
-        api::Outcome::held(launch.id.to_string(), reports, api::Lines::of(&launch.output))
+        let held =
+            api::Outcome::held(launch.id.to_string(), reports, api::Lines::of(&launch.output));
+        api::Outcome { labels: labels.to_map(), ..held }
     }
 
     pub async fn part_of_held_state(

@@ -51,6 +51,9 @@ pub async fn launch(call: Call, Path(batch): Path<String>, mut payload: Payload)
     let (batch, request): (_, Launches) = (call.batch_name(&batch)?, payload.parse_list().await?);
     // From here on, a place that this node's directory lacks does not exist.
     call.directory_with(request.launches.iter().map(|it| &*it.place).collect()).await?;
+    if request.launches.iter().any(|it| !it.labels.is_empty()) {
+        call.check_finalized("labels").await?;
+    }
     // If no node has the program, each launch's verdict says so.
     let _ = call.find_program(programs::parse_name(&call, &request.program)?).await;
     let preparer = call.clone();
@@ -85,7 +88,10 @@ pub async fn follow(
     let mut progress = Progress { output, trace, outcome: None };
     if outcome.is_none() && !progress.has_news() {
         // A leader that is cut off would report no news for ever. It cannot answer this.
-        progress.outcome = call.held_launch(home, &launch).await?.map(|it| call.publish_held(&it));
+        progress.outcome = call
+            .held_launch(home, &launch)
+            .await?
+            .map(|(it, labels)| call.publish_held(&it, &labels));
     }
     let publish = move || {
         let outcome = outcome.map(|outcome| outcomes::publish(&directory, &outcome));
@@ -123,6 +129,7 @@ fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<SameId>, P
         let home = launch.check().and_then(|()| find(&launch.place)).map_err(|problem| {
             Problem { message: format!("launch {position}: {problem}"), ..problem }
         })?;
+        let labels = launch.stored_labels()?;
         let key = LaunchKey { batch: batch.clone(), id: launch.id.into() };
         let first = *by_id.entry(key.id.clone()).or_insert(distinct.len());
         if first == distinct.len() {
@@ -138,7 +145,8 @@ fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<SameId>, P
             on_failure: request.on_failure,
             options: waypoint_place::Options,
         };
-        let launch = NewLaunch::new(Arc::new(terms), launch.args.into_text().into());
+        let launch =
+            NewLaunch::new(Arc::new(terms), launch.args.into_text().into()).with_labels(&labels);
         distinct[first].push((position, NewLaunch { launcher: launcher.clone(), ..launch }));
     }
     Ok(distinct)

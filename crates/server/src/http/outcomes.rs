@@ -20,6 +20,7 @@ pub fn publish(directory: &Directory, outcome: &Outcome) -> Result<api::Outcome,
         failures: outcome.failures.iter().map(|each| report(directory, each)).collect(),
         output_incomplete: outcome.may_lack_output(),
         dead_letters: outcome.dead_letters,
+        labels: outcome.particulars().map(|it| it.labels.to_map()).unwrap_or_default(),
         leftovers: None,
     };
     match &outcome.result {

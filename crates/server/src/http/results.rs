@@ -367,7 +367,7 @@ impl Reader {
         let mut room = self.call.reserve(2 * PAGE_BYTES).await;
         let selection = Selection { batch: self.batch.clone(), ..Selection::default() };
         let from = self.held_from.take().unwrap_or_default();
-        let page = self.call.held_page(self.home, selection, from, place::Detail::Reports).await?;
+        let (page, labels) = self.call.reports_on_holds(self.home, selection, from).await?;
         if page.released != self.released && self.until == Until::Ended {
             self.next = Next::Count;
             return Ok(Default::default());
@@ -376,7 +376,8 @@ impl Reader {
         let (call, bytes) =
             (self.call.clone(), page.launches.iter().map(|it| it.size_bytes()).sum());
         room.shrink_to(2 * bytes);
-        let publish = move || Ok(page.launches.iter().map(|it| call.publish_held(it)).collect());
+        let all = page.launches.into_iter().zip(labels);
+        let publish = move || Ok(all.map(|(it, labels)| call.publish_held(&it, &labels)).collect());
         Ok((in_proportion(bytes, publish).await?, Held { bytes, room }))
     }
 

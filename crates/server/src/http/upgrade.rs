@@ -2,6 +2,7 @@
 
 use waypoint_api::{Code, Finalized, Problem, name_some};
 use waypoint_node::{ClusterMap, Edit, NodeId, Status};
+use waypoint_place::VERSION_15;
 
 use super::body::json;
 use super::gateway::Call;
@@ -31,6 +32,23 @@ pub async fn finalize(call: Call) -> Answered {
     Ok(json(&Finalized {
         format: call.edit_map(Edit::RaiseVersion(format)).await?.cluster_version,
     }))
+}
+
+impl Call {
+    /// Whether every node knows what format 15 has added. It is false for a moment longer than it need be.
+    pub fn is_finalized(&self) -> bool {
+        self.directory().cluster_version >= VERSION_15
+    }
+
+    /// Refuses a feature of format 15, unless the cluster has that format.
+    pub async fn check_finalized(&self, feature: &str) -> Result<(), Problem> {
+        if self.is_finalized() || self.current_directory().await?.cluster_version >= VERSION_15 {
+            return Ok(());
+        }
+        let message = format!("{feature} cannot be used until the cluster's upgrade is finalized");
+        let remedy = "run `waypoint upgrade finalize` once every node has this release".to_owned();
+        Err(Problem { remedy, ..Problem::new(Code::Invalid, message) })
+    }
 }
 
 pub fn next_format(map: &ClusterMap, views: &[Option<Status>]) -> Option<u8> {

@@ -7,7 +7,6 @@ use super::Convert;
 use crate::agent::report::Outcome;
 use crate::command::view::Failed;
 use crate::command::{Found, Trust};
-use crate::common::version::Options;
 use crate::home::{Batch, Home};
 use crate::ids::{LaunchKey, Name, PlaceId, Timestamp};
 use waypoint_place_v10 as v10;
@@ -120,7 +119,7 @@ impl Convert for v10::agent::report::Outcome {
             trace: self.trace.convert(),
             has_dropped_output: self.has_dropped_output,
             leftovers: self.leftovers.convert(),
-            options: Options,
+            options: Vec::new(),
         }
     }
 }

@@ -255,11 +255,11 @@ impl Search {
 
     /// Adds the reports on the held agents. With `full`, they have the states from which a retry would go on.
     async fn add_holds(&self, inspection: &mut Inspection, full: bool) -> Result<(), Problem> {
-        let Some(launch) = self.call.held_launch(self.home, &self.launch).await? else {
+        let Some((launch, labels)) = self.call.held_launch(self.home, &self.launch).await? else {
             inspection.status = LaunchStatus::Running;
             return Ok(());
         };
-        let outcome = inspection.outcome.insert(self.call.publish_held(&launch));
+        let outcome = inspection.outcome.insert(self.call.publish_held(&launch, &labels));
         let others = outcome.failures.iter_mut().map(|report| &mut report.state);
         let mut reader = full::Reader::new(&self.call, &self.launch, self.home);
         for (state, agent) in outcome.state.iter_mut().chain(others).zip(&launch.agents) {
