@@ -35,6 +35,11 @@ impl Machine {
                     return self.enter(callee, &call.positional, &call.keywords, role, Value::NONE);
                 }
                 View::Native(native) => {
+                    if !call.keywords.is_empty() && !keeps_keywords(native.get().name) {
+                        for (name, _) in &mut call.keywords {
+                            *name = self.heap.plain(*name)?;
+                        }
+                    }
                     let value = self.call_native(native, &mut call.positional, &call.keywords)?;
                     return self.finish(op.effect().pops as usize, [value]);
                 }
@@ -103,9 +108,8 @@ impl Machine {
             }
             _ => {}
         }
-        for (name, _) in &mut keywords {
+        for (name, _) in &keywords {
             self.heap.str(name).map_err(|_| type_error("keywords must be strings"))?;
-            *name = self.heap.plain(*name)?;
         }
         Ok(Call { callee, positional: SmallVec::from_slice(arguments), keywords })
     }
@@ -185,9 +189,7 @@ impl Machine {
         }
         let initializer = self.heap.class_attribute(class, "__init__")?;
         let has_plain_initializer = match initializer {
-            Some(initializer) => {
-                matches!(self.heap.object(initializer)?, Some(Object::Function(_)))
-            }
+            Some(initializer) => binds_as_method(&self.heap, initializer),
             None => {
                 call.keywords.is_empty() && (builtin != Type::Object || call.positional.is_empty())
             }
@@ -197,6 +199,7 @@ impl Machine {
             || self.heap.class_attribute(class, "__new__")?.is_some()
                 && !is_new_only_for_subclasses(&self.heap, class)
             || self.is_abstract(class)?
+            || self.heap.has_finalizer(class)
         {
             let positional = self.heap.new_tuple(call.positional.as_slice())?;
             let keywords = self.dict_of(&call.keywords)?;
@@ -246,6 +249,12 @@ impl Machine {
         }
         Ok(dict)
     }
+}
+
+/// Whether the native puts its keywords into a dict, where one of a subclass of `str` keeps its class. The others only read them.
+fn keeps_keywords(native: &str) -> bool {
+    matches!(native, "dict()" | "dict.__init__" | "dict.update" | "type()" | "type.__new__")
+        || native.ends_with(".__call__")
 }
 
 /// A class of the library can say that its `__new__` does nothing for its own instances. No frame but that of its `__init__` then holds the arguments.

@@ -377,11 +377,19 @@ impl Peers {
 
     /// The earliest and the latest time of day that the neighbours' clocks should be showing.
     pub fn wall_clocks(&self, now: Moment) -> Option<[Timestamp; 2]> {
-        let heard = || {
-            let readings = self.neighbours().filter_map(|id| self.neighbours.get(id)?.wall_clock);
-            readings.map(|(reading, read_at)| SteadyClock { reading, read_at }.at(now))
-        };
-        Some([heard().min()?, heard().max()?])
+        Some([self.wall_clocks_heard(now).min()?, self.wall_clocks_heard(now).max()?])
+    }
+
+    /// The two in the middle of those clocks and this node's own, the earlier first. Of an odd number, both are the median.
+    pub fn middle_wall_clocks(&self, own: Timestamp, now: Moment) -> [Timestamp; 2] {
+        let mut all = Vec::from_iter(self.wall_clocks_heard(now).chain([own]));
+        all.sort_unstable();
+        [all[(all.len() - 1) / 2], all[all.len() / 2]]
+    }
+
+    fn wall_clocks_heard(&self, now: Moment) -> impl Iterator<Item = Timestamp> {
+        let readings = self.neighbours().filter_map(|id| self.neighbours.get(id)?.wall_clock);
+        readings.map(move |(reading, read_at)| SteadyClock { reading, read_at }.at(now))
     }
 
     pub fn note_batch_of_writes(&mut self) {
@@ -531,6 +539,13 @@ impl Peers {
     pub fn suspect(&mut self, node: NodeId) {
         if !self.flows.is_moving(self.flushed_at, node) {
             self.overlay.suspect(node);
+        }
+    }
+
+    /// See [`Overlay::check_path`].
+    pub fn check_path(&mut self, now: Moment, node: NodeId) {
+        if !self.flows.is_moving(self.flushed_at, node) {
+            self.overlay.check_path(now, node);
         }
     }
 

@@ -134,6 +134,9 @@ pub struct Room {
     pub stored_bytes: u64,
     /// Whether a node has as many bytes on their way to its disk or its peers as its memory allows.
     pub is_busy: bool,
+    /// Whether the leader's node holds too much that is no work under way. Only launches wait for that to shrink, so
+    /// that the work which is there can end, and be forgotten.
+    pub refuses_launches: bool,
     /// Whether the place must leave its [backlog of sleepers](crate::Place::backlog_paused_until) alone in this turn.
     pub holds_backlog: bool,
     /// The same for the steps that need [leave to grow](crate::Place::growth_paused_until).
@@ -217,8 +220,12 @@ pub enum Output {
         reply: Reply,
     },
     Run(Box<Step>),
-    /// Send this to every node, including this one. Delivery need not be reliable.
-    Broadcast(Hint),
+    /// Send this to every node, including this one. Delivery need not be reliable. But a repeat must find a way round a
+    /// broken link, since nothing else may carry its cancellations.
+    Broadcast {
+        hint: Hint,
+        is_repeat: bool,
+    },
     /// An agent from this place was accepted. The duration runs from the first offer to the verdict,
     /// minus the time for which the verdict was held. It is for display only.
     Hopped(Duration),

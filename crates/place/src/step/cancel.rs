@@ -115,7 +115,7 @@ impl AgentStep {
         }))
     }
 
-    /// For a resident that sleeps, or is held, with this machine's image.
+    /// For a resident that sleeps with this machine's image.
     pub(super) fn options_for(&self, machine: &Machine) -> Vec<ResidentOption> {
         Vec::from_iter(self.declares_cleanup(machine).then_some(ResidentOption::InCleanup))
     }
@@ -148,9 +148,11 @@ impl Run<'_> {
 
     pub(super) fn run_machine(&mut self) -> Stop {
         // A held step would only fail again, so no more of it runs than its cleanup.
-        if let Some(cancellation) = self.due_cancellation()
+        if self.step.resident.cancellation_after_cleanup().is_some()
             && self.meters.block.is_none()
-            && self.step.resident.cancellation_after_cleanup().is_some()
+            && let Some(cancellation) = self.due_cancellation().or_else(|| {
+                self.step.cancellation.filter(|it| self.effects.resident.is_given_up_by(*it))
+            })
         {
             if let Some(stop) = self.machine.finish_cleanup() {
                 return stop;
@@ -253,6 +255,18 @@ impl Run<'_> {
             }
         }
         Err(dropped("MachineFault", "the machine did not enter the boundary that it asked for"))
+    }
+
+    /// Keeps [`Run::as_cancelled`] from taking a program's own class of that name for ours.
+    pub(super) fn tell_from_cancelled(&self, mut failure: Failure) -> Failure {
+        let innermost = self.effects.resident.boundaries.last();
+        if failure.kind == "Cancelled"
+            && innermost.is_some_and(|it| it.known_cancellation().is_some())
+            && !self.machine.has_failed_with_cancelled()
+        {
+            failure.kind = "the program's own Cancelled".to_owned();
+        }
+        failure
     }
 
     /// Reports any exception that ends an unwinding agent with its cancellation's type.

@@ -1,0 +1,14 @@
+# CD3. `--overlap skip` drops the ticks of an outage of the schedule's place.
+
+**How it showed.** A schedule's ticks took milliseconds, and none ran when its `--place` went down. The first tick of the outage ran afterwards. All the others were skipped, well within `--catch-up`, and `failed` stayed false.
+`skip` is promised to drop a tick only if one ran at that tick's own time. The changelog says that an outage, or a `--place` that is down, drops none. Release 0.4 drops them too, so the fixes of SD12 and SD14 do not cover both together.
+
+**Found by** an independent tester (a model).
+
+**Cause.** `Schedule::start` gives a tick its span when it comes due, although its batch is made only once its place answers. `span_of` in `crates/schedule/src/ticks.rs` takes it to have run ever since.
+
+**Fix.** That of [CD5](CD5-a-tick-starts-after-pause-or-delete.md). A tick that waits for its place has not run, so later ticks wait behind it, and its span begins with its batch. This needs format 16, as spans do.
+
+**Test.** `no_tick_is_skipped_for_one_that_waited_for_its_place`, in `crates/schedule/src/tests.rs`.
+
+Before the fix: `waiting_ticks:skip-while-the-place-is-down` in `tests/cases/` fails. `waiting_ticks:wait-control` passes. The fix has yet to be run against those.
