@@ -14,7 +14,9 @@
 mod build;
 mod builtins;
 mod check;
+mod data_readers;
 mod diagnostic;
+mod distributions;
 mod extensions;
 mod generate;
 mod generated;

@@ -50,6 +50,19 @@ fn a_package_may_look_closely_at_python() {
 }
 
 #[test]
+fn eval_stops_at_what_it_cannot_do() {
+    for source in [
+        "compile('assert False', 'rule', 'exec', optimize=1)",
+        "exec('import math', {'__builtins__': {'__import__': print}})",
+        "def f(): [exec('x = 1') for _ in 'a']\nf()",
+        "run = exec\ndef f(): run('x = 1')\nf()",
+        "import functools\nfunctools.reduce(lambda _, f: f(), [0, functools.partial(eval, '__name__')])",
+    ] {
+        assert!(printed(source, &[]).contains("Unsupported"), "{source}");
+    }
+}
+
+#[test]
 fn a_package_reads_its_own_catalogue() {
     let header = "Content-Type: text/plain; charset=UTF-8\nPlural-Forms: nplurals=2; plural=n%10!=1 || n==11 ? 1 : 0;";
     let texts = ["", "box\0boxes", header, "Kiste\0Kisten"];
@@ -85,4 +98,215 @@ fn entry_points_are_found() {
 fn a_file_may_be_in_windows_1252() {
     let module: &[u8] = b"# coding: windows-1252\nprint('\x80 \xe9')";
     assert_eq!(printed("from . import old", &[("pkg/old.py", module)]), "€ é");
+}
+
+#[test]
+fn the_library_reads_no_environment_for_the_program() {
+    let top = "import collections, json, logging, os, urllib.parse, xml.sax\n";
+    for read in [
+        "collections.ChainMap(os.environ, {'A': 1})['A']",
+        "collections.UserDict(os.environ)",
+        "collections.defaultdict(os.getpid)[0]",
+        "urllib.parse.urlencode(os.environ)",
+        "json.loads('1', parse_int=os.getenv)",
+    ] {
+        let built = build(&Sources::single("main.py", &format!("{top}{read}")), Budget::default());
+        assert!(built.is_err_and(|it| it.to_string().contains("Unsupported: `os.")), "{read}");
+        assert_eq!(printed(&format!("{top}{read}"), &[]), "", "{read}");
+    }
+}
+
+/// Whether the data of the program's own package `data` ships, or else why the build fails.
+fn ships_own_data(main: &str, package: &str) -> Result<bool, String> {
+    const KEY: &str = "a private key";
+    let directory = |files: &[(&str, &str)]| {
+        let files = files.iter().map(|(name, it)| (name.to_string(), it.as_bytes().to_vec()));
+        SentDirectory::new(files.collect(), [].into())
+    };
+    let own = directory(&[
+        ("main.py", main),
+        ("data/__init__.py", "HERE = __file__"),
+        ("data/key.pem", KEY),
+    ]);
+    let installed = directory(&[("pkg/__init__.py", package), ("pkg/data.bin", "")]);
+    let built = build(&Sources::sent("main.py", own, &[installed]), Budget::default());
+    let has_key = |bytes: &[u8]| bytes.windows(KEY.len()).any(|it| it == KEY.as_bytes());
+    Ok(built.map_err(|error| error.to_string())?.modules.iter().any(|it| has_key(it.bytes())))
+}
+
+#[test]
+fn an_installed_module_brings_in_none_of_the_programs_own_files() {
+    for package in [
+        "import pkgutil\npkgutil.get_data(__name__, 'data.bin')",
+        "from importlib.resources import files\ndata = 1\ndef f(): return files('data')",
+        "def f(): import data",
+        "import importlib\ndef f(): importlib.import_module('data')",
+    ] {
+        assert_eq!(ships_own_data("import pkg", package), Ok(false), "{package}");
+    }
+    let probe = ships_own_data("import pkg", "import os\nos.path.exists('data/cache')");
+    assert!(probe.as_ref().is_err_and(|it| it.contains("Unsupported")), "{probe:?}");
+}
+
+#[test]
+fn data_ships_only_with_a_package_that_is_imported_or_asked_for() {
+    for (body, ships) in [
+        ("def main(row): return row['data'], 'data.json'", false),
+        ("data = 1\ndef main(): return r.files('pkg') / 'data.bin'", false),
+        ("def main(path): return path.read_text('data')", false),
+        (
+            "def load(package, name): return r.read_text(package, name)\ndef main(): load('pkg', 'data.bin')",
+            false,
+        ),
+        ("def main(): return r.files('data')", true),
+        ("def main(part): return r.files(f'data.{part}')", true),
+        (
+            "from pkgutil import get_data as get\nNAME = 'data'\ndef main(): return get(NAME, 'key.pem')",
+            true,
+        ),
+        (
+            "def load(package, name): return r.read_text(package, name)\ndef main(): load('data', 'key.pem')",
+            true,
+        ),
+        ("def main(): return [r.files(it) for it in ('pkg', 'data')]", true),
+        ("import data as d\ndef main(): return r.files(d)", true),
+    ] {
+        let main = format!("import importlib.resources as r\n{body}");
+        assert_eq!(ships_own_data(&main, ""), Ok(ships), "{body}");
+    }
+}
+
+#[test]
+fn a_class_with_a_finalizer_is_like_any_other() {
+    let top = "import copy, dataclasses, inspect
+class Client:
+    def __init__(self, host='a'): self.host = host
+    def __del__(self): print('gone')
+@dataclasses.dataclass(slots=True)
+class Session:
+    name: str
+    def __del__(self): print('gone')
+class Failure(Exception):
+    def __del__(self): print('gone')
+class Mixed(Client, dict): pass
+Again = type('Again', (), dict(vars(Client)))
+def f():";
+    for (body, expected) in [
+        ("print(Session('s').name)", "gone\ns"),
+        ("print(inspect.signature(Client), Client.__new__ is object.__new__)", "(host='a') True"),
+        ("print([it for it in vars(Client) if 'del' in it or 'new' in it])", "['__del__']"),
+        ("it = Client(); print(vars(it))", "{'host': 'a'}\ngone"),
+        (
+            "object.__new__(Client); Failure(); Mixed(); Again(); print('after')",
+            "gone\ngone\ngone\ngone\nafter",
+        ),
+        ("it = Client(); print(copy.copy(it).host)", "gone\na\ngone"),
+    ] {
+        assert_eq!(printed(&format!("{top} {body}\nf()"), &[]), expected, "{body}");
+    }
+}
+
+#[test]
+fn an_empty_folder_of_a_package_exists() {
+    let source = "import os\nhere = os.path.dirname(__file__)\nprint(os.listdir(here + '/out'), 'out' in os.listdir(here))";
+    assert_eq!(printed(source, &[("pkg/out/__pycache__/a", b"")]), "[] True");
+}
+
+#[test]
+fn a_range_of_surrogates_is_only_for_re() {
+    let range = "'[\\ud800-\\udfff]'";
+    let pattern = format!("import re\nBAD = {range}\nprint(re.sub(f'{{BAD}}|a', '', 'abud'))");
+    assert_eq!(printed(&pattern, &[]), "bud");
+    assert_eq!(printed(&format!("UNUSED = {range}\nprint(1)"), &[]), "1");
+    for source in [
+        "print(len(@))",
+        "BAD = @\nglobals()['BAD']",
+        "BAD = @\nlist(globals())",
+        "BAD = @\nfrom pkg import BAD",
+        "import re\nBAD = @\nre.compile(BAD)\nprint('u' in BAD)",
+        "import re\nre.sub('a', @, 'a')",
+    ] {
+        assert!(printed(&source.replace('@', range), &[]).contains("lone surrogate"), "{source}");
+    }
+}
+
+#[test]
+fn a_module_that_cannot_be_listed_as_in_cpython_is_unsupported() {
+    for source in ["import zlib\ndir(zlib)", "import errno\ndict(vars(errno))"] {
+        assert!(printed(source, &[]).contains("Unsupported"), "{source}");
+    }
+}
+
+#[test]
+fn what_an_installer_leaves_is_not_overlooked() {
+    let optional = "try: import house_rules\nexcept ImportError: print('absent')";
+    let finder: &[u8] = b"import finder";
+    assert_eq!(printed(optional, &[("__editable__.other-1.0.pth", finder)]), "absent");
+    for files in [
+        &[("__editable__.house_rules-1.0.pth", finder)][..],
+        &[
+            ("__editable__.other-1.0.pth", finder),
+            ("other-1.0.dist-info/top_level.txt", b"house_rules\n"),
+        ],
+    ] {
+        assert!(
+            printed(optional, files).contains("Unsupported: importing `house_rules`, an editable")
+        );
+    }
+    let source = "from importlib.metadata import entry_points, version\n\
+        print(version('fuel'), version('toll'), [it.name for it in entry_points(group='fees')])";
+    let files: [(&str, &[u8]); 2] = [
+        ("fuel-1.0-py3.11.egg-info/entry_points.txt", b"[fees]\nfuel = a:b"),
+        ("toll.egg-info/PKG-INFO", b"Version: 2"),
+    ];
+    assert_eq!(printed(source, &files), "1.0 2 ['fuel']");
+}
+
+#[test]
+fn a_program_knows_its_hash_without_the_data_that_an_earlier_release_left_out() {
+    let link = |package: &[(&str, &str)], is_own: bool| {
+        let directory = |files: Vec<(&str, &str)>| {
+            let files = files.iter().map(|(name, it)| (name.to_string(), it.as_bytes().to_vec()));
+            SentDirectory::new(files.collect(), [].into())
+        };
+        let mut files = [vec![("main.py", "import pkg")], Vec::new()];
+        files[usize::from(!is_own)]
+            .extend([("pkg/__init__.py", "HERE = __file__")].iter().chain(package));
+        let [own, installed] = files.map(directory);
+        let built = build(&Sources::sent("main.py", own, &[installed]), Budget::default()).unwrap();
+        waypoint_machine::Program::link(&built.modules).unwrap()
+    };
+    let large = "a".repeat(17 << 20);
+    for (data, is_own, is_known) in [("a", false, true), ("a", true, false), (&large, true, true)] {
+        let without = link(&[], is_own).source_and_data_hash();
+        assert_eq!(
+            link(&[("pkg/rates", data)], is_own).hashes_with_less_data().contains(&without),
+            is_known
+        );
+    }
+}
+
+/// A release that did not ship the modules for a package's pickles has another fingerprint for the same files.
+#[test]
+#[should_panic(expected = "no hash is the same")]
+fn known_issue_a_program_knows_its_hash_without_the_modules_that_an_earlier_release_left_out() {
+    let link = |more: &[(&str, &str)]| {
+        let directory = |files: &[(&str, &str)]| {
+            let files = files.iter().map(|(name, it)| (name.to_string(), it.as_bytes().to_vec()));
+            SentDirectory::new(files.collect(), [].into())
+        };
+        let installed = [&[("pkg/__init__.py", "import pickle\nHERE = __file__")], more].concat();
+        let sources = Sources::sent(
+            "main.py",
+            directory(&[("main.py", "import pkg")]),
+            &[directory(&installed)],
+        );
+        waypoint_machine::Program::link(&build(&sources, Budget::default()).unwrap().modules)
+            .unwrap()
+    };
+    let (earlier, now) = (link(&[]).source_and_data_hash(), link(&[("pkg/kinds.py", "")]));
+    assert!(
+        now.source_and_data_hash() == earlier || now.hashes_with_less_data().contains(&earlier),
+        "no hash is the same"
+    );
 }

@@ -20,12 +20,17 @@ const OPTIONAL_PRELUDE_NAMES: &[&str] = &[
     "_Lent",
     "_MARKS_EVERY_CLEANUP",
     "_Plan",
+    "_close_when_dropped",
     "_collect_cycles",
+    "_files_with",
     "_has_lost_a_payload",
+    "_list_after",
     "_needs_init",
+    "_readings_differ",
     "_sorting",
     "_time_stands_still",
     "_until_collection",
+    "_withheld",
 ];
 
 fn main() -> ExitCode {

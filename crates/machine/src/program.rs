@@ -2,8 +2,8 @@
 //! its agents.
 
 use std::ops::Range;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 
@@ -62,12 +62,15 @@ pub struct Program {
     pub(crate) names_views: bool,
     /// Whether that code can read the flags of a decimal context.
     pub(crate) names_flags: bool,
+    /// Whether one of its packages defines a `__del__`.
+    pub(crate) has_finalizers: bool,
     /// Whether it can get the handle of `main`.
     pub(crate) names_me: bool,
     /// Long string constants are shared, so that equal names usually have equal bits.
     interned: HashMap<String, Value>,
     source_hash: OnceLock<[u8; 32]>,
     pub(crate) source_and_data_hash: OnceLock<[u8; 32]>,
+    pub(crate) hashes_with_less_data: OnceLock<Vec<[u8; 32]>>,
     pub(crate) provenance: Provenance,
     pub(crate) serial: Serial,
     /// Offsets into frozen strings, which all its agents share. See `library/text/offset.rs`.
@@ -183,6 +186,11 @@ impl Program {
         self.global(ModuleId::PRELUDE, "_time_stands_still").is_none()
     }
 
+    /// Whether it was built after release 0.4, whose `now()` stood still within a step.
+    pub fn has_distinct_readings(&self) -> bool {
+        self.global(ModuleId::PRELUDE, "_readings_differ").is_some()
+    }
+
     /// The module that has a global slot, and the global's name. The slot must exist.
     pub(crate) fn owner_of_global(&self, slot: u32) -> (ModuleId, &str) {
         let name = &self.global_names[slot as usize];
@@ -214,9 +222,9 @@ impl Program {
         })
     }
 
-    /// Whether its main module defines a `plan`, for a schedule.
-    pub fn has_plan(&self) -> bool {
-        self.global(self.main_module(), "plan").is_some()
+    /// Whether its main module has this name once the top level has run, however it came by it.
+    pub fn defines(self: &Arc<Self>, name: &str) -> bool {
+        crate::Machine::new(self.clone(), crate::Budget::default()).has_entry_point(name)
     }
 
     /// Whether the release that built it could run a `plan`.
@@ -225,8 +233,8 @@ impl Program {
     }
 
     /// Whether its main module defines a `main` to launch.
-    pub fn has_main(&self) -> bool {
-        self.global(self.main_module(), "main").is_some()
+    pub fn has_main(self: &Arc<Self>) -> bool {
+        self.defines("main")
     }
 
     /// A global of the prelude, a built-in class or a native function.
@@ -282,6 +290,11 @@ impl Program {
             let constants = self.add_constants(&code.constants)?;
             let depths = depths.before;
             self.has_cleanups |= !code.cleanups.is_empty();
+            self.has_finalizers |= unit.origin == Origin::Program
+                && code
+                    .constants
+                    .iter()
+                    .any(|it| matches!(it, Constant::Str(it) if it == "__del__"));
             self.names_views |= unit.origin == Origin::Program
                 && code.constants.iter().any(
                     |it| matches!(it, Constant::Builtin(it) | Constant::Str(it) if is_view(it)),

@@ -99,6 +99,7 @@ impl ClusterMap {
             }
             *new = crate::PlaceEntry { replicas, region, ..old.clone() };
         }
+        map.return_to_chosen_hosts(self);
         map.check_regions()?;
         (map.first_registrar, map.first_places) = (self.first_registrar, self.first_places);
         map.deal_panels_again();
@@ -179,6 +180,22 @@ mod tests {
             assert_eq!(edit(&begun, &other).backup, None, "{other:?}");
             let cut = edit(&begun, &Edit::Backup(BackupEdit::Cut(2)));
             assert_eq!(edit(&cut, &other).backup, cut.backup, "{other:?}");
+        }
+    }
+
+    #[test]
+    fn the_places_and_the_format_stay_as_they_are_until_the_backup_has_been_loaded() {
+        let old = ClusterMap::new(nodes(&[""; 3]), 2, 1);
+        let old = ClusterMap { cluster_version: waypoint_place::VERSION - 1, ..old };
+        let loading = old.restored_on(nodes(&[""; 3])).unwrap();
+        let loaded = loading.edited(&Edit::Backup(BackupEdit::FinishLoading)).unwrap().unwrap();
+        for edit in [
+            Edit::AddPlace { name: "annex".into(), region: None, up: Default::default() },
+            Edit::Retire { place: PlaceId(1), drops_tables: false },
+            Edit::RaiseVersion(waypoint_place::VERSION),
+        ] {
+            assert_eq!(loading.edited(&edit), Err(EditError::UnderWay("the restore")));
+            assert!(loaded.edited(&edit).unwrap().is_some(), "{edit:?}");
         }
     }
 

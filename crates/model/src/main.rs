@@ -5,7 +5,8 @@ use std::time::Instant;
 
 use clap::Parser;
 use waypoint_model::{
-    check, cut, founding, handoff, launchers, outcomes, recovery, registry, slots,
+    bookmark, check, cut, founding, handoff, launchers, outcomes, recovery, registry, schedule,
+    slots,
 };
 
 #[global_allocator]
@@ -22,12 +23,14 @@ struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Protocol {
+    Bookmark(bookmark::BookmarkModel),
     Cut(cut::Cut),
     Founding(founding::FoundingModel),
     Handoff(handoff::Handoff),
     Outcomes(outcomes::Outcomes),
     Launchers(launchers::Launchers),
     Registry(registry::Registry),
+    Schedule(schedule::ScheduleModel),
     Slots(slots::Slots),
     Recovery(recovery::RecoveryModel),
     /// Takes random walks through the model of recovery, on one thread, instead of visiting every state.
@@ -44,12 +47,14 @@ enum Protocol {
 fn main() -> ExitCode {
     let (Arguments { protocol, threads }, began) = (Arguments::parse(), Instant::now());
     let report = match protocol {
+        Protocol::Bookmark(model) => check(model, threads),
         Protocol::Cut(model) => check(model, threads),
         Protocol::Founding(model) => check(model, threads),
         Protocol::Handoff(model) => check(model, threads),
         Protocol::Outcomes(model) => check(model, threads),
         Protocol::Launchers(model) => check(model, threads),
         Protocol::Registry(model) => check(model, threads),
+        Protocol::Schedule(model) => check(model, threads),
         Protocol::Slots(model) => check(model, threads),
         Protocol::Recovery(model) => check(model, threads),
         Protocol::Walk { walks, from, model } => model.walk(from..from.saturating_add(walks)),

@@ -12,7 +12,7 @@ use waypoint_map::{ClusterMap, NodeId, Position};
 use waypoint_place::{Place, PlaceId, VersionedState};
 
 use self::store::{Generation, MemoryStore, Opened, Space};
-pub use self::watermark::Watermark;
+pub use self::watermark::{MapMark, Watermark};
 use crate::exclusion::Promises;
 use crate::provenance::Provenance;
 
@@ -30,7 +30,7 @@ pub struct GroupId(pub u32);
 pub struct WriteNumber(pub u64);
 
 /// How far a disk has got. See `bookmark.rs`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Bookmark {
     /// Two copies of a disk may each go on, so numbers compare only within one run.
     pub(crate) run: waypoint_map::Incarnation,
@@ -141,8 +141,9 @@ pub struct Stored {
     pub spaces: BTreeSet<Space>,
     /// The last [`Output::Bookmark`](crate::Output::Bookmark), which the host adds too, if it still has it.
     pub bookmark: Option<Bookmark>,
-    /// Set by [`Stored::judge_copy`].
+    /// [`Stored::judge_copy`] sets one of these for a copy from a clean stop, unless it is known to be old.
     pub is_moved: bool,
+    pub is_moved_whole: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -19,7 +19,7 @@
 //! # The files
 //!
 //! - `serve.rs`, `recovery.rs`, `data_directory.rs`: Starting and stopping, and what to do with a log that cannot be
-//!   read. `damaged_data.rs` deletes that log later, if its room is needed.
+//!   read. `damaged_data.rs` deletes that log later, if its room is needed. `full_start.rs` waits for room.
 //! - `set_aside.rs`: Writes what is left of a lost place to files that the operator can read.
 //! - `configuration.rs`: Reads the operator's settings (`docs/configuration.md`), and applies them to the node's
 //!   defaults.
@@ -42,7 +42,6 @@
 //!   `place/src/common/backstop.rs` is the interface.
 //! - `keepalive.rs`: Pings the neighbours from another thread while the node's thread applies a very large record.
 //! - `cpu.rs`: Measures the CPU that the node uses and has to spare, for balancing leadership.
-//! - `heap.rs`: Lets the allocator use huge pages while the node is busy and has memory to spare.
 //! - `pace.rs`, `pings.rs`: A busy node batches its inputs, to save CPU. An idle one wakes seldom.
 //! - `crates/server/console/`: The web console (`docs/console.md`): plain ES modules and CSS, which `http/console.rs`
 //!   builds into the binary. `main.js` chooses a page, `feed.js` polls the API, and `dom.js` draws.
@@ -58,9 +57,9 @@ mod damaged_data;
 mod data_directory;
 mod driver;
 mod error;
+mod full_start;
 mod handed_in;
 mod handle;
-mod heap;
 mod host_memory;
 mod http;
 mod inbox;
@@ -86,7 +85,6 @@ mod usage;
 mod watermark;
 
 pub use error::ServeError;
-pub use heap::HeapMode;
 pub use http::budgets::top_level_budget;
 pub use http::openapi_document;
 pub use log::LogError;

@@ -49,8 +49,11 @@ fn describe(
     api::Batches { mut batches, unreachable, .. }: api::Batches,
     rows_max: usize,
 ) -> String {
-    batches
-        .sort_by(|a, b| (a.running == 0).cmp(&(b.running == 0)).then(b.began.total_cmp(&a.began)));
+    // A batch without launches has no time of its own, and must not pass for the newest for ever.
+    let rank = |it: &api::BatchProgress| {
+        (it.running == 0, it.acknowledged + it.launchers_sending + it.launchers_stopped == 0)
+    };
+    batches.sort_by(|a, b| rank(a).cmp(&rank(b)).then(b.began.total_cmp(&a.began)));
     let rows = batches.iter().map(|batch| row(batch, unreachable.is_empty()));
     let mut text = match batches.is_empty() {
         true => "No batches found.\n".to_owned(),
@@ -111,7 +114,17 @@ fn describe_groups(groups: &[FailureGroup]) -> String {
 }
 
 fn describe_failures(
-    Failures { failed, failures, held, groups, failed_children, children, unreachable, error }: &Failures,
+    Failures {
+        failed,
+        failures,
+        held,
+        groups,
+        failed_children,
+        children,
+        plan_error,
+        unreachable,
+        error,
+    }: &Failures,
     rows_max: usize,
 ) -> String {
     let row = |FailedLaunch { id, kind, message, place }: &FailedLaunch| {
@@ -119,7 +132,7 @@ fn describe_failures(
     };
     let mut text = match failed {
         0 if *held > 0 => String::new(),
-        0 if *failed_children > 0 => "No launch has failed.\n".to_owned(),
+        0 if *failed_children > 0 || plan_error.is_some() => "No launch has failed.\n".to_owned(),
         0 => "No failures found.\n".to_owned(),
         _ => {
             let rows = table(["ID", "PLACE", "ERROR"], 3, failures.iter().map(row), rows_max);
@@ -133,6 +146,9 @@ fn describe_failures(
         text += &format!(
             "{launches} held. `waypoint retry BATCH --error TYPE` resumes those of one type.\n"
         );
+    }
+    if let Some(error) = plan_error {
+        text += &format!("The plan has failed with {}\n", output::one_line(error));
     }
     if !groups.is_empty() {
         text = format!("{}\n{text}", describe_groups(groups));

@@ -38,6 +38,8 @@ impl History {
 fn describe(history: &api::History) -> String {
     let api::History { launch, agent, visits, visits_left_out, unreachable, .. } = history;
     let (id, batch, status) = (&launch.id, &launch.batch, spell(launch.status));
+    let status =
+        if visits.is_empty() && !unreachable.is_empty() { "unknown".into() } else { status };
     let heading = format!("{id} of {batch}: {status}  {}", describe_labels(launch));
     let mut rows = Vec::from_iter(visits.iter().enumerate().map(|(index, visit)| {
         let next = visits.get(index + 1).filter(|_| index > 0 || *visits_left_out == 0);
@@ -63,7 +65,7 @@ fn describe(history: &api::History) -> String {
         text += &format!("\nThe launch ended at {}.\n", describe_time(launch.ended_at));
     }
     if !history.complete && unreachable.is_empty() {
-        text += "\nLater visits are not known: it ended under an earlier release, or was lost with a place.\n";
+        text += "\nSome visits may be missing: it began under an earlier release, or was lost with a place.\n";
     }
     text + &output::incomplete(unreachable, "It may have gone further.")
 }

@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use crate::databases::{lines, sql, start};
 use crate::harness::{Cluster, launches, wait_until};
 use crate::sends::first_leader;
+use crate::sessions::{DEFERRING, Site};
 use crate::watching::metric;
 
 /// It makes calls with deadlines of all lengths until it is told to stop.
@@ -179,4 +180,61 @@ fn a_retry_asks_again_once_the_status_is_in_retry_on() {
         )
     };
     assert_eq!(["2xx", "4xx", "5xx"].map(of), [3.0, 3.0, 0.0]);
+}
+
+#[test]
+fn a_restored_cluster_does_not_say_that_a_call_of_the_original_has_had_no_effect() {
+    const BOOKER: &str = "
+from waypoint import InDoubt, rebind, receive
+def main(_):
+    try:
+        return rebind('carrier').post('/booking', deadline=receive()).status
+    except (InDoubt, TimeoutError) as error:
+        return type(error).__name__
+";
+    let ((url, _), cluster) = (start_service(|_| 201), Cluster::start(1, 1));
+    bind(&cluster, &url, json!({"idempotent": true})).succeeds();
+    cluster.launch(BOOKER, "b", r#"{"id": "a", "place": "depot-0", "args": [0]}"#);
+    let book = |cluster: &Cluster, deadline| {
+        cluster.run(&["send", "b", "a", deadline], "").succeeds();
+        cluster.results("b").remove(0)
+    };
+    let restored = crate::attempts::go_back_after(cluster, |it| assert_eq!(book(it, "600"), 201));
+    assert_eq!(book(&restored, "0"), "InDoubt");
+}
+
+#[test]
+fn an_abandoned_commit_whose_trigger_never_ends_holds_up_no_other_call() {
+    let mut site = Site::new(1, DEFERRING);
+    site.bind(&site.postgres.url(), 2);
+    // It goes on after a cancel.
+    let endless = "do $$ begin loop begin perform pg_sleep(100); exception when query_canceled then end; end loop; end $$";
+    let program = |deadline| {
+        format!(
+            "
+    try: db.execute('insert into notes values ($1)', {endless:?}, deadline={deadline})
+    except TimeoutError: return value('1')"
+        )
+    };
+    assert_eq!(site.result(&program("1")), 1);
+
+    site.launch("killed", &program("None"));
+    let sleepers = "select count(*) from pg_stat_activity where wait_event = 'PgSleep'";
+    wait_until("the trigger runs", || sql(&site.postgres, sleepers) == 1);
+    site.cluster.cut_power();
+    site.cluster.run(&["cancel", "killed", "--kill"], "").succeeds();
+    assert_eq!(site.cluster.outcomes("killed")[0]["error"]["type"], "Cancelled");
+    assert_eq!(site.result("return db.execute('table notes')"), 0);
+}
+
+#[test]
+fn stuck_says_why_a_call_at_another_place_waits() {
+    let ((url, _), cluster) = (start_service(|_| 429), Cluster::start(1, 2));
+    bind(&cluster, &url, json!({"retry_on": [429]})).succeeds();
+    let source =
+        "from waypoint import resource\ndef main(_): resource('carrier', at='depot-0').post('/')";
+    cluster.launch(source, "b", &launches(1, "depot-1"));
+    wait_until("it shows the status", || {
+        cluster.run(&["stuck", "--older-than=0"], "").stdout.contains("answers 429")
+    });
 }

@@ -1,7 +1,11 @@
 //! Schedules. Ticks come by the clock, so these tests count on none but those that they wait for.
 
+mod keeping;
+mod plans;
+
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -192,7 +196,7 @@ def main():
 }
 
 #[test]
-fn a_plan_that_goes_wrong_launches_the_lines_before_and_fails_its_readers() {
+fn a_plan_that_goes_wrong_launches_its_good_lines_and_fails_its_readers() {
     let cluster = Cluster::start(1, 2);
     let source = "
 def plan(due):
@@ -207,7 +211,7 @@ def plan(due):
             lambda: {'id': 'x', 'place': 'depot-0', 'argz': []},
             lambda: {'id': 'x', 'place': 'depot-0', 'args': [{1}]},
         ][due]()
-        while True:
+        for _ in range(40_000):
             yield {'id': 'later', 'place': 'depot-0'}
     finally:
         pass
@@ -219,7 +223,9 @@ def main():
         ["(job.py, line 8)", "line 102: the id `7`", "no place `nowhere`", "argz", "TypeError"];
     for (error, due) in errors.into_iter().zip(0..) {
         let results = cluster.run(&["results", &cluster.batch_of_tick("bad", due), "--wait"], "");
-        assert_eq!(results.fails(1, error).lines().len(), 100);
+        // An error that is raised in the plan ends it.
+        let later = usize::from((1..=3).contains(&due));
+        assert_eq!(results.fails(1, error).lines().len(), 100 + later);
         let run = cluster.runs("bad", "failed").pop().unwrap();
         assert!(run["due"] == due && run["error"].as_str().unwrap().contains(error), "{run}");
     }
@@ -274,7 +280,7 @@ def main(due):
     wait_until("it is forgotten", || !cluster.batch_names().contains(&batch));
     assert_eq!(cluster.batch_of_tick("uk", 2), batch);
 
-    cluster.set_schedule("uk", source, &[NEVER]);
+    cluster.set_schedule("uk", source, &[NEVER, "--keep=forever"]);
     let kept = cluster.batch_of_tick("uk", 3);
     assert_eq!(cluster.results(&kept), [2 + 1 + 3]);
     cluster.run(&["schedule", "delete", "uk"], "").succeeds();
@@ -311,4 +317,22 @@ def main(due):
     wait_until("a tick is skipped", || !cluster.runs("@ann/uk", "skipped").is_empty());
     assert_eq!(cluster.runs("@ann/uk", "skipped")[0]["batch"], Value::Null);
     assert_eq!(metric(&cluster, r#"waypoint_schedule_failed{owner="ann",schedule="uk"}"#), 1.0);
+}
+
+#[test]
+fn a_launch_that_joins_a_tick_s_batch_is_kept_for_as_long() {
+    const KEEP: Duration = Duration::from_secs(8);
+    let cluster = Cluster::start(1, 2);
+    let source = "from waypoint import receive\ndef main(_): receive()";
+    cluster.set_schedule("uk", source, &[NEVER, "--place=depot-0", "--keep=8s"]);
+    let batch = cluster.batch_of_tick("uk", 1);
+    let wake = |id: &str| cluster.run(&["send", &batch, id, "1"], "").status == Some(0);
+    cluster.run(&["launch", "job.py", "--batch", &batch], &launches(1, "depot-1")).succeeds();
+    wait_until("the tick's own launch is woken", || wake("main"));
+    std::thread::sleep(KEEP + Duration::from_secs(2));
+
+    let woken = Instant::now();
+    assert!(wake("a0"));
+    wait_until("the batch is forgotten", || !cluster.batch_names().contains(&batch));
+    assert!(woken.elapsed() >= KEEP, "it was forgotten after {:?}", woken.elapsed());
 }

@@ -757,7 +757,9 @@ fn a_write_needs_no_right_to_a_language() {
 #[test]
 fn whatever_the_server_takes_for_transaction_control_is_refused() {
     let site = Site::new(1, include_str!("programs/transaction_control.sql"));
+    // Each block waits for a sync, and there are thousands. Children share the syncs.
     let program = "
+    from waypoint import spawn
     texts = [row['sql'] for row in db.query('table controls')]
     assert {'abort', 'end', '/*/**/*/commit', '--\\rcommit', ';commit', \"prepare/**/transaction 'a'\"} <= set(texts)
     def is_refused(sql):
@@ -765,7 +767,10 @@ fn whatever_the_server_takes_for_transaction_control_is_refused() {
             block(sql)
         except RuntimeError:
             return True
-    return [sql for sql in texts if not is_refused(sql)]";
+    def refused(share):
+        return [sql for sql in share if is_refused(sql)]
+    children = [spawn(refused, texts[first::200]) for first in range(200)]
+    return sorted(set(texts).difference(*(child.join() for child in children)))";
     assert_eq!(site.result(program), json!([]));
 }
 
@@ -871,4 +876,127 @@ fn a_function_that_catches_errors_sees_none_while_it_waits_for_a_lock() {
     }
     let state = "select json_build_array(qty, (select count(*) from failures)) from stock";
     assert_eq!(sql(&site.postgres, state), json!([7, 0]));
+}
+
+#[test]
+fn a_float_keeps_its_digits_and_a_negative_timedelta_its_length() {
+    let setup = "alter database postgres set timezone = 'Europe/Berlin'; create table sums (one numeric, many numeric[], rough float8)";
+    let program = r#"
+    from datetime import timedelta
+    long = 12345678901234.56
+    db.execute('insert into sums values ($1, $2, $3 * $4)', long, [long, 1.5], long, 1 / 3)
+    db.execute('update sums set one = one + $1 where one = $1', long)
+    assert value('(select rough from sums)') == long * (1 / 3) and value('$1', long) == long
+    assert type(value('1.5 * $1', long)) is float
+    earlier = "((timestamptz '2024-03-31 10:00Z' + $1) at time zone 'UTC')::time::text"
+    spans = [value('$1::interval::text', value('$1::interval', it)) for it in ('-1 day +23:55', '-5 min', '-2 days')]
+    return value('(select concat(one, many) from sums)'), value(earlier, timedelta(minutes=-5)), spans"#;
+    let spans = ["-1 days +23:55:00", "-00:05:00", "-2 days"];
+    assert_eq!(
+        Site::new(1, setup).result(program),
+        json!(["24691357802469.12{12345678901234.56,1.5}", "09:55:00", spans])
+    );
+}
+
+#[test]
+fn a_transaction_that_always_conflicts_with_itself_gets_the_error() {
+    let site = Site::new(1, "create extension dblink; create table hot as select 0 as n");
+    site.bind(&site.postgres.url(), 6);
+    let linked =
+        format!("select dblink_exec('{}', 'update hot set n = n + 1')", site.postgres.url());
+    assert_eq!(site.result(&format!("return block({linked:?}, 'update hot set n = 0')")), "40001");
+}
+
+#[test]
+fn an_error_that_the_driver_could_have_caused_reaches_the_program_if_a_function_raises_it() {
+    let program = r#"
+    def raising(code): return f"do $do$ begin raise 'closed' using errcode = '{code}'; end $do$"
+    def deferred(code): return lambda: db.execute('insert into notes values ($1)', raising(code))
+    return [block(how(code)) for how in (raising, deferred) for code in ('25006', '22021')]"#;
+    assert_eq!(
+        Site::new(1, DEFERRING).result(program),
+        json!(["25006", "22021", "25006", "22021"])
+    );
+}
+
+#[test]
+fn a_lock_timeout_holds_although_it_is_long_or_the_wait_is_in_the_commit() {
+    let setup = "create table gate (); create table stock (sku int primary key); insert into stock values (1); \
+        create table orders (sku int references stock initially deferred)";
+    let site = Site::new(1, setup);
+    site.bind(&site.postgres.url(), 2);
+    let program = "
+    def wait(isolation, limit, statement):
+        try:
+            with db.transaction(isolation):
+                db.execute(f\"set local lock_timeout = '{limit}'\")
+                db.execute(statement)
+        except SqlError as error:
+            return error.sqlstate
+    order = 'insert into orders values (1)'
+    return wait('serializable', '3s', 'delete from stock'), wait('serializable', '1s', order), wait('read committed', '1s', order)";
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            sql(&site.postgres, &format!("select from stock for update; {WAIT_AT_GATE}"))
+        });
+        wait_until("the row is locked", || sleepers(&site.postgres) == 1);
+        let result = site.result(program);
+        sql(&site.postgres, "insert into gate default values");
+        assert_eq!(result, json!(["55P03", "55P03", "55P03"]));
+    });
+}
+
+/// This is expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "it has changed the record of commits")]
+fn a_role_that_owns_the_schema_cannot_change_it_through_a_second_connection() {
+    let site = Site::new(1, "create extension dblink");
+    let change = "concat('alter table way', 'point.slots rename receipt to other')";
+    let linked = format!("select dblink_exec('{}', {change})", site.postgres.url());
+    site.launch("b", &format!("return block({linked:?}, 'select 1 / 0')"));
+    site.cluster.outcomes("b");
+    let columns = "select count(*) from pg_attribute where attrelid = 'waypoint.slots'::regclass and attname = 'receipt'";
+    assert_eq!(sql(&site.postgres, columns), 1, "it has changed the record of commits");
+}
+
+#[test]
+fn rows_that_take_longer_than_the_timeout_to_arrive_end_their_call() {
+    let (site, listener) = (Site::new(1, ""), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (port, address) = (site.postgres.port(), listener.local_addr().unwrap().to_string());
+    let carry = |mut from: TcpStream, mut to: TcpStream| -> std::io::Result<()> {
+        let mut buffer = [0; 10_000];
+        while let length @ 1.. = from.read(&mut buffer)? {
+            to.write_all(&buffer[..length])?;
+            std::thread::sleep(std::time::Duration::from_micros(4 * length as u64));
+        }
+        to.shutdown(Shutdown::Both)
+    };
+    std::thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(server) = TcpStream::connect(("127.0.0.1", port)) else { return };
+            for ends in [[&client, &server], [&server, &client]] {
+                let [from, to] = ends.map(|it| it.try_clone().unwrap());
+                std::thread::spawn(move || carry(from, to));
+            }
+        }
+    });
+    site.bind(&site.postgres.url().replace(&format!("127.0.0.1:{port}"), &address), 2);
+    let query = "select repeat('a', 1000) as it from generate_series(1, 900)";
+    let ending = site.result(&format!("return block(lambda: db.query({query:?}))"));
+    // The server itself ends a statement, or a session, that has had to wait for the link.
+    assert!([json!(null), json!("57014"), json!("25P03")].contains(&ending), "{ending}");
+}
+
+#[test]
+fn a_deferred_constraint_is_checked_with_the_transactions_search_path() {
+    let setup = "create function half(n int) returns int language plpgsql immutable as 'begin return n / 2; end'; \
+        create function pair(n int) returns int language plpgsql immutable as 'begin return half(n); end'; \
+        create table seats (n int, exclude (pair(n) with =) initially deferred); insert into seats values (0)";
+    let program = "
+    for isolation in 'serializable', 'read committed':
+        with db.transaction(isolation):
+            db.execute('insert into seats select 1 - n from seats')
+            db.execute('delete from seats where n = $1', int(isolation != 'serializable'))
+    return db.query('table seats')";
+    assert_eq!(Site::new(1, setup).result(program), json!([{"n": 0}]));
 }

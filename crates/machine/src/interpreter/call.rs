@@ -185,9 +185,7 @@ impl Machine {
         }
         let initializer = self.heap.class_attribute(class, "__init__")?;
         let has_plain_initializer = match initializer {
-            Some(initializer) => {
-                matches!(self.heap.object(initializer)?, Some(Object::Function(_)))
-            }
+            Some(initializer) => binds_as_method(&self.heap, initializer),
             None => {
                 call.keywords.is_empty() && (builtin != Type::Object || call.positional.is_empty())
             }
@@ -197,6 +195,7 @@ impl Machine {
             || self.heap.class_attribute(class, "__new__")?.is_some()
                 && !is_new_only_for_subclasses(&self.heap, class)
             || self.is_abstract(class)?
+            || self.heap.has_finalizer(class)
         {
             let positional = self.heap.new_tuple(call.positional.as_slice())?;
             let keywords = self.dict_of(&call.keywords)?;

@@ -3,11 +3,15 @@
 //!
 //! A disk with nothing on it looks the same whether the cluster is new or the data is gone. The watermark
 //! tells the two apart: it exists from the node's first sync onwards. It also exposes most old or shortened
-//! logs. Nothing depends on it while one disk of a group is bad at a time, so it may be missing or behind.
+//! logs. Recovery does not depend on it while one disk of a group is bad at a time, so it may be missing or behind.
+//!
+//! It also notes how much the node has known of the cluster (`node/map_trust.rs`).
+
+use std::collections::BTreeSet;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use waypoint_map::{ClusterMap, Position};
+use waypoint_map::{ClusterMap, NodeId, Position};
 
 use super::{BlobKey, GroupId, Stored, StoredGroup, Write};
 use crate::provenance::ANY_POSITION;
@@ -22,6 +26,25 @@ pub struct Watermark {
     /// Whether the host found both this and the data to be copies, as after a restore from a backup. Any log
     /// may then have gone further.
     pub is_copy: bool,
+    /// The furthest that the node has got, on any disk. The host stores it apart from the rest, and syncs it before
+    /// the node acts on the write that has raised it.
+    #[serde(skip)]
+    pub furthest_map: MapMark,
+    #[serde(skip)]
+    stored_map: MapMark,
+    /// Whether the host knows that this is the last that the node wrote: nothing has touched it, and the machine has not
+    /// rebooted, as it would have to be put back to an image.
+    #[serde(skip)]
+    pub is_latest: bool,
+}
+
+/// How much a node knows of the cluster. On one disk it only grows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapMark {
+    /// 0 if it is not known.
+    pub version: u64,
+    /// A forced removal may come before the map that shows it.
+    pub removals: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,13 +61,18 @@ impl Watermark {
             position: group.last_position(),
             is_refilling: group.provenance.lost.is_some(),
         };
-        let had_peers = stored.watermark.as_ref().is_some_and(|it| it.has_peers);
-        Watermark {
+        let earlier = stored.watermark.as_ref();
+        let mut watermark = Watermark {
             logs: stored.groups.iter().map(|(id, group)| (*id, mark(group))).collect(),
             is_exact: true,
-            is_copy: false,
-            has_peers: had_peers || stored.blobs.get(&BlobKey::Map).is_some_and(|it| has_peers(it)),
+            has_peers: earlier.is_some_and(|it| it.has_peers),
+            furthest_map: earlier.map(|it| it.furthest_map.clone()).unwrap_or_default(),
+            ..Watermark::default()
+        };
+        for key in [BlobKey::Map, BlobKey::Removed] {
+            stored.blobs.get(&key).into_iter().for_each(|data| watermark.note_blob(key, data));
         }
+        watermark
     }
 
     /// Notes a write that is about to shorten or drop a log, and returns whether it is one. The host must then
@@ -61,6 +89,10 @@ impl Watermark {
     /// Whether the node has had a replica, and so its cluster has been founded.
     pub fn has_logs(&self) -> bool {
         !self.logs.is_empty()
+    }
+
+    pub fn with_map(self, mark: MapMark) -> Watermark {
+        Watermark { furthest_map: mark.clone(), stored_map: mark, ..self }
     }
 
     pub fn into_copy(self) -> Watermark {
@@ -80,12 +112,32 @@ impl Watermark {
                 self.mark(group).is_refilling = provenance.lost.is_some();
             }
             Write::DropGroup { group } => _ = self.logs.remove(&group),
-            Write::PutBlob { key: BlobKey::Map, ref data } if !self.has_peers => {
-                self.has_peers = has_peers(data);
+            Write::PutBlob { key: key @ (BlobKey::Map | BlobKey::Removed), ref data } => {
+                self.note_blob(key, data);
             }
+            // The map has been confirmed. If it is still behind, the whole cluster has gone back.
+            Write::DropBlob { key: BlobKey::Loss } => self.furthest_map = self.stored_map.clone(),
             _ => return false,
         }
         true
+    }
+
+    fn note_blob(&mut self, key: BlobKey, data: &[u8]) {
+        if key == BlobKey::Removed {
+            self.stored_map.removals = postcard::from_bytes(data).unwrap_or_default();
+        } else if let Some(map) = ClusterMap::decode(data) {
+            self.stored_map.version = map.version;
+            self.has_peers |= map.nodes.len() > 1;
+        }
+        self.furthest_map.version = self.furthest_map.version.max(self.stored_map.version);
+        self.furthest_map.removals.extend(&self.stored_map.removals);
+    }
+
+    /// The groups whose replicas have heard of no removal that this watermark lacks. One that has yet to recover may
+    /// have done so under an earlier watermark, which was lost.
+    pub(crate) fn groups_with_all_removals(&self) -> BTreeSet<GroupId> {
+        let is_whole = self.is_latest && !self.is_copy && self.furthest_map.version > 0;
+        self.logs.iter().filter(|(_, it)| is_whole && !it.is_refilling).map(|(id, _)| *id).collect()
     }
 
     fn mark(&mut self, group: GroupId) -> &mut Mark {
@@ -125,8 +177,4 @@ fn end_of_log(write: &Write) -> Option<(GroupId, Position)> {
         }
         _ => None,
     }
-}
-
-fn has_peers(map: &[u8]) -> bool {
-    ClusterMap::decode(map).is_some_and(|map| map.nodes.len() > 1)
 }

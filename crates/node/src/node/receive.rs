@@ -174,7 +174,6 @@ impl Node {
         let now = self.now.moment;
         match item {
             Item::Raft { group, epoch, term, message, clock, history } => {
-                self.uptimes.remind(now, &mut self.peers);
                 self.handle_raft(
                     group,
                     Leadership { node: from, epoch, term, history },
@@ -196,7 +195,9 @@ impl Node {
             Item::Answer { nonce, .. } if nonce != self.nonce => {}
             Item::Answer { group, epoch, answer, stance, lineage, .. } => {
                 if self.check_lineage(from, Some(group), lineage) {
-                    self.scheduler.post(group, Input::Answer { from, epoch, answer, stance });
+                    let doubt = self.doubt_of_ally(group);
+                    let input = Input::Answer { from, epoch, answer, stance, doubt };
+                    self.scheduler.post(group, input);
                 }
             }
             Item::Exclusion { group, epoch, message } => {
@@ -247,10 +248,7 @@ impl Node {
             }
             Item::Reply { call, reply } => self.handle_response(call, Response::Reply(reply)),
             Item::Uptimes(readings) => self.uptimes.hear(now, &readings),
-            Item::Hint(hint) => {
-                self.hints.add(now, hint);
-                self.scheduler.post_to_leaders(|| Input::Hinted);
-            }
+            Item::Hint(hint) => self.hints.add(now, hint),
             Item::WhoLeads(place) => {
                 self.test_reach(place);
                 self.scheduler.post(place.into(), Input::WhoLeads { from, is_redirect: false });

@@ -109,8 +109,8 @@ pub struct Replica {
     talks: Talks,
     /// Why the last answers did not let recovery go on.
     halt: Option<Halt>,
-    /// Where the log ended when it was opened, if its files had been moved.
-    moved_at: Option<Position>,
+    /// Where the log ended when it was opened, and what its answers say of that, if its files had been moved.
+    moved_at: Option<(Position, Position)>,
     /// The peers that have said, since they last started, that their history is another.
     other_histories: BTreeMap<NodeId, History>,
     /// The barrier that this replica last proposed in its epoch.
@@ -331,6 +331,7 @@ impl Replica {
                 mail_bytes: self.place.mail_bytes() as usize,
                 state_bytes: self.outputs.counted_bytes as usize,
                 working_bytes: working_bytes as usize,
+                header_bytes: self.place.header_bytes() as usize,
                 retained_bytes: self.raft.log().size_bytes(),
                 unflushed_bytes: self.checkpoints.unflushed_bytes(),
                 flushing_bytes: self.checkpoints.flushing_bytes(),

@@ -11,6 +11,7 @@ use super::interface::{Input, Output};
 use super::raft::NUMBER_MAX;
 use super::view::View;
 use super::{Question, Replica};
+use crate::exclusion::Doubt;
 use crate::packet::{Call, Item, RaftMessage};
 use crate::pages::PageRead;
 use crate::provenance::History;
@@ -34,9 +35,15 @@ impl Replica {
                 self.questions.push((from, Question { epoch, nonce }));
             }
             Input::Answer { answer, .. } if answer.term >= NUMBER_MAX => {}
-            Input::Answer { from, answer, stance, .. } => {
-                self.exclusion.handle_stance(from, stance, &mut self.recovery);
-                if let Some(term) = self.recovery.handle_answer(from, answer)
+            Input::Answer { from, answer, stance, doubt, .. } => {
+                let is_doubted = match doubt {
+                    Doubt::Never => false,
+                    Doubt::IfDataIsLost => self.outputs.provenance.has_lost_data(),
+                    Doubt::Always => true,
+                };
+                let recovery = &mut self.recovery;
+                if let Some(term) =
+                    self.exclusion.handle_answer(from, (answer, stance), is_doubted, recovery)
                     && self.examine_answers(view)
                 {
                     // Before the group's first election, the disk would otherwise be blank again, and so lost.

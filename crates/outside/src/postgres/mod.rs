@@ -2,7 +2,7 @@
 //!
 //! `transaction.rs` runs one transaction on a connection (`session.rs`) to the server (`server.rs`). `sessions.rs` chooses the
 //! connection, and this file runs a transaction again after a conflict. `statement.rs` runs one statement, whose values
-//! `parameters.rs` and `values.rs` convert. `inspection.rs` asks the server what a transaction has done, and `activity.rs`
+//! `parameters.rs` and `values.rs` convert, with the help of `inference.rs`. `inspection.rs` asks the server what a transaction has done, and `activity.rs`
 //! ends those that have lost their node. `install.rs` creates the schema. `slots.rs` makes fences, and notices a restore.
 //! `foreign.rs` refuses writes to foreign servers, and `intents.rs` settles those of an earlier release. `catalogs.rs` does without hidden catalogs.
 //! `delays.rs` watches slow statements, `crashes.rs` finds those that crash the server, and `certificates.rs` checks its identity.
@@ -16,6 +16,7 @@ mod crashes;
 mod delays;
 mod foreign;
 mod hosts;
+mod inference;
 mod inspection;
 mod install;
 mod intents;
@@ -38,14 +39,15 @@ use waypoint_place::outside::{AttemptResult, Binding, SlotRow};
 use waypoint_place::{Name, Script};
 
 use self::crashes::{CRASHES_MAX, Crashes};
-use self::server::Failure;
+use self::server::{Failure, asks_for_another_run};
 pub use self::server::{Server, url_to_store};
 use self::session::Session;
 use self::sessions::{FULL_SERVER_PAUSE, Lease, Sessions, Wish};
 pub use self::slots::Fence;
 pub use self::transaction::Warrant;
 use self::transaction::{
-    Ending, Suspicions, Transaction, answer_to, answer_to_crashes, is_raised_anywhere, next_cue,
+    Ending, HELD_UP, Suspicions, Transaction, answer_to, answer_to_crashes, is_raised_anywhere,
+    next_cue,
 };
 use crate::{Advance, CONNECT_TIMEOUT};
 
@@ -164,19 +166,29 @@ impl Database {
             match ending {
                 Ok(Ending::Ended(receipt)) => return Ok(AttemptResult::Ended(receipt.into())),
                 Ok(Ending::TooLong) => (is_quick, needs_turn) = (false, !is_quick),
-                Ok(Ending::Unchecked) => conflict = "the schema `waypoint` has changed".to_owned(),
+                Ok(Ending::Unchecked) => {
+                    conflict = "a definition in the database has changed".to_owned()
+                }
                 Ok(Ending::NeedsNewSession) => suspicions.needs_new_session = true,
                 Ok(Ending::InDoubt(why)) => return Ok(AttemptResult::Unanswered(why)),
                 Ok(Ending::Interrupted(error)) => {
                     return Ok(AttemptResult::Unanswered(error.message().to_owned()));
                 }
-                Err(Failure::Conflict(error)) if !is_raised_anywhere(&error) => {
+                // The place's pauses keep a function that asks for another run from spinning.
+                Err(Failure::Conflict(error))
+                    if !(is_raised_anywhere(&error) && asks_for_another_run(&error)) =>
+                {
                     suspicions.note_conflict(&error);
                     conflict = error.message().to_owned();
                 }
                 Err(Failure::Fatal(error)) => {
                     tokio::time::sleep(FATAL_PAUSE * fatal_runs).await;
                     conflict = error.message().to_owned();
+                }
+                Err(Failure::Lost(why))
+                    if why == HELD_UP && suspicions.timeouts == 0 && !suspicions.was_held_up =>
+                {
+                    (suspicions.was_held_up, conflict) = (true, why);
                 }
                 Err(failure) => return Ok(AttemptResult::Aborted(failure.to_string())),
             }

@@ -2,6 +2,9 @@
 //!
 //! Some values are written in one way as JSON, and in another way as anything else. Only the server knows which
 //! the statement wants, so `sql.py` gives them OIDs that no type has. To release 0.3, 9 is of unknown type.
+//!
+//! Two kinds of list, and long floats, mean more than they did in earlier releases. So their text begins with a line, which is a
+//! *note*. An empty one changes nothing on such a release's node. Any other makes the server refuse the text as an array, and tells the program why.
 
 use std::error::Error;
 
@@ -16,7 +19,7 @@ const LIST_OF_TEXTS: u32 = 3;
 /// A `str` or `None`, which has two meanings as JSON. Programs send it as a `NULL_OR_JSON_NULL` with a text, or a `JSON_DOCUMENT`
 /// without one. No earlier program sends either, and a node of release 0.3 commits no write that has taken one for JSON.
 const BARE: u32 = 8;
-/// A list that fits no array. Its text is JSON.
+/// A list that fits no array. Release 0.4's programs send this, with JSON as its text. Later ones send an `int4[]` with a note.
 const ONLY_JSON: u32 = 9;
 
 // Only the programs that releases up to 0.3 have compiled send these.
@@ -31,27 +34,37 @@ const AMBIGUOUS_LIST: u32 = 6;
 /// A list of dicts, so a `jsonb[]`, with a `NULL_OR_JSON_NULL`.
 const AMBIGUOUS_DICTS: u32 = 7;
 
+/// What the cast from `float8` to `numeric` keeps.
+const FLOAT_DIGITS: usize = 15;
+
 #[derive(Debug)]
 pub struct Parameter<'a> {
     oid: u32,
     text: Option<&'a str>,
     is_text_array: bool,
-    /// Whether the server is to infer its type, although it has one.
-    pub is_inferred: bool,
+    has_note: bool,
+    /// It replaces its own.
+    pub chosen_type: Option<Type>,
 }
 
 impl<'a> Parameter<'a> {
     pub fn new((oid, text): &'a (u32, Option<String>)) -> Self {
+        let with_notes = [Type::INT4_ARRAY, Type::JSONB_ARRAY, Type::FLOAT8, Type::FLOAT8_ARRAY];
+        let may_have_note = with_notes.iter().any(|it| it.oid() == *oid);
+        let noted = text.as_deref().filter(|it| may_have_note && !it.starts_with(['{', '[']));
+        let after_note = noted.and_then(|it| Some(it.split_once('\n')?.1));
         let oid = match (*oid, text) {
             (NULL_OR_JSON_NULL, Some(_)) | (JSON_DOCUMENT, None) => BARE,
+            (oid, _) if oid == Type::INT4_ARRAY.oid() && after_note.is_some() => ONLY_JSON,
             (oid, _) => oid,
         };
-        Parameter { oid, text: text.as_deref(), is_text_array: false, is_inferred: false }
+        let (text, has_note) = (after_note.or(text.as_deref()), after_note.is_some());
+        Parameter { oid, text, is_text_array: false, has_note, chosen_type: None }
     }
 
     pub fn declared_type(&self) -> Type {
         match self.oid {
-            _ if self.is_inferred => Type::UNKNOWN,
+            _ if let Some(chosen) = &self.chosen_type => chosen.clone(),
             _ if self.is_text_array => Type::TEXT_ARRAY,
             AMBIGUOUS_DICTS => Type::JSONB_ARRAY,
             oid => Type::from_oid(oid).unwrap_or(Type::UNKNOWN),
@@ -66,6 +79,22 @@ impl<'a> Parameter<'a> {
             Kind::Array(item) => plain.contains(item) || *item == Type::JSONB,
             _ => plain.contains(&own),
         }
+    }
+
+    /// Whether it is a list of dicts that may yet be JSON, although it passes as an array. In an earlier release's program it may not.
+    pub fn has_two_forms(&self) -> bool {
+        self.has_note && self.declared_type() == Type::JSONB_ARRAY
+    }
+
+    /// If it has a float that the server would round on its way to a `numeric`, the type that keeps all the digits.
+    pub fn exact_type(&self) -> Option<Type> {
+        let is_long = |number: &str| number.replace('.', "").trim_matches('0').len() > FLOAT_DIGITS;
+        let exact = match self.declared_type() {
+            Type::FLOAT8 if self.has_note => Type::NUMERIC,
+            Type::FLOAT8_ARRAY if self.has_note => Type::NUMERIC_ARRAY,
+            _ => return None,
+        };
+        self.text?.split(|it: char| !it.is_ascii_digit() && it != '.').any(is_long).then_some(exact)
     }
 
     /// Why it cannot have that type. `number` is its place in the statement.
@@ -125,6 +154,7 @@ impl<'a> Parameter<'a> {
         let boolean = |it: &str| (it == "t").to_string();
         match Type::from_oid(self.oid) {
             None if self.is_list() => array_as_json(text, string),
+            None if self.has_note => array_as_json(text, str::to_owned),
             None if self.oid == JSON_STRING => string(text),
             Some(Type::BOOL) => boolean(text),
             Some(Type::BOOL_ARRAY) => array_as_json(text, boolean),
@@ -161,11 +191,19 @@ impl ToSql for Parameter<'_> {
     to_sql_checked!();
 }
 
-fn is_json_array(of: &Type) -> bool {
+pub fn is_json_array(of: &Type) -> bool {
     match of.kind() {
         Kind::Domain(base) => is_json_array(base),
         Kind::Array(item) => is_json(item),
         _ => false,
+    }
+}
+
+/// Or an array of those.
+pub fn is_numeric(of: &Type) -> bool {
+    match of.kind() {
+        Kind::Domain(inner) | Kind::Array(inner) => is_numeric(inner),
+        _ => *of == Type::NUMERIC,
     }
 }
 

@@ -1,14 +1,15 @@
 //! Connecting to a database, and what its errors mean for a transaction.
 
 use std::fmt;
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_postgres::config::{ChannelBinding, LoadBalanceHosts, TargetSessionAttrs};
-use tokio_postgres::error::{DbError, Severity, SqlState};
+use tokio_postgres::error::{DbError, Severity};
 use tokio_postgres::{Client, Config, Connection, Socket};
 use waypoint_place::outside::Binding;
 
@@ -16,7 +17,7 @@ use super::certificates::{Check, client_config};
 use super::delays::Watcher;
 use super::hosts::Target;
 use super::login::Connector;
-use super::stream::Stream;
+use super::stream::{Stream, Traffic};
 use super::url::Url;
 use crate::flaws::{Flaws, PATIENCE_MIN};
 use crate::pool::IDLE_TIME_MAX;
@@ -38,11 +39,12 @@ pub struct Server {
     pub statement_timeout: Duration,
     pub watcher: Watcher,
     pub raised_conflicts: Flaws,
+    /// Those that a transaction may or may not have brought on itself.
+    pub doubtful_conflicts: Flaws,
     pub first_turn: FirstTurn,
 }
 
-/// The number is the id that the login has given the session's process.
-type Connected = (Client, Connection<Socket, Stream>, i32);
+type Connected = (Client, Connection<Socket, Stream>, Arc<Traffic>);
 
 pub enum Failure {
     /// The server has refused a statement, and would do so again.
@@ -58,20 +60,20 @@ pub enum Failure {
 impl From<tokio_postgres::Error> for Failure {
     fn from(error: tokio_postgres::Error) -> Failure {
         let Some(refusal) = error.as_db_error() else { return Failure::Lost(describe(&error)) };
-        match (refusal.code().code(), refusal.routine()) {
-            // The last is the lock timeout, and not `nowait`.
-            ("40001" | "40P01", _) | ("55P03", Some("ProcessInterrupts")) => {
-                Failure::Conflict(refusal.clone().into())
-            }
-            _ if *refusal.code() == SqlState::TOO_MANY_CONNECTIONS => {
-                Failure::Conflict(refusal.clone().into())
-            }
-            _ if refusal.parsed_severity() == Some(Severity::Error) => {
-                Failure::Refused(refusal.clone().into())
-            }
+        match refusal.parsed_severity() {
+            _ if asks_for_another_run(refusal) => Failure::Conflict(refusal.clone().into()),
+            Some(Severity::Error) => Failure::Refused(refusal.clone().into()),
             _ => Failure::Fatal(refusal.clone().into()),
         }
     }
+}
+
+/// A conflict, too many connections, or a lock timeout that does not come from `nowait`.
+pub fn asks_for_another_run(error: &DbError) -> bool {
+    matches!(
+        (error.code().code(), error.routine()),
+        ("40001" | "40P01" | "53300", _) | ("55P03", Some("ProcessInterrupts"))
+    )
 }
 
 impl fmt::Display for Failure {
@@ -86,7 +88,7 @@ impl fmt::Display for Failure {
 }
 
 /// The URL that a new binding is stored with. It always names its `sslmode`: without one, as stored by an earlier release, it
-/// takes any certificate.
+/// takes any certificate. The mode is never `disable` unless the user has written that, because it lets the password go in clear.
 pub async fn url_to_store(binding: &Binding) -> Result<String, String> {
     let mut url = Url::new(&binding.url).translate()?;
     if url.ssl_modes().is_empty() {
@@ -96,7 +98,7 @@ pub async fn url_to_store(binding: &Binding) -> Result<String, String> {
             offers = join_all(targets.iter().map(Target::offers_tls)).await;
         }
         let is_plain = offers.contains(&Some(false)) && !offers.contains(&Some(true));
-        url.push(if is_plain { "sslmode=disable" } else { "sslmode=verify-full" });
+        url.push(if is_plain { "sslmode=prefer" } else { "sslmode=verify-full" });
     }
     Ok(url.text())
 }
@@ -128,6 +130,7 @@ impl Server {
             statement_timeout: binding.timeout,
             watcher: Watcher::default(),
             raised_conflicts: Flaws::new(PATIENCE_MIN),
+            doubtful_conflicts: Flaws::new(binding.patience()),
             first_turn: FirstTurn::default(),
         })
     }
@@ -171,11 +174,11 @@ impl Server {
         self.balance(&mut addresses);
         let mut failure = Failure::Lost("its name has no address".to_owned());
         for address in addresses {
-            let (config, process) =
-                (target.config(&self.config, address), Arc::<AtomicI32>::default());
-            let connecting = async { Ok(config.connect(self.tls.noting(process.clone())).await?) };
+            let (config, traffic) =
+                (target.config(&self.config, address), Arc::<Traffic>::default());
+            let connecting = async { Ok(config.connect(self.tls.noting(traffic.clone())).await?) };
             match within(limit, connecting).await {
-                Ok((client, socket)) => return Ok((client, socket, process.load(SeqCst))),
+                Ok((client, socket)) => return Ok((client, socket, traffic)),
                 // What a server has said counts for more than an address at which nothing listens.
                 Err(other) if matches!(failure, Failure::Lost(_)) => failure = other,
                 Err(_) => {}
@@ -229,12 +232,32 @@ impl Server {
     }
 }
 
+/// For the answer to a program's statement with this timeout. A slow link is not a lost one, so only silence counts.
+pub async fn while_it_moves<T>(
+    traffic: &Traffic,
+    timeout: Duration,
+    asking: impl Future<Output = Result<T, Failure>>,
+) -> Result<T, Failure> {
+    let (mut asking, limit) = (pin!(asking), timeout + TIMEOUT_MARGIN);
+    let mut due = Instant::now() + limit;
+    loop {
+        if let Ok(answer) = timeout_at(due, asking.as_mut()).await {
+            return answer;
+        }
+        let later = traffic.moved_at.lock().map(|it| it + limit).filter(|it| *it > due);
+        due = later.ok_or_else(|| late(limit))?;
+    }
+}
+
+fn late(limit: Duration) -> Failure {
+    Failure::Lost(format!("it has not answered within {limit:?}"))
+}
+
 async fn within<T>(
     limit: Duration,
     work: impl Future<Output = Result<T, Failure>>,
 ) -> Result<T, Failure> {
-    let late = |_| Err(Failure::Lost(format!("it has not answered within {limit:?}")));
-    timeout(limit, work).await.unwrap_or_else(late)
+    timeout(limit, work).await.unwrap_or_else(|_| Err(late(limit)))
 }
 
 #[cfg(test)]
@@ -249,7 +272,7 @@ mod tests {
             ("postgres://db.invalid/erp", "?sslmode=verify-full"),
             ("postgres://localhost,db.invalid?user=a", "&sslmode=verify-full"),
             ("host=db.invalid password='sslmode=disable'", " sslmode=verify-full"),
-            ("postgres:///erp?host=/nowhere", "&sslmode=disable"),
+            ("postgres:///erp?host=/nowhere", "&sslmode=prefer"),
             ("postgres://db.invalid?sslmode=prefer", ""),
         ] {
             let stored = url_to_store(&Binding::new(Kind::Postgres, given.to_owned())).await;

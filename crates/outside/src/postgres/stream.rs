@@ -7,15 +7,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
 use std::task::{Context, Poll, ready};
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::Instant;
 use tokio_postgres::Socket;
 use tokio_postgres::tls::{ChannelBinding, MakeTlsConnect, TlsStream};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_util::either::Either;
 use waypoint_place::outside::BYTES_MAX;
 
-/// The message `AuthenticationCleartextPassword`.
-const CLEAR_PASSWORD_REQUEST: &[u8] = b"R\0\0\0\x08\0\0\0\x03";
+/// The method of the message `AuthenticationCleartextPassword`.
+const CLEAR_PASSWORD: i32 = 3;
 const REFUSAL: &str = "the server asks for the password in clear, and has not proved who it is: use `sslmode=verify-full`, \
     or have the server use SCRAM, or accept the risk with `sslmode=disable`";
 
@@ -25,48 +27,75 @@ pub const TOO_LARGE: io::ErrorKind = io::ErrorKind::FileTooLarge;
 
 type Inner = Either<Socket, <MakeRustlsConnect as MakeTlsConnect<Socket>>::Stream>;
 
+/// What a stream has seen that tokio-postgres does not tell.
+#[derive(Default)]
+pub struct Traffic {
+    /// The id that the login has given the session's process.
+    pub announced_process: AtomicI32,
+    /// When it last carried part of a request or of a row. A function can send notices for ever, so they do not count.
+    pub moved_at: Mutex<Option<Instant>>,
+}
+
 pub struct Stream {
     inner: Inner,
-    /// The rest of the request for a password, for as long as the server has sent only the start of it.
-    forbidden: Option<&'static [u8]>,
+    may_get_password: bool,
     /// What is left of the current message.
     body_bytes: usize,
-    /// As much as has come of the next message's type and length, and for `BackendKeyData` of its process.
+    /// As much as has come of the next message's type and length, and of its first number if it belongs to the login.
     head: Vec<u8>,
-    announced_process: Arc<AtomicI32>,
+    is_in_a_row: bool,
+    traffic: Arc<Traffic>,
 }
 
 impl Stream {
-    pub fn new(inner: Inner, may_get_password: bool, announced_process: Arc<AtomicI32>) -> Stream {
-        let forbidden = (!may_get_password).then_some(CLEAR_PASSWORD_REQUEST);
-        Stream { inner, forbidden, body_bytes: 0, head: Vec::new(), announced_process }
+    pub fn new(inner: Inner, may_get_password: bool, traffic: Arc<Traffic>) -> Stream {
+        Stream {
+            inner,
+            may_get_password,
+            body_bytes: 0,
+            head: Vec::new(),
+            is_in_a_row: false,
+            traffic,
+        }
     }
 
     fn check(&mut self, mut read: &[u8]) -> io::Result<()> {
-        if self.forbidden.is_some_and(|rest| read.starts_with(rest)) {
-            return Err(io::Error::other(REFUSAL));
-        }
-        self.forbidden = self.forbidden.and_then(|rest| rest.strip_prefix(read));
+        let mut has_rows = self.is_in_a_row && self.body_bytes > 0;
         while let Some([next, rest @ ..]) = read.get(self.body_bytes..) {
             self.head.push(*next);
             (read, self.body_bytes) = (rest, 0);
             self.body_bytes = match self.head[..] {
-                [b'K', a, b, c, d, e, f, g, h] => {
-                    self.announced_process.store(i32::from_be_bytes([e, f, g, h]), SeqCst);
+                [kind, a, b, c, d, e, f, g, h] => {
+                    match (kind, i32::from_be_bytes([e, f, g, h])) {
+                        (b'K', process) => self.traffic.announced_process.store(process, SeqCst),
+                        (_, CLEAR_PASSWORD) if !self.may_get_password => {
+                            return Err(io::Error::other(REFUSAL));
+                        }
+                        _ => {}
+                    }
                     u32::from_be_bytes([a, b, c, d]).saturating_sub(8) as usize
                 }
-                [kind, a, b, c, d] if kind != b'K' => {
+                [kind, a, b, c, d] if !b"KR".contains(&kind) => {
                     u32::from_be_bytes([a, b, c, d]).saturating_sub(4) as usize
                 }
                 _ => continue,
             };
+            self.is_in_a_row = self.head[0] == b'D';
+            has_rows |= self.is_in_a_row;
             self.head.clear();
             if self.body_bytes > MESSAGE_BYTES_MAX {
                 return Err(io::Error::new(TOO_LARGE, "it has sent a message that is too large"));
             }
         }
         self.body_bytes -= read.len();
+        if has_rows {
+            self.note_movement();
+        }
         Ok(())
+    }
+
+    fn note_movement(&self) {
+        *self.traffic.moved_at.lock() = Some(Instant::now());
     }
 }
 
@@ -98,7 +127,9 @@ impl AsyncWrite for Stream {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.inner).poll_write(context, bytes)
+        let written = ready!(Pin::new(&mut self.inner).poll_write(context, bytes));
+        self.note_movement();
+        Poll::Ready(written)
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -4,17 +4,18 @@
 //! then run as usual (`step/cancel.rs`). A kill ends agents and servers without running them, even if they are
 //! unwinding. Neither touches an agent while it is in doubt.
 //!
-//! An agent does not tell its home when it hops, so a home that wants an agent stopped must tell every
-//! place. The home sends its whole list of cancellations with a version number, and each list replaces
-//! the previous one. A burst of failures therefore costs one letter to each place, and a launch that
-//! has ended is simply missing from the next list.
+//! An agent does not tell its home when it hops, so a home that wants an agent stopped must tell every node
+//! (`leader/hinting.rs`), and for an owner's command every place (`leader/announce.rs`). A place is sent a whole list with a
+//! version number, and each list replaces the previous one. So a launch that has ended is simply missing from the next.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{BUDGET_EXCEEDED, Failure};
 
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, Timestamp};
+use crate::store::shelf::{AnyShelf, Names, as_set};
 
 /// The version that counts as heard from a lost place, so that no list of its own is heard again.
 const LAST_VERSION: u64 = u64::MAX;
@@ -204,11 +205,30 @@ impl Target {
     }
 }
 
+/// What a letter cancels. The letters to all places share one.
+pub type CancellationList = Arc<Vec<(Target, Cancellation)>>;
+
+/// The part of a list that owners have asked for.
+pub fn owners_only(all: &[(Target, Cancellation)]) -> CancellationList {
+    let is_owners = |it| matches!(it, Cancellation::Requested | Cancellation::Killed);
+    Arc::new(all.iter().filter(|(_, it)| is_owners(*it)).cloned().collect())
+}
+
+/// From format 16 on, the cancellations that a home's letters have: those that an owner has waited for.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Listed {
+    /// That of the home's [`Cancellations`] when this last changed.
+    pub version: u64,
+    pub launches: BTreeMap<LaunchKey, Cancellation>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Cancellations {
-    pub cancelled_batches: BTreeSet<Name>,
+    #[serde(with = "as_set")]
+    pub cancelled_batches: Names,
     /// Those of the cancelled batches that have been killed.
-    pub killed_batches: BTreeSet<Name>,
+    #[serde(with = "as_set")]
+    pub killed_batches: Names,
     pub issued: BTreeMap<Target, Cancellation>,
     pub(crate) version: u64,
     /// The version that each place was last sent, unless that list was empty.
@@ -266,7 +286,7 @@ impl Cancellations {
         from: PlaceId,
         version: u64,
         predecessors: &[PlaceId],
-        cancellations: Vec<(Target, Cancellation)>,
+        cancellations: &[(Target, Cancellation)],
     ) {
         let heard_version = self.heard_versions.entry(from).or_default();
         if version > *heard_version {
@@ -275,11 +295,8 @@ impl Cancellations {
             self.heard.retain(|_, (_, source)| {
                 is_lost(source) || (*source != from && !predecessors.contains(source))
             });
-            self.heard.extend(
-                cancellations
-                    .into_iter()
-                    .map(|(target, cancellation)| (target, (cancellation, from))),
-            );
+            self.heard
+                .extend(cancellations.iter().map(|(target, it)| (target.clone(), (*it, from))));
         }
     }
 
@@ -302,11 +319,24 @@ impl Cancellations {
         self.version += u64::from(other.version > 0);
     }
 
-    pub fn version(&self) -> u64 {
-        self.version
+    /// A copy that can be sent to another place.
+    pub fn in_memory(&self) -> Cancellations {
+        let mut copy = self.clone();
+        copy.cancelled_batches.load_all();
+        copy.killed_batches.load_all();
+        copy
     }
 
-    pub fn is_behind(&self, place: PlaceId) -> bool {
-        self.announced.get(&place).map_or(!self.issued.is_empty(), |sent| *sent < self.version)
+    pub fn entries(&self) -> usize {
+        self.issued.len() + self.heard.len()
+    }
+
+    /// The memory that it takes for the places that it has sent lists, and that have sent it theirs.
+    pub fn channel_bytes(&self) -> usize {
+        2 * size_of::<(PlaceId, u64)>() * (self.announced.len() + self.heard_versions.len())
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version
     }
 }

@@ -98,6 +98,9 @@ pub enum Post {
     Cancel(AgentId),
     /// Comes before the end of a `main` that has returned. It needs format 15.
     Visited(std::sync::Arc<waypoint_primitives::visits::Visits>),
+    /// No cancellation through the agent's handle ends the hold that follows: it is in a cleanup, or has failed after one.
+    /// It needs format 16.
+    Spared(AgentId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -124,6 +127,11 @@ pub enum Awaited {
     /// `join` with a timeout. It needs format 15.
     EndWithin {
         agent: AgentId,
+        seconds: f64,
+    },
+    /// `Ends` with a timeout. It needs format 16.
+    EndsWithin {
+        siblings: Siblings,
         seconds: f64,
     },
 }

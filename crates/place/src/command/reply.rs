@@ -48,7 +48,8 @@ pub enum Reply {
     },
     /// The place has no room yet for the whole states in what was salvaged, or for any of it. It has taken the rest.
     DoneInPart,
-    /// The launch is cancelled, but its agents may be at these places, which have yet to hear of that.
+    /// The launch is cancelled, but its agents may be at these places, which have yet to hear of that. None is named
+    /// while they have no room to hear more.
     Unheard(Vec<PlaceId>),
     Backup(super::BackupReply),
     Decided(Vec<super::Decided>),
@@ -139,7 +140,8 @@ pub enum Rejection {
     /// The same as `Busy`, but the cause may need the owner's attention.
     #[error(
         "its nodes are short of memory, and it takes no launches until some agents have ended or \
-         some batches are forgotten"
+         some batches are forgotten (before `waypoint upgrade finalize`, every kept or forgotten batch \
+         takes memory at each place)"
     )]
     ShortOfMemory,
     /// A registrar reports that this home cannot take the launch now. Nothing was done, so try again

@@ -5,7 +5,7 @@ use super::mailbox::{Member, Wants};
 use super::parts::LaunchMut;
 use crate::agent::cancellation::{Cancellation, InterruptedWait};
 use crate::agent::resident::Wakeup;
-use crate::common::version::VERSION_15;
+use crate::common::version::{VERSION_15, VERSION_16};
 use crate::ids::{AgentId, Timestamp};
 
 impl Launch {
@@ -44,7 +44,8 @@ impl LaunchMut<'_> {
         {
             effects.cancellations.push((None, Cancellation::LaunchEnded));
         }
-        let may_unwind = self.can_unwind && self.live_agents > 0;
+        let may_unwind =
+            self.can_unwind && (self.live_agents > 0 || self.has_tidying_server(effects));
         let cancellation = if may_unwind { asked } else { asked.as_kill() };
         if !cancellation.outranks(self.cancellation) {
             return;
@@ -90,7 +91,14 @@ impl LaunchMut<'_> {
                 Some(InterruptedWait::Receive { seconds_left })
             }
             Some(Wants::Other | Wants::Ends(_)) => joined.map(InterruptedWait::Join),
-            Some(Wants::Call | Wants::Credit | Wants::Retry(_) | Wants::End { .. }) | None => None,
+            Some(
+                Wants::Call
+                | Wants::Credit
+                | Wants::Retry(_)
+                | Wants::End { .. }
+                | Wants::EndsWithin { .. },
+            )
+            | None => None,
         };
         self.wake(agent, Wakeup::interrupting(wait, by, effects.version), effects);
     }
@@ -156,7 +164,11 @@ impl LaunchMut<'_> {
     }
 
     pub(super) fn close_servers_if_alone(&mut self, effects: &mut Effects) {
-        if self.live_agents > 0 || self.live_servers == 0 || self.is_killed() {
+        if self.live_agents > 0
+            || self.live_servers == 0
+            || self.is_killed()
+            || self.has_tidying_server(effects)
+        {
             return;
         }
         let has_used_a_server = |agent| self.members().get(agent).is_some_and(Member::has_called);
@@ -169,6 +181,15 @@ impl LaunchMut<'_> {
             None => Cancellation::LaunchEnded,
         };
         self.cancel(reason, effects);
+    }
+
+    /// Whether a server has answered a call and has yet to ask for the next. It is closing what the call has dropped.
+    fn has_tidying_server(&self, effects: &Effects) -> bool {
+        let is_tidying =
+            |it: &Member| it.calls.start > 0 && !it.is_serving() && it.wants() != Some(Wants::Call);
+        effects.version >= VERSION_16
+            && self.live_servers > 0
+            && self.members().iter().any(|(_, it)| is_tidying(&it))
     }
 
     fn has_living_child(&self, parent: AgentId) -> bool {

@@ -42,7 +42,7 @@ pub struct Inspector<'a> {
     pub offered_for: &'a dyn Fn(PlaceId, Sequence) -> Option<Duration>,
     /// Whether the resident's step waits for the place to have room for it.
     pub lacks_room: &'a dyn Fn(crate::ids::ResidentId) -> bool,
-    /// Whether it waits for its home to take the letters that are queued for it.
+    /// Whether it waits for its home to take the letters that are queued for it, or to read its earlier ones.
     pub awaits_home: &'a dyn Fn(crate::ids::ResidentId) -> bool,
     pub is_short_of_room: bool,
 }
@@ -68,7 +68,9 @@ impl<'a> Inspector<'a> {
             InspectQuery::Launch { launch, agents } => self.launch(at, &launch, agents)?,
             InspectQuery::Batches { prefix, after } => {
                 let home = self.state.homes.get(&at).ok_or(Rejection::Busy)?;
-                home.tallies(&prefix, &after, |batch| self.state.forgotten.contains(batch))?
+                let launched = self.state.launchers.batches_from((&prefix).max(&after).clone());
+                let is_forgotten = |batch: &Name| self.state.forgotten.contains(batch);
+                home.tallies(&prefix, &after, launched, is_forgotten)?
             }
             InspectQuery::Failures(batch) => self.state.home_for(at, &batch)?.failures(&batch),
             InspectQuery::SavedState { launch, child, from } => {
@@ -134,7 +136,7 @@ impl<'a> Inspector<'a> {
     }
 
     fn failed_children(self, prefix: &str) -> Vec<(Name, Arc<Failed>)> {
-        let batches = self.state.homes.values().flat_map(|home| home.batches_under(prefix));
+        let batches = self.state.homes.values().flat_map(|home| home.active_batches_under(prefix));
         let children = batches.take(STOPS_MAX).flat_map(|(name, batch)| {
             batch.failed_children_of_running().map(|child| (name.clone(), child))
         });

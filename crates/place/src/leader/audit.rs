@@ -81,6 +81,7 @@ impl Leader {
         if !self.is_halted() {
             facts.into_iter().for_each(|fact| self.learn_again(fact));
             self.doubt_waiting_requests();
+            self.begin_lapse();
         }
     }
 

@@ -21,7 +21,7 @@ use crate::home::Verdict;
 use crate::host::{Context, Output};
 use crate::ids::{LaunchKey, Moment, PlaceId, Timestamp, owner_of};
 use crate::launchers::LauncherState;
-use crate::record::{Change, Lifecycle};
+use crate::record::Change;
 use crate::state::State;
 
 /// A home with more launches than this waiting to start takes no more.
@@ -227,7 +227,7 @@ impl Leader {
         if state.queue.len() == 0 {
             return false;
         }
-        debug_assert_eq!(state.lifecycle, Lifecycle::Open, "closing a place empties its queue");
+        debug_assert!(!state.lifecycle.is_frozen(), "freezing a place empties its queue");
         let owners = || state.queue.bytes().owners();
         let later = owners().filter(|owner| Some(*owner) > self.last_starter.as_ref());
         let Some((owner, position)) = later
@@ -278,12 +278,13 @@ pub fn check_room_of(
     let is_overloaded = context.is_short_of_room
         && load_bytes + bytes
             > context.room.share_bytes + shares.held_back_bytes(state, owner_of(batch));
-    let working_bytes = Some(usage.working_bytes + usage.name_bytes);
+    let shelved_bytes = state.shelved_name_bytes(|it| it.of(owner_of(batch)));
+    let working_bytes = Some(usage.working_bytes + usage.name_bytes - shelved_bytes);
     let held = room::Holding { total_bytes: usage.total_bytes + usage.name_bytes, working_bytes };
     match room::check(state, context, Priority::Launch, held, bytes) {
         _ if context.is_short_of_disk => Err(Rejection::ShortOfDisk),
         Err(Lack::Disk) => Err(Rejection::ShortOfDisk),
-        Ok(()) if !is_overloaded => Ok(()),
+        Ok(()) if !is_overloaded && !context.room.refuses_launches => Ok(()),
         _ => Err(Rejection::ShortOfMemory),
     }
 }

@@ -20,6 +20,7 @@ mod draft;
 mod draft_tables;
 mod duties;
 mod fair;
+mod hinting;
 mod hold;
 mod inspect;
 mod launch;
@@ -44,6 +45,7 @@ mod schedule;
 mod schedules;
 mod send;
 mod shares;
+mod spans;
 mod stuck;
 mod stuck_answers;
 mod swap;
@@ -136,6 +138,7 @@ pub struct Leader {
     blocked: BlockedSteps,
     waiting_clients: WaitingClients,
     pulses: launchers::Pulses,
+    hinter: hinting::Hinter,
     announcer: Announcer,
     transmitter: Transmitter,
     dispatcher: outside::Dispatcher,
@@ -147,6 +150,10 @@ pub struct Leader {
     /// See `restore.rs`.
     restoration: Option<crate::common::directory::Restoration>,
     is_audited: bool,
+    /// Whether it has taken in an audit's facts since it last advanced.
+    is_just_reconciled: bool,
+    /// Whether this turn has carried out a command that may have read much, and changed nothing.
+    has_read_for_client: bool,
 }
 
 enum Input {
@@ -230,6 +237,7 @@ impl Leader {
             blocked: BlockedSteps::default(),
             waiting_clients: WaitingClients::default(),
             pulses: launchers::Pulses::default(),
+            hinter: hinting::Hinter::new(committed, context.now),
             announcer: Announcer::default(),
             transmitter: Transmitter::new(committed, context.now),
             dispatcher: outside::Dispatcher::new(committed, seed, context.now),
@@ -239,6 +247,8 @@ impl Leader {
             outputs: VecDeque::new(),
             cutter: backup::Cutter::default(),
             is_audited: context.directory.audited.contains(&committed.id),
+            is_just_reconciled: false,
+            has_read_for_client: false,
             restoration: restore::restoration_of(committed.id, context),
         }
     }
@@ -351,6 +361,7 @@ impl Leader {
         }
         if let Command::Audit(command) = command {
             let reply = self.perform_audit(command);
+            self.is_just_reconciled |= matches!(reply, Reply::Done | Reply::DoneInPart);
             return self.reply(ticket, Ok(reply), usize::MAX);
         }
         if (self.is_loading() && !matches!(command, Command::Backup(_)))
@@ -414,6 +425,7 @@ impl Leader {
         }
         if self.is_audited {
             self.clock.observe(context);
+            self.pass_closed_for_audited_registry(context);
             while self.can_work() && self.take_input(committed, context) {}
             return;
         }
@@ -492,6 +504,8 @@ impl Leader {
         match self.locks.admit(input) {
             Some(Input::Offer(message)) => self.decide(context, message),
             Some(Input::Command { ticket, at, command }) => {
+                self.has_read_for_client |=
+                    !command.reads_table() && !matches!(command, Command::Launch(_));
                 self.execute_command(committed, context, ticket, at, command)
             }
             None => {}
@@ -569,7 +583,7 @@ impl Leader {
                     self.outputs.extend(self.transmitter.offer(committed, context, clock, key))
                 }
                 Event::Cancelled(target, cancellation) => {
-                    self.announcer.hint(Target::clone(target), *cancellation)
+                    self.hinter.hint(Target::clone(target), *cancellation)
                 }
                 Event::Concluded(home, launch) => {
                     let concluded = crate::host::concluded::Concluded::of(committed, *home, launch);

@@ -4,6 +4,7 @@
 mod binding;
 mod history;
 mod http;
+mod lapse;
 mod receipt;
 mod response;
 mod secrets;
@@ -17,9 +18,12 @@ pub use self::binding::{Binding, Kind, Manners};
 pub(crate) use self::binding::{Bindings, Bound};
 pub(crate) use self::history::{FormerDatabase, History};
 pub use self::http::is_about_the_connection;
+pub(crate) use self::lapse::Lapse;
 pub(crate) use self::receipt::{BlockStart, input_bytes};
 pub use self::receipt::{Divergence, Receipt, Slot, SlotRow, aborts, sql_error};
 pub use self::response::{ResponseHead, status_of};
+pub(crate) use self::response::{is_to_a_repeat, mark_as_to_a_repeat};
+pub(crate) use self::sql::{NO_BARE_JSON, takes_bare_json};
 pub use self::sql::{may_outlast_a_reset, schema_refusal};
 
 /// Of a request, and of its answer. Each is stored in a record.
@@ -70,11 +74,17 @@ pub enum AttemptResult {
     Fenced(Vec<SlotRow>),
     /// The status is in the `retry_on` of the binding under which it left, so it has had no effect. It needs format 15.
     Declined(ResponseHead),
+    /// It has not ended yet, and the service may still be sent more of its request. It needs format 16.
+    InTransit,
 }
 
 impl AttemptResult {
     pub fn withdrawn() -> AttemptResult {
         AttemptResult::Unreachable("its leader has withdrawn it".to_owned())
+    }
+
+    pub(crate) fn is_final(&self) -> bool {
+        !matches!(self, AttemptResult::UnderWay | AttemptResult::InTransit)
     }
 
     pub(crate) fn size_bytes(&self) -> usize {

@@ -33,6 +33,7 @@ impl State {
         self.lifecycle = Lifecycle::HandedOver { successor, attempt };
         let mut homes = self.homes.clone();
         homes.values_mut().flat_map(|home| home.maps_mut()).for_each(|(_, map)| map.detach());
+        homes.values_mut().flat_map(|home| home.shelves_mut()).for_each(|(_, it)| it.load_all());
         let start = HandoverCursor { bytes_max: FIRST_PART_BYTES, ..HandoverCursor::default() };
         let handover_state = HandoverState {
             attempt,
@@ -40,7 +41,7 @@ impl State {
             first_part: self.handover_part(attempt, &start),
             closed: self.closed_batches(),
             clock: self.clock,
-            cancellations: self.cancellations.clone(),
+            cancellations: self.cancellations.in_memory(),
             batches: self.loss_recovery.batches(),
             launch_holds: self.launch_holds.clone(),
             launchers: self.launchers.clone(),

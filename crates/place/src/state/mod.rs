@@ -65,7 +65,6 @@ use crate::common::encoding;
 use crate::common::encoding::Malformed;
 use crate::common::fields::account_for_fields;
 use crate::common::ledger::Ledger;
-use crate::common::name_set::NameSet;
 use crate::handoff::letter::{HandoverState, Letter};
 use crate::home::{Home, Verdict};
 use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Stamp, Timestamp};
@@ -73,6 +72,7 @@ use crate::launchers::Launchers;
 use crate::record::{Anchor, Change, Lifecycle};
 use crate::store::alarms::Alarms;
 use crate::store::mirror::Mirror;
+use crate::store::name_set::NameSet;
 use crate::store::stored_tables::StoredTables;
 
 /// The limit on the large answers that wait at one place for the steps of one owner's agents.
@@ -416,6 +416,7 @@ impl State {
             Change::PassClosed { closed, places } => self.pass_closed(&closed, &places, events),
             Change::TellAddedPlaces(places) => self.tell_added_places(&places, events),
             Change::Announce(places) => self.announce(&places, events),
+            Change::Relist(added) => self.relist(&added),
             Change::StopSleeper { id, cancellation } => self.stop_sleeper(id, cancellation, events),
             Change::Retire(lifecycle) => self.set_lifecycle(lifecycle, events),
             Change::HandOver => self.hand_over(events),
@@ -510,7 +511,7 @@ impl State {
             Letter::Launchers(launchers) => self.learn_launchers(launchers),
             Letter::Schedules(copies) => self.keep_schedules(copies, events),
             Letter::Cancellations { version, predecessors, cancellations } => {
-                self.hear_of_cancellations((from, version), &predecessors, cancellations)
+                self.hear_of_cancellations((from, version), &predecessors, &cancellations)
             }
         }
     }

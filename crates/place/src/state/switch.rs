@@ -4,7 +4,7 @@
 //! every replica can. Version 14 mended nothing, so 15 does that for it too. What it does is part of the format.
 
 use super::{Event, State};
-use crate::common::version::VERSION_15;
+use crate::common::version::{VERSION_15, VERSION_16};
 use crate::ids::Name;
 
 impl State {
@@ -13,6 +13,19 @@ impl State {
         if earlier < VERSION_15 && version >= VERSION_15 {
             self.tell_of_earlier_mail();
             self.stop_earlier_deadlocks(events);
+        }
+        if earlier < VERSION_16 && version >= VERSION_16 {
+            self.relist_what_was_heard();
+            self.list_fewer_failed_children();
+        }
+    }
+
+    /// A leader's two states share their batches until one is changed, and a cluster that needs this switch may be nearly full.
+    fn list_fewer_failed_children(&mut self) {
+        for home in self.homes.values_mut() {
+            if home.batches.active().values().any(|it| !it.children_of_running.is_empty()) {
+                home.batches.active_mut().for_each(|(_, batch)| batch.keep_only_listed_children());
+            }
         }
     }
 
@@ -34,7 +47,8 @@ impl State {
     fn stop_earlier_deadlocks(&mut self, events: &mut Vec<Event>) {
         let homes = self.homes.iter().filter(|_| !self.lifecycle.is_frozen());
         let suspects = Vec::from_iter(homes.flat_map(|(id, home)| {
-            let batches = home.batches.iter().filter(|(_, batch)| batch.failed_children > 0);
+            let batches =
+                home.batches.active().iter().filter(|(_, batch)| batch.failed_children > 0);
             let running = batches.flat_map(|(name, _)| home.records_in(name, Name::default()));
             running.filter(|(_, it)| !it.silenced.is_empty()).map(|(key, _)| (*id, key))
         }));

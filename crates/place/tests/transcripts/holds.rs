@@ -66,7 +66,7 @@ pub fn retry(world: &mut World, request: u64) {
     world.pass(10.0);
 }
 
-fn mend(world: &mut World, place: PlaceId, key: &str) {
+pub fn mend(world: &mut World, place: PlaceId, key: &str) {
     let Reply::Session(session) = world.ask(place, Command::OpenSession) else { panic!() };
     let operations = vec![TableOperation::Put { key: key.to_owned(), value: "1".to_owned() }];
     let once = Some(Once { session, number: 1 });
@@ -250,4 +250,14 @@ def main():
     retry(&mut world, 3);
     assert_eq!(result(&world.finish()), 2);
     assert!(world.exchanges.is_empty());
+}
+
+#[test]
+fn new_code_is_refused_if_a_cancelled_child_has_left_a_parcel_of_the_old() {
+    let mut world =
+        held("def main(): agent(lambda: travel('b') or sleep(100)).cancel(); sleep(1); stumble()");
+    let (selection, from) = (selection(None), Default::default());
+    let list = HoldCommand::List { selection, from, detail: Detail::Values };
+    let HoldReply::Page(page) = ask(&mut world, list) else { panic!() };
+    assert!(page.launches[0].values.is_err());
 }

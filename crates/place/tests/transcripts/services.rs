@@ -56,7 +56,7 @@ pub fn created() -> AttemptResult {
     AttemptResult::Answered(Answer::Bytes("[201,[]]\n".into()))
 }
 
-fn key(exchange: &Exchange) -> u128 {
+pub fn key(exchange: &Exchange) -> u128 {
     let Task::Http { idempotency_key, .. } = exchange.task else { panic!("{exchange:?}") };
     idempotency_key
 }
@@ -202,4 +202,41 @@ def main():
     world.report(&exchange, created());
     world.retire(A, B);
     assert_eq!(result(&world.finish()), 201);
+}
+
+#[test]
+fn a_body_that_a_node_of_release_0_3_has_left_compressed_reads_as_any_other() {
+    const GZIP: &[u8] = b"\x1f\x8b\x08\0\0\0\0\0\x02\x0331\x02\0\x88\xb0$2\x02\0\0\0";
+    let source = "
+def main():
+    answer = rebind('r').get('/')
+    return answer.headers.get('content-encoding') or answer.text
+";
+    let bodies: [(_, &[u8], _); 6] = [
+        ("GZIP", GZIP, "42"),
+        ("identity, gzip", &GZIP.repeat(2), "4242"),
+        ("deflate", b"x\x9c31\x02\0\0\x9c\0g", "42"),
+        ("deflate", b"31\x02\0", "42"),
+        ("gzip", &GZIP[..15], "gzip"),
+        ("br, gzip", GZIP, "br"),
+    ];
+    for (coding, body, read) in bodies {
+        let mut world = calling(false, source);
+        let (exchange, head) =
+            (world.next_exchange(), json!([200, [["content-encoding", coding]]]));
+        let response = [format!("{head}\n").as_bytes(), body].concat();
+        world.report(&exchange, AttemptResult::Answered(Answer::Bytes(response.into())));
+        assert_eq!(result(&world.finish()), read, "{coding}");
+    }
+}
+
+/// This is expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "it had no connection yet")]
+fn a_call_whose_leader_dies_before_it_has_connected_is_made() {
+    let mut world = calling(false, POSTER);
+    world.next_exchange();
+    world.fail_over(A);
+    world.pass(10.0);
+    assert!(!world.exchanges.is_empty(), "it had no connection yet");
 }

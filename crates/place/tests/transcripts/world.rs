@@ -39,12 +39,15 @@ pub struct World {
     /// The attempts on outside resources that have left, oldest first.
     pub exchanges: VecDeque<Box<waypoint_place::Exchange>>,
     pub loses_hints: bool,
+    /// From then on they arrive in any case.
+    hints_return_at: Option<Moment>,
     /// Whether no follower answers the heartbeats that confirm a read.
     pub lacks_quorums: bool,
     /// Whether programs lack the name by which a library shows that it has `Cancelled`.
     pub builds_without_cancelled: bool,
     /// Whether programs look as if they came from a release whose `now()` moved within a step.
     pub builds_with_moving_time: bool,
+    pub builds_with_still_time: bool,
     pub builds_without_marks: bool,
     /// What is sent to it is lost.
     pub unreachable: Option<PlaceId>,
@@ -156,6 +159,13 @@ impl World {
         World::beginning_with(3)
     }
 
+    pub fn at_version(version: u8) -> World {
+        let mut world = World::new();
+        world.edit_directory(|it| it.cluster_version = version);
+        [HOME, A, B].into_iter().for_each(|place| world.fail_over(place));
+        world
+    }
+
     /// The places after this many count as added later.
     pub fn beginning_with(first_places: u32) -> World {
         let listing = |name: &str| Listing { name: name.to_owned(), standing: Standing::Open };
@@ -172,9 +182,11 @@ impl World {
             parked: Vec::new(),
             exchanges: VecDeque::new(),
             loses_hints: false,
+            hints_return_at: None,
             lacks_quorums: false,
             builds_without_cancelled: false,
             builds_with_moving_time: false,
+            builds_with_still_time: false,
             builds_without_marks: false,
             unreachable: None,
             mute: None,
@@ -273,6 +285,9 @@ impl World {
         if self.builds_without_marks {
             modules[0] = crate::older_cleanups::without_marks(&modules[0]);
         }
+        if self.builds_with_still_time || self.builds_with_moving_time {
+            modules[0] = crate::tickets::without_name(&modules[0], b"_readings_differ");
+        }
         if self.builds_with_moving_time {
             modules[0] = crate::tickets::with_moving_time(&modules[0]);
         }
@@ -347,6 +362,7 @@ impl World {
         place.advance(context);
         self.peak_uncommitted_bytes = self.peak_uncommitted_bytes.max(place.uncommitted_bytes());
         let mut hints = Vec::new();
+        self.loses_hints &= self.hints_return_at.is_none_or(|it| self.around.now < it);
         while let Some(output) = place.poll_output() {
             match output {
                 Output::Send { message, .. } if Some(message.to) == self.unreachable => {}
@@ -531,9 +547,17 @@ impl World {
     }
 
     pub fn edit_directory(&mut self, edit: impl FnOnce(&mut Directory)) {
-        let mut directory = Directory::new([HOME, A, B].map(|at| self.listing(at)).into(), 1);
+        let (first_registrar, listings) =
+            (self.directory().first_registrar, [HOME, A, B].map(|at| self.listing(at)));
+        let mut directory = Directory::new(listings.into(), first_registrar + 1);
+        directory.first_registrar = first_registrar;
         edit(&mut directory);
         self.around.directory = Arc::new(directory);
+    }
+
+    /// Only an owner's command is sent by letter too, so any other cancellation needs some hint to arrive.
+    pub fn stop_losing_hints_after(&mut self, seconds: f64) {
+        self.hints_return_at = Some(self.after(seconds));
     }
 
     pub fn set_backstop(&mut self, backstop: &'static dyn Backstop) {

@@ -9,8 +9,7 @@ use std::time::Duration;
 
 use axum::extract::{Path, Query};
 use futures_util::StreamExt;
-use futures_util::future::{join, join_all};
-use futures_util::stream::FuturesUnordered;
+use futures_util::future::join;
 use serde::Deserialize;
 use tokio::time::timeout;
 use utoipa::IntoParams;
@@ -37,7 +36,7 @@ pub struct CancelOptions {
     pub kill: bool,
 }
 
-/// Cancel a batch. It succeeds once every home has heard, and every other place is bound to.
+/// Cancel a batch. It succeeds once every place has heard, or no launch of the batch is running.
 #[utoipa::path(post, path = "/v1/batches/{batch}/cancel", operation_id = "cancel_batch",
     tag = "launches", params(CancelOptions), responses((status = OK, body = Done)))]
 pub async fn cancel(
@@ -47,6 +46,11 @@ pub async fn cancel(
 ) -> Answered {
     let batch = call.batch_name(&batch)?;
     call.check_batch_exists(&batch).await?;
+    call.after_stopping_plan(&batch, kill, cancel_batch(call.clone(), batch.clone(), kill)).await
+}
+
+/// The batch need not exist yet.
+pub(super) async fn cancel_batch(call: Call, batch: Name, kill: bool) -> Answered {
     let (command, reason) = match kill {
         true => (Command::Kill(Kill::Batch(batch.clone())), Cancellation::Killed),
         false => (Command::CancelBatch(batch.clone()), Cancellation::Requested),
@@ -58,7 +62,12 @@ pub async fn cancel(
     let telling_others = call.tell_those_that_answer(&command, registries.into_iter().collect());
     let (told, heard) = join(call.tell_batch(&batch, command.clone()), telling_others).await;
     told?;
-    call.pass_to_the_rest(&batch, Closing::Cancelled(reason), heard).await?;
+    call.pass_to_the_rest(&batch, Closing::Cancelled(reason), heard.clone()).await?;
+    call.reach_every_agent(&batch, &command, heard).await?;
+    // The registries that have heard may turn out to be the old replicas of lost ones.
+    if call.registries_of(&batch).is_none() {
+        call.tell_everywhere(command).await?;
+    }
     Ok(done())
 }
 
@@ -86,7 +95,7 @@ pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
     // would have freed their outcomes. So all places are checked first. The first check disturbs
     // no launcher. The second is made while no place takes launches, so its answer stays true.
     check_ended(&call, &batch).await?;
-    call.note_end_of_tick(&batch).await;
+    call.prepare_to_forget(&batch).await?;
     let holder = fastrand::u64(..);
     let hold = |time| Command::HoldLaunches { batch: batch.clone(), holder, time };
     let checking = async {
@@ -141,14 +150,14 @@ async fn free(call: &Call, batch: &Name) -> Result<(), Problem> {
 /// A home that is down does not count, or a refusal would wait for it, and outlast its reason.
 async fn is_partly_forgotten(call: &Call, batch: &Name) -> bool {
     let homes = match call.homes_of(batch).not_asked().await {
-        Ok(homes) => homes.into_iter().flatten(),
+        Ok(homes) => homes.unwrap_or_default(),
         Err(problem) => return problem.code == Code::Forgotten,
     };
-    let replies = join_all(homes.map(|home| call.ask(home, count_command(batch)))).await;
+    let replies = call.fan_out_in_order(homes, |home| call.ask(home, count_command(batch))).await;
     replies.iter().any(|reply| reply.as_ref().is_err_and(|it| it.code == Code::Forgotten))
 }
 
-async fn check_ended(call: &Call, batch: &Name) -> Result<(), Problem> {
+pub(super) async fn check_ended(call: &Call, batch: &Name) -> Result<(), Problem> {
     let (mut homes, mut replies) = (call.homes_of(batch), Vec::new());
     loop {
         match homes.not_asked().await {
@@ -190,6 +199,18 @@ impl Call {
     /// place knows the batch, so a place that is down seldom matters. It reports that there is no
     /// such batch only if its registries have answered, or without those, every place.
     pub async fn check_batch_exists(&self, batch: &Name) -> Result<(), Problem> {
+        let era = self.directory().era();
+        let found = self.find_batch(batch).await;
+        if found.as_ref().is_err_and(|problem| problem.code == Code::NoSuchBatch) {
+            self.learn_of_losses().await?;
+            if self.directory().era() != era {
+                return self.find_batch(batch).await;
+            }
+        }
+        found
+    }
+
+    async fn find_batch(&self, batch: &Name) -> Result<(), Problem> {
         let ask = |place| self.ask(place, Command::KnowsBatch(batch.clone()));
         let mut failure = Problem::no_such_batch(&self.own_name(batch));
         let mut asked = BTreeSet::new();
@@ -198,7 +219,7 @@ impl Call {
             None => self.places_not_asked(&mut asked),
         };
         while let Some(places) = next_places().filter(|places| !places.is_empty()) {
-            let mut replies: FuturesUnordered<_> = places.into_iter().map(ask).collect();
+            let mut replies = self.fan_out(places, ask).await;
             while let Some(reply) = replies.next().await {
                 match reply {
                     Ok(Reply::KnowsBatch(true)) => return Ok(()),

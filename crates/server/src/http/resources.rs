@@ -2,7 +2,6 @@
 
 use axum::extract::{Path, Query};
 use axum::http::HeaderMap;
-use futures_util::future::join_all;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use waypoint_api::{
@@ -142,7 +141,8 @@ pub async fn resume(
 pub async fn list(call: Call) -> Answered {
     let (mut asked, mut found, mut silent) = (Default::default(), Vec::new(), Vec::new());
     while let Some(places) = call.places_not_asked(&mut asked) {
-        let replies = join_all(places.iter().map(|it| call.ask(*it, OutsideCommand::List.into())));
+        let replies =
+            call.fan_out_in_order(places.clone(), |it| call.ask(it, OutsideCommand::List.into()));
         for (place, reply) in places.iter().zip(replies.await) {
             match reply {
                 Ok(Reply::Outside(OutsideReply::Resources(all))) => {
@@ -162,6 +162,13 @@ pub async fn list(call: Call) -> Answered {
     let publishing =
         move || Ok(found.into_iter().map(|(place, it)| publish(&call, place, it)).collect());
     Ok(json(&BoundResources { resources: on_a_thread(publishing).await?, unreachable, error }))
+}
+
+/// Why the calls on a resource wait. Only its own place knows.
+pub async fn trouble_with(call: &Call, place: PlaceId, name: &str) -> Option<String> {
+    let reply = call.ask(place, OutsideCommand::List.into()).await;
+    let Ok(Reply::Outside(OutsideReply::Resources(all))) = reply else { return None };
+    all.into_iter().find(|it| *it.name == *name)?.trouble
 }
 
 async fn set(

@@ -116,6 +116,7 @@ impl<'a> Sprint<'a> {
             return self.enter(sole_constructor(self.heap, class)?, entry, Role::Call);
         }
         let initializer = self.heap.inherited(class, const { Value::name("__init__") }).ok()??;
+        require(!self.heap.has_finalizer(class))?;
         // With this much to spare of both, making an instance cannot fail.
         require(self.fuel >= 2 * FUEL_MARGIN && self.heap.has_room(2 * OBJECT_BYTES))?;
         self.enter(initializer, Entry { receiver: Some(Value::NONE), ..entry }, Role::Initializer)?;
@@ -130,6 +131,8 @@ impl<'a> Sprint<'a> {
         let (id, base) = (function.routine, entry.anchor_at + 1);
         let routine = self.program.routine(id);
         require(function.cells.len() == routine.code.captures.len())?;
+        // A builtin that is found in a class does not take the instance.
+        require(!self.program.is_builtin_routine(id) || entry.receiver.is_none())?;
         if entry.keywords > 0 || takes_more_than_positional(&routine.code) {
             return self.bind_and_enter(callee, entry, role);
         }

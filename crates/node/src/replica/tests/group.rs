@@ -398,7 +398,16 @@ impl Group {
                 let text = format!("term {}, log ends at {}", answer.term, at(answer.position));
                 let vouched = stance.excluded.filter(|_| stance.vouches);
                 let more = vouched.map(|node| format!(", you had excluded {node}"));
-                (text + &more.unwrap_or_default(), Input::Answer { from, epoch, answer, stance })
+                (
+                    text + &more.unwrap_or_default(),
+                    Input::Answer {
+                        from,
+                        epoch,
+                        answer,
+                        stance,
+                        doubt: crate::exclusion::Doubt::IfDataIsLost,
+                    },
+                )
             }
             Item::Exclusion { epoch, message, .. } => {
                 (describe_exclusion(message), Input::Exclusion { from, epoch, message })

@@ -6,17 +6,20 @@
 //! | the call | at its deadline |
 //! |---|---|
 //! | is a `GET` | `TimeoutError`. Its attempt is dropped, so that its connection is free again. |
-//! | is another request, and each attempt was refused, declined or withdrawn in time | `TimeoutError`. |
-//! | is another request, and an attempt may have left, as an earlier leader's may | `InDoubt`. |
-//! | is on a database | Its attempt is withdrawn. `TimeoutError` once the host or a fence has shown that nothing has committed. |
+//! | is another request, and an attempt is under way that may have left, as an earlier leader's may | `InDoubt`. |
+//! | is on a database | Its attempt is withdrawn. It waits until the host or a fence has shown that this has not committed. |
+//! | has no such attempt | `TimeoutError` if it is clean (`evidence.rs`), and otherwise `InDoubt`. |
+//!
+//! Under overload, the oldest call in a queue has the least time left, so each attempt would begin just too late to be answered.
+//! Such a call is therefore *passed over*, and begins only if no other waits.
 
 use waypoint_machine::{Answer, Problem};
 
 use super::Stage;
 use crate::agent::resident::Wakeup;
 use crate::leader::Leader;
+use crate::leader::fair::Tenant;
 use crate::outside::{CallId, Kind, in_doubt};
-use crate::state::outside::Pending;
 
 impl Leader {
     pub(super) fn end_overdue_calls(&mut self) {
@@ -32,9 +35,20 @@ impl Leader {
         }
     }
 
+    pub(super) fn pass_over_if_short_of_time(&mut self, id: CallId) -> bool {
+        let (call, needed) = (&self.pending(id).call, self.lane_of(id).time_for_an_answer());
+        let is_short = call.due().is_some_and(|due| due.since(self.clock.now()) < needed);
+        if is_short {
+            let (tenant, identity) =
+                (Tenant::of(&call.launch), self.dispatcher.calls[&id].identity);
+            self.dispatcher.lane(identity).passed_over.push_front(tenant, id);
+        }
+        is_short
+    }
+
     pub(super) fn end_if_overdue(&mut self, id: CallId) -> bool {
         let Some(stage) = self.dispatcher.calls.get(&id).map(|it| it.stage) else { return false };
-        let Pending { call, has_left, .. } = self.pending(id);
+        let call = &self.pending(id).call;
         if call.due().is_none_or(|due| self.clock.now() < due) || !self.may_run_agents() {
             return false;
         }
@@ -57,7 +71,7 @@ impl Leader {
             }
         };
         let name = &call.resource;
-        let answer = match may_be_sent || *has_left {
+        let answer = match may_be_sent || !self.is_clean(id) {
             true => in_doubt(name, "its deadline passed after it may have been sent"),
             false => {
                 let message =

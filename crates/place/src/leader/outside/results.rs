@@ -7,6 +7,7 @@ use super::{OwnAttempt, Stage};
 use crate::agent::resident::Wakeup;
 use crate::command::Rejection;
 use crate::common::ledger::SMALL_ANSWER_BYTES_MAX;
+use crate::common::version::VERSION_15;
 use crate::host::Context;
 use crate::ids::Moment;
 use crate::leader::Leader;
@@ -40,7 +41,7 @@ impl Leader {
             Some(id) if growth(id) > SMALL_ANSWER_BYTES_MAX && kill.is_none() => {
                 self.check_room_for(context, self.pending(id).call.launch.owner(), growth(id))?
             }
-            _ if is_own && result == AttemptResult::UnderWay => return Ok(()),
+            _ if is_own && !result.is_final() => return Ok(()),
             _ => {}
         }
         if let Some(own) = self.dispatcher.under_way.remove(&attempt) {
@@ -49,11 +50,11 @@ impl Leader {
         let Some(id) = call else { return Ok(()) };
         let unless_killed = |wakeup| kill.map_or(wakeup, Wakeup::Cancelled);
         let tracked = self.dispatcher.calls.get_mut(&id);
-        let streak =
-            tracked.and_then(|it| it.withheld.take_if(|_| result != AttemptResult::UnderWay));
+        let streak = tracked.and_then(|it| it.withheld.take_if(|_| result.is_final()));
         match result {
-            AttemptResult::UnderWay => {
-                self.dispatcher.set_stage(id, Stage::inherited(context, true))
+            AttemptResult::UnderWay | AttemptResult::InTransit => {
+                let stage = Stage::inherited(context, result == AttemptResult::UnderWay);
+                self.dispatcher.set_stage(id, stage)
             }
             AttemptResult::Answered(answer) => {
                 if let Some(answer) = self.weigh_answer(context.now, id, answer, streak) {
@@ -63,8 +64,13 @@ impl Leader {
             AttemptResult::Ended(receipt) => {
                 self.end_call(id, unless_killed(Wakeup::Receipt(receipt.into())))
             }
-            AttemptResult::Unanswered(why) => self.note_no_answer(context, id, &why),
-            AttemptResult::Aborted(_) => self.back_off(context, id, Duration::ZERO),
+            AttemptResult::Unanswered(why) => match kill {
+                Some(kill) if self.pending(id).call.needs_marks() => {
+                    self.end_call(id, Wakeup::Cancelled(kill))
+                }
+                _ => self.note_no_answer(context, id, &why),
+            },
+            AttemptResult::Aborted(_) => self.back_off(context.now, id, Duration::ZERO),
             AttemptResult::Declined(head) => self.put_off_call(context, id, head),
             AttemptResult::Unreachable(_) | AttemptResult::Reachable | AttemptResult::Fenced(_) => {
                 self.unmark(id, false);
@@ -82,14 +88,9 @@ impl Leader {
     fn put_off_call(&mut self, context: Context<'_>, id: CallId, head: ResponseHead) {
         self.unmark(id, false);
         let asked = head.pause(self.clock.time_of_day()).min(RETRY_AFTER_MAX);
-        if !asked.is_zero() {
-            let until = self.clock.now().after_seconds(asked.as_secs_f64());
-            self.draft.change(Change::Clock(self.clock.now()));
-            self.change_outside(OutsideChange::PutOff(id, until));
-        }
         let trouble = format!("the service answers {}, which is in `retry_on`", head.status);
         self.dispatcher.lane(self.dispatcher.calls[&id].identity).trouble = Some(trouble);
-        self.back_off(context, id, asked);
+        self.back_off(context.now, id, asked);
     }
 
     fn tell_lane(
@@ -100,13 +101,17 @@ impl Leader {
         result: &AttemptResult,
     ) {
         use AttemptResult::*;
-        let OwnAttempt { identity, consent } = own;
+        let OwnAttempt { identity, consent, began, .. } = own;
         let name = &self.dispatcher.lanes[&identity].name;
         self.dispatcher.turns.get_mut(name).into_iter().for_each(|it| it.close(now, attempt));
         let lane = self.dispatcher.lane(identity);
         lane.attempts -= 1;
+        let is_withdrawn = attempt.call.is_some() && consent.is_withdrawn();
+        if is_withdrawn || matches!(result, Answered(_) | Ended(_)) {
+            lane.note_time(now.since(began), is_withdrawn);
+        }
         match result {
-            UnderWay | Answered(_) | Declined(_) | Ended(_) => lane.note_answer(),
+            UnderWay | InTransit | Answered(_) | Declined(_) | Ended(_) => lane.note_answer(),
             Reachable => _ = lane.note_probed(now),
             Fenced(rows) => self.finish_fence(now, identity, rows.clone()),
             Unreachable(_) if consent.is_withdrawn() => {
@@ -135,16 +140,22 @@ impl Leader {
             return self.end_call(id, Wakeup::Answer(in_doubt(&call.resource, why)));
         }
         self.unmark(id, true);
-        self.back_off(context, id, Duration::ZERO);
+        self.back_off(context.now, id, Duration::ZERO);
     }
 
-    fn back_off(&mut self, context: Context<'_>, id: CallId, at_least: Duration) {
-        let pause = backoff(self.dispatcher.calls[&id].failures).max(at_least);
+    /// `asked` is the pause that the service has asked for. It is stored, so that a later leader keeps it too.
+    pub(super) fn back_off(&mut self, now: Moment, id: CallId, asked: Duration) {
+        if !asked.is_zero() && self.draft.state().version >= VERSION_15 {
+            let until = self.clock.now().after_seconds(asked.as_secs_f64());
+            self.draft.change(Change::Clock(self.clock.now()));
+            self.change_outside(OutsideChange::PutOff(id, until));
+        }
+        let pause = backoff(self.dispatcher.calls[&id].failures).max(asked);
         self.dispatcher
             .calls
             .entry(id)
             .and_modify(|it| it.failures = it.failures.saturating_add(1));
-        self.dispatcher.set_stage(id, Stage::BackingOff(context.now + pause));
+        self.dispatcher.set_stage(id, Stage::BackingOff(now + pause));
     }
 
     pub(super) fn unmark(&mut self, call: CallId, has_left: bool) {

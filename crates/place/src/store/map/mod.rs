@@ -103,7 +103,7 @@ impl<K: Key, V: Value> Default for Map<K, V> {
 }
 
 impl<K: Key, V: Value> Map<K, V> {
-    /// A value from the base stays in memory until the next flush.
+    /// A value from the base stays in memory until the next flush, or until a leader has carried out a command.
     pub fn get(&self, key: &K) -> Option<&V> {
         let changed = self.changed.get(key).map(|entry| &entry.value);
         changed.or_else(|| self.beneath.as_ref()?.get(key))
@@ -123,6 +123,12 @@ impl<K: Key, V: Value> Map<K, V> {
     /// Whether the key has been given a value since the last flush. Use it only to choose the quicker way to read.
     pub fn is_fresh(&self, key: &K) -> bool {
         self.changed.contains_key(key)
+    }
+
+    /// Whether a flush would write or delete anything.
+    pub fn has_changes(&self) -> bool {
+        let has_removed = self.beneath.as_ref().is_some_and(|it| !it.removed.is_empty());
+        has_removed || !self.changed.is_empty() || !self.dropped.is_empty()
     }
 
     /// The keys that have been given values since the last flush.

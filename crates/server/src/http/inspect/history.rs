@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use axum::extract::{Path, Query};
 use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use serde::Deserialize;
 use tokio::time::sleep;
 use utoipa::IntoParams;
@@ -54,33 +53,46 @@ pub async fn history(
 ) -> Answered {
     let (launch, tag) = (call.launch_key(&batch, &id)?, tag(agent.as_deref().unwrap_or(MAIN))?);
     call.check_finalized("`history`").await?;
-    let home = call.find_home(&launch).await?;
-    let mut tracker = Tracker { call, launch, home, tag, silent: BTreeSet::new() };
-    Ok(json(&tracker.track().await?))
+    let (home, is_known) = match call.briefly().find_home(&launch).await {
+        Err(it) if it.code == Code::Unavailable => (call.directory().registrar_of(&launch), false),
+        home => (home?, true),
+    };
+    let silent = BTreeSet::from_iter((!is_known).then_some(home));
+    let mut history = Tracker { call, launch, home, tag, silent }.track().await?;
+    if !is_known {
+        history.launch.place.clear();
+    }
+    Ok(json(&history))
 }
 
 impl Tracker {
     async fn track(&mut self) -> Result<History, Problem> {
         let mut kept = self.ask_home().await?;
+        // A source keeps its copy until it has the verdict, however far the agent has gone. So a copy in doubt is known to
+        // be recent only if it is later than all that the first sweep found.
+        let mut in_doubt = None::<Seen>;
         for sweep in 0..SWEEPS_MAX {
             if kept.whereabouts != Keeper::Agent {
                 break;
             }
             sleep(SWEEP_PAUSE * sweep).await;
             if let Some((seen, is_current)) = self.ask_places().await? {
-                let visits = match seen.wait.cause {
-                    Cause::NotStarted => {
-                        Arc::new(Visits::beginning(self.home, kept.launch.started_at))
-                    }
-                    _ => seen.trail.visits(seen.hops, seen.place),
-                };
-                return Ok(self.publish(kept, &visits, is_current));
+                let is_new = sweep > 0 && in_doubt.as_ref().is_none_or(|it| it.hops < seen.hops);
+                if !is_current || is_new || seen.wait.cause != Cause::InDoubt {
+                    return Ok(self.publish_seen(kept, &seen, is_current));
+                }
+                in_doubt = Some(seen);
             }
             kept = self.ask_home().await?;
         }
         match kept.whereabouts.clone() {
             Keeper::Home { visits, is_whole } => {
-                Ok(History { complete: is_whole, ..self.publish(kept, &visits, true) })
+                let complete = is_whole && is_counted_from_the_start(&visits);
+                Ok(History { complete, ..self.publish(kept, &visits, true) })
+            }
+            Keeper::Agent if let Some(seen) = in_doubt => {
+                self.silent.extend(seen.wait.towards);
+                Ok(self.publish_seen(kept, &seen, false))
             }
             Keeper::Agent if !self.silent.is_empty() => {
                 Ok(self.publish(kept, &Visits::default(), false))
@@ -98,16 +110,25 @@ impl Tracker {
         }
     }
 
-    async fn ask_home(&self) -> Result<KeptVisits, Problem> {
+    /// A silent home is a silent place like any other. The agent may still be found elsewhere.
+    async fn ask_home(&mut self) -> Result<KeptVisits, Problem> {
         let mut from = 0;
-        loop {
+        while !self.silent.contains(&self.home) {
             let query = InspectQuery::Visits { launch: self.launch.clone(), agent: self.tag, from };
-            let reply = self.call.ask(self.home, Command::Inspect(Box::new(query))).await?;
-            let Reply::View(view) = reply else { return Err(unexpected()) };
+            let reply = self.call.briefly().ask(self.home, Command::Inspect(Box::new(query))).await;
+            if reply.as_ref().is_err_and(|problem| problem.code == Code::Unavailable) {
+                self.silent.insert(self.home);
+                break;
+            }
+            let Reply::View(view) = reply? else { return Err(unexpected()) };
             let View::Visits(kept) = *view else { return Err(unexpected()) };
             let Keeper::Unsure(next) = kept.whereabouts else { return Ok(*kept) };
             from = next;
         }
+        let (labels, started_at, ended_at, position) = Default::default();
+        let (id, status) = (self.launch.id.clone(), waypoint_place::Progression::Running);
+        let launch = waypoint_place::Match { id, status, labels, started_at, ended_at, position };
+        Ok(KeptVisits { launch, whereabouts: Keeper::Agent })
     }
 
     /// Returns the latest sign of the agent, and whether no silent place can have a later one. Once a place has the agent
@@ -117,8 +138,7 @@ impl Tracker {
             |from| InspectQuery::Agents { launch: self.launch.clone(), only: Some(self.tag), from };
         let (mut asked, mut latest) = (self.silent.clone(), None::<Seen>);
         while let Some(places) = self.call.places_not_asked(&mut asked) {
-            let mut walks: FuturesUnordered<_> =
-                places.into_iter().map(|it| self.call.walk(it, &query)).collect();
+            let mut walks = self.call.fan_out(places, |it| self.call.walk(it, &query, None)).await;
             while let Some(walk) = walks.next().await.transpose()? {
                 self.silent.extend(&walk.silent);
                 for (_, view) in walk.views {
@@ -140,7 +160,16 @@ impl Tracker {
         }))
     }
 
+    fn publish_seen(&self, kept: KeptVisits, seen: &Seen, is_current: bool) -> History {
+        let visits = match seen.wait.cause {
+            Cause::NotStarted => Arc::new(Visits::beginning(self.home, kept.launch.started_at)),
+            _ => seen.trail.visits(seen.hops, seen.place),
+        };
+        self.publish(kept, &visits, is_current)
+    }
+
     fn publish(&self, kept: KeptVisits, visits: &Visits, is_current: bool) -> History {
+        let is_current = is_current && !self.silent.contains(&self.home);
         let directory = self.call.directory();
         let shown = visits.shown().map(|visit| api::Visit {
             place: directory.name(visit.place).to_owned(),
@@ -159,9 +188,14 @@ impl Tracker {
             },
             visits: shown.collect(),
             visits_left_out: visits.left_out(),
-            complete: is_current,
+            complete: is_current && is_counted_from_the_start(visits),
             error: incomplete(&unreachable),
             unreachable,
         }
     }
+}
+
+/// Visits from before format 15 have no time. They come from a trail, which lacks the hops that stayed at a place.
+fn is_counted_from_the_start(visits: &Visits) -> bool {
+    visits.shown().next().is_some_and(|first| first.arrived_at.is_some())
 }

@@ -72,7 +72,13 @@ pub async fn list(call: Call, Query(threshold): Query<Threshold>) -> Answered {
         troubles.halts = find_halts(&call).await;
     }
     let mut published = Vec::new();
-    for ranked in rank(groups, &troubles) {
+    for mut ranked in rank(groups, &troubles) {
+        if let (Cause::Outside, Some(place), Some(name)) = &ranked.key
+            && ranked.group.trouble.is_none()
+            && !troubles.silent.contains(place)
+        {
+            ranked.group.trouble = crate::http::resources::trouble_with(&call, *place, name).await;
+        }
         let lines = find_lines(&call, &ranked, &troubles).await;
         published.extend(publish(&call, ranked, lines, &troubles));
     }
@@ -142,11 +148,13 @@ async fn find_addressees(call: &Call, sweep: &Sweep) -> Result<Sweep, Problem> {
         for answers in answers.chunks(Undelivered::COUNT_MAX) {
             let query =
                 InspectQuery::Addressees { prefix: call.prefix(), answers: answers.to_vec() };
-            walks.push(call.sweep([*place].into_iter(), move |_| query.clone()));
+            walks.push((*place, query));
         }
     }
     let mut found = Sweep::default();
-    for part in join_all(walks).await {
+    let walk =
+        async |(place, query): (_, InspectQuery)| call.walk(place, &|_| query.clone(), None).await;
+    for part in call.fan_out_in_order(walks, walk).await {
         found.absorb(part?);
     }
     Ok(found)

@@ -1,24 +1,28 @@
 //! Reading and writing schedules at the places that keep them. `waypoint_place::schedules` has their side.
 
-use std::collections::BTreeSet;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{join_all, try_join_all};
-use tokio::time::timeout;
+use futures_util::StreamExt;
+use futures_util::future::{join, join_all, try_join_all};
+use futures_util::stream::FuturesUnordered;
+use tokio::time::{Instant, timeout};
 use waypoint_api::{Code, Problem};
 use waypoint_machine::ProgramHash;
 use waypoint_place::schedules::{ScheduleCommand, ScheduleReply, StoredSchedule};
-use waypoint_place::{Command, Name, PlaceId, Reply};
+use waypoint_place::{Command, Directory, Name, PlaceId, Reply, VERSION_16};
 use waypoint_schedule::Schedule;
 
 use crate::clock::wall_clock;
 use crate::http::gateway::{Call, unexpected};
 
-/// The original and two copies.
-const KEEPERS: usize = 3;
-/// How long a client's change waits for its copies. The driver makes those that are missing.
-const COPY_TIMEOUT: Duration = Duration::from_secs(1);
+/// A schedule has at least this many copies, and one in each other region up to the most.
+const COPIES_MIN: usize = 2;
+const COPIES_MAX: usize = 4;
+/// While no keeper has taken a copy, further places are asked at this interval.
+const COPY_PATIENCE: Duration = Duration::from_millis(500);
+const COPY_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A schedule as it was stored. One that has never been set is empty, and has the revision 0.
 #[derive(Clone)]
@@ -62,13 +66,11 @@ impl Call {
         PlaceId(self.directory().registrars().start)
     }
 
-    /// The places that are to have copies. They are far apart among the registrars, because neighbours share nodes.
+    /// The places that are to have copies.
     pub(super) fn other_keepers(&self) -> Vec<PlaceId> {
-        let directory = self.directory();
-        let spread = directory.registrars().step_by(directory.registrars().len().div_ceil(KEEPERS));
-        let all = spread.map(PlaceId).chain(directory.places()).map(|it| directory.resolve(it));
-        let mut seen = BTreeSet::new();
-        all.filter(|place| seen.insert(*place)).take(KEEPERS).skip(1).collect()
+        let (mut places, copies) = places_for_copies(&self.directory(), self.first_keeper());
+        places.truncate(copies);
+        places
     }
 
     pub(super) async fn ask_about_schedules(
@@ -134,6 +136,30 @@ impl Call {
         page.pop().map_or_else(|| Ok(Known::unset(name)), Known::decode)
     }
 
+    /// The same, but a newer copy stands. The first keeper may have gone on from an old disk, and its driver may not have
+    /// gathered the copies yet. A change to what it has would then overwrite them.
+    pub(super) async fn read_latest_schedule(&self, name: &Name) -> Result<Known, Problem> {
+        let (brief, silent) =
+            (Call { timeout: COPY_READ_TIMEOUT, ..self.clone() }, self.silent_places());
+        let read_copy = async |place| {
+            let reply = brief.ask_about_schedules(place, ScheduleCommand::Get(name.clone())).await;
+            if reply.as_ref().is_err_and(|problem| problem.code == Code::Unavailable) {
+                self.note_silence(place);
+            }
+            Some((place, reply.and_then(page_in).ok()?.pop()?))
+        };
+        let keepers = self.other_keepers().into_iter().filter(|place| !silent.contains(place));
+        let (known, copies) =
+            join(self.read_schedule(name), join_all(keepers.map(read_copy))).await;
+        match (known?, copies.into_iter().flatten().max_by_key(|(_, copy)| copy.revision)) {
+            (known, Some((place, copy))) if copy.revision > known.stored.revision => {
+                self.copy_schedule(&copy, place, self.first_keeper()).await?;
+                self.read_schedule(name).await
+            }
+            (known, _) => Ok(known),
+        }
+    }
+
     pub(super) async fn read_schedules(&self, after: Name) -> Result<Vec<StoredSchedule>, Problem> {
         page_in(
             self.ask_first_keeper(ScheduleCommand::List { prefix: self.prefix(), after }).await?,
@@ -151,6 +177,9 @@ impl Call {
         loop {
             let mut schedule = Schedule::clone(&known.schedule);
             let result = change(&mut schedule)?;
+            if self.directory().cluster_version < VERSION_16 {
+                schedule.keep_to_format_15();
+            }
             if schedule == *known.schedule {
                 return Ok((known, result));
             }
@@ -168,13 +197,97 @@ impl Call {
         }
     }
 
-    /// Makes the copies, as far as their places answer soon.
-    pub(super) async fn spread_schedule(&self, stored: &StoredSchedule) {
-        let copy = |to| self.copy_schedule(stored, self.first_keeper(), to);
-        let _ = timeout(COPY_TIMEOUT, join_all(self.other_keepers().into_iter().map(copy))).await;
+    /// Succeeds once a second place has this revision, so that the loss of no one place undoes it. Any place will do,
+    /// since a stand-in gathers the copies of all. The driver makes those that the other keepers lack.
+    pub(super) async fn spread_schedule(&self, stored: &StoredSchedule) -> Result<(), Problem> {
+        let (first, deadline) = (self.first_keeper(), Instant::now() + self.timeout);
+        let ((mut places, copies), silent) =
+            (places_for_copies(&self.directory(), first), self.silent_places());
+        places.sort_by_key(|place| silent.contains(place));
+        let copy = |to| async move { (to, self.copy_schedule(stored, first, to).await) };
+        let (mut places, mut copying) = (places.into_iter(), FuturesUnordered::new());
+        let (mut failure, mut more) = (None, copies);
+        loop {
+            if Instant::now() < deadline {
+                copying.extend(places.by_ref().take(more).map(copy));
+            }
+            more = match timeout(COPY_PATIENCE, copying.next()).await {
+                Ok(Some((_, Ok(())))) => return Ok(()),
+                Ok(Some((place, Err(problem)))) => {
+                    if problem.code == Code::Unavailable {
+                        self.note_silence(place);
+                    }
+                    failure = Some(problem);
+                    1
+                }
+                // A cluster may have only one place.
+                Ok(None) if places.len() == 0 || failure.is_some() => {
+                    return failure.map_or(Ok(()), Err);
+                }
+                Ok(None) => return Err(self.unavailable(places.as_slice())),
+                Err(_) => copying.len(),
+            };
+        }
     }
+}
+
+/// The places that may keep copies, those first that are least likely to be lost with the first keeper or with each other,
+/// and how many of them are to.
+fn places_for_copies(directory: &Directory, first_keeper: PlaceId) -> (Vec<PlaceId>, usize) {
+    let first = directory.resolve(first_keeper);
+    let nodes = |of: PlaceId| directory.nodes.get(of.0 as usize).map_or(&[][..], Vec::as_slice);
+    let region = |of: PlaceId| directory.regions.get(of.0 as usize).and_then(Option::as_deref);
+    let shared =
+        |a: PlaceId, b: PlaceId| nodes(a).iter().filter(|it| nodes(b).contains(it)).count();
+    let mut places = Vec::from_iter(directory.living().filter(|place| *place != first));
+    // Whatever takes the first keeper's majority would take the others too.
+    let is_apart = |place: &PlaceId| 2 * shared(*place, first) <= nodes(*place).len();
+    if places.iter().any(is_apart) {
+        places.retain(is_apart);
+    }
+    places.sort_by_cached_key(|place| (shared(*place, first), !directory.is_registry(*place)));
+    if let [best, others @ ..] = &mut places[..] {
+        others.sort_by_cached_key(|place| (shared(*place, first), shared(*place, *best)));
+    }
+    // The regions take turns.
+    let mut turns = HashMap::from([(region(first), 1)]);
+    let mut ranked = Vec::from_iter(places.into_iter().map(|place| {
+        let turn = turns.entry(region(place)).or_insert(0);
+        *turn += 1;
+        (*turn, region(place) == region(first), place)
+    }));
+    ranked.sort_by_key(|&(turn, is_near, _)| (turn, is_near));
+    (ranked.into_iter().map(|it| it.2).collect(), (turns.len() - 1).clamp(COPIES_MIN, COPIES_MAX))
 }
 
 fn page_in(reply: ScheduleReply) -> Result<Vec<StoredSchedule>, Problem> {
     if let ScheduleReply::Page(page) = reply { Ok(page) } else { Err(unexpected()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use waypoint_place::{Listing, Standing};
+
+    use super::*;
+
+    #[test]
+    fn no_two_nodes_take_a_schedule_and_all_its_copies() {
+        for (nodes, places, run) in (4..10).flat_map(|n| [(n, 12, 1), (n, 60, 1), (n, 60, 3)]) {
+            let listing = |it| Listing { name: format!("{it}"), standing: Standing::Open };
+            let mut directory = Directory::new((0..places).map(listing).collect(), places);
+            // So many places in a row have the same nodes.
+            let replicas = |place: u32| Vec::from_iter((0..3).map(|it| (place / run + it) % nodes));
+            directory.nodes = (0..places).map(replicas).collect();
+            let (others, copies) = places_for_copies(&directory, PlaceId(0));
+            for dead in [[0, 1], [0, 2], [1, 2]] {
+                let survives =
+                    |place: &PlaceId| !dead.iter().all(|it| replicas(place.0).contains(it));
+                assert!(others[..copies].iter().any(survives), "{nodes} {places} {run} {dead:?}");
+                assert!(
+                    nodes == 4 || others.iter().all(survives),
+                    "{nodes} {places} {run} {dead:?}"
+                );
+            }
+        }
+    }
 }
