@@ -108,7 +108,7 @@ impl Schedule {
             (run.error, run.homes) = (verdict.error.as_deref().map(cut), verdict.homes.clone());
             run.stage = Stage::Planned;
             if run.order.take().is_some_and(|order| order.has_plan) {
-                self.expiries.insert(Expiry { at: 0, due, is_plan: true });
+                self.expiries.insert(Expiry { at: 0, due, is_plan: true, keep: 0 });
             }
         }
     }
@@ -132,10 +132,15 @@ impl Schedule {
         };
         if !run.is_launched() {
             // The last launch may have ended late in this second.
-            let at = run.keep.take().map(|keep| (now + 1).saturating_add_unsigned(keep));
+            let expiry = run.keep.take().map(|keep| Expiry {
+                at: (now + 1).saturating_add_unsigned(keep),
+                due,
+                is_plan: false,
+                keep,
+            });
             run.homes = None;
             self.has_failed = run.stage == Stage::Failed || self.last_missed > Some(due);
-            self.expiries.extend(at.map(|at| Expiry { at, due, is_plan: false }));
+            self.expiries.extend(expiry);
             self.drop_old_runs();
         }
     }

@@ -67,6 +67,9 @@ pub struct Expiry {
     pub due: i64,
     /// Whether it is the hidden batch of the tick's plan.
     pub is_plan: bool,
+    /// For how many seconds it is kept after any launch that has joined it since.
+    #[serde(default)]
+    pub keep: u64,
 }
 
 impl Settings {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -311,4 +312,22 @@ def main(due):
     wait_until("a tick is skipped", || !cluster.runs("@ann/uk", "skipped").is_empty());
     assert_eq!(cluster.runs("@ann/uk", "skipped")[0]["batch"], Value::Null);
     assert_eq!(metric(&cluster, r#"waypoint_schedule_failed{owner="ann",schedule="uk"}"#), 1.0);
+}
+
+#[test]
+fn a_launch_that_joins_a_tick_s_batch_is_kept_for_as_long() {
+    const KEEP: Duration = Duration::from_secs(8);
+    let cluster = Cluster::start(1, 2);
+    let source = "from waypoint import receive\ndef main(_): receive()";
+    cluster.set_schedule("uk", source, &[NEVER, "--place=depot-0", "--keep=8s"]);
+    let batch = cluster.batch_of_tick("uk", 1);
+    let wake = |id: &str| cluster.run(&["send", &batch, id, "1"], "").status == Some(0);
+    cluster.run(&["launch", "job.py", "--batch", &batch], &launches(1, "depot-1")).succeeds();
+    wait_until("the tick's own launch is woken", || wake("main"));
+    std::thread::sleep(KEEP + Duration::from_secs(2));
+
+    let woken = Instant::now();
+    assert!(wake("a0"));
+    wait_until("the batch is forgotten", || !cluster.batch_names().contains(&batch));
+    assert!(woken.elapsed() >= KEEP, "it was forgotten after {:?}", woken.elapsed());
 }

@@ -290,13 +290,28 @@ impl Tended {
         if expiry.is_plan {
             // It still runs if it has yielded a bad line. What keeps this from working keeps the next step from it too.
             let _ = timeout(TIMEOUT, call.stop_plan(&batch)).await;
+        } else {
+            // Launches may have joined the batch since its tick ended.
+            let at = match call.end_of_launches(&batch).await {
+                Ok(Some(end)) => end.saturating_add_unsigned(expiry.keep),
+                Err(problem) if !problem.code.is_transient() => expiry.at,
+                Ok(None) | Err(_) => now() + EXPIRY_PAUSE,
+            };
+            if at > now() {
+                return self.put_off(expiry, Some(at)).await;
+            }
         }
         let forgotten =
             crate::http::batches::forget(call, axum::extract::Path(batch.to_string())).await;
         let is_gone = forgotten
             .err()
             .is_none_or(|it| matches!(it.code(), Code::NoSuchBatch | Code::Forgotten));
-        let again = (!is_gone).then_some(Expiry { at: now() + EXPIRY_PAUSE, ..expiry });
+        self.put_off(expiry, (!is_gone).then_some(now() + EXPIRY_PAUSE)).await
+    }
+
+    /// With no time, the expiry is done with.
+    async fn put_off(&self, expiry: Expiry, until: Option<i64>) -> Result<(), Problem> {
+        let again = until.map(|at| Expiry { at, ..expiry });
         self.change(|schedule| {
             if schedule.expiries.remove(&expiry) {
                 schedule.expiries.extend(again);

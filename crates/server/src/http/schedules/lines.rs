@@ -61,8 +61,9 @@ impl Lines {
         self.count
     }
 
+    /// A driver that has seen no line cannot tell whether an earlier one has taken them all.
     pub fn into_homes(self) -> Option<BTreeSet<PlaceId>> {
-        self.homes
+        self.homes.filter(|_| self.count > 0)
     }
 
     /// Takes lines with their numbers, and passes over those that it has had. It does not wait for their verdicts.

@@ -14,7 +14,7 @@ use waypoint_place::launchers::{
     Launcher, LauncherCommand, LauncherState, LauncherTag, Roll, Wanted,
 };
 use waypoint_place::schedules::{PLAN_LAUNCHER, TickName};
-use waypoint_place::{Command, InspectQuery, Name, PlaceId, Reply, View};
+use waypoint_place::{Command, InspectQuery, Name, PlaceId, Reply, Tally, View};
 use waypoint_schedule::{Counts, Run, Schedule, Stage, Verdict};
 
 use super::driver::Tended;
@@ -150,18 +150,33 @@ impl Call {
             Some(homes) => Vec::from_iter(homes.iter().copied()),
             None => self.homes_of(&batch).or_every_place().not_asked().await?.unwrap_or_default(),
         };
-        let query = InspectQuery::Batches { prefix: batch.clone(), after: Name::default() };
         let mut counts = Counts::default();
+        for tally in self.tallies_at(homes, &batch).await? {
+            counts.running += tally.running.saturating_sub(tally.held);
+            counts.held += tally.held;
+            counts.failed += tally.failed + u64::from(tally.is_lost);
+        }
+        Ok((run.due, counts))
+    }
+
+    /// The second by which every launch of the batch had ended, or `None` while one has not.
+    pub(super) async fn end_of_launches(&self, batch: &Name) -> Result<Option<i64>, Problem> {
+        let homes = self.homes_of(batch).not_asked().await?.unwrap_or_default();
+        let tallies = self.tallies_at(homes, batch).await?;
+        let last = tallies.iter().filter_map(|it| it.last_ended).max();
+        let second = last.map_or(0, |it| it.seconds_since_1970() as i64 + 1);
+        Ok(tallies.iter().all(|it| it.running == 0).then_some(second))
+    }
+
+    async fn tallies_at(&self, homes: Vec<PlaceId>, batch: &Name) -> Result<Vec<Tally>, Problem> {
+        let query = InspectQuery::Batches { prefix: batch.clone(), after: Name::default() };
+        let mut tallies = Vec::new();
         for reply in self.ask_each(homes, Command::Inspect(Box::new(query))).await? {
             let Reply::View(view) = reply? else { return Err(unexpected()) };
             let View::Batches { batches, .. } = *view else { return Err(unexpected()) };
-            for (_, tally) in batches.into_iter().filter(|(name, _)| *name == batch) {
-                counts.running += tally.running.saturating_sub(tally.held);
-                counts.held += tally.held;
-                counts.failed += tally.failed + u64::from(tally.is_lost);
-            }
+            tallies.extend(batches.into_iter().filter(|(name, _)| name == batch).map(|it| it.1));
         }
-        Ok((run.due, counts))
+        Ok(tallies)
     }
 
     /// For a batch that is about to be forgotten. If a tick has made it, its schedule learns how it has ended.
