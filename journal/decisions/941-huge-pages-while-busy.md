@@ -38,3 +38,15 @@ A node with 3 GiB or more is *fast* from its start, and whenever it has used hal
 At first every region of 4 MiB or more had huge pages. An idle node of 600 places then held 48 to 54 MiB, against 35 to 37. So only regions of 8 MiB or more have them.
 
 The hook at first waited for our lock. The backstop forks without `exec`, so a child could have waited for ever. A review found that.
+
+## They can fail the test of waves
+
+CI's stage `waves` allows the nodes' idle memory to grow by a tenth from the second wave to the fifth. It passed three times with huge pages, and then failed with 253 and 280 MB.
+Eight runs side by side followed, of which four had huge pages turned off for the process by `prctl`. All eight passed.
+
+| MB after the second wave, and after the fifth | | | | |
+|---|---|---|---|---|
+| with huge pages | 264, 278 | 267, 265 | 268, 271 | 260, 279 |
+| without | 255, 257 | 257, 260 | 257, 259 | 247, 253 |
+
+With them, memory also jumped by 19 and 25 MB between two waves. So an idle node seems to keep some huge pages. This is not fixed: split them when the node goes idle, or give them up, since their gain was seen in only one of two sets of runs.

@@ -409,3 +409,5 @@
 | [951](951-a-queue-slows-only-its-batches.md) | A queue slows only the batches that are in it |
 | [952](952-one-busy-depot.md) | What bounds one busy depot |
 | [960](960-where-the-night-goes.md) | Where the real night's time goes |
+| [961](961-a-build-from-a-profile.md) | A build that is optimised from a profile |
+| [962](962-an-independent-check.md) | An independent check of the promises |
