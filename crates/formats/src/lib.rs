@@ -22,7 +22,7 @@ use serde::Deserialize;
 const REPIN_VARIABLE: &str = "WAYPOINT_REPIN";
 
 /// The folders of `released/` whose formats today's only add to. The first release's have readers of their own.
-const EXTENDED_RELEASES: [&str; 2] = ["ca691e6b", "b09fd284"];
+const EXTENDED_RELEASES: [&str; 3] = ["ca691e6b", "b09fd284", "a2461d4c"];
 
 /// A line for each fact that another binary relies on.
 #[derive(Default)]

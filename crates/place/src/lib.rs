@@ -148,7 +148,7 @@ pub use common::encoding::Malformed;
 pub use common::ledger::Usage;
 pub use common::tenant::{BatchTag, OwnerCounts, Tenant};
 pub use common::version::{
-    BASE_VERSION, Options, SUPPORTED_VERSIONS, VERSION, VERSION_14, VERSION_15,
+    BASE_VERSION, Options, SUPPORTED_VERSIONS, VERSION, VERSION_14, VERSION_15, VERSION_16,
 };
 pub use handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 pub use home::Verdict;

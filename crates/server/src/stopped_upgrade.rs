@@ -40,7 +40,7 @@ pub struct Start {
 
 impl Start {
     fn in_format(format: u32) -> Start {
-        let is_rolling = format == u32::from(VERSION_14);
+        let is_rolling = (VERSION_14.into()..VERSION.into()).contains(&format);
         let releases = if is_rolling { Releases::Supported } else { Releases::NoEarlier };
         Start { format, releases }
     }

@@ -18,9 +18,12 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 /// The newest version that this binary has, and that of a new cluster.
-pub const VERSION: u8 = if cfg!(feature = "trial-version") { 16 } else { VERSION_15 };
+pub const VERSION: u8 = if cfg!(feature = "trial-version") { 17 } else { VERSION_16 };
 
 /// What this version added is used only where the place's state, or the cluster map, has at least this version.
+pub const VERSION_16: u8 = 16;
+
+/// Likewise.
 pub const VERSION_15: u8 = 15;
 
 /// The oldest in which this binary runs. A record that was stored before it keeps the meaning that it had.
