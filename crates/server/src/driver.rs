@@ -26,7 +26,6 @@ use crate::damage::CurrentCopies;
 use crate::data_directory;
 use crate::data_directory::Copies;
 use crate::handed_in::HandedIn;
-use crate::heap::HeapGovernor;
 use crate::inbox::{Inbox, Input};
 use crate::keepalive::{self, Keepalive};
 use crate::log::LogWriter;
@@ -40,7 +39,7 @@ use crate::set_aside::set_aside;
 use crate::store::StoreThreads;
 use crate::transport::{Event, Transport};
 use crate::uptimes::UptimeWriter;
-use crate::usage::{process_cpu_time, resident_bytes};
+use crate::usage::process_cpu_time;
 
 /// Bounds a round, so that a flood of inputs cannot delay the node's pings and acknowledgements.
 const INPUTS_PER_ADVANCE_MAX: usize = 1024;
@@ -178,7 +177,6 @@ pub struct Driver {
     pub pace: Pace,
     pub cpu: CpuMeter,
     pub memory: MemoryShare,
-    pub heap: HeapGovernor,
     pub keepalive: Keepalive<waypoint_node::Packet>,
     pub event_log: EventLog,
     pub maps: watch::Sender<Arc<ClusterMap>>,
@@ -242,10 +240,7 @@ impl Driver {
             if self.log.progress.take() {
                 self.node.handle_disk_progress(began);
             }
-            if let Some(cpu) = self.cpu.poll() {
-                self.heap.review(&cpu, self.memory.own_bytes(), resident_bytes);
-                self.node.handle_cpu_use(cpu);
-            }
+            self.cpu.poll().into_iter().for_each(|it| self.node.handle_cpu_use(it));
             if self.memory.has_changed(|| nodes_on_host(self.node.map(), self.handle.id())) {
                 self.node.handle_less_memory(|settings| self.memory.divide(settings));
             }

@@ -42,7 +42,6 @@
 //!   `place/src/common/backstop.rs` is the interface.
 //! - `keepalive.rs`: Pings the neighbours from another thread while the node's thread applies a very large record.
 //! - `cpu.rs`: Measures the CPU that the node uses and has to spare, for balancing leadership.
-//! - `heap.rs`: Lets the allocator use huge pages while the node is busy and has memory to spare.
 //! - `pace.rs`, `pings.rs`: A busy node batches its inputs, to save CPU. An idle one wakes seldom.
 //! - `crates/server/console/`: The web console (`docs/console.md`): plain ES modules and CSS, which `http/console.rs`
 //!   builds into the binary. `main.js` chooses a page, `feed.js` polls the API, and `dom.js` draws.
@@ -60,7 +59,6 @@ mod driver;
 mod error;
 mod handed_in;
 mod handle;
-mod heap;
 mod host_memory;
 mod http;
 mod inbox;
@@ -86,7 +84,6 @@ mod usage;
 mod watermark;
 
 pub use error::ServeError;
-pub use heap::HeapMode;
 pub use http::budgets::top_level_budget;
 pub use http::openapi_document;
 pub use log::LogError;

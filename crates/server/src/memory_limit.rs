@@ -100,10 +100,6 @@ impl MemoryShare {
         MemoryShare { cache_bytes, memory, nodes, measured_at: Instant::now() }
     }
 
-    pub fn own_bytes(&self) -> u64 {
-        self.memory.own_bytes
-    }
-
     /// Fills in the settings that depend on memory.
     pub fn divide(&self, settings: Settings) -> Settings {
         divide_memory(self.memory, settings, self.cache_bytes)

@@ -20,7 +20,6 @@ use crate::data_directory::{self, Copies, DataDirectory, Identity};
 use crate::driver::{Driver, StepThreads, Workers};
 use crate::error::ServeError;
 use crate::handle::{NodeHandle, Parts};
-use crate::heap::{HeapGovernor, HeapMode};
 use crate::http::Api;
 use crate::http::founding::WITHOUT_A_MAP;
 use crate::inbox::{Inbox, Input};
@@ -55,14 +54,13 @@ pub fn compatibility() -> String {
 }
 
 /// Runs the node named `name` of the cluster in `cluster_directory`, with all of its state under
-/// `data_path`, until SIGTERM or SIGINT. `release` names this binary, and `set_heap_mode` tunes its allocator.
+/// `data_path`, until SIGTERM or SIGINT. `release` names this binary.
 pub fn serve(
     cluster_directory: &Path,
     name: &str,
     data_path: &Path,
     cache_bytes: Option<u64>,
     release: &str,
-    set_heap_mode: fn(HeapMode),
 ) -> Result<(), ServeError> {
     process::raise_open_file_limit();
     process::prefer_quick_wakeups();
@@ -78,7 +76,6 @@ pub fn serve(
         (Settings { step_cores, ..Settings::for_cores(cores) }, nodes_on_host(cluster.map(), id));
     let memory = MemoryShare::measure(nodes, cache_bytes);
     let settings = configuration.apply(memory.divide(settings));
-    let heap = HeapGovernor::start(set_heap_mode, memory.own_bytes());
     // It holds its lock until the runtime has been shut down.
     let mut data = None;
     let runtime = network_runtime(cores)?;
@@ -89,7 +86,7 @@ pub fn serve(
         let copies = Copies::at_start(id, cluster.map());
         let data = data.insert(Arc::new(DataDirectory::claim(data_path, &identity, copies)?));
         configuration.log(&settings, cores);
-        run(&cluster, id, data, &settings, (cores, memory, heap), (release, releases)).await
+        run(&cluster, id, data, &settings, (cores, memory), (release, releases)).await
     });
     runtime.shutdown_background();
     outcome
@@ -100,7 +97,7 @@ async fn run(
     id: NodeId,
     data: &Arc<DataDirectory>,
     settings: &Settings,
-    (cores, memory, heap): (usize, MemoryShare, HeapGovernor),
+    (cores, memory): (usize, MemoryShare),
     (release, releases): (&str, Releases),
 ) -> Result<(), ServeError> {
     let stop = StopSignals::catch()?;
@@ -110,15 +107,8 @@ async fn run(
     let mut watermark = WatermarkFile::new(cluster, name, data.path());
     watermark.copies = data.copies();
     let may_have_grown = watermark.may_be_restored();
-    let (driver, handle, api) = assemble(
-        cluster,
-        id,
-        data,
-        watermark,
-        settings,
-        (cores, memory, heap),
-        (release, releases),
-    )?;
+    let (driver, handle, api) =
+        assemble(cluster, id, data, watermark, settings, (cores, memory), (release, releases))?;
     let (inbox, removed) = (Arc::clone(&driver.inbox), Arc::clone(&driver.removed));
     let address = cluster.http_listen_address(id)?;
     tracing::info!(event = "serving", node = name, %address, "the ports are open");
@@ -201,7 +191,7 @@ fn assemble(
     data: &DataDirectory,
     mut watermark: WatermarkFile,
     settings: &Settings,
-    (cores, memory, heap): (usize, MemoryShare, HeapGovernor),
+    (cores, memory): (usize, MemoryShare),
     (release, releases): (&str, Releases),
 ) -> Result<(Driver, NodeHandle, Api), ServeError> {
     let clock = Clock::start();
@@ -276,7 +266,6 @@ fn assemble(
         transport,
         workers,
         memory,
-        heap,
         pace: Pace::new(Instant::now(), settings.replica_threads, cores),
         cpu: crate::cpu::CpuMeter::new(cores, machine_cores()),
         responders: Default::default(),

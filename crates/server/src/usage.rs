@@ -60,7 +60,7 @@ impl Meters {
         let cpu = process_cpu_time();
         Usage {
             cpu_micros: cpu.as_micros() as u64,
-            memory_bytes: resident_bytes(),
+            memory_bytes: process_status_bytes("VmRSS:").unwrap_or(0),
             peak_memory_bytes: process_status_bytes("VmHWM:").unwrap_or(0),
             disk_bytes: self.disk_bytes.load(Relaxed) + self.store_written_bytes.load(Relaxed),
             syncs: self.syncs.load(Relaxed),
@@ -79,11 +79,6 @@ pub fn bytes_in_use(directory: &Path) -> u64 {
         Err(_) => 0,
     };
     fs::read_dir(directory).into_iter().flatten().flatten().map(weigh).sum()
-}
-
-/// It is 0 on systems other than Linux.
-pub fn resident_bytes() -> u64 {
-    process_status_bytes("VmRSS:").unwrap_or(0)
 }
 
 fn process_status_bytes(label: &str) -> Option<u64> {

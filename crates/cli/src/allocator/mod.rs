@@ -5,20 +5,13 @@
 //! still in the cache. It can also return the free pages that lie between blocks in use, which
 //! matters to a host that runs hundreds of nodes.
 
-#[cfg(target_os = "linux")]
-mod modes;
-
-#[cfg(target_os = "linux")]
-pub use modes::set_mode;
-
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-#[cfg(not(target_os = "linux"))]
-pub fn set_mode(_: waypoint_server::HeapMode) {}
-
-/// These are the settings of the frugal mode, in which every process begins. A large node leaves it while it is busy (`modes.rs`).
-///
+// Huge pages are off. They saved between nothing and 7% of a short night's CPU. But a page of which `jemalloc` has
+// returned a part stays charged in full, which hid over a quarter of a node's memory in a long night
+// (journal/decisions/1000-no-huge-pages-in-the-heap.md). Try `_RJEM_MALLOC_CONF=thp:always` only on a machine that is
+// short of CPU and has memory to spare.
 /// Without a background thread, free memory is returned only while the process allocates, so an
 /// idle node would keep its peak. Transparent huge pages would keep 2 MiB resident for one block.
 /// Free pages are kept for 2 s and not 10, in which a node that moves large values frees a gigabyte.

@@ -59,7 +59,6 @@ impl Serve {
             &data,
             cache_bytes,
             crate::RELEASE,
-            crate::allocator::set_mode,
         ) {
             // Whatever collects the log expects JSON on every line, and most of all on the last.
             Err(error) if format == LogFormat::Json => {
