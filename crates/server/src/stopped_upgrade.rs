@@ -4,7 +4,7 @@
 //! `cluster.json` shows a later format, a node therefore calls its peers before it writes anything:
 //!
 //! - If one runs an earlier release, the node exits, and the operator can start that release again. The exception is
-//!   a peer whose map has format 14, which shows that only this node's files are old.
+//!   a peer whose map has format 14 or later, which shows that only this node's files are old.
 //! - Otherwise the node raises its directory's format, and starts. It greets its peers with the newest version alone,
 //!   so one of an earlier release that starts later, or was out of reach, is as good as cut off.
 //!
@@ -22,7 +22,7 @@ use tokio::time::{interval, timeout};
 use waypoint_api::name_some;
 use waypoint_config::Cluster;
 use waypoint_node::{ClusterMap, Encoded, Lane, NodeId, Packet, Settings};
-use waypoint_place::{BASE_VERSION, VERSION, VERSION_14, VERSION_15};
+use waypoint_place::{BASE_VERSION, SUPPORTED_VERSIONS, VERSION, VERSION_14};
 
 use crate::data_directory::format_of;
 use crate::error::ServeError;
@@ -40,9 +40,8 @@ pub struct Start {
 
 impl Start {
     fn in_format(format: u32) -> Start {
-        let is_rolling = (VERSION_14.into()..VERSION.into()).contains(&format);
-        let releases = if is_rolling { Releases::Supported } else { Releases::NoEarlier };
-        Start { format, releases }
+        let known = u8::try_from(format).ok().filter(|it| SUPPORTED_VERSIONS.contains(it));
+        Start { format, releases: Releases::Since(known.unwrap_or(VERSION)) }
     }
 }
 
@@ -66,14 +65,14 @@ pub async fn prepare(
         }
     };
     let transport = Transport::start(cluster, me, settings, Releases::Supported, sink)?;
-    let (older, of_14) = earlier_releases(&transport, cluster.map(), me).await;
-    let finalized = find_finalized_map(&transport, of_14.clone(), &mut maps);
+    let (older, rolling) = earlier_releases(&transport, cluster.map(), me).await;
+    let finalized = find_finalized_map(&transport, rolling.clone(), &mut maps);
     let is_finalized = timeout(MAP_TIMEOUT, finalized).await.unwrap_or(false);
     transport.close().await;
     if is_finalized {
         return Ok(Start::in_format(VERSION_14.into()));
     }
-    let running = Vec::from_iter(older.union(&of_14).map(NodeId::to_string));
+    let running = Vec::from_iter(older.union(&rolling).map(NodeId::to_string));
     if !running.is_empty() {
         return Err(ServeError::EarlierReleaseRuns { nodes: name_some(&running) });
     }
@@ -81,7 +80,7 @@ pub async fn prepare(
     Ok(Start::in_format(if stored.is_some() { VERSION } else { BASE_VERSION }.into()))
 }
 
-/// The running peers that lack format 14, and those whose newest it is.
+/// The running peers that lack format 14, and those that have it but lack the newest.
 async fn earlier_releases(
     transport: &Transport,
     map: &ClusterMap,
@@ -98,7 +97,7 @@ async fn earlier_releases(
         let versions = u16::from(versions.start)..versions.end.into();
         answers.iter().flatten().filter(|it| versions.contains(&it.1)).map(|it| it.0).collect()
     };
-    (with(0..VERSION_14), with(VERSION_14..VERSION_15))
+    (with(0..VERSION_14), with(VERSION_14..VERSION))
 }
 
 /// Whether one of these peers has a map that does not await raising.

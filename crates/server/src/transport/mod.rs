@@ -39,7 +39,7 @@ mod vigil;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -145,7 +145,8 @@ pub enum TransportError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Releases {
     Supported,
-    NoEarlier,
+    /// Those that have this version, or a later one.
+    Since(u8),
 }
 
 /// A node's connections to its peers. Dropping the transport closes the port and every connection.
@@ -158,7 +159,7 @@ pub struct Transport<P: Payload = Encoded> {
 struct Shared<P> {
     me: NodeId,
     cluster: ClusterId,
-    refuses_earlier_releases: AtomicBool,
+    releases: parking_lot::Mutex<Releases>,
     tls: PeerTls,
     limits: Limits,
     runtime: Handle,
@@ -179,9 +180,11 @@ struct Shared<P> {
 impl<P> Shared<P> {
     fn greeting(&self, lane: Lane) -> Greeting {
         let greeting = Greeting::new(self.cluster, self.me, lane);
-        match self.refuses_earlier_releases.load(Ordering::Relaxed) {
-            true => Greeting { earlier_versions: 0, ..greeting },
-            false => greeting,
+        match *self.releases.lock() {
+            Releases::Since(oldest) => {
+                Greeting { earlier_versions: greeting.version - u16::from(oldest), ..greeting }
+            }
+            Releases::Supported => greeting,
         }
     }
 }
@@ -242,7 +245,7 @@ impl<P: Payload> Transport<P> {
         let shared = Arc::new(Shared {
             me,
             cluster: cluster.id(),
-            refuses_earlier_releases: (releases == Releases::NoEarlier).into(),
+            releases: releases.into(),
             tls: cluster.peer_tls(me)?,
             runtime: Handle::current(),
             sink: Box::new(sink),
@@ -283,9 +286,9 @@ impl<P: Payload> Transport<P> {
         self.shared.peers.replace(peers);
     }
 
-    /// Undoes [`Releases::NoEarlier`].
+    /// Undoes [`Releases::Since`].
     pub fn admit_supported_releases(&self) {
-        self.shared.refuses_earlier_releases.store(false, Ordering::Relaxed);
+        *self.shared.releases.lock() = Releases::Supported;
     }
 
     /// The newest version that the peer supports, if it answers.
