@@ -50,22 +50,19 @@ WHEEL = """
 export CARGO_TARGET_DIR="$WORK/trial" MATURIN_PEP517_ARGS="--profile dev"
 python3 -m pip --python "$WORK/venv/bin/python" install --quiet .
 """
-LAST_RELEASE = "b09fd284"
-NEEDS_HISTORY = f"""
-git cat-file -e {LAST_RELEASE} ||
-    {{ echo 'WARNING: this checkout lacks the commit {LAST_RELEASE}, so this is SKIPPED.'; exit; }}
-"""
-NEEDS_S3_SERVER = """
-command -v weed ||
-    { echo 'WARNING: this needs SeaweedFS, or conda to install it, so it is SKIPPED.'; exit; }
-"""
-BUILD_RELEASE = f"""
-[ ! -e "$WORK/{LAST_RELEASE}" ] || exit 0
-mkdir -p "$WORK/release"
-git archive {LAST_RELEASE} | tar -x -C "$WORK/release"
-(cd "$WORK/release" && cargo build --locked -p waypoint --target-dir target)
-mv "$WORK/release/target/debug/waypoint" "$WORK/{LAST_RELEASE}"
-rm -r "$WORK/release"
+# The releases that roll to this build: the variable that names each one's binary, and its commit.
+RELEASES = {"WAYPOINT_0_3": "b09fd284", "WAYPOINT_0_4": "a2461d4c"}
+# Git gives the files the time of their commit, and Cargo would take those for unchanged. Hence `-m`.
+BUILD_RELEASES = f"""
+for commit in {" ".join(RELEASES.values())}; do
+    [ ! -e "$WORK/$commit" ] || continue
+    rm -rf "$WORK/release/source"
+    mkdir -p "$WORK/release/source"
+    git archive $commit | tar -xm -C "$WORK/release/source"
+    (cd "$WORK/release/source" && cargo build --locked -p waypoint --target-dir ../target)
+    cp "$WORK/release/target/debug/waypoint" "$WORK/$commit"
+done
+rm -rf "$WORK/release"
 """
 
 
@@ -97,9 +94,10 @@ def all_stages() -> Iterator[Stage]:
     upgrade = f"{cargo_test('nodes')} -- --ignored rolling::"
     to_trial = f'WAYPOINT_TRIAL="$WORK/trial/debug/waypoint" {upgrade}to_'
     yield on_debug_build("upgrade", to_trial, "build-trial")
-    yield Stage("build-release", NEEDS_HISTORY + BUILD_RELEASE, priority=Priority.LOW)
-    from_release = f'{NEEDS_HISTORY}WAYPOINT_RELEASED="$WORK/{LAST_RELEASE}" {upgrade}from_'
-    yield on_debug_build("upgrade-from-release", from_release, "build-release")
+    yield Stage("build-release", with_history(BUILD_RELEASES), priority=Priority.LOW)
+    binaries = " ".join(f'{name}="$WORK/{commit}"' for name, commit in RELEASES.items())
+    from_release = with_history(f"RUST_TEST_THREADS=6 {binaries} {upgrade}from_")
+    yield on_debug_build("upgrade-from-release", from_release, "build-release", cores=4)
     yield on_debug_build("python", '"$WORK/venv/bin/pytest"', "wheel")
     yield on_debug_build("console", "python3 -m unittest discover -s tests/console", "tools")
     # Real processes under every fault, while an operator changes the cluster.
@@ -109,7 +107,8 @@ def all_stages() -> Iterator[Stage]:
     disks = as_root(f"{cargo_test('nodes')} -- --ignored warnings::")
     yield on_debug_build("disks", disks, "tools")
     yield Stage("s3-server", '.ci/tools "$WORK/tools" weed')
-    buckets = f"{NEEDS_S3_SERVER}RUST_TEST_THREADS=2 {cargo_test('nodes')} -- --ignored buckets::"
+    buckets = f"RUST_TEST_THREADS=2 {cargo_test('nodes')} -- --ignored buckets::"
+    buckets = needing("SeaweedFS, or conda to install it", "command -v weed", buckets)
     yield on_debug_build("buckets", buckets, "s3-server", cores=4)
     waves = f"{cargo_test('nodes')} -- --ignored full_size_waves_do_not_grow"
     yield on_debug_build("waves", waves)
@@ -128,8 +127,21 @@ def all_stages() -> Iterator[Stage]:
     yield Stage("planted", "crates/sim/planted/run", after=BUILDS, priority=Priority.IDLE)
 
 
+def needing(what: str, test: str, script: str) -> str:
+    """A developer's machine may lack what a stage needs. CI's may not."""
+    is_ci = os.environ.get("CI") == "true"
+    outcome = "FAILS.'; exit 1" if is_ci else "is SKIPPED.'; exit"
+    return f"{test} || {{ echo 'WARNING: this needs {what}, so it {outcome}; }}\n{script}"
+
+
 def as_root(script: str) -> str:
-    return script if os.geteuid() == 0 else "echo 'WARNING: this needs root, so it is SKIPPED.'"
+    return needing("root", '[ "$(id -u)" = 0 ]', script)
+
+
+def with_history(script: str) -> str:
+    test = " && ".join(f"git cat-file -e {commit}" for commit in RELEASES.values())
+    deepened = f"{test} || {{ git fetch --quiet --unshallow; {test}; }}"
+    return needing("the commits of earlier releases", deepened, script)
 
 
 def cases(name: str, selection: str, after: tuple[str, ...], cores: float) -> Stage:

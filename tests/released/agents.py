@@ -255,9 +255,25 @@ def copy_json(number):
         return [it["doc"] for it in ledger.query(f"select doc::text from copy_{number} order by position")]
 
 
+def copy_marked_json(number):
+    """The same, by the rules of 0.4."""
+    from waypoint import Json
+
+    travel("depot-3")
+    select = """select jsonb '{"a": [1, null]}' as a, jsonb '"7"' as b, jsonb '0.10000000000000000001' as c"""
+    [row] = resource("archive").query(select)
+    gate()
+    travel("depot-2")
+    with resource("ledger").transaction() as ledger:
+        ledger.execute(f"create table copy_{number} (position int, doc jsonb)")
+        for position, value in enumerate([row["a"], Json(row["b"]), Json(None), [1, 2], Json(row["c"])]):
+            ledger.execute(f"insert into copy_{number} values ($1, $2)", position, value)
+        return [it["doc"] for it in ledger.query(f"select doc::text from copy_{number} order by position")]
+
+
 KINDS = [quick, fail, walk, call, nap, time_out, mail, listen, join, serve, nest, carry, knock, idle, stay]
 KINDS += [stumble, undo, approve, appointment, order, pay]
-KINDS += [unwind, tidy, tidy_by_child, tidy_late, poll, stopwatch, copy_json]
+KINDS += [unwind, tidy, tidy_by_child, tidy_late, poll, stopwatch, copy_json, copy_marked_json]
 
 
 def main(kind, number):

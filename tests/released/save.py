@@ -22,10 +22,9 @@ HERE = Path(__file__).parent
 # The stored map names the ports. Each scene has one of the blocks that `crates/local/src/ports.rs` hands out.
 FIRST_PORT = 13760
 PORTS_PER_BLOCK = 32
-RELEASES = ["f37bc3b1", "ca691e6b", "b09fd284"]
-BLOCKS_PER_RELEASE = 7
+FIRST_BLOCKS = {"f37bc3b1": 0, "ca691e6b": 7, "b09fd284": 14, "a2461d4c": 24}
 GATED = ["mail", "listen", "join", "serve", "nest", "carry"]
-ALSO_GATED = ["stay", "approve", "unwind", "tidy", "tidy_by_child", "poll", "stopwatch", "copy_json"]
+ALSO_GATED = ["stay", "approve", "unwind", "tidy", "tidy_by_child", "poll", "stopwatch", "copy_json", "copy_marked_json"]
 
 
 def done(result, output=()):
@@ -67,6 +66,7 @@ def outcome_of(kind, number):
         "poll": done("through"),
         "stopwatch": done(True),
         "copy_json": done(['{"a": [1, null]}', '"7"', None, '{"b": 2}']),
+        "copy_marked_json": done(['{"a": [1, null]}', '"7"', "null", "[1, 2]", "0.10000000000000000001"]),
     }[kind]
 
 
@@ -315,10 +315,13 @@ def rely_on_the_library(cluster):
     cluster.run("cancel", "unwinding")
     tidiers = ["tidy", "tidy_by_child", "tidy_late"]
     cluster.launch("tidying", [(kind, 4, home) for kind in tidiers for home in [0, 2]])
-    cluster.launch("timing", [(kind, number, 1) for kind in ["poll", "stopwatch"] for number in range(4)])
+    is_0_3 = cluster.release == "b09fd284"
+    # In 0.4, only `perf_counter` moves within a step.
+    polls = [("poll", number, 1) for number in (range(4) if is_0_3 else [3])]
+    cluster.launch("timing", polls + [("stopwatch", number, 1) for number in range(4)])
     with database(cluster.service_port - 2) as url:
         cluster.run("resource", "bind", "archive", text=lines([{"place": "depot-3", "postgres": url}]))
-        cluster.launch("copying", [("copy_json", 0, 1)])
+        cluster.launch("copying", [("copy_json" if is_0_3 else "copy_marked_json", 0, 1)])
         cluster.await_the_gate()
 
 
@@ -363,8 +366,37 @@ def correcting(cluster):
         assert json.loads(cluster.run("results", batch, "--wait"))["status"] == "held", batch
 
 
+def scheduling(cluster):
+    """What format 15 added."""
+    run = cluster.run
+    shutil.copy(HERE / "planned.py", cluster.root)
+    never = ["--cron", "0 0 29 2 *", "--zone", "Europe/London", "--place", "depot-1"]
+    run("schedule", "set", "ended", "planned.py", *never, "--keep", "36500d")
+    run("schedule", "set", "midway", "planned.py", *never, "--overlap", "skip", "--late-after", "1h")
+    run("schedule", "set", "paused", "planned.py", "--cron", "* * * * *", "--on-failure", "hold")
+    run("schedule", "pause", "paused")
+    cluster.facts["token"] = run("token", "create", "ann").strip()
+    run("schedule", "set", "own", "planned.py", *never, "--token", cluster.facts["token"])
+    for second in range(1, 5):
+        batch = run("schedule", "run", "ended", "--at", f"2020-01-01T00:00:0{second}Z").strip()
+        run("results", batch, "--wait")
+        if second < 4:
+            run("forget", batch)
+    run("schedule", "run", "midway", "--at", "2020-01-02T00:00:00Z")
+    cluster.await_row("depot-0", "at the gate", 1)
+    cluster.await_row("depot-2", "planned", 25)
+
+    port = cluster.facts["service_port"] = cluster.service_port
+    shop = {"place": "depot-2", "http": f"http://127.0.0.1:{port}", "rate": 5, "retry_on": [429]}
+    run("resource", "bind", "shop", "--no-check", text=lines([shop]))
+    orders = [{"id": f"{n}", "place": "depot-2", "args": [n, 1e9], "labels": {"n": f"{n}"}} for n in (2, 3)]
+    run("launch", "planned.py", "--batch", "calling", text=lines(orders))
+    checkpoint(cluster)
+    run("backup", cluster.root / "backup")
+
+
 BEGUN_EARLIER = [unfinalized, finalized]
-SCENES = [logs, checkpoints, alone, retiring, losing, handing_over, running, *BEGUN_EARLIER, correcting]
+SCENES = [logs, checkpoints, alone, retiring, losing, handing_over, running, *BEGUN_EARLIER, correcting, scheduling]
 
 
 def save(binary, folder, scene):
@@ -373,7 +405,7 @@ def save(binary, folder, scene):
         first_binary = os.environ["WAYPOINT_RELEASED"] if scene in BEGUN_EARLIER else binary
         cluster = Cluster(first_binary, root, 1 if scene in (alone, correcting) else 5)
         cluster.release, cluster.newest_binary = folder.name, binary
-        block = BLOCKS_PER_RELEASE * RELEASES.index(folder.name) + SCENES.index(scene)
+        block = FIRST_BLOCKS[folder.name] + SCENES.index(scene)
         cluster.start(FIRST_PORT + PORTS_PER_BLOCK * block)
         try:
             scene(cluster)

@@ -15,7 +15,10 @@ const SOURCE: &str = include_str!("../../formats/pinned/sleeper.py");
 /// Its modules, and then its image.
 const SAVED: &str = "crates/formats/pinned/sleeper.bin";
 /// The same, which repinning leaves alone.
-const RELEASED: &str = "crates/formats/released/b09fd284/sleeper.bin";
+const RELEASED: [&str; 2] = [
+    "crates/formats/released/b09fd284/sleeper.bin",
+    "crates/formats/released/a2461d4c/sleeper.bin",
+];
 
 fn link(modules: &[Module]) -> Arc<Program> {
     Arc::new(Program::link(modules).unwrap_or_else(|error| panic!("{error}. {}", advice())))
@@ -50,7 +53,7 @@ fn a_pinned_agent_wakes_to_the_same_result_as_a_new_one() {
         std::fs::write(&path, postcard::to_stdvec(&new).unwrap()).unwrap();
     }
     let expected = wake(new);
-    for path in [path, repository_path(RELEASED)] {
+    for path in RELEASED.map(repository_path).into_iter().chain([path]) {
         let saved = postcard::from_bytes(&std::fs::read(path).unwrap()).unwrap();
         assert_eq!(wake(saved), expected, "{}", advice());
     }

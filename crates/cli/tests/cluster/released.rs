@@ -1,5 +1,7 @@
 //! Starts this binary on clusters that a release left when it was killed. See `tests/released/`.
 
+mod schedules;
+
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -16,8 +18,11 @@ use crate::services::{Requests, answer};
 /// Another test may hold the ports for all of its run.
 const PORT_TIMEOUTS_MAX: usize = 10;
 const FIRST: &str = "f37bc3b1";
-const SECOND: &str = "ca691e6b";
+pub const SECOND: &str = "ca691e6b";
 pub const THIRD: &str = "b09fd284";
+pub const FOURTH: &str = "a2461d4c";
+/// The format of this binary.
+pub const NEWEST: u8 = 16;
 
 pub struct Saved {
     release: &'static str,
@@ -25,6 +30,7 @@ pub struct Saved {
     source: String,
     /// What was sent to the release, and what must come of it.
     facts: Value,
+    are_calls_answered: bool,
     _ports: Ports,
 }
 
@@ -58,7 +64,8 @@ impl Saved {
         let _ports = _ports.unwrap_or_else(|| panic!("something holds a port near {address}"));
         let source = fs::read_to_string(directory.join("agents.py")).unwrap();
         cluster.write("agents.py", &source);
-        Saved { release, cluster, source, facts: read_json(&directory.join("facts.json")), _ports }
+        let facts = read_json(&directory.join("facts.json"));
+        Saved { release, cluster, source, facts, are_calls_answered: false, _ports }
     }
 
     fn fact(&self, name: &str) -> &str {
@@ -93,7 +100,7 @@ impl Saved {
         }
     }
 
-    fn let_the_work_end(&self) {
+    fn let_the_work_end(&mut self) {
         self.cluster.run(&["results", "unfinished", "--wait"], "").fails(1, "launch");
         self.cluster.run(&["cancel", "idle"], "").succeeds();
         // That command was interrupted, so it must be repeated.
@@ -112,9 +119,9 @@ impl Saved {
         for place in self.facts["retired"].as_array().into_iter().flatten() {
             self.cluster.run(&["place", "retire", place.as_str().unwrap()], "").succeeds();
         }
-        if let Some(port) = self.facts["service_port"].as_u64() {
+        if self.facts.get("service_port").is_some() {
             self.cluster.run(&["retry", "held"], "").succeeds();
-            self.answer_the_calls(port as u16);
+            self.answer_the_calls();
             // Only a database can show that the cancelled transaction has not committed.
             let postgres = Postgres::start().unwrap();
             let binding = json!({"place": "depot-2", "postgres": postgres.url()});
@@ -126,7 +133,12 @@ impl Saved {
         }
     }
 
-    fn answer_the_calls(&self, port: u16) {
+    /// Starts the service for which two calls wait, unless that has been done.
+    pub fn answer_the_calls(&mut self) {
+        if std::mem::replace(&mut self.are_calls_answered, true) {
+            return;
+        }
+        let port = self.facts["service_port"].as_u64().unwrap() as u16;
         let (listener, requests) =
             (TcpListener::bind(("127.0.0.1", port)).unwrap(), Requests::default());
         listener.set_nonblocking(true).unwrap();
@@ -203,7 +215,7 @@ pub fn post(cluster: &Cluster, path: &str, body: &str) -> String {
 }
 
 fn finish_in_each_release(scene: &str, nodes: usize) {
-    for release in [FIRST, SECOND, THIRD] {
+    for release in [FIRST, SECOND, THIRD, FOURTH] {
         Saved::unpack(release, scene, nodes).finish();
     }
 }
@@ -221,7 +233,7 @@ fn holds_calls_and_tokens_go_on_whether_or_not_the_upgrade_is_finalized() {
         if finalizes {
             saved.cluster.run(&["upgrade", "finalize"], "").succeeds();
         }
-        assert_eq!(saved.cluster.status()["format"], 15);
+        assert_eq!(saved.cluster.status()["format"], NEWEST);
         saved.cluster.kill_nodes(0..5);
         saved.finish();
     }
@@ -229,14 +241,28 @@ fn holds_calls_and_tokens_go_on_whether_or_not_the_upgrade_is_finalized() {
 
 #[test]
 fn cleanups_clocks_and_json_values_keep_their_meaning_whether_or_not_the_upgrade_is_finalized() {
+    finish_with_and_without_finalizing(THIRD, "running", 14);
+}
+
+#[test]
+fn the_agents_of_0_4_keep_their_meaning_whether_or_not_the_upgrade_is_finalized() {
+    finish_with_and_without_finalizing(FOURTH, "running", 15);
+}
+
+#[test]
+fn a_cluster_that_0_4_has_left_in_format_14_goes_on() {
+    finish_with_and_without_finalizing(FOURTH, "unfinalized", 14);
+}
+
+fn finish_with_and_without_finalizing(release: &'static str, scene: &str, format: u8) {
     for finalizes in [false, true] {
-        let mut saved = Saved::unpack(THIRD, "running", 5);
+        let mut saved = Saved::unpack(release, scene, 5);
         saved.cluster.start_nodes(0..5);
         saved.cluster.run(&["status", "--wait-healthy"], "").succeeds();
         if finalizes {
             saved.cluster.run(&["upgrade", "finalize"], "").succeeds();
         }
-        assert_eq!(saved.cluster.status()["format"], if finalizes { 15 } else { 14 });
+        assert_eq!(saved.cluster.status()["format"], if finalizes { NEWEST } else { format });
         saved.cluster.kill_nodes(0..5);
         saved.finish();
     }
@@ -247,11 +273,11 @@ fn an_old_cluster_raises_itself_as_its_nodes_start_one_by_one() {
     let mut saved = Saved::unpack(THIRD, "unfinalized", 5);
     for node in 1..5 {
         saved.cluster.start_nodes([node]);
-        wait_until("it has raised its data", || saved.format_of(node) == 15);
+        wait_until("it has raised its data", || saved.format_of(node) == NEWEST);
     }
     saved.cluster.start_nodes([0]);
     saved.cluster.run(&["status", "--wait-healthy"], "").succeeds();
-    assert_eq!(saved.cluster.status()["format"], 15);
+    assert_eq!(saved.cluster.status()["format"], NEWEST);
     saved.cluster.run(&["upgrade", "finalize"], "").succeeds();
     saved.cluster.kill_nodes(0..5);
     saved.finish();
@@ -259,17 +285,24 @@ fn an_old_cluster_raises_itself_as_its_nodes_start_one_by_one() {
 
 #[test]
 fn work_that_an_earlier_upgrade_has_carried_goes_on() {
-    Saved::unpack(THIRD, "finalized", 5).finish();
+    for release in [THIRD, FOURTH] {
+        Saved::unpack(release, "finalized", 5).finish();
+    }
 }
 
 #[test]
 fn a_backup_of_format_13_is_restored_in_the_newest() {
-    restore_and_finish(SECOND, 15);
+    restore_and_finish(SECOND, NEWEST);
 }
 
 #[test]
-fn a_backup_of_the_last_release_is_restored_in_its_own_format() {
+fn a_backup_of_0_3_is_restored_in_its_own_format() {
     restore_and_finish(THIRD, 14);
+}
+
+#[test]
+fn a_backup_of_0_4_is_restored_in_its_own_format() {
+    restore_and_finish(FOURTH, 15);
 }
 
 fn restore_and_finish(release: &'static str, format: u8) {
@@ -277,8 +310,8 @@ fn restore_and_finish(release: &'static str, format: u8) {
     saved.cluster = Cluster::restored(3, &saved.cluster.directory().join("backup"));
     saved.cluster.write("agents.py", &saved.source);
     saved.cluster.start_nodes(0..3);
-    // Its backups leave out a binding that has a header.
-    if release == THIRD {
+    // Later backups leave out a binding that has a header.
+    if release != SECOND {
         let url = format!("http://127.0.0.1:{}", saved.facts["service_port"]);
         let shop = json!({"place": "depot-2", "http": url, "headers": {"X-Key": "sesame"}});
         saved
@@ -296,7 +329,7 @@ fn restore_and_finish(release: &'static str, format: u8) {
 /// A program carries its own library, and its corrected version has today's.
 #[test]
 fn held_agents_take_new_code_inside_their_library_and_with_its_objects() {
-    for release in [SECOND, THIRD] {
+    for release in [SECOND, THIRD, FOURTH] {
         let Saved { mut cluster, facts, _ports, .. } = Saved::unpack(release, "correcting", 1);
         cluster.start_nodes([0]);
         cluster.write("late.py", &fs::read_to_string(cluster.directory().join("late.py")).unwrap());

@@ -1,5 +1,5 @@
-//! Rolling upgrades between real binaries with different formats: from the last release, which `WAYPOINT_RELEASED`
-//! names, and to the one that `WAYPOINT_TRIAL` names.
+//! Rolling upgrades between real binaries with different formats: from releases 0.3 and 0.4, which `WAYPOINT_0_3` and
+//! `WAYPOINT_0_4` name, and to the one that `WAYPOINT_TRIAL` names.
 
 mod from_format_13;
 mod from_its_json;
@@ -14,8 +14,17 @@ use tempfile::TempDir;
 use waypoint_local::{Shape, Throwaway};
 
 use crate::harness::{Cluster, run, text, wait_until};
+use crate::released::NEWEST;
 
 const THIS: &str = env!("CARGO_BIN_EXE_waypoint");
+
+fn release_0_3() -> PathBuf {
+    std::env::var_os("WAYPOINT_0_3").unwrap().into()
+}
+
+fn release_0_4() -> PathBuf {
+    std::env::var_os("WAYPOINT_0_4").unwrap().into()
+}
 
 fn roll(cluster: &mut Cluster, binary: &Path, nodes: std::ops::Range<usize>) {
     cluster.nodes.use_binary(binary);
@@ -35,7 +44,7 @@ fn found(cluster: &Cluster, binary: &Path) {
 fn upgrade(cluster: &mut Cluster, old: &Path, new: &Path) {
     let formats = |status: Value| (status["format"].as_u64(), status["next_format"].as_u64());
     let old_format = formats(cluster.status()).0;
-    let new_format = old_format.map(|it| it + 1);
+    let new_format = Some(u64::from(NEWEST) + u64::from(new != Path::new(THIS)));
     wait_until("the night begins", || cluster.status()["totals"]["hops"].as_u64() > Some(0));
     roll(cluster, new, 0..3);
     assert_eq!(formats(cluster.status()), (old_format, new_format));
@@ -71,26 +80,32 @@ fn back_up(cluster: &Cluster, binary: &Path) -> TempDir {
 }
 
 #[test]
-#[ignore = "it needs a build of the last release: run `.ci/run upgrade-from-release`"]
-fn from_the_last_release() {
-    let old = PathBuf::from(std::env::var_os("WAYPOINT_RELEASED").unwrap());
-    run_nights_through_an_upgrade_its_undoing_and_its_finalization(
-        &old,
-        THIS.as_ref(),
-        [THIS.as_ref(), &old],
-    );
+#[ignore = "it needs a build of that release: run `.ci/run upgrade-from-release`"]
+fn from_0_3() {
+    let (old, new) = (&*release_0_3(), THIS.as_ref());
+    run_nights_through_an_upgrade_its_undoing_and_its_finalization(old, new, [new, old]);
 }
 
 /// An upgrade may be over before its first night is.
 #[test]
-#[ignore = "it needs a build of the last release: run `.ci/run upgrade-from-release`"]
-fn from_the_last_release_under_a_night_of_its_own_client() {
-    let old = PathBuf::from(std::env::var_os("WAYPOINT_RELEASED").unwrap());
-    run_nights_through_an_upgrade_its_undoing_and_its_finalization(
-        &old,
-        THIS.as_ref(),
-        [&old, THIS.as_ref()],
-    );
+#[ignore = "it needs a build of that release: run `.ci/run upgrade-from-release`"]
+fn from_0_3_under_a_night_of_its_own_client() {
+    let (old, new) = (&*release_0_3(), THIS.as_ref());
+    run_nights_through_an_upgrade_its_undoing_and_its_finalization(old, new, [old, new]);
+}
+
+#[test]
+#[ignore = "it needs a build of that release: run `.ci/run upgrade-from-release`"]
+fn from_0_4() {
+    let (old, new) = (&*release_0_4(), THIS.as_ref());
+    run_nights_through_an_upgrade_its_undoing_and_its_finalization(old, new, [new, old]);
+}
+
+#[test]
+#[ignore = "it needs a build of that release: run `.ci/run upgrade-from-release`"]
+fn from_0_4_under_a_night_of_its_own_client() {
+    let (old, new) = (&*release_0_4(), THIS.as_ref());
+    run_nights_through_an_upgrade_its_undoing_and_its_finalization(old, new, [old, new]);
 }
 
 #[test]

@@ -757,7 +757,9 @@ fn a_write_needs_no_right_to_a_language() {
 #[test]
 fn whatever_the_server_takes_for_transaction_control_is_refused() {
     let site = Site::new(1, include_str!("programs/transaction_control.sql"));
+    // Each block waits for a sync, and there are thousands. Children share the syncs.
     let program = "
+    from waypoint import spawn
     texts = [row['sql'] for row in db.query('table controls')]
     assert {'abort', 'end', '/*/**/*/commit', '--\\rcommit', ';commit', \"prepare/**/transaction 'a'\"} <= set(texts)
     def is_refused(sql):
@@ -765,7 +767,10 @@ fn whatever_the_server_takes_for_transaction_control_is_refused() {
             block(sql)
         except RuntimeError:
             return True
-    return [sql for sql in texts if not is_refused(sql)]";
+    def refused(share):
+        return [sql for sql in share if is_refused(sql)]
+    children = [spawn(refused, texts[first::200]) for first in range(200)]
+    return sorted(set(texts).difference(*(child.join() for child in children)))";
     assert_eq!(site.result(program), json!([]));
 }
 

@@ -10,7 +10,7 @@ use crate::databases::{bind, sql};
 use crate::harness::{Cluster, launches, run};
 
 fn on_its_node() -> (Cluster, Postgres, PathBuf) {
-    let released = PathBuf::from(std::env::var_os("WAYPOINT_RELEASED").unwrap());
+    let released = super::release_0_3();
     let shape = Shape { nodes: 1, places: 1, capacity: None };
     let mut cluster = Cluster::of(Throwaway::init(&released, shape).unwrap());
     cluster.start_nodes([0]);
@@ -22,7 +22,7 @@ fn on_its_node() -> (Cluster, Postgres, PathBuf) {
 }
 
 #[test]
-#[ignore = "it needs a build of the last release: run `.ci/run upgrade-from-release`"]
+#[ignore = "it needs a build of release 0.3: run `.ci/run upgrade-from-release`"]
 fn its_node_stores_no_bare_value_of_our_programs_as_json() {
     let (cluster, _postgres, _) = on_its_node();
     let source = r#"from waypoint import Json, rebind
@@ -38,7 +38,7 @@ def main(_): return [stored(each) for each in ('7', None, Json('7'), Json(None))
 }
 
 #[test]
-#[ignore = "it needs a build of the last release: run `.ci/run upgrade-from-release`"]
+#[ignore = "it needs a build of release 0.3: run `.ci/run upgrade-from-release`"]
 fn our_node_keeps_the_rule_of_its_programs() {
     let (mut cluster, _postgres, released) = on_its_node();
     super::roll(&mut cluster, super::THIS.as_ref(), 0..1);

@@ -1,6 +1,4 @@
-//! The launches that the last release has stored can be listed, and have as much history as it kept.
-
-use std::path::PathBuf;
+//! The launches that release 0.3 has stored can be listed, and have as much history as it kept.
 
 use serde_json::json;
 use waypoint_local::{Shape, Throwaway};
@@ -18,9 +16,9 @@ def main(number):
 ";
 
 #[test]
-#[ignore = "it needs a build of the last release: run `.ci/run upgrade-from-release`"]
+#[ignore = "it needs a build of release 0.3: run `.ci/run upgrade-from-release`"]
 fn its_launches_are_found_once_the_upgrade_is_finalized() {
-    let released = PathBuf::from(std::env::var_os("WAYPOINT_RELEASED").unwrap());
+    let released = super::release_0_3();
     let shape = Shape { nodes: 1, places: 2, capacity: None };
     let mut cluster = Cluster::of(Throwaway::init(&released, shape).unwrap());
     cluster.start_nodes([0]);

@@ -1,22 +1,16 @@
-//! A program carries the library of the command that built it. So ours meets the last release's nodes.
-
-use std::path::PathBuf;
+//! A program carries the library of the command that built it. So ours meets the nodes of release 0.3.
 
 use serde_json::Value;
 use waypoint_local::{Shape, Throwaway};
 
 use crate::harness::{Cluster, launches};
 
-fn released() -> PathBuf {
-    std::env::var_os("WAYPOINT_RELEASED").unwrap().into()
-}
-
 /// Sums rows in one step that has a hundredth of the usual fuel.
 fn sum_on_its_node(count: usize) -> Value {
     let shape = Shape { nodes: 1, places: 1, capacity: None };
-    let mut cluster = Cluster::of(Throwaway::init(&released(), shape).unwrap());
+    let mut cluster = Cluster::of(Throwaway::init(&super::release_0_3(), shape).unwrap());
     cluster.start_nodes([0]);
-    super::found(&cluster, &released());
+    super::found(&cluster, &super::release_0_3());
     let rows = String::from_iter((0..count).map(|key| format!("depot-0,{key:07},1\n")));
     let file = format!("place,key,_value\n{rows}");
     cluster.run(&["table", "load", "inventory", "--csv"], &file).succeeds();
@@ -30,7 +24,7 @@ def main(n): return sum(qty for _, qty in rebind('inventory').items())
 }
 
 #[test]
-#[ignore = "it needs a build of the last release: run `.ci/run upgrade-from-release`"]
+#[ignore = "it needs a build of release 0.3: run `.ci/run upgrade-from-release`"]
 fn its_nodes_have_fuel_for_as_many_rows_as_ours() {
     let outcome = sum_on_its_node(10_000);
     assert_eq!(outcome["result"], 10_000, "{outcome}");
