@@ -6,6 +6,8 @@ use waypoint_node::Response;
 use super::*;
 
 const ZONES: u32 = 3;
+/// A place must go on with the two replicas that it has left.
+const BEFORE_A_REPLACEMENT: Duration = Duration::from_secs(9);
 
 fn entry(number: u32, zone: u32) -> waypoint_node::NodeEntry {
     waypoint_node::NodeEntry { zone: Some(zone.to_string()), ..node_entry(number) }
@@ -19,7 +21,7 @@ fn racks() -> Scenario {
     Scenario { map: Arc::new(map), settings, ..calm }
 }
 
-async fn lose_each_zone(sim: &Sim, dead: &[NodeId]) -> Checked {
+async fn lose_each_zone(sim: &Sim, dead: &[NodeId], limit: Duration) -> Checked {
     for zone in 0..ZONES {
         let map = sim.map();
         let is_in_zone = |it: &NodeId| {
@@ -29,7 +31,7 @@ async fn lose_each_zone(sim: &Sim, dead: &[NodeId]) -> Checked {
         nodes.iter().try_for_each(|node| sim.world().stop(*node, Stop::PowerLost))?;
         let write = async |(node, place): (NodeId, PlaceId)| {
             let write = Request::Command { place, command: Command::OpenSession };
-            let answer = sim.ask(node, write, 2 * SECOND).await;
+            let answer = sim.ask(node, write, limit).await;
             let is_done = matches!(answer, Some(Response::Reply(Reply::Session(_))));
             require!(is_done, "{place:?} has stopped for {node} with zone {zone}: {answer:?}");
             Ok(())
@@ -47,26 +49,38 @@ async fn lose_each_zone(sim: &Sim, dead: &[NodeId]) -> Checked {
     Ok(())
 }
 
-#[test]
-#[ignore = "it fails: a few writes take up to 4.6 s. See docs/known-issues.md"]
-fn a_write_that_is_sent_as_a_zone_is_lost_takes_under_two_seconds_from_any_node() {
-    run(racks, async |sim| lose_each_zone(sim, &[]).await);
+async fn lose_each_zone_after_changes(sim: &Sim, limit: Duration) -> Checked {
+    let map = edit(sim, Edit::AddNode(entry(9, 1))).await?;
+    sim.world().host(NodeId(9)).first_map = Some(map);
+    sim.world().start(NodeId(9))?;
+    wait_until_arranged(sim).await?;
+    require!(sim.map().groups_at(NodeId(9)).count() >= 3, "the new node has no share");
+    edit(sim, Edit::DrainNode(N0)).await?;
+    wait_until_arranged(sim).await?;
+    sim.world().stop(NodeId(6), Stop::PowerLost)?;
+    wait_until(sim, "n6 is marked as down", || sim.map().down.contains(&NodeId(6))).await?;
+    wait_until_arranged(sim).await?;
+    lose_each_zone(sim, &[N0, NodeId(6)], limit).await
 }
 
 #[test]
-#[ignore = "it fails: a few writes take up to 4.6 s. See docs/known-issues.md"]
+fn every_place_serves_every_node_through_the_loss_of_a_zone() {
+    run(racks, async |sim| lose_each_zone(sim, &[], BEFORE_A_REPLACEMENT).await);
+}
+
+#[test]
 fn that_holds_after_an_addition_a_removal_and_a_replacement() {
-    run(racks, async |sim| {
-        let map = edit(sim, Edit::AddNode(entry(9, 1))).await?;
-        sim.world().host(NodeId(9)).first_map = Some(map);
-        sim.world().start(NodeId(9))?;
-        wait_until_arranged(sim).await?;
-        require!(sim.map().groups_at(NodeId(9)).count() >= 3, "the new node has no share");
-        edit(sim, Edit::DrainNode(N0)).await?;
-        wait_until_arranged(sim).await?;
-        sim.world().stop(NodeId(6), Stop::PowerLost)?;
-        wait_until(sim, "n6 is marked as down", || sim.map().down.contains(&NodeId(6))).await?;
-        wait_until_arranged(sim).await?;
-        lose_each_zone(sim, &[N0, NodeId(6)]).await
-    });
+    run(racks, async |sim| lose_each_zone_after_changes(sim, BEFORE_A_REPLACEMENT).await);
+}
+
+#[test]
+#[should_panic(expected = "has stopped for")]
+fn known_issue_a_write_that_is_sent_as_a_zone_is_lost_takes_under_two_seconds() {
+    run(racks, async |sim| lose_each_zone(sim, &[], 2 * SECOND).await);
+}
+
+#[test]
+#[should_panic(expected = "has stopped for")]
+fn known_issue_it_does_after_an_addition_a_removal_and_a_replacement() {
+    run(racks, async |sim| lose_each_zone_after_changes(sim, 2 * SECOND).await);
 }
