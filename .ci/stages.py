@@ -112,6 +112,8 @@ def all_stages() -> Iterator[Stage]:
     yield on_debug_build("buckets", buckets, "s3-server", cores=4)
     waves = f"{cargo_test('nodes')} -- --ignored full_size_waves_do_not_grow"
     yield on_debug_build("waves", waves)
+    storms = f"{cargo_test('nodes')} -- --ignored full_size_streams full_size_waves_in_a_storm"
+    yield on_debug_build("full-size", f"RUST_TEST_THREADS=1 {storms}", cores=4)
     yield cases("one-place", AT_ONE_PLACE, after=ALL_BUILDS, cores=CORES)
     yield promises()
 
@@ -121,6 +123,9 @@ def all_stages() -> Iterator[Stage]:
         yield Stage(f"test-{share}", script, needs=("build-debug",), priority=Priority.LOW)
     slots = f"{cargo_test('rest')} -- --ignored slots::"
     yield Stage("slots", slots, needs=("build-debug",), priority=Priority.IDLE)
+    long = f"RUST_TEST_THREADS=2 {cargo_test('sim')} -- --ignored six_hundred\n"
+    long += f"{cargo_test('nodes')} -- --ignored log::tests::many_more_seeds"
+    yield Stage("long-tests", long, ("build-debug",), after=("cases",), priority=Priority.IDLE)
     seeds = '"$BUILT/quick/waypoint-sim" suite'
     # Even at idle priority it slows the cases, which move much memory. The later stages leave cores free.
     yield Stage("seeds", seeds, needs=("build-quick",), after=("cases",), priority=Priority.IDLE)

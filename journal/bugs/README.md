@@ -682,3 +682,5 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [UH1](UH1-a-second-look-at-the-drivers-and-csv.md) | Some foreign writes still committed, and three kinds of value changed silently. |
 | [UJ1](UJ1-stored-agents-lost-rows-to-the-still-clock.md) | Stored agents lost rows to the clock that stands still |
 | [UJ2](UJ2-timeouts-held-up-sleepers.md) | A row of timeouts held up a place's sleepers and cancellations |
+| [CI20](CI20-a-test-of-6321-syncs.md) | A test waited for 6,321 syncs in a row |
+| [CI21](CI21-a-test-met-a-bug-of-0-3.md) | A test of upgrades could meet a bug of release 0.3 |

@@ -411,3 +411,4 @@
 | [960](960-where-the-night-goes.md) | Where the real night's time goes |
 | [961](961-a-build-from-a-profile.md) | A build that is optimised from a profile |
 | [962](962-an-independent-check.md) | An independent check of the promises |
+| [1000](1000-no-huge-pages-in-the-heap.md) | No huge pages in the heap |

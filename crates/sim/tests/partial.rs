@@ -70,9 +70,8 @@ fn a_pair_of_a_cluster_with_relays_is_parted() {
 }
 
 // This checks detours at full size, where the slowest hop took 1.1 s (journal/decisions/91-one-overlay.md).
-// It is off because it is slow. Run it with `--ignored` after a change to the overlay.
 #[test]
-#[ignore = "slow"]
+#[ignore = "it takes minutes: run `.ci/run long-tests`"]
 fn four_nodes_of_six_hundred_hear_only_their_replicas() {
     require_of_both_sizes(600, &[Trouble::HalfCutOff { nodes: 4, is_mute: true, is_deaf: true }]);
 }

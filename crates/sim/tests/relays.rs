@@ -1,6 +1,6 @@
 //! How long hops take in clusters that are large enough to relay, when a relay is slow or stops.
 //!
-//! With `--nocapture` each trial prints its figures. Those of 600 nodes take minutes, and are ignored.
+//! With `--nocapture` each trial prints its figures. Those of 600 nodes take minutes, and have a stage of their own.
 
 use std::time::Duration;
 
@@ -101,43 +101,42 @@ fn a_relay_that_is_killed_holds_nobody_up_for_long() {
 }
 
 // These check relays at full size. They showed a hop of 2,000 ms past a silent relay, which became
-// 96 ms (journal/decisions/54-slow-and-silent-relays.md). They are off because they are slow. Run them with
-// `--include-ignored` after a change to the overlay.
+// 96 ms (journal/decisions/54-slow-and-silent-relays.md).
 mod six_hundred {
     use super::*;
 
     #[test]
-    #[ignore = "slow"]
+    #[ignore = "it takes minutes: run `.ci/run long-tests`"]
     fn with_nothing_amiss() {
         require_full_speed_of(600, Trouble::None);
     }
 
     #[test]
-    #[ignore = "slow"]
+    #[ignore = "it takes minutes: run `.ci/run long-tests`"]
     fn with_a_slow_link() {
         require_full_speed_of(600, SLOW_LINK);
     }
 
     #[test]
-    #[ignore = "slow"]
+    #[ignore = "it takes minutes: run `.ci/run long-tests`"]
     fn with_a_very_slow_link() {
         require_full_speed_of(600, VERY_SLOW_LINK);
     }
 
     #[test]
-    #[ignore = "slow"]
+    #[ignore = "it takes minutes: run `.ci/run long-tests`"]
     fn with_a_slow_disk() {
         require_full_speed_of(600, SLOW_DISK);
     }
 
     #[test]
-    #[ignore = "slow"]
+    #[ignore = "it takes minutes: run `.ci/run long-tests`"]
     fn with_a_power_loss() {
         require_a_stop_to_cost_little(600, Trouble::PowerLoss);
     }
 
     #[test]
-    #[ignore = "slow"]
+    #[ignore = "it takes minutes: run `.ci/run long-tests`"]
     fn with_a_kill() {
         require_a_stop_to_cost_little(600, Trouble::Kill);
     }

@@ -60,18 +60,14 @@ fn agents_that_mostly_talk_take_each_step_once() {
     wait_until_nothing_is_left(&cluster);
 }
 
-// This repeats a full-size run of journal/decisions/23-mailboxes.md. Its gain over a small run was not
-// measured. It is off for its size. Run it with `--ignored` after a change to references.
 #[test]
-#[ignore = "full size"]
+#[ignore = "it is large: run `.ci/run full-size`"]
 fn full_size_streams_in_many_launches() {
     streams_keep_their_order(1, 2000, 1, Storm::new(1500));
 }
 
-// This repeats a full-size run of journal/decisions/23-mailboxes.md. Its gain over a small run was not
-// measured. It is off for its size. Run it with `--ignored` after a change to references.
 #[test]
-#[ignore = "full size"]
+#[ignore = "it is large: run `.ci/run full-size`"]
 fn full_size_streams_in_one_launch() {
     streams_keep_their_order(1, 1, 2000, Storm::new(1500));
 }
@@ -112,10 +108,8 @@ fn a_wave_leaves_no_mailbox_and_no_server() {
     (1..=2).for_each(|number| wave(&mut cluster, number, 10, Some(&mut storm)));
 }
 
-// This repeats a full-size run of journal/decisions/23-mailboxes.md. Its gain over a small run was not
-// measured. It is off for its size. Run it with `--ignored` after a change to references.
 #[test]
-#[ignore = "full size"]
+#[ignore = "it is large: run `.ci/run full-size`"]
 fn full_size_waves_in_a_storm() {
     let (mut cluster, mut storm) = (Cluster::start(3, 4), Storm::new(2000));
     (1..=5).for_each(|number| wave(&mut cluster, number, 500, Some(&mut storm)));

@@ -196,10 +196,8 @@ fn damage_is_reported_or_harmless() {
     assert!(notice_damage(0..300) > 30);
 }
 
-// This takes the crashes to the 10,000 seeds of journal/decisions/25-segments.md, which found no fault. It is
-// off because it takes minutes. Run it with `--ignored` after a change to the log.
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "it takes minutes: run `.ci/run long-tests`"]
 fn many_more_seeds() {
     std::thread::scope(|scope| {
         scope.spawn(|| survive_crashes(100..5_000));
