@@ -1,8 +1,8 @@
 //! Who may use the cluster.
 //!
 //! The map lists the hash of every token, so any node can check one without asking another.
-//! A revoked token stays listed until thousands of later ones have been granted, so that a late copy of the edit that
-//! granted it finds nothing to do.
+//! A revoked token stays listed until thousands of others have been granted or revoked, so that a late copy of the edit
+//! that granted it finds nothing to do. The list may thus lack any token or name, and what it lacks is allowed nothing.
 
 use std::fmt;
 
@@ -18,7 +18,7 @@ const GRANTS_REMEMBERED: usize = 4096;
 pub const OPERATOR: &str = "operator";
 /// The label of a token that was made for the cluster's directory.
 pub const DIRECTORY_LABEL: &str = "operator.token";
-/// For a token that needs no seals.
+/// For a token of the cluster's directory, which needs no seals.
 const NO_KEY: SealKey = SealKey([0; 32]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,7 +110,8 @@ pub enum AccessError {
     #[error("this is the operator's last token, so create another first")]
     LastOperator,
     #[error(
-        "that owner has no valid token, and its latest has been revoked, so name the reader's tables"
+        "no token of that owner says which tables it may use, so name the reader's tables, or create \
+         the owner's token first"
     )]
     UnknownTables,
 }
@@ -150,8 +151,7 @@ impl Access {
         let mut own = self.grants.iter().filter(|it| *it.holder == *name).map(|it| &it.owner);
         match own.rfind(|it| it.as_ref().is_none_or(|owner| owner.terms.role.has_batches())) {
             Some(Some(expired)) => Ok(expired.tables.clone()),
-            Some(None) => Err(AccessError::UnknownTables),
-            None => Ok(None),
+            Some(None) | None => Err(AccessError::UnknownTables),
         }
     }
 
@@ -163,7 +163,7 @@ impl Access {
     /// Leaves only this token valid, as the operator's.
     pub fn replace_all(&mut self, operator: TokenHash) -> Result<(), AccessError> {
         self.find(operator).map_or(Ok(()), |_| Err(AccessError::Taken))?;
-        self.grants.iter_mut().for_each(|grant| grant.owner = None);
+        self.grants.iter_mut().for_each(Grant::revoke);
         self.add_operator(operator);
         Ok(())
     }
@@ -191,9 +191,7 @@ impl Access {
                 if operators.map(|(hash, _)| hash).eq([*hash]) {
                     return Err(AccessError::LastOperator);
                 }
-                let grant = self.grants.iter_mut().find(|grant| grant.hash == *hash);
-                grant.ok_or(AccessError::UnknownToken)?.owner = None;
-                Ok(())
+                self.revoke(*hash)
             }
             AccessEdit::Adopt(hash) => {
                 if !self.has_an_operator() {
@@ -203,6 +201,18 @@ impl Access {
                 Ok(())
             }
         }
+    }
+
+    /// The grant moves to the end of the list, so that it is remembered as long as a new one.
+    fn revoke(&mut self, hash: TokenHash) -> Result<(), AccessError> {
+        let at = self.grants.iter().position(|it| it.hash == hash);
+        let at = at.ok_or(AccessError::UnknownToken)?;
+        if self.grants[at].owner.is_some() {
+            let mut grant = self.grants.remove(at);
+            grant.revoke();
+            self.grants.push(grant);
+        }
+        Ok(())
     }
 
     fn grant(
@@ -230,11 +240,25 @@ impl Access {
         Ok(())
     }
 
-    /// The oldest go first, so the latest that is listed for a holder is its latest, unless it is valid.
+    /// The oldest go first, so the latest that is listed for a holder is its latest, unless it is valid. The directory's
+    /// tokens stay, because `ca.key` has signed them, and a signed token that is not listed can have itself granted.
     fn forget_old_grants(&mut self, now: UnixTime) {
         let old = ..self.grants.len().saturating_sub(GRANTS_REMEMBERED);
-        let is_over = |it: &mut Grant| it.owner.as_ref().is_none_or(|it| it.has_expired(now));
+        let is_over = |it: &mut Grant| {
+            it.seal_key != NO_KEY && it.owner.as_ref().is_none_or(|it| it.has_expired(now))
+        };
         self.grants.extract_if(old, is_over).for_each(drop);
+    }
+}
+
+impl Grant {
+    fn revoke(&mut self) {
+        let is_directorys = |it: Owner| {
+            it.terms.role == Role::Operator && it.terms.label.as_deref() == Some(DIRECTORY_LABEL)
+        };
+        if self.owner.take().is_some_and(is_directorys) {
+            self.seal_key = NO_KEY;
+        }
     }
 }
 
@@ -318,6 +342,51 @@ mod tests {
         assert_eq!(access.edit(&late), Err(AccessError::Taken));
     }
 
+    /// Grants enough tokens that expire at once for every earlier one to be forgotten.
+    fn grant_many(access: &mut Access) {
+        for number in 10..10 + GRANTS_REMEMBERED {
+            access.edit(&grant(number, Some(0))).unwrap();
+        }
+    }
+
+    #[test]
+    fn an_old_token_is_remembered_from_the_time_of_its_revocation() {
+        let mut access = Access::default();
+        access.edit(&grant(0, None)).unwrap();
+        grant_many(&mut access);
+        access.edit(&AccessEdit::Revoke(numbered(0), UnixTime(0))).unwrap();
+        access.edit(&grant(1, None)).unwrap();
+        assert_eq!(access.edit(&grant(0, None)), Err(AccessError::Taken));
+    }
+
+    #[test]
+    fn a_reader_gets_no_tables_from_a_name_that_is_unknown_or_forgotten() {
+        let mut access = Access::default();
+        let mut bob = Owner::new("bob", Role::Owner);
+        (bob.tables, bob.terms.expires_at) = (Some(vec!["inventory".into()]), Some(1));
+        let tables = |access: &Access, name| access.tables_for_reader(name, UnixTime(5));
+        let edit = AccessEdit::Grant(numbered(0), bob.clone(), SealKey([1; 32]), UnixTime(0));
+        access.edit(&edit).unwrap();
+        assert_eq!(tables(&access, "bob"), Ok(bob.tables));
+        assert_eq!(tables(&access, "bbo"), Err(AccessError::UnknownTables));
+        grant_many(&mut access);
+        assert_eq!(tables(&access, "bob"), Err(AccessError::UnknownTables));
+    }
+
+    #[test]
+    fn a_revoked_token_of_the_directory_is_never_granted_again() {
+        let (mut access, mut operator) = (Access::default(), Owner::new(OPERATOR, Role::Operator));
+        operator.terms.label = Some(DIRECTORY_LABEL.to_owned());
+        let grant = |number| {
+            AccessEdit::Grant(numbered(number), operator.clone(), SealKey([1; 32]), UnixTime(0))
+        };
+        for edit in [grant(0), grant(1), AccessEdit::Revoke(numbered(0), UnixTime(0))] {
+            access.edit(&edit).unwrap();
+        }
+        grant_many(&mut access);
+        assert_eq!(access.edit(&grant(0)), Err(AccessError::Taken));
+    }
+
     #[test]
     fn only_so_many_tokens_are_valid_at_once() {
         let mut access = Access::default();
@@ -346,7 +415,7 @@ mod tests {
             access.edit(&edit).unwrap();
         }
         assert!(access.operators().eq([new]) && !access.is_adopted_token_valid());
-        assert_eq!(access.grants[1].seal_key, SealKey([3; 32]));
+        assert_eq!(access.find(new).unwrap().seal_key, SealKey([3; 32]));
     }
 
     #[test]

@@ -106,7 +106,7 @@ const CONSOLE_ROUTES: &[&str] = &[
     "POST /v1/passes/onward",
 ];
 
-/// The holder of a token that was valid in this `version` of the map.
+/// The holder of a token that was valid in this `version` of the map. That is 0 if it has no grant.
 #[derive(Clone)]
 pub struct Caller {
     pub holder: Arc<Owner>,
@@ -155,14 +155,16 @@ impl Caller {
     /// Fails if the caller's token has been revoked, or has expired. A stream can last for days, so this is
     /// checked before each command and after its reply.
     pub fn check_not_revoked(&self, map: &ClusterMap) -> Result<(), Problem> {
-        let is_revoked = || map.access.find(self.token).is_some_and(|grant| grant.owner.is_none());
-        if map.version != self.version && is_revoked() {
-            return Err(revoked());
+        if has_expired(&self.holder) {
+            return Err(Problem::new(Code::Unauthorized, "the token has expired"));
         }
-        match has_expired(&self.holder) {
-            true => Err(Problem::new(Code::Unauthorized, "the token has expired")),
-            false => Ok(()),
-        }
+        let is_valid = || match map.access.find(self.token) {
+            Some(grant) if self.version > 0 => grant.owner.as_ref() == Some(&*self.holder),
+            Some(grant) => grant.owner.is_some(),
+            // The map has forgotten it, or has left the history in which it was granted.
+            None => self.version == 0,
+        };
+        if map.version == self.version || is_valid() { Ok(()) } else { Err(revoked()) }
     }
 
     pub fn check_route(&self, method: &Method, route: &str) -> Result<(), Problem> {
@@ -267,4 +269,25 @@ pub fn has_expired(holder: &Owner) -> bool {
 
 pub fn revoked() -> Problem {
     Problem::new(Code::Unauthorized, "the token has been revoked")
+}
+
+#[cfg(test)]
+mod tests {
+    use waypoint_node::NodeEntry;
+
+    use super::*;
+
+    #[test]
+    fn a_caller_is_valid_only_while_the_map_lists_its_token() {
+        let (mut map, token) =
+            (ClusterMap::new(vec![NodeEntry::default()], 1, 1), TokenHash([1; 32]));
+        map.access.add_operator(token);
+        let holder = Arc::new(map.access.grants[0].owner.clone().unwrap());
+        let caller = Caller { holder, token, version: map.version, ..Caller::of_schedule(None) };
+        map.version += 1;
+        assert!(caller.check_not_revoked(&map).is_ok());
+        map.access.grants.clear();
+        assert_eq!(caller.check_not_revoked(&map), Err(revoked()));
+        assert!(Caller::of_schedule(None).check_not_revoked(&map).is_ok());
+    }
 }
