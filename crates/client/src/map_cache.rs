@@ -77,6 +77,13 @@ impl Client {
         self.call(&mut Route::anywhere(), &request).await
     }
 
+    /// Learns the metadata group's own map, which has every confirmed edit, and waits for as long as that takes.
+    pub async fn latest_map(&self) -> Result<ClusterMap> {
+        let latest = self.map_that_is("latest").await?;
+        self.nodes.adopt(MapCache::new(latest.clone())?);
+        Ok(latest)
+    }
+
     /// The metadata group's own map, if that is behind the client's. The cluster has then gone on from old disks,
     /// and the client's map is from the history that it has abandoned. No other node's map could show that, because
     /// an edit may still be on its way there.

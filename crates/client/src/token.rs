@@ -25,7 +25,8 @@ impl Client {
         self.nodes.token.hash_text()
     }
 
-    /// Generates a token. The cluster does not accept it until it is granted.
+    /// Generates a token. The cluster does not accept it until it is granted. Its mark depends on the cluster's
+    /// format, so call [`Client::latest_map`] first.
     pub fn draw_token(&self, grant: &Grant) -> Result<Token> {
         grant.check()?;
         let owner = grant.role.has_batches().then_some(&*grant.owner);

@@ -53,6 +53,11 @@ impl Token {
         Ok(Token(format!("{secret}{}", mark(cluster, &[secret, WITH_PROOF].concat()))))
     }
 
+    /// Whether it lacks the mark that `draw_for` would give it with this map.
+    pub fn is_outdated_by(&self, cluster: &str, map: &ClusterMap) -> bool {
+        map.cluster_version >= VERSION_15 && !self.demands_proof(cluster)
+    }
+
     /// The operator's token joined with a new one, unless it is such a pair already. A node accepts a pair if it
     /// accepts either half, so a replacement that is interrupted locks nobody out.
     pub fn with_successor(&self, cluster: &str) -> Result<Token, Error> {

@@ -6,6 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use waypoint_client::Client;
 use waypoint_client::api::{Grant, ListedToken, Role, Tokens};
 use waypoint_config::Cluster;
+use waypoint_map::ClusterMap;
 
 use crate::budget::Ceilings;
 use crate::connection::{self, ClusterOption};
@@ -101,22 +102,10 @@ async fn rotate(named: &ClusterOption, keeps_old: bool) -> Result<(), Error> {
         connection::connect(cluster.dir()).await?.found().await?;
     }
     let old = cluster.token().ok().map(|token| token.halves().1.hash_text());
-    // The token's mark depends on the cluster's format, which `cluster.json` may not have.
-    let map = match cluster.token() {
-        Ok(_) => connection::connect(cluster.dir()).await?.map().await,
-        Err(_) => cluster.map().clone(),
-    };
-    let new = waypoint_config::Token::draw_for(&cluster.id().to_string(), &map, None)?;
-    let authority = match named.token()? {
-        None if cluster.has_authority_key() => Some(cluster.sign(&new)?),
-        given => given,
-    };
     let (role, label) = (Role::Operator, Some(waypoint_map::DIRECTORY_LABEL.to_owned()));
     let grant = Grant { owner: name_for(role, None)?, role, label, ..Grant::default() };
-    let granting = connection::connect_as(cluster.dir(), authority).await?;
-    granting.grant_token(&new, &grant).await?;
+    let (new, map) = grant_successor(named, &cluster, &grant).await?;
     // A signed token is shown to any node that the directory's map lists.
-    let map = granting.map().await;
     if map.removed() != cluster.map().removed() {
         cluster.record_map(map)?;
     }
@@ -136,10 +125,38 @@ async fn rotate(named: &ClusterOption, keeps_old: bool) -> Result<(), Error> {
     Ok(())
 }
 
+/// Returns the directory's next token, and the latest map.
+///
+/// The token's mark depends on the cluster's format, which `cluster.json` may not have. The old token may be lost, so
+/// only a new one can ask for that. If its own mark proves wrong, it is replaced before anybody has seen it.
+async fn grant_successor(
+    named: &ClusterOption,
+    cluster: &Cluster,
+    grant: &Grant,
+) -> Result<(waypoint_config::Token, ClusterMap), Error> {
+    let id = cluster.id().to_string();
+    let first = waypoint_config::Token::draw_for(&id, cluster.map(), None)?;
+    let authority = match named.token()? {
+        None if cluster.has_authority_key() => Some(cluster.sign(&first)?),
+        given => given,
+    };
+    connection::connect_as(cluster.dir(), authority).await?.grant_token(&first, grant).await?;
+    let client = connection::connect_as(cluster.dir(), Some(first.clone())).await?;
+    let map = client.latest_map().await?;
+    if !first.is_outdated_by(&id, &map) {
+        return Ok((first, map));
+    }
+    let second = waypoint_config::Token::draw_for(&id, &map, None)?;
+    client.grant_token(&second, grant).await?;
+    let client = connection::connect_as(cluster.dir(), Some(second.clone())).await?;
+    client.revoke_tokens(&[first.hash_text()]).await?;
+    Ok((second, map))
+}
+
 /// The file comes first, so that a bad path does not leave a token that nobody has.
 async fn create(client: &Client, grant: Grant, out: Option<PathBuf>) -> Result<(), Error> {
-    // The token's mark depends on the cluster's format, which `cluster.json` may not have.
-    client.refresh_map().await;
+    grant.check()?;
+    client.latest_map().await?;
     let token = client.draw_token(&grant)?;
     out.iter().try_for_each(|path| token.write(path))?;
     if let Err(error) = client.grant_token(&token, &grant).await {
