@@ -90,6 +90,8 @@ pub const TIMEOUT_HEADER: &str = "waypoint-timeout";
 pub const SESSION_HEADER: &str = "waypoint-session";
 /// How many nodes the client's map lists, removed ones included. Optional.
 pub const NODES_HEADER: &str = "waypoint-nodes";
+/// The signature of `ca.key` on the request's token, for a node that cannot tell whether that has been revoked. Optional.
+pub const COUNTERSIGNATURE_HEADER: &str = "waypoint-countersignature";
 /// In a response: the version of the cluster map that its node has.
 pub const MAP_HEADER: &str = "waypoint-map";
 /// In a response, and perhaps in a request: the version of the protocol that its sender speaks.

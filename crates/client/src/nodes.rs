@@ -27,13 +27,13 @@ use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::{Mutex, RwLock};
 use rustls::pki_types::{InvalidDnsNameError, ServerName};
 use tokio::time::{Instant, sleep, timeout};
-use waypoint_config::{Cluster, Token, is_loopback};
+use waypoint_config::{Cluster, Countersigner, Token, is_loopback};
 use waypoint_map::{ClusterMap, Membership, NodeId, PROTOCOL_VERSION};
 use waypoint_place::VERSION_15;
 
 use crate::api::{
-    BODY_BYTES_MAX, CLUSTER_HEADER, Code, MAP_HEADER, NODES_HEADER, PROTOCOL_HEADER, Problem,
-    Refusal, TIMEOUT_HEADER,
+    BODY_BYTES_MAX, CLUSTER_HEADER, COUNTERSIGNATURE_HEADER, Code, MAP_HEADER, NODES_HEADER,
+    PROTOCOL_HEADER, Problem, Refusal, TIMEOUT_HEADER,
 };
 use crate::error::Result;
 use crate::map_cache::MapCache;
@@ -76,8 +76,8 @@ pub struct Nodes {
     cluster: String,
     pub token: Token,
     token_demands_proof: bool,
-    /// Whether the token is that of the directory with `ca.key`, whose map `node remove` keeps current.
-    trusts_one: bool,
+    /// Present if the token is that of the directory with `ca.key`, whose map `node remove` keeps current.
+    countersigner: Option<Countersigner>,
     removals: Removals,
     health: Mutex<HashMap<NodeId, Health>>,
     /// Whether any node has shown that it belongs to this cluster.
@@ -101,6 +101,7 @@ impl Drop for InFlight<'_> {
 struct Health {
     is_suspect: bool,
     passes_for_release_03: bool,
+    countersignature: Option<String>,
     is_being_probed: bool,
     probed_at: Option<Instant>,
     failed_probes: u64,
@@ -119,7 +120,7 @@ impl Nodes {
             cluster: cluster.id().to_string(),
             token: token.clone(),
             token_demands_proof: token.demands_proof(&cluster.id().to_string()),
-            trusts_one: cluster.has_token(token) && cluster.has_authority_key(),
+            countersigner: cluster.countersigner_of(token),
             removals: Removals::default(),
             health: Mutex::default(),
             is_found: AtomicBool::new(false),
@@ -317,6 +318,9 @@ impl Nodes {
         if let Some((name, value)) = &request.header {
             builder = builder.header(*name, value);
         }
+        if let Some(signature) = self.countersignature_for(node) {
+            builder = builder.header(COUNTERSIGNATURE_HEADER, signature);
+        }
         let request = builder
             .method(&request.method)
             .uri(format!("{origin}{}", request.path))
@@ -341,6 +345,14 @@ impl Nodes {
         Ok(response)
     }
 
+    fn countersignature_for(&self, node: NodeId) -> Option<String> {
+        let signer = self.countersigner.as_ref()?;
+        self.with_health(node, |Health { countersignature, .. }| {
+            *countersignature = countersignature.take().or_else(|| signer.sign_for(node));
+            countersignature.clone()
+        })
+    }
+
     /// Sends a request with the client's token, if the node shows that it knows that, or may be of release 0.3.
     async fn deliver(
         &self,
@@ -361,7 +373,7 @@ impl Nodes {
                 answer => return answer.map_err(|it| explain(origin, &it)),
             }
         }
-        let needed = if self.trusts_one { 1 } else { 2 };
+        let needed = if self.countersigner.is_some() { 1 } else { 2 };
         let checked = self.removals.check(node, needed, || self.questions()).await;
         // If it is refused, it may have been upgraded by the next try.
         self.with_health(node, |health| health.passes_for_release_03 = checked.is_ok());

@@ -2,15 +2,18 @@
 //!
 //! A *signed* token needs no grant. It can found the cluster, or have itself granted, and nothing else.
 //!
+//! A *countersignature* goes with a token that has a grant, to a node that cannot tell whether that has been revoked.
+//! It names the node, so that no other can use it.
+//!
 //! The authority is replaced in three steps, and every node restarts between them, so that any two nodes always
 //! trust each other. Each step can be repeated.
 
 use std::fs;
 
-use rcgen::{Issuer, SigningKey};
+use rcgen::{Issuer, KeyPair, SigningKey};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use waypoint_map::Membership;
+use waypoint_map::{Membership, NodeId};
 use webpki::EndEntityCert;
 
 use crate::credentials::{authority_params, generate_key, new_identity, read_key};
@@ -33,12 +36,30 @@ impl Authorities {
     /// The token without its signature, if that is one of theirs.
     pub fn verify(&self, signed: &Token) -> Option<Token> {
         let (token, signature) = signed.0.split_once(JOINT)?;
-        let (token, signature) = (Token::parse(token)?, hex::decode(signature).ok()?);
+        Token::parse(token).filter(|token| self.have_signed(&statement(token), signature))
+    }
+
+    pub fn have_countersigned(&self, token: &Token, node: NodeId, signature: &str) -> bool {
+        self.have_signed(&statement_for(node, token), signature)
+    }
+
+    fn have_signed(&self, message: &[u8], signature: &str) -> bool {
+        let Ok(signature) = hex::decode(signature) else { return false };
         let algorithm = webpki::ring::ECDSA_P256_SHA256;
         let mut keys = self.0.iter().flat_map(EndEntityCert::try_from);
-        let message = statement(&token);
-        keys.any(|key| key.verify_signature(algorithm, &message, &signature).is_ok())
-            .then_some(token)
+        keys.any(|key| key.verify_signature(algorithm, message, &signature).is_ok())
+    }
+}
+
+/// Countersigns the directory's own token.
+pub struct Countersigner {
+    key: KeyPair,
+    token: Token,
+}
+
+impl Countersigner {
+    pub fn sign_for(&self, node: NodeId) -> Option<String> {
+        self.key.sign(&statement_for(node, &self.token)).ok().map(hex::encode)
     }
 }
 
@@ -59,6 +80,12 @@ impl Cluster {
     pub fn sign(&self, token: &Token) -> Result<Token, Error> {
         let signature = read_key(&self.layout.authority_key())?.sign(&statement(token))?;
         Ok(Token([&*token.0, JOINT, &hex::encode(signature)].concat()))
+    }
+
+    /// `None` unless the directory has this token, and `ca.key`.
+    pub fn countersigner_of(&self, token: &Token) -> Option<Countersigner> {
+        let key = read_key(&self.layout.authority_key()).ok()?;
+        self.has_token(token).then(|| Countersigner { key, token: token.clone() })
     }
 
     /// Makes the next authority, and adds it to `ca.pem`. It is limited to the cluster's own names.
@@ -123,4 +150,8 @@ fn out_of_turn(step: &str) -> Error {
 
 fn statement(token: &Token) -> Vec<u8> {
     [b"Waypoint operator's token ".as_slice(), &token.hash().0].concat()
+}
+
+fn statement_for(node: NodeId, token: &Token) -> Vec<u8> {
+    [b"Waypoint countersignature ".as_slice(), &node.0.to_le_bytes(), &token.hash().0].concat()
 }

@@ -35,7 +35,7 @@ mod token;
 mod written_map;
 
 pub use address::is_loopback;
-pub use authority::Authorities;
+pub use authority::{Authorities, Countersigner};
 pub use backup::{
     Backup, BackupFile, BackupWriter, BucketUrl, FileWriter, Location, Part, SPAN_BYTES,
     WaitingHook,

@@ -12,7 +12,7 @@ use waypoint_map::{ClusterMap, NodeId, Position};
 use waypoint_place::{Place, PlaceId, VersionedState};
 
 use self::store::{Generation, MemoryStore, Opened, Space};
-pub use self::watermark::Watermark;
+pub use self::watermark::{MapMark, Watermark};
 use crate::exclusion::Promises;
 use crate::provenance::Provenance;
 

@@ -18,6 +18,10 @@
 //! ended. That misleads nobody, because the disk of A is then good. Its replica stops vouching before it
 //! has recovered, unless A's answer renews the pledge.
 //!
+//! A forced removal of B breaks that invariant: A ends its pledge without B, whose disk goes on vouching for it. If A then
+//! forgot the removal, the two would serve a second copy of the group. So an A that knows that it has lost data, or may have
+//! forgotten a removal, *doubts* B. It keeps the pledge, but waits for X's answer too.
+//!
 //! A must ignore a newcomer as well as X. The newcomer could lead, commit an entry on the disks of A and X,
 //! and leave the group. Only a learner is heard, because it can do none of that.
 //!
@@ -33,7 +37,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use waypoint_map::{Configuration, NodeId, Position};
 
-use crate::recovery::Recovery;
+use crate::recovery::{Answer, Recovery};
 
 /// The two other replicas, as one party to an exclusion sees them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -171,20 +175,33 @@ impl Exclusion {
         Stance { excluded, vouches: excluded.is_some() && self.promises.vouches && !is_learner }
     }
 
-    /// Call it with each answer to a recovery question, before the recovery is given the answer.
-    pub fn handle_stance(&mut self, peer: NodeId, stance: Stance, recovery: &mut Recovery) {
+    /// Takes in an answer to a recovery question, and returns what [`Recovery::handle_answer`] does.
+    #[must_use]
+    pub fn handle_answer(
+        &mut self,
+        peer: NodeId,
+        (answer, stance): (Answer, Stance),
+        is_doubted: bool,
+        recovery: &mut Recovery,
+    ) -> Option<u64> {
         if !recovery.wants_answer_from(peer) {
-            return;
+            return None;
         }
         if stance.excluded != self.excluded_with(peer) {
             self.refuse(peer);
         }
         if let Some(excluded) = stance.excluded.filter(|node| stance.vouches && *node != peer) {
             self.enter(Pact { ally: peer, excluded });
-            if self.pact().is_some() {
+            if self.pact().is_some() && !is_doubted {
                 recovery.skip(excluded);
             }
         }
+        let term = recovery.handle_answer(peer, answer);
+        if term.is_none() && stance.vouches && is_doubted {
+            // The doubt may end before the excluded replica answers.
+            recovery.ask_again(peer);
+        }
+        term
     }
 
     /// Vouches for the ally if the replica has reached its bound, or ends the exclusion if it has been

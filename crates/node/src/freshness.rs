@@ -51,6 +51,11 @@ impl Freshness {
         }
     }
 
+    /// Only until the map is first confirmed.
+    pub fn newest_version_heard(&self) -> u64 {
+        self.starting.as_ref().map_or(0, |starting| starting.version_heard)
+    }
+
     /// Returns true once, when the map is first known to be no relic of an old disk or a long absence.
     ///
     /// The metadata group confirms that. Launches must not depend on it, so if it is slow to answer,

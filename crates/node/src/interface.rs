@@ -43,9 +43,8 @@ pub enum Output {
     Flush(Flush),
     /// The node has a newer map.
     Map(Arc<ClusterMap>),
-    /// The node's map has been confirmed, for the first time since it started. Until now it may have
-    /// listed a token that was revoked, or a place that was lost.
-    MapConfirmed,
+    /// The node has come to trust its map further. It starts with [`MapTrust::None`].
+    MapTrust(MapTrust),
     /// Save this map separately from the node's disk before carrying out any later output, and give it
     /// to the node at its next start. In older maps the node is a group's only replica, or its only peer
     /// is a node that has since been replaced. If it started from one of those with an empty or old disk,
@@ -186,4 +185,15 @@ pub enum StartError {
     /// A group's stored data is invalid.
     #[error("the stored replica of place {} cannot be used: {reason}", group.0)]
     DamagedGroup { group: GroupId, reason: String },
+}
+
+/// How sure a node is that its map is no relic of an old disk. Such a map may list a token that has been revoked, or
+/// a place that has been lost. `node/map_trust.rs` has the rules.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum MapTrust {
+    #[default]
+    None,
+    /// Something other than the disk shows that the node has forgotten no map. It may have missed a later one.
+    Corroborated,
+    Confirmed,
 }

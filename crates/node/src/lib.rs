@@ -66,7 +66,7 @@
 //! - `code/`: The cache of programs, and fetching them from other nodes.
 //! - `coordinator.rs`, `node/members.rs`: The *coordinator* is the node that leads the metadata group. It carries out
 //!   what the map calls for: moves, removals, retirements and loss recovery.
-//! - `node/first_map.rs`, `freshness.rs`: Which map a node starts from, and confirming that it is current.
+//! - `node/first_map.rs`, `node/map_trust.rs`, `freshness.rs`: Which map a node starts from, and confirming that it is current.
 //! - `node/gossip.rs`, `node/regroup.rs`: Spreading a new map, and opening and deleting replicas to match it.
 //! - `node/remap.rs`, `node/salvage.rs`: Editing the map and adopting a new version; and saving the rows, outcomes and
 //!   launches on a replica of a lost place, before it is deleted.
@@ -128,14 +128,14 @@ pub use balance::CpuUse;
 pub use disk::{
     BlobKey, Checkpoint, Entry, GroupId, Room, Stored, StoredGroup, Write, WriteNumber,
 };
-pub use disk::{Bookmark, Watermark};
+pub use disk::{Bookmark, MapMark, Watermark};
 pub use encoded::Encoded;
 pub use flush::{
     Content, DiskFull, Flush, FlushDone, Generation, MemoryStore, Outcome, Space, SpaceSetter,
     Store,
 };
 pub use halt::Halt;
-pub use interface::{Output, Request, Response, StartError};
+pub use interface::{MapTrust, Output, Request, Response, StartError};
 pub use job::{Job, JobDone};
 pub use linker::Linker;
 pub use metrics::{

@@ -32,6 +32,13 @@ pub struct Provenance {
     pub is_accepted: bool,
 }
 
+impl Provenance {
+    /// Whether the disk is known to be blank, old or a copy, and the operator has not accepted that.
+    pub fn has_lost_data(&self) -> bool {
+        self.lost.is_some() && !self.is_accepted
+    }
+}
+
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]

@@ -93,6 +93,11 @@ impl Recovery {
     /// replica could ever reach that position. Accepting a lower one is safe: only one disk is bad at a
     /// time, so if the peer's disk is bad, ours is not.
     pub fn handle_peer_restarted(&mut self, peer: NodeId) {
+        self.ask_again(peer);
+    }
+
+    /// The peer's answer still counts meanwhile.
+    pub fn ask_again(&mut self, peer: NodeId) {
         if let Some(heard) = self.peers.get_mut(&peer)
             && let Heard::Current(answer) = *heard
         {

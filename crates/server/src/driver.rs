@@ -180,7 +180,7 @@ pub struct Driver {
     pub keepalive: Keepalive<waypoint_node::Packet>,
     pub event_log: EventLog,
     pub maps: watch::Sender<Arc<ClusterMap>>,
-    pub is_map_confirmed: watch::Sender<bool>,
+    pub map_trusts: watch::Sender<waypoint_node::MapTrust>,
     /// Notified when the node learns that it has been removed from the cluster.
     pub removed: Arc<Notify>,
     pub responders: HashMap<RequestId, oneshot::Sender<Response>>,
@@ -367,7 +367,7 @@ impl Driver {
                 Output::Send { to, lane, packet } => packets.push((to, lane, Encoded::of(packet))),
                 Output::Store { number, writes } => self.log.store(number, writes),
                 Output::Map(map) => self.adopt(map),
-                Output::MapConfirmed => drop(self.is_map_confirmed.send_replace(true)),
+                Output::MapTrust(trust) => drop(self.map_trusts.send_replace(trust)),
                 Output::StartFrom(map) => self.start_from(&map),
                 Output::Forked(map) => self.start_afresh(&map),
                 Output::ForeignMap(from) => tracing::warn!(

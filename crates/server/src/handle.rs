@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{Instant, timeout, timeout_at};
-use waypoint_node::{ClusterMap, Histogram, NodeId, NodeMetrics, Request, RequestId, Response};
+use waypoint_node::{
+    ClusterMap, Histogram, MapTrust, NodeId, NodeMetrics, Request, RequestId, Response,
+};
 
 use crate::inbox::{Inbox, Input};
 use crate::transport::Transport;
@@ -32,7 +34,7 @@ pub struct NodeHandle {
 pub struct Parts {
     pub id: NodeId,
     pub map: watch::Receiver<Arc<ClusterMap>>,
-    pub is_map_confirmed: watch::Receiver<bool>,
+    pub map_trust: watch::Receiver<MapTrust>,
     pub inbox: Arc<Inbox>,
     pub meters: Arc<Meters>,
     pub transport: Arc<Transport>,
@@ -86,12 +88,21 @@ impl NodeHandle {
 
     /// Whether the map has been confirmed since the node started. Just after the start, it waits for that.
     pub async fn is_map_confirmed(&self) -> bool {
-        let is_confirmed = &self.shared.parts.is_map_confirmed;
-        if !*is_confirmed.borrow() {
+        self.await_map_trust(MapTrust::Confirmed).await == MapTrust::Confirmed
+    }
+
+    pub fn map_trust(&self) -> MapTrust {
+        *self.shared.parts.map_trust.borrow()
+    }
+
+    /// Like `map_trust`, but just after the start it waits for this much.
+    pub async fn await_map_trust(&self, wanted: MapTrust) -> MapTrust {
+        if self.map_trust() < wanted {
             let deadline = self.shared.started + CONFIRMATION_TIMEOUT;
-            let _ = timeout_at(deadline, is_confirmed.clone().wait_for(|it| *it)).await;
+            let mut trust = self.shared.parts.map_trust.clone();
+            let _ = timeout_at(deadline, trust.wait_for(|it| *it >= wanted)).await;
         }
-        *is_confirmed.borrow()
+        self.map_trust()
     }
 
     pub fn data_path(&self) -> PathBuf {

@@ -215,7 +215,7 @@ fn assemble(
     let supervisor = Supervisor::start()?;
     let node = node.with_release(release).with_backstop(supervisor);
     let (maps, map) = watch::channel(Arc::clone(node.map()));
-    let (confirmation, is_map_confirmed) = watch::channel(false);
+    let (map_trusts, map_trust) = watch::channel(Default::default());
 
     // The ports open only now, so that peers and clients turn elsewhere while a long log is read.
     let (inbox, meters) = (Arc::new(Inbox::default()), Arc::clone(&store.meters));
@@ -232,7 +232,7 @@ fn assemble(
     let handle = NodeHandle::new(Parts {
         id,
         map,
-        is_map_confirmed,
+        map_trust,
         inbox: Arc::clone(&inbox),
         meters: Arc::clone(&meters),
         transport: Arc::clone(&transport),
@@ -252,7 +252,7 @@ fn assemble(
         bookmark,
         handle: handle.clone(),
         maps,
-        is_map_confirmed: confirmation,
+        map_trusts,
         node,
         cluster: cluster.clone(),
         data_path: data.path().to_owned(),

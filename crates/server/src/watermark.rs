@@ -2,7 +2,7 @@
 //! node cannot write there, or that file system hangs, it keeps it in a *spare* file beside its data directory meanwhile.
 //!
 //! The log's thread writes the file when the log falls quiet, and marks it as inexact before it reports the
-//! next sync. The file is synced only when it is lowered, so an ordinary commit never waits for a second disk.
+//! next sync. The file is synced only when it is lowered or notes a new map, so an ordinary commit never waits for a second disk.
 //! After a reboot it may therefore be behind or torn, but never ahead. It then counts as inexact, and still shows
 //! that the node has run. The exception is a node with a place's only copy, which has nothing else that could show
 //! it a loss. If the file is on another disk, it syncs that for every commit.
@@ -28,7 +28,7 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::Mutex;
 use twox_hash::XxHash3_64;
 use waypoint_config::Cluster;
-use waypoint_node::{Watermark, Write};
+use waypoint_node::{MapMark, Watermark, Write};
 
 use crate::damage::CurrentCopies;
 use crate::data_directory::Copies;
@@ -253,6 +253,7 @@ impl WatermarkFile {
         watermark.is_exact &= retracted_in.is_some_and(|it| {
             [NEVER_RETRACTED, shared_memory_id()].contains(&u64::from_le_bytes(*it))
         });
+        watermark.furthest_map = furthest_map_in(&bytes, rest).unwrap_or_default();
         if File::options().write(true).open(self.path()).is_err() {
             watermark = watermark.without_logs();
         }
@@ -275,7 +276,7 @@ impl WatermarkFile {
     /// Call this after writes have been synced, and before the node is told so.
     pub fn note<'a>(&mut self, writes: impl Iterator<Item = &'a Write>) {
         let is_first = self.opened.take().map(|opened| self.watermark = opened).is_some();
-        let was_alone = !self.watermark.has_peers;
+        let (was_alone, earlier_map) = (!self.watermark.has_peers, self.watermark.furthest_map);
         let has_changed = writes.filter(|write| self.watermark.note(write)).count() > 0;
         if self.watermark.is_exact {
             // The first commit after a quiet time does not wait for a new file.
@@ -286,7 +287,8 @@ impl WatermarkFile {
             let _ = self.renew_origin(None);
         }
         let is_alone = !self.copies.are_elsewhere();
-        if is_first || (has_changed && is_alone && self.side_thread.is_some()) {
+        let has_new_map = self.watermark.furthest_map != earlier_map;
+        if is_first || has_new_map || (has_changed && is_alone && self.side_thread.is_some()) {
             self.write(false, Need::Synced);
         } else if has_changed && (self.watermark.is_exact || is_alone) {
             self.write(false, Need::Written);
@@ -395,6 +397,8 @@ impl Sink {
         bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
         bytes.extend(self.run.0.to_le_bytes());
         bytes.extend(self.retracted_in.to_le_bytes());
+        bytes = postcard::to_extend(&watermark.furthest_map, bytes).expect("nor can this");
+        bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
         bytes
     }
 }
@@ -408,6 +412,14 @@ fn decode(bytes: &[u8]) -> Option<(Contents, &[u8])> {
     let (contents, rest) = postcard::take_from_bytes(bytes).ok()?;
     let checksum = XxHash3_64::oneshot(&bytes[..bytes.len() - rest.len()]);
     Some((contents, rest.strip_prefix(&checksum.to_le_bytes())?))
+}
+
+/// It follows the run and the retraction. Its checksum covers the whole file, because release 0.4 writes over only
+/// what comes before it.
+fn furthest_map_in(bytes: &[u8], rest: &[u8]) -> Option<MapMark> {
+    let (mark, rest) = postcard::take_from_bytes(rest.get(2 * size_of::<u64>()..)?).ok()?;
+    let checksum = XxHash3_64::oneshot(&bytes[..bytes.len() - rest.len()]);
+    rest.starts_with(&checksum.to_le_bytes()).then_some(mark)
 }
 
 #[cfg(test)]
@@ -476,6 +488,19 @@ mod tests {
         assert!(machine.finds_a_loss());
         machine.run(Write::PutBlob { key: BlobKey::DiskId, data: "new".into() }, true);
         assert!(!machine.finds_a_loss());
+    }
+
+    #[test]
+    fn a_removal_is_remembered_however_often_an_old_disk_starts() {
+        let mut machine = Machine::new();
+        let old = machine.stored.clone();
+        machine.run(Write::PutBlob { key: BlobKey::Removed, data: vec![1, 2].into() }, true);
+        for _ in 0..2 {
+            machine.stored = Stored { watermark: machine.start().read(), ..old.clone() };
+            machine.run(entry_of(1), true);
+            let furthest = machine.start().read().unwrap().furthest_map;
+            assert_eq!(furthest, MapMark { version: 1, removals: 1 });
+        }
     }
 
     #[test]

@@ -125,7 +125,7 @@ fn news_of_a_removal_must_not_come_before_the_map() {
 }
 
 /// Node 1 is rolled back to an exclusion that has ended, and recovers. Node 0 then commits with node 2 and
-/// loses its disk. If node 1 still vouched for it, it would not ask node 2.
+/// is rolled back unawares. If node 1 still vouched for it, it would not ask node 2.
 #[test]
 fn a_replica_stops_vouching_for_a_pledge_that_is_not_renewed() {
     for flaw in [None, Some(Flaw::KeepVouching)] {
@@ -142,11 +142,40 @@ fn a_replica_stops_vouching_for_a_pledge_that_is_not_renewed() {
         model.exchange(state, &[0, 1, 2]);
         force(state, Propose(0));
         model.talk(state, 0, &[2]);
-        force(state, Wipe(0));
+        force(state, Forget(0, 0, 1));
         model.talk(state, 0, &[1]);
         force(state, Campaign(1));
         model.talk(state, 1, &[0]);
         assert_eq!(state.has_lost_nothing(), flaw.is_none());
+    }
+}
+
+/// Nodes 0 and 1 exclude node 2, and node 0 is removed by force and never hears of that. Once its slot has been refilled,
+/// node 1 goes back to an old or empty disk, and reaches only node 0, which still vouches for it.
+#[test]
+fn a_removed_ally_and_a_bad_disk_do_not_make_a_second_group() {
+    for (fault, flaw) in
+        [(RollBack(1), Flaw::RemovalOnlyOnDisk), (Wipe(1), Flaw::EmptyDiskTrustsAPact)]
+    {
+        for flaw in [None, Some(flaw)] {
+            let model = RecoveryModel { exclusions: 9, flaw, ..BOUNDS };
+            let state = &mut model.init_states().remove(0);
+            for (from, to) in [(0, 1), (1, 0)] {
+                let packet = state.packet(from, to, Message::Propose(Some(2)));
+                model.play(state, &[Negotiate(packet, Fate::Arrives)]);
+            }
+            model.play(state, &[BackUp(1), Force(0), LearnRemoval(1), LearnRemoval(2), Refill(0)]);
+            model.exchange(state, &[1, 2, 3]);
+            model.readmit(state, &[1, 2, 3]);
+            model.play(state, &[Campaign(1)]);
+            (0..3).for_each(|_| model.exchange(state, &[1, 2, 3]));
+            assert!(model.may_be_bad(state, 1) && state.committed.len() > 1);
+            *state = model.next_state(state, fault.clone()).unwrap();
+            model.talk(state, 1, &[0]);
+            model.play(state, &[Propose(0)]);
+            model.talk(state, 0, &[1]);
+            assert_eq!(state.has_lost_nothing(), flaw.is_none(), "{fault:?}");
+        }
     }
 }
 

@@ -36,7 +36,6 @@
 //! - A pair's node that was replaced without barriers, until the newcomer has recovered **and the old
 //!   node has the new map or has stopped for good**. Otherwise the other node can be rolled back, and
 //!   the two can serve as a second group.
-//! - A node that was removed by force, for as long as it vouches for a replica (see `exclusion.rs`).
 //!
 //! # What the model assumes about the node
 //!
@@ -44,6 +43,7 @@
 //! - An answer to a proposal is dropped if the proposer may have contradicted it since it asked.
 //! - A restored machine's clock shows a gap. Without one, only a peer that has heard from it since can tell it,
 //!   and the flaw `RestoreUnnoticed` shows what happens until then.
+//! - A node's watermark shows it that it has forgotten a removal, unless its disk is empty, which it knows in any case.
 //! - A node never goes back to a map in which its replica was alone, or to any before it.
 //! - A node hears of a removal only once it has the configuration in which that happened. The real node
 //!   takes such news only if its map is as new as the sender's. That is the same, unless the operator
@@ -270,6 +270,10 @@ pub enum Flaw {
     IntactBeforeRecovery,
     /// The bookmark is kept on the disk, and so is rolled back with it.
     BookmarkOnDisk,
+    /// A node that is rolled back does not notice that it has forgotten a removal.
+    RemovalOnlyOnDisk,
+    /// A replica that knows that it has lost its disk does without an excluded peer.
+    EmptyDiskTrustsAPact,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -429,6 +433,20 @@ impl State {
             || [self.bad, self.replaced].contains(&Some(me))
     }
 
+    fn note_removal_in_watermarks(&mut self) {
+        let Some(removed) = self.removed else { return };
+        for replica in &mut self.replicas {
+            let Disk { epoch, removed: known, .. } = replica.disk;
+            let has_left = !self.configurations[usize::from(epoch)].has_member(node(removed));
+            if known.is_some() {
+                replica.removal_noted_in.get_or_insert(epoch);
+            } else if has_left && epoch > self.removed_in {
+                // Any disk from before this epoch is behind.
+                replica.removal_noted_in.get_or_insert(epoch - 1);
+            }
+        }
+    }
+
     fn cancel(&mut self) {
         self.configure(Configuration { arrival: None, ..self.newest().clone() });
     }
@@ -489,10 +507,6 @@ impl State {
         let Some((away, committed)) = &self.real_disks else { return true };
         let mut disks = away.iter().flatten().chain(self.replicas.iter().map(|it| &it.disk));
         disks.any(|it| it.author <= self.first_histories && it.log.starts_with(committed))
-    }
-
-    fn vouches(&self, me: u8) -> bool {
-        self.at(me).exclusion.has_pledge()
     }
 
     /// Whether the replica holds the answer of a peer that had lost its disk then, and has recovered since, and
@@ -585,7 +599,7 @@ impl RecoveryModel {
 
     fn restart(&self, state: &mut State, me: u8, disk: Disk) {
         let configuration = &state.configurations[usize::from(disk.epoch)];
-        *state.at_mut(me) = Replica::start(me, disk, self.context(configuration));
+        state.replicas[usize::from(me)].restart(disk, self.context(configuration));
         self.nodes(state).for_each(|peer| self.tell_of_restart(state, peer, me));
         for mut packet in std::mem::take(&mut state.delayed) {
             packet.is_from_earlier_life |= packet.from == me;
@@ -724,6 +738,7 @@ impl RecoveryModel {
             state.known_to(me) == state.newest()
                 && exclusion.pact() == Some(Pact { ally: node(peer), excluded: node(third) })
                 && exclusion.promises.vouches
+                && !state.at(me).doubts_pacts(self.flaw)
         };
         let [x, y, z] = all[..] else { return true };
         let is_settled = state.newest().pending().is_none() && state.removed_member().is_none();
@@ -896,7 +911,6 @@ impl RecoveryModel {
             counts(state.removed_member(), Flaw::BadDiskBesideTheRemoved),
             counts(state.refilling, refill_flaw),
             counts(state.replaced, Flaw::BadDiskBesideTheReplaced),
-            state.removed.filter(|it| state.vouches(*it)),
         ];
         let is_only_one = bad.into_iter().flatten().all(|it| it == me);
         state.newest().replicas != [node(me)] && (is_only_one || self.empty_together)
@@ -1104,7 +1118,11 @@ impl Model for RecoveryModel {
                 state.at_mut(me).skip(peer, self.context(before.known_to(me)))
             }
             Action::BackUp(me) => state.backup = Some((me, before.at(me).synced())),
-            Action::Wipe(me) => self.spoil(&mut state, me, self.emptied_disk()),
+            Action::Wipe(me) => {
+                // The watermark may go with the disk.
+                state.at_mut(me).removal_noted_in = None;
+                self.spoil(&mut state, me, self.emptied_disk());
+            }
             Action::RollBack(me) => {
                 let (_, disk) = state.backup.take()?;
                 self.spoil(&mut state, me, disk);
@@ -1157,6 +1175,9 @@ impl Model for RecoveryModel {
                 state.at_mut(me).learn_removal(before.removed?, self.context(before.known_to(me)));
             }
             Action::Refill(from) => state.refill(from),
+        }
+        if self.exclusions > 0 {
+            state.note_removal_in_watermarks();
         }
         state.bad = state.bad.filter(|bad| !state.is_good_again(*bad));
         state.refilling = state.refilling.filter(|newcomer| !state.is_good_again(*newcomer));

@@ -104,6 +104,9 @@ pub struct Replica {
     pub recovery: Recovery,
     /// Whether it is recovering, and its bookmark shows that its disk has lost nothing.
     pub may_skip: bool,
+    /// The epoch in which the node learned of the removal, or of a map without the removed node. This is in the
+    /// watermark, so it outlasts the disk.
+    pub removal_noted_in: Option<u8>,
     pub exclusion: Exclusion,
     /// Which nodes have voted for this candidate.
     votes: [bool; NODES_MAX],
@@ -184,6 +187,7 @@ impl Replica {
             role,
             recovery,
             may_skip: false,
+            removal_noted_in: None,
             exclusion,
             votes,
             matched,
@@ -192,15 +196,26 @@ impl Replica {
         }
     }
 
-    pub fn start(me: u8, disk: Disk, context: Context<'_>) -> Replica {
-        Replica { recovery: context.new_recovery(me, disk.removed), ..Replica::recovered(me, disk) }
+    pub fn restart(&mut self, disk: Disk, context: Context<'_>) {
+        let recovery = context.new_recovery(self.me, disk.removed);
+        let removal_noted_in = self.removal_noted_in;
+        *self = Replica { recovery, removal_noted_in, ..Replica::recovered(self.me, disk) };
+    }
+
+    /// Whether it waits for an excluded peer, although its ally vouches for it.
+    pub fn doubts_pacts(&self, flaw: Option<Flaw>) -> bool {
+        let Disk { epoch, removed, is_lost, .. } = self.disk;
+        let is_behind =
+            self.removal_noted_in.is_some_and(|it| (epoch, removed.is_some()) < (it, true));
+        (is_lost && flaw != Some(Flaw::EmptyDiskTrustsAPact))
+            || (is_behind && flaw != Some(Flaw::RemovalOnlyOnDisk))
     }
 
     /// Adopts a newer map in place of the `earlier` one.
     pub fn adopt(&mut self, earlier: Context<'_>, context: Context<'_>) {
         let epoch = context.configuration.epoch as u8;
         if [earlier, context].iter().any(|it| !it.configuration.has_member(node(self.me))) {
-            *self = Replica::start(self.me, Disk { epoch, ..Disk::default() }, context);
+            self.restart(Disk { epoch, ..Disk::default() }, context);
             return;
         }
         let was_alone = earlier.recovery_peers(self.me, self.disk.removed).next().is_none();
@@ -367,12 +382,11 @@ impl Replica {
                 })
             }
             Message::Answer { term, last, stance, is_lost } => {
-                self.handle_stance(from, stance, flaw);
                 let is_compared = flaw != Some(Flaw::HistoriesNotCompared);
                 let history = if is_compared { history } else { History::default() };
                 let provenance = provenance(is_lost, history);
                 let answer = Answer { term: term.into(), position: last, provenance };
-                self.handle_answer(from, answer, context)
+                self.handle_answer(from, answer, stance, context)
             }
             _ if self.disk.removed == Some(from) => Outcome::Nothing,
             Message::Propose(wish) => self.handle_proposal(from, wish.map(node), context),
@@ -452,15 +466,24 @@ impl Replica {
         Outcome::Reply(Message::Pledge(Pledge { excluded, term, position }))
     }
 
-    fn handle_stance(&mut self, from: u8, mut stance: Stance, flaw: Option<Flaw>) {
+    fn take_answer(
+        &mut self,
+        from: u8,
+        answer: Answer,
+        mut stance: Stance,
+        flaw: Option<Flaw>,
+    ) -> Option<u64> {
         match flaw {
-            Some(Flaw::KeepVouching) if !stance.vouches => return,
+            Some(Flaw::KeepVouching) if !stance.vouches => {
+                return self.recovery.handle_answer(node(from), answer);
+            }
             Some(Flaw::TrustOwnExclusion) if self.exclusion.is_in_force() => {
                 stance = self.exclusion.stance_towards(node(from), false);
             }
             _ => {}
         }
-        self.exclusion.handle_stance(node(from), stance, &mut self.recovery);
+        let is_doubted = self.doubts_pacts(flaw);
+        self.exclusion.handle_answer(node(from), (answer, stance), is_doubted, &mut self.recovery)
     }
 
     fn advance_exclusion(&mut self, context: Context<'_>) {
@@ -517,8 +540,14 @@ impl Replica {
         }
     }
 
-    fn handle_answer(&mut self, from: u8, theirs: Answer, context: Context<'_>) -> Outcome {
-        if let Some(highest) = self.recovery.handle_answer(node(from), theirs) {
+    fn handle_answer(
+        &mut self,
+        from: u8,
+        theirs: Answer,
+        stance: Stance,
+        context: Context<'_>,
+    ) -> Outcome {
+        if let Some(highest) = self.take_answer(from, theirs, stance, context.flaw) {
             let (term, position) = (self.disk.term.into(), self.last());
             let own = Answer { term, position, provenance: self.provenance() };
             let answers = self.recovery.answers().chain([(node(self.me), own)]).collect();

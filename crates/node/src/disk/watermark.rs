@@ -3,11 +3,13 @@
 //!
 //! A disk with nothing on it looks the same whether the cluster is new or the data is gone. The watermark
 //! tells the two apart: it exists from the node's first sync onwards. It also exposes most old or shortened
-//! logs. Nothing depends on it while one disk of a group is bad at a time, so it may be missing or behind.
+//! logs. Recovery does not depend on it while one disk of a group is bad at a time, so it may be missing or behind.
+//!
+//! It also notes how much the node has known of the cluster (`node/map_trust.rs`).
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use waypoint_map::{ClusterMap, Position};
+use waypoint_map::{ClusterMap, NodeId, Position};
 
 use super::{BlobKey, GroupId, Stored, StoredGroup, Write};
 use crate::provenance::ANY_POSITION;
@@ -22,6 +24,21 @@ pub struct Watermark {
     /// Whether the host found both this and the data to be copies, as after a restore from a backup. Any log
     /// may then have gone further.
     pub is_copy: bool,
+    /// The furthest that the node has got, on any disk. The host stores it apart from the rest, and syncs it before
+    /// the node acts on the write that has raised it.
+    #[serde(skip)]
+    pub furthest_map: MapMark,
+    #[serde(skip)]
+    stored_map: MapMark,
+}
+
+/// How much a node knows of the cluster. On one disk it only grows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct MapMark {
+    /// 0 if it is not known.
+    pub version: u64,
+    /// A forced removal may come before the map that shows it.
+    pub removals: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,13 +55,18 @@ impl Watermark {
             position: group.last_position(),
             is_refilling: group.provenance.lost.is_some(),
         };
-        let had_peers = stored.watermark.as_ref().is_some_and(|it| it.has_peers);
-        Watermark {
+        let earlier = stored.watermark.as_ref();
+        let mut watermark = Watermark {
             logs: stored.groups.iter().map(|(id, group)| (*id, mark(group))).collect(),
             is_exact: true,
-            is_copy: false,
-            has_peers: had_peers || stored.blobs.get(&BlobKey::Map).is_some_and(|it| has_peers(it)),
+            has_peers: earlier.is_some_and(|it| it.has_peers),
+            furthest_map: earlier.map(|it| it.furthest_map).unwrap_or_default(),
+            ..Watermark::default()
+        };
+        for key in [BlobKey::Map, BlobKey::Removed] {
+            stored.blobs.get(&key).into_iter().for_each(|data| watermark.note_blob(key, data));
         }
+        watermark
     }
 
     /// Notes a write that is about to shorten or drop a log, and returns whether it is one. The host must then
@@ -80,12 +102,25 @@ impl Watermark {
                 self.mark(group).is_refilling = provenance.lost.is_some();
             }
             Write::DropGroup { group } => _ = self.logs.remove(&group),
-            Write::PutBlob { key: BlobKey::Map, ref data } if !self.has_peers => {
-                self.has_peers = has_peers(data);
+            Write::PutBlob { key: key @ (BlobKey::Map | BlobKey::Removed), ref data } => {
+                self.note_blob(key, data);
             }
+            // The map has been confirmed. If it is still behind, the whole cluster has gone back.
+            Write::DropBlob { key: BlobKey::Loss } => self.furthest_map = self.stored_map,
             _ => return false,
         }
         true
+    }
+
+    fn note_blob(&mut self, key: BlobKey, data: &[u8]) {
+        if key == BlobKey::Removed {
+            let removed = postcard::from_bytes::<Vec<NodeId>>(data);
+            self.stored_map.removals = removed.map_or(0, |it| it.len());
+        } else if let Some(map) = ClusterMap::decode(data) {
+            self.stored_map.version = map.version;
+            self.has_peers |= map.nodes.len() > 1;
+        }
+        self.furthest_map = self.furthest_map.max(self.stored_map);
     }
 
     fn mark(&mut self, group: GroupId) -> &mut Mark {
@@ -125,8 +160,4 @@ fn end_of_log(write: &Write) -> Option<(GroupId, Position)> {
         }
         _ => None,
     }
-}
-
-fn has_peers(map: &[u8]) -> bool {
-    ClusterMap::decode(map).is_some_and(|map| map.nodes.len() > 1)
 }

@@ -14,6 +14,7 @@ mod founding;
 mod gossip;
 mod lineage;
 mod losses;
+mod map_trust;
 mod members;
 mod metrics;
 mod open_store;
@@ -123,6 +124,7 @@ pub struct Node {
     synced_map_version: u64,
     /// Set while the map is a placeholder.
     awaited_map: Option<AwaitedMap>,
+    evidence: map_trust::Evidence,
     freshness: Freshness,
     gossip: Gossip,
     foreign_maps: foreign_maps::ForeignMaps,
@@ -189,6 +191,8 @@ impl Node {
         let disk = OwnDisk::recover(&stored, &mut random, &mut writer);
         stored.finish_checkpoints().into_iter().for_each(|write| _ = writer.write(write));
         let (lineage, intact) = inheritance(&stored).filter(|_| loss.is_none()).unzip();
+        let intact = intact.unwrap_or_default();
+        let evidence = map_trust::Evidence::new(&stored, &given, !intact.is_empty());
         let mut node = Node {
             me,
             backstop: &(),
@@ -228,6 +232,7 @@ impl Node {
             synced_map_version: topology.map.version,
             topology,
             awaited_map: None,
+            evidence,
             freshness: Freshness::new(now.moment),
             gossip: Gossip::default(),
             foreign_maps: Default::default(),
@@ -251,7 +256,7 @@ impl Node {
         };
         node.spread_topology();
         node.outputs.push(Output::Map(node.topology.map.clone()));
-        node.open_replicas(given, seen, stored.groups, removed, &intact.unwrap_or_default())?;
+        node.open_replicas(given, seen, stored.groups, removed, &intact)?;
         Ok(node)
     }
 

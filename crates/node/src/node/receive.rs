@@ -196,7 +196,9 @@ impl Node {
             Item::Answer { nonce, .. } if nonce != self.nonce => {}
             Item::Answer { group, epoch, answer, stance, lineage, .. } => {
                 if self.check_lineage(from, Some(group), lineage) {
-                    self.scheduler.post(group, Input::Answer { from, epoch, answer, stance });
+                    let may_be_removed = self.may_have_forgotten_a_removal();
+                    let input = Input::Answer { from, epoch, answer, stance, may_be_removed };
+                    self.scheduler.post(group, input);
                 }
             }
             Item::Exclusion { group, epoch, message } => {

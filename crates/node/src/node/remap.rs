@@ -111,7 +111,7 @@ impl Node {
         }
         self.begin_own_edit(self.overtaking_edit().or(self.parting_edit()));
         self.begin_own_edit(self.raising_edit());
-        self.confirm_map_after_start();
+        self.review_map_after_start();
         if self.freshness.poll_ping(self.now.moment) {
             self.start_task(Task::ConfirmMap, METADATA_GROUP, Command::Ping);
         }
@@ -138,17 +138,6 @@ impl Node {
             let map = &self.topology.map;
             let document = Document { version: map.version, bytes: map.encode() };
             self.start_task(Task::PublishFirstMap, METADATA_GROUP, Command::Publish(document));
-        }
-    }
-
-    /// See [`Freshness::poll_first_confirmation`](crate::freshness::Freshness::poll_first_confirmation).
-    fn confirm_map_after_start(&mut self) {
-        let have_peers_answered =
-            !self.scheduler.is_empty() && self.scheduler.recovering().len() == 0;
-        let (now, version) = (self.now.moment, self.topology.map.version);
-        if self.freshness.poll_first_confirmation(now, version, have_peers_answered) {
-            self.outputs.push(Output::MapConfirmed);
-            self.forget_loss();
         }
     }
 

@@ -42,6 +42,8 @@ pub enum Input {
         epoch: u64,
         answer: Answer,
         stance: Stance,
+        /// Whether the node cannot be sure that the sender has not been removed by force.
+        may_be_removed: bool,
     },
     Exclusion {
         from: NodeId,

@@ -34,9 +34,11 @@ impl Replica {
                 self.questions.push((from, Question { epoch, nonce }));
             }
             Input::Answer { answer, .. } if answer.term >= NUMBER_MAX => {}
-            Input::Answer { from, answer, stance, .. } => {
-                self.exclusion.handle_stance(from, stance, &mut self.recovery);
-                if let Some(term) = self.recovery.handle_answer(from, answer)
+            Input::Answer { from, answer, stance, may_be_removed, .. } => {
+                let is_doubted = may_be_removed || self.outputs.provenance.has_lost_data();
+                let recovery = &mut self.recovery;
+                if let Some(term) =
+                    self.exclusion.handle_answer(from, (answer, stance), is_doubted, recovery)
                     && self.examine_answers(view)
                 {
                     // Before the group's first election, the disk would otherwise be blank again, and so lost.

@@ -115,7 +115,7 @@ async fn admit(gateway: &Gateway, headers: &HeaderMap, path: &str) -> Result<Cal
     check_cluster(gateway, headers)?;
     let token = bearer_token(headers)?;
     check_not_outgrown(gateway, headers)?;
-    let caller = super::identify::identify(gateway, token, path).await?;
+    let caller = super::identify::identify(gateway, token, headers, path).await?;
     // The version is checked after the token, so that an unauthenticated client does not learn it.
     if headers.get(PROTOCOL_HEADER).is_some_and(|theirs| *theirs != PROTOCOL_VERSION.to_string()) {
         // The error is one that clients retry, because this node may be the only one with another

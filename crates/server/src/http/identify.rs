@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use waypoint_api::{Code, Problem, Role};
+use axum::http::HeaderMap;
+use waypoint_api::{COUNTERSIGNATURE_HEADER, Code, Problem, Role};
 use waypoint_config::{Authorities, Cluster, Token, token_id};
-use waypoint_node::{AccessEdit, Edit, NodeId, Owner, Request, SealKey, TokenHash};
+use waypoint_node::{AccessEdit, Edit, MapTrust, NodeId, Owner, Request, SealKey, TokenHash};
 
 use super::caller::{Caller, revoked};
 use super::founding::{self, WITHOUT_A_MAP};
@@ -34,34 +35,69 @@ impl Trust {
     }
 }
 
-pub async fn identify(gateway: &Gateway, offered: &str, path: &str) -> Result<Caller, Problem> {
+pub async fn identify(
+    gateway: &Gateway,
+    offered: &str,
+    headers: &HeaderMap,
+    path: &str,
+) -> Result<Caller, Problem> {
     if passes::is_pass(offered) {
         let hash = passes::resolve(gateway, offered)?;
-        let caller = admit(gateway, || look_up(gateway, &[hash]), || false).await?;
+        let caller = admit(gateway, || look_up(gateway, &[hash]), || false, || false).await?;
         return Ok(Caller { shows_a_pass: true, ..caller });
     }
     let token = Token::parse(offered).ok_or_else(wrong)?;
     let (old, new) = token.halves();
     let hashes = [new.hash(), old.hash()];
     let find = || Ok(look_up(gateway, &hashes)?.or_else(|| admit_signed(gateway, &token, path)));
-    admit(gateway, find, || token.was_drawn_for(&gateway.cluster)).await
+    let is_backed_by_the_authority = || {
+        let authorities = &gateway.trust.authorities;
+        let signature = headers.get(COUNTERSIGNATURE_HEADER).and_then(|it| it.to_str().ok());
+        authorities.verify(&token).is_some()
+            || signature.is_some_and(|it| authorities.have_countersigned(&token, gateway.me, it))
+    };
+    admit(gateway, find, is_backed_by_the_authority, || token.was_drawn_for(&gateway.cluster)).await
 }
 
-/// A node that has just started may have an old map, so it admits nobody but an operator until that is
-/// confirmed. An operator may have to repair the cluster first.
+/// A node that has just started may have an old map, in which a revoked token is still valid. So it admits an owner only
+/// once the map is confirmed. An operator may have to repair the cluster before that, but needs some evidence that is not
+/// from this node's disk: the node's own, or that of `ca.key`.
 async fn admit(
     gateway: &Gateway,
     find: impl Fn() -> Result<Option<Caller>, Problem>,
+    is_backed_by_the_authority: impl Fn() -> bool,
     has_our_mark: impl Fn() -> bool,
 ) -> Result<Caller, Problem> {
-    if let Some(operator) = find()?.filter(|caller| caller.owner().is_none()) {
-        return Ok(operator);
-    }
-    let is_confirmed = gateway.node.is_map_confirmed().await;
-    match find()? {
-        Some(caller) if is_confirmed || caller.owner().is_none() => Ok(caller),
-        _ => Err(why_unknown(gateway, is_confirmed, has_our_mark())),
-    }
+    let needs = |caller: &Caller| match caller.owner() {
+        Some(_) => MapTrust::Confirmed,
+        None => MapTrust::Corroborated,
+    };
+    // The trust is read before the map, so that it is never that of a later one.
+    let admit_with = |trust| {
+        find().map(|found| match found {
+            Some(it) if needs(&it) <= trust => Ok(it),
+            Some(it) if it.owner().is_none() && is_backed_by_the_authority() => Ok(it),
+            found => Err(found.as_ref().map_or(MapTrust::Confirmed, needs)),
+        })
+    };
+    let needed = match admit_with(gateway.node.map_trust())? {
+        Ok(caller) => return Ok(caller),
+        Err(needed) => needed,
+    };
+    let trust = gateway.node.await_map_trust(needed).await;
+    admit_with(trust)?.map_err(|needed| match needed {
+        MapTrust::Corroborated => may_be_revoked(gateway),
+        _ => why_unknown(gateway, trust == MapTrust::Confirmed, has_our_mark()),
+    })
+}
+
+fn may_be_revoked(gateway: &Gateway) -> Problem {
+    let message = format!(
+        "{} waits for other nodes to confirm the cluster map, and cannot tell whether this token has been revoked",
+        gateway.me
+    );
+    let remedy = "start the other nodes, or give the command with the operator.token of the directory that has ca.key";
+    Problem { code: Code::Unavailable, message, remedy: remedy.to_owned() }
 }
 
 pub fn why_unknown(gateway: &Gateway, is_confirmed: bool, has_our_mark: bool) -> Problem {

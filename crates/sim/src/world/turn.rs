@@ -134,7 +134,7 @@ impl World {
             Output::Map(map) if map.is_placeholder() => {
                 self.log.count("node: started with no map", 1)
             }
-            Output::MapConfirmed | Output::Concluded(_) => {}
+            Output::MapTrust(_) | Output::Concluded(_) => {}
             Output::Map(map) => self.note_map(node, map)?,
             Output::StartFrom(map) => {
                 self.host(node).recorded_version = map.version;

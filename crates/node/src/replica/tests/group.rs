@@ -398,7 +398,10 @@ impl Group {
                 let text = format!("term {}, log ends at {}", answer.term, at(answer.position));
                 let vouched = stance.excluded.filter(|_| stance.vouches);
                 let more = vouched.map(|node| format!(", you had excluded {node}"));
-                (text + &more.unwrap_or_default(), Input::Answer { from, epoch, answer, stance })
+                (
+                    text + &more.unwrap_or_default(),
+                    Input::Answer { from, epoch, answer, stance, may_be_removed: false },
+                )
             }
             Item::Exclusion { epoch, message, .. } => {
                 (describe_exclusion(message), Input::Exclusion { from, epoch, message })

@@ -1,0 +1,76 @@
+//! What a node may conclude from its map and its removals, while those may have come from an old disk.
+//!
+//! An old map still lists revoked tokens, and still trusts nodes that were removed by force. So the node keeps what it has
+//! known outside its data too, in the watermark, and also goes by the removals in `cluster.json`. While it knows less than
+//! those, it is *behind*.
+//!
+//! That evidence only ever makes the node wait. It never takes a removal from it, because a replica that dropped a removed
+//! peer from an old configuration would ask too few (the flaw `RemovalAheadOfTheMap` in `crates/model`).
+
+use std::collections::BTreeSet;
+
+use waypoint_map::{ClusterMap, NodeId};
+
+use super::Node;
+use crate::disk::{MapMark, Stored};
+use crate::interface::{MapTrust, Output};
+
+/// What the node has found outside its data, at its start.
+pub struct Evidence {
+    furthest_map: MapMark,
+    hinted_removals: BTreeSet<NodeId>,
+    /// Whether the bookmark shows that the disk is as it was when a replica had recovered.
+    is_intact: bool,
+    trust: MapTrust,
+}
+
+impl Evidence {
+    pub fn new(stored: &Stored, hint: &ClusterMap, is_intact: bool) -> Evidence {
+        let furthest_map = stored.watermark.as_ref().map(|it| it.furthest_map).unwrap_or_default();
+        Evidence { furthest_map, hinted_removals: hint.removed(), is_intact, trust: MapTrust::None }
+    }
+}
+
+impl Node {
+    fn is_behind(&self) -> bool {
+        let (evidence, removed) = (&self.evidence, &self.topology.removed);
+        let own = MapMark { version: self.topology.map.version, removals: removed.len() };
+        evidence.trust < MapTrust::Confirmed
+            && (own < evidence.furthest_map || !evidence.hinted_removals.is_subset(removed))
+    }
+
+    /// Whether the node may once have known of a forced removal that it does not know of now. See `exclusion.rs`.
+    pub(super) fn may_have_forgotten_a_removal(&self) -> bool {
+        self.loss.is_some() || self.is_behind()
+    }
+
+    /// A revocation that every node has confirmed is on every good disk, so one peer with the same map is enough.
+    fn is_map_corroborated(&self) -> bool {
+        let (map, heard) = (&self.topology.map, self.freshness.newest_version_heard());
+        let may_lack_more = self
+            .loss
+            .as_ref()
+            .is_some_and(|it| it.is_copy || self.evidence.furthest_map.version == 0);
+        let needs_no_peer = self.evidence.is_intact || map.nodes.len() == 1;
+        !(map.is_placeholder() || may_lack_more || self.is_behind())
+            && (heard == map.version || (heard < map.version && needs_no_peer))
+    }
+
+    /// See [`Freshness::poll_first_confirmation`](crate::freshness::Freshness::poll_first_confirmation).
+    pub(super) fn review_map_after_start(&mut self) {
+        let have_peers_answered =
+            !self.scheduler.is_empty() && self.scheduler.recovering().len() == 0;
+        let (now, version) = (self.now.moment, self.topology.map.version);
+        if self.freshness.poll_first_confirmation(now, version, have_peers_answered) {
+            self.trust_map(MapTrust::Confirmed);
+            self.forget_loss();
+        } else if self.evidence.trust == MapTrust::None && self.is_map_corroborated() {
+            self.trust_map(MapTrust::Corroborated);
+        }
+    }
+
+    fn trust_map(&mut self, trust: MapTrust) {
+        self.evidence.trust = trust;
+        self.outputs.push(Output::MapTrust(trust));
+    }
+}
