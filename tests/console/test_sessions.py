@@ -55,6 +55,7 @@ class SessionTest(unittest.TestCase):
 
     def test_a_new_tab_joins_the_others_only_if_they_agree(self):
         browser, cluster = self.browser, self.cluster
+        cluster.run("token", "create", "ann")
         reader = cluster.run("token", "create", "ann", "--role", "reader", "--label", "finance")
         page = cluster.link().split("#")[0]
         first = self.open_tab(cluster.link("--token", reader))

@@ -155,7 +155,7 @@ async fn grant_successor(
 
 /// The file comes first, so that a bad path does not leave a token that nobody has.
 async fn create(client: &Client, grant: Grant, out: Option<PathBuf>) -> Result<(), Error> {
-    grant.check()?;
+    grant.check().map_err(waypoint_client::Error::from)?;
     client.latest_map().await?;
     let token = client.draw_token(&grant)?;
     out.iter().try_for_each(|path| token.write(path))?;

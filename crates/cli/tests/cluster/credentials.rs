@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, launches, text, wait_until};
+use crate::harness::{Cluster, Running, launches, text, wait_until};
 use crate::tokens::Owner;
 
 const ROW: &str = r#"{"place": "depot-0", "key": "k", "value": 1}"#;
@@ -147,6 +147,95 @@ fn a_reader_does_not_get_the_tables_of_an_earlier_token() {
     Owner::admit(&cluster, &words("ann --tables inventory"));
     cluster.run(&words("token revoke ann"), "").succeeds();
     cluster.run(&words("token create ann --role reader"), "").fails(2, "name the reader's tables");
+}
+
+#[test]
+fn a_reader_of_a_mistyped_owner_gets_no_token() {
+    let cluster = Cluster::start(1, 1);
+    Owner::admit(&cluster, &words("ann --tables inventory"));
+    cluster.run(&words("token create anne --role reader"), "").fails(2, "name the reader's tables");
+}
+
+/// Whether n0 tells this token its version, which only an operator learns.
+fn is_admitted_at_n0(cluster: &Cluster, token: &str) -> bool {
+    let status = cluster.run(&["status", "--json", "--token", token.trim()], "");
+    status.lines().first().is_some_and(|it| !it["nodes"][0]["version"].is_null())
+}
+
+fn forget_bookmarks(cluster: &Cluster) {
+    let id = waypoint_config::Cluster::open(&cluster.directory()).unwrap().id().to_string();
+    let folders = fs::read_dir("/dev/shm").unwrap().flatten().map(|it| it.path());
+    for file in folders.flat_map(fs::read_dir).flatten().flatten() {
+        if file.file_name().to_string_lossy().starts_with(&id) {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn an_old_disk_admits_an_operator_only_on_the_word_of_the_authoritys_key() {
+    let mut cluster = Cluster::start(3, 1);
+    let shift = cluster.run(&words("token create --role operator"), "").succeeds().stdout;
+    let (data, copy) = (cluster.directory().join("n0"), cluster.directory().join("copy"));
+    cluster.kill_nodes([0]);
+    let copying = std::process::Command::new("cp").arg("-r").args([&data, &copy]).status();
+    assert!(copying.unwrap().success());
+    cluster.start_nodes([0]);
+    cluster.run(&words("status --wait-healthy"), "").succeeds();
+    cluster.run(&words("token revoke operator"), "").succeeds();
+    cluster.kill_nodes(0..3);
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(&copy, &data)).unwrap();
+
+    // Without its watermark and its bookmark, it is like an image of the whole machine.
+    for is_image in [false, true] {
+        if is_image {
+            forget_bookmarks(&cluster);
+            fs::remove_file(cluster.directory().join("n0.started")).unwrap();
+        }
+        cluster.start_nodes([0]);
+        let own = read(&cluster, "operator.token");
+        wait_until("the directory's token is admitted", || is_admitted_at_n0(&cluster, &own));
+        assert!(!is_admitted_at_n0(&cluster, &shift));
+        cluster.kill_nodes([0]);
+    }
+}
+
+#[test]
+fn two_sound_disks_admit_an_operator_who_must_remove_the_third() {
+    let mut cluster = Cluster::start(3, 1);
+    cluster.run(&words("status --wait-healthy"), "").succeeds();
+    cluster.run(&words("table load inventory"), ROW).succeeds();
+    remove(&cluster, "ca.key");
+    cluster.kill_nodes(0..3);
+    forget_bookmarks(&cluster);
+    cluster.start_nodes(0..2);
+    let own = read(&cluster, "operator.token");
+    wait_until("the token is admitted", || is_admitted_at_n0(&cluster, &own));
+    cluster.run(&words("node remove n2 --force"), "").succeeds();
+    assert_eq!(cluster.stock("depot-0", "k"), 1);
+}
+
+#[test]
+fn a_token_is_drawn_for_the_clusters_format_and_not_for_that_of_an_old_description() {
+    let mut cluster = Cluster::start(1, 1);
+    let mut directory = waypoint_config::Cluster::open(&cluster.directory()).unwrap();
+    let (id, map) = (directory.id().to_string(), directory.map().clone());
+    let demands_proof =
+        |text: &str| waypoint_config::Token::parse(text).unwrap().demands_proof(&id);
+    let old = waypoint_map::ClusterMap { cluster_version: 14, ..map.clone() };
+    cluster.run(&words("token create bob"), "").succeeds();
+    directory.replace_map(&map, old).unwrap();
+
+    cluster.kill_nodes([0]);
+    let creating = Running::start(&mut cluster.command(&words("token create ann")));
+    wait_until("it waits", || creating.stderr().contains("waiting for"));
+    cluster.start_nodes([0]);
+    assert!(demands_proof(&creating.finish().succeeds().stdout));
+
+    remove(&cluster, "operator.token");
+    cluster.run(&words("token rotate --keep-old"), "").succeeds();
+    assert!(demands_proof(&read(&cluster, "operator.token")));
+    assert_eq!(cluster.run(&words("token list"), "").succeeds().lines().len(), 4);
 }
 
 #[test]
