@@ -18,7 +18,9 @@ impl fmt::Display for NodeId {
 
 /// Identifies one run of one node. It is random, so that it does not depend on a disk that may have
 /// lost data.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Incarnation(pub [u8; 8]);
 
 /// The end of a log. The derived order, term first, is Raft's "more up to date".

@@ -5,6 +5,7 @@
 //! [`recovery`] runs the node's real `Recovery` type inside a minimal Raft whose disks can lose
 //! data, and whose replicas move through the map's real `Configuration` type. [`cut`] models a backup, and
 //! [`founding`] the birth of a group.
+//! [`bookmark`] models how a process that restarts knows that its disk is whole.
 //! [`outcomes`] models the two copies of an outcome, while places are lost or retire.
 //! [`launchers`] models how a reader of results knows that a batch is whole.
 //! [`registry`] models how a batch is cancelled or forgotten while places are offline.
@@ -16,6 +17,7 @@
 //!
 //! Each model can be given a *flaw*, a deliberate bug, to show that its checks can fail.
 
+pub mod bookmark;
 pub mod cut;
 pub mod founding;
 pub mod handoff;

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use waypoint_model::{
-    check, cut, founding, handoff, launchers, outcomes, recovery, registry, slots,
+    bookmark, check, cut, founding, handoff, launchers, outcomes, recovery, registry, slots,
 };
 
 #[global_allocator]
@@ -22,6 +22,7 @@ struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Protocol {
+    Bookmark(bookmark::BookmarkModel),
     Cut(cut::Cut),
     Founding(founding::FoundingModel),
     Handoff(handoff::Handoff),
@@ -44,6 +45,7 @@ enum Protocol {
 fn main() -> ExitCode {
     let (Arguments { protocol, threads }, began) = (Arguments::parse(), Instant::now());
     let report = match protocol {
+        Protocol::Bookmark(model) => check(model, threads),
         Protocol::Cut(model) => check(model, threads),
         Protocol::Founding(model) => check(model, threads),
         Protocol::Handoff(model) => check(model, threads),

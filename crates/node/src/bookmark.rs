@@ -5,6 +5,9 @@
 //! node acts on the sync. That copy outlives the process, but not a reboot. A disk that has reached it has
 //! everything that the node ever promised. A disk of the same run that has not reached it has lost some of that.
 //!
+//! A run's first batch is on the disk before its own bookmark is kept. So until then, each batch also names the bookmark
+//! that the run has inherited. While that one is still kept, the run has promised nothing.
+//!
 //! The disk also lists the replicas that had recovered. Those are then *intact*. They still ask their peers
 //! (`recovery.rs`), but do without the answer of one that is dead.
 
@@ -17,41 +20,79 @@ use waypoint_map::Incarnation;
 use crate::disk::{BlobKey, Bookmark, GroupId, Stored, Watermark, Write, WriteNumber};
 use crate::writer::Writer;
 
-/// The lineage that this run continues (see `node/lineage.rs`), and the groups whose stored replicas are intact.
-pub fn inheritance(stored: &Stored) -> Option<(Incarnation, BTreeSet<GroupId>)> {
-    Some((reached(stored, stored.bookmark?)?.lineage, read(stored, BlobKey::Intact)?))
+/// What a batch stores. `crates/model` checks these rules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct BatchMark {
+    pub own: Bookmark,
+    pub inherited: Option<Bookmark>,
 }
 
-/// The disk's own bookmark, if it has got as far as the one that was kept.
-pub fn reached(stored: &Stored, kept: Bookmark) -> Option<Bookmark> {
-    read::<Bookmark>(stored, BlobKey::Bookmark)
-        .filter(|found| found.run == kept.run && found.batch >= kept.batch)
+impl BatchMark {
+    /// Before a run's first batch. It inherits the kept bookmark if its disk has reached that.
+    pub fn begin(run: Incarnation, inherited: Option<Bookmark>) -> BatchMark {
+        let lineage = inherited.map_or(run, |it| it.lineage);
+        BatchMark { own: Bookmark { run, batch: 0, lineage }, inherited }
+    }
+
+    pub fn of_batch(self, batch: u64) -> BatchMark {
+        BatchMark { own: Bookmark { batch, ..self.own }, ..self }
+    }
+
+    /// Once this batch has been synced, and its bookmark kept.
+    pub fn after_keeping(self, batch: u64) -> BatchMark {
+        BatchMark { inherited: None, ..self.of_batch(batch) }
+    }
+
+    pub fn has_reached(&self, kept: Bookmark) -> bool {
+        (self.own.run == kept.run && self.own.batch >= kept.batch) || self.inherited == Some(kept)
+    }
+
+    fn on(stored: &Stored) -> Option<BatchMark> {
+        let (own, rest) = postcard::take_from_bytes(stored.blobs.get(&BlobKey::Bookmark)?).ok()?;
+        Some(BatchMark { own, inherited: postcard::from_bytes(rest).ok() })
+    }
+
+    /// Release 0.4 reads only the first bookmark.
+    fn to_write(self) -> Write {
+        match self.inherited {
+            Some(inherited) => put(BlobKey::Bookmark, &(self.own, inherited)),
+            None => put(BlobKey::Bookmark, &self.own),
+        }
+    }
 }
 
-pub fn read<T: DeserializeOwned>(stored: &Stored, key: BlobKey) -> Option<T> {
+/// The bookmark that this run inherits (see `node/lineage.rs`), and the groups whose stored replicas are intact.
+pub(crate) fn inheritance(stored: &Stored) -> Option<(Bookmark, BTreeSet<GroupId>)> {
+    Some((stored.bookmark.filter(|it| has_reached(stored, *it))?, read(stored, BlobKey::Intact)?))
+}
+
+fn has_reached(stored: &Stored, kept: Bookmark) -> bool {
+    BatchMark::on(stored).is_some_and(|found| found.has_reached(kept))
+}
+
+pub(crate) fn read<T: DeserializeOwned>(stored: &Stored, key: BlobKey) -> Option<T> {
     postcard::from_bytes(stored.blobs.get(&key)?).ok()
 }
 
-pub fn put(key: BlobKey, value: &impl Serialize) -> Write {
+pub(crate) fn put(key: BlobKey, value: &impl Serialize) -> Write {
     let data = postcard::to_stdvec(value).expect("writing to a vector cannot fail");
     Write::PutBlob { key, data: data.into() }
 }
 
 /// Numbers the batches of one run.
-pub struct Bookmarks {
-    synced: Bookmark,
+pub(crate) struct Bookmarks {
+    synced: BatchMark,
     /// An empty batch stores nothing, and so is not among these.
     unsynced: VecDeque<WriteNumber>,
 }
 
 impl Bookmarks {
-    pub fn new(run: Incarnation, inherited: Option<Incarnation>) -> Bookmarks {
-        let synced = Bookmark { run, batch: 0, lineage: inherited.unwrap_or(run) };
-        Bookmarks { synced, unsynced: VecDeque::new() }
+    pub fn new(run: Incarnation, inherited: Option<Bookmark>) -> Bookmarks {
+        Bookmarks { synced: BatchMark::begin(run, inherited), unsynced: VecDeque::new() }
     }
 
     pub fn lineage(&self) -> Incarnation {
-        self.synced.lineage
+        self.synced.own.lineage
     }
 
     /// Completes the open batch, if there is anything to store.
@@ -60,24 +101,24 @@ impl Bookmarks {
             writer.write(put(BlobKey::Intact, &intact.groups));
         }
         if writer.has_open_batch() {
-            let bookmark = Bookmark { batch: writer.latest().0, ..self.synced };
-            self.unsynced.push_back(writer.write(put(BlobKey::Bookmark, &bookmark)));
+            let mark = self.synced.of_batch(writer.latest().0);
+            self.unsynced.push_back(writer.write(mark.to_write()));
         }
     }
 
     pub fn handle_synced(&mut self, number: WriteNumber) {
         while let Some(batch) = self.unsynced.pop_front_if(|batch| *batch <= number) {
-            self.synced.batch = batch.0;
+            self.synced = self.synced.after_keeping(batch.0);
         }
     }
 
     pub fn synced(&self) -> Bookmark {
-        self.synced
+        self.synced.own
     }
 }
 
 #[derive(Default)]
-pub struct IntactGroups {
+pub(crate) struct IntactGroups {
     groups: BTreeSet<GroupId>,
     is_stored: bool,
 }
@@ -96,9 +137,9 @@ impl Stored {
     /// A bookmark of the disk's own run that is ahead of it proves a loss, however old the bookmark is. A watermark that does not
     /// show the loss has gone back too, and so cannot say how much is missing.
     pub fn judge_by_bookmark(&mut self, kept: Option<Bookmark>) {
-        let found = read::<Bookmark>(self, BlobKey::Bookmark);
+        let found = BatchMark::on(self);
         let is_ahead = |kept: Bookmark| {
-            found.is_some_and(|it| it.run == kept.run) && reached(self, kept).is_none()
+            found.is_some_and(|it| it.own.run == kept.run && !it.has_reached(kept))
         };
         if kept.is_some_and(is_ahead) && self.watermark_that_shows_a_loss().is_none() {
             self.watermark = Some(self.watermark.take().unwrap_or_default().into_copy());
@@ -110,8 +151,8 @@ impl Stored {
     pub fn judge_copy(&mut self, is_sealed: bool, any_bookmark: Option<Bookmark>) {
         let Some(watermark) = self.watermark.as_ref().filter(|it| it.is_copy) else { return };
         let is_current = inheritance(self).is_some();
-        let is_outdated = watermark.is_ahead_of(self)
-            || any_bookmark.is_some_and(|it| reached(self, it).is_none());
+        let is_outdated =
+            watermark.is_ahead_of(self) || any_bookmark.is_some_and(|it| !has_reached(self, it));
         self.is_moved = is_sealed && !is_current && !is_outdated && Watermark::of(self).has_peers;
         self.watermark.iter_mut().for_each(|it| it.is_copy = !is_current && !self.is_moved);
     }

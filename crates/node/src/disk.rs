@@ -30,7 +30,7 @@ pub struct GroupId(pub u32);
 pub struct WriteNumber(pub u64);
 
 /// How far a disk has got. See `bookmark.rs`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Bookmark {
     /// Two copies of a disk may each go on, so numbers compare only within one run.
     pub(crate) run: waypoint_map::Incarnation,

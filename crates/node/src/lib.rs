@@ -88,7 +88,7 @@
 mod account;
 mod audit;
 mod balance;
-mod bookmark;
+pub mod bookmark;
 mod code;
 mod coordinator;
 mod disk;

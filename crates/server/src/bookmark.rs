@@ -4,8 +4,10 @@
 //! *old* bookmark beside an old disk: the node may since have run where it could not reach the file, as another user,
 //! in a container or on another machine. So a bookmark counts only if
 //!
-//! - the process that wrote it is also the last that wrote the watermark, and
+//! - the last process that wrote the watermark has written or *endorsed* it, and
 //! - that process ran a moment ago. An idle node renews its bookmark every second.
+//!
+//! A process writes the watermark before its first bookmark. So it endorses the one that it finds, if that counts.
 //!
 //! If the node has run on another machine within that moment, its neighbours notice (`node/src/node/lineage.rs`).
 //!
@@ -28,7 +30,9 @@ use crate::watermark::RunId;
 /// Long enough to restart a process, and short for moving a node to another machine and back.
 const AGE_MAX: Duration = Duration::from_secs(120);
 const PRIVATE: u32 = 0o700;
-/// Where the path of the data directory begins, well beyond the longest bookmark.
+/// Where the endorsements begin, beyond the longest bookmark.
+const ENDORSEMENTS_OFFSET: usize = 96;
+/// Where the path of the data directory begins.
 const PATH_OFFSET: usize = 128;
 const ANY_RUN: RunId = RunId(0);
 
@@ -75,6 +79,11 @@ impl BookmarkFile {
             let file = File::options().write(true).create(true).truncate(false).open(&path)?;
             let (bytes, is_recent) = (fs::read(&path)?, !has_expired(&file.metadata()?));
             let trusted = last_run.filter(|_| is_recent).and_then(|run| decode(&bytes, run));
+            if let Some((bookmark, last_run)) = trusted.zip(last_run) {
+                // This process may be killed before it writes the watermark, or after. A failure only costs time.
+                let endorsements = [last_run, run].map(|it| checksum(&encode(bookmark), it));
+                let _ = file.write_all_at(endorsements.as_flattened(), ENDORSEMENTS_OFFSET as u64);
+            }
             let (any, map_version) = (postcard::from_bytes(&bytes).ok(), map_version_in(&bytes));
             found = Found { trusted, any, map_version };
             tidy(&directory, &path);
@@ -97,7 +106,7 @@ impl BookmarkFile {
     /// After a failure the file may be behind. The error says that it could not be removed either.
     pub fn keep(&mut self, bookmark: Bookmark, map_version: u64) -> io::Result<()> {
         let Some((path, file)) = &self.file else { return Ok(()) };
-        let mut bytes = postcard::to_stdvec(&bookmark).expect("writing to a vector cannot fail");
+        let mut bytes = encode(bookmark);
         bytes.extend(checksum(&bytes, self.run));
         bytes.extend(map_version.to_le_bytes());
         bytes.extend(checksum(&bytes, ANY_RUN));
@@ -151,10 +160,17 @@ fn checksum(bytes: &[u8], run: RunId) -> [u8; 8] {
     XxHash3_64::oneshot_with_seed(run.0, bytes).to_le_bytes()
 }
 
+fn encode(bookmark: Bookmark) -> Vec<u8> {
+    postcard::to_stdvec(&bookmark).expect("writing to a vector cannot fail")
+}
+
 /// The file is overwritten in place, so the end of a longer bookmark may follow the checksum.
 fn decode(bytes: &[u8], run: RunId) -> Option<Bookmark> {
     let (bookmark, rest) = postcard::take_from_bytes(bytes).ok()?;
-    rest.starts_with(&checksum(&bytes[..bytes.len() - rest.len()], run)).then_some(bookmark)
+    let expected = checksum(&bytes[..bytes.len() - rest.len()], run);
+    let endorsements = bytes.get(ENDORSEMENTS_OFFSET..).unwrap_or_default().chunks(expected.len());
+    (rest.starts_with(&expected) || endorsements.take(2).any(|it| it == expected))
+        .then_some(bookmark)
 }
 
 /// It follows the bookmark and its checksum, and has a checksum of its own that ties it to them.
@@ -205,6 +221,20 @@ mod tests {
         assert!(!is_found(root.path(), "b", Some(1)));
         assert!(!is_found(root.path(), "a", Some(2)));
         assert!(!is_found(root.path(), "a", None));
+    }
+
+    #[test]
+    fn a_bookmark_outlasts_processes_that_are_killed_before_they_keep_their_own() {
+        let (root, _) = machine();
+        let start = |last_run, run| {
+            BookmarkFile::open(root.path(), ("a", root.path()), Some(RunId(last_run)), RunId(run))
+        };
+        // Runs 2 and 4 get as far as the watermark, and run 3 does not.
+        for (last_run, run) in [(1, 2), (2, 3), (2, 4), (4, 5)] {
+            assert!(start(last_run, run).found().trusted.is_some(), "run {run}");
+        }
+        // Run 6 could not reach the file, so no later one may vouch for that.
+        assert!(start(6, 7).found().trusted.is_none() && start(7, 8).found().trusted.is_none());
     }
 
     #[test]

@@ -190,7 +190,7 @@ impl Node {
         let incarnation = Incarnation(random.bytes());
         let disk = OwnDisk::recover(&stored, &mut random, &mut writer);
         stored.finish_checkpoints().into_iter().for_each(|write| _ = writer.write(write));
-        let (lineage, intact) = inheritance(&stored).filter(|_| loss.is_none()).unzip();
+        let (inherited, intact) = inheritance(&stored).filter(|_| loss.is_none()).unzip();
         let intact = intact.unwrap_or_default();
         let evidence = map_trust::Evidence::new(&stored, &given, !intact.is_empty());
         let mut node = Node {
@@ -228,7 +228,7 @@ impl Node {
             loss,
             loss_forgotten: WriteNumber::default(),
             nonce: incarnation,
-            bookmarks: Bookmarks::new(incarnation, lineage),
+            bookmarks: Bookmarks::new(incarnation, inherited),
             synced_map_version: topology.map.version,
             topology,
             awaited_map: None,

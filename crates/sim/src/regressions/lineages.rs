@@ -131,3 +131,32 @@ fn a_node_recovers_although_a_neighbour_behind_a_cut_link_has_missed_its_lineage
         },
     );
 }
+
+#[test]
+fn a_process_that_is_killed_just_after_its_first_sync_still_needs_no_dead_peer() {
+    run(
+        || cluster(3, 1),
+        async |sim| {
+            let before = write(sim, PLACE).await;
+            sim.sleep(SECOND).await;
+            [N0, N1, N2].into_iter().try_for_each(|node| sim.world().stop(node, Stop::Killed))?;
+            let kept = sim.world().host(N1).disk.bookmark;
+            for _ in 0..2 {
+                let earlier = sim.world().host(N1).disk.durable.clone();
+                sim.world().host(N1).disk.slowness = SECOND / 10;
+                sim.world().start(N1)?;
+                let is_writing = || sim.world().host(N1).disk.has_unsynced_writes();
+                wait_until(sim, "n1 writes", is_writing).await?;
+                sim.world().pause(N1, 10 * SECOND);
+                sim.sleep(SECOND).await;
+                require!(sim.world().host(N1).disk.durable != earlier, "n1 has synced nothing");
+                sim.world().stop(N1, Stop::Killed)?;
+            }
+            require!(sim.world().host(N1).disk.bookmark == kept, "n1 has kept a new bookmark");
+            [N1, N2].into_iter().try_for_each(|node| sim.world().start(node))?;
+            let after = sim.at_most(20 * SECOND, write(sim, PLACE)).await;
+            require!(after > Some(before), "the place waits for n0");
+            Ok(())
+        },
+    );
+}
