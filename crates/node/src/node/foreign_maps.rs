@@ -9,30 +9,37 @@
 //!   too far ahead for its milestones to show a parting, only the metadata group's replicas are witnesses.
 //! - **It comes from another node.** This node may have been away while the cluster grew, or the whole cluster may have
 //!   just been put back. So it has the metadata group outdate its map. That does nothing if the group has moved on. If it has
-//!   not, the edit is a milestone, from which every node can tell for good that the two have parted. Only if the
-//!   offered map has no witness left in service is it believed without that.
+//!   not, the edit is a milestone, from which every node can tell for good that the two have parted. Without that,
+//!   it is believed only if no witness is left to wait for. The node waits for each that the offered map has in service, even
+//!   one that is down, until that shows a map which is no newer than its own.
+//! - **Such witnesses are a quorum of the metadata group.** A true map has then got past one of them, whose disk has gone back.
+//!   So the others wait for that one. And it waits too, unless it cannot recover for lack of a peer.
 //!
 //! No silence of the group, however long, makes a map true.
 //!
 //! A node that leaves an abandoned history first sets aside its replicas of the places that only that history has.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use waypoint_map::{ClusterMap, Edit, METADATA_GROUP, NodeId};
-use waypoint_place::{PlaceId, Reply};
+use waypoint_place::{Moment, PlaceId, Reply};
 
 use super::Node;
 use crate::interface::Output;
 use crate::packet::Item;
+
+/// So many witnesses are asked for their maps at each offer.
+const WITNESSES_ASKED_MAX: usize = 32;
 
 #[derive(Default)]
 pub struct ForeignMaps {
     /// The version that each node offered when it was last refused.
     refused: BTreeMap<NodeId, u64>,
     doubt: Option<Doubt>,
+    inquiry: Option<Inquiry>,
     /// See [`ClusterMap::lacks_milestone_by`].
     pub owes_milestone: bool,
     /// The highest refused version whose nodes can rejoin once the map has passed it.
@@ -44,6 +51,16 @@ pub struct ForeignMaps {
 impl ForeignMaps {
     pub fn note_set_aside(&mut self, place: PlaceId) {
         self.abandoned.entry(place).and_modify(|is_done| *is_done = true);
+    }
+
+    pub fn note_version(&mut self, from: NodeId, is_no_newer: bool) {
+        if let Some(Inquiry { as_old, .. }) = &mut self.inquiry {
+            let _ = if is_no_newer { as_old.insert(from) } else { as_old.remove(&from) };
+        }
+    }
+
+    pub fn handle_new_map(&mut self) {
+        (self.doubt, self.inquiry) = (None, None);
     }
 
     /// Whether the item may lead to the metadata group's answer, or be that. It cannot wait for the map that is in doubt.
@@ -64,6 +81,13 @@ struct Doubt {
     is_refuted: bool,
 }
 
+/// What the witnesses have shown since a node that is none first offered a map.
+struct Inquiry {
+    since: Moment,
+    /// Those whose maps are no newer than this node's.
+    as_old: BTreeSet<NodeId>,
+}
+
 impl Node {
     pub(super) fn handle_offered_map(&mut self, from: NodeId, bytes: &Bytes) {
         let own = Arc::clone(&self.topology.map);
@@ -77,7 +101,7 @@ impl Node {
         let is_believed = match parting {
             // A group that is founded again may rightly leave some versions behind.
             Some(_) => is_shared && self.topology.is_metadata_group_lost,
-            None => !self.awaits_a_witness(from, &offered),
+            None => !has_no_group && !self.awaits_a_witness(from, &offered),
         };
         if has_no_group || is_believed {
             return self.handle_map(bytes);
@@ -110,19 +134,34 @@ impl Node {
         }
     }
 
-    /// For a map that has not parted from this node's own.
-    fn awaits_a_witness(&self, from: NodeId, offered: &ClusterMap) -> bool {
-        let own = &self.topology.map;
-        let witnesses = match offered.reaches_back_to(own) {
+    /// For a map that has not parted from this node's own. It asks the witnesses that it waits for.
+    fn awaits_a_witness(&mut self, from: NodeId, offered: &ClusterMap) -> bool {
+        let own = Arc::clone(&self.topology.map);
+        let mut witnesses = match offered.reaches_back_to(&own) {
             true => Vec::from_iter(own.node_ids()),
             false => own.metadata_replicas.to_vec(),
         };
-        let is_in_service = |node: &NodeId| {
+        if witnesses.contains(&from) || offered.has_refounded(&own) {
+            return false;
+        }
+        witnesses.retain(|node| {
             *node != self.me && offered.membership(*node).stays() && !offered.down.contains(node)
-        };
-        !witnesses.contains(&from)
-            && !offered.has_refounded(own)
-            && witnesses.iter().any(is_in_service)
+        });
+        let now = self.now.moment;
+        let begin = || Inquiry { since: now, as_old: BTreeSet::from([self.me]) };
+        let Inquiry { since, as_old } = self.foreign_maps.inquiry.get_or_insert_with(begin);
+        // Usually a witness or the group has settled it by then. Machines that start together have met, too.
+        if now.since(*since) < self.settings.introduction_interval / 2 {
+            return !witnesses.is_empty();
+        }
+        let is_quorum = own.configuration(METADATA_GROUP).is_quorum(|it| as_old.contains(&it));
+        let is_stranded = self.scheduler.recovering().any(|it| it == METADATA_GROUP.into())
+            && own.members(METADATA_GROUP).any(|it| !self.peers.is_alive(it));
+        let unheard = Vec::from_iter(witnesses.iter().filter(|it| !as_old.contains(it)));
+        for witness in unheard.iter().take(WITNESSES_ASKED_MAX) {
+            self.peers.send(**witness, Item::WantMap);
+        }
+        !unheard.is_empty() || (is_quorum && !is_stranded && !witnesses.is_empty())
     }
 
     /// Call this when the metadata group has answered an edit of the node's own, and its map has been adopted.
@@ -172,7 +211,7 @@ impl Node {
         is_due.then(|| Edit::Outdate(self.topology.map.version))
     }
 
-    /// Call this whenever the node adopts a map, or the metadata group refuses an edit of the node's own.
+    /// Call this whenever the metadata group refuses an edit of the node's own.
     pub(super) fn forget_doubt(&mut self) {
         self.foreign_maps.doubt = None;
     }

@@ -90,6 +90,7 @@ impl Node {
     /// older.
     pub(super) fn compare_maps(&mut self, from: NodeId, version: u64) {
         self.freshness.note_version(version);
+        self.foreign_maps.note_version(from, version <= self.topology.map.version);
         if version > self.topology.map.version {
             self.ask_for_map(from);
         } else if version < self.topology.map.version {

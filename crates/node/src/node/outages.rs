@@ -7,7 +7,7 @@
 //!
 //! None of this needs a timer, because a node wakes regularly to ping its neighbours and probe its disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use waypoint_map::{METADATA_GROUP, NodeId};
@@ -22,7 +22,7 @@ pub struct Outages {
     down_for: BTreeMap<NodeId, Duration>,
     checked_at: Moment,
     speak_at: Moment,
-    /// The node that was last sent the map because it is marked as down.
+    /// The node that was last sent the map because it may know none of the current ones.
     called: NodeId,
 }
 
@@ -52,6 +52,22 @@ impl Node {
         long.map(|(node, _)| *node).filter(|node| !self.peers.is_alive(*node))
     }
 
+    /// Every node knows those that were added before it, and polls them for a newer map (`gossip.rs`). A member that is
+    /// older than the living replicas of the metadata group may know only nodes that are gone, or as far behind as itself.
+    /// So the coordinator sends the map to each of those in turn, and to each node that is marked as down.
+    fn next_to_call(&self) -> Option<NodeId> {
+        if !self.scheduler.led().contains(&METADATA_GROUP.into()) {
+            return None;
+        }
+        let (map, is_alive) = (&self.topology.map, |node: &NodeId| self.peers.is_alive(*node));
+        let oldest = map.members(METADATA_GROUP).filter(is_alive).min()?;
+        // `introduce_self` calls the neighbours.
+        let is_stranger = |node: &NodeId| self.peers.neighbours().all(|it| it != *node);
+        let elders = self.topology.members().take_while(|node| *node < oldest).filter(is_stranger);
+        let all = BTreeSet::from_iter(elders.chain(map.down.iter().copied()));
+        all.iter().find(|it| **it > self.outages.called).or(all.first()).copied()
+    }
+
     fn report_outages(&mut self) {
         let map = &self.topology.map;
         let has_news =
@@ -59,11 +75,8 @@ impl Node {
         if has_news {
             map.members(METADATA_GROUP).for_each(|node| self.peers.send(node, Item::WantSurvey));
         }
-        // A node that was replaced is nobody's neighbour. If it comes back without its disk, it may know
-        // none of the current nodes, so the coordinator sends the map to each such node in turn.
-        let mut in_turn = map.down.iter().filter(|it| **it > self.outages.called).chain(&map.down);
-        let next = in_turn.next().filter(|_| self.scheduler.led().contains(&METADATA_GROUP.into()));
-        if let Some(&node) = next {
+        let next = self.next_to_call();
+        if let Some(node) = next {
             self.outages.called = node;
             self.peers.send(node, Item::Map(map.encode()));
         }

@@ -251,7 +251,7 @@ impl Node {
         if self.topology.map.directory_version > earlier_version {
             self.scheduler.post_to_leaders(|| Input::MapConfirmed);
         }
-        self.forget_doubt();
+        self.foreign_maps.handle_new_map();
         self.spread_map();
         self.handle_removals(&self.topology.removed - &removed_earlier);
         self.regroup();

@@ -43,3 +43,83 @@ fn a_node_rejoins_after_more_elections_than_the_map_has_room_for_milestones() {
         },
     );
 }
+
+/// Adds a node in place of each of these, while the nodes that are `away` hear nothing.
+async fn replace_without(sim: &Sim, old: &[NodeId], away: &[NodeId]) -> Checked {
+    for &node in old {
+        let added = add_node(sim).await?;
+        isolate(sim, away);
+        sim.world().start(added)?;
+        sim.sleep(5 * SECOND).await;
+        edit(sim, Edit::DrainNode(node)).await?;
+        wait_until(sim, "the node has been removed", || sim.map().removed().contains(&node))
+            .await?;
+        sim.sleep(SECOND).await;
+        sim.world().stop(node, Stop::Killed)?;
+    }
+    Ok(())
+}
+
+/// Cuts these nodes off, replaces all the others, and waits until these have rejoined.
+async fn replace_all_but(sim: &Sim, away: &[NodeId]) -> Checked {
+    let others = Vec::from_iter(sim.nodes().into_iter().filter(|it| !away.contains(it)));
+    isolate(sim, away);
+    replace_without(sim, &others, away).await?;
+    require!(status(sim, away[0]).map_version < sim.map().version, "they have heard of that");
+    heal(sim);
+    for node in away {
+        wait_until_recovered(sim, *node).await?;
+    }
+    Ok(())
+}
+
+fn spare_nodes(sim: &Sim) -> Vec<NodeId> {
+    sim.nodes().into_iter().filter(|it| sim.map().groups_at(*it).next().is_none()).collect()
+}
+
+#[test]
+fn spare_nodes_that_were_cut_off_rejoin_although_all_the_others_have_been_replaced() {
+    for nodes in [4, 7] {
+        run(|| cluster(nodes, 1), async |sim| replace_all_but(sim, &spare_nodes(sim)).await);
+    }
+}
+
+#[test]
+fn a_place_that_was_cut_off_whole_rejoins_although_all_other_nodes_have_been_replaced() {
+    run(
+        || cluster(9, 1),
+        async |sim| {
+            let up = spare_nodes(sim).into_iter().collect();
+            let map = edit(sim, Edit::AddPlace { name: "north".into(), region: None, up }).await?;
+            let (island, before) = (map.replicas(PlaceId(1)), write(sim, PlaceId(1)).await);
+            require!(island.iter().all(|it| map.neighbours_of(*it).len() == 2), "it is no island");
+            replace_all_but(sim, island).await?;
+            require!(write(sim, PlaceId(1)).await > before, "a write was lost");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn an_old_disk_waits_for_a_witness_that_is_down_but_not_for_one_that_is_as_far_behind() {
+    run(
+        || cluster(4, 1),
+        async |sim| {
+            write(sim, PLACE).await;
+            sim.sleep(SECOND).await;
+            let old = sim.world().host(N1).disk.durable.clone();
+            sim.world().stop(N3, Stop::Killed)?;
+            replace_without(sim, &[N0, N2], &[N3]).await?;
+            let before = write(sim, PLACE).await;
+            heal(sim);
+            restart_with(sim, N1, old)?;
+            sim.sleep(20 * SECOND).await;
+            require!(status(sim, N1).map_version < sim.map().version, "n1 has not waited for n3");
+            sim.world().start(N3)?;
+            wait_until_recovered(sim, N1).await?;
+            wait_until_recovered(sim, N3).await?;
+            require!(write(sim, PLACE).await > before, "a write was lost");
+            Ok(())
+        },
+    );
+}

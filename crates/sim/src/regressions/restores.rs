@@ -26,6 +26,14 @@ async fn grant_token(sim: &Sim, number: u8) -> Result<Arc<ClusterMap>, String> {
 
 /// Backs up n0, n1 and n2, goes on with `abandoned`, and restores the three. It leaves other nodes stopped.
 async fn restore_to_before(sim: &Sim, abandoned: impl Future<Output = Checked>) -> Checked {
+    put_back_to_before(sim, abandoned).await?;
+    [N0, N1, N2].into_iter().try_for_each(|node| sim.world().start(node))?;
+    write(sim, PLACE).await;
+    Ok(())
+}
+
+/// The same, but it leaves every node stopped.
+async fn put_back_to_before(sim: &Sim, abandoned: impl Future<Output = Checked>) -> Checked {
     let (first, map) = ([N0, N1, N2], grant_token(sim, 1).await?);
     sim.sleep(SECOND).await;
     first.into_iter().try_for_each(|node| sim.world().stop(node, Stop::Killed))?;
@@ -43,9 +51,7 @@ async fn restore_to_before(sim: &Sim, abandoned: impl Future<Output = Checked>) 
         let mut world = sim.world();
         let disk = &mut world.host(node).disk;
         (disk.durable, disk.watermark) = (stored, watermark);
-        world.start(node)?;
     }
-    write(sim, PLACE).await;
     Ok(())
 }
 
@@ -139,6 +145,38 @@ fn later_machines_are_refused_although_their_history_has_replaced_the_others() {
         edit(sim, Edit::DrainNode(N2)).await?;
         wait_until_arranged(sim).await
     });
+}
+
+/// The metadata group has had no leader since, so the maps have not parted, and every witness shows an old one.
+#[test]
+fn a_later_machine_is_refused_while_a_group_that_is_whole_has_yet_to_recover() {
+    run(
+        || cluster(3, 4),
+        async |sim| {
+            let abandoned = async {
+                grow_by(sim, 1).await?;
+                edit(sim, Edit::DrainNode(N2)).await?;
+                wait_until_arranged(sim).await
+            };
+            put_back_to_before(sim, abandoned).await?;
+            let (first, version) = ([N0, N1, N2], sim.map().version);
+            for node in first {
+                sim.world().hang_disk(node);
+                sim.world().start(node)?;
+            }
+            sim.world().host(N3).disk.is_bad = true;
+            sim.world().start(N3)?;
+            sim.sleep(30 * SECOND).await;
+            require!(sim.map().version == version, "the abandoned map has been adopted");
+            first.into_iter().for_each(|node| sim.world().release_disk(node));
+            sim.sleep(30 * SECOND).await;
+            let has_grown = |node: &NodeId| {
+                sim.world().host(*node).node().is_none_or(|it| it.map().nodes.len() > 3)
+            };
+            require!(!first.iter().any(has_grown), "a node has the abandoned map");
+            Ok(())
+        },
+    );
 }
 
 #[test]
