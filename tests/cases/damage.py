@@ -10,7 +10,7 @@ import re
 import resource
 import subprocess
 import sys
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 
@@ -192,6 +192,25 @@ def crowded_disk(pattern):
         return require_repair(site, rows)
 
 
+def start_on_a_full_disk(pattern):
+    """n0 finds the damage at its start, and has no room even for a file of one byte."""
+    with Devices(3, 3) as site:
+        rows: Rows = {}
+        add_rows(site, rows)
+        wait_until(lambda: store_files(site, "n0"), "n0 has a checkpoint", 60)
+        site.kill("n0")
+        (site._data("n0") / pattern).write_bytes(b"damage")
+        run("sync", "--file-system", site.volume("n0"))
+        with open(other := site.volume("n0") / "other", "ab") as file:
+            for shift in range(28, 11, -1):
+                with suppress(OSError):
+                    os.posix_fallocate(file.fileno(), other.stat().st_size, 1 << shift)
+        site.restart("n0")
+        wait_until(lambda: site.has_exited("n0") or "No space left" in site.log("n0"), "n0 lacks room", 60)
+        other.unlink()
+        return require_repair(site, rows)
+
+
 def only_log_damaged_before_it_shrinks():
     """Shrinking copies the program's source, and so meets the damage before the background check does."""
     with Site(1, 1) as site:
@@ -216,6 +235,8 @@ CASES = {
     "only-log-damaged-before-it-shrinks": only_log_damaged_before_it_shrinks,
     "store-on-a-crowded-disk": partial(crowded_disk, "store/tables/*"),
     "log-on-a-crowded-disk": partial(crowded_disk, "log/*.segment"),
+    "store-on-a-full-disk": partial(start_on_a_full_disk, "store/current"),
+    "identity-on-a-full-disk": partial(start_on_a_full_disk, "identity.json"),
     "rows": partial(beneath_the_cache, "store/tables/*"),
     "manifest": partial(beneath_the_cache, "store/current"),
     "log": partial(beneath_the_cache, "log/*.segment"),

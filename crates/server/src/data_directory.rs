@@ -147,7 +147,7 @@ impl DataDirectory {
             // The log may belong to another node, so it must be moved before this node's identity
             // is written.
             if directory.log_path().exists() {
-                directory.set_log_aside("identity.json is missing or damaged")?;
+                directory.set_log_aside("identity.json is missing or damaged", |_| ())?;
             }
             directory.write_identity(identity).map_err(unusable)?;
         }
@@ -260,7 +260,8 @@ impl DataDirectory {
 
     /// Moves the log and the store to a `damaged-N` directory and creates an empty log. Nothing is deleted,
     /// because this may be the best remaining copy if the other replicas are damaged too.
-    pub fn set_log_aside(&self, reason: &str) -> Result<PathBuf, ServeError> {
+    /// `mark` is given that directory before the new log is made, for which there may be no room.
+    pub fn set_log_aside(&self, reason: &str, mark: fn(&Path)) -> Result<(), ServeError> {
         if !self.copies.are_elsewhere() {
             let (path, reason) = (self.path.clone(), reason.to_owned());
             return Err(ServeError::OnlyCopyDamaged { path, reason });
@@ -269,6 +270,7 @@ impl DataDirectory {
         let mut paths = (1..=u32::MAX).map(|number| self.path.join(format!("damaged-{number}")));
         let aside = paths.find(|path| !path.exists()).unwrap_or_default();
         fs::rename(self.log_path(), &aside).map_err(unusable)?;
+        mark(&aside);
         // If the node stops here, its next start finds a store without a log, and sets that aside too.
         if self.store_path().exists() {
             fs::rename(self.store_path(), aside.join(STORE_DIRECTORY)).map_err(unusable)?;
@@ -280,7 +282,7 @@ impl DataDirectory {
              node has recovered",
             aside.display()
         );
-        create_durably(&self.log_path()).map(|()| aside).map_err(unusable)
+        create_durably(&self.log_path()).map_err(unusable)
     }
 
     pub fn has_set_a_log_aside(&self) -> bool {

@@ -19,7 +19,7 @@
 //! # The files
 //!
 //! - `serve.rs`, `recovery.rs`, `data_directory.rs`: Starting and stopping, and what to do with a log that cannot be
-//!   read. `damaged_data.rs` deletes that log later, if its room is needed.
+//!   read. `damaged_data.rs` deletes that log later, if its room is needed. `full_start.rs` waits for room.
 //! - `set_aside.rs`: Writes what is left of a lost place to files that the operator can read.
 //! - `configuration.rs`: Reads the operator's settings (`docs/configuration.md`), and applies them to the node's
 //!   defaults.
@@ -57,6 +57,7 @@ mod damaged_data;
 mod data_directory;
 mod driver;
 mod error;
+mod full_start;
 mod handed_in;
 mod handle;
 mod host_memory;

@@ -50,7 +50,7 @@ pub fn recover(
             Err(ServeError::Node(error @ StartError::Mismatch { .. })) => error.to_string(),
             outcome => return outcome,
         };
-    crate::damaged_data::mark_expendable(&data.set_log_aside(&reason)?);
+    data.set_log_aside(&reason, crate::damaged_data::mark_expendable)?;
     start_from_log(settings, map, id, data, (watermark, bookmark), clock, release)
 }
 

@@ -19,6 +19,7 @@ use crate::configuration::Configuration;
 use crate::data_directory::{self, Copies, DataDirectory, Identity};
 use crate::driver::{Driver, StepThreads, Workers};
 use crate::error::ServeError;
+use crate::full_start;
 use crate::handle::{NodeHandle, Parts};
 use crate::http::Api;
 use crate::http::founding::WITHOUT_A_MAP;
@@ -88,6 +89,12 @@ pub fn serve(
         configuration.log(&settings, cores);
         run(&cluster, id, data, &settings, (cores, memory), (release, releases)).await
     });
+    let outcome = match outcome {
+        Err(error) if full_start::lacked_room(&error) => runtime
+            .block_on(full_start::start_again_with_room(data_path, &error))
+            .map_err(Into::into),
+        outcome => outcome,
+    };
     runtime.shutdown_background();
     outcome
 }

@@ -19,6 +19,7 @@ use super::files::Files;
 use super::frame::Draft;
 use super::index::Location;
 use super::{Log, LogError};
+use crate::full_start::RESERVE_FILE;
 
 /// The budget must be large enough that a busy node takes seconds to fill it. Checkpoints contain
 /// the agents that are passing through, so frequent checkpoints slow the node. Agents then queue,
@@ -48,9 +49,8 @@ const LOW_WATER_BYTES: usize = 32 << 20;
 /// A purge of the store writes a few files anew before it deletes the old ones.
 const PURGE_BYTES: usize = 8 << 20;
 
-/// Freeing a segment requires a write. This file reserves space for that write, and is deleted when
+/// Freeing a segment requires a write. A file of this size reserves space for that write, and is deleted when
 /// the disk is full.
-const RESERVE_FILE: &str = "reserve";
 const RESERVE_BYTES: usize = 256 << 10;
 
 pub struct Space {

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::DiskStore;
+use crate::full_start::RESERVE_FILE;
 
 /// How often to look again whether readers have let go of old files.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,7 +33,6 @@ const FREE_PER_STORED_BYTE_MIN: u64 = 2;
 /// With more free space than this, mere growth is not worth a purge.
 const TIGHT_BYTES_MAX: u64 = 1 << 30;
 
-const RESERVE_FILE: &str = "reserve";
 /// The reserve is made only if it leaves this much free, which is more than the log asks for.
 const UNRESERVED_BYTES_MIN: u64 = 64 << 20;
 
