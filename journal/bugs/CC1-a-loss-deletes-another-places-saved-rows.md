@@ -1,0 +1,10 @@
+# CC1. Giving up a place deletes the saved rows of another.
+
+**How it showed.** `leeds.new` was declared lost, and each node saved its 100 rows under `lost/leeds.new/`. Then `leeds` was declared lost, and that folder was gone from all three nodes, with no message.
+The files were the only copy, and the guide says that they stay until the operator deletes them. A place's name cannot be used again, so such a suffix is a natural name for a replacement.
+
+**Found by** an independent tester (a model).
+
+**Cause.** `write_if_it_fits` in `crates/server/src/set_aside.rs` writes its draft to the place's folder with `.new` added, and first deletes whatever has that name. `file_name` lets a place's name end in `.new`. By the code, `dropped/` and `abandoned/` have the same fault.
+
+**Test.** `operator_tools:saved-rows-outlast-another-loss` in `tests/cases/` fails. `operator_tools:saved-rows-control` uses `leeds-new`, and passes.
