@@ -132,7 +132,7 @@ fn write_if_it_fits(
     needed_bytes: u64,
     lines: impl Fn(Emit<'_>) -> io::Result<()>,
 ) -> io::Result<bool> {
-    let (_turn, draft) = (TURN.lock(), path.with_added_extension("new"));
+    let (_turn, draft) = (TURN.lock(), draft_of(path));
     if draft.exists() {
         fs::remove_dir_all(&draft)?;
     }
@@ -145,6 +145,12 @@ fn write_if_it_fits(
     written.and_then(|()| files.close()).inspect_err(|_| _ = fs::remove_dir_all(&draft))?;
     fs::rename(&draft, path)?;
     path.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all()).map(|()| true)
+}
+
+/// No [`file_name`] begins with a dot, so this is never another place's folder.
+fn draft_of(path: &Path) -> PathBuf {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    path.with_file_name(format!(".{name}.new"))
 }
 
 /// Appends to files, of which one is open at a time.
@@ -181,5 +187,25 @@ pub fn file_name(name: &str) -> String {
     match safe == name {
         true => safe,
         false => format!("{safe}~{:016x}", XxHash3_64::oneshot(name.as_bytes())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_places_folder_is_the_draft_of_another() {
+        let root = tempfile::tempdir().unwrap();
+        let names = ["leeds.new", ".leeds.new", "leeds"];
+        let folder = |name| root.path().join(file_name(name));
+        for name in names {
+            let lines = |emit: Emit<'_>| emit("tables", "t", name.to_owned());
+            assert!(write_if_it_fits(root.path(), &folder(name), 0, lines).unwrap());
+        }
+        for name in names {
+            let saved = fs::read_to_string(folder(name).join("tables/t.jsonl"));
+            assert_eq!(saved.unwrap().trim(), name);
+        }
     }
 }
