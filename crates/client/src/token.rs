@@ -15,6 +15,7 @@ use crate::{Client, Result};
 
 /// For so long a revocation is repeated, so that a node that is only slow does not count as down.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(4);
+const REVOKED_AT_ONCE: usize = 64;
 const AUDIT_REQUESTS_MAX: usize = 16;
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -74,9 +75,17 @@ impl Client {
             self.call(&mut Route::anywhere().for_a_change(), &request).await
         };
         let mut spread = Spread::default();
-        for hash in hashes {
-            // A node that has a version of the map has every change before it.
-            spread = revoke(hash).await?;
+        // A node that has a version of the map has every change before it, so the last answer counts.
+        for some in hashes.chunks(REVOKED_AT_ONCE) {
+            match revoke(&some.join(",")).await {
+                // A node of release 0.4 takes one at a time.
+                Err(_) if some.len() > 1 => {
+                    for hash in some {
+                        spread = revoke(hash).await?;
+                    }
+                }
+                answer => spread = answer?,
+            }
         }
         let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
         while spread.error.is_some() && Instant::now() < deadline {

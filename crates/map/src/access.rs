@@ -91,6 +91,8 @@ pub enum AccessEdit {
     Revoke(TokenHash, UnixTime),
     /// Makes this the operator's token, unless there is one.
     Adopt(TokenHash),
+    /// Like `Revoke` for each, in one edit. It passes over those that have been forgotten.
+    RevokeAll(Vec<TokenHash>, UnixTime),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -193,6 +195,12 @@ impl Access {
                 }
                 self.revoke(*hash)
             }
+            AccessEdit::RevokeAll(hashes, now) => hashes.iter().try_for_each(|hash| {
+                match self.edit(&AccessEdit::Revoke(*hash, *now)) {
+                    Err(AccessError::UnknownToken) => Ok(()),
+                    outcome => outcome,
+                }
+            }),
             AccessEdit::Adopt(hash) => {
                 if !self.has_an_operator() {
                     self.add_operator(*hash);

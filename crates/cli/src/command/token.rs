@@ -1,12 +1,12 @@
 //! `waypoint token`: the operator's commands for letting users in, and shutting them out.
 
+mod rotate;
+
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
 use waypoint_client::Client;
-use waypoint_client::api::{Grant, ListedToken, Role, Tokens};
-use waypoint_config::Cluster;
-use waypoint_map::ClusterMap;
+use waypoint_client::api::{Grant, Role, Tokens};
 
 use crate::budget::Ceilings;
 use crate::connection::{self, ClusterOption};
@@ -73,7 +73,7 @@ impl Token {
                 let grant = Grant { owner, tables, ceilings, role, expires_at, label };
                 named.with_client(async |client| create(&client, grant, out).await)
             }
-            Token::Rotate { keep_old } => connection::block_on(rotate(named, keep_old)),
+            Token::Rotate { keep_old } => connection::block_on(rotate::rotate(named, keep_old)),
             Token::List => named.with_client(async |client| {
                 let tokens = client.tokens().await?.tokens;
                 tokens.iter().try_for_each(|token| output::write(&output::json_line(token)?))
@@ -94,65 +94,6 @@ fn name_for(role: Role, given: Option<String>) -> Result<String, Error> {
     }
 }
 
-/// Wherever this is interrupted, the directory has a token that is as good as before.
-async fn rotate(named: &ClusterOption, keeps_old: bool) -> Result<(), Error> {
-    let mut cluster = Cluster::open(named.required_directory()?)?;
-    let _turn = cluster.lock_credentials()?;
-    if cluster.ticket()?.is_some() {
-        connection::connect(cluster.dir()).await?.found().await?;
-    }
-    let old = cluster.token().ok().map(|token| token.halves().1.hash_text());
-    let (role, label) = (Role::Operator, Some(waypoint_map::DIRECTORY_LABEL.to_owned()));
-    let grant = Grant { owner: name_for(role, None)?, role, label, ..Grant::default() };
-    let (new, map) = grant_successor(named, &cluster, &grant).await?;
-    // A signed token is shown to any node that the directory's map lists.
-    if map.removed() != cluster.map().removed() {
-        cluster.record_map(map)?;
-    }
-    cluster.replace_token(&new)?;
-    output::note("the operator's new token is in credentials/operator.token");
-    let client = connection::connect(cluster.dir()).await?;
-    // The label finds a token that has been lost, or that an interrupted rotation has left.
-    let was_here = |it: &ListedToken| it.label == grant.label || old.as_ref() == Some(&it.hash);
-    let earlier = client.tokens().await?.tokens.into_iter().filter(was_here).map(|it| it.hash);
-    let earlier: Vec<String> = earlier.filter(|hash| *hash != new.hash_text()).collect();
-    if !keeps_old && !earlier.is_empty() {
-        return revoke_all(&client, &earlier).await;
-    }
-    for hash in earlier {
-        output::note(&format!("once nothing uses the old one, run `waypoint token revoke {hash}`"));
-    }
-    Ok(())
-}
-
-/// Returns the directory's next token, and the latest map.
-///
-/// The token's mark depends on the cluster's format, which `cluster.json` may not have. The old token may be lost, so
-/// only a new one can ask for that. If its own mark proves wrong, it is replaced before anybody has seen it.
-async fn grant_successor(
-    named: &ClusterOption,
-    cluster: &Cluster,
-    grant: &Grant,
-) -> Result<(waypoint_config::Token, ClusterMap), Error> {
-    let id = cluster.id().to_string();
-    let first = waypoint_config::Token::draw_for(&id, cluster.map(), None)?;
-    let authority = match named.token()? {
-        None if cluster.has_authority_key() => Some(cluster.sign(&first)?),
-        given => given,
-    };
-    connection::connect_as(cluster.dir(), authority).await?.grant_token(&first, grant).await?;
-    let client = connection::connect_as(cluster.dir(), Some(first.clone())).await?;
-    let map = client.latest_map().await?;
-    if !first.is_outdated_by(&id, &map) {
-        return Ok((first, map));
-    }
-    let second = waypoint_config::Token::draw_for(&id, &map, None)?;
-    client.grant_token(&second, grant).await?;
-    let client = connection::connect_as(cluster.dir(), Some(second.clone())).await?;
-    client.revoke_tokens(&[first.hash_text()]).await?;
-    Ok((second, map))
-}
-
 /// The file comes first, so that a bad path does not leave a token that nobody has.
 async fn create(client: &Client, grant: Grant, out: Option<PathBuf>) -> Result<(), Error> {
     grant.check().map_err(waypoint_client::Error::from)?;
@@ -170,24 +111,24 @@ async fn create(client: &Client, grant: Grant, out: Option<PathBuf>) -> Result<(
 /// No message quotes `which`, for someone will give the token itself.
 async fn revoke(client: &Client, which: String) -> Result<(), Error> {
     let is_hash = which.len() == 64 && which.bytes().all(|byte| byte.is_ascii_hexdigit());
-    let hashes = if is_hash {
-        vec![which.clone()]
-    } else {
-        let Tokens { tokens, revoked } = client.tokens().await?;
-        let valid = tokens.into_iter().filter(|token| token.owner == which);
-        let mut valid: Vec<String> = valid.map(|token| token.hash).collect();
-        if valid.extract_if(.., |hash| *hash == client.token_hash()).count() > 0 {
-            let message =
-                "the token that this command uses stays valid: revoke it by its hash, with another";
-            if valid.is_empty() {
-                return Err(Error::Input(message.to_owned()));
-            }
-            output::note(message);
+    if is_hash {
+        return revoke_all(client, &[which], 1).await;
+    }
+    let Tokens { tokens, revoked } = client.tokens().await?;
+    let valid = tokens.into_iter().filter(|token| token.owner == which);
+    let mut hashes: Vec<String> = valid.map(|token| token.hash).collect();
+    if hashes.extract_if(.., |hash| *hash == client.token_hash()).count() > 0 {
+        let message =
+            "the token that this command uses stays valid: revoke it by its hash, with another";
+        if hashes.is_empty() {
+            return Err(Error::Input(message.to_owned()));
         }
-        // With none left, this is a repeat, which finds out how far the revocation has spread.
-        let revoked = revoked.into_iter().filter(|token| token.owner == which);
-        if valid.is_empty() { revoked.map(|token| token.hash).collect() } else { valid }
-    };
+        output::note(message);
+    }
+    let valid_count = hashes.len();
+    // Some of these have only expired, by one node's clock. For the rest, this finds out how far the revocation has spread.
+    let ended = revoked.into_iter().filter(|token| token.owner == which).map(|token| token.hash);
+    hashes.extend(ended.filter(|hash| *hash != client.token_hash()));
     if hashes.is_empty() {
         let message = match which == waypoint_map::OPERATOR {
             true => &waypoint_map::AccessError::LastOperator.to_string(),
@@ -195,15 +136,12 @@ async fn revoke(client: &Client, which: String) -> Result<(), Error> {
         };
         return Err(Error::Input(message.to_owned()));
     }
-    revoke_all(client, &hashes).await
+    revoke_all(client, &hashes, if valid_count > 0 { valid_count } else { hashes.len() }).await
 }
 
-async fn revoke_all(client: &Client, hashes: &[String]) -> Result<(), Error> {
+async fn revoke_all(client: &Client, hashes: &[String], count: usize) -> Result<(), Error> {
     Error::unless_whole(client.revoke_tokens(hashes).await?.error)?;
-    output::note(&format!(
-        "revoked {}, and every node knows",
-        output::count(hashes.len(), "token")
-    ));
+    output::note(&format!("revoked {}, and every node knows", output::count(count, "token")));
     Ok(())
 }
 

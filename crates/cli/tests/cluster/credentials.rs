@@ -239,6 +239,44 @@ fn a_token_is_drawn_for_the_clusters_format_and_not_for_that_of_an_old_descripti
 }
 
 #[test]
+fn two_operators_rotate_only_their_own_tokens() {
+    let cluster = Cluster::start(1, 1);
+    let shift = tempfile::tempdir().unwrap();
+    fs::create_dir(shift.path().join("credentials")).unwrap();
+    for name in ["cluster.json", "credentials/ca.pem"] {
+        fs::copy(cluster.directory().join(name), shift.path().join(name)).unwrap();
+    }
+    let file = shift.path().join("credentials/operator.token");
+    cluster
+        .run(&[&words("token create sam --role operator --out")[..], &[text(&file)]].concat(), "")
+        .succeeds();
+    let as_shift =
+        |line| cluster.run(&[&words(line)[..], &["--cluster", text(shift.path())]].concat(), "");
+    let mut earlier = Vec::new();
+    // One that keeps the old token leaves things as an interruption would.
+    for line in ["token rotate --keep-old", "token rotate --keep-old", "token rotate"] {
+        earlier.push(fs::read_to_string(&file).unwrap());
+        as_shift(line).succeeds();
+        cluster.run(&words("token rotate"), "").succeeds();
+    }
+    let tokens = as_shift("token list").succeeds().lines();
+    assert_eq!(Vec::from_iter(tokens.iter().map(|it| &it["owner"])), ["sam", "operator"]);
+    for token in earlier {
+        cluster.run(&["status", "--token", token.trim()], "").fails(2, "revoked");
+    }
+}
+
+#[test]
+fn revoking_an_owner_also_revokes_the_tokens_that_one_clock_takes_for_expired() {
+    let cluster = Cluster::start(1, 1);
+    Owner::admit(&cluster, &words("ann"));
+    let brief = Owner::admit(&cluster, &words("ann --expires 1s"));
+    wait_until("it has expired", || brief.run(&["batches"], "").stderr.contains("expired"));
+    cluster.run(&words("token revoke ann"), "").succeeds();
+    brief.run(&["batches"], "").fails(2, "revoked");
+}
+
+#[test]
 fn a_refused_node_keeps_its_certificate() {
     let cluster = Cluster::start(2, 1);
     let ann = cluster.run(&words("token create ann"), "").succeeds().stdout;
