@@ -7,4 +7,8 @@ The files were the only copy, and the guide says that they stay until the operat
 
 **Cause.** `write_if_it_fits` in `crates/server/src/set_aside.rs` writes its draft to the place's folder with `.new` added, and first deletes whatever has that name. `file_name` lets a place's name end in `.new`. By the code, `dropped/` and `abandoned/` have the same fault.
 
-**Test.** `operator_tools:saved-rows-outlast-another-loss` in `tests/cases/` fails. `operator_tools:saved-rows-control` uses `leeds-new`, and passes.
+**Fix.** The draft's name begins with a dot, as no place's folder does.
+
+**Test.** `no_places_folder_is_the_draft_of_another` in that file, and `operator_tools:saved-rows-outlast-another-loss`.
+
+**Cost.** A draft that release 0.4 left after a crash is no longer deleted.

@@ -7,4 +7,8 @@ The manual says that the command replaces the token in the directory, and revoke
 
 **Cause.** `rotate` in `crates/cli/src/command/token.rs` revokes every token with the label `operator.token`, so as to find a lost one. The first token, and every rotated one, has that label, whichever directory it is in.
 
-**Test.** `operator_tools:rotation-spares-another-operator` in `tests/cases/` fails. `operator_tools:rotation-control` leaves out the rotation, and passes.
+**Fix.** Each directory's tokens share a label of their own, which names the start of its first token's hash. So a repeated rotation still finds what an interrupted one has left. The new token keeps the old one's owner.
+
+**Test.** `two_operators_rotate_only_their_own_tokens`, and `operator_tools:rotation-spares-another-operator`.
+
+**Cost.** A second directory's rotation takes two more edits of the map.

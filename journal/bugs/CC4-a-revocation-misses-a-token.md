@@ -7,4 +7,8 @@ About a third of the owners could still write with the second token, also after 
 
 **Cause.** `revoke` in `crates/cli/src/command/token.rs` revokes only the tokens that `GET /v1/tokens` lists as valid, unless there are none. The node that answers puts a token that has expired by its own clock among the revoked ones. By the code, `token rotate` and `token list` miss such a token too.
 
-**Test.** `taken_back:revocation-beside-a-fast-clock` in `tests/cases/` fails. `taken_back:revocation-control` has right clocks, and passes.
+**Fix.** The command revokes every token that is listed for the name, whatever any clock says. There may be thousands, so one request revokes up to 64. `token rotate` does the same for the directory's old token. `token list` still goes by the clock of the node that answers.
+
+**Test.** `revoking_an_owner_also_revokes_the_tokens_that_one_clock_takes_for_expired`, and `taken_back:revocation-beside-a-fast-clock`.
+
+**Cost.** Revoking a name takes one edit for each 64 of its expired tokens.
