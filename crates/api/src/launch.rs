@@ -1,8 +1,10 @@
 //! Programs, and launches of them.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::de::{Error, IgnoredAny, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 use waypoint_place::Labels;
 
@@ -83,8 +85,38 @@ pub struct Launch {
     #[schema(value_type = Vec<Json>)]
     pub args: Json,
     /// For finding the launch: at most 16. A key has 1 to 64 bytes and no `=`, and a value has up to 256 bytes.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "few_labels")]
     pub labels: BTreeMap<String, String>,
+}
+
+/// Keeps no more labels than a launch may have, since a map takes ten times the memory of its text.
+fn few_labels<'de, D: Deserializer<'de>>(text: D) -> Result<BTreeMap<String, String>, D::Error> {
+    struct FewLabels;
+
+    impl<'de> Visitor<'de> for FewLabels {
+        type Value = BTreeMap<String, String>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            formatter.write_str("a map")
+        }
+
+        fn visit_map<A: MapAccess<'de>>(self, mut pairs: A) -> Result<Self::Value, A::Error> {
+            let mut labels = BTreeMap::new();
+            while let Some((key, value)) = pairs.next_entry()? {
+                labels.insert(key, value);
+                if Labels::check_count(labels.len()).is_err() {
+                    let mut count = labels.len();
+                    while pairs.next_entry::<IgnoredAny, IgnoredAny>()?.is_some() {
+                        count += 1;
+                    }
+                    Labels::check_count(count).map_err(A::Error::custom)?;
+                }
+            }
+            Ok(labels)
+        }
+    }
+
+    text.deserialize_map(FewLabels)
 }
 
 /// The budget of each agent of a launch. What is left out has its default.

@@ -62,7 +62,9 @@ impl Client {
 
     pub async fn stuck(&self, older_than_seconds: Option<f64>) -> Result<Stuck> {
         let request = get(&["stuck"], "older_than", older_than_seconds);
-        self.call_to_inspect(&request, |it: &Stuck| &it.unreachable).await
+        // It reads every agent that waits, a few places at a time.
+        let route = || Route::anywhere().for_a_slow_answer();
+        self.inspect_by(route, &request, |it: &Stuck| &it.unreachable).await
     }
 
     /// Sends an inspection request. If the answer is not whole, its node may be the one that is cut
@@ -72,11 +74,20 @@ impl Client {
         request: &Request,
         unreachable: fn(&T) -> &Vec<String>,
     ) -> Result<T> {
-        let first: T = self.call_unless_down(Route::anywhere(), request).await?;
+        self.inspect_by(Route::anywhere, request, unreachable).await
+    }
+
+    async fn inspect_by<T: DeserializeOwned>(
+        &self,
+        route: fn() -> Route,
+        request: &Request,
+        unreachable: fn(&T) -> &Vec<String>,
+    ) -> Result<T> {
+        let first: T = self.call_unless_down(route(), request).await?;
         if unreachable(&first).is_empty() {
             return Ok(first);
         }
-        let second: T = self.call_unless_down(Route::anywhere(), request).await?;
+        let second: T = self.call_unless_down(route(), request).await?;
         Ok(min_by_key(second, first, |it| unreachable(it).len()))
     }
 

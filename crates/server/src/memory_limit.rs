@@ -141,7 +141,7 @@ fn divide_memory(memory: HostMemory, settings: Settings, cache: Option<u64>) -> 
     }
 }
 
-fn host_bytes() -> u64 {
+pub fn host_bytes() -> u64 {
     static BYTES: LazyLock<u64> =
         LazyLock::new(|| HostMemory::measure(1, Sharers::Nodes).whole_bytes);
     *BYTES

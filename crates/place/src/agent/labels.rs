@@ -22,15 +22,18 @@ pub struct Labels(Bytes);
 impl Labels {
     /// The error says which limit they break.
     pub fn new(pairs: &BTreeMap<String, String>) -> Result<Labels, String> {
-        if pairs.len() > LABELS_MAX {
-            return Err(format!("there may be {LABELS_MAX} labels at most, not {}", pairs.len()));
-        }
+        Labels::check_count(pairs.len())?;
         let mut bytes = Vec::new();
         for (key, value) in pairs {
             Labels::check(key, value)?;
             crate::common::encoding::append(&mut bytes, &(key, value));
         }
         Ok(Labels(bytes.into()))
+    }
+
+    pub fn check_count(count: usize) -> Result<(), String> {
+        let message = || format!("there may be {LABELS_MAX} labels at most, not {count}");
+        (count <= LABELS_MAX).then_some(()).ok_or_else(message)
     }
 
     /// Whether a launch could have this label.

@@ -9,6 +9,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -19,6 +20,8 @@ const TOTAL_BYTES: usize = 256 << 20;
 const SHARE_BYTES: usize = 96 << 20;
 
 pub struct Allowance {
+    total_bytes: usize,
+    share_bytes: usize,
     operator: Arc<Semaphore>,
     owners: Arc<Semaphore>,
     shares: Mutex<HashMap<String, Arc<Semaphore>>>,
@@ -35,13 +38,23 @@ struct Reserved {
 
 impl Allowance {
     pub fn new() -> Allowance {
-        let total = || Arc::new(Semaphore::new(TOTAL_BYTES));
-        Allowance { operator: total(), owners: total(), shares: Mutex::default() }
+        Allowance::of(TOTAL_BYTES, SHARE_BYTES)
+    }
+
+    /// The operator and the owners each have this part of the host's memory, and one owner has half of that.
+    pub fn part_of_host(fraction: u64) -> Allowance {
+        let total_bytes = (crate::memory_limit::host_bytes() / fraction).min(u32::MAX.into());
+        Allowance::of(total_bytes as usize, total_bytes as usize / 2)
+    }
+
+    fn of(total_bytes: usize, share_bytes: usize) -> Allowance {
+        let [operator, owners] = [(); 2].map(|()| Arc::new(Semaphore::new(total_bytes)));
+        Allowance { total_bytes, share_bytes, operator, owners, shares: Mutex::default() }
     }
 
     /// Waits for its turn. Something that is larger than the caller's whole share takes all of it.
     pub async fn reserve(&self, caller: &Caller, bytes: usize) -> Reservation {
-        let most = if caller.owner().is_some() { SHARE_BYTES } else { TOTAL_BYTES };
+        let most = if caller.owner().is_some() { self.share_bytes } else { self.total_bytes };
         let mut permits = Vec::new();
         if bytes > FREE_BYTES_MAX {
             for pool in self.pools(caller) {
@@ -60,7 +73,7 @@ impl Allowance {
     /// An owner's share comes first, so that its queue does not stand before other owners.
     fn pools(&self, caller: &Caller) -> Vec<Arc<Semaphore>> {
         let Some(owner) = caller.owner() else { return vec![self.operator.clone()] };
-        let new = || Arc::new(Semaphore::new(SHARE_BYTES));
+        let new = || Arc::new(Semaphore::new(self.share_bytes));
         let share = self.shares.lock().entry(owner.name.to_string()).or_insert_with(new).clone();
         vec![share, self.owners.clone()]
     }
@@ -75,6 +88,17 @@ impl Reservation {
         for permit in &mut self.0 {
             drop(permit.split(permit.num_permits().saturating_sub(bytes)));
         }
+    }
+
+    /// Takes this much off it, or all that is left.
+    pub fn split(&mut self, bytes: usize) -> Reservation {
+        let split = |it: &mut OwnedSemaphorePermit| it.split(bytes.min(it.num_permits()));
+        Reservation(self.0.iter_mut().filter_map(split).collect())
+    }
+
+    /// Keeps the reservation for as long as the future.
+    pub fn cover_future<F: Future>(self, future: F) -> impl Future<Output = F::Output> {
+        future.inspect(move |_| drop(self))
     }
 
     /// Keeps the reservation until the bytes have been sent, or dropped.

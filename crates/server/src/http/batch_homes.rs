@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use axum::extract::Path;
 use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use tokio::time::timeout;
 use waypoint_api::{Code, Homes, Problem};
 use waypoint_place::{BatchChoice, Closing, Command, Name, PlaceId, RegistryCommand, Reply};
@@ -144,7 +143,7 @@ impl Call {
     ) -> BTreeSet<PlaceId> {
         let tell = |place| async move { (place, self.ask(place, command.clone()).await) };
         let others = self.places_not_asked(&mut heard.clone()).unwrap_or_default();
-        let mut replies = FuturesUnordered::from_iter(others.into_iter().map(tell));
+        let mut replies = self.fan_out(others, tell).await;
         while let Ok(Some((place, reply))) = timeout(PATIENCE, replies.next()).await {
             heard.extend(reply.is_ok().then_some(place));
         }

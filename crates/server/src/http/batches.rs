@@ -9,8 +9,7 @@ use std::time::Duration;
 
 use axum::extract::{Path, Query};
 use futures_util::StreamExt;
-use futures_util::future::{join, join_all};
-use futures_util::stream::FuturesUnordered;
+use futures_util::future::join;
 use serde::Deserialize;
 use tokio::time::timeout;
 use utoipa::IntoParams;
@@ -141,10 +140,10 @@ async fn free(call: &Call, batch: &Name) -> Result<(), Problem> {
 /// A home that is down does not count, or a refusal would wait for it, and outlast its reason.
 async fn is_partly_forgotten(call: &Call, batch: &Name) -> bool {
     let homes = match call.homes_of(batch).not_asked().await {
-        Ok(homes) => homes.into_iter().flatten(),
+        Ok(homes) => homes.unwrap_or_default(),
         Err(problem) => return problem.code == Code::Forgotten,
     };
-    let replies = join_all(homes.map(|home| call.ask(home, count_command(batch)))).await;
+    let replies = call.fan_out_in_order(homes, |home| call.ask(home, count_command(batch))).await;
     replies.iter().any(|reply| reply.as_ref().is_err_and(|it| it.code == Code::Forgotten))
 }
 
@@ -198,7 +197,7 @@ impl Call {
             None => self.places_not_asked(&mut asked),
         };
         while let Some(places) = next_places().filter(|places| !places.is_empty()) {
-            let mut replies: FuturesUnordered<_> = places.into_iter().map(ask).collect();
+            let mut replies = self.fan_out(places, ask).await;
             while let Some(reply) = replies.next().await {
                 match reply {
                     Ok(Reply::KnowsBatch(true)) => return Ok(()),

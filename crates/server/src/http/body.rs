@@ -16,7 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 use utoipa::ToSchema;
-use waypoint_api::{BODY_BYTES_MAX, Code, ITEMS_MAX, Problem, parse_object};
+use waypoint_api::{BODY_BYTES_MAX, Code, ITEMS_MAX, Launches, Problem, parse_object};
 
 use super::allowance::{FREE_BYTES_MAX, Reservation};
 use super::caller::Caller;
@@ -35,7 +35,12 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const INLINE_BYTES_MAX: usize = 256 << 10;
 /// An item of a list may have three bytes in a body, and take this many once it is parsed.
 const PARSED_ITEM_BYTES: usize = 128;
+const PARSED_BYTES_PER_BYTE: usize = PARSED_ITEM_BYTES / 3;
 const PARSED_ITEMS_MAX: usize = 1 << 19;
+/// A launch with all its labels takes this many, besides their text.
+const PARSED_LAUNCH_BYTES: usize = 2 << 10;
+/// A request has fewer commas than this besides those between its launches.
+const OTHER_FIELDS_MAX: usize = 64;
 /// An idle stream sends an empty line at this interval, to show the client that the node is not
 /// frozen.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -97,19 +102,45 @@ impl Payload {
         self.parse_to_depth(2).await
     }
 
+    /// The same for launches, which take more than other items.
+    pub async fn parse_launches(&mut self) -> Result<Launches, Problem> {
+        self.parse_within(2, |commas| {
+            if commas > ITEMS_MAX + OTHER_FIELDS_MAX {
+                let message =
+                    format!("a request may have {ITEMS_MAX} launches at most, not about {commas}");
+                return Err(Problem::new(Code::TooLarge, message));
+            }
+            Ok(commas * PARSED_LAUNCH_BYTES)
+        })
+        .await
+    }
+
     pub async fn parse_to_depth<T: DeserializeOwned + Send + 'static>(
         &mut self,
         depth: usize,
     ) -> Result<T, Problem> {
+        self.parse_within(depth, |items| {
+            if items > PARSED_ITEMS_MAX {
+                let message =
+                    format!("a request may have {PARSED_ITEMS_MAX} items at most, not {items}");
+                return Err(Problem::new(Code::TooLarge, message));
+            }
+            Ok(items * PARSED_ITEM_BYTES)
+        })
+        .await
+    }
+
+    /// `weigh` says how much memory so many commas stand for, or refuses them.
+    async fn parse_within<T: DeserializeOwned + Send + 'static>(
+        &mut self,
+        depth: usize,
+        weigh: fn(usize) -> Result<usize, Problem>,
+    ) -> Result<T, Problem> {
         let bytes = std::mem::take(&mut self.bytes);
         let text = bytes.clone();
         let items = in_proportion(text.len(), move || Ok(count_commas(&text, depth))).await?;
-        if items > PARSED_ITEMS_MAX {
-            let message =
-                format!("a request may have {PARSED_ITEMS_MAX} items at most, not {items}");
-            return Err(Problem::new(Code::TooLarge, message));
-        }
-        self.room.add(self.gateway.parsed.reserve(&self.caller, items * PARSED_ITEM_BYTES).await);
+        let parsed_bytes = weigh(items)?.min(PARSED_BYTES_PER_BYTE * bytes.len());
+        self.room.add(self.gateway.parsed.reserve(&self.caller, parsed_bytes).await);
         in_proportion(bytes.len(), move || parse_object(&bytes)).await
     }
 }

@@ -14,7 +14,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::select_ok;
 use futures_util::{StreamExt, stream};
 use tokio::time::sleep;
 use waypoint_api::{Code, Problem};
@@ -150,7 +149,14 @@ impl Call {
     /// place can show that.
     pub async fn hear_from_any_place(&self) -> Result<(), Problem> {
         let places: Vec<PlaceId> = self.directory().living().collect();
-        let pings = places.iter().map(|place| Box::pin(self.ask(*place, Command::Ping)));
-        select_ok(pings).await.map(drop)
+        let mut pings = self.fan_out(places, |place| self.ask(place, Command::Ping)).await;
+        let mut outcome = Ok(());
+        while let Some(reply) = pings.next().await {
+            outcome = reply.map(drop);
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome
     }
 }

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::task::unconstrained;
@@ -39,6 +38,8 @@ const DISK_TIMEOUT: Duration = Duration::from_secs(2);
 const CONDITION_SHARED_FOR: Duration = Duration::from_millis(100);
 const CONDITION_TIMEOUT: Duration = Duration::from_millis(100);
 const BUSY_PAUSE: Duration = Duration::from_millis(20);
+const QUESTIONS_FRACTION: u64 = 16;
+const READERS_FRACTION: u64 = 6;
 
 /// What all requests share.
 pub struct Gateway {
@@ -54,6 +55,9 @@ pub struct Gateway {
     pub bodies: Allowance,
     pub parsed: Allowance,
     pub answers: Allowance,
+    /// See `fan_out.rs`.
+    pub questions: Allowance,
+    pub readers: Allowance,
     pub uploads: Uploads,
     pub sessions: IdleSessions,
     pub batch_names: BatchNames,
@@ -88,6 +92,8 @@ impl Gateway {
             bodies: Allowance::new(),
             parsed: Allowance::new(),
             answers: Allowance::new(),
+            questions: Allowance::part_of_host(QUESTIONS_FRACTION),
+            readers: Allowance::part_of_host(READERS_FRACTION),
             uploads: Uploads::default(),
             sessions: IdleSessions::default(),
             batch_names: BatchNames::default(),
@@ -245,7 +251,7 @@ impl Call {
         unconstrained(async {
             match timeout(self.timeout, asking).await {
                 Ok(outcome) => outcome,
-                Err(_) => Err(self.explain_silence(&[place]).await),
+                Err(_) => Err(Box::pin(self.explain_silence(&[place])).await),
             }
         })
         .await
@@ -289,7 +295,8 @@ impl Call {
         places: Vec<PlaceId>,
         command: Command,
     ) -> Result<Vec<Result<Reply, Problem>>, Problem> {
-        let replies = join_all(places.iter().map(|place| self.ask(*place, command.clone()))).await;
+        let replies =
+            self.fan_out_in_order(places.clone(), |it| self.ask(it, command.clone())).await;
         let is_silent = |reply: &Result<_, Problem>| {
             reply.as_ref().is_err_and(|problem| problem.code == Code::Unavailable)
         };

@@ -22,7 +22,7 @@ use super::guard::Answered;
 use super::{budgets, launchers, outcomes, programs, trace};
 
 /// About what a launch takes while it waits for its verdict, however few bytes it was sent in.
-const WORKING_BYTES_PER_LAUNCH: usize = 1 << 10;
+const WORKING_BYTES_PER_LAUNCH: usize = 4 << 10;
 
 /// The launches of a request that have one id, each with its position. Commands can overtake each
 /// other, so the later ones are sent only once the id is taken.
@@ -48,7 +48,7 @@ pub struct Position {
     tag = "launches", request_body = Launches,
     responses((status = OK, body = Verdict, content_type = JSON_LINES)))]
 pub async fn launch(call: Call, Path(batch): Path<String>, mut payload: Payload) -> Answered {
-    let (batch, request): (_, Launches) = (call.batch_name(&batch)?, payload.parse_list().await?);
+    let (batch, request) = (call.batch_name(&batch)?, payload.parse_launches().await?);
     if waypoint_place::schedules::is_plan(&batch) {
         Err(Problem::new(Code::Invalid, "a name of this form is kept for the plans of schedules"))?;
     }

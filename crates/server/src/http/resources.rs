@@ -2,7 +2,6 @@
 
 use axum::extract::{Path, Query};
 use axum::http::HeaderMap;
-use futures_util::future::join_all;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use waypoint_api::{
@@ -142,7 +141,8 @@ pub async fn resume(
 pub async fn list(call: Call) -> Answered {
     let (mut asked, mut found, mut silent) = (Default::default(), Vec::new(), Vec::new());
     while let Some(places) = call.places_not_asked(&mut asked) {
-        let replies = join_all(places.iter().map(|it| call.ask(*it, OutsideCommand::List.into())));
+        let replies =
+            call.fan_out_in_order(places.clone(), |it| call.ask(it, OutsideCommand::List.into()));
         for (place, reply) in places.iter().zip(replies.await) {
             match reply {
                 Ok(Reply::Outside(OutsideReply::Resources(all))) => {

@@ -29,7 +29,7 @@ use waypoint_place::{
     self as place, Command, Era, HeldCursor, Name, PlaceId, Reply, Results, Selection, Standing,
 };
 
-use super::allowance::FREE_BYTES_MAX;
+use super::allowance::{FREE_BYTES_MAX, Reservation};
 use super::body::{
     JSON_LINES, Payload, check_count, check_shows_its_end, in_proportion, line, lines,
 };
@@ -94,6 +94,9 @@ struct AllHomes {
     losses: Losses,
     sent_count: u64,
     sender: mpsc::Sender<Bytes>,
+    /// It is kept between readings, so that the reader does not lose it to a later one.
+    room: Reservation,
+    reserved_homes: usize,
 }
 
 /// What a reader does once it has no backlog.
@@ -119,13 +122,14 @@ pub async fn pages(call: Call, Path(batch): Path<String>, mut payload: Payload) 
         Some(place) => Ok((place, cursor)),
         None => Err(Problem::no_such_place(&cursor.home)),
     };
-    let cursors = cursors.into_iter().map(find).collect::<Result<_, _>>()?;
+    let cursors: Vec<_> = cursors.into_iter().map(find).collect::<Result<_, _>>()?;
     let batch = call.batch_name(&batch)?;
+    let readers = call.reserve_readers(cursors.len(), Reader::size_bytes()).await?;
     let encode =
         |(page, Held { bytes, room })| in_proportion(bytes, || Ok(room.cover(page_lines(page))));
     // Encoding fails only if the node is stopping. The client then misses a page, so the stream ends.
     let encoded = read(call, batch, cursors, until).then(encode);
-    Ok(lines(encoded.scan((), |(), lines| std::future::ready(lines.ok()))))
+    Ok(lines(encoded.scan(readers, |_, lines| std::future::ready(lines.ok()))))
 }
 
 /// Encodes a page as lines. A client can use only whole lines, so a long page is split. The client
@@ -164,8 +168,9 @@ pub async fn all(
     let mut watch = LauncherWatch::new(BatchLaunchers { call: call.clone(), batch: name.clone() });
     check_exists(&call, &name, options.wait.then_some(&mut watch)).await?;
     let (sender, mut receiver) = mpsc::channel(1);
-    let (cursors, losses) = Default::default();
-    let mut all = AllHomes { call, batch: name, cursors, losses, sent_count: 0, sender };
+    let (cursors, losses, room, sent_count, reserved_homes) = Default::default();
+    let mut all =
+        AllHomes { call, batch: name, cursors, losses, sent_count, sender, room, reserved_homes };
     let reading = async move {
         let read = match options.wait {
             true => all.read_until_launchers_end(&mut watch).await,
@@ -259,6 +264,11 @@ impl AllHomes {
     }
 
     async fn read_homes(&mut self, homes: Vec<PlaceId>, until: Until) -> Result<(), Problem> {
+        if homes.len() > self.reserved_homes {
+            let more = homes.len() - self.reserved_homes;
+            self.room.add(self.call.reserve_readers(more, Reader::size_bytes()).await?);
+            self.reserved_homes = homes.len();
+        }
         let directory = self.call.directory();
         let cursor = |home| (home, self.cursors.of(directory.name(home)));
         let cursors = homes.into_iter().map(cursor).collect();
@@ -328,6 +338,14 @@ fn read(
 }
 
 impl Reader {
+    /// That of its stream of pages.
+    fn size_bytes() -> usize {
+        fn size_of_result<T>(_: fn(Reader) -> T) -> usize {
+            size_of::<T>()
+        }
+        size_of_result(Reader::into_pages)
+    }
+
     fn into_pages(self) -> impl Stream<Item = (Page, Held)> {
         stream::unfold(Some(self), |reader| async {
             let mut reader = reader?;
@@ -373,7 +391,7 @@ impl Reader {
         match self.next {
             Next::Count => self.count().await.map(|()| Default::default()),
             Next::Poll => self.poll(self.news_bytes_max).await,
-            Next::Finish => self.list_held().await,
+            Next::Finish => Box::pin(self.list_held()).await,
         }
     }
 

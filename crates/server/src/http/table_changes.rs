@@ -12,7 +12,6 @@ use std::collections::BTreeSet;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use futures_util::future::join_all;
 use utoipa::IntoParams;
 use waypoint_api::{Code, GENERATION_HEADER, Problem};
 use waypoint_node::Edit;
@@ -137,7 +136,7 @@ impl TableChange {
             (place, catalogue_in(self.call.ask(place, Command::Catalogue(command)).await))
         };
         let mut catalogues = Vec::new();
-        for (place, reply) in join_all(commands.into_iter().map(ask)).await {
+        for (place, reply) in self.call.fan_out_in_order(commands, ask).await {
             match reply {
                 Err(problem) if problem.code == Code::Unavailable => silent.push(place),
                 reply => catalogues.extend(reply?.map(|catalogue| (place, catalogue))),

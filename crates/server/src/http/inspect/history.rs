@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use axum::extract::{Path, Query};
 use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use serde::Deserialize;
 use tokio::time::sleep;
 use utoipa::IntoParams;
@@ -117,8 +116,7 @@ impl Tracker {
             |from| InspectQuery::Agents { launch: self.launch.clone(), only: Some(self.tag), from };
         let (mut asked, mut latest) = (self.silent.clone(), None::<Seen>);
         while let Some(places) = self.call.places_not_asked(&mut asked) {
-            let mut walks: FuturesUnordered<_> =
-                places.into_iter().map(|it| self.call.walk(it, &query)).collect();
+            let mut walks = self.call.fan_out(places, |it| self.call.walk(it, &query, None)).await;
             while let Some(walk) = walks.next().await.transpose()? {
                 self.silent.extend(&walk.silent);
                 for (_, view) in walk.views {

@@ -140,6 +140,8 @@ impl Lister {
         };
         let mut unasked = self.call.homes_of_all(batches).or_every_place();
         while let Some(homes) = unasked.not_asked().await? {
+            let future_bytes = size_of_val(&self.list_home(PlaceId::default(), index));
+            let _room = self.call.reserve_readers(homes.len(), future_bytes).await?;
             let listed = join_all(homes.iter().map(|home| self.list_home(*home, index))).await;
             for (home, listed) in homes.into_iter().zip(listed) {
                 match listed {

@@ -23,7 +23,8 @@ mod waits;
 use std::future::pending;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::OptionFuture;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use waypoint_api::{Code, FailedChild, Problem, full_batch_name};
 use waypoint_place::{
@@ -35,8 +36,12 @@ use super::outcomes::agent_id;
 
 /// Long enough for a query to be sent a second time.
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// A place whose walk takes longer than this counts as silent, though its earlier views are kept.
-const WALK_TIME_MAX: Duration = Duration::from_secs(3);
+/// A walk could go on for ever while agents come faster than it reads them.
+const WALK_TIME_MAX: Duration = Duration::from_secs(120);
+/// A page of waits reads thousands of agents in its place's own turn. So a sweep asks for only this many at a time, for
+/// each node. A place that does not answer gives up its turn after this long.
+const PAGES_PER_NODE: usize = 2;
+const TURN_MAX: Duration = Duration::from_millis(250);
 
 /// The result of a sweep. A place that holds many agents contributes several views.
 #[derive(Default)]
@@ -105,7 +110,11 @@ impl Call {
         query: impl Fn(Bookmark) -> InspectQuery,
     ) -> Result<Sweep, Problem> {
         let mut sweep = Sweep::default();
-        for part in join_all(places.map(|place| self.walk(place, &query))).await {
+        let is_costly = matches!(query(Bookmark::Start), InspectQuery::Waits { .. });
+        let nodes = self.gateway.node.map().nodes.len();
+        let turns = is_costly.then(|| Semaphore::new(PAGES_PER_NODE * nodes));
+        let walk = |place| self.walk(place, &query, turns.as_ref());
+        for part in self.fan_out_in_order(places.collect(), walk).await {
             sweep.absorb(part?);
         }
         Ok(sweep)
@@ -139,36 +148,55 @@ impl Call {
         Ok(sweep)
     }
 
+    async fn look(
+        &self,
+        place: PlaceId,
+        query: InspectQuery,
+        is_first: bool,
+    ) -> Result<Look, Problem> {
+        match is_first {
+            true => self.inspect(place, query).await,
+            // The first page has shown who leads.
+            false => Ok(self.glance(place, query).await?.map_or(Look::Silent, Look::Confirmed)),
+        }
+    }
+
+    /// A place that is still answering after [`WALK_TIME_MAX`] counts as silent, though its views are kept.
     async fn walk(
         &self,
         place: PlaceId,
         query: &impl Fn(Bookmark) -> InspectQuery,
+        turns: Option<&Semaphore>,
     ) -> Result<Sweep, Problem> {
-        let (mut sweep, deadline) = (Sweep::default(), Instant::now() + WALK_TIME_MAX);
-        let mut next = Some(Bookmark::Start);
+        let deadline = Instant::now() + WALK_TIME_MAX;
+        let (mut sweep, mut next) = (Sweep::default(), Some(Bookmark::Start));
         while let Some(from) = next.take() {
-            let look = match from {
-                Bookmark::Start => self.inspect(place, query(from)).await,
-                // The first page has shown who leads.
-                _ => self
-                    .glance(place, query(from))
-                    .await
-                    .map(|it| it.map_or(Look::Silent, Look::Confirmed)),
+            let turn = OptionFuture::from(turns.map(Semaphore::acquire)).await;
+            let ending_turn = async move {
+                sleep(TURN_MAX).await;
+                drop(turn);
+                pending().await
+            };
+            let is_first = from == Bookmark::Start;
+            let look = tokio::select! {
+                look = self.look(place, query(from), is_first) => look,
+                never = ending_turn => never,
             };
             if let Ok(Look::Unconfirmed(_)) = look {
                 (sweep.silent, sweep.unconfirmed) = (vec![place], vec![place]);
             }
             match look {
-                Ok(Look::Confirmed(view) | Look::Unconfirmed(view))
-                    if Instant::now() < deadline =>
-                {
+                Ok(Look::Confirmed(view) | Look::Unconfirmed(view)) => {
                     if let View::Waits { next: more, .. } | View::Agents { next: more, .. } = &view
                     {
                         next = more.clone();
                     }
+                    if next.take_if(|_| Instant::now() >= deadline).is_some() {
+                        sweep.silent = vec![place];
+                    }
                     sweep.views.push((place, view));
                 }
-                Ok(_) => sweep.silent = vec![place],
+                Ok(Look::Silent) => sweep.silent = vec![place],
                 // The place has retired meanwhile, and so holds no agents.
                 Err(problem) if problem.code == Code::PlaceRetired => {}
                 Err(problem) if problem.code == Code::PlaceLost => sweep.silent = vec![place],

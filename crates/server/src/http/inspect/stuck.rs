@@ -142,11 +142,13 @@ async fn find_addressees(call: &Call, sweep: &Sweep) -> Result<Sweep, Problem> {
         for answers in answers.chunks(Undelivered::COUNT_MAX) {
             let query =
                 InspectQuery::Addressees { prefix: call.prefix(), answers: answers.to_vec() };
-            walks.push(call.sweep([*place].into_iter(), move |_| query.clone()));
+            walks.push((*place, query));
         }
     }
     let mut found = Sweep::default();
-    for part in join_all(walks).await {
+    let walk =
+        async |(place, query): (_, InspectQuery)| call.walk(place, &|_| query.clone(), None).await;
+    for part in call.fan_out_in_order(walks, walk).await {
         found.absorb(part?);
     }
     Ok(found)
