@@ -22,6 +22,7 @@ mod catalogue;
 mod connection;
 mod console;
 mod current;
+mod fan_out;
 pub mod founding;
 mod gateway;
 mod guard;
