@@ -46,7 +46,7 @@
 //!   tells its home, and the commands that clients send.
 //! - `agent/launch.rs`, `agent/report.rs`, `agent/leftovers.rs`: A launch as it is asked for, its outcome or failure
 //!   report, and the messages and values that a failure leaves over.
-//! - `agent/cancellation.rs`, `agent/hints.rs`: The lists of agents to stop, which are sent to every place because
+//! - `agent/cancellation.rs`, `agent/hints.rs`: The lists of agents to stop, which are sent to every node because
 //!   nobody knows where the agents are.
 //! - `agent/hold.rs`, `step/hold.rs`, `home/holds.rs`, `home/held_index.rs`: Holding a failed agent until it is
 //!   retried. `step/again.rs` makes its last wait again. `command/failure_groups.rs` counts failures by their cause.

@@ -224,9 +224,9 @@ impl Place {
         }
     }
 
-    /// Call this when the node has received a new hint. Returns whether the place now has work to do.
+    /// Call this when [`Hints::poll_news`] says so. Returns whether the place now has work to do.
     pub fn handle_hints(&mut self, hints: &Hints) -> bool {
-        self.leader.as_mut().is_some_and(|leader| leader.stop_hinted_sleepers(hints))
+        self.leader.as_mut().is_some_and(|leader| leader.handle_hints(hints))
     }
 
     /// Call this when messages to these places, or to those that they answer for, may have been lost,

@@ -28,6 +28,9 @@ impl Node {
         self.advance_map_and_tasks();
         self.release_early_packets();
         self.deliver_locally();
+        if self.hints.poll_news(now.moment) {
+            self.scheduler.post_to_leaders(|| Input::Hinted);
+        }
         self.advance_reads();
         self.ask_for_dropped_entries();
         self.run_replicas();
@@ -63,6 +66,7 @@ impl Node {
             self.scheduler.next_deadline(now),
             self.requests.next_deadline(now),
             self.reads.next_deadline(),
+            self.hints.next_deadline(),
             self.fairness.next_deadline(),
             self.coordinator_deadline(),
             self.survey_deadline(),

@@ -4,12 +4,12 @@
 //! then run as usual (`step/cancel.rs`). A kill ends agents and servers without running them, even if they are
 //! unwinding. Neither touches an agent while it is in doubt.
 //!
-//! An agent does not tell its home when it hops, so a home that wants an agent stopped must tell every
-//! place. The home sends its whole list of cancellations with a version number, and each list replaces
-//! the previous one. A burst of failures therefore costs one letter to each place, and a launch that
-//! has ended is simply missing from the next list.
+//! An agent does not tell its home when it hops, so a home that wants an agent stopped must tell every node
+//! (`leader/hinting.rs`), and for an owner's command every place (`leader/announce.rs`). A place is sent a whole list with a
+//! version number, and each list replaces the previous one. So a launch that has ended is simply missing from the next.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{BUDGET_EXCEEDED, Failure};
@@ -204,6 +204,23 @@ impl Target {
     }
 }
 
+/// What a letter cancels. The letters to all places share one.
+pub type CancellationList = Arc<Vec<(Target, Cancellation)>>;
+
+/// The part of a list that owners have asked for.
+pub fn owners_only(all: &[(Target, Cancellation)]) -> CancellationList {
+    let is_owners = |it| matches!(it, Cancellation::Requested | Cancellation::Killed);
+    Arc::new(all.iter().filter(|(_, it)| is_owners(*it)).cloned().collect())
+}
+
+/// From format 16 on, the cancellations that a home's letters have: those that an owner has waited for.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Listed {
+    /// That of the home's [`Cancellations`] when this last changed.
+    pub version: u64,
+    pub launches: BTreeMap<LaunchKey, Cancellation>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Cancellations {
     pub cancelled_batches: BTreeSet<Name>,
@@ -266,7 +283,7 @@ impl Cancellations {
         from: PlaceId,
         version: u64,
         predecessors: &[PlaceId],
-        cancellations: Vec<(Target, Cancellation)>,
+        cancellations: &[(Target, Cancellation)],
     ) {
         let heard_version = self.heard_versions.entry(from).or_default();
         if version > *heard_version {
@@ -275,11 +292,8 @@ impl Cancellations {
             self.heard.retain(|_, (_, source)| {
                 is_lost(source) || (*source != from && !predecessors.contains(source))
             });
-            self.heard.extend(
-                cancellations
-                    .into_iter()
-                    .map(|(target, cancellation)| (target, (cancellation, from))),
-            );
+            self.heard
+                .extend(cancellations.iter().map(|(target, it)| (target.clone(), (*it, from))));
         }
     }
 
@@ -304,9 +318,5 @@ impl Cancellations {
 
     pub fn version(&self) -> u64 {
         self.version
-    }
-
-    pub fn is_behind(&self, place: PlaceId) -> bool {
-        self.announced.get(&place).map_or(!self.issued.is_empty(), |sent| *sent < self.version)
     }
 }

@@ -48,7 +48,8 @@ pub enum Reply {
     },
     /// The place has no room yet for the whole states in what was salvaged, or for any of it. It has taken the rest.
     DoneInPart,
-    /// The launch is cancelled, but its agents may be at these places, which have yet to hear of that.
+    /// The launch is cancelled, but its agents may be at these places, which have yet to hear of that. None is named
+    /// while they have no room to hear more.
     Unheard(Vec<PlaceId>),
     Backup(super::BackupReply),
     Decided(Vec<super::Decided>),

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{ProgramHash, TableOperation};
 
-use crate::agent::cancellation::{Cancellation, Cancellations, Target};
+use crate::agent::cancellation::{CancellationList, Cancellations};
 use crate::agent::credit::ShareNews;
 use crate::agent::launch::KnownLaunch;
 use crate::agent::post::{Address, LiveAgents, Post, Posts};
@@ -31,11 +31,7 @@ pub enum Letter {
     TableCall { reply_to: Address, launch: LaunchKey, table: String, operation: TableOperation },
     /// The full list of what the sender wants stopped. It replaces any earlier version from that
     /// sender, and any list from `predecessors`, the retired places that the sender answers for.
-    Cancellations {
-        version: u64,
-        predecessors: Vec<PlaceId>,
-        cancellations: Vec<(Target, Cancellation)>,
-    },
+    Cancellations { version: u64, predecessors: Vec<PlaceId>, cancellations: CancellationList },
     /// To a home: the last state of an agent that was in doubt towards a place that is now lost.
     Stranded { launch: LaunchKey, agent: AgentId, report: Box<Report> },
     /// To a home: the agents that the sender has seen alive during a loss recovery.

@@ -23,7 +23,6 @@ use crate::handoff::message::{Body, Cargo, Message};
 use crate::host::Context;
 use crate::ids::{PlaceId, Sequence};
 use crate::record::{Change, Lifecycle};
-use crate::state::State;
 use crate::store::tables::is_write;
 
 /// The offers that would make or bring a large answer, and wait for their turn.
@@ -66,8 +65,8 @@ impl PutOff {
     fn ready(&self, draft: &Draft) -> Option<Addressee> {
         let is_ready = |to: &Addressee| may_answer(draft, to, true) && !draft.is_resting(&to.owner);
         let mut queues = self.queues.iter();
-        let ready = queues
-            .find(|(to, queue)| is_ready(to) || cancelled_read(draft.state(), &queue[0]).is_some());
+        let ready =
+            queues.find(|(to, queue)| is_ready(to) || cancelled_read(draft, &queue[0]).is_some());
         ready.map(|(key, _)| key.clone())
     }
 
@@ -90,10 +89,10 @@ fn may_answer(draft: &Draft, to: &Addressee, is_letter: bool) -> bool {
 }
 
 /// If the offer is a read whose launch is cancelled: who waits for it, and why it is to stop.
-fn cancelled_read(state: &State, offer: &Message) -> Option<(Address, Cancellation)> {
+fn cancelled_read(draft: &Draft, offer: &Message) -> Option<(Address, Cancellation)> {
     let Body::Offer { cargo: Cargo::Letter(letter), .. } = &offer.body else { return None };
     let Letter::TableCall { reply_to, launch, operation, .. } = &**letter else { return None };
-    Some((*reply_to, state.cancellation_of_launch(launch).filter(|_| !is_write(operation))?))
+    Some((*reply_to, draft.kill_of(launch).filter(|_| !is_write(operation))?))
 }
 
 /// The change that answers a join which can be answered now.
@@ -144,7 +143,7 @@ impl Leader {
         if bytes <= SMALL_ANSWER_BYTES_MAX {
             return false;
         }
-        if let Some((reply_to, cancellation)) = cancelled_read(state, offer) {
+        if let Some((reply_to, cancellation)) = cancelled_read(&self.draft, offer) {
             self.answer_call(offer, reply_to, letter.owner(), Wakeup::Cancelled(cancellation));
             return true;
         }

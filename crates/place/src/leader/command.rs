@@ -5,7 +5,6 @@ use std::time::Duration;
 use waypoint_machine::{Answer, TableOperation};
 
 use super::Leader;
-use super::cancel::still_unheard;
 use super::scan::read_committed;
 use crate::agent::cancellation::Cancellation::{Killed, Requested};
 use crate::agent::cancellation::Kill;
@@ -69,7 +68,7 @@ impl Leader {
             command => (command, usize::MAX),
         };
         // This says only that the client must ask again, so it needs no proof that it is current.
-        if let Some(reply) = still_unheard(committed, context, at, &command) {
+        if let Some(reply) = self.still_unheard(committed, context, at, &command) {
             return self.outputs.push_back(Output::Reply { ticket, reply });
         }
         if let Some((reply, is_news)) = watch(committed, at, &command) {

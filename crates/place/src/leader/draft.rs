@@ -147,6 +147,8 @@ pub struct Draft {
     /// See [`Draft::can_answer`].
     pub roomy_bytes_max: u64,
     pub rests: Rests,
+    /// The node's, as the leader has last seen them.
+    pub hints: crate::agent::hints::Hints,
     pub stuck_answers: StuckAnswers,
     /// The owners that take no step for now. See `schedule/cost.rs`.
     pub throttled: Vec<Tenant>,
@@ -171,6 +173,7 @@ impl Draft {
             step_bytes_max: usize::MAX,
             roomy_bytes_max: u64::MAX,
             rests: Rests::default(),
+            hints: Default::default(),
             stuck_answers: StuckAnswers::default(),
             throttled: Vec::new(),
             recent_writes: RecentWrites::default(),
@@ -193,6 +196,10 @@ impl Draft {
     /// Frees a parked resident that has only been read. No account has it, so no flush would come for it.
     pub fn evict(&mut self, id: ResidentId) {
         self.state.residents.parked.evict(id);
+    }
+
+    pub fn drop_reads(&mut self) {
+        self.state.drop_reads();
     }
 
     pub fn take_tally(&mut self) {

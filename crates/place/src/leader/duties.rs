@@ -66,6 +66,7 @@ impl Leader {
     }
 
     pub(super) fn review_before_work(&mut self, committed: &State, context: Context<'_>) {
+        self.has_read_for_client |= self.inspect_queue.has_work();
         self.run_inspect(committed, context);
         self.snapshots.expire(context.now);
         self.count_stuck_answers(context);
@@ -83,12 +84,17 @@ impl Leader {
             self.draft.change(Change::Clock(self.clock.now()));
             self.draft.change(Change::HandOver);
         }
-        self.announcer.advance(&mut self.draft, context, &mut self.outputs);
+        self.review_hints(committed, context);
+        self.announcer.advance(&mut self.draft, context);
         self.answer_watchers(committed, context.now, false);
     }
 
     /// Ends a turn in which the duties have been reviewed.
     pub(super) fn calm_down(&mut self, committed: &mut State, now: Moment) {
+        if std::mem::take(&mut self.has_read_for_client) {
+            committed.drop_reads();
+            self.draft.drop_reads();
+        }
         committed.take_tally();
         self.draft.take_tally();
         self.stir();
@@ -131,6 +137,7 @@ impl Leader {
             self.next_count_of_answers(),
             self.credit_reviews.next_deadline(),
             self.next_dispatch(now),
+            self.hinter.next_deadline(),
             self.announcer.next_deadline(),
             self.copier.next_deadline(now),
             self.deadline_of_clients(),

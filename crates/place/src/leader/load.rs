@@ -18,6 +18,7 @@ use std::time::Duration;
 use waypoint_machine::Answer;
 
 use super::Leader;
+use super::draft::Draft;
 use super::room::Lack;
 use crate::agent::resident::{Wait, Wakeup};
 use crate::host::{Context, Headroom};
@@ -105,13 +106,13 @@ impl Loader {
     }
 
     /// Moves some of the killed agents that wait for room to queues of their own.
-    fn set_killed_apart(&mut self, state: &State) {
+    fn set_killed_apart(&mut self, draft: &Draft) {
         let mut killed = Vec::new();
         let lacking = self.queues.iter_mut().filter(|it| it.lacking_since.is_some());
         for queue in lacking.filter(|it| it.kind == Kind::Agent) {
             for _ in 0..SEARCHED_AT_ONCE_MAX.min(queue.all.len()) {
                 queue.searched %= queue.all.len();
-                match state.cancellation_of_launch(&queue.all[queue.searched].launch) {
+                match draft.kill_of(&queue.all[queue.searched].launch) {
                     Some(_) => killed.extend(queue.all.remove(queue.searched)),
                     None => queue.searched += 1,
                 }
@@ -207,7 +208,7 @@ impl Leader {
         }
         if loader.next_search <= context.now {
             loader.next_search = context.now + RECHECK_INTERVAL;
-            loader.set_killed_apart(self.draft.state());
+            loader.set_killed_apart(&self.draft);
         }
         (loader.wants_leave, loader.next_check) = (false, context.now + RECHECK_INTERVAL);
         let (mut position, active_bytes) = (0, self.draft.state().residents.active_bytes());
@@ -243,7 +244,7 @@ impl Leader {
                 && it.all[0].bytes <= bytes + bytes / 8
                 && it.lacking_since.is_some_and(|since| since + pause <= context.now)
         };
-        let may_leave = may_be_polling && state.cancellation_of(resident).is_none();
+        let may_leave = may_be_polling && self.draft.cancellation_of(resident).is_none();
         let Some(queue) = self.loader.queues.iter_mut().find(has_waited).filter(|_| may_leave)
         else {
             return false;
@@ -291,6 +292,12 @@ impl Leader {
         let Some(Due { launch, what, bytes }) = queue.all.pop_front() else { return false };
         (queue.lacking_since, queue.is_let_in) = (None, false);
         let change = match what {
+            // A hint lists an agent that waits for memory, which may have come by now.
+            Stored::Agent(id)
+                if self.draft.state().swapped.get(&(queue.owner.clone(), id)).is_none() =>
+            {
+                return true;
+            }
             Stored::Agent(id) => Change::Swap { id, needed_bytes: None },
             Stored::Parts { home } => Change::EndLaunch { home, launch: Box::new(launch) },
             Stored::Copy => {

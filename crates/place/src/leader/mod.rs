@@ -20,6 +20,7 @@ mod draft;
 mod draft_tables;
 mod duties;
 mod fair;
+mod hinting;
 mod hold;
 mod inspect;
 mod launch;
@@ -136,6 +137,7 @@ pub struct Leader {
     blocked: BlockedSteps,
     waiting_clients: WaitingClients,
     pulses: launchers::Pulses,
+    hinter: hinting::Hinter,
     announcer: Announcer,
     transmitter: Transmitter,
     dispatcher: outside::Dispatcher,
@@ -147,6 +149,8 @@ pub struct Leader {
     /// See `restore.rs`.
     restoration: Option<crate::common::directory::Restoration>,
     is_audited: bool,
+    /// Whether this turn has carried out a command that may have read much, and changed nothing.
+    has_read_for_client: bool,
 }
 
 enum Input {
@@ -230,6 +234,7 @@ impl Leader {
             blocked: BlockedSteps::default(),
             waiting_clients: WaitingClients::default(),
             pulses: launchers::Pulses::default(),
+            hinter: hinting::Hinter::new(committed, context.now),
             announcer: Announcer::default(),
             transmitter: Transmitter::new(committed, context.now),
             dispatcher: outside::Dispatcher::new(committed, seed, context.now),
@@ -239,6 +244,7 @@ impl Leader {
             outputs: VecDeque::new(),
             cutter: backup::Cutter::default(),
             is_audited: context.directory.audited.contains(&committed.id),
+            has_read_for_client: false,
             restoration: restore::restoration_of(committed.id, context),
         }
     }
@@ -492,6 +498,8 @@ impl Leader {
         match self.locks.admit(input) {
             Some(Input::Offer(message)) => self.decide(context, message),
             Some(Input::Command { ticket, at, command }) => {
+                self.has_read_for_client |=
+                    !command.reads_table() && !matches!(command, Command::Launch(_));
                 self.execute_command(committed, context, ticket, at, command)
             }
             None => {}
@@ -569,7 +577,7 @@ impl Leader {
                     self.outputs.extend(self.transmitter.offer(committed, context, clock, key))
                 }
                 Event::Cancelled(target, cancellation) => {
-                    self.announcer.hint(Target::clone(target), *cancellation)
+                    self.hinter.hint(Target::clone(target), *cancellation)
                 }
                 Event::Concluded(home, launch) => {
                     let concluded = crate::host::concluded::Concluded::of(committed, *home, launch);

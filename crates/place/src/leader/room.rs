@@ -320,7 +320,7 @@ fn mail_bytes(context: Context<'_>) -> i64 {
 }
 
 /// Whether letters that are on their way take a good part of the memory that the nodes have in use.
-fn is_full_of_mail(context: Context<'_>) -> bool {
+pub fn is_full_of_mail(context: Context<'_>) -> bool {
     let bytes = mail_bytes(context);
     bytes > 0 && context.room.memory.is_some_and(|it| bytes >= -it.free_bytes(32) / 4)
 }
@@ -736,6 +736,7 @@ impl Leader {
         if let Letter::Share { launch, news: ShareNews::GoAhead } = letter {
             self.go_ahead(context, launch);
         }
+        super::announce::shorten_earlier_list(self.draft.state(), context, letter);
         let (mut verdict, letter_bytes) = (Verdict::Accepted, letter.size_bytes());
         if let Letter::Posts(posts) = letter
             && posts.posts.iter().any(|post| post.bulk_bytes() > 0)
@@ -758,8 +759,7 @@ impl Leader {
         let record = state.homes.get(&at).and_then(|home| home.launch(&launch));
         // A call that cleans up after `Cancelled` waits for room like any other.
         let cleans_up = matches!(letter, Letter::Outside(it) if !it.call.is_interruptible);
-        let cancellation =
-            state.cancellation_of_launch(&launch).filter(|it| it.kills() || !cleans_up);
+        let cancellation = self.draft.kill_of(&launch).filter(|it| it.kills() || !cleans_up);
         let is_stopping = cancellation.is_some() || record.is_some_and(|it| it.is_killed());
         if !is_stopping && !can_never_deliver(context, growth.bytes) {
             self.shortage.note_refusal(context.now);

@@ -228,6 +228,8 @@ pub enum Change {
         closed: Box<crate::command::ClosedBatches>,
         places: Vec<PlaceId>,
     },
+    /// Adds these launches to the list that `Announce` sends, and brings it up to date. It needs format 16.
+    Relist(Vec<LaunchKey>),
 
     /// Does nothing. It stays last, so that it changes no other variant's number.
     #[cfg(feature = "trial-version")]

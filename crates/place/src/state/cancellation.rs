@@ -1,11 +1,20 @@
 //! How cancellations reach the agents at this place, and are announced to other places.
 
+use std::sync::Arc;
+
+use super::options::StateOption;
 use super::rouse::Sweep;
 use super::{Event, Item, State};
-use crate::agent::cancellation::{Cancellation, InterruptedWait, Target};
+use crate::agent::cancellation::{
+    Cancellation, CancellationList, InterruptedWait, Listed, Target, owners_only,
+};
 use crate::agent::resident::{Resident, Wait, Wakeup};
+use crate::common::version::VERSION_16;
 use crate::handoff::letter::Letter;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId};
+
+/// The limit on the targets in all the letters of one record.
+const ANNOUNCED_AT_ONCE_MAX: usize = 1 << 20;
 
 impl State {
     pub(super) fn cancel(
@@ -121,9 +130,9 @@ impl State {
         &mut self,
         (from, version): (PlaceId, u64),
         predecessors: &[PlaceId],
-        cancellations: Vec<(Target, Cancellation)>,
+        cancellations: &[(Target, Cancellation)],
     ) {
-        for (target, cancellation) in &cancellations {
+        for (target, cancellation) in cancellations {
             if self.cancellations.heard.get(target).is_none_or(|(it, _)| it != cancellation) {
                 self.begin_sweep(Sweep::Launch(target.launch.clone()));
             }
@@ -139,18 +148,86 @@ impl State {
         })
     }
 
+    fn listed(&self) -> Option<&Listed> {
+        self.options.iter().find_map(|option| {
+            if let StateOption::Listed(listed) = option { Some(&**listed) } else { None }
+        })
+    }
+
+    /// Whether letters have any launch in them.
+    pub(crate) fn lists_any_launch(&self) -> bool {
+        self.listed().is_some_and(|it| !it.launches.is_empty())
+    }
+
+    /// The launch's cancellation, as letters have it now.
+    pub(crate) fn listed_for(&self, launch: &LaunchKey) -> Option<Cancellation> {
+        match self.version >= VERSION_16 {
+            true => self.listed()?.launches.get(launch).copied(),
+            false => self.cancellations.issued_for(launch),
+        }
+    }
+
+    /// Those of the listed launches that are still to be stopped, each with its reason as it is now.
+    pub(crate) fn launches_still_listed(&self) -> impl Iterator<Item = (&LaunchKey, Cancellation)> {
+        let launches = self.listed().into_iter().flat_map(|it| it.launches.keys());
+        launches.filter_map(|launch| Some((launch, self.cancellations.issued_for(launch)?)))
+    }
+
+    pub(crate) fn is_list_out_of_date(&self) -> bool {
+        let mut listed = self.listed().into_iter().flat_map(|it| &it.launches);
+        listed.any(|(launch, it)| self.cancellations.issued_for(launch) != Some(*it))
+    }
+
+    pub(super) fn relist(&mut self, added: &[LaunchKey]) {
+        let added = added.iter().filter_map(|it| Some((it, self.cancellations.issued_for(it)?)));
+        let all = self.launches_still_listed().chain(added);
+        let launches = all.map(|(launch, it)| (launch.clone(), it)).collect();
+        self.cancellations.version += 1;
+        let listed = Listed { version: self.cancellations.version, launches };
+        self.options.retain(|it| !matches!(it, StateOption::Listed(_)));
+        self.options.push(StateOption::Listed(Arc::new(listed)));
+    }
+
+    /// Goes on with the letters of an earlier format, or of a retired home. If an owner was told that every place has heard
+    /// of a cancellation, this place has too.
+    pub(super) fn relist_what_was_heard(&mut self) {
+        if self.version >= VERSION_16 && !self.cancellations.announced.is_empty() {
+            let heard = self.cancellations.heard.keys().filter(|it| it.agent.is_none());
+            self.relist(&Vec::from_iter(heard.map(|it| it.launch.clone())));
+        }
+    }
+
+    /// The version of the list that letters have, and whether that list is empty.
+    fn list_version(&self) -> (u64, bool) {
+        match self.version >= VERSION_16 {
+            true => (self.listed().map_or(0, |it| it.version), !self.lists_any_launch()),
+            false => (self.cancellations.version(), self.cancellations.issued.is_empty()),
+        }
+    }
+
+    /// Whether the place has yet to be sent the list.
+    pub(crate) fn is_behind(&self, place: PlaceId) -> bool {
+        let (version, is_empty) = self.list_version();
+        self.cancellations.announced.get(&place).map_or(!is_empty, |sent| *sent < version)
+    }
+
     pub(super) fn announce(&mut self, places: &[PlaceId], events: &mut Vec<Event>) {
-        let version = self.cancellations.version();
-        let cancellations: Vec<_> = self
-            .cancellations
-            .issued
-            .iter()
-            .map(|(target, cancellation)| (target.clone(), *cancellation))
-            .collect();
+        let (version, is_empty) = self.list_version();
+        let mut cancellations: CancellationList = Arc::new(if self.version >= VERSION_16 {
+            let listed = self.listed().into_iter().flat_map(|it| &it.launches);
+            listed.map(|(key, it)| (Target { launch: key.clone(), agent: None }, *it)).collect()
+        } else {
+            self.cancellations.issued.iter().map(|(target, it)| (target.clone(), *it)).collect()
+        });
+        // Only an earlier release writes such a record, which killed it. Nothing that is applied later depends on what
+        // a letter in the outbox lists, so a replica of that release may have the whole list beside this one.
+        if cancellations.len() * places.len() > ANNOUNCED_AT_ONCE_MAX {
+            cancellations = owners_only(&cancellations);
+        }
         let predecessors: Vec<PlaceId> =
             self.homes.keys().copied().filter(|home| *home != self.id).collect();
         for place in places {
-            match cancellations.is_empty() {
+            match is_empty {
                 true => self.cancellations.announced.remove(place),
                 false => self.cancellations.announced.insert(*place, version),
             };

@@ -128,6 +128,11 @@ impl State {
         self.storage.dropped_homes.retain(|home| home.weight() != Weight::default());
     }
 
+    /// Frees all that it keeps only because it has been read. A read writes no record, so no flush need follow it.
+    pub(crate) fn drop_reads(&mut self) {
+        self.for_each_collection(|_, it| it.drop_reads());
+    }
+
     pub(super) fn drop_home(&mut self, mut home: Home) {
         home.maps_mut().for_each(|(_, map)| map.drop_all());
         self.storage.dropped_homes.push(home);

@@ -416,6 +416,7 @@ impl State {
             Change::PassClosed { closed, places } => self.pass_closed(&closed, &places, events),
             Change::TellAddedPlaces(places) => self.tell_added_places(&places, events),
             Change::Announce(places) => self.announce(&places, events),
+            Change::Relist(added) => self.relist(&added),
             Change::StopSleeper { id, cancellation } => self.stop_sleeper(id, cancellation, events),
             Change::Retire(lifecycle) => self.set_lifecycle(lifecycle, events),
             Change::HandOver => self.hand_over(events),
@@ -510,7 +511,7 @@ impl State {
             Letter::Launchers(launchers) => self.learn_launchers(launchers),
             Letter::Schedules(copies) => self.keep_schedules(copies, events),
             Letter::Cancellations { version, predecessors, cancellations } => {
-                self.hear_of_cancellations((from, version), &predecessors, cancellations)
+                self.hear_of_cancellations((from, version), &predecessors, &cancellations)
             }
         }
     }

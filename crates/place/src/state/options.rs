@@ -20,4 +20,6 @@ pub enum StateOption {
     Schedules(Arc<crate::schedules::Schedules>),
     /// Only at a registry, and never empty. It needs format 15.
     BatchHomes(super::registry::BatchHomes),
+    /// It needs format 16.
+    Listed(Arc<crate::agent::cancellation::Listed>),
 }

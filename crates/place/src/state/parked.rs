@@ -72,6 +72,11 @@ impl Parked {
         self.programs.is_empty()
     }
 
+    /// An agent that a retry is about to give other code counts twice.
+    pub fn len(&self) -> u64 {
+        self.programs.values().sum()
+    }
+
     pub fn get(&self, id: ResidentId) -> Option<&Resident> {
         if self.is_empty() { None } else { Some(self.all.get(&id)?) }
     }

@@ -74,6 +74,7 @@ impl State {
         self.drop_own_copies(events);
         events.push(Event::CopiesOwed);
         self.cancellations.absorb(handover_state.cancellations);
+        self.relist_what_was_heard();
         handover_state.batches.iter().for_each(|batch| self.loss_recovery.note_batch(batch));
         let is_kept = |batch: &Name| !self.forgotten.contains(batch);
         for (key, until) in handover_state.launch_holds.into_iter().filter(|(it, _)| is_kept(&it.0))

@@ -4,7 +4,7 @@
 //! every replica can. Version 14 mended nothing, so 15 does that for it too. What it does is part of the format.
 
 use super::{Event, State};
-use crate::common::version::VERSION_15;
+use crate::common::version::{VERSION_15, VERSION_16};
 use crate::ids::Name;
 
 impl State {
@@ -13,6 +13,9 @@ impl State {
         if earlier < VERSION_15 && version >= VERSION_15 {
             self.tell_of_earlier_mail();
             self.stop_earlier_deadlocks(events);
+        }
+        if earlier < VERSION_16 && version >= VERSION_16 {
+            self.relist_what_was_heard();
         }
     }
 

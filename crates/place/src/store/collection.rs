@@ -25,6 +25,9 @@ pub trait Collection: Any {
     /// That of the values which a flush would take out of memory.
     fn weight(&self) -> Weight;
 
+    /// Frees the values that it keeps only because they have been read.
+    fn drop_reads(&mut self) {}
+
     /// Leaves only what a header holds of it.
     fn detach(&mut self);
 

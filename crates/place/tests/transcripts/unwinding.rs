@@ -442,6 +442,7 @@ fn a_cancel_kills_a_program_whose_library_has_no_cancelled() {
             world.launch(Limits::default(), &format!("{server}{}", reserving("b", wait)));
             world.pass(5.0);
             route.cancel(&mut world);
+            world.stop_losing_hints_after(20.0);
             assert_eq!(failures(&world.finish()), vec!["Cancelled"; reports], "{wait}, {route:?}");
             assert_eq!(world.row(A, "shelf"), Some(json!(-3)));
         }
@@ -473,6 +474,7 @@ def main():
     for loses_hints in [true, false] {
         let mut world = launched(source);
         world.loses_hints = loses_hints;
+        world.stop_losing_hints_after(20.0);
         world.set_clock_ahead(A, 60);
         assert_eq!(world.finish().output, "failing\nundone\n", "{loses_hints}");
     }

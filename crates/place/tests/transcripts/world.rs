@@ -39,6 +39,8 @@ pub struct World {
     /// The attempts on outside resources that have left, oldest first.
     pub exchanges: VecDeque<Box<waypoint_place::Exchange>>,
     pub loses_hints: bool,
+    /// From then on they arrive in any case.
+    hints_return_at: Option<Moment>,
     /// Whether no follower answers the heartbeats that confirm a read.
     pub lacks_quorums: bool,
     /// Whether programs lack the name by which a library shows that it has `Cancelled`.
@@ -156,6 +158,13 @@ impl World {
         World::beginning_with(3)
     }
 
+    pub fn at_version(version: u8) -> World {
+        let mut world = World::new();
+        world.edit_directory(|it| it.cluster_version = version);
+        [HOME, A, B].into_iter().for_each(|place| world.fail_over(place));
+        world
+    }
+
     /// The places after this many count as added later.
     pub fn beginning_with(first_places: u32) -> World {
         let listing = |name: &str| Listing { name: name.to_owned(), standing: Standing::Open };
@@ -172,6 +181,7 @@ impl World {
             parked: Vec::new(),
             exchanges: VecDeque::new(),
             loses_hints: false,
+            hints_return_at: None,
             lacks_quorums: false,
             builds_without_cancelled: false,
             builds_with_moving_time: false,
@@ -347,6 +357,7 @@ impl World {
         place.advance(context);
         self.peak_uncommitted_bytes = self.peak_uncommitted_bytes.max(place.uncommitted_bytes());
         let mut hints = Vec::new();
+        self.loses_hints &= self.hints_return_at.is_none_or(|it| self.around.now < it);
         while let Some(output) = place.poll_output() {
             match output {
                 Output::Send { message, .. } if Some(message.to) == self.unreachable => {}
@@ -534,6 +545,11 @@ impl World {
         let mut directory = Directory::new([HOME, A, B].map(|at| self.listing(at)).into(), 1);
         edit(&mut directory);
         self.around.directory = Arc::new(directory);
+    }
+
+    /// Only an owner's command is sent by letter too, so any other cancellation needs some hint to arrive.
+    pub fn stop_losing_hints_after(&mut self, seconds: f64) {
+        self.hints_return_at = Some(self.after(seconds));
     }
 
     pub fn set_backstop(&mut self, backstop: &'static dyn Backstop) {

@@ -22,6 +22,8 @@ const REGISTRAR_TIMEOUT: Duration = Duration::from_millis(700);
 const WITNESS_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a command waits for a second place, in a cluster that can do without.
 const OPTIONAL_WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
+const TOO_MANY_ARE_STOPPING: &str = "the launch is cancelled, but has not ended, and so many others are \
+    stopping that the places have no room to confirm it; wait for some to end, or cancel the whole batch";
 /// The pause before a home is asked again whether its cancellation has been heard. It doubles each time.
 const CANCEL_PAUSE_MIN: Duration = Duration::from_millis(5);
 const CANCEL_PAUSE_MAX: Duration = Duration::from_millis(200);
@@ -76,6 +78,9 @@ impl Call {
             self.ask_with_witness(Command::cancelling(launch.clone(), reason), known).await?;
         while let Reply::Unheard(places) = reply {
             if Instant::now() + pause >= deadline {
+                if places.is_empty() {
+                    return Err(Problem::new(Code::Busy, TOO_MANY_ARE_STOPPING));
+                }
                 let mut problem = self.explain_silence(&places).await;
                 problem.message += ", where the cancelled launch may still have agents";
                 return Err(problem);

@@ -115,7 +115,7 @@ impl Workers {
 
     pub fn has_room(&self, draft: &Draft, pool: Pool, tenant: Tenant, id: ResidentId) -> bool {
         let state = draft.state();
-        let cancellation = || state.cancellation_of(state.residents.get(id)?);
+        let cancellation = || draft.cancellation_of(state.residents.get(id)?);
         let at_once_max = match pool {
             _ if self.postponed.values().any(|it| *it == tenant) => 1,
             Pool::Short => SHORT_SERIES_MAX,

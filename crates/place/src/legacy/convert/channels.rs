@@ -63,7 +63,7 @@ impl Convert for v10::letter::Letter {
             Self::Cancellations { version, predecessors, cancellations } => Letter::Cancellations {
                 version,
                 predecessors,
-                cancellations: cancellations.convert(),
+                cancellations: std::sync::Arc::new(cancellations.convert()),
             },
             Self::Stranded { launch, agent, report } => {
                 Letter::Stranded { launch, agent, report: report.convert() }

@@ -134,6 +134,12 @@ impl<K: Key, V: Value> Beneath<K, V> {
         cached.map(|value| *value)
     }
 
+    pub fn drop_reads(&mut self) {
+        if *self.cache.memory_bytes.get_mut() > 0 {
+            self.cache = Cache::default();
+        }
+    }
+
     pub fn excused_bytes(&self, key: &K) -> usize {
         self.busy.get(key).map_or(0, |bytes| bytes - TOUCH_BYTES_MAX)
     }

@@ -37,6 +37,10 @@ impl<K: Key, V: Value> Collection for Map<K, V> {
         weight
     }
 
+    fn drop_reads(&mut self) {
+        self.beneath.iter_mut().for_each(|it| it.drop_reads());
+    }
+
     fn detach(&mut self) {
         *self = Map::default();
     }

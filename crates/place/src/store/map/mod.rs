@@ -103,7 +103,7 @@ impl<K: Key, V: Value> Default for Map<K, V> {
 }
 
 impl<K: Key, V: Value> Map<K, V> {
-    /// A value from the base stays in memory until the next flush.
+    /// A value from the base stays in memory until the next flush, or until a leader has carried out a command.
     pub fn get(&self, key: &K) -> Option<&V> {
         let changed = self.changed.get(key).map(|entry| &entry.value);
         changed.or_else(|| self.beneath.as_ref()?.get(key))
