@@ -249,10 +249,7 @@ impl Node {
             }
             Item::Reply { call, reply } => self.handle_response(call, Response::Reply(reply)),
             Item::Uptimes(readings) => self.uptimes.hear(now, &readings),
-            Item::Hint(hint) => {
-                self.hints.add(now, hint);
-                self.scheduler.post_to_leaders(|| Input::Hinted);
-            }
+            Item::Hint(hint) => self.hints.add(now, hint),
             Item::WhoLeads(place) => {
                 self.test_reach(place);
                 self.scheduler.post(place.into(), Input::WhoLeads { from, is_redirect: false });

@@ -42,6 +42,7 @@ mod launches;
 mod leftovers;
 mod library_waits;
 mod loads;
+mod memory;
 mod messages;
 mod older_cleanups;
 mod outcome_copies;
