@@ -8,6 +8,8 @@
 //!
 //! That is only a request to the leaders, which may go by old news, and a small record can change much. So a node with still
 //! more is *swamped*, and protects itself: it takes no entries and no turns. The other two replicas can go on without it.
+//!
+//! Memory also holds each place's *header*. A node whose headers are too large takes no launches, but holds back nothing else.
 
 use serde::{Deserialize, Serialize};
 use waypoint_place::Headroom;
@@ -32,6 +34,8 @@ const FLUSHES_BEHIND: [u64; 2] = [3, 8];
 /// It is swamped at this part, or at this many flushes if that is more. A change really takes about three times its size.
 const MEMORY_SWAMPED_FRACTION: u64 = 7;
 const FLUSHES_SWAMPED_MIN: u64 = 4;
+/// The places' headers may take this part. A leader and a flush may each have a copy of one.
+const MEMORY_HEADERS_FRACTION: u64 = 4;
 /// Each byte that is on its way exists about six times, so only this part of the memory may be.
 const MEMORY_MOVING_FRACTION: u64 = 40;
 /// A letter is copied into a packet, into its destination's inputs, and into a record there.
@@ -65,6 +69,8 @@ pub struct Holdings {
     pub state_bytes: u64,
     /// The part of that which no flush would take out of memory.
     pub working_bytes: u64,
+    /// See [`waypoint_place::State::header_bytes`].
+    pub header_bytes: u64,
     /// The changes that have been applied, and are not in the store yet.
     pub unflushed_bytes: u64,
     /// The records that are not committed, the largest behind each snapshot, and the writes that are not synced.
@@ -82,6 +88,11 @@ impl Holdings {
         let bytes_max = (settings.memory_bytes.unwrap_or(0) / MEMORY_SWAMPED_FRACTION)
             .max(FLUSHES_SWAMPED_MIN * settings.flush_bytes as u64);
         self.unflushed_bytes + more_bytes > bytes_max && self.can_be_flushed(disk)
+    }
+
+    /// See [`waypoint_place::Room::refuses_launches`].
+    pub fn refuses_launches(self, settings: &Settings) -> bool {
+        settings.memory_bytes.is_some_and(|all| self.header_bytes > all / MEMORY_HEADERS_FRACTION)
     }
 
     /// Nobody waits for flushes that have no room. The log will soon have none either.

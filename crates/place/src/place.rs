@@ -46,6 +46,7 @@ impl Place {
 
     /// A copy of the committed state, for a checkpoint. Any earlier flush must have ended or failed.
     pub fn begin_flush(&mut self) -> VersionedState {
+        self.committed.current_mut().into_iter().for_each(|state| state.shelve(state.version));
         if let Some(leader) = &mut self.leader {
             leader.begin_flush(self.committed.upgrade());
         }
@@ -87,6 +88,11 @@ impl Place {
         let committed = self.committed.current().map_or_else(|| self.committed.memory_bytes(), of);
         let of_leader = |it: &Leader| of(it.speculative()) + it.small_tables_bytes();
         committed.max(self.leader.as_deref().map_or(0, of_leader))
+    }
+
+    /// See [`State::header_bytes`]. A leader's second state shares most of it.
+    pub fn header_bytes(&self) -> u64 {
+        self.committed.current().map_or(0, State::header_bytes)
     }
 
     /// The size of the letters and launches in the outbox, as far as they may all be on their way at once.

@@ -150,7 +150,9 @@ impl Add<Duration> for Moment {
 /// The era is stored in the top bits of a sequence number. A channel towards a lost place restarts in
 /// the era of the loss, and only the stand-in accepts numbers of that era. So if the lost place's
 /// replicas come back, they cannot accept a letter that was meant for the stand-in.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize,
+)]
 pub struct Era(pub u16);
 
 impl Era {

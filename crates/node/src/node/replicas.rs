@@ -65,6 +65,7 @@ impl Node {
                     .share_bytes(self.settings.load_bytes_max, self.scheduler.replica_count()),
                 replicas: self.scheduler.replica_count(),
                 is_impaired: self.health.assessment().status == Status::Slow,
+                refuses_launches: self.holdings().refuses_launches(&self.settings),
                 is_swamped: self.is_swamped(),
                 retains_much: retained_bytes > self.settings.retained_bytes_max / 2,
             },
@@ -123,6 +124,7 @@ impl Node {
         Holdings {
             state_bytes: self.scheduler.load().state_bytes as u64,
             working_bytes: self.scheduler.load().working_bytes as u64,
+            header_bytes: self.scheduler.load().header_bytes as u64,
             unflushed_bytes: (self.scheduler.load().unflushed_bytes
                 + self.scheduler.load().flushing_bytes) as u64,
             moving_bytes: (self.scheduler.load().moving_bytes + self.writer.unsynced_bytes())

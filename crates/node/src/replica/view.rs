@@ -72,6 +72,7 @@ pub struct Pressure {
     pub retains_much: bool,
     /// See `account.rs`.
     pub is_swamped: bool,
+    pub refuses_launches: bool,
 }
 
 impl Hosts for View {
@@ -137,12 +138,16 @@ impl View {
             counted_bytes: outputs.counted_bytes,
             stored_bytes: outputs.stored_bytes,
             is_busy: accounts().any(|it| it.is_busy),
+            refuses_launches: self.pressure.refuses_launches,
             holds_backlog: true,
             holds_growth: true,
             places: self.pressure.replicas as u32,
             has_short_disk: members.needs_short_disk(),
             node_with_least_memory: members
-                .node_with_least(self.pressure.is_short_of_room, |it| it.memory)
+                .node_with_least(
+                    self.pressure.is_short_of_room || self.pressure.refuses_launches,
+                    |it| it.memory,
+                )
                 .0,
             node_with_least_disk: members
                 .node_with_least(self.pressure.disk != Room::Plenty, |it| it.disk)

@@ -316,6 +316,15 @@ impl Cancellations {
         self.version += u64::from(other.version > 0);
     }
 
+    pub fn entries(&self) -> usize {
+        self.issued.len() + self.heard.len()
+    }
+
+    /// The memory that it takes for the places that it has sent lists, and that have sent it theirs.
+    pub fn channel_bytes(&self) -> usize {
+        2 * size_of::<(PlaceId, u64)>() * (self.announced.len() + self.heard_versions.len())
+    }
+
     pub fn version(&self) -> u64 {
         self.version
     }

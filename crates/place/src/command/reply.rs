@@ -140,7 +140,8 @@ pub enum Rejection {
     /// The same as `Busy`, but the cause may need the owner's attention.
     #[error(
         "its nodes are short of memory, and it takes no launches until some agents have ended or \
-         some batches are forgotten"
+         some batches are forgotten (before `waypoint upgrade finalize`, every kept or forgotten batch \
+         takes memory at each place)"
     )]
     ShortOfMemory,
     /// A registrar reports that this home cannot take the launch now. Nothing was done, so try again

@@ -5,6 +5,7 @@ pub mod directory;
 pub mod fields;
 pub mod ledger;
 pub mod name_set;
+pub mod ranges;
 pub mod sizes;
 pub mod tenant;
 pub mod tick_names;

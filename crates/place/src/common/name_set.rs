@@ -3,24 +3,47 @@
 //! A forgotten name must be refused for ever. `waypoint run` forgets a batch each time, so it asks a
 //! node for the next name of a series (`server/src/http/batch_names.rs`).
 
-use imbl::{OrdMap, OrdSet};
+use std::sync::{Mutex, PoisonError};
+
 use serde::{Deserialize, Serialize};
 
 use super::ledger::{Ledger, name_bytes};
+use super::ranges::Ranges;
 use super::tick_runs;
 use crate::common::tick_names::TickName;
 use crate::ids::{Name, owner_of};
+use crate::store::shelf::{AnyShelf, Names, as_set};
 
 /// Any number of this many digits has a successor.
 const DIGITS_MAX: usize = 18;
+const ABSENT_NAMES_MAX: usize = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NameSet {
-    unnumbered: OrdSet<Name>,
+    #[serde(with = "as_set")]
+    pub(crate) unnumbered: Names,
     /// By what comes before the number, and the first number: the last. No two ranges touch. From format 15 on,
     /// it also has the runs of `tick_runs.rs`.
-    ranges: OrdMap<(Name, u64), u64>,
+    pub(crate) ranges: Ranges,
     bytes: Ledger,
+    #[serde(skip)]
+    absent: Absent,
+}
+
+/// The names that were last found not to be in the set. Each launch asks for its batch's several times.
+#[derive(Debug, Default)]
+struct Absent(Mutex<Vec<Name>>);
+
+impl Clone for Absent {
+    fn clone(&self) -> Absent {
+        Absent::default()
+    }
+}
+
+impl PartialEq for Absent {
+    fn eq(&self, _: &Absent) -> bool {
+        true
+    }
 }
 
 impl NameSet {
@@ -28,10 +51,34 @@ impl NameSet {
         &self.bytes
     }
 
+    /// A copy that can be sent to another place.
+    pub(crate) fn in_memory(&self) -> NameSet {
+        let mut copy = self.clone();
+        copy.unnumbered.load_all();
+        copy.ranges.all.load_all();
+        copy
+    }
+
     pub fn contains(&self, name: &str) -> bool {
+        if !self.unnumbered.has_shelved() && !self.ranges.all.has_shelved() {
+            return self.look_up(name);
+        }
+        let mut absent = self.absent.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if absent.iter().any(|it| it == name) {
+            return false;
+        }
+        let is_present = self.look_up(name);
+        if !is_present {
+            absent.truncate(ABSENT_NAMES_MAX - 1);
+            absent.insert(0, name.into());
+        }
+        is_present
+    }
+
+    fn look_up(&self, name: &str) -> bool {
         match split(name) {
             None => {
-                self.unnumbered.contains(name)
+                (!self.unnumbered.is_empty() && self.unnumbered.contains(&name.into()))
                     || TickName::parse(name).is_some_and(|it| tick_runs::contains(&self.ranges, it))
             }
             Some((stem, number)) => self.start_of_range(&stem, number).is_some(),
@@ -39,44 +86,46 @@ impl NameSet {
     }
 
     pub fn insert(&mut self, name: Name) {
-        if self.contains(&name) {
+        if self.look_up(&name) {
             return;
         }
+        self.absent = Absent::default();
         let Some((stem, number)) = split(&name) else {
             self.bytes.add(owner_of(&name), name_bytes(&name));
-            self.unnumbered.insert(name);
+            self.unnumbered.insert(name, ());
             return;
         };
         let first = number.checked_sub(1).and_then(|before| self.start_of_range(&stem, before));
-        let last = self.ranges.remove(&(stem.clone(), number + 1));
+        let last = self.ranges.remove(&stem, number + 1);
         let joined = [first, last].iter().flatten().count();
         self.bytes.replace(owner_of(&name), joined * name_bytes(&stem), name_bytes(&stem));
-        self.ranges.insert((stem, first.unwrap_or(number)), last.unwrap_or(number));
+        self.ranges.insert(&stem, first.unwrap_or(number), last.unwrap_or(number));
     }
 
     /// Like `insert`, but evenly spaced ticks take the room of one too. It needs format 15.
     pub fn insert_compactly(&mut self, name: Name) {
-        let Some(tick) = TickName::parse(&name).filter(|_| !self.contains(&name)) else {
+        let Some(tick) = TickName::parse(&name).filter(|_| !self.look_up(&name)) else {
             return self.insert(name);
         };
+        self.absent = Absent::default();
         let (before, after) = tick_runs::insert(&mut self.ranges, tick);
         let bytes = name_bytes(&tick_runs::stem_of(tick));
         self.bytes.replace(owner_of(&name), before * bytes, after * bytes);
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Name> {
-        let runs = self.ranges.iter().filter(|(key, _)| tick_runs::is_run(key));
-        let ticks = runs.flat_map(|(key, run)| tick_runs::names(key, *run));
-        let ranges = self.ranges.iter().filter(|(key, _)| !tick_runs::is_run(key));
-        let numbered = ranges.flat_map(|((stem, first), last)| {
-            (*first..=*last).map(move |number| smol_str::format_smolstr!("{stem}{number}"))
+        let runs = self.ranges.iter().filter(|(stem, first, _)| tick_runs::is_run(stem, *first));
+        let ticks = runs.flat_map(|(stem, first, run)| tick_runs::names(stem, first, run));
+        let ranges = self.ranges.iter().filter(|(stem, first, _)| !tick_runs::is_run(stem, *first));
+        let numbered = ranges.flat_map(|(stem, first, last)| {
+            (first..=last).map(move |number| smol_str::format_smolstr!("{stem}{number}"))
         });
-        self.unnumbered.iter().cloned().chain(numbered).chain(ticks)
+        self.unnumbered.keys().chain(numbered).chain(ticks)
     }
 
     fn start_of_range(&self, stem: &Name, number: u64) -> Option<u64> {
-        let (key @ (found, first), last) = self.ranges.get_prev(&(stem.clone(), number))?;
-        (found == stem && number <= *last && !tick_runs::is_run(key)).then_some(*first)
+        let (first, last) = self.ranges.down_from(stem, number).next()?;
+        (number <= last && !tick_runs::is_run(stem, first)).then_some(first)
     }
 }
 
@@ -133,7 +182,7 @@ mod tests {
                 assert!(all.iter().all(|name| set.contains(name) == plain.contains(name)));
                 assert_eq!(BTreeSet::from_iter(set.iter()), plain);
             }
-            assert_eq!(set.ranges.len(), 1 + others.len());
+            assert_eq!(set.ranges.iter().count(), 1 + others.len());
         }
     }
 
@@ -143,7 +192,7 @@ mod tests {
             let mut set = NameSet::default();
             let ticks = (0..24 * days).map(|hour| TickName { schedule: "uk", due: 3600 * hour });
             ticks.for_each(|tick| set.insert_compactly(tick.batch()));
-            (set.ranges.len(), set.bytes().total())
+            (set.ranges.iter().count(), set.bytes().total())
         };
         assert_eq!(after(365), after(7));
     }
@@ -155,6 +204,6 @@ mod tests {
         };
         let shuffled = Vec::from_iter((0..10_000).map(|step| step * 7 % 10_000));
         assert_eq!(set_of(&shuffled).bytes(), set_of(&[1]).bytes());
-        assert_eq!(set_of(&shuffled).ranges.len(), 1);
+        assert_eq!(set_of(&shuffled).ranges.iter().count(), 1);
     }
 }

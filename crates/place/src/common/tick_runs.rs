@@ -3,16 +3,13 @@
 //! A *run* is stored among the set's numbered ranges, under a key that no numbered name has: its stem ends in a digit
 //! other than 0, although its number is short. No two runs of a schedule overlap.
 
-use imbl::OrdMap;
-
+use super::ranges::Ranges;
 use crate::common::tick_names::TickName;
 use crate::ids::Name;
 
 const STEM_END: char = '1';
 /// A numbered name has such a stem only if its number has all its 18 digits.
 const FIRST_MAX: u64 = 10_u64.pow(17) - 1;
-
-pub type Ranges = OrdMap<(Name, u64), u64>;
 
 #[derive(Clone, Copy, Debug)]
 struct Run {
@@ -59,34 +56,34 @@ pub fn stem_of(tick: TickName<'_>) -> Name {
     smol_str::format_smolstr!("{}{STEM_END}", tick.schedule)
 }
 
-pub fn is_run((stem, first): &(Name, u64)) -> bool {
-    *first <= FIRST_MAX && stem.ends_with(STEM_END)
+pub fn is_run(stem: &str, first: u64) -> bool {
+    first <= FIRST_MAX && stem.ends_with(STEM_END)
 }
 
 /// The names in the run that has this key and value.
-pub fn names((stem, first): &(Name, u64), value: u64) -> impl Iterator<Item = Name> {
-    let (schedule, run) = (&stem[..stem.len() - 1], Run::stored(*first, value));
-    (0..=run.steps).map(move |number| TickName { schedule, due: run.tick(number) as i64 }.batch())
+pub fn names(stem: Name, first: u64, value: u64) -> impl Iterator<Item = Name> {
+    let run = Run::stored(first, value);
+    (0..=run.steps).map(move |number| {
+        TickName { schedule: &stem[..stem.len() - 1], due: run.tick(number) as i64 }.batch()
+    })
 }
 
 pub fn contains(ranges: &Ranges, tick: TickName<'_>) -> bool {
     let (stem, due) = (stem_of(tick), tick.due as u64);
-    let run = ranges.get_prev(&(stem.clone(), due)).filter(|(key, _)| key.0 == stem);
-    let run = run.map(|(key, value)| Run::stored(key.1, *value));
+    let run = ranges.down_from(&stem, due).next().map(|(first, it)| Run::stored(first, it));
     run.is_some_and(|run| run.tick(run.number_at(due)) == due)
 }
 
 /// Adds a tick that is not there yet. Returns how many runs it has taken out, and how many it has put in.
 pub fn insert(ranges: &mut Ranges, tick: TickName<'_>) -> (usize, usize) {
     let (stem, due) = (stem_of(tick), tick.due as u64);
-    let key = |first| (stem.clone(), first);
-    let read = |(key, value): (&(Name, u64), &u64)| Run::stored(key.1, *value);
+    let read = |(first, value)| Run::stored(first, value);
     // The tick may divide the run before it, whose parts may then join their other neighbours.
-    let mut near = Vec::from_iter(ranges.range(key(0)..key(due)).rev().take(2).map(read));
-    near.extend(ranges.range(key(due)..=key(FIRST_MAX)).take(1).map(read));
+    let mut near = Vec::from_iter(ranges.down_from(&stem, due).take(2).map(read));
+    near.extend(ranges.first_within(&stem, due, FIRST_MAX).map(read));
     let mut parts = vec![Run::new(due, 0, 0)];
     for run in &near {
-        ranges.remove(&key(run.first));
+        ranges.remove(&stem, run.first);
         if (run.first..run.last()).contains(&due) {
             let before = run.number_at(due);
             parts.push(Run::new(run.first, run.step, before));
@@ -98,7 +95,7 @@ pub fn insert(ranges: &mut Ranges, tick: TickName<'_>) -> (usize, usize) {
     parts.sort_by_key(|run| run.first);
     parts.dedup_by(|next, run| run.followed_by(*next).map(|joined| *run = joined).is_some());
     for run in &parts {
-        ranges.insert(key(run.first), u64::from(run.step) << u32::BITS | u64::from(run.steps));
+        ranges.insert(&stem, run.first, u64::from(run.step) << u32::BITS | u64::from(run.steps));
     }
     (near.len(), parts.len())
 }

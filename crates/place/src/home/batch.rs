@@ -1,4 +1,4 @@
-//! What the header has of one batch at one home: counters that show its progress, and which outcomes are shown.
+//! What a home has of one batch: counters that show its progress, and which outcomes are shown.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -15,11 +15,18 @@ use crate::agent::report::Outcome;
 use crate::command::SalvagedLeftovers;
 use crate::command::failure_groups::FailureGroups;
 use crate::command::view::{Failed, Tally, View};
-use crate::ids::{Name, PlaceId, Timestamp};
+use crate::common::tick_names::is_plan;
+use crate::common::version::VERSION_16;
+use crate::ids::{Name, PlaceId, Timestamp, owner_of};
+use crate::store::map::Value;
+use crate::store::shelf::{Mark, Shelved};
 
 const FAILURES_LISTED_MAX: usize = 32;
 /// This limit keeps one launch with many children from filling the list.
 const CHILDREN_LISTED_PER_LAUNCH_MAX: usize = 4;
+/// About the memory of one [`Failed`], and of the trees in a batch that has no failures.
+const FAILED_BYTES: usize = 400;
+const TREES_BYTES: usize = 600;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Batch {
@@ -53,7 +60,7 @@ pub struct Batch {
     pub(crate) first_failures: Vec<Arc<Failed>>,
     /// How many agents other than `main` have failed. A cancelled one counts only if its launch is done.
     pub(crate) failed_children: u64,
-    /// The first few failed children of each launch that is still running.
+    /// The first few failed children of the first few launches that are still running.
     pub(crate) children_of_running: BTreeMap<Name, Vec<Arc<Failed>>>,
     /// The first few failed children of the launches that have ended.
     pub(crate) children_of_ended: Vec<Arc<Failed>>,
@@ -61,6 +68,33 @@ pub struct Batch {
     pub(crate) senders: u64,
     pub(crate) failure_groups: FailureGroups,
     pub held: HeldIndex,
+}
+
+impl Value for Batch {
+    fn memory_bytes(&self) -> usize {
+        let of_running: usize = self.children_of_running.values().map(Vec::len).sum();
+        let listed = self.first_failures.len() + self.children_of_ended.len() + of_running;
+        let others = self.failure_groups.0.len() + self.awaited.len() + self.salvaged.len();
+        TREES_BYTES + FAILED_BYTES * (listed + others)
+    }
+}
+
+impl Shelved for Batch {
+    fn is_settled(&self) -> bool {
+        self.tally().running == 0 && self.held.launches == 0 && self.children_of_running.is_empty()
+    }
+
+    fn marks(&self, name: &Name) -> Vec<(Mark, u64)> {
+        let mut marks = Vec::from_iter(self.programs.iter().map(|it| (Mark::Program(*it), 1)));
+        if !is_plan(name) {
+            let owner = || Name::from(owner_of(name));
+            marks.extend([
+                (Mark::Batches(owner()), 1),
+                (Mark::FailedLaunches(owner()), self.failed),
+            ]);
+        }
+        marks
+    }
 }
 
 impl Batch {
@@ -141,11 +175,17 @@ impl Batch {
         }
     }
 
-    pub fn note_failed_children(&mut self, id: &Name, children: &[Failed]) {
+    pub fn note_failed_children(&mut self, id: &Name, children: &[Failed], version: u8) {
         for child in children {
             self.failed_children += 1;
             let child = Failed { id: id.clone(), ..child.clone() };
             self.failure_groups.of(&child).failed_children += 1;
+            // Readers are shown no more than these. If they end, they fill the list of the ended.
+            let is_full =
+                version >= VERSION_16 && self.children_of_running.len() >= FAILURES_LISTED_MAX;
+            if is_full && !self.children_of_running.contains_key(id) {
+                continue;
+            }
             let listed = self.children_of_running.entry(id.clone()).or_default();
             if listed.len() < CHILDREN_LISTED_PER_LAUNCH_MAX {
                 listed.push(Arc::new(child));
@@ -154,11 +194,20 @@ impl Batch {
     }
 
     /// If `main` has returned, nothing else in the batch's counts shows that some of the launch's work was not done.
-    pub fn note_cancelled_children(&mut self, outcome: &Outcome, clock: Timestamp) {
+    pub fn note_cancelled_children(&mut self, outcome: &Outcome, clock: Timestamp, version: u8) {
         let cancelled =
             outcome.failures.iter().filter(|it| outcome.result.is_ok() && it.is_cancellation());
         let children = cancelled.map(|report| Failed::new(outcome.id.clone(), report, clock));
-        self.note_failed_children(&outcome.id, &Vec::from_iter(children));
+        self.note_failed_children(&outcome.id, &Vec::from_iter(children), version);
+    }
+
+    /// An earlier format listed the failed children of every running launch.
+    pub fn keep_only_listed_children(&mut self) {
+        if let Some(first_unlisted) =
+            self.children_of_running.keys().nth(FAILURES_LISTED_MAX).cloned()
+        {
+            self.children_of_running.split_off(&first_unlisted);
+        }
     }
 
     /// Some of the failed children of the launches that still run.

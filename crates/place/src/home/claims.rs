@@ -17,8 +17,6 @@
 //! rebuilds its half from the other. If one place holds both, a second place keeps a copy of the claim
 //! (`state/witness.rs`).
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -29,19 +27,20 @@ use crate::common::ledger::Ledger;
 use crate::common::sizes;
 use crate::ids::{LaunchKey, Name, PlaceId, owner_of};
 use crate::store::map::{Map, Value};
+use crate::store::shelf::{Shelf, Shelved};
 
 /// The ids that are taken at one registrar, by batch. They are kept until the batch is forgotten.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Claims {
     /// None is empty.
-    batches: BTreeMap<Name, ClaimList>,
+    pub(super) batches: Shelf<Name, ClaimList>,
     lists_made: u64,
     pub(super) all: Map<(u64, Name), Claim>,
     bytes: Ledger,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct ClaimList {
+pub(super) struct ClaimList {
     number: u64,
     count: u64,
     bytes: usize,
@@ -71,6 +70,14 @@ impl Value for Claim {
     }
 }
 
+impl Value for ClaimList {
+    fn memory_bytes(&self) -> usize {
+        0
+    }
+}
+
+impl Shelved for ClaimList {}
+
 impl Claims {
     pub fn bytes(&self) -> &Ledger {
         &self.bytes
@@ -81,13 +88,13 @@ impl Claims {
     }
 
     pub fn has_any_in(&self, batch: &Name) -> bool {
-        self.batches.contains_key(batch)
+        self.batches.contains(batch)
     }
 
     /// The launches whose claims are confirmed, or with `false`, those whose claims are not.
     pub fn launches(&self, is_confirmed: bool) -> impl Iterator<Item = KnownLaunch> {
         self.batches.iter().flat_map(move |(batch, list)| {
-            let key = |id| LaunchKey { batch: batch.clone(), id };
+            let key = move |id| LaunchKey { batch: batch.clone(), id };
             let claims = self.all.group(list.number, Name::default());
             let wanted = claims.filter(move |(_, it)| it.is_confirmed == is_confirmed);
             wanted.map(move |(id, claim)| KnownLaunch {
@@ -144,7 +151,12 @@ impl Claims {
     }
 
     pub fn batch_names(&self) -> impl Iterator<Item = Name> {
-        self.batches.keys().cloned()
+        self.batches.keys()
+    }
+
+    pub fn batch_names_under(&self, prefix: &Name) -> impl Iterator<Item = Name> {
+        let names = self.batches.starting_at(Some(prefix.clone())).map(|(name, _)| name);
+        names.take_while(|name| name.starts_with(prefix.as_str()))
     }
 
     pub fn forget(&mut self, batch: &Name) {
@@ -156,7 +168,7 @@ impl Claims {
 
     /// The id must not be claimed already.
     pub fn add(&mut self, key: &LaunchKey, claim: Claim) {
-        let list = self.batches.entry(key.batch.clone()).or_insert_with(|| {
+        let list = self.batches.get_or_insert_with(&key.batch, || {
             self.lists_made += 1;
             ClaimList { number: self.lists_made, count: 0, bytes: 0 }
         });

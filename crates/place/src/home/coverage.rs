@@ -35,6 +35,10 @@ impl Coverage {
         }
     }
 
+    pub fn has_any_of(&self, witnesses: &[PlaceId]) -> bool {
+        self.0.values().any(|(_, witness)| witnesses.contains(witness))
+    }
+
     pub fn remove(&mut self, is_gone: impl Fn(PlaceId) -> bool) {
         self.0.retain(|_, (_, witness)| !is_gone(*witness));
     }

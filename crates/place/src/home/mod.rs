@@ -54,10 +54,13 @@ use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Timestamp, owner_of};
 use crate::store::alarms::Alarms;
 use crate::store::collection::{Weight, listed};
 use crate::store::map::{Map, Paged};
+use crate::store::shelf::{AnyShelf, Shelf};
 
 /// One reply holds outcomes up to about this size, and always at least one.
 const RESULTS_BYTES_MAX: usize = 1 << 20;
 const BATCHES_LISTED_MAX: usize = 256;
+/// About what an entry with a launch's key takes in a tree.
+pub const HEADER_ENTRY_BYTES: usize = 192;
 
 /// The part of a place's state that other places and clients may still need after the place has
 /// retired.
@@ -70,7 +73,7 @@ pub struct Home {
     /// Copies of other places' claims: those of the launches that have ended here, and those that the place
     /// keeps as a witness. See `state/witness.rs`.
     pub copies: Claims,
-    pub batches: BTreeMap<Name, Batch>,
+    pub batches: Shelf<Name, Batch>,
     /// By the number of their batch's list of outcomes.
     pub(crate) records: Map<(u64, Name), Arc<Launch>>,
     pub(crate) parts: Parts,
@@ -156,6 +159,24 @@ impl Home {
         Arguments => parts.arguments,
     }
 
+    listed! { shelves, shelves_mut, dyn AnyShelf:
+        Batch => batches,
+        ClaimList => claims.batches,
+        ListOfCopiedClaims => copies.batches,
+        WitnessedList => witnessed.lists,
+    }
+
+    /// See [`State::header_bytes`](crate::State::header_bytes).
+    pub fn header_bytes(&self) -> usize {
+        let lost = if let Loss::Of(batches) = &self.loss { batches.len() } else { 0 };
+        let of_batches = self.untold.len() + self.unshown.len() + self.uncopied.len() + lost;
+        let of_launches = self.owing.len() + self.asking.len() + self.promised.len();
+        let entries =
+            of_batches + of_launches + self.newest_images.len() + self.inbound.others.len();
+        let of_shelves: usize = self.shelves().map(|(_, it)| it.header_bytes()).sum();
+        entries * HEADER_ENTRY_BYTES + of_shelves + self.inbound.windows.memory_bytes()
+    }
+
     /// The home's clock, given that of the place.
     pub fn clock(&self, steady: Timestamp) -> Timestamp {
         Timestamp(steady.0.saturating_add_signed(self.clock_lead_micros))
@@ -167,13 +188,14 @@ impl Home {
     }
 
     pub fn weight(&self) -> Weight {
-        self.maps().map(|(_, map)| map.weight()).sum()
+        let of_shelves = self.shelves().map(|(_, shelf)| shelf.weight());
+        self.maps().map(|(_, map)| map.weight()).chain(of_shelves).sum()
     }
 
     /// Creates the batch if need be.
     pub fn batch_mut(&mut self, name: &Name) -> &mut Batch {
         let new = || Batch { outcomes: self.outcome_store.new_list(), ..Batch::default() };
-        self.batches.entry(name.clone()).or_insert_with(new)
+        self.batches.get_or_insert_with(name, new)
     }
 
     /// The batch's outcomes, shown or not.
@@ -271,7 +293,7 @@ impl Home {
     }
 
     pub fn remove_batch(&mut self, name: &Name) {
-        self.witnessed.remove(&mut self.outcome_store, |list| list.batch == *name);
+        self.witnessed.remove_batch(&mut self.outcome_store, name);
         self.unshown.remove(name);
         self.uncopied.remove(name);
         self.promised.retain(|key, _| key.batch != *name);
@@ -289,8 +311,16 @@ impl Home {
 
     pub fn batch_names(&self) -> impl Iterator<Item = Name> {
         let claimed = self.claims.batch_names().chain(self.copies.batch_names());
-        let witnessed = self.witnessed.iter().map(|(list, _)| list.batch.clone());
-        self.batches.keys().cloned().chain(claimed).chain(witnessed)
+        let witnessed = self.witnessed.iter().map(|(list, _)| list.batch);
+        self.batches.keys().chain(claimed).chain(witnessed)
+    }
+
+    /// Whether it is among the `batch_names`.
+    pub fn knows_batch(&self, name: &Name) -> bool {
+        self.batches.contains(name)
+            || self.claims.has_any_in(name)
+            || self.copies.has_any_in(name)
+            || self.witnessed.lists_of(name).next().is_some()
     }
 
     /// Those that have a record, a confirmed claim or a copy here, given that this is the place `id`.
@@ -300,14 +330,15 @@ impl Home {
         };
         let recorded = self.batches.iter().flat_map(move |(name, batch)| {
             let running =
-                self.records_in(name, Name::default()).map(move |(key, launch)| KnownLaunch {
+                self.records_in(&name, Name::default()).map(move |(key, launch)| KnownLaunch {
                     arguments: self.with_parts(&launch).claimed_arguments(),
                     cancellation: launch.owners_cancellation(),
                     fingerprint: launch.fingerprint,
                     ..KnownLaunch::new(key, id)
                 });
-            let ended = self.outcomes(name).ids_from(0).chain(batch.awaited.iter().cloned());
-            running.chain(ended.map(move |id| known(name, &id)))
+            let ended =
+                self.outcome_store.read(batch.outcomes).ids_from(0).chain(batch.awaited.clone());
+            running.chain(ended.map(move |id| known(&name, &id)))
         });
         let claimed = self.claims.launches(true).chain(self.copies.launches(true));
         let witnessed = self.witnessed.launches(&self.outcome_store);
@@ -318,7 +349,8 @@ impl Home {
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
         let of_outcomes = self.salvaged.values().filter_map(|found| found.outcome.program());
         let reports = self.remains.values().flat_map(|it| it.agents.values());
-        let of_batches = self.batches.values().flat_map(|batch| batch.programs.iter().copied());
+        let of_batches = self.batches.active().values().flat_map(|it| it.programs.iter().copied());
+        let of_batches = of_batches.chain(self.batches.shelved_programs());
         let of_outcomes = of_outcomes.chain(self.witnessed.programs());
         of_batches.chain(of_outcomes).chain(reports.filter_map(Report::program))
     }
@@ -336,8 +368,9 @@ impl Home {
         }
         let first = prefix.max(after).clone();
         let is_wanted = |name: &&Name| name.starts_with(prefix.as_str());
-        let kept = self.batches.range(first.clone()..).take_while(|(name, _)| is_wanted(name));
-        let kept = kept.map(|(name, batch)| (name.clone(), batch.tally()));
+        let kept =
+            self.batches.starting_at(Some(first.clone())).take_while(|(name, _)| is_wanted(&name));
+        let kept = kept.map(|(name, batch)| (name, batch.tally()));
         let mut batches: BTreeMap<Name, Tally> = kept.take(BATCHES_LISTED_MAX + 2).collect();
         if let Loss::Of(lost) = &self.loss {
             let lost = lost.range(first..).take_while(is_wanted).filter(|name| !is_forgotten(name));
@@ -351,17 +384,17 @@ impl Home {
         Ok(View::Batches { batches, has_more })
     }
 
-    /// The batches whose names begin with the prefix.
-    pub fn batches_under<'a>(
+    /// The batches whose names begin with the prefix, without most of those that have ended.
+    pub fn active_batches_under<'a>(
         &'a self,
         prefix: &'a str,
     ) -> impl Iterator<Item = (&'a Name, &'a Batch)> {
-        let from = self.batches.range(Name::from(prefix)..);
+        let from = self.batches.active().range(Name::from(prefix)..);
         from.take_while(move |(name, _)| name.starts_with(prefix))
     }
 
     pub fn batch(&self, name: &str) -> Option<&Batch> {
-        self.batches.get(name)
+        self.batches.named(name)
     }
 
     pub fn failures(&self, batch: &Name) -> View {

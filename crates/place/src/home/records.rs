@@ -8,7 +8,7 @@ use crate::ids::{LaunchKey, Name};
 
 impl Home {
     fn key_of_record(&self, key: &LaunchKey) -> Option<(u64, Name)> {
-        let batch = self.batches.get(&key.batch).filter(|it| it.running > 0)?;
+        let batch = self.batches.active().get(&key.batch).filter(|it| it.running > 0)?;
         Some((batch.outcomes.number, key.id.clone()))
     }
 
@@ -86,11 +86,11 @@ impl Home {
     }
 
     pub fn count_running(&self) -> u64 {
-        self.batches.values().map(|batch| batch.running).sum()
+        self.batches.active().values().map(|batch| batch.running).sum()
     }
 
     pub fn running_in(&self, batch: &str) -> u64 {
-        self.batches.get(batch).map_or(0, |batch| batch.running)
+        self.batches.active().get(batch).map_or(0, |batch| batch.running)
     }
 
     /// The records of one batch, from this id on.
@@ -99,7 +99,7 @@ impl Home {
         batch: &str,
         first: Name,
     ) -> impl Iterator<Item = (LaunchKey, Arc<Launch>)> + use<'a> {
-        let batch = self.batches.get_key_value(batch).filter(|(_, it)| it.running > 0);
+        let batch = self.batches.active().get_key_value(batch).filter(|(_, it)| it.running > 0);
         batch.into_iter().flat_map(move |(name, batch)| {
             let records = self.records.group(batch.outcomes.number, first.clone());
             records.map(|(id, it)| (LaunchKey { batch: name.clone(), id }, it.into_owned()))
@@ -111,7 +111,7 @@ impl Home {
         first: Option<LaunchKey>,
     ) -> impl Iterator<Item = (LaunchKey, Arc<Launch>)> {
         let (first_batch, first_id) = first.map(|key| (key.batch, key.id)).unwrap_or_default();
-        self.batches.range(first_batch.clone()..).flat_map(move |(name, _)| {
+        self.batches.active().range(first_batch.clone()..).flat_map(move |(name, _)| {
             let first = if *name == first_batch { first_id.clone() } else { Name::default() };
             self.records_in(name, first)
         })

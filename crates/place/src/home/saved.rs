@@ -49,7 +49,7 @@ impl Home {
 
     pub fn left_states(&self) -> impl Iterator<Item = (LaunchKey, AgentId, SavedState)> {
         self.batches.iter().flat_map(|(name, batch)| {
-            let key = |id| LaunchKey { batch: name.clone(), id };
+            let key = move |id| LaunchKey { batch: name.clone(), id };
             let all = self.left.group(batch.outcomes.number, Default::default());
             all.map(move |((id, agent), saved)| (key(id), agent, saved.into_owned()))
         })

@@ -134,6 +134,9 @@ pub struct Room {
     pub stored_bytes: u64,
     /// Whether a node has as many bytes on their way to its disk or its peers as its memory allows.
     pub is_busy: bool,
+    /// Whether the leader's node holds too much that is no work under way. Only launches wait for that to shrink, so
+    /// that the work which is there can end, and be forgotten.
+    pub refuses_launches: bool,
     /// Whether the place must leave its [backlog of sleepers](crate::Place::backlog_paused_until) alone in this turn.
     pub holds_backlog: bool,
     /// The same for the steps that need [leave to grow](crate::Place::growth_paused_until).

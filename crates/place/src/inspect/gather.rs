@@ -134,7 +134,7 @@ impl<'a> Inspector<'a> {
     }
 
     fn failed_children(self, prefix: &str) -> Vec<(Name, Arc<Failed>)> {
-        let batches = self.state.homes.values().flat_map(|home| home.batches_under(prefix));
+        let batches = self.state.homes.values().flat_map(|home| home.active_batches_under(prefix));
         let children = batches.take(STOPS_MAX).flat_map(|(name, batch)| {
             batch.failed_children_of_running().map(|child| (name.clone(), child))
         });

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use crate::common::tick_names::is_plan;
 use crate::ids::{Name, owner_of};
 use crate::state::State;
+use crate::store::shelf::Mark;
 
 /// By owner. Every owner that has a batch is listed, even if its counts are zero.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -23,7 +24,8 @@ impl LaunchCounts {
         let mut counts = LaunchCounts::default();
         // A frozen place has given its homes to a successor, which may count them by now.
         let homes = state.homes.values().filter(|_| !state.lifecycle.is_frozen());
-        for (name, batch) in homes.flat_map(|home| &home.batches).filter(|(name, _)| !is_plan(name))
+        for (name, batch) in
+            homes.clone().flat_map(|home| home.batches.active()).filter(|(name, _)| !is_plan(name))
         {
             let tally = batch.tally();
             let running = tally.running.saturating_sub(tally.held);
@@ -31,6 +33,15 @@ impl LaunchCounts {
                 owner_of(name),
                 StatusCounts { running, held: tally.held, failed: tally.failed },
             );
+        }
+        for (mark, count) in homes.flat_map(|home| home.batches.marks()) {
+            match mark {
+                Mark::Batches(owner) => counts.add(owner, StatusCounts::default()),
+                Mark::FailedLaunches(owner) => {
+                    counts.add(owner, StatusCounts { failed: count, ..StatusCounts::default() })
+                }
+                Mark::Entries | Mark::Program(_) => {}
+            }
         }
         counts
     }

@@ -310,6 +310,8 @@ impl Draft {
         if self.has_been_restored_since(committed) {
             return;
         }
+        self.state.shelve(committed.version);
+        self.explained_bytes = self.state.collections_bytes();
         let version = self.tables().version();
         self.tables.freeze(committed);
         for (record, _) in &self.proposed {

@@ -278,12 +278,14 @@ pub fn check_room_of(
     let is_overloaded = context.is_short_of_room
         && load_bytes + bytes
             > context.room.share_bytes + shares.held_back_bytes(state, owner_of(batch));
-    let working_bytes = Some(usage.working_bytes + usage.name_bytes);
+    // Nothing frees a forgotten name, so it is no work under way.
+    let forgotten_bytes = state.forgotten.bytes().of(owner_of(batch));
+    let working_bytes = Some(usage.working_bytes + usage.name_bytes - forgotten_bytes);
     let held = room::Holding { total_bytes: usage.total_bytes + usage.name_bytes, working_bytes };
     match room::check(state, context, Priority::Launch, held, bytes) {
         _ if context.is_short_of_disk => Err(Rejection::ShortOfDisk),
         Err(Lack::Disk) => Err(Rejection::ShortOfDisk),
-        Ok(()) if !is_overloaded => Ok(()),
+        Ok(()) if !is_overloaded && !context.room.refuses_launches => Ok(()),
         _ => Err(Rejection::ShortOfMemory),
     }
 }

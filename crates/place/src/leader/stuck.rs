@@ -47,7 +47,7 @@ impl Leader {
             .homes
             .values()
             .flat_map(|it| [&it.bytes, it.claims.bytes(), it.witnessed.bytes()]);
-        let batches = state.homes.values().flat_map(|home| home.batches_under(prefix));
+        let batches = state.homes.values().flat_map(|home| home.active_batches_under(prefix));
         let failing = batches.max_by_key(|(_, it)| it.saved_bytes).map(|(name, _)| name);
         // An owner's prefix stands for a new batch of that owner's.
         let owners = ledgers

@@ -11,12 +11,17 @@ use std::sync::Arc;
 
 use super::State;
 use crate::common::encoding::{self, FORMAT_VERSION, Malformed};
+use crate::common::version::VERSION_16;
 use crate::home::Home;
 use crate::store::base::{Base, MemoryBase, SMALL_TABLES_BYTES_MAX, Setter};
 use crate::store::collection::{Collection, Weight, listed};
-use crate::store::keys::{self, Prefix};
+use crate::store::keys::{self, Kind, Prefix};
+use crate::store::shelf::AnyShelf;
 use crate::store::stored_tables::StoredTables;
 use crate::store::tables::Tables;
+
+/// Of each shelf, a header keeps this much that has settled. So the batches of one night stay in it.
+const SETTLED_BYTES_MAX: usize = 8 << 10;
 
 /// What one replica knows of its own store.
 #[derive(Clone, Default)]
@@ -53,8 +58,42 @@ impl State {
         Swapped => swapped,
     }
 
+    listed! { plain_shelves, plain_shelves_mut, dyn AnyShelf:
+        TracedBatch => loss_recovery.batches,
+        DoubtfulBatch => loss_recovery.doubtful,
+        ForgottenName => forgotten.unnumbered,
+        ForgottenRange => forgotten.ranges.all,
+    }
+
+    pub(super) fn own_shelves(&self) -> impl Iterator<Item = (Kind, &dyn AnyShelf)> {
+        self.plain_shelves().chain(self.batch_homes().map(|it| (Kind::HomesOfBatch, it as _)))
+    }
+
+    fn for_each_shelf(&mut self, mut visit: impl FnMut(Prefix, &mut dyn AnyShelf)) {
+        self.plain_shelves_mut().for_each(|(kind, it)| visit(kind.prefix(0), it));
+        self.batch_homes_mut().into_iter().for_each(|it| visit(Kind::HomesOfBatch.prefix(0), it));
+        for home in self.all_homes_mut() {
+            let number = home.number;
+            home.shelves_mut().for_each(|(kind, it)| visit(kind.prefix(number), it));
+        }
+    }
+
+    /// Lets the next flush take what has settled out of the header, if `committed_version` allows that.
+    pub(crate) fn shelve(&mut self, committed_version: u8) {
+        let settled_bytes_max = match committed_version >= VERSION_16 {
+            true => SETTLED_BYTES_MAX.min(self.small_tables_bytes() as usize),
+            false => usize::MAX,
+        };
+        let (header_bytes, mut has_shelved) = (self.header_bytes(), false);
+        self.for_each_shelf(|_, it| has_shelved |= it.shelve(settled_bytes_max));
+        if has_shelved || header_bytes != self.sum_header() {
+            self.drop_tally();
+        }
+    }
+
     pub(super) fn weigh_collections(&self) -> Weight {
         let own = self.own_collections().map(|(_, it)| it.weight());
+        let own = own.chain(self.own_shelves().map(|(_, it)| it.weight()));
         own.chain(self.stored_homes().chain(&self.storage.dropped_homes).map(Home::weight)).sum()
     }
 
@@ -135,6 +174,9 @@ impl State {
 
     pub(super) fn drop_home(&mut self, mut home: Home) {
         home.maps_mut().for_each(|(_, map)| map.drop_all());
+        if self.version >= VERSION_16 {
+            home.shelves_mut().for_each(|(_, shelf)| shelf.drop_all());
+        }
         self.storage.dropped_homes.push(home);
     }
 
@@ -144,22 +186,29 @@ impl State {
         self.homes.values().chain(handovers.flat_map(|it| it.homes.values()))
     }
 
+    fn all_homes_mut(&mut self) -> impl Iterator<Item = &mut Home> {
+        let handovers = self.handovers.values_mut().chain(self.partial_handovers.values_mut());
+        let handed_over = handovers.flat_map(|it| it.homes.values_mut());
+        self.homes.values_mut().chain(handed_over).chain(&mut self.storage.dropped_homes)
+    }
+
     fn collections(&self) -> impl Iterator<Item = (Prefix, &dyn Collection)> {
         let of_homes = self.stored_homes().chain(&self.storage.dropped_homes).flat_map(|home| {
-            home.maps().map(|(kind, map)| (kind.prefix(home.number), map as &dyn Collection))
+            let maps = home.maps().map(|(kind, map)| (kind, map as &dyn Collection));
+            let all = maps.chain(home.shelves().map(|(kind, shelf)| (kind, shelf as _)));
+            all.map(|(kind, it)| (kind.prefix(home.number), it))
         });
-        self.own_collections().map(|(kind, it)| (kind.prefix(0), it)).chain(of_homes)
+        let own =
+            self.own_collections().chain(self.own_shelves().map(|(kind, it)| (kind, it as _)));
+        own.map(|(kind, it)| (kind.prefix(0), it)).chain(of_homes)
     }
 
     fn for_each_collection(&mut self, mut visit: impl FnMut(Prefix, &mut dyn Collection)) {
         self.own_collections_mut().for_each(|(kind, it)| visit(kind.prefix(0), it));
-        let handovers = self.handovers.values_mut().chain(self.partial_handovers.values_mut());
-        let handed_over = handovers.flat_map(|it| it.homes.values_mut());
-        for home in
-            self.homes.values_mut().chain(handed_over).chain(&mut self.storage.dropped_homes)
-        {
+        for home in self.all_homes_mut() {
             let number = home.number;
             home.maps_mut().for_each(|(kind, map)| visit(kind.prefix(number), map));
         }
+        self.for_each_shelf(|prefix, shelf| visit(prefix, shelf));
     }
 }

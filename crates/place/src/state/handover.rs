@@ -33,6 +33,7 @@ impl State {
         self.lifecycle = Lifecycle::HandedOver { successor, attempt };
         let mut homes = self.homes.clone();
         homes.values_mut().flat_map(|home| home.maps_mut()).for_each(|(_, map)| map.detach());
+        homes.values_mut().flat_map(|home| home.shelves_mut()).for_each(|(_, it)| it.load_all());
         let start = HandoverCursor { bytes_max: FIRST_PART_BYTES, ..HandoverCursor::default() };
         let handover_state = HandoverState {
             attempt,

@@ -166,7 +166,7 @@ impl State {
     pub(super) fn stop_awaiting_outcomes(&mut self) {
         let mut awaited = Vec::new();
         for (at, home) in &mut self.homes {
-            for (name, batch) in &mut home.batches {
+            for (name, batch) in home.batches.active_mut() {
                 let ids = std::mem::take(&mut batch.awaited).into_iter();
                 awaited.extend(ids.map(|id| (*at, LaunchKey { batch: name.clone(), id })));
             }

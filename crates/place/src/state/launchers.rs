@@ -54,9 +54,10 @@ impl State {
         self.forgotten.contains(batch)
             || self.cancellations.cancelled_batches.contains(batch)
             || self.has_launchers(batch, except)
-            || self.loss_recovery.batches().contains(batch)
-            || self.homes.values().any(|home| {
-                home.batch_names().any(|name| name == *batch) || home.may_lack_launches_of(batch)
-            })
+            || self.loss_recovery.batches.contains(batch)
+            || self
+                .homes
+                .values()
+                .any(|home| home.knows_batch(batch) || home.may_lack_launches_of(batch))
     }
 }

@@ -32,10 +32,11 @@ use crate::agent::launch::KnownLaunch;
 use crate::agent::post::{LiveAgent, LiveAgents};
 use crate::agent::resident::{Resident, Wait, Wakeup};
 use crate::command::{LossRecoveryOrder, Phase};
-use crate::common::version::VERSION_15;
+use crate::common::version::{VERSION_15, VERSION_16};
 use crate::handoff::letter::Letter;
-use crate::home::{Home, Loss};
+use crate::home::{Batch, Home, Loss};
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Sequence};
+use crate::store::shelf::{Names, as_set};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LossRecovery {
@@ -49,9 +50,11 @@ pub struct LossRecovery {
     /// The agents that were leaving their callers when `Part` began.
     pub(crate) parting: BTreeSet<(LaunchKey, AgentId)>,
     /// The batches that have taken a step here, or that had a launch record here during a `Report`.
-    pub(crate) batches: BTreeSet<Name>,
+    #[serde(with = "as_set")]
+    pub(crate) batches: Names,
     /// The batches in which a loss may have hidden launches.
-    pub(crate) doubtful: BTreeSet<Name>,
+    #[serde(with = "as_set")]
+    pub(crate) doubtful: Names,
     /// Whether `doubtful` includes the list that a loss recovery made.
     pub(crate) has_list_of_doubts: bool,
 }
@@ -95,11 +98,11 @@ impl LossRecovery {
     }
 
     pub fn batches(&self) -> Vec<Name> {
-        self.batches.iter().cloned().collect()
+        self.batches.keys().collect()
     }
 
     pub fn doubtful_batches(&self) -> Option<Vec<Name>> {
-        self.has_list_of_doubts.then(|| self.doubtful.iter().cloned().collect())
+        self.has_list_of_doubts.then(|| self.doubtful.keys().collect())
     }
 
     pub fn with_doubt(&self, launch: KnownLaunch) -> KnownLaunch {
@@ -107,9 +110,9 @@ impl LossRecovery {
     }
 
     pub fn note_batch(&mut self, batch: &str) {
-        // This runs for every step, and the name is nearly always known already, so avoid the clone.
-        if !self.batches.contains(batch) {
-            self.batches.insert(batch.into());
+        // This runs for every step, so a name that has been shelved is read only once.
+        if !self.batches.active().contains_key(batch) {
+            self.batches.insert(batch.into(), ());
         }
     }
 
@@ -167,7 +170,7 @@ impl State {
         let LossRecovery { batches, doubtful, .. } = &self.loss_recovery;
         let cancelled = &self.cancellations.cancelled_batches;
         let mut all: BTreeSet<Name> =
-            batches.iter().chain(doubtful).chain(cancelled).cloned().collect();
+            batches.keys().chain(doubtful.keys()).chain(cancelled.iter().cloned()).collect();
         all.extend(self.launchers.iter().map(|(batch, _)| batch.clone()));
         all.into_iter().collect()
     }
@@ -183,7 +186,7 @@ impl State {
         let batch = &launch.key.batch;
         if launch.is_batch_in_doubt
             && !self.forgotten.contains(batch)
-            && self.loss_recovery.doubtful.insert(batch.clone())
+            && self.loss_recovery.doubtful.add(batch)
         {
             self.homes.values_mut().for_each(|home| home.learn_late_of_lost_batch(batch));
         }
@@ -326,7 +329,7 @@ impl State {
         let mut doubtful = Vec::new();
         if let Some(batches) = &order.batches {
             self.keep_list_of_doubts(batches);
-            doubtful.extend(self.loss_recovery.doubtful.iter().cloned());
+            doubtful.extend(self.loss_recovery.doubtful.keys());
         }
         let mut running = Vec::new();
         for (id, home) in &mut self.homes {
@@ -346,7 +349,10 @@ impl State {
             let mut remains = std::mem::take(&mut home.remains);
             remains.retain(|key, _| home.may_yet_learn_of(key));
             home.remains = remains;
-            home.batches.values_mut().for_each(|batch| batch.judged = batch.outcomes.len());
+            // It matters only for outcomes that have yet to be shown.
+            let matters = |batch: &Batch| self.version < VERSION_16 || !batch.unshown().is_empty();
+            let judged = home.batches.active_mut().filter(|(_, batch)| matters(batch));
+            judged.for_each(|(_, batch)| batch.judged = batch.outcomes.len());
         }
     }
 }

@@ -53,7 +53,7 @@ impl State {
     /// What a new witness must be told, because the place that knew of these messages may be gone.
     pub(super) fn launches_with_mail(&self) -> impl Iterator<Item = KnownLaunch> {
         self.homes_held().filter(|_| self.version >= VERSION_14).flat_map(|(id, home)| {
-            let batches = home.batches.iter().filter(|(_, batch)| batch.senders > 0);
+            let batches = home.batches.active().iter().filter(|(_, batch)| batch.senders > 0);
             let running = batches.flat_map(|(name, _)| home.records_in(name, Name::default()));
             let unread =
                 running.filter(|(_, it)| home.with_parts(it).unreceived().next().is_some());

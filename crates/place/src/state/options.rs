@@ -18,7 +18,7 @@ pub enum StateOption {
     Endings(Arc<super::due::Endings>),
     /// It needs format 15.
     Schedules(Arc<crate::schedules::Schedules>),
-    /// Only at a registry, and never empty. It needs format 15.
+    /// Only at a registry. It needs format 15.
     BatchHomes(super::registry::BatchHomes),
     /// It needs format 16.
     Listed(Arc<crate::agent::cancellation::Listed>),

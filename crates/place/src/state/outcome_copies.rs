@@ -64,7 +64,7 @@ impl State {
         let all = self.loss_recovery.losses().flat_map(move |(lost, era)| {
             self.homes.iter().flat_map(move |(&witness, home)| {
                 home.witnessed.before(lost, era).map(move |(id, list)| {
-                    Consignment::new(id.clone(), Purpose::Return { witness }, list.unreturned(era))
+                    Consignment::new(id, Purpose::Return { witness }, list.unreturned(era))
                 })
             })
         });
@@ -254,8 +254,12 @@ impl State {
     pub(super) fn discount_witnesses(&mut self, events: &mut Vec<Event>) {
         let lost = self.loss_recovery.losses().map(|(place, _)| place);
         let gone: Vec<PlaceId> = lost.chain(self.homes_held().map(|(id, _)| *id)).collect();
+        let is_before_16 = self.version < crate::common::version::VERSION_16;
         for (_, home) in self.homes_held_mut() {
-            for name in home.batches.keys().cloned().collect::<Vec<_>>() {
+            let is_affected =
+                |it: &crate::home::Batch| is_before_16 || it.coverage.has_any_of(&gone);
+            let affected = home.batches.iter().filter(|(_, batch)| is_affected(batch));
+            for name in Vec::from_iter(affected.map(|(name, _)| name)) {
                 home.with_outcomes(&name, |batch, _| {
                     batch.coverage.remove(|it| gone.contains(&it))
                 });
@@ -273,7 +277,7 @@ impl State {
         }
         let own: Vec<PlaceId> = self.homes.keys().copied().collect();
         for home in self.homes.values_mut() {
-            home.witnessed.remove(&mut home.outcome_store, |list| own.contains(&list.home));
+            own.iter().for_each(|id| home.witnessed.remove_home(&mut home.outcome_store, *id));
         }
     }
 }

@@ -12,23 +12,39 @@
 //! Only so many letters wait for one place. The last is *blank*, and stands for all the names that have been left out. When
 //! it has arrived, the registry sends its whole list.
 
-use imbl::{OrdMap, OrdSet};
+use std::collections::BTreeSet;
 
 use super::options::StateOption;
 use super::{Event, Item, State};
 use crate::command::{BatchChoice, ClosedBatches};
-use crate::common::version::VERSION_15;
+use crate::common::version::{VERSION_15, VERSION_16};
 use crate::handoff::letter::Letter;
 use crate::ids::{Name, PlaceId};
+use crate::store::map::Value;
+use crate::store::shelf::{Shelf, Shelved};
 
 const LETTERS_WAITING_MAX: usize = 16;
 
-/// By batch. A list takes less room than the claims that it is about, and lasts no longer, so it is not counted.
-pub type BatchHomes = OrdMap<Name, OrdSet<PlaceId>>;
+/// By batch. A list lasts no longer than the claims that it is about.
+pub type BatchHomes = Shelf<Name, BTreeSet<PlaceId>>;
+
+impl Value for BTreeSet<PlaceId> {
+    fn memory_bytes(&self) -> usize {
+        2 * size_of::<PlaceId>() * self.len()
+    }
+}
+
+impl Shelved for BTreeSet<PlaceId> {}
 
 impl State {
-    fn batch_homes(&self) -> Option<&BatchHomes> {
+    pub(super) fn batch_homes(&self) -> Option<&BatchHomes> {
         self.options.iter().find_map(|option| {
+            if let StateOption::BatchHomes(all) = option { Some(all) } else { None }
+        })
+    }
+
+    pub(super) fn batch_homes_mut(&mut self) -> Option<&mut BatchHomes> {
+        self.options.iter_mut().find_map(|option| {
             if let StateOption::BatchHomes(all) = option { Some(all) } else { None }
         })
     }
@@ -37,13 +53,15 @@ impl State {
         let is_listed = |it: &mut StateOption| matches!(it, StateOption::BatchHomes(_));
         let mut all = match self.options.extract_if(.., is_listed).next() {
             Some(StateOption::BatchHomes(all)) => all,
-            _ => BatchHomes::new(),
+            _ => BatchHomes::default(),
         };
         change(&mut all);
-        self.options.extend((!all.is_empty()).then_some(StateOption::BatchHomes(all)));
+        // An empty shelf may have keys to delete.
+        let is_kept = !all.is_empty() || self.version >= VERSION_16;
+        self.options.extend(is_kept.then_some(StateOption::BatchHomes(all)));
     }
 
-    fn list_of_homes(&self, batch: &Name) -> Option<&OrdSet<PlaceId>> {
+    fn list_of_homes(&self, batch: &Name) -> Option<&BTreeSet<PlaceId>> {
         self.batch_homes()?.get(batch)
     }
 
@@ -58,7 +76,9 @@ impl State {
     }
 
     pub(super) fn note_home(&mut self, batch: Name, home: PlaceId) {
-        self.change_batch_homes(|all| _ = all.entry(batch).or_default().insert(home));
+        self.change_batch_homes(|all| {
+            _ = all.get_or_insert_with(&batch, BTreeSet::new).insert(home)
+        });
     }
 
     pub(super) fn drop_list_of_homes(&mut self, batch: &Name) {
@@ -74,12 +94,14 @@ impl State {
                 Vec::from_iter(self.has_own_claims_in(batch).then(|| batch.clone()))
             }
             BatchChoice::WithPrefix(prefix) => {
-                let all = self.homes.get(&self.id)?.claims.batch_names();
-                all.filter(|batch| batch.starts_with(&**prefix)).collect()
+                self.homes.get(&self.id)?.claims.batch_names_under(prefix).collect()
             }
         };
-        let lists = batches.iter().map(|batch| self.list_of_homes(batch).cloned());
-        Some(OrdSet::unions(lists.collect::<Option<Vec<_>>>()?).into_iter().collect())
+        let mut homes = BTreeSet::new();
+        for batch in &batches {
+            homes.extend(self.list_of_homes(batch)?);
+        }
+        Some(homes.into_iter().collect())
     }
 
     pub(super) fn pass_closed(

@@ -35,21 +35,23 @@ impl State {
     }
 
     /// Every outcome, with its home and its batch.
-    pub fn outcomes(&self) -> impl Iterator<Item = (PlaceId, &Name, Arc<Outcome>)> {
+    pub fn outcomes(&self) -> impl Iterator<Item = (PlaceId, Name, Arc<Outcome>)> {
         self.homes_held().flat_map(|(id, home)| {
-            let list = move |name| {
-                home.outcomes(Name::as_str(name)).with_states_from(0).map(move |it| (*id, name, it))
-            };
-            home.batches.keys().flat_map(list)
+            home.batches.iter().flat_map(move |(name, batch)| {
+                let all = home.outcome_store.read(batch.outcomes).with_states_from(0);
+                all.map(move |it| (*id, name.clone(), it))
+            })
         })
     }
 
     /// The same for the copies that the place keeps as a witness.
-    pub fn witnessed_outcomes(&self) -> impl Iterator<Item = (PlaceId, &Name, Arc<Outcome>)> {
+    pub fn witnessed_outcomes(&self) -> impl Iterator<Item = (PlaceId, Name, Arc<Outcome>)> {
         let lists = self.homes_held().flat_map(|(_, home)| {
             home.witnessed.iter().map(|(id, list)| (id, home.outcome_store.read(list.outcomes)))
         });
-        lists.flat_map(|(id, all)| all.with_states_from(0).map(move |it| (id.home, &id.batch, it)))
+        lists.flat_map(|(id, all)| {
+            all.with_states_from(0).map(move |it| (id.home, id.batch.clone(), it))
+        })
     }
 
     /// The state `later`, whose further records may never have been committed. A launch that ends in one of them is
@@ -66,8 +68,9 @@ impl State {
                 let earlier = sure.and_then(|it| it.whole_launch(&key));
                 home.update_record(&key, |launch| launch.take_back_output(earlier));
             }
-            for (name, batch) in &mut home.batches {
-                let count = sure.and_then(|it| it.batch(name)).map_or(0, |it| it.outcomes.len());
+            for name in Vec::from_iter(home.batches.keys()) {
+                let count = sure.and_then(|it| it.batch(&name)).map_or(0, |it| it.outcomes.len());
+                let Some(batch) = home.batches.get_mut(&name) else { continue };
                 let doubtful = home.outcome_store.split_off(&mut batch.outcomes, count);
                 for outcome in doubtful.into_iter().map(Arc::unwrap_or_clone) {
                     let report = match outcome.result {
@@ -216,7 +219,7 @@ impl State {
                     .flat_map(|(machine, posts)| Vec::from_iter(mail_in(machine, &posts)));
                 launch.unreceived().chain(unread).for_each(|item| add(*id, &key, item));
             }
-            for (name, batch) in &home.batches {
+            for (name, batch) in home.batches.iter() {
                 for ((launch, origin), (age, leftovers)) in batch.salvaged.clone() {
                     let salvaged = SalvagedLeftovers { id: launch, origin, age, leftovers };
                     all.push((*id, name.clone(), salvaged));

@@ -1,5 +1,6 @@
 //! Salvage goes in *rounds*, because a replica's outcomes and parked agents may be far larger than its node's memory.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -43,17 +44,17 @@ type Address = (PlaceId, Name, Option<ProgramHash>);
 struct List<'a> {
     home: PlaceId,
     era: Era,
-    name: &'a Name,
+    name: Name,
     outcomes: Outcomes<'a>,
     /// `None` if they are copies.
-    batch: Option<&'a Batch>,
+    batch: Option<Cow<'a, Batch>>,
 }
 
 impl List<'_> {
     /// A home sends a witness only what it has committed.
     fn found(&self, outcome: Arc<Outcome>, position: u64, term: u64) -> Found {
         let is_unsent = |it: &Batch| it.coverage.first_gap(position..position + 1).is_some();
-        let trust = match self.batch.is_some_and(is_unsent) {
+        let trust = match self.batch.as_deref().is_some_and(is_unsent) {
             true => Trust::Logged { era: self.era, term },
             false => Trust::committed(self.era),
         };
@@ -146,7 +147,7 @@ impl State {
                 if parts.bytes >= ROUND_BYTES_MAX {
                     return Some(SalvageCursor { list: number, position, ..from });
                 }
-                parts.add_outcome(list.home, list.name, list.found(outcome, position, term));
+                parts.add_outcome(list.home, &list.name, list.found(outcome, position, term));
             }
         }
         for (parked, resident) in self.residents.parked.all.starting_at(Some(from.parked)) {
@@ -180,12 +181,12 @@ impl State {
                 home: *id,
                 era: home.era,
                 name,
-                outcomes: home.outcomes(name),
+                outcomes: home.outcome_store.read(batch.outcomes),
                 batch: Some(batch),
             });
             own.chain(home.witnessed.iter().map(|(id, list)| {
                 let outcomes = home.outcome_store.read(list.outcomes);
-                List { home: id.home, era: id.era, name: &id.batch, outcomes, batch: None }
+                List { home: id.home, era: id.era, name: id.batch, outcomes, batch: None }
             }))
         })
     }

@@ -10,7 +10,7 @@ use super::State;
 use crate::agent::resident::Wait;
 use crate::common::fields::account_for_fields;
 use crate::common::ledger::{Ledger, Usage};
-use crate::home::Home;
+use crate::home::{HEADER_ENTRY_BYTES, Home};
 use crate::store::collection::Weight;
 
 #[derive(Debug, Default)]
@@ -22,6 +22,7 @@ struct Sums {
     usage: Usage,
     unowned_bytes: u64,
     flushable_bytes: u64,
+    header_bytes: u64,
     weight: Weight,
 }
 
@@ -46,6 +47,7 @@ impl State {
             usage: self.usage().with_agents(|bytes| bytes - active_bytes),
             unowned_bytes: self.unowned_bytes(),
             flushable_bytes: self.flushable_bytes(),
+            header_bytes: self.header_bytes(),
             weight: self.weight(),
         });
     }
@@ -90,6 +92,30 @@ impl State {
     pub fn restless_bytes(&self) -> u64 {
         let runnable = self.residents.active().filter(|(_, it)| matches!(it.wait, Wait::Over(_)));
         self.busy_bytes() + runnable.map(|(_, it)| it.size_bytes() as u64).sum::<u64>()
+    }
+
+    /// About how much memory the place takes for its history, and for what else is neither work under way nor in the
+    /// store. Replicas differ in this. A routine change adds little, and that counts from the next other change or flush on.
+    pub fn header_bytes(&self) -> u64 {
+        self.tally.0.as_ref().map_or_else(|| self.sum_header(), |sums| sums.header_bytes)
+    }
+
+    pub(super) fn sum_header(&self) -> u64 {
+        account_for_fields! {
+            State: self;
+            handles: sweeps outbox homes handovers partial_handovers cancellations loss_recovery
+                forgotten launch_holds options;
+            // These have a fixed size, or count as work under way.
+            ignores: version id lifecycle capacity capacity_session clock wall_offset_micros anchor
+                tables tally residents alarms appointments last_home_number storage queue witness
+                is_halted closed_bytes is_newcomer places_told sessions launchers document stamp
+                swapped backup outside
+        }
+        let entries = self.sweeps.len() + self.launch_holds.len() + self.cancellations.entries();
+        let of_shelves: usize = self.own_shelves().map(|(_, it)| it.header_bytes()).sum();
+        let of_homes: usize = self.stored_homes().map(Home::header_bytes).sum();
+        let of_channels = self.outbox.next.memory_bytes() + self.cancellations.channel_bytes();
+        (entries * HEADER_ENTRY_BYTES + of_shelves + of_homes + of_channels) as u64
     }
 
     /// What all owners together hold.
@@ -147,7 +173,9 @@ impl State {
         let of_homes = || self.homes.values().map(Home::size_bytes).sum::<u64>();
         match &self.tally.0 {
             Some(sums) => sums.flushable_bytes,
-            None => self.residents.parked.bytes.total() + of_homes(),
+            None => {
+                self.residents.parked.bytes.total() + self.forgotten.bytes().total() + of_homes()
+            }
         }
     }
 

@@ -16,6 +16,8 @@ impl State {
         }
         if earlier < VERSION_16 && version >= VERSION_16 {
             self.relist_what_was_heard();
+            let batches = self.homes.values_mut().flat_map(|home| home.batches.active_mut());
+            batches.for_each(|(_, batch)| batch.keep_only_listed_children());
         }
     }
 
@@ -37,7 +39,8 @@ impl State {
     fn stop_earlier_deadlocks(&mut self, events: &mut Vec<Event>) {
         let homes = self.homes.iter().filter(|_| !self.lifecycle.is_frozen());
         let suspects = Vec::from_iter(homes.flat_map(|(id, home)| {
-            let batches = home.batches.iter().filter(|(_, batch)| batch.failed_children > 0);
+            let batches =
+                home.batches.active().iter().filter(|(_, batch)| batch.failed_children > 0);
             let running = batches.flat_map(|(name, _)| home.records_in(name, Name::default()));
             running.filter(|(_, it)| !it.silenced.is_empty()).map(|(key, _)| (*id, key))
         }));

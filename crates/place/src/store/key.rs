@@ -4,7 +4,7 @@ use std::hash::Hash;
 
 use super::keys::Prefix;
 use crate::common::encoding::Malformed;
-use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Sequence, Timestamp};
+use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, Timestamp};
 
 /// No key's bytes are the start of another's, so a key's first fields select exactly the keys that have those.
 pub trait Key:
@@ -49,6 +49,7 @@ numbers! {
     u128 => u128::from_be_bytes;
     AgentId.0 => u128::from_be_bytes;
     PlaceId.0 => u32::from_be_bytes;
+    Era.0 => u16::from_be_bytes;
     ResidentId.0 => u64::from_be_bytes;
     Sequence.0 => u64::from_be_bytes;
     Timestamp.0 => u64::from_be_bytes;

@@ -58,6 +58,25 @@ pub enum Kind {
     OutsideCall = 71,
     /// By owner and resident.
     Swapped = 72,
+    /// The rest are shelves, which have keys only from format 16 on. These are by the batch's name.
+    Batch = 80,
+    ClaimList = 81,
+    ListOfCopiedClaims = 82,
+    TracedBatch = 83,
+    DoubtfulBatch = 84,
+    ForgottenName = 85,
+    HomesOfBatch = 86,
+    /// By home, era and batch.
+    WitnessedList = 87,
+    /// By stem, and by first number, greatest first.
+    ForgottenRange = 88,
+}
+
+/// `a shelf's prefix`, with the marks of its entries.
+const MARKS: u8 = 2;
+
+pub fn marks_of(shelf: Prefix) -> Vec<u8> {
+    [&[MARKS], &shelf[..]].concat()
 }
 
 /// What the keys of one collection begin with.

@@ -1,12 +1,13 @@
 //! How a place's state lies in its host's ordered store, which the place reads as its *base*.
 //!
-//! A *flush* writes what has changed since the last one. The state has four kinds of part:
+//! A *flush* writes what has changed since the last one. The state has five kinds of part:
 //!
 //! | part | holds | in memory |
 //! |---|---|---|
 //! | the [`stored_tables::StoredTables`] | rows | the writes since the last flush |
 //! | a [`map::Map`] | parked agents, alarms, launch records, claims and outcomes | the same, and what was read since |
 //! | a [`mirror::Mirror`] | the work under way: active agents, the outbox and the queue | everything |
+//! | a [`shelf::Shelf`] | what is known of each batch, and forgotten names | those in use, as part of the header |
 //! | the *header* | the rest, such as clocks, channels and counters | everything |
 //!
 //! Replicas flush at different times, so no behaviour may depend on where a value is.
@@ -30,6 +31,7 @@ pub mod pages;
 mod row_page;
 pub mod rows;
 mod scan;
+pub mod shelf;
 pub mod stored_tables;
 pub mod stretch;
 pub mod table;

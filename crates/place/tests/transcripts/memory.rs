@@ -1,8 +1,12 @@
 //! What stays in a place's memory: nothing for the cancellations of other homes, for reads, or for ended batches.
 
-use waypoint_place::{Command, LaunchKey, Reply};
+use std::sync::Arc;
 
-use crate::launches::{launch, outcomes};
+use waypoint_place::schedules::TickName;
+
+use waypoint_place::{Command, LaunchKey, Name, NewLaunch, Rejection, Reply, Room, Terms};
+
+use crate::launches::{launch, outcomes, starting_at};
 use crate::world::{A, B, HOME as BYSTANDER, World, result, the_launch};
 
 const CANCELS_ITS_CHILDREN: &str = "def child():
@@ -83,4 +87,95 @@ fn a_read_leaves_nothing_in_memory() {
         world.tell(A, Command::Follow { launch, from: 0, notes_from: 0 });
     }
     assert_eq!(world.state(A).memory_bytes(), before);
+}
+
+/// Names of every kind that a set of names keeps in its own way, none of which it can join to another.
+fn batch_name(number: i64) -> Name {
+    match number % 3 {
+        0 => format!("order-{}", 7 * number).into(),
+        1 => format!("{number}-{}", "x".repeat(100)).into(),
+        _ => TickName { schedule: "uk", due: number * number * number }.batch(),
+    }
+}
+
+fn launch_in(world: &mut World, first: &NewLaunch, batch: Name) -> Reply {
+    let launch = LaunchKey { batch, ..the_launch() };
+    let terms = Arc::new(Terms { launch, ..Terms::clone(&first.terms) });
+    world.submit(NewLaunch { terms, ..first.clone() })
+}
+
+fn header_bytes(world: &mut World) -> u64 {
+    let of = |place| {
+        world.flush(place);
+        world.state(place).header_bytes()
+    };
+    [BYSTANDER, A, B].map(of).iter().sum()
+}
+
+#[test]
+fn kept_and_forgotten_batches_leave_the_header_from_format_16_on() {
+    let mut world = World::at_version(15);
+    let first = starting_at(&mut world, A, "launch", "def main(_): 1 / 0");
+    let is_forgotten = |number: i64| number % 2 == 0;
+    let add = |world: &mut World, numbers: std::ops::Range<i64>| {
+        for number in numbers.clone() {
+            assert_eq!(launch_in(world, &first, batch_name(number)), Reply::Done);
+        }
+        world.pass(5.0);
+        for batch in numbers.rev().filter(|it| is_forgotten(*it)).map(batch_name) {
+            for place in [A, B, BYSTANDER] {
+                assert_eq!(world.ask(place, Command::Forget(batch.clone())), Reply::Done);
+            }
+        }
+        header_bytes(world)
+    };
+    let bytes_of_60 = add(&mut world, 0..60);
+    assert!(bytes_of_60 > 50_000, "an earlier format has them counted");
+    world.edit_directory(|it| it.cluster_version = 16);
+    for numbers in [60..120, 120..180] {
+        assert!(add(&mut world, numbers) < bytes_of_60 / 2);
+        [BYSTANDER, A, B].into_iter().for_each(|place| world.fail_over(place));
+    }
+    assert_eq!(world.place(A).launch_counts().0[""].failed, 90);
+    assert!(world.state(A).programs().contains(&first.terms.program));
+    for (number, batch) in (0..180).map(|it| (it, batch_name(it))) {
+        let forgotten = Reply::Rejected(Rejection::Forgotten(batch.clone()));
+        let repeat = launch_in(&mut world, &first, batch.clone());
+        match world.ask(A, Command::Results { batch, from: 0, wait: false }) {
+            Reply::Results(results) if !is_forgotten(number) => {
+                assert_eq!((results.outcomes.len(), repeat), (1, Reply::Done))
+            }
+            reply => assert_eq!([&reply, &repeat], [&forgotten; 2], "{number}"),
+        }
+    }
+    world.retire(A, B);
+    world.pass(5.0);
+    let results = Command::Results { batch: batch_name(1), from: 0, wait: false };
+    assert!(matches!(world.ask(A, results), Reply::Results(it) if it.outcomes.len() == 1));
+}
+
+#[test]
+fn the_header_lists_the_failed_children_of_only_a_few_running_launches() {
+    let mut world = World::new();
+    let first = starting_at(&mut world, A, "launch", "def main(_): spawn(int, 'x'); receive()");
+    let mut header_after = |numbers: std::ops::Range<u32>| {
+        for number in numbers {
+            let launch = LaunchKey { id: number.to_string().into(), ..the_launch() };
+            let terms = Arc::new(Terms { launch, ..Terms::clone(&first.terms) });
+            assert_eq!(world.submit(NewLaunch { terms, ..first.clone() }), Reply::Done);
+        }
+        world.pass(1.0);
+        header_bytes(&mut world)
+    };
+    assert_eq!(header_after(0..40), header_after(40..80));
+}
+
+#[test]
+fn a_node_with_large_headers_refuses_launches_but_lets_work_end() {
+    let mut world = World::new();
+    launch(&mut world, A, "launch", "def main(_): sleep(5); travel('b'); return 1");
+    world.room = |_, _| Room { refuses_launches: true, ..Room::default() };
+    let refusal = launch(&mut world, A, "another", "def main(_): pass");
+    assert_eq!(refusal, Reply::Rejected(Rejection::ShortOfMemory));
+    assert_eq!(result(&outcomes(&mut world, A)[0]), 1);
 }

@@ -27,5 +27,5 @@ pub fn have_two_copies(sim: &Sim) -> bool {
 /// The batch and the id of each outcome that a place holds.
 fn launches(state: &State) -> Vec<(Name, Name)> {
     let all = state.outcomes().chain(state.witnessed_outcomes());
-    all.map(|(_, batch, outcome)| (batch.clone(), outcome.id.clone())).collect()
+    all.map(|(_, batch, outcome)| (batch, outcome.id.clone())).collect()
 }

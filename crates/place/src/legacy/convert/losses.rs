@@ -20,8 +20,8 @@ impl Convert for v10::state::loss_recovery::LossRecovery {
             marks: self.marks,
             seen: self.seen.convert(),
             parting: self.parting,
-            batches: self.batches,
-            doubtful: self.doubtful,
+            batches: self.batches.into(),
+            doubtful: self.doubtful.into(),
             has_list_of_doubts: self.has_list_of_doubts,
         }
     }

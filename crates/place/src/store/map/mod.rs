@@ -125,6 +125,12 @@ impl<K: Key, V: Value> Map<K, V> {
         self.changed.contains_key(key)
     }
 
+    /// Whether a flush would write or delete anything.
+    pub fn has_changes(&self) -> bool {
+        let has_removed = self.beneath.as_ref().is_some_and(|it| !it.removed.is_empty());
+        has_removed || !self.changed.is_empty() || !self.dropped.is_empty()
+    }
+
     /// The keys that have been given values since the last flush.
     pub fn fresh_keys(&self) -> impl Iterator<Item = &K> {
         self.changed.keys()
