@@ -86,7 +86,7 @@ pub fn set_aside(data_path: &Path, directory: &Directory, place: PlaceId, state:
 fn outcomes_of(
     state: &State,
     is_lost: bool,
-) -> impl Iterator<Item = (&'static str, &Name, Arc<Outcome>)> {
+) -> impl Iterator<Item = (&'static str, Name, Arc<Outcome>)> {
     let own = state.outcomes().map(|(_, batch, it)| ("results", batch, it));
     let copies = state.witnessed_outcomes().map(|(_, batch, it)| ("copies", batch, it));
     own.chain(copies).take_while(move |_| is_lost)
@@ -109,7 +109,7 @@ fn for_each_line(
     })?;
     for (kind, batch, outcome) in outcomes_of(state, is_lost) {
         if let Ok(outcome) = publish_outcome(directory, &outcome) {
-            emit(kind, batch, serde_json::to_string(&outcome)?)?;
+            emit(kind, &batch, serde_json::to_string(&outcome)?)?;
         }
     }
     Ok(())

@@ -256,6 +256,7 @@ pub struct Totals {
     pub load_bytes: usize,
     pub state_bytes: usize,
     pub working_bytes: usize,
+    pub header_bytes: usize,
     pub moving_bytes: usize,
     pub mail_bytes: usize,
     pub retained_bytes: usize,
@@ -271,6 +272,7 @@ impl Totals {
         self.paused_bytes = self.paused_bytes + new.paused_bytes - old.paused_bytes;
         self.agent_bytes = self.agent_bytes + new.agent_bytes - old.agent_bytes;
         self.load_bytes = self.load_bytes + new.load_bytes - old.load_bytes;
+        self.header_bytes = self.header_bytes + new.header_bytes - old.header_bytes;
         self.moving_bytes = self.moving_bytes + new.moving_bytes - old.moving_bytes;
         self.mail_bytes = self.mail_bytes + new.mail_bytes - old.mail_bytes;
         self.state_bytes = self.state_bytes + new.state_bytes - old.state_bytes;

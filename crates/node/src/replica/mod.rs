@@ -331,6 +331,7 @@ impl Replica {
                 mail_bytes: self.place.mail_bytes() as usize,
                 state_bytes: self.outputs.counted_bytes as usize,
                 working_bytes: working_bytes as usize,
+                header_bytes: self.place.header_bytes() as usize,
                 retained_bytes: self.raft.log().size_bytes(),
                 unflushed_bytes: self.checkpoints.unflushed_bytes(),
                 flushing_bytes: self.checkpoints.flushing_bytes(),
