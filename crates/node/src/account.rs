@@ -9,7 +9,8 @@
 //! That is only a request to the leaders, which may go by old news, and a small record can change much. So a node with still
 //! more is *swamped*, and protects itself: it takes no entries and no turns. The other two replicas can go on without it.
 //!
-//! Memory also holds each place's *header*. A node whose headers are too large takes no launches, but holds back nothing else.
+//! Memory also holds each place's *header*. A node whose headers are too large takes no launches, and nor does one whose
+//! process really is nearly full, whatever its accounts say. It holds back nothing else, so its work can end and be forgotten.
 
 use serde::{Deserialize, Serialize};
 use waypoint_place::Headroom;
@@ -36,6 +37,8 @@ const MEMORY_SWAMPED_FRACTION: u64 = 7;
 const FLUSHES_SWAMPED_MIN: u64 = 4;
 /// The places' headers may take this part. A leader and a flush may each have a copy of one.
 const MEMORY_HEADERS_FRACTION: u64 = 4;
+/// The last defence, against memory that no account has. The full night has peaked at 70.
+const MEMORY_RESIDENT_PERCENT: u64 = 80;
 /// Each byte that is on its way exists about six times, so only this part of the memory may be.
 const MEMORY_MOVING_FRACTION: u64 = 40;
 /// A letter is copied into a packet, into its destination's inputs, and into a record there.
@@ -71,6 +74,8 @@ pub struct Holdings {
     pub working_bytes: u64,
     /// See [`waypoint_place::State::header_bytes`].
     pub header_bytes: u64,
+    /// All that the process has, as its host has measured it.
+    pub resident_bytes: u64,
     /// The changes that have been applied, and are not in the store yet.
     pub unflushed_bytes: u64,
     /// The records that are not committed, the largest behind each snapshot, and the writes that are not synced.
@@ -92,7 +97,10 @@ impl Holdings {
 
     /// See [`waypoint_place::Room::refuses_launches`].
     pub fn refuses_launches(self, settings: &Settings) -> bool {
-        settings.memory_bytes.is_some_and(|all| self.header_bytes > all / MEMORY_HEADERS_FRACTION)
+        settings.memory_bytes.is_some_and(|all| {
+            self.header_bytes > all / MEMORY_HEADERS_FRACTION
+                || self.resident_bytes > all / 100 * MEMORY_RESIDENT_PERCENT
+        })
     }
 
     /// Nobody waits for flushes that have no room. The log will soon have none either.
@@ -203,6 +211,19 @@ mod tests {
     fn account(held: Holdings, disk: Option<DiskSpace>) -> Account {
         let settings = Settings { memory_bytes: Some(3_000_000_000), ..Settings::default() };
         Account::new(held, &settings, disk)
+    }
+
+    #[test]
+    fn large_headers_or_a_full_process_stop_launches_and_leave_the_room_for_steps() {
+        let settings = Settings { memory_bytes: Some(1 << 30), ..Settings::default() };
+        for (header_mib, resident_mib, refuses) in
+            [(200, 700, false), (300, 0, true), (0, 900, true)]
+        {
+            let (header_bytes, resident_bytes) = (header_mib << 20, resident_mib << 20);
+            let held = Holdings { header_bytes, resident_bytes, ..Holdings::default() };
+            assert_eq!(held.refuses_launches(&settings), refuses);
+            assert_eq!(account(held, None), account(Holdings::default(), None));
+        }
     }
 
     #[test]

@@ -162,7 +162,7 @@ pub struct Settings {
     // That lets one place take more visits, for a little more CPU. It needs cores to spare, so `for_cores` turns it on
     // from three up (journal/decisions/461-convoys.md).
     pub convoy_backlog_min: usize,
-    /// The most inputs that may wait in the replicas' queues at the end of a round.
+    /// With more inputs than this in the replicas' queues, the node takes no packets or commands.
     pub waiting_inputs_max: usize,
     /// How many turns a place with a backlog gets each time that its replica runs. A turn is a few dozen
     /// steps.

@@ -43,6 +43,37 @@ pub enum Input {
     Stop,
 }
 
+/// The packets and commands that wait, in their order, while the node works off a backlog. All other inputs pass them, so
+/// batches and flushes go on, and the node says how it is.
+#[derive(Default)]
+pub struct HeldWork(VecDeque<Input>);
+
+impl HeldWork {
+    /// Gives the input back, unless it must wait.
+    pub fn admit(&mut self, input: Input, takes_work: bool) -> Option<Input> {
+        let is_work = matches!(
+            input,
+            Input::Transport(_)
+                | Input::RepeatedPing(..)
+                | Input::Request { request: Request::Command { .. }, .. }
+                | Input::CancelRequest(_)
+        );
+        if !is_work || (takes_work && self.0.is_empty()) {
+            return Some(input);
+        }
+        self.0.push_back(input);
+        None
+    }
+
+    pub fn can_release(&self, takes_work: bool) -> bool {
+        takes_work && !self.0.is_empty()
+    }
+
+    pub fn release(&mut self, takes_work: bool) -> Option<Input> {
+        self.0.pop_front_if(|_| takes_work)
+    }
+}
+
 #[derive(Default)]
 pub struct Inbox {
     queue: Mutex<VecDeque<Input>>,
@@ -83,5 +114,22 @@ impl Inbox {
             };
             batch.push(input);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn work_keeps_its_order_through_a_backlog_and_the_rest_passes_it() {
+        let (mut held, work) = (HeldWork::default(), |id| Input::CancelRequest(RequestId(id)));
+        assert!(held.admit(work(1), false).is_none() && held.admit(work(2), true).is_none());
+        assert!(held.admit(Input::SetAside(PlaceId(0)), false).is_some());
+        assert!(held.release(false).is_none());
+        for id in [1, 2] {
+            assert!(matches!(held.release(true), Some(Input::CancelRequest(it)) if it.0 == id));
+        }
+        assert!(held.admit(work(3), true).is_some());
     }
 }

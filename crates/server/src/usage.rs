@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
@@ -13,6 +13,8 @@ use waypoint_node::Histogram;
 use crate::transport::Traffic;
 
 const STAT_BLOCK_BYTES: u64 = 512;
+const RESIDENT_INTERVAL: Duration = Duration::from_millis(500);
+const RESIDENT_SAMPLES: usize = 6;
 
 pub struct Usage {
     /// User and system time of all threads.
@@ -67,6 +69,26 @@ impl Meters {
             wire_bytes: traffic.bytes_sent,
             packets: traffic.packets_sent,
         }
+    }
+}
+
+/// Measures the process's own memory, without the files that it maps.
+#[derive(Default)]
+pub struct ResidentMeter {
+    latest: [u64; RESIDENT_SAMPLES],
+    measured_at: Option<Instant>,
+}
+
+impl ResidentMeter {
+    /// Now and then, gives the least of the last measurements. So one large step, which soon ends, does not count.
+    pub fn poll(&mut self) -> Option<u64> {
+        if self.measured_at.is_some_and(|it| it.elapsed() < RESIDENT_INTERVAL) {
+            return None;
+        }
+        self.measured_at = Some(Instant::now());
+        self.latest.rotate_right(1);
+        self.latest[0] = process_status_bytes("RssAnon:").unwrap_or(0);
+        self.latest.into_iter().min()
     }
 }
 

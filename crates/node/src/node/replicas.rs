@@ -1,6 +1,7 @@
 //! Runs the node's replicas, and carries out their outputs. `scheduler` decides which replicas run where.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::Node;
 use crate::account::{Account, DiskSpace, Holdings, TIGHT_THIRTY_SECONDS};
@@ -16,6 +17,8 @@ use crate::scheduler::ReplicaBatch;
 
 /// A node is clogged by this part of the bytes that may wait for a sync.
 const CLOGGED_FRACTION: u64 = 3;
+/// If no batch ends for this long during a backlog, the node's thread waits for those that are running.
+const BACKLOG_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Node {
     /// What the host must store now and then, for [`Settings::uptimes`](crate::Settings::uptimes).
@@ -96,6 +99,11 @@ impl Node {
         self.account().is_busy
     }
 
+    /// Reports how much memory the process really has had, at least, for the last few seconds.
+    pub fn handle_resident_bytes(&mut self, bytes: u64) {
+        self.scheduler.resident_bytes = bytes;
+    }
+
     /// See `account.rs`.
     pub fn is_swamped(&self) -> bool {
         self.holdings().is_swamped(0, &self.settings, self.disk_space())
@@ -124,6 +132,7 @@ impl Node {
         Holdings {
             state_bytes: self.scheduler.load().state_bytes as u64,
             working_bytes: self.scheduler.load().working_bytes as u64,
+            resident_bytes: self.scheduler.resident_bytes,
             header_bytes: self.scheduler.load().header_bytes as u64,
             unflushed_bytes: (self.scheduler.load().unflushed_bytes
                 + self.scheduler.load().flushing_bytes) as u64,
@@ -163,11 +172,22 @@ impl Node {
             || is_nearly_full
     }
 
+    /// Whether the host may pass on packets and commands. While the replicas work off a backlog, it must hold those back,
+    /// which makes their senders slow down.
+    pub fn takes_work(&self) -> bool {
+        !self.scheduler.is_backlogged()
+    }
+
     /// Runs the replicas that are ready, on this thread or on others.
     pub(super) fn run_replicas(&mut self) {
-        // While this thread works off a backlog it reads no packets, which makes the senders slow down.
-        if self.scheduler.is_backlogged() {
-            self.drain_replicas();
+        if !self.scheduler.is_backlogged() {
+            self.scheduler.worked_at = self.now.moment;
+        } else {
+            self.scheduler.wake_those_with_inputs();
+            // A node that hears nobody must fall silent too, or its peers would go on counting on it.
+            if self.now.moment.since(self.scheduler.worked_at) > BACKLOG_PATIENCE {
+                self.recall_replicas();
+            }
         }
         self.peers.set_account(self.account());
         if !self.scheduler.can_start_batch() {
@@ -197,7 +217,7 @@ impl Node {
     }
 
     /// Also makes every replica handle the inputs that it has been given so far. This holds up the
-    /// node's thread, so it runs no agent, and is only for a backlog and for rare events such as a new map.
+    /// node's thread, so it runs no agent, and is only for rare events such as a new map.
     pub(super) fn drain_replicas(&mut self) {
         self.recall_replicas();
         self.scheduler.wake_those_with_inputs();
@@ -209,6 +229,7 @@ impl Node {
     /// Runs the batch on this thread unless another has run it, and carries out its outputs.
     fn finish_batch(&mut self, batch: ReplicaBatch) {
         let mut buffers = batch.finish();
+        self.scheduler.worked_at = self.now.moment;
         for (id, count, summary) in buffers.done.drain(..) {
             buffers.outputs.drain(..count).for_each(|output| self.carry_out(id, output));
             for (owner, micros) in summary.costs.micros.iter() {

@@ -60,6 +60,10 @@ pub struct Scheduler {
     stored_bytes: usize,
     /// When the last verdict came that nobody awaited.
     verdict_at: Moment,
+    /// When a batch last ended, or there was last no backlog.
+    pub worked_at: Moment,
+    /// What the replicas really take, with the rest of the process.
+    pub resident_bytes: u64,
     spare_buffers: Vec<Buffers>,
     alarms: Alarms,
     /// Indexed by [`Permit`].
@@ -180,6 +184,8 @@ impl Scheduler {
             waiting_inputs: 0,
             stored_bytes: 0,
             verdict_at: Moment::default(),
+            worked_at: Moment::default(),
+            resident_bytes: 0,
             spare_buffers: Vec::new(),
             alarms: Alarms::default(),
             permits,
