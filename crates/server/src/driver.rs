@@ -26,7 +26,7 @@ use crate::damage::CurrentCopies;
 use crate::data_directory;
 use crate::data_directory::Copies;
 use crate::handed_in::HandedIn;
-use crate::inbox::{Inbox, Input};
+use crate::inbox::{HeldWork, Inbox, Input};
 use crate::keepalive::{self, Keepalive};
 use crate::log::LogWriter;
 use crate::logging::{self, EventLog};
@@ -39,7 +39,7 @@ use crate::set_aside::set_aside;
 use crate::store::StoreThreads;
 use crate::transport::{Event, Transport};
 use crate::uptimes::UptimeWriter;
-use crate::usage::process_cpu_time;
+use crate::usage::{ResidentMeter, process_cpu_time};
 
 /// Bounds a round, so that a flood of inputs cannot delay the node's pings and acknowledgements.
 const INPUTS_PER_ADVANCE_MAX: usize = 1024;
@@ -235,12 +235,14 @@ impl Driver {
     /// Returns after [`Input::Stop`] or [`Input::StopWanted`], when the log is closed.
     pub fn run(mut self) {
         let mut batch = Vec::new();
+        let (mut held, mut resident) = (HeldWork::default(), ResidentMeter::default());
         loop {
             let began = self.clock.now();
             if self.log.progress.take() {
                 self.node.handle_disk_progress(began);
             }
             self.cpu.poll().into_iter().for_each(|it| self.node.handle_cpu_use(it));
+            resident.poll().into_iter().for_each(|it| self.node.handle_resident_bytes(it));
             if self.memory.has_changed(|| nodes_on_host(self.node.map(), self.handle.id())) {
                 self.node.handle_less_memory(|settings| self.memory.divide(settings));
             }
@@ -255,7 +257,9 @@ impl Driver {
             self.event_log.note_round(began.moment, &mut self.node);
             let deadlines =
                 self.node.next_deadline().into_iter().chain(self.event_log.next_deadline());
-            let deadline = deadlines.min().and_then(|moment| self.clock.instant(moment));
+            let release = held.can_release(self.node.takes_work()).then_some(began.moment);
+            let deadline =
+                deadlines.chain(release).min().and_then(|moment| self.clock.instant(moment));
             self.keepalive.end_round();
             let due = deadline.map(|deadline| deadline.max(Instant::now()));
             std::thread::sleep(self.pace.pause(Instant::now(), deadline));
@@ -277,7 +281,13 @@ impl Driver {
                     Input::RepeatedPing(_, arrived) => moment.max(self.clock.moment(arrived)),
                     _ => now.moment,
                 };
-                self.handle(Now { moment, ..now }, input);
+                if let Some(input) = held.admit(input, self.node.takes_work()) {
+                    self.handle(Now { moment, ..now }, input);
+                }
+            }
+            for _ in 0..INPUTS_PER_ADVANCE_MAX {
+                let Some(input) = held.release(self.node.takes_work()) else { break };
+                self.handle(now, input);
             }
         }
     }
