@@ -31,8 +31,9 @@ fn a_password_goes_in_clear_only_to_a_verified_server_unless_tls_is_disabled() {
     let methods = "host all clear 127.0.0.1/32 password\nhost all all 127.0.0.1/32 scram-sha-256";
     write_file(&postgres, "pg_hba.conf", methods);
     postgres.restart().unwrap();
-    bind("clear", "?sslmode=prefer", None).fails(1, "asks for the password in clear");
-    bind("clear", "", None).succeeds();
+    for query in ["", "?sslmode=allow", "?sslmode=prefer"] {
+        bind("clear", query, None).fails(1, "asks for the password in clear");
+    }
     bind("clear", "?sslmode=disable", None).succeeds();
     bind("scram", "", None).succeeds();
     bind("scram", "?sslmode=require", None).fails(1, "does not support TLS");

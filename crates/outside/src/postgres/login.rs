@@ -2,7 +2,7 @@
 //!
 //! The server chooses the method of login, and tokio-postgres sends the password in clear if it is asked to. Its only hook
 //! is the connector for TLS. So it is told that TLS begins at once, and this connector does the negotiation instead. The
-//! stream that it returns, encrypted or not, fails if the server's first message is that request.
+//! stream that it returns, encrypted or not, fails if the server makes that request.
 
 use std::io;
 use std::sync::Arc;

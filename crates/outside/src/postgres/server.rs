@@ -86,7 +86,7 @@ impl fmt::Display for Failure {
 }
 
 /// The URL that a new binding is stored with. It always names its `sslmode`: without one, as stored by an earlier release, it
-/// takes any certificate.
+/// takes any certificate. The mode is never `disable` unless the user has written that, because it lets the password go in clear.
 pub async fn url_to_store(binding: &Binding) -> Result<String, String> {
     let mut url = Url::new(&binding.url).translate()?;
     if url.ssl_modes().is_empty() {
@@ -96,7 +96,7 @@ pub async fn url_to_store(binding: &Binding) -> Result<String, String> {
             offers = join_all(targets.iter().map(Target::offers_tls)).await;
         }
         let is_plain = offers.contains(&Some(false)) && !offers.contains(&Some(true));
-        url.push(if is_plain { "sslmode=disable" } else { "sslmode=verify-full" });
+        url.push(if is_plain { "sslmode=prefer" } else { "sslmode=verify-full" });
     }
     Ok(url.text())
 }
@@ -249,7 +249,7 @@ mod tests {
             ("postgres://db.invalid/erp", "?sslmode=verify-full"),
             ("postgres://localhost,db.invalid?user=a", "&sslmode=verify-full"),
             ("host=db.invalid password='sslmode=disable'", " sslmode=verify-full"),
-            ("postgres:///erp?host=/nowhere", "&sslmode=disable"),
+            ("postgres:///erp?host=/nowhere", "&sslmode=prefer"),
             ("postgres://db.invalid?sslmode=prefer", ""),
         ] {
             let stored = url_to_store(&Binding::new(Kind::Postgres, given.to_owned())).await;

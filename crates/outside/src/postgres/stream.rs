@@ -14,8 +14,8 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_util::either::Either;
 use waypoint_place::outside::BYTES_MAX;
 
-/// The message `AuthenticationCleartextPassword`.
-const CLEAR_PASSWORD_REQUEST: &[u8] = b"R\0\0\0\x08\0\0\0\x03";
+/// The method of the message `AuthenticationCleartextPassword`.
+const CLEAR_PASSWORD: i32 = 3;
 const REFUSAL: &str = "the server asks for the password in clear, and has not proved who it is: use `sslmode=verify-full`, \
     or have the server use SCRAM, or accept the risk with `sslmode=disable`";
 
@@ -27,35 +27,35 @@ type Inner = Either<Socket, <MakeRustlsConnect as MakeTlsConnect<Socket>>::Strea
 
 pub struct Stream {
     inner: Inner,
-    /// The rest of the request for a password, for as long as the server has sent only the start of it.
-    forbidden: Option<&'static [u8]>,
+    may_get_password: bool,
     /// What is left of the current message.
     body_bytes: usize,
-    /// As much as has come of the next message's type and length, and for `BackendKeyData` of its process.
+    /// As much as has come of the next message's type and length, and of its first number if it belongs to the login.
     head: Vec<u8>,
     announced_process: Arc<AtomicI32>,
 }
 
 impl Stream {
     pub fn new(inner: Inner, may_get_password: bool, announced_process: Arc<AtomicI32>) -> Stream {
-        let forbidden = (!may_get_password).then_some(CLEAR_PASSWORD_REQUEST);
-        Stream { inner, forbidden, body_bytes: 0, head: Vec::new(), announced_process }
+        Stream { inner, may_get_password, body_bytes: 0, head: Vec::new(), announced_process }
     }
 
     fn check(&mut self, mut read: &[u8]) -> io::Result<()> {
-        if self.forbidden.is_some_and(|rest| read.starts_with(rest)) {
-            return Err(io::Error::other(REFUSAL));
-        }
-        self.forbidden = self.forbidden.and_then(|rest| rest.strip_prefix(read));
         while let Some([next, rest @ ..]) = read.get(self.body_bytes..) {
             self.head.push(*next);
             (read, self.body_bytes) = (rest, 0);
             self.body_bytes = match self.head[..] {
-                [b'K', a, b, c, d, e, f, g, h] => {
-                    self.announced_process.store(i32::from_be_bytes([e, f, g, h]), SeqCst);
+                [kind, a, b, c, d, e, f, g, h] => {
+                    match (kind, i32::from_be_bytes([e, f, g, h])) {
+                        (b'K', process) => self.announced_process.store(process, SeqCst),
+                        (_, CLEAR_PASSWORD) if !self.may_get_password => {
+                            return Err(io::Error::other(REFUSAL));
+                        }
+                        _ => {}
+                    }
                     u32::from_be_bytes([a, b, c, d]).saturating_sub(8) as usize
                 }
-                [kind, a, b, c, d] if kind != b'K' => {
+                [kind, a, b, c, d] if !b"KR".contains(&kind) => {
                     u32::from_be_bytes([a, b, c, d]).saturating_sub(4) as usize
                 }
                 _ => continue,
