@@ -60,7 +60,7 @@ fn unbind(cluster: &Cluster) {
 }
 
 /// Takes a backup, does the work, and returns a cluster that is restored from before that.
-fn go_back_after(mut cluster: Cluster, work: impl FnOnce(&Cluster)) -> Cluster {
+pub fn go_back_after(mut cluster: Cluster, work: impl FnOnce(&Cluster)) -> Cluster {
     let directory = tempfile::tempdir().unwrap();
     let backup = directory.path().join("backup");
     cluster.run(&["backup", text(&backup)], "").succeeds();

@@ -180,3 +180,24 @@ fn a_retry_asks_again_once_the_status_is_in_retry_on() {
     };
     assert_eq!(["2xx", "4xx", "5xx"].map(of), [3.0, 3.0, 0.0]);
 }
+
+#[test]
+fn a_restored_cluster_does_not_say_that_a_call_of_the_original_has_had_no_effect() {
+    const BOOKER: &str = "
+from waypoint import InDoubt, rebind, receive
+def main(_):
+    try:
+        return rebind('carrier').post('/booking', deadline=receive()).status
+    except (InDoubt, TimeoutError) as error:
+        return type(error).__name__
+";
+    let ((url, _), cluster) = (start_service(|_| 201), Cluster::start(1, 1));
+    bind(&cluster, &url, json!({"idempotent": true})).succeeds();
+    cluster.launch(BOOKER, "b", r#"{"id": "a", "place": "depot-0", "args": [0]}"#);
+    let book = |cluster: &Cluster, deadline| {
+        cluster.run(&["send", "b", "a", deadline], "").succeeds();
+        cluster.results("b").remove(0)
+    };
+    let restored = crate::attempts::go_back_after(cluster, |it| assert_eq!(book(it, "600"), 201));
+    assert_eq!(book(&restored, "0"), "InDoubt");
+}

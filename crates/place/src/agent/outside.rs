@@ -52,6 +52,13 @@ pub enum Deadline {
     At(Timestamp),
 }
 
+impl Timing {
+    /// Two values of `not_before` that have always passed, so that any release can store them. Each marks a call that
+    /// `--ask-again` makes again after a response. With the second, that response is known to have been to a repeat.
+    pub const AFTER_A_RESPONSE: Timestamp = Timestamp(0);
+    pub const AFTER_A_LOST_ANSWER: Timestamp = Timestamp(1);
+}
+
 /// The released struct has no list of options, so a timing is in a last variant of the request.
 #[derive(Serialize, Deserialize)]
 #[serde(rename = "Call")]

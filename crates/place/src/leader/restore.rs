@@ -1,7 +1,7 @@
 //! A leader in a cluster that is being restored from a backup.
 //!
 //! While the map says that the cluster is *loading*, a leader only commits the pieces of its place's state, so
-//! they reach the replicas as any record does. The last change replaces the whole state, of which this leader's
+//! they reach the replicas as any record does. The last piece replaces the whole state, of which this leader's
 //! queues and clock know nothing. It therefore never does other work, and steps down when the loading ends.
 //!
 //! The cluster is then *paused* until the operator resumes it. Its places serve clients, but run no agent.
@@ -68,12 +68,12 @@ impl Leader {
             }
             Load::Finish { .. } => {
                 self.draft.change(Change::Backup(BackupChange::Load(load)));
-                return match self.draft.state().backup.is_loaded {
-                    true => Ok(Reply::Done),
-                    false => {
-                        invalid("what it was sent is not its whole state and all its programs")
-                    }
-                };
+                if !self.draft.state().backup.is_loaded {
+                    return invalid("what it was sent is not its whole state and all its programs");
+                }
+                self.draft.raise_version(context.directory.cluster_version);
+                self.begin_lapse();
+                return Ok(Reply::Done);
             }
         }
         Ok(Reply::Backup(BackupReply::Wants(self.draft.state().backup.loading_bytes())))

@@ -4,6 +4,7 @@
 mod binding;
 mod history;
 mod http;
+mod lapse;
 mod receipt;
 mod response;
 mod secrets;
@@ -17,9 +18,11 @@ pub use self::binding::{Binding, Kind, Manners};
 pub(crate) use self::binding::{Bindings, Bound};
 pub(crate) use self::history::{FormerDatabase, History};
 pub use self::http::is_about_the_connection;
+pub(crate) use self::lapse::Lapse;
 pub(crate) use self::receipt::{BlockStart, input_bytes};
 pub use self::receipt::{Divergence, Receipt, Slot, SlotRow, aborts, sql_error};
 pub use self::response::{ResponseHead, status_of};
+pub(crate) use self::response::{is_to_a_repeat, mark_as_to_a_repeat};
 pub use self::sql::{may_outlast_a_reset, schema_refusal};
 
 /// Of a request, and of its answer. Each is stored in a record.

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::Answer;
 
@@ -26,6 +27,21 @@ pub fn status_of(answer: &Answer) -> Option<u16> {
     str::from_utf8(bytes.get(1..4)?).ok()?.parse().ok()
 }
 
+/// Ends the head with a space, which no reader of JSON minds. It says that an earlier attempt may have had its effect.
+pub fn mark_as_to_a_repeat(response: &[u8]) -> Bytes {
+    let (head, rest) = response.split_at(head_of(response).len());
+    [head, b" ", rest].concat().into()
+}
+
+/// No response from release 0.4 or before has the mark.
+pub fn is_to_a_repeat(response: &[u8]) -> bool {
+    head_of(response).ends_with(b" ")
+}
+
+fn head_of(response: &[u8]) -> &[u8] {
+    response.split(|byte| *byte == b'\n').next().unwrap_or_default()
+}
+
 fn seconds_since_1970(date: &str) -> Option<u64> {
     Some(httpdate::parse_http_date(date).ok()?.duration_since(UNIX_EPOCH).ok()?.as_secs())
 }
@@ -33,7 +49,7 @@ fn seconds_since_1970(date: &str) -> Option<u64> {
 impl ResponseHead {
     pub fn of(answer: &Answer) -> Option<ResponseHead> {
         let Answer::Bytes(bytes) = answer else { return None };
-        let head = bytes.split(|byte| *byte == b'\n').next()?;
+        let head = head_of(bytes);
         let (status, headers): (u16, Vec<(String, String)>) = serde_json::from_slice(head).ok()?;
         let header = |name| headers.iter().find(|it| it.0 == name).map(|it| it.1.trim());
         let asked = header("retry-after").unwrap_or_default();

@@ -16,7 +16,7 @@ use crate::agent::resident::Wakeup;
 use crate::common::ledger::Ledger;
 use crate::handoff::letter::Letter;
 use crate::ids::{Name, PlaceId, ResidentId, SessionId};
-use crate::outside::{Attempt, Bindings, CallId, Divergence, History};
+use crate::outside::{Attempt, Bindings, CallId, Divergence, History, Lapse};
 use crate::record::OutsideChange;
 use crate::store::key::Key;
 use crate::store::mirror::Mirror;
@@ -69,7 +69,11 @@ impl Key for CallId {
 }
 
 impl State {
-    pub(crate) fn history(&self, name: &Name) -> Option<&History> {
+    pub(crate) fn lapse(&self) -> Option<Lapse> {
+        self.history(Lapse::NAME).map(Lapse::from)
+    }
+
+    pub(crate) fn history(&self, name: &str) -> Option<&History> {
         self.options
             .iter()
             .find_map(|it| if let StateOption::Histories(all) = it { all.get(name) } else { None })

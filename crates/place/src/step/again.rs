@@ -1,4 +1,6 @@
 //! `retry --ask-again`: a held agent's step begins by making its last wait again, if that wait can have had no effect.
+//!
+//! An HTTP call keeps its key. A status in `retry_on` speaks only for the last attempt, and an earlier one may have had its effect.
 
 use bytes::Bytes;
 use waypoint_machine::{Answer, Machine, OutsideRequest, Problem, Request, Stop};
@@ -8,13 +10,19 @@ use super::pause::Pending;
 use crate::agent::resident::{ResidentOption, Wait, Wakeup};
 use crate::outside::{Manners, status_of};
 
+/// The wait with which a step begins, if it is made again.
+#[derive(Clone)]
+pub struct Again {
+    /// Only the resource's place knows whether its status is now in `retry_on`, so it goes there with the call.
+    pub earlier_response: Option<Bytes>,
+}
+
 impl AgentStep {
-    /// How the step begins instead of with its answer. Only the resource's place knows whether a status is now in `retry_on`,
-    /// so such a response goes there with the call.
+    /// How the step begins instead of with its answer.
     pub(super) fn wait_to_make_again(
         &self,
         machine: &mut Machine,
-    ) -> Option<(Pending, Option<Bytes>)> {
+    ) -> Option<(Pending, Option<Again>)> {
         let is_asked = self.resident.options.contains(&ResidentOption::AsksAgain);
         let Wait::Over(Wakeup::Answer(answer)) = &self.resident.wait else { return None };
         if !is_asked || self.cancellation.is_some() {
@@ -36,7 +44,7 @@ impl AgentStep {
             }
             _ => return None,
         };
-        Some((Pending::Stop(Stop::Request(request)), earlier_response))
+        Some((Pending::Stop(Stop::Request(request)), Some(Again { earlier_response })))
     }
 }
 

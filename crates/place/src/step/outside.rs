@@ -49,7 +49,13 @@ impl Run<'_> {
         request: OutsideRequest,
         deadline_seconds: Option<f64>,
     ) -> Result<Next, Dropped> {
-        let mut earlier_response = self.meters.earlier_response.take();
+        let again = self.meters.again.take();
+        let keeps_its_key = again.is_some() && matches!(request, OutsideRequest::Http(_));
+        let mut earlier_response = again.and_then(|it| it.earlier_response);
+        let not_before = earlier_response.as_ref().map(|it| match outside::is_to_a_repeat(it) {
+            true => Timing::AFTER_A_LOST_ANSWER,
+            false => Timing::AFTER_A_RESPONSE,
+        });
         if deadline_seconds.is_some() {
             self.require_upgrade("`deadline=`")?;
         }
@@ -78,7 +84,7 @@ impl Run<'_> {
         };
         let (launch, resource) = (self.step.resident.terms.launch.clone(), Name::from(name));
         let boundary = self.innermost()?;
-        boundary.outside_calls += 1;
+        boundary.outside_calls += u64::from(!keeps_its_key);
         let (agent, count) = (boundary.agent, boundary.outside_calls);
         let is_interruptible = !boundary.is_server && boundary.cancellation.is_none();
         let is_interruptible = is_interruptible && !self.machine.is_cleaning_up();
@@ -93,7 +99,7 @@ impl Run<'_> {
             digest(&[batch, id, &agent.to_handle(), &count.to_le_bytes(), purpose[0], purpose[1]]);
         deadline_seconds.inspect(|seconds| self.note_timer(*seconds));
         let deadline = deadline_seconds.map(|it| Deadline::After(self.with_lead(it)));
-        let timing = Timing { deadline, not_before: None, earlier_response };
+        let timing = Timing { deadline, not_before, earlier_response };
         let call = Call {
             launch,
             agent,

@@ -5,7 +5,7 @@ use waypoint_place::{HoldCommand, Limits, Retries, Selection};
 
 use crate::holds::{holding, listed, retry};
 use crate::rates::{response, service};
-use crate::services::created;
+use crate::services::{created, key};
 use crate::world::{A, B, HOME, World, result};
 
 fn ask_again(world: &mut World, request: u64) {
@@ -66,6 +66,51 @@ fn a_post_is_made_again_only_if_its_status_is_now_in_retry_on() {
         ask_again(&mut world, 3);
         answer(&mut world, created());
         assert_eq!(result(&world.finish()), 1);
+    }
+}
+
+fn keyed(retry_on: &[u16]) -> Option<Binding> {
+    service(None, retry_on).map(|it| Binding { is_idempotent: true, ..it })
+}
+
+/// The first attempt has no answer, and the agent is held for the 403 to its repeat.
+fn held_after_a_lost_answer(place: &str) -> (World, u128) {
+    let mut world = insisting(keyed(&[]), place, "post('/', deadline=20)");
+    let first = world.next_exchange();
+    world.report(&first, AttemptResult::Unanswered("reset".into()));
+    answer(&mut world, response(403, 0));
+    (world, key(&first))
+}
+
+fn held_for(world: &mut World) -> String {
+    listed(world, None).unwrap().agents[0].hold.report.failure.kind.to_string()
+}
+
+#[test]
+fn a_call_that_is_made_again_keeps_its_key_and_its_doubt() {
+    for place in ["a", "b"] {
+        let (mut world, first_key) = held_after_a_lost_answer(place);
+        world.bind(keyed(&[403]));
+        ask_again(&mut world, 1);
+        for status in [403, 429, 201] {
+            let exchange = world.next_exchange();
+            assert_eq!(key(&exchange), first_key);
+            world.report(&exchange, response(status, 0));
+        }
+        assert_eq!(result(&world.finish()), 1);
+    }
+}
+
+#[test]
+fn a_call_that_is_made_again_after_a_lost_answer_never_times_out() {
+    for (place, binding) in
+        [("a", keyed(&[403])), ("b", keyed(&[403])), ("b", service(None, &[403]))]
+    {
+        let (mut world, _) = held_after_a_lost_answer(place);
+        world.bind(binding);
+        ask_again(&mut world, 1);
+        world.pass(30.0);
+        assert_eq!(held_for(&mut world), "InDoubt");
     }
 }
 

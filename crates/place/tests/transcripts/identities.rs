@@ -50,7 +50,7 @@ impl World {
         }
     }
 
-    fn begin_resume(&mut self) -> Command {
+    pub fn begin_resume(&mut self) -> Command {
         let Reply::Session(session) = self.ask(A, Command::OpenSession) else { panic!() };
         let resume = Command::from(OutsideCommand::Resume { name: "r".into(), session });
         assert_eq!(self.ask(A, resume.clone()), Reply::Rejected(Rejection::Busy));

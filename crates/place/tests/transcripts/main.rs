@@ -36,6 +36,7 @@ mod identities;
 mod inspection;
 mod items;
 mod joins;
+mod lapses;
 mod large_launches;
 mod launchers;
 mod launches;

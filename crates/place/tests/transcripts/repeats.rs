@@ -3,18 +3,12 @@
 use serde_json::Value;
 use waypoint_machine::Answer;
 use waypoint_place::outside::AttemptResult;
-use waypoint_place::{Exchange, Task};
 
-use crate::services::{POSTER, calling};
+use crate::services::{POSTER, calling, key};
 use crate::world::{A, World, result};
 
 fn response(status: u16) -> AttemptResult {
     AttemptResult::Answered(Answer::Bytes(format!("[{status},[]]\n").into()))
-}
-
-fn key(exchange: &Exchange) -> u128 {
-    let Task::Http { idempotency_key, .. } = exchange.task else { panic!("{exchange:?}") };
-    idempotency_key
 }
 
 fn after_an_unanswered_attempt(source: &str) -> World {
@@ -99,4 +93,16 @@ fn a_refused_repeat_is_in_doubt_once_its_service_is_unbound() {
     world.bind(None);
     world.report(&repeat, response(429));
     assert_eq!(result(&world.finish()), "in doubt");
+}
+
+#[test]
+fn a_repeat_waits_for_its_retry_after_through_a_failover() {
+    let mut world = after_an_unanswered_attempt(POSTER);
+    let repeat = world.next_exchange();
+    world.report(&repeat, crate::rates::response(429, 20));
+    world.pass(2.0);
+    world.restart(A);
+    world.pass(17.0);
+    assert!(world.exchanges.is_empty());
+    assert_eq!(answer_with(world, 0.0, &[201]), 201);
 }

@@ -56,7 +56,7 @@ pub fn created() -> AttemptResult {
     AttemptResult::Answered(Answer::Bytes("[201,[]]\n".into()))
 }
 
-fn key(exchange: &Exchange) -> u128 {
+pub fn key(exchange: &Exchange) -> u128 {
     let Task::Http { idempotency_key, .. } = exchange.task else { panic!("{exchange:?}") };
     idempotency_key
 }

@@ -6,9 +6,9 @@
 //! | the call | at its deadline |
 //! |---|---|
 //! | is a `GET` | `TimeoutError`. Its attempt is dropped, so that its connection is free again. |
-//! | is another request, and each attempt was refused, declined or withdrawn in time | `TimeoutError`. |
-//! | is another request, and an attempt may have left, as an earlier leader's may | `InDoubt`. |
-//! | is on a database | Its attempt is withdrawn. `TimeoutError` once the host or a fence has shown that nothing has committed. |
+//! | is another request, and an attempt is under way that may have left, as an earlier leader's may | `InDoubt`. |
+//! | is on a database | Its attempt is withdrawn. It waits until the host or a fence has shown that this has not committed. |
+//! | has no such attempt | `TimeoutError` if it is clean (`evidence.rs`), and otherwise `InDoubt`. |
 
 use waypoint_machine::{Answer, Problem};
 
@@ -16,7 +16,6 @@ use super::Stage;
 use crate::agent::resident::Wakeup;
 use crate::leader::Leader;
 use crate::outside::{CallId, Kind, in_doubt};
-use crate::state::outside::Pending;
 
 impl Leader {
     pub(super) fn end_overdue_calls(&mut self) {
@@ -34,7 +33,7 @@ impl Leader {
 
     pub(super) fn end_if_overdue(&mut self, id: CallId) -> bool {
         let Some(stage) = self.dispatcher.calls.get(&id).map(|it| it.stage) else { return false };
-        let Pending { call, has_left, .. } = self.pending(id);
+        let call = &self.pending(id).call;
         if call.due().is_none_or(|due| self.clock.now() < due) || !self.may_run_agents() {
             return false;
         }
@@ -57,7 +56,7 @@ impl Leader {
             }
         };
         let name = &call.resource;
-        let answer = match may_be_sent || *has_left {
+        let answer = match may_be_sent || !self.is_clean(id) {
             true => in_doubt(name, "its deadline passed after it may have been sent"),
             false => {
                 let message =

@@ -20,10 +20,11 @@
 //! A call on a database needs no marks, because the database can be asked (`slots.rs`).
 //!
 //! An attempt stays its leader's until the request or the commit is sent. `withdraw.rs` takes back those that nobody wants,
-//! and `deadline.rs` those whose time is up. `rate.rs` spaces a service's attempts.
+//! and `deadline.rs` those whose time is up. `rate.rs` spaces a service's attempts. `evidence.rs` says whether a call may have had an effect.
 
 mod commands;
 mod deadline;
+mod evidence;
 mod identity;
 mod lane;
 mod rate;
@@ -166,6 +167,7 @@ impl Dispatcher {
 
 impl Leader {
     pub(super) fn dispatch_outside(&mut self, context: Context<'_>) {
+        self.time_lapse();
         if !self.may_dispatch() {
             return;
         }
@@ -271,6 +273,7 @@ impl Leader {
                 None if id < self.dispatcher.first_own => self.queue_inherited(context.now, id),
                 None => self.queue_call(id),
             }
+            self.doubt_if_asked_again(id);
         }
     }
 

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use waypoint_machine::Answer;
 
-use super::Stage;
-use super::lane::backoff;
 use crate::ids::Moment;
 use crate::leader::Leader;
-use crate::outside::{CallId, ResponseHead, in_doubt};
+use crate::outside::{
+    Attempt, CallId, Manners, ResponseHead, in_doubt, mark_as_to_a_repeat, status_of,
+};
 
 const CONFLICT: u16 = 409;
 /// However long a service asks for, a new binding or an unbinding is noticed within this time.
@@ -31,6 +31,15 @@ fn inconclusive(answer: &Answer) -> Option<ResponseHead> {
     ResponseHead::of(answer).filter(|it| matches!(it.status, 401 | 408 | CONFLICT | 429 | 500..))
 }
 
+/// `--ask-again` may make the call again for such a status, and must then know that it is not clean.
+fn marked(answer: Answer) -> Answer {
+    let is_retriable = status_of(&answer).is_some_and(|it| Manners::RETRIABLE.contains(&it));
+    match answer {
+        Answer::Bytes(response) if is_retriable => Answer::Bytes(mark_as_to_a_repeat(&response)),
+        other => other,
+    }
+}
+
 impl Leader {
     /// What the agent is to get for this answer, or `None` if the call will be tried again.
     pub(super) fn weigh_answer(
@@ -41,11 +50,14 @@ impl Leader {
         streak: Option<Streak>,
     ) -> Option<Answer> {
         let (pending, tracked) = (self.pending(id), &self.dispatcher.calls[&id]);
-        let Some(head) = pending.has_left.then(|| inconclusive(&answer)).flatten() else {
-            return Some(answer);
-        };
-        let (status, asked) = (head.status, head.pause(self.clock.time_of_day()));
         let (name, identity) = (&pending.call.resource, tracked.identity);
+        // After a restore, any other request is new to its service too.
+        let is_keyed = pending.has_left || pending.mark.is_some_and(Attempt::may_be_repeated);
+        if self.is_clean(id) || !is_keyed {
+            return Some(answer);
+        }
+        let Some(head) = inconclusive(&answer) else { return Some(marked(answer)) };
+        let (status, asked) = (head.status, head.pause(self.clock.time_of_day()));
         let why = |status| format!("an attempt had no answer, and its repeats get {status}");
         let Some(bound) = self.bound(name, identity) else {
             return Some(in_doubt(name, &why(status)));
@@ -55,16 +67,15 @@ impl Leader {
         let left = bound.binding.patience().saturating_sub(now.since(streak.began));
         if left.is_zero() {
             // Nothing is at work for so long, so a conflict is what the first attempt was answered with.
-            return Some(streak.refusal.map_or(answer, |status| in_doubt(name, &why(status))));
+            return Some(match streak.refusal {
+                Some(status) => in_doubt(name, &why(status)),
+                None => marked(answer),
+            });
         }
-        let (pause, trouble) =
-            (backoff(tracked.failures).max(asked.min(left).min(PAUSE_MAX)), why(status));
         self.unmark(id, true);
-        self.dispatcher.lane(identity).trouble = Some(trouble);
-        self.dispatcher.calls.entry(id).and_modify(|it| {
-            (it.failures, it.withheld) = (it.failures + 1, Some(streak));
-        });
-        self.dispatcher.set_stage(id, Stage::BackingOff(now + pause));
+        self.dispatcher.lane(identity).trouble = Some(why(status));
+        self.dispatcher.calls.entry(id).and_modify(|it| it.withheld = Some(streak));
+        self.back_off(now, id, asked.min(left).min(PAUSE_MAX));
         None
     }
 }

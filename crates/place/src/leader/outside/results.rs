@@ -7,6 +7,7 @@ use super::{OwnAttempt, Stage};
 use crate::agent::resident::Wakeup;
 use crate::command::Rejection;
 use crate::common::ledger::SMALL_ANSWER_BYTES_MAX;
+use crate::common::version::VERSION_15;
 use crate::host::Context;
 use crate::ids::Moment;
 use crate::leader::Leader;
@@ -64,7 +65,7 @@ impl Leader {
                 self.end_call(id, unless_killed(Wakeup::Receipt(receipt.into())))
             }
             AttemptResult::Unanswered(why) => self.note_no_answer(context, id, &why),
-            AttemptResult::Aborted(_) => self.back_off(context, id, Duration::ZERO),
+            AttemptResult::Aborted(_) => self.back_off(context.now, id, Duration::ZERO),
             AttemptResult::Declined(head) => self.put_off_call(context, id, head),
             AttemptResult::Unreachable(_) | AttemptResult::Reachable | AttemptResult::Fenced(_) => {
                 self.unmark(id, false);
@@ -82,14 +83,9 @@ impl Leader {
     fn put_off_call(&mut self, context: Context<'_>, id: CallId, head: ResponseHead) {
         self.unmark(id, false);
         let asked = head.pause(self.clock.time_of_day()).min(RETRY_AFTER_MAX);
-        if !asked.is_zero() {
-            let until = self.clock.now().after_seconds(asked.as_secs_f64());
-            self.draft.change(Change::Clock(self.clock.now()));
-            self.change_outside(OutsideChange::PutOff(id, until));
-        }
         let trouble = format!("the service answers {}, which is in `retry_on`", head.status);
         self.dispatcher.lane(self.dispatcher.calls[&id].identity).trouble = Some(trouble);
-        self.back_off(context, id, asked);
+        self.back_off(context.now, id, asked);
     }
 
     fn tell_lane(
@@ -135,16 +131,22 @@ impl Leader {
             return self.end_call(id, Wakeup::Answer(in_doubt(&call.resource, why)));
         }
         self.unmark(id, true);
-        self.back_off(context, id, Duration::ZERO);
+        self.back_off(context.now, id, Duration::ZERO);
     }
 
-    fn back_off(&mut self, context: Context<'_>, id: CallId, at_least: Duration) {
-        let pause = backoff(self.dispatcher.calls[&id].failures).max(at_least);
+    /// `asked` is the pause that the service has asked for. It is stored, so that a later leader keeps it too.
+    pub(super) fn back_off(&mut self, now: Moment, id: CallId, asked: Duration) {
+        if !asked.is_zero() && self.draft.state().version >= VERSION_15 {
+            let until = self.clock.now().after_seconds(asked.as_secs_f64());
+            self.draft.change(Change::Clock(self.clock.now()));
+            self.change_outside(OutsideChange::PutOff(id, until));
+        }
+        let pause = backoff(self.dispatcher.calls[&id].failures).max(asked);
         self.dispatcher
             .calls
             .entry(id)
             .and_modify(|it| it.failures = it.failures.saturating_add(1));
-        self.dispatcher.set_stage(id, Stage::BackingOff(context.now + pause));
+        self.dispatcher.set_stage(id, Stage::BackingOff(now + pause));
     }
 
     pub(super) fn unmark(&mut self, call: CallId, has_left: bool) {

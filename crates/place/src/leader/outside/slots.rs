@@ -61,6 +61,10 @@ impl Slots {
         !self.free.is_empty()
     }
 
+    pub fn has_fenced(&self) -> bool {
+        self.has_fenced
+    }
+
     pub fn is_being_resumed(&self) -> bool {
         self.resume.is_some()
     }
@@ -221,6 +225,9 @@ impl Leader {
         self.end_outage(identity);
         for (id, receipt) in committed {
             self.end_call(id, Wakeup::Receipt(Arc::new(receipt)));
+        }
+        if divergence.repeated > 0 {
+            self.note_repeats();
         }
         if let Some((session, _)) = resume {
             self.change_outside(OutsideChange::Resumed { identity, session, divergence });

@@ -1,0 +1,33 @@
+//! What a place remembers of having gone back to an earlier state, by a restore or by `accept-loss`.
+
+use super::History;
+use crate::ids::Timestamp;
+
+/// While it lasts, the history that was lost may have made any call that the place is given, under the same key.
+///
+/// A restored cluster keeps the format of its backup, so every format must hold this. It is therefore stored as the [`History`]
+/// of a name that no resource can have, which earlier releases keep and never read.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Lapse {
+    /// By the steady clock. It is `None` until agents run again.
+    pub until: Option<Timestamp>,
+    /// Whether the operator has accepted a database that had transactions from the lost history.
+    pub has_repeats: bool,
+}
+
+impl Lapse {
+    pub const NAME: &str = "";
+}
+
+impl From<Lapse> for History {
+    fn from(Lapse { until, has_repeats }: Lapse) -> History {
+        let (epoch, in_doubt) = (until.map_or(0, |it| it.0), has_repeats.then(Default::default));
+        History { epoch, in_doubt, ..History::default() }
+    }
+}
+
+impl From<&History> for Lapse {
+    fn from(History { epoch, in_doubt, .. }: &History) -> Lapse {
+        Lapse { until: (*epoch > 0).then_some(Timestamp(*epoch)), has_repeats: in_doubt.is_some() }
+    }
+}
