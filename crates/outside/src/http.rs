@@ -3,10 +3,12 @@
 //! It uses hyper's single connections, and not its pooling client. Only those can tell, at a timeout too, whether
 //! a request has left.
 
+mod addresses;
 mod codings;
 pub mod collector;
 mod reading;
 mod socket;
+mod transit;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +27,7 @@ use hyper_util::rt::TokioIo;
 use percent_encoding::percent_decode_str;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio::time::{Instant, timeout_at};
 use tokio_rustls::TlsConnector;
 use waypoint_machine::{Answer, HttpRequest, Problem};
@@ -33,6 +35,8 @@ use waypoint_place::Consent;
 use waypoint_place::outside::{AttemptResult, Binding, is_about_the_connection};
 
 use self::reading::{Room, Unread};
+use self::socket::Socket;
+use self::transit::Transit;
 use crate::flaws::Flaws;
 use crate::pool::{IDLE_TIME_MAX, Pool};
 use crate::postgres::certificates::{Check, client_config};
@@ -47,7 +51,8 @@ const HEADERS_MAX: usize = 4096;
 /// Of the bound URL and headers.
 const BOUND_BYTES_MAX: usize = 12 << 10;
 
-type Connection = SendRequest<Full<Bytes>>;
+type Sender = SendRequest<Full<Bytes>>;
+type Connection = (Sender, Socket);
 
 pub struct Service {
     host: String,
@@ -109,7 +114,9 @@ impl Service {
         idempotency_key: u128,
         has_effect: bool,
         consent: &Consent,
+        was_paused: &(dyn Fn() -> bool + Sync),
     ) -> Result<AttemptResult, String> {
+        let body_bytes = request.body.len();
         let limit = request.timeout_seconds.map_or(self.timeout, Duration::from_secs_f64);
         let Ok(request) = self.build(request, idempotency_key) else {
             let message = "this is not a valid HTTP request".to_owned();
@@ -117,23 +124,37 @@ impl Service {
         };
         let _permit = self.pool.permit().await;
         let idle_time_max = if has_effect { IDLE_TIME_FOR_EFFECTS_MAX } else { IDLE_TIME_MAX };
-        let mut connection = connect_in_time(self.reuse_or_connect(idle_time_max)).await?;
-        consent.obtain().await;
+        let (mut sender, socket) = connect_in_time(self.reuse_or_connect(idle_time_max)).await?;
+        if was_paused() {
+            return Err("its node was paused, and may have a successor".to_owned());
+        }
+        let mut transit = Transit::begin(socket.clone(), body_bytes, consent).await;
         let deadline = Instant::now() + limit;
         let timed_out = || format!("it timed out after {limit:?}");
-        let read = match timeout_at(deadline, connection.try_send_request(request)).await {
-            Ok(Ok(response)) => self.room.read(response, deadline).await,
-            Ok(Err(error)) if error.message().is_some() => {
-                return Err(describe(&error.into_error()));
+        let asking = async {
+            match timeout_at(deadline, sender.try_send_request(request)).await {
+                Ok(Ok(response)) => Ok(self.room.read(response, deadline).await),
+                Ok(Err(error)) if error.message().is_some() => {
+                    Err(AttemptResult::Unreachable(describe(&error.into_error())))
+                }
+                Ok(Err(error)) if error.error().is_parse() => {
+                    Ok(Err(Unread::Broken(error.into_error(), 0)))
+                }
+                Ok(Err(error)) => Err(AttemptResult::Unanswered(describe(error.error()))),
+                Err(_) => Err(AttemptResult::Unanswered(timed_out())),
             }
-            Ok(Err(error)) if error.error().is_parse() => {
-                Err(Unread::Broken(error.into_error(), 0))
-            }
-            Ok(Err(error)) => return Ok(AttemptResult::Unanswered(describe(error.error()))),
-            Err(_) => return Ok(AttemptResult::Unanswered(timed_out())),
+        };
+        let asked = tokio::select! {
+            biased;
+            asked = asking => asked,
+            () = transit.cutting_off() => Err(AttemptResult::Unanswered("it was cut off".to_owned())),
+        };
+        let read = match asked {
+            Ok(read) => read.inspect(|_| transit.end()),
+            Err(result) => return Ok(result),
         };
         if matches!(read, Ok(Answer::Bytes(_))) {
-            self.pool.give_back(connection);
+            self.pool.give_back((sender, socket));
         }
         let (flaw, is_invalid) = match read {
             Ok(answer) => return Ok(AttemptResult::Answered(answer)),
@@ -176,7 +197,7 @@ impl Service {
 
     async fn reuse_or_connect(&self, idle_time_max: Duration) -> Result<Connection, String> {
         while let Some((mut connection, idle_time)) = self.pool.take() {
-            if idle_time < idle_time_max && connection.ready().await.is_ok() {
+            if idle_time < idle_time_max && connection.0.ready().await.is_ok() {
                 return Ok(connection);
             }
         }
@@ -184,19 +205,27 @@ impl Service {
     }
 
     async fn connect(&self) -> Result<Connection, String> {
-        let stream =
-            TcpStream::connect((&*self.host, self.port)).await.map_err(|it| describe(&it))?;
+        let found = lookup_host((&*self.host, self.port)).await.map_err(|it| describe(&it))?;
+        addresses::race(found.collect(), |stream| self.open(stream)).await
+    }
+
+    async fn open(&self, stream: TcpStream) -> Result<Connection, String> {
         stream.set_nodelay(true).map_err(|it| describe(&it))?;
-        let stream = socket::Socket::new(stream);
-        let Some((connector, name)) = &self.tls else { return shake_hands(stream).await };
-        shake_hands(connector.connect(name.clone(), stream).await.map_err(|it| describe(&it))?)
-            .await
+        let socket = Socket::new(stream);
+        let sender = match &self.tls {
+            None => shake_hands(socket.clone()).await?,
+            Some((connector, name)) => {
+                let secured = connector.connect(name.clone(), socket.clone()).await;
+                shake_hands(secured.map_err(|it| describe(&it))?).await?
+            }
+        };
+        Ok((sender, socket))
     }
 }
 
 async fn shake_hands(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-) -> Result<Connection, String> {
+) -> Result<Sender, String> {
     let shaking = http1::Builder::new()
         .title_case_headers(true)
         .max_headers(HEADERS_MAX)

@@ -65,15 +65,27 @@ impl Driver {
 }
 
 impl Drivers {
-    pub async fn attempt(&self, exchange: &Exchange, advance: &Advance) -> AttemptResult {
+    /// `was_paused` says whether this process may have been paused since the leader gave it the attempt. Another node may lead
+    /// by then, and have ended the call or given out its turn.
+    pub async fn attempt(
+        &self,
+        exchange: &Exchange,
+        advance: &Advance,
+        was_paused: &(dyn Fn() -> bool + Sync),
+    ) -> AttemptResult {
         tokio::select! {
             biased;
             () = exchange.consent.withdrawal() => AttemptResult::withdrawn(),
-            result = self.carry_out(exchange, advance) => result,
+            result = self.carry_out(exchange, advance, was_paused) => result,
         }
     }
 
-    async fn carry_out(&self, exchange: &Exchange, advance: &Advance) -> AttemptResult {
+    async fn carry_out(
+        &self,
+        exchange: &Exchange,
+        advance: &Advance,
+        was_paused: &(dyn Fn() -> bool + Sync),
+    ) -> AttemptResult {
         let driver = match self.find(&exchange.binding) {
             Ok(driver) => driver,
             Err(why) => return AttemptResult::Unreachable(why),
@@ -83,7 +95,8 @@ impl Drivers {
                 service.probe().await.map(|()| AttemptResult::Reachable)
             }
             (Driver::Http(service), Task::Http { request, idempotency_key }) => {
-                service.call(request, *idempotency_key, exchange.is_marked, &exchange.consent).await
+                let Exchange { is_marked, consent, .. } = exchange;
+                service.call(request, *idempotency_key, *is_marked, consent, was_paused).await
             }
             (
                 Driver::Postgres(database),

@@ -20,6 +20,7 @@ use waypoint_place::{Backstop, Cue, Exchange, Name, Rehearsal, Rejection, Reply}
 use crate::backstop::isolate;
 use crate::driver::Workers;
 use crate::handle::NodeHandle;
+use crate::http::pauses::{Pauses, uptime};
 use crate::process;
 
 const THREADS_MAX: usize = 8;
@@ -34,6 +35,7 @@ pub struct Exchanges {
     drivers: Drivers,
     advance: Advance,
     is_draining: AtomicBool,
+    pauses: Arc<Mutex<Pauses>>,
     /// Each marked exchange holds a receiver until its place has the result.
     marked: watch::Sender<()>,
     counts: Mutex<BTreeMap<Name, Counts>>,
@@ -68,6 +70,7 @@ impl Exchanges {
                 waiting_bytes_max,
             ),
             is_draining: AtomicBool::new(false),
+            pauses: Pauses::watch(),
             marked: watch::Sender::new(()),
             counts: Mutex::default(),
         }
@@ -92,9 +95,11 @@ impl Exchanges {
             }
         });
         let (this, marked) = (self.clone(), exchange.is_marked.then(|| self.marked.subscribe()));
+        let given_at = uptime();
         runtime.spawn(async move {
-            let mut work =
-                pin!(async { report(&node, &exchange, this.attempt(&exchange).await).await });
+            let mut work = pin!(async {
+                report(&node, &exchange, this.attempt(&exchange, given_at).await).await
+            });
             while marked.is_some() {
                 let beat = async {
                     sleep(Exchange::REPORT_INTERVAL).await;
@@ -106,12 +111,13 @@ impl Exchanges {
         });
     }
 
-    async fn attempt(&self, exchange: &Exchange) -> AttemptResult {
+    async fn attempt(&self, exchange: &Exchange, given_at: Duration) -> AttemptResult {
         if self.is_draining.load(Relaxed) {
             return AttemptResult::Unreachable("its node is stopping".to_owned());
         }
         self.counts.lock().entry(exchange.resource.clone()).or_default().under_way += 1;
-        let result = self.drivers.attempt(exchange, &self.advance).await;
+        let was_paused = || self.pauses.lock().may_have_held_up(given_at, uptime());
+        let result = self.drivers.attempt(exchange, &self.advance, &was_paused).await;
         let mut counts = self.counts.lock();
         let counts = counts.entry(exchange.resource.clone()).or_default();
         counts.under_way -= 1;

@@ -39,7 +39,7 @@ impl Collector {
         request.headers_mut().extend(self.0.headers.clone());
         let posting = async {
             let mut connection = self.0.connect().await?;
-            let response = connection.send_request(request).await.map_err(|it| describe(&it))?;
+            let response = connection.0.send_request(request).await.map_err(|it| describe(&it))?;
             if !response.status().is_success() {
                 return Err(format!("it answered {}", response.status()));
             }

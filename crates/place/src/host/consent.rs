@@ -2,6 +2,9 @@
 //!
 //! The host *claims* the leader's consent just before the one act that it cannot undo: sending a request, or a commit. The
 //! leader may *withdraw* it at any time. Whichever comes first wins, and both know at once which it was.
+//!
+//! A request is *in transit* from its claim until the service has acknowledged all its bytes. That may take long, and the leader
+//! may *cut it off* meanwhile. The host then resets its connection.
 
 use std::task::{Poll, Waker};
 
@@ -14,6 +17,8 @@ pub struct Consent(Mutex<Standing>);
 struct Standing {
     is_claimed: bool,
     is_unwanted: bool,
+    is_in_transit: bool,
+    is_cut_off: bool,
     waiter: Option<Waker>,
 }
 
@@ -28,6 +33,20 @@ impl Consent {
     #[must_use]
     pub fn claim(&self) -> bool {
         !self.update(|it| it.is_claimed |= !it.is_unwanted)
+    }
+
+    /// The same for a request, which is then in transit until [`Consent::end_transit`].
+    #[must_use]
+    pub fn claim_for_transit(&self) -> bool {
+        !self.update(|it| {
+            it.is_claimed |= !it.is_unwanted;
+            it.is_in_transit = it.is_claimed;
+        })
+    }
+
+    /// No more of the request will reach the service.
+    pub fn end_transit(&self) {
+        self.0.lock().is_in_transit = false;
     }
 
     /// Claims it, or never ends. It is for a host that also waits for [`Consent::withdrawal`].
@@ -47,8 +66,23 @@ impl Consent {
         self.update(|it| it.is_unwanted = true)
     }
 
-    pub(crate) fn is_claimed(&self) -> bool {
-        self.0.lock().is_claimed
+    /// Withdraws it even from a request that is in transit. Returns whether nothing more will reach the service.
+    pub(crate) fn cut_off(&self) -> bool {
+        self.update(|it| (it.is_unwanted, it.is_cut_off) = (true, true));
+        !self.is_in_transit()
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        self.0.lock().is_cut_off
+    }
+
+    pub(crate) fn is_in_transit(&self) -> bool {
+        self.0.lock().is_in_transit
+    }
+
+    pub(crate) fn has_arrived(&self) -> bool {
+        let standing = self.0.lock();
+        standing.is_claimed && !standing.is_in_transit
     }
 
     /// Whether the leader has tried to withdraw it, in time or not.

@@ -8,6 +8,7 @@ use waypoint_machine::HttpRequest;
 use super::baseline::Baseline;
 use super::consent::Consent;
 use crate::command::{Command, OutsideCommand};
+use crate::common::version::VERSION_16;
 use crate::ids::{Name, PlaceId};
 use crate::outside::{Attempt, AttemptResult, Binding, ResponseHead, Slot, status_of};
 use crate::step::Script;
@@ -27,6 +28,8 @@ pub struct Exchange {
     /// [`AttemptResult::withdrawn`].
     pub consent: Arc<Consent>,
     pub(crate) attempt: Attempt,
+    /// That of the place's state.
+    pub(crate) version: u8,
 }
 
 #[derive(Debug)]
@@ -63,7 +66,11 @@ impl Exchange {
     pub const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
     pub fn report(&self, result: AttemptResult) -> Command {
-        let result = self.refusal_in(&result).map_or(result, AttemptResult::Declined);
+        let is_in_transit = self.consent.is_in_transit() && self.version >= VERSION_16;
+        let result = match result {
+            AttemptResult::UnderWay if is_in_transit => AttemptResult::InTransit,
+            result => self.refusal_in(&result).map_or(result, AttemptResult::Declined),
+        };
         OutsideCommand::Report(self.attempt, result).into()
     }
 

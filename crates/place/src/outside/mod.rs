@@ -73,11 +73,17 @@ pub enum AttemptResult {
     Fenced(Vec<SlotRow>),
     /// The status is in the `retry_on` of the binding under which it left, so it has had no effect. It needs format 15.
     Declined(ResponseHead),
+    /// It has not ended yet, and the service may still be sent more of its request. It needs format 16.
+    InTransit,
 }
 
 impl AttemptResult {
     pub fn withdrawn() -> AttemptResult {
         AttemptResult::Unreachable("its leader has withdrawn it".to_owned())
+    }
+
+    pub(crate) fn is_final(&self) -> bool {
+        !matches!(self, AttemptResult::UnderWay | AttemptResult::InTransit)
     }
 
     pub(crate) fn size_bytes(&self) -> usize {

@@ -23,8 +23,8 @@ fn calling_later(binding: Binding, seconds: f64, source: &str) -> World {
     let mut world = World::new();
     world.bind(Some(binding));
     go_back(&mut world);
-    world.pass(seconds);
     world.restart(A);
+    world.pass(seconds);
     world.launch(Limits::default(), source);
     world
 }

@@ -72,5 +72,6 @@ mod tickets;
 mod tickets_beside;
 mod time_order;
 mod timers;
+mod transits;
 mod unwinding;
 mod world;

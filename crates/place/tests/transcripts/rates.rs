@@ -96,3 +96,43 @@ fn a_status_is_judged_by_the_binding_under_which_its_request_left() {
     world.report(&first, response(503, 0));
     assert_eq!(result(&world.finish()), 503);
 }
+
+/// 200 agents call again and again. Returns how many calls are answered in the last 10 of 20 seconds.
+fn answers_under_overload(call: &str) -> usize {
+    const TICKS_A_SECOND: usize = 50;
+    let source = format!(
+        "def ask():
+    while True:
+        try: rebind('r').{call}
+        except Exception: pass
+def main(): [it.join() for it in [spawn(ask) for _ in range(200)]]"
+    );
+    let mut world = calling(service(Some(20), &[]), &source);
+    let (mut sent, mut answers) = (std::collections::VecDeque::new(), 0);
+    for tick in 0..20 * TICKS_A_SECOND {
+        world.pass(1.0 / TICKS_A_SECOND as f64);
+        for exchange in Vec::from_iter(world.exchanges.drain(..)) {
+            _ = exchange.consent.claim();
+            sent.push_back((tick + TICKS_A_SECOND * 3 / 10, exchange));
+        }
+        while let Some((_, exchange)) = sent.pop_front_if(|(due, _)| *due <= tick) {
+            let is_wanted = !exchange.consent.is_unwanted();
+            answers += usize::from(is_wanted && tick >= 10 * TICKS_A_SECOND);
+            let is_withdrawn = exchange.consent.is_withdrawn();
+            world.report(
+                &exchange,
+                if is_withdrawn { AttemptResult::withdrawn() } else { created() },
+            );
+        }
+    }
+    answers
+}
+
+#[test]
+fn deadlines_waste_few_turns_under_overload() {
+    let without = answers_under_overload("post('/')");
+    for call in ["post('/', deadline=2)", "get('/', deadline=2)", "post('/', deadline=0.5)"] {
+        let with = answers_under_overload(call);
+        assert!(without > 100 && 2 * with >= without, "{call}: {with} and {without}");
+    }
+}

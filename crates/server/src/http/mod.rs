@@ -41,7 +41,7 @@ mod openapi;
 mod outcomes;
 mod overview;
 mod passes;
-mod pauses;
+pub(crate) mod pauses;
 mod preconditions;
 mod probes;
 mod programs;

@@ -22,6 +22,10 @@ pub struct Lane {
     binding: Option<Arc<Binding>>,
     /// Some of these may have been cancelled since.
     pub queue: FairQueue<CallId>,
+    /// Those that are short of time (`deadline.rs`). The latest has the most, and comes first.
+    pub passed_over: FairQueue<CallId>,
+    /// How long recent attempts took, and by how much they differed from that. Both are smoothed as in RFC 6298.
+    answer_time: Option<(Duration, Duration)>,
     pub calls: u64,
     pub attempts: usize,
     reach: Reach,
@@ -60,6 +64,8 @@ impl Lane {
             name,
             binding: None,
             queue: FairQueue::default(),
+            passed_over: FairQueue::default(),
+            answer_time: None,
             calls: 0,
             attempts: 0,
             reach: Reach::Up,
@@ -88,9 +94,30 @@ impl Lane {
     pub fn note_ended(&mut self, is_pending: impl Fn(&CallId) -> bool) {
         self.calls -= 1;
         self.trouble.take_if(|_| self.calls == 0);
-        if self.queue.len() as u64 > 2 * self.calls {
-            self.queue.retain(is_pending);
+        if self.queued() as u64 > 2 * self.calls {
+            self.queue.retain(&is_pending);
+            self.passed_over.retain(&is_pending);
         }
+    }
+
+    fn queued(&self) -> usize {
+        self.queue.len() + self.passed_over.len()
+    }
+
+    /// An attempt that was withdrawn shows only that an answer would have taken longer.
+    pub fn note_time(&mut self, taken: Duration, is_withdrawn: bool) {
+        self.answer_time = match self.answer_time {
+            Some((usual, _)) if is_withdrawn && taken < usual => return,
+            Some((usual, spread)) => {
+                Some(((7 * usual + taken) / 8, (3 * spread + usual.abs_diff(taken)) / 4))
+            }
+            None => Some((taken, Duration::ZERO)),
+        };
+    }
+
+    /// The time in which the next attempt will very likely be answered.
+    pub fn time_for_an_answer(&self) -> Duration {
+        self.answer_time.map_or(Duration::ZERO, |(usual, spread)| usual + usual.max(4 * spread))
     }
 
     pub fn is_up(&self) -> bool {
@@ -171,8 +198,12 @@ impl Lane {
         is_due
     }
 
-    pub fn poll_call(&mut self) -> Option<CallId> {
-        self.has_room().then(|| self.queue.pop(|_, _| true))?
+    /// The next call, and whether it may still be passed over.
+    pub fn poll_call(&mut self) -> Option<(CallId, bool)> {
+        let is_first_time = self.queue.len() > 0;
+        let has_room = self.has_room();
+        let queue = if is_first_time { &mut self.queue } else { &mut self.passed_over };
+        Some((has_room.then(|| queue.pop(|_, _| true))??, is_first_time))
     }
 
     fn has_room(&self) -> bool {
@@ -185,7 +216,7 @@ impl Lane {
 
     /// `next_start` is when its rate lets an attempt begin.
     pub fn next_deadline(&self, next_start: Option<Moment>) -> Option<Moment> {
-        let next_call = next_start.filter(|_| self.queue.len() > 0 && self.has_room());
+        let next_call = next_start.filter(|_| self.queued() > 0 && self.has_room());
         self.next_probe().or(self.closed_until).or(next_call)
     }
 

@@ -86,6 +86,9 @@ pub struct Dispatcher {
 struct OwnAttempt {
     identity: u128,
     consent: Arc<Consent>,
+    began: Moment,
+    /// Whether it has taken a turn of a rate, and no later leader would know of it.
+    has_hidden_turn: bool,
 }
 
 struct Tracked {
@@ -95,13 +98,20 @@ struct Tracked {
     withheld: Option<repeats::Streak>,
 }
 
+impl Tracked {
+    /// Whether an earlier leader's request may still reach the service.
+    fn is_unheard(&self) -> bool {
+        matches!(self.stage, Stage::Inherited { has_reported: false, .. })
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
     Queued,
     UnderWay(Attempt),
     /// It is queued again at this time.
     BackingOff(Moment),
-    /// An earlier leader's attempt is given up when it is due. Its host may have reported to this leader.
+    /// An earlier leader's attempt is given up when it is due. Its host may have reported that it is not in transit.
     Inherited {
         due: Moment,
         has_reported: bool,
@@ -156,6 +166,18 @@ impl Dispatcher {
         by_turns.map(|it| it.max(self.rated_from))
     }
 
+    fn advance_turns(&mut self, now: Moment) {
+        let Dispatcher { turns, under_way, calls, .. } = self;
+        let has_arrived = |attempt: &Attempt| match under_way.get(attempt) {
+            Some(own) => own.consent.has_arrived(),
+            None => !attempt.call.and_then(|id| calls.get(&id)).is_some_and(Tracked::is_unheard),
+        };
+        turns.retain(|_, turns| {
+            turns.advance(now, has_arrived);
+            !turns.is_empty()
+        });
+    }
+
     fn set_stage(&mut self, id: CallId, stage: Stage) {
         let tracked = self.calls.get_mut(&id).expect("only a pending call has a stage");
         if let Some(due) = std::mem::replace(&mut tracked.stage, stage).due() {
@@ -173,10 +195,7 @@ impl Leader {
         }
         self.track_new_calls(context);
         self.end_overdue_calls();
-        self.dispatcher.turns.retain(|_, turns| {
-            turns.advance(context.now);
-            !turns.is_empty()
-        });
+        self.dispatcher.advance_turns(context.now);
         while let Some(&(_, id)) = self.dispatcher.timers.first().filter(|it| it.0 <= context.now) {
             match self.dispatcher.calls[&id].stage {
                 Stage::Inherited { .. } => {
@@ -266,7 +285,7 @@ impl Leader {
             self.dispatcher.deadlines.extend(pending.call.due().map(|due| (due, id)));
             let not_before = pending.call.timing.not_before.filter(|it| *it > self.clock.now());
             match pending.mark {
-                Some(_) => self.dispatcher.set_stage(id, Stage::inherited(context, false)),
+                Some(attempt) => self.inherit_attempt(context, id, attempt),
                 None if let Some(time) = not_before => {
                     self.dispatcher.set_stage(id, Stage::BackingOff(self.clock.moment_of(time)))
                 }
@@ -274,6 +293,15 @@ impl Leader {
                 None => self.queue_call(id),
             }
             self.doubt_if_asked_again(id);
+        }
+    }
+
+    fn inherit_attempt(&mut self, context: Context<'_>, id: CallId, attempt: Attempt) {
+        self.dispatcher.set_stage(id, Stage::inherited(context, false));
+        let name = self.lane_of(id).name.clone();
+        let bound = self.bound(&name, self.dispatcher.calls[&id].identity);
+        if bound.is_some_and(|it| it.binding.manners.rate.is_some()) {
+            self.dispatcher.turns.entry(name).or_default().hold(attempt);
         }
     }
 
@@ -329,10 +357,11 @@ impl Leader {
             let start = self.dispatcher.next_start(&self.dispatcher.lanes[&identity]);
             let may_begin = self.can_work() && start.is_some_and(|it| it <= context.now);
             let next = may_begin.then(|| self.dispatcher.lane(identity).poll_call());
-            let Some(id) = next.flatten() else { return };
+            let Some((id, may_be_passed_over)) = next.flatten() else { return };
             if self.dispatcher.calls.contains_key(&id)
                 && !self.end_if_cancelled(context, id)
                 && !self.end_if_overdue(id)
+                && !(may_be_passed_over && self.pass_over_if_short_of_time(id))
             {
                 self.attempt_call(context, id, bound.as_ref());
             }
@@ -386,28 +415,35 @@ impl Leader {
     }
 
     fn begin_attempt(&mut self, now: Moment, bound: &Bound, call: Option<CallId>, task: Task) {
+        let marked = call.filter(|id| self.pending(*id).call.needs_marks());
+        let rate = bound.binding.manners.rate.filter(|_| call.is_some());
         let dispatcher = &mut self.dispatcher;
         dispatcher.attempts += 1;
         let only_once = if bound.binding.is_idempotent { 0 } else { Attempt::ONLY_ONCE };
         let attempt =
             Attempt { tenure: dispatcher.tenure, number: dispatcher.attempts | only_once, call };
         let consent = Arc::<Consent>::default();
-        let own = OwnAttempt { identity: bound.identity, consent: consent.clone() };
+        let has_hidden_turn = rate.is_some() && marked.is_none();
+        let own = OwnAttempt {
+            identity: bound.identity,
+            consent: consent.clone(),
+            began: now,
+            has_hidden_turn,
+        };
         dispatcher.under_way.insert(attempt, own);
         call.into_iter().for_each(|id| dispatcher.set_stage(id, Stage::UnderWay(attempt)));
         let lane = dispatcher.lane(bound.identity);
         lane.attempts += 1;
         let (resource, binding) = (lane.name.clone(), bound.binding.clone());
-        if let Some(rate) = binding.manners.rate.filter(|_| call.is_some()) {
-            let turns = dispatcher.turns.entry(resource.clone()).or_default();
-            turns.take(now, rate, attempt, consent.clone());
+        if let Some(rate) = rate {
+            dispatcher.turns.entry(resource.clone()).or_default().take(now, rate, attempt);
         }
-        let marked = call.filter(|id| self.pending(*id).call.needs_marks());
         if let Some(id) = marked {
             self.change_outside(OutsideChange::Mark(id, attempt));
         }
-        let (place, is_marked) = (self.draft.state().id, marked.is_some());
-        let exchange = Exchange { place, resource, binding, task, is_marked, consent, attempt };
+        let (&State { id: place, version, .. }, is_marked) = (self.draft.state(), marked.is_some());
+        let exchange =
+            Exchange { place, resource, binding, task, is_marked, consent, attempt, version };
         self.draft.hold(Held::Exchange(Box::new(exchange)));
     }
 }

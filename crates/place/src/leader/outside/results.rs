@@ -41,7 +41,7 @@ impl Leader {
             Some(id) if growth(id) > SMALL_ANSWER_BYTES_MAX && kill.is_none() => {
                 self.check_room_for(context, self.pending(id).call.launch.owner(), growth(id))?
             }
-            _ if is_own && result == AttemptResult::UnderWay => return Ok(()),
+            _ if is_own && !result.is_final() => return Ok(()),
             _ => {}
         }
         if let Some(own) = self.dispatcher.under_way.remove(&attempt) {
@@ -50,11 +50,11 @@ impl Leader {
         let Some(id) = call else { return Ok(()) };
         let unless_killed = |wakeup| kill.map_or(wakeup, Wakeup::Cancelled);
         let tracked = self.dispatcher.calls.get_mut(&id);
-        let streak =
-            tracked.and_then(|it| it.withheld.take_if(|_| result != AttemptResult::UnderWay));
+        let streak = tracked.and_then(|it| it.withheld.take_if(|_| result.is_final()));
         match result {
-            AttemptResult::UnderWay => {
-                self.dispatcher.set_stage(id, Stage::inherited(context, true))
+            AttemptResult::UnderWay | AttemptResult::InTransit => {
+                let stage = Stage::inherited(context, result == AttemptResult::UnderWay);
+                self.dispatcher.set_stage(id, stage)
             }
             AttemptResult::Answered(answer) => {
                 if let Some(answer) = self.weigh_answer(context.now, id, answer, streak) {
@@ -64,7 +64,12 @@ impl Leader {
             AttemptResult::Ended(receipt) => {
                 self.end_call(id, unless_killed(Wakeup::Receipt(receipt.into())))
             }
-            AttemptResult::Unanswered(why) => self.note_no_answer(context, id, &why),
+            AttemptResult::Unanswered(why) => match kill {
+                Some(kill) if self.pending(id).call.needs_marks() => {
+                    self.end_call(id, Wakeup::Cancelled(kill))
+                }
+                _ => self.note_no_answer(context, id, &why),
+            },
             AttemptResult::Aborted(_) => self.back_off(context.now, id, Duration::ZERO),
             AttemptResult::Declined(head) => self.put_off_call(context, id, head),
             AttemptResult::Unreachable(_) | AttemptResult::Reachable | AttemptResult::Fenced(_) => {
@@ -96,13 +101,17 @@ impl Leader {
         result: &AttemptResult,
     ) {
         use AttemptResult::*;
-        let OwnAttempt { identity, consent } = own;
+        let OwnAttempt { identity, consent, began, .. } = own;
         let name = &self.dispatcher.lanes[&identity].name;
         self.dispatcher.turns.get_mut(name).into_iter().for_each(|it| it.close(now, attempt));
         let lane = self.dispatcher.lane(identity);
         lane.attempts -= 1;
+        let is_withdrawn = attempt.call.is_some() && consent.is_withdrawn();
+        if is_withdrawn || matches!(result, Answered(_) | Ended(_)) {
+            lane.note_time(now.since(began), is_withdrawn);
+        }
         match result {
-            UnderWay | Answered(_) | Declined(_) | Ended(_) => lane.note_answer(),
+            UnderWay | InTransit | Answered(_) | Declined(_) | Ended(_) => lane.note_answer(),
             Reachable => _ = lane.note_probed(now),
             Fenced(rows) => self.finish_fence(now, identity, rows.clone()),
             Unreachable(_) if consent.is_withdrawn() => {

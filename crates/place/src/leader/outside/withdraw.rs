@@ -5,8 +5,9 @@
 //! | the call's attempt | it is spent |
 //! |---|---|
 //! | is this leader's, and has sent no request or commit | At once, because it is withdrawn (`host/consent.rs`). |
-//! | has sent an HTTP request | At once, because nothing can take that back. |
-//! | is an earlier leader's HTTP request | Once its host has reported to this leader, and so has withdrawn it, or counts as dead. |
+//! | has an HTTP request in transit | Once its host has cut that off, or the service has all of it. |
+//! | has sent a whole HTTP request | At once, because nothing can take that back. |
+//! | is an earlier leader's HTTP request | Once its host has told this leader that it is not in transit, or counts as dead. |
 //! | may have sent a commit | Once it is answered, or a fence has reached the database. |
 //!
 //! A kill waits for that however long it takes. A loss and an unbinding give up once a fence has failed, because the operator
@@ -14,7 +15,7 @@
 
 use std::time::Duration;
 
-use super::{CALLS_PER_TURN_MAX, Dispatcher, Stage};
+use super::{CALLS_PER_TURN_MAX, Dispatcher, OwnAttempt, Stage};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::resident::Wakeup;
 use crate::command::Rejection;
@@ -31,7 +32,9 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(200);
 /// The next leader could not withdraw them.
 impl Drop for Dispatcher {
     fn drop(&mut self) {
-        self.under_way.values().for_each(|it| _ = it.consent.withdraw());
+        for OwnAttempt { consent, has_hidden_turn, .. } in self.under_way.values() {
+            _ = if *has_hidden_turn { consent.cut_off() } else { consent.withdraw() };
+        }
     }
 }
 
@@ -41,6 +44,13 @@ impl Dispatcher {
         let meant =
             self.under_way.iter().filter(|(id, it)| it.identity == identity && is_meant(id));
         meant.filter(|(_, it)| !it.consent.withdraw()).count() == 0
+    }
+
+    /// Returns whether nothing more of the resource's requests will reach it.
+    fn cut_off(&self, identity: u128) -> bool {
+        let meant =
+            self.under_way.iter().filter(|(id, it)| it.identity == identity && id.call.is_some());
+        meant.filter(|(_, it)| !it.consent.cut_off()).count() == 0
     }
 
     /// Gives the lane of a name that has been unbound an identity that no binding has, so that the next binding has a new lane.
@@ -103,8 +113,11 @@ impl Leader {
             Stage::Queued | Stage::BackingOff(_) => (true, !self.may_still_commit(id)),
             Stage::UnderWay(_) if !cancellation.kills() => return false,
             Stage::UnderWay(attempt) => {
-                let is_withdrawn = self.dispatcher.under_way[&attempt].consent.withdraw();
-                (false, is_withdrawn || Kind::of(&call.request) == Kind::Http)
+                let consent = &self.dispatcher.under_way[&attempt].consent;
+                match Kind::of(&call.request) {
+                    Kind::Http => (false, consent.cut_off()),
+                    Kind::Postgres => (false, consent.withdraw()),
+                }
             }
             Stage::Inherited { has_reported, .. } => {
                 (false, has_reported || !self.may_run_agents())
@@ -157,10 +170,9 @@ impl Leader {
         self.track_all_calls(context)?;
         let is_withdrawn = self.dispatcher.withdraw(identity, |it| it.call.is_some());
         let needs_fence = self.calls_on(identity).any(|id| self.may_still_commit(id));
-        let is_unheard = |id| {
-            matches!(self.dispatcher.calls[&id].stage, Stage::Inherited { has_reported: false, .. })
-        };
-        let awaits_host = self.may_run_agents() && self.calls_on(identity).any(is_unheard);
+        let is_unheard = |id| self.dispatcher.calls[&id].is_unheard();
+        let awaits_host = !self.dispatcher.cut_off(identity)
+            || (self.may_run_agents() && self.calls_on(identity).any(is_unheard));
         let Some(lane) = self.dispatcher.lanes.get_mut(&identity) else { return Ok(()) };
         lane.close(context.now);
         let awaits_commit = lane.is_database() && !is_withdrawn;
