@@ -16,6 +16,8 @@ use crate::sweeper::Sweeper;
 const NOBODY: u32 = 65_534;
 /// Debian keeps the server's programs here, and not on the path.
 const VERSIONS: &str = "/usr/lib/postgresql";
+/// This variable names the folder of another version's programs.
+const CHOSEN_VERSION: &str = "WAYPOINT_POSTGRES_BIN";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const SETTINGS: [&str; 4] = [
     "--listen_addresses=127.0.0.1",
@@ -110,7 +112,9 @@ impl Postgres {
         let versions = fs::read_dir(VERSIONS).into_iter().flatten().flatten();
         let installed =
             versions.map(|it| it.path().join("bin").join(program)).filter(|it| it.exists());
-        let mut command = Command::new(installed.max().unwrap_or_else(|| program.into()));
+        let chosen = std::env::var_os(CHOSEN_VERSION).map(|it| PathBuf::from(it).join(program));
+        let mut command =
+            Command::new(chosen.or(installed.max()).unwrap_or_else(|| program.into()));
         command.current_dir(&self.directory).env("PGPORT", self.port().to_string());
         command.envs([
             ("PGHOST", "127.0.0.1"),

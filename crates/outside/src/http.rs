@@ -294,7 +294,21 @@ fn join(url: &Uri, target: &str) -> String {
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::AsyncReadExt;
+    use waypoint_place::outside::Kind;
+
     use super::*;
+
+    #[tokio::test]
+    async fn a_node_that_was_paused_sends_nothing_that_it_was_granted_before() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let service = Service::new(&Binding::new(Kind::Http, url)).unwrap();
+        let (method, target, headers, body) = ("POST".into(), "/".into(), Vec::new(), Bytes::new());
+        let request = HttpRequest { method, target, headers, body, timeout_seconds: Some(1.0) };
+        assert!(service.call(&request, 0, true, &Consent::default(), &|| true).await.is_err());
+        assert_eq!(listener.accept().await.unwrap().0.read(&mut [0]).await.unwrap(), 0);
+    }
 
     #[test]
     fn a_target_goes_below_the_bound_path_and_cannot_replace_a_bound_parameter() {

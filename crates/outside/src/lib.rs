@@ -59,6 +59,7 @@ impl Driver {
                 database.sessions.close_idle()
                     | database.crashes.forget_old()
                     | database.server.raised_conflicts.forget_old()
+                    | database.server.doubtful_conflicts.forget_old()
             }
         }
     }

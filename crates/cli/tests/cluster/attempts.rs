@@ -1,6 +1,8 @@
 //! A place's leader owns its attempts on a real database or service, and a resource keeps its identity.
 
 use std::collections::BTreeSet;
+use std::io::Read;
+use std::net::TcpListener;
 use std::process::Command;
 
 use serde_json::{Value, json};
@@ -90,6 +92,32 @@ fn nothing_commits_after_a_kill_or_an_unbinding() {
         bind(&cluster, "depot-0", &postgres.url());
         write(&cluster, "later", 1);
         assert_eq!(lines(&postgres), 1);
+    }
+}
+
+#[test]
+fn an_upload_does_not_go_on_after_a_kill_or_an_unbinding() {
+    const UPLOADER: &str = "
+from waypoint import rebind
+def main(_): rebind('archive').post('/', data=bytes(15_000_000), timeout=600)
+";
+    let endings: [(&[&str], _); 2] = [
+        (&["cancel", "b", "--kill"], "Cancelled"),
+        (&["resource", "unbind", "archive"], "InDoubt"),
+    ];
+    for (command, error) in endings {
+        let (cluster, listener) = (Cluster::start(1, 1), TcpListener::bind("127.0.0.1:0").unwrap());
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let line = json!({"place": "depot-0", "http": url}).to_string();
+        cluster.run(&["resource", "bind", "archive", "--no-check"], &line).succeeds();
+        cluster.launch(UPLOADER, "b", &launches(1, "depot-0"));
+        let mut streams = listener.incoming().map(Result::unwrap);
+        let mut stream = streams.find(|it| it.peek(&mut [0]).is_ok_and(|bytes| bytes > 0)).unwrap();
+        cluster.run(command, "").succeeds();
+        assert_eq!(cluster.outcomes("b")[0]["error"]["type"], error);
+        let mut request = Vec::new();
+        _ = stream.by_ref().take(15_000_000).read_to_end(&mut request);
+        assert!(request.len() < 15_000_000);
     }
 }
 

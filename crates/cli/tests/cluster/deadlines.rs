@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use crate::databases::{lines, sql, start};
 use crate::harness::{Cluster, launches, wait_until};
 use crate::sends::first_leader;
+use crate::sessions::{DEFERRING, Site};
 use crate::watching::metric;
 
 /// It makes calls with deadlines of all lengths until it is told to stop.
@@ -200,4 +201,28 @@ def main(_):
     };
     let restored = crate::attempts::go_back_after(cluster, |it| assert_eq!(book(it, "600"), 201));
     assert_eq!(book(&restored, "0"), "InDoubt");
+}
+
+#[test]
+fn an_abandoned_commit_whose_trigger_never_ends_holds_up_no_other_call() {
+    let mut site = Site::new(1, DEFERRING);
+    site.bind(&site.postgres.url(), 2);
+    // It goes on after a cancel.
+    let endless = "do $$ begin loop begin perform pg_sleep(100); exception when query_canceled then end; end loop; end $$";
+    let program = |deadline| {
+        format!(
+            "
+    try: db.execute('insert into notes values ($1)', {endless:?}, deadline={deadline})
+    except TimeoutError: return value('1')"
+        )
+    };
+    assert_eq!(site.result(&program("1")), 1);
+
+    site.launch("killed", &program("None"));
+    let sleepers = "select count(*) from pg_stat_activity where wait_event = 'PgSleep'";
+    wait_until("the trigger runs", || sql(&site.postgres, sleepers) == 1);
+    site.cluster.cut_power();
+    site.cluster.run(&["cancel", "killed", "--kill"], "").succeeds();
+    assert_eq!(site.cluster.outcomes("killed")[0]["error"]["type"], "Cancelled");
+    assert_eq!(site.result("return db.execute('table notes')"), 0);
 }

@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::databases::sql;
+use crate::harness::wait_until;
 use crate::sessions::{DEFERRING, Site, make_foreign_ledger};
 
 /// Reading the foreign table `posting` adds a row to `entries`.
@@ -82,6 +83,80 @@ fn a_foreign_write_is_refused_although_its_table_is_dropped() {
     return [block(*each) for each in uses + [('create temp table waypoint as table ledger', 'analyze ledger')]]";
     assert_eq!(site.result(program), json!(["0A000", "0A000", null]));
     assert_eq!(entries(&site), json!([1]));
+}
+
+/// Before version 15, the server takes a partition's copy of a trigger for one of its own.
+#[test]
+fn a_foreign_write_is_refused_in_the_deferred_trigger_of_a_partition() {
+    let site = site();
+    let setup = "create table tasks (sql text) partition by list (sql); create table task partition of tasks default; \
+        create constraint trigger later after insert on tasks initially deferred for each row execute function later()";
+    sql(&site.postgres, setup);
+    let program = "
+    with db.transaction('read committed'):
+        db.execute('insert into task values ($1)', 'insert into public.ledger values (2)')";
+    site.launch("b", program);
+    let message = site.cluster.outcomes("b")[0]["error"].to_string();
+    assert!(message.contains("foreign table"), "{message}");
+    assert_eq!(entries(&site), json!([1]));
+}
+
+#[test]
+fn a_foreign_write_is_refused_although_a_migration_has_brought_it_about_since_the_snapshot() {
+    let site = site();
+    let setup = "create table gate (); create table keys (sql text primary key); create table first (sql text); \
+        create table second (sql text references keys); insert into keys values ('insert into public.ledger values (2)')";
+    sql(&site.postgres, setup);
+    let trigger = |table| {
+        format!(
+            "create constraint trigger later after insert on {table} initially deferred for each row execute function later()"
+        )
+    };
+    let foreign = |name| {
+        format!(
+            "create foreign table {name} (amount int) server other options (table_name 'entries')"
+        )
+    };
+    let cases = [
+        (foreign("new"), "insert into new values (2)"),
+        (foreign("newer"), "insert into notes values ($$insert into newer values (2)$$)"),
+        (trigger("first"), "insert into first table keys"),
+        (trigger("second"), "insert into second table keys"),
+    ];
+    for (index, (migration, write)) in cases.into_iter().enumerate() {
+        // A sequence is read outside the snapshot.
+        sql(&site.postgres, "drop sequence if exists go; create sequence go");
+        let wait = "do $$ begin while not (select is_called from go) loop perform pg_sleep(0.05); end loop; end $$";
+        site.launch(
+            &format!("b{index}"),
+            &format!("return block('table keys', {wait:?}, {write:?})"),
+        );
+        let sleepers = "select count(*) from pg_stat_activity where wait_event = 'PgSleep'";
+        wait_until("it has its snapshot", || sql(&site.postgres, sleepers) == 1);
+        sql(&site.postgres, &migration);
+        sql(&site.postgres, "select nextval('go')");
+        assert_eq!(site.cluster.results(&format!("b{index}")), ["0A000"], "{migration}");
+    }
+    assert_eq!(entries(&site), json!([1]));
+    assert_eq!(
+        site.result("return block('table ledger', 'insert into keys values (1)')"),
+        Value::Null
+    );
+}
+
+/// This is expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "it has committed there")]
+fn a_write_on_a_third_server_behind_a_read_only_one_is_refused() {
+    let site = site();
+    let setup = "do $$ begin execute format('create server near foreign data wrapper postgres_fdw options (host ''127.0.0.1'', \
+            port %L, options ''-c default_transaction_read_only=on'')', current_setting('port')); \
+        execute (select format('create user mapping for postgres server near options (user ''postgres'', password %L)', \
+            split_part(umoptions[2], '=', 2)) from pg_user_mappings); end $$; \
+        create foreign table relaying (amount int) server near options (table_name 'posting')";
+    sql(&site.postgres, setup);
+    site.result("return block('table relaying')");
+    assert_eq!(entries(&site), json!([1]), "it has committed there");
 }
 
 /// This is expected to fail: see docs/known-issues.md.

@@ -44,6 +44,36 @@ class _Headers(dict):
         return super().get(name.lower(), default)
 
 
+def _inflated(coding: str, data: bytes) -> bytes | None:
+    """`None` if the coding is another, if the data is damaged, or if it is more than a response may have."""
+    is_gzip, limit, output = coding in ("gzip", "x-gzip"), 16 << 20, b""
+    has_header = len(data) > 1 and data[0] & 15 == 8 and (data[0] << 8 | data[1]) % 31 == 0
+    while data and (is_gzip or coding == "deflate"):
+        bits = 31 if is_gzip else 15 if has_header else -15
+        try:
+            part, taken = _native("zlib.inflate")(ValueError, data, bits, limit + 1 - len(output))
+        except ValueError:
+            return None
+        output += part
+        if taken is None or taken < 0 or len(output) > limit or taken < len(data) and not is_gzip:
+            return None
+        data = data[taken:]
+    return None if data else output
+
+
+def _decoded(headers: dict, content: bytes) -> bytes:
+    """Undoes as many of the body's codings as it can, and takes those out of `headers`."""
+    codings = [name.strip().lower() for name in headers.pop("content-encoding").split(",")]
+    codings = [name for name in codings if name not in ("", "identity", "none", "binary", "utf-8", "utf8")]
+    while 0 < len(codings) <= 4 and (inflated := _inflated(codings[-1], content)) is not None:
+        content = inflated
+        codings.pop()
+        headers.pop("content-length", None)
+    if codings:
+        headers["content-encoding"] = ", ".join(codings)
+    return content
+
+
 class Response:
     """What an HTTP service has answered."""
 
@@ -51,7 +81,9 @@ class Response:
         self.status = status
         self.headers = headers
         self._decimals = decimals
-        # The host removes this header when it has decoded the body.
+        # The host removes this header when it has decoded the body. One of release 0.3 decodes none.
+        if "content-encoding" in headers:
+            content = _decoded(headers, content)
         if "content-encoding" in headers:
             self._undecoded = content
         else:

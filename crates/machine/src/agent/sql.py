@@ -19,8 +19,10 @@ _DATE, _TIME, _TIMETZ, _INTERVAL = (1082, 1182), (1083, 1183), (1266, 1270), (11
 _TIMESTAMP, _TIMESTAMPTZ = (1114, 1115), (1184, 1185)
 _WIDENING = [_INT4, _INT8, _FLOAT8, _NUMERIC]
 # No type has these. Only the driver learns whether the statement wants JSON, and `parameters.rs` says what it then does.
-_EMPTY_LIST, _LIST_OF_TEXTS, _BARE, _ONLY_JSON = (1,), (3,), (5,), (9,)
+_EMPTY_LIST, _LIST_OF_TEXTS, _BARE = (1,), (3,), (5,)
 _BARE_NONE = (4,)
+# A node of an earlier release sends this on as part of an array's text, which the server then refuses.
+_NOTE = "until every node is upgraded, pass Json(value) for this list\n"
 
 _EPOCH = datetime(2000, 1, 1)
 _EPOCH_IN_UTC = datetime(2000, 1, 1, tzinfo=timezone.utc)
@@ -99,7 +101,7 @@ def _dump(value):
     is_mixed = len(types) > 1 and not types.issubset(_WIDENING)
     if is_mixed or _JSONB in types and not all([isinstance(item, (dict, Json)) for item in value]):
         try:
-            return _ONLY_JSON, _json(value)
+            return _INT4[1:], _NOTE + "{" + _quoted(_json(value)[1:-1]) + "}"
         except TypeError:
             raise TypeError("the items of an array must all have one type") from None
     if len(types) > 1:
@@ -119,7 +121,19 @@ def _dump_array(item, types):
         return "NULL"
     oids, text = _dump(item)
     types.add(oids)
+    return _quoted(text)
+
+
+def _quoted(text: str) -> str:
     return '"' + text.replace("\\", "\\\\").replace('"', '\\"') + '"'
+
+
+def _note_for(sql: str, number: int) -> str:
+    """For a list of dicts. An earlier release takes it for an array if it can, which matters only where it is joined or indexed."""
+    if not isinstance(sql, str) or "||" not in sql and "[" not in sql.replace("[]", ""):
+        return "\n"
+    uses = [rest for rest in sql.lower().split(f"${number}")[1:] if not rest[:1].isdigit()]
+    return "\n" if all([rest.startswith(("::jsonb[]", "::json[]")) for rest in uses]) else _NOTE
 
 
 def _fits_floats(item):
@@ -185,6 +199,8 @@ def perform(handle, sql, values, wants_rows):
     parameters = []
     for value in values:
         oids, text = _dump(value)
+        if oids[0] == _JSONB[1]:
+            text = _note_for(sql, len(parameters) // 2 + 1) + text
         parameters += oids[0], text
     answer = _ask(_sql, handle._place, handle._name, sql, parameters, wants_rows)
     if not wants_rows:

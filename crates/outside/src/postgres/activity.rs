@@ -19,9 +19,11 @@ const IS_NOT_COMMITTING: &str = "not (state = 'active' and query = $3)";
 /// Its node has used or fenced a slot, and has frozen before it could send the commit. Or a deferred trigger waits for a lock.
 const IS_STALLED_SLOT_HOLDER: &str = "(wait_event_type = 'Client' and starts_with(query, 'select waypoint.') \
     or wait_event_type = 'Lock' and query = $3) and state_change < now() - interval '500 ms'";
-const IS_OVERDUE: &str = "select from pg_stat_activity where application_name = $1 and pid = $2 \
-    and state = 'active' and wait_event_type is distinct from 'Client' \
+const ONE_SESSION: &str = "select from pg_stat_activity where application_name = $1 and pid = $2";
+const IS_OVERDUE: &str = "state = 'active' and wait_event_type is distinct from 'Client' \
     and query_start < now() - current_setting('statement_timeout')::interval";
+/// A commit that waits for a lock, a disk or a replica may be past its triggers.
+const IS_AT_WORK: &str = "coalesce(wait_event_type, '') not in ('IO', 'IPC', 'Lock', 'LWLock')";
 
 impl Session {
     /// With a `process`, only if it is that server process's.
@@ -34,15 +36,18 @@ impl Session {
         self.count_as_login(&sql, &[&tags, &process, &COMMIT]).await.map(drop)
     }
 
-    /// Ends only those that would keep a fence from locking their slots.
+    /// Ends only those that would keep a fence from locking their slots. The server applies no timeout to a commit's triggers.
     pub async fn end_stalled_slot_holders(&self, tags: &[String]) -> Result<(), Failure> {
-        let sql = format!("{END_TRANSACTIONS} and {IS_STALLED_SLOT_HOLDER}");
+        let sql = format!(
+            "{END_TRANSACTIONS} and ({IS_STALLED_SLOT_HOLDER} or query = $3 and {IS_OVERDUE} and {IS_AT_WORK})"
+        );
         self.count_as_login(&sql, &[&tags, &None::<i32>, &COMMIT]).await.map(drop)
     }
 
     /// Whether the server has been at work on one statement of that transaction for longer than the binding's timeout.
     pub async fn is_overdue(&self, tag: &str, process: i32) -> Result<bool, Failure> {
-        Ok(self.count_as_login(IS_OVERDUE, &[&tag, &process]).await? > 0)
+        let sql = format!("{ONE_SESSION} and {IS_OVERDUE}");
+        Ok(self.count_as_login(&sql, &[&tag, &process]).await? > 0)
     }
 
     pub async fn waits_for_a_lock(&self, process: i32) -> Result<bool, Failure> {
@@ -50,11 +55,10 @@ impl Session {
         Ok(self.count_as_login(sql, &[&process]).await? > 0)
     }
 
-    /// Cancels an overdue commit, unless it waits for a lock, a disk or a replica.
+    /// Cancels an overdue commit, if it is at work.
     pub async fn cancel_triggers(&self, tag: &str, process: i32) -> Result<(), Failure> {
         let sql = format!(
-            "select pg_cancel_backend($2) where exists ({IS_OVERDUE} \
-            and coalesce(wait_event_type, '') not in ('IO', 'IPC', 'Lock', 'LWLock'))"
+            "select pg_cancel_backend($2) where exists ({ONE_SESSION} and {IS_OVERDUE} and {IS_AT_WORK})"
         );
         self.count_as_login(&sql, &[&tag, &process]).await.map(drop)
     }

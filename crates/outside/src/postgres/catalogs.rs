@@ -24,7 +24,7 @@ const STAND_INS: [(&str, &str); 9] = [
     ),
     (
         "pg_trigger",
-        "select oid as tgrelid, relhastriggers as tgdeferrable, false as tgisinternal from pg_class",
+        "select oid as tgrelid, relhastriggers as tgdeferrable, false as tgisinternal, oid as tgfoid from pg_class",
     ),
     (
         "pg_proc",

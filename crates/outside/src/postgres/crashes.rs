@@ -15,9 +15,10 @@ pub const CRASHES_MAX: u32 = 12;
 /// Longer than most recoveries.
 const LIFETIME: Duration = Duration::from_secs(600);
 
-/// When the postmaster started, and then when the statistics were last reset, which each recovery does.
-pub const SERVER_RUN: &str = "select waypoint.* from pg_catalog.byteacat(pg_catalog.timestamptz_send(pg_catalog.pg_postmaster_start_time()), \
-    pg_catalog.timestamptz_send(pg_catalog.pg_stat_get_bgwriter_stat_reset_time())) as waypoint";
+/// When the postmaster started, unless a crash ends that too. Then when it last started or recovered, which resets the statistics.
+pub const SERVER_RUN: &str = "select waypoint.* from pg_catalog.byteacat(pg_catalog.timestamptz_send( \
+        case when pg_catalog.current_setting('restart_after_crash')::boolean then pg_catalog.pg_postmaster_start_time() else 'epoch' end), \
+    pg_catalog.timestamptz_send(greatest(pg_catalog.pg_postmaster_start_time(), pg_catalog.pg_stat_get_bgwriter_stat_reset_time()))) as waypoint";
 const TIMESTAMP_BYTES: usize = 8;
 
 /// By a call's key, the connections that it has lost in a row.

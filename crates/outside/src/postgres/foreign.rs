@@ -16,6 +16,11 @@ use super::session::Session;
 /// A condition on a row of `pg_locks`. The third mode is that of `analyze`.
 pub const IS_WRITE: &str =
     "mode not in ('AccessShareLock', 'RowShareLock', 'ShareUpdateExclusiveLock', 'SIReadLock')";
+/// A condition on a row of `pg_locks`: it is that of a foreign table which is newer than the transaction's snapshot. The server
+/// itself, like these two functions, always uses the newest catalog.
+pub const IS_UNSEEN: &str = "case when relation >= 16384 and not exists (select from pg_class where oid = relation offset 0) \
+    then case when pg_table_is_visible(relation) is not null \
+        then (pg_identify_object('pg_class'::regclass, relation, 0)).type = 'foreign table' end end";
 /// A condition on a row of `pg_foreign_table`.
 pub const IS_SAFE_TO_READ: &str = "ftserver in (select pg_foreign_server.oid \
     from pg_foreign_server join pg_foreign_data_wrapper on pg_foreign_data_wrapper.oid = srvfdw \

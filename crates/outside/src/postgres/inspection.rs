@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use futures_util::future::join;
 use tokio_postgres::{SimpleQueryMessage, SimpleQueryRow};
 
-use super::foreign::{FOREIGN_AT_COMMIT, HAS_DROPPED, IS_SAFE_TO_READ, IS_WRITE};
+use super::foreign::{FOREIGN_AT_COMMIT, HAS_DROPPED, IS_SAFE_TO_READ, IS_UNSEEN, IS_WRITE};
 use super::server::{Failure, Server};
 use super::session::Session;
 
@@ -25,7 +25,8 @@ const SCHEMA_VERSION: &str = "select concat(n.xmin, \
 ///   A wrapper with no handler, such as `dblink`'s, is used through functions, which leave no trace.
 /// - `trace_notify` reports each notification, unless the transaction or a function hides such messages.
 ///
-/// Predicate locks outlast their transaction, so they may be an earlier one's.
+/// Predicate locks outlast their transaction, so they may be an earlier one's. Before version 15, a partition's copy of a user's
+/// trigger is `tgisinternal`. A trigger that is newer than the snapshot cannot be seen at all, unless it is its table's first.
 static INSPECTION: LazyLock<String> = LazyLock::new(|| {
     let writes = count_of_writes("to_regclass('waypoint.slots')");
     let definitions = count_of_writes(DEFINITIONS);
@@ -42,10 +43,16 @@ static INSPECTION: LazyLock<String> = LazyLock::new(|| {
                     and proconfig::text ~ 'client_min_messages|trace_notify')), \
             (select bool_or({IS_WRITE}) from held join pg_foreign_table on ftrelid = relation), \
             (select array[to_regclass('waypoint.slots')::int8, {writes}, {definitions}, {SCHEMA_MARKS}] from held \
-                where exists (select from pg_trigger where tgrelid = relation and tgdeferrable and not tgisinternal offset 0) \
+                where has_triggers or relation >= {FIRST_USER_OID} and {IS_WRITE} \
+                    and current_setting('transaction_isolation') <> 'read committed' \
+                    and not exists (select from pg_class where oid = relation and not relhastriggers and xmax = '0' offset 0) \
                 limit 1), \
-            {HAS_DROPPED} \
-        from (select current_setting('transaction_read_only') = 'off' as may_write) as settings"
+            {HAS_DROPPED}, \
+            exists (select from held where {IS_UNSEEN}), \
+            has_triggers \
+        from (select current_setting('transaction_read_only') = 'off' as may_write, exists (select from held \
+            where exists (select from pg_trigger where tgrelid = relation and tgdeferrable \
+                and (not tgisinternal or tgfoid >= {FIRST_USER_OID}) offset 0)) as has_triggers offset 0) as settings"
     )
 });
 const FIRST_USER_OID: u32 = 16384;
@@ -71,6 +78,8 @@ pub enum Finding {
     TouchedSlots,
     /// This transaction has changed the schema `waypoint`, or somebody else has since the session last looked.
     ChangedSchema,
+    /// It has used a foreign table that was made after its snapshot.
+    Unseen,
     ForeignWrite,
     /// It has read or dropped a foreign table, whose server may have written.
     ForeignDoubt,
@@ -97,6 +106,7 @@ const DEFINITIONS: &str = "'pg_proc', 'pg_namespace'";
 fn before_triggers(
     settings: &SimpleQueryRow,
     [slots, writes, definitions, marks]: [i64; 4],
+    may_read_foreign_tables: bool,
 ) -> String {
     let writes_then = count_of_writes(&slots.to_string());
     let definitions_then = count_of_writes(DEFINITIONS);
@@ -112,8 +122,9 @@ fn before_triggers(
             or exists (select from pg_class, unnest(array['select', 'insert', 'update']) as it \
                 where oid = {slots} and not has_table_privilege(relowner, oid, it)) \
         then '{TOUCHED_AT_COMMIT}' \
-        when {HAS_DROPPED} or exists (select from pg_locks join pg_foreign_table on ftrelid = relation \
-            where pid = pg_backend_pid() and ({IS_WRITE} or not {IS_SAFE_TO_READ})) \
+        when {HAS_DROPPED} or exists (select from pg_locks left join pg_foreign_table on ftrelid = relation \
+            where pid = pg_backend_pid() and case when ftrelid is null then {IS_UNSEEN} \
+                else {IS_WRITE} or not ({may_read_foreign_tables} or {IS_SAFE_TO_READ}) end) \
         then '{FOREIGN_AT_COMMIT}' end::int{}",
         String::from_iter(REPLACED.iter().enumerate().map(restore))
     )
@@ -151,6 +162,8 @@ impl Session {
             Finding::TouchedSlots
         } else if *self.schema_version.lock() != row.try_get(0)? {
             Finding::ChangedSchema
+        } else if row.try_get(6)? {
+            Finding::Unseen
         } else if has_foreign_write == Some(true) {
             Finding::ForeignWrite
         } else if row.try_get(5)?
@@ -159,8 +172,11 @@ impl Session {
             Finding::ForeignDoubt
         } else if row.try_get(2)? || self.connection.may_have_notified() {
             let numbers = row.try_get::<_, Option<Vec<i64>>>(4)?.and_then(|it| it.try_into().ok());
-            let before_triggers = numbers
-                .map(|it| self.hidden.replace_in(&before_triggers(settings, it)).into_owned());
+            // Its own reads have been found harmless, and could not be told from a trigger's.
+            let may_read = has_foreign_write.is_some() && !row.try_get::<_, bool>(7)?;
+            let before_triggers = numbers.map(|it| {
+                self.hidden.replace_in(&before_triggers(settings, it, may_read)).into_owned()
+            });
             Finding::Effect { before_triggers }
         } else {
             Finding::NoEffect

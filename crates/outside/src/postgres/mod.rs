@@ -2,7 +2,7 @@
 //!
 //! `transaction.rs` runs one transaction on a connection (`session.rs`) to the server (`server.rs`). `sessions.rs` chooses the
 //! connection, and this file runs a transaction again after a conflict. `statement.rs` runs one statement, whose values
-//! `parameters.rs` and `values.rs` convert. `inspection.rs` asks the server what a transaction has done, and `activity.rs`
+//! `parameters.rs` and `values.rs` convert, with the help of `inference.rs`. `inspection.rs` asks the server what a transaction has done, and `activity.rs`
 //! ends those that have lost their node. `install.rs` creates the schema. `slots.rs` makes fences, and notices a restore.
 //! `foreign.rs` refuses writes to foreign servers, and `intents.rs` settles those of an earlier release. `catalogs.rs` does without hidden catalogs.
 //! `delays.rs` watches slow statements, `crashes.rs` finds those that crash the server, and `certificates.rs` checks its identity.
@@ -16,6 +16,7 @@ mod crashes;
 mod delays;
 mod foreign;
 mod hosts;
+mod inference;
 mod inspection;
 mod install;
 mod intents;
@@ -164,7 +165,9 @@ impl Database {
             match ending {
                 Ok(Ending::Ended(receipt)) => return Ok(AttemptResult::Ended(receipt.into())),
                 Ok(Ending::TooLong) => (is_quick, needs_turn) = (false, !is_quick),
-                Ok(Ending::Unchecked) => conflict = "the schema `waypoint` has changed".to_owned(),
+                Ok(Ending::Unchecked) => {
+                    conflict = "a definition in the database has changed".to_owned()
+                }
                 Ok(Ending::NeedsNewSession) => suspicions.needs_new_session = true,
                 Ok(Ending::InDoubt(why)) => return Ok(AttemptResult::Unanswered(why)),
                 Ok(Ending::Interrupted(error)) => {

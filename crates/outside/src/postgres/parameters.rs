@@ -2,6 +2,9 @@
 //!
 //! Some values are written in one way as JSON, and in another way as anything else. Only the server knows which
 //! the statement wants, so `sql.py` gives them OIDs that no type has. To release 0.3, 9 is of unknown type.
+//!
+//! A node of an earlier release would get two kinds of list wrong. So their text begins with a line, which is a *note*. An empty one
+//! changes nothing there. Any other makes the server refuse the text as an array, and tells the program why.
 
 use std::error::Error;
 
@@ -16,7 +19,7 @@ const LIST_OF_TEXTS: u32 = 3;
 /// A `str` or `None`, which has two meanings as JSON. Programs send it as a `NULL_OR_JSON_NULL` with a text, or a `JSON_DOCUMENT`
 /// without one. No earlier program sends either, and a node of release 0.3 commits no write that has taken one for JSON.
 const BARE: u32 = 8;
-/// A list that fits no array. Its text is JSON.
+/// A list that fits no array. Release 0.4's programs send this, with JSON as its text. Later ones send an `int4[]` with a note.
 const ONLY_JSON: u32 = 9;
 
 // Only the programs that releases up to 0.3 have compiled send these.
@@ -36,22 +39,28 @@ pub struct Parameter<'a> {
     oid: u32,
     text: Option<&'a str>,
     is_text_array: bool,
-    /// Whether the server is to infer its type, although it has one.
-    pub is_inferred: bool,
+    has_note: bool,
+    /// It replaces its own.
+    pub chosen_type: Option<Type>,
 }
 
 impl<'a> Parameter<'a> {
     pub fn new((oid, text): &'a (u32, Option<String>)) -> Self {
+        let may_have_note = [Type::INT4_ARRAY.oid(), Type::JSONB_ARRAY.oid()].contains(oid);
+        let noted = text.as_deref().filter(|it| may_have_note && !it.starts_with(['{', '[']));
+        let after_note = noted.and_then(|it| Some(it.split_once('\n')?.1));
         let oid = match (*oid, text) {
             (NULL_OR_JSON_NULL, Some(_)) | (JSON_DOCUMENT, None) => BARE,
+            (oid, _) if oid == Type::INT4_ARRAY.oid() && after_note.is_some() => ONLY_JSON,
             (oid, _) => oid,
         };
-        Parameter { oid, text: text.as_deref(), is_text_array: false, is_inferred: false }
+        let (text, has_note) = (after_note.or(text.as_deref()), after_note.is_some());
+        Parameter { oid, text, is_text_array: false, has_note, chosen_type: None }
     }
 
     pub fn declared_type(&self) -> Type {
         match self.oid {
-            _ if self.is_inferred => Type::UNKNOWN,
+            _ if let Some(chosen) = &self.chosen_type => chosen.clone(),
             _ if self.is_text_array => Type::TEXT_ARRAY,
             AMBIGUOUS_DICTS => Type::JSONB_ARRAY,
             oid => Type::from_oid(oid).unwrap_or(Type::UNKNOWN),
@@ -66,6 +75,11 @@ impl<'a> Parameter<'a> {
             Kind::Array(item) => plain.contains(item) || *item == Type::JSONB,
             _ => plain.contains(&own),
         }
+    }
+
+    /// Whether it is a list of dicts that may yet be JSON, although it passes as an array. In an earlier release's program it may not.
+    pub fn has_two_forms(&self) -> bool {
+        self.has_note && self.declared_type() == Type::JSONB_ARRAY
     }
 
     /// Why it cannot have that type. `number` is its place in the statement.
@@ -125,6 +139,7 @@ impl<'a> Parameter<'a> {
         let boolean = |it: &str| (it == "t").to_string();
         match Type::from_oid(self.oid) {
             None if self.is_list() => array_as_json(text, string),
+            None if self.has_note => array_as_json(text, str::to_owned),
             None if self.oid == JSON_STRING => string(text),
             Some(Type::BOOL) => boolean(text),
             Some(Type::BOOL_ARRAY) => array_as_json(text, boolean),
@@ -161,7 +176,7 @@ impl ToSql for Parameter<'_> {
     to_sql_checked!();
 }
 
-fn is_json_array(of: &Type) -> bool {
+pub fn is_json_array(of: &Type) -> bool {
     match of.kind() {
         Kind::Domain(base) => is_json_array(base),
         Kind::Array(item) => is_json(item),

@@ -38,6 +38,8 @@ pub struct Server {
     pub statement_timeout: Duration,
     pub watcher: Watcher,
     pub raised_conflicts: Flaws,
+    /// Those that a transaction may or may not have brought on itself.
+    pub doubtful_conflicts: Flaws,
     pub first_turn: FirstTurn,
 }
 
@@ -128,6 +130,7 @@ impl Server {
             statement_timeout: binding.timeout,
             watcher: Watcher::default(),
             raised_conflicts: Flaws::new(PATIENCE_MIN),
+            doubtful_conflicts: Flaws::new(binding.patience()),
             first_turn: FirstTurn::default(),
         })
     }

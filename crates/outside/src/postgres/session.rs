@@ -103,6 +103,10 @@ impl Session {
         *self.state.lock() == State::Clean
     }
 
+    pub fn has_links(&self) -> bool {
+        self.links.is_some()
+    }
+
     pub fn has_vanished(&self) -> bool {
         self.client.is_closed() && !self.connection.was_warned()
     }

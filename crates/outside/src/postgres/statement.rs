@@ -6,28 +6,16 @@
 use std::pin::pin;
 
 use futures_util::TryStreamExt;
-use tokio_postgres::error::{DbError, SqlState};
-use tokio_postgres::types::Type;
 use waypoint_machine::{Answer, Problem, Statement};
 use waypoint_place::outside::BYTES_MAX;
 
-use super::parameters::{Parameter, is_json};
+use super::inference::Inference;
+use super::parameters::Parameter;
 use super::server::Failure;
 use super::session::Session;
 use super::values::Rows;
 
 const PARAMETERS_MAX: usize = i16::MAX as usize;
-const SINGLE_TRIES_MAX: usize = 32;
-
-/// Whether the server may have refused to parse the statement only because it wants JSON for a number, a boolean or a list.
-pub fn may_want_json(statement: &Statement, error: &DbError) -> bool {
-    is_about_types(error) && statement.parameters.iter().any(|it| Parameter::new(it).may_be_json())
-}
-
-pub fn is_about_types(error: &DbError) -> bool {
-    [SqlState::DATATYPE_MISMATCH, SqlState::CANNOT_COERCE, SqlState::UNDEFINED_FUNCTION]
-        .contains(error.code())
-}
 
 pub fn too_much(who: &str, bytes_max: usize) -> Answer {
     let kib = bytes_max >> 10;
@@ -54,7 +42,7 @@ impl Parsed<'_> {
 }
 
 impl Session {
-    /// The inner error is the message of a `TypeError`. `seeks_json` is for a run after one that [`may_want_json`].
+    /// The inner error is the message of a `TypeError`. `seeks_json` is for a run after one that [may want JSON](super::inference::may_want_json).
     pub async fn parse<'a>(
         &self,
         statement: &'a Statement,
@@ -65,8 +53,11 @@ impl Session {
             return Ok(Err(format!("a statement may have {PARAMETERS_MAX} parameters at most")));
         }
         let mut parameters = Vec::from_iter(statement.parameters.iter().map(Parameter::new));
-        if seeks_json {
-            self.find_json(&statement.sql, &mut parameters).await?;
+        if (seeks_json || parameters.iter().any(Parameter::has_two_forms))
+            && let Err(refusal) =
+                Inference::new(self, &statement.sql, &mut parameters).find_json().await?
+        {
+            return Ok(Err(refusal));
         }
         let prepared = self.prepare(&statement.sql, &mut parameters).await?;
         if prepared.params().len() != given {
@@ -107,41 +98,6 @@ impl Session {
             return Ok(refusal);
         }
         Ok(Answer::Json(rows.finish()))
-    }
-
-    /// If the statement is refused with its parameters' own types, this marks those for which the server then infers JSON.
-    async fn find_json(&self, sql: &str, parameters: &mut [Parameter<'_>]) -> Result<(), Failure> {
-        let all = Vec::from_iter((0..parameters.len()).filter(|it| parameters[*it].may_be_json()));
-        if all.is_empty() || self.try_parsing(sql, parameters, &[]).await?.is_some() {
-            return Ok(());
-        }
-        // With all of them, the server may have too little to go on, as in `$1 * $2`.
-        for inferred in std::iter::once(&all[..]).chain(all.chunks(1).take(SINGLE_TRIES_MAX)) {
-            if let Some(types) = self.try_parsing(sql, parameters, inferred).await? {
-                inferred.iter().for_each(|it| parameters[*it].is_inferred = is_json(&types[*it]));
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    /// The types that the statement's parameters get, if it is not refused. A refusal leaves the transaction as it was.
-    async fn try_parsing(
-        &self,
-        sql: &str,
-        parameters: &[Parameter<'_>],
-        inferred: &[usize],
-    ) -> Result<Option<Vec<Type>>, Failure> {
-        let mut types = Vec::from_iter(parameters.iter().map(Parameter::declared_type));
-        inferred.iter().for_each(|it| types[*it] = Type::UNKNOWN);
-        self.client.batch_execute("savepoint waypoint").await?;
-        let found = match self.client.prepare_typed(sql, &types).await.map_err(Failure::from) {
-            Ok(prepared) => Some(prepared.params().to_vec()),
-            Err(Failure::Refused(error)) if *error.code() != SqlState::QUERY_CANCELED => None,
-            Err(failure) => return Err(failure),
-        };
-        self.client.batch_execute("rollback to waypoint; release waypoint").await?;
-        Ok(found)
     }
 
     async fn prepare(

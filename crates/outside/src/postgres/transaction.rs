@@ -15,11 +15,12 @@ use waypoint_place::{Baseline, Consent, Cue, Rehearsal, Script};
 
 use super::delays::watch;
 use super::foreign::{FOREIGN_AT_COMMIT, doubt_refusal, write_refusal};
+use super::inference::{is_about_types, may_want_json};
 use super::inspection::{Finding, TOUCHED_AT_COMMIT};
 use super::server::{Failure, Server};
 use super::session::{Session, tag};
 use super::slots::USE_SLOT;
-use super::statement::{is_about_types, may_want_json, too_much};
+use super::statement::too_much;
 use crate::Advance;
 
 /// What a transaction that writes has read is stored with it.
@@ -50,6 +51,7 @@ pub struct Transaction<'a> {
     consent: &'a Consent,
     suspicions: &'a Suspicions,
     key: u128,
+    takes_bare_json: bool,
     /// It leaves together with the first statement's text.
     unsent_begin: Option<String>,
     read_bytes: usize,
@@ -125,10 +127,16 @@ pub fn is_raised_anywhere(error: &DbError) -> bool {
     is_raised(error) || is_foreign && is_raise
 }
 
+/// Whether this server has met another session's transaction. That may still be the program's own, through `dblink`.
+fn is_from_another(conflict: &DbError) -> bool {
+    const FILES: &str = "predicate.c deadlock.c nodeModifyTable.c nodeLockRows.c trigger.c heapam_handler.c postgres.c";
+    FILES.split(' ').any(|it| conflict.file() == Some(it))
+}
+
 pub enum Ending {
     Ended(Receipt),
     TooLong,
-    /// An administrator has changed the schema `waypoint`, which hides whether this run has too. It was rolled back.
+    /// An administrator's change to the database hides what this run has done. It was rolled back.
     Unchecked,
     /// It was rolled back. See [`Suspicions::needs_new_session`].
     NeedsNewSession,
@@ -193,6 +201,7 @@ impl<'a> Transaction<'a> {
             consent,
             suspicions,
             key: script.key(),
+            takes_bare_json: script.takes_bare_json,
             unsent_begin,
             read_bytes: 0,
             ambiguity: None,
@@ -257,7 +266,9 @@ impl<'a> Transaction<'a> {
                     session.run(parsed, bytes_max).await
                 }
                 Ok(Err(message)) => Ok(Answer::Error(Problem::TypeError, message)),
-                Err(Failure::Refused(error)) if !seeks_json && may_want_json(statement, &error) => {
+                Err(Failure::Refused(error))
+                    if self.takes_bare_json && !seeks_json && may_want_json(statement, &error) =>
+                {
                     Err(Failure::Conflict(error))
                 }
                 Err(failure) => Err(failure),
@@ -356,11 +367,18 @@ impl<'a> Transaction<'a> {
         Ok(self.server.in_time(self.session.ask(HAS_WRITTEN, &[])).await?.try_get(0)?)
     }
 
-    /// Counts a conflict, and returns whether a function has kept raising them for too long.
+    /// Counts a conflict, and returns whether the transaction may have kept bringing them on itself for too long.
     fn always_raises(&self, conflict: &DbError) -> bool {
-        let Server { raised_conflicts, statement_timeout, .. } = self.server;
-        is_raised_anywhere(conflict)
-            && raised_conflicts.is_lasting(self.key, None, *statement_timeout)
+        let Server { raised_conflicts, doubtful_conflicts, statement_timeout, .. } = self.server;
+        let is_rollback = conflict.code().code().starts_with("40");
+        let streaks = match is_raised_anywhere(conflict) {
+            true => raised_conflicts,
+            false if is_rollback && (self.session.has_links() || !is_from_another(conflict)) => {
+                doubtful_conflicts
+            }
+            false => return false,
+        };
+        streaks.is_lasting(self.key, None, *statement_timeout)
     }
 
     /// The server may not know that the connection is lost, so this ends the transaction from another one.
@@ -409,6 +427,7 @@ impl<'a> Transaction<'a> {
                     false => Ok(Ending::Unchecked),
                 };
             }
+            Ok(Finding::Unseen) => return Ok(Ending::Unchecked),
             Ok(Finding::ForeignWrite) => return refuse(write_refusal()),
             Ok(Finding::ForeignDoubt) => {
                 // The other server may have been counting an earlier transaction's writes, which were rolled back.
@@ -489,14 +508,15 @@ impl<'a> Transaction<'a> {
         ));
         // Ending a commit that waits for a replica would show its rows too soon.
         let (used, committed, _) = loop {
-            match self.server.in_time(async { Ok(all.as_mut().await) }).await {
+            let late = match self.server.in_time(async { Ok(all.as_mut().await) }).await {
                 Ok(answers) => break answers,
-                // A new binding or an unbinding waits for this attempt.
-                Err(late) if self.consent.is_unwanted() => {
-                    return Ok(Ending::InDoubt(late.to_string()));
-                }
-                Err(_) if self.is_still_committing(has_triggers).await.unwrap_or(false) => {}
-                Err(late) => return Ok(Ending::InDoubt(late.to_string())),
+                Err(late) => late,
+            };
+            // A new binding or an unbinding waits for this attempt. After one, the fence may have no right to end its triggers.
+            let asks = has_triggers || !self.consent.is_unwanted();
+            let goes_on = asks && self.is_still_committing(has_triggers).await.unwrap_or(false);
+            if !goes_on || self.consent.is_unwanted() {
+                return Ok(Ending::InDoubt(late.to_string()));
             }
         };
         match (used.map_err(Failure::from), committed.map_err(Failure::from)) {

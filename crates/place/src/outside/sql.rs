@@ -4,7 +4,7 @@
 //! without its slot, so a test compares it with the server's parser (`transaction_control.sql` in `cli/tests`).
 //! What a statement has done, the driver asks the server (`outside/src/postgres/inspection.rs`).
 
-use waypoint_machine::{Answer, Problem};
+use waypoint_machine::{Answer, Problem, Program};
 
 use super::sql_error;
 use crate::common::version::VERSION_14;
@@ -16,6 +16,15 @@ const TRANSACTION_CONTROL: [&str; 8] =
     ["abort", "begin", "commit", "end", "release", "rollback", "savepoint", "start"];
 const PLAIN: [&str; 8] =
     ["select", "insert", "update", "delete", "with", "values", "merge", "table"];
+
+/// It ends a statement that goes to another place, which may lack its program, unless that [`takes_bare_json`]. It is only white
+/// space, so it means nothing to an earlier release.
+pub const NO_BARE_JSON: &str = "\n\x0c\t\x0c";
+
+/// Whether release 0.4 or a later one has built it. Its parameters look the same either way.
+pub fn takes_bare_json(program: &Program) -> bool {
+    !program.may_poll_the_time()
+}
 
 /// No reset takes back that a custom setting exists, and the server lists no such names.
 /// So the driver closes a session after a statement that visibly may have made one. It resets all others, and keeps

@@ -46,7 +46,7 @@ impl Run<'_> {
         &mut self,
         place: Option<&str>,
         name: &str,
-        request: OutsideRequest,
+        mut request: OutsideRequest,
         deadline_seconds: Option<f64>,
     ) -> Result<Next, Dropped> {
         let again = self.meters.again.take();
@@ -82,6 +82,12 @@ impl Run<'_> {
                 return Ok(Next::Continue);
             }
         };
+        if let OutsideRequest::Sql(statement) = &mut request
+            && place != self.step.place
+            && !outside::takes_bare_json(&self.step.program)
+        {
+            statement.sql += outside::NO_BARE_JSON;
+        }
         let (launch, resource) = (self.step.resident.terms.launch.clone(), Name::from(name));
         let boundary = self.innermost()?;
         boundary.outside_calls += u64::from(!keeps_its_key);

@@ -9,14 +9,14 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use waypoint_machine::{Answer, Isolation, Statement};
+use waypoint_machine::{Answer, Isolation, Program, Statement};
 
 use super::block::{Block, Cue, Recording};
 use super::pause::{Paused, Pending};
 use super::{AgentStep, Dropped, Tier, run};
 use crate::agent::resident::{Wait, Wakeup};
 use crate::ids::{LaunchKey, Name};
-use crate::outside::{BlockStart, Receipt, aborts};
+use crate::outside::{BlockStart, NO_BARE_JSON, Receipt, aborts, takes_bare_json};
 
 /// A quick rehearsal restores no larger image.
 const QUICK_BYTES_MAX: usize = 1 << 20;
@@ -26,6 +26,8 @@ const QUICK_HELD_BYTES_MAX: usize = 4 << 20;
 /// What one transaction is to do.
 pub struct Script {
     pub isolation: Isolation,
+    /// Whether a number, a boolean or a list may be sent as JSON. A program of release 0.3 would round its floats there.
+    pub takes_bare_json: bool,
     /// It has no inputs yet.
     receipt: Arc<Receipt>,
     source: Source,
@@ -79,10 +81,18 @@ impl Script {
         self.receipt.key
     }
 
-    pub(crate) fn of_statement(key: u128, statement: Statement) -> Script {
+    /// The program is that of its agent, if that is at this place.
+    pub(crate) fn of_statement(
+        key: u128,
+        mut statement: Statement,
+        program: Option<&Program>,
+    ) -> Script {
+        let unmarked = statement.sql.strip_suffix(NO_BARE_JSON).map(str::len);
+        unmarked.into_iter().for_each(|length| statement.sql.truncate(length));
         let receipt = Arc::new(Receipt { key, ..Receipt::default() });
         Script {
             isolation: Isolation::Serializable,
+            takes_bare_json: unmarked.is_none() && program.is_none_or(takes_bare_json),
             receipt,
             source: Source::Statement(statement),
             stop: Arc::default(),
@@ -102,7 +112,14 @@ impl Script {
         // A block cannot use them, and a copy would keep their old rows in memory.
         step.tables = Default::default();
         let stop = step.stop.insert(Arc::default()).clone();
-        Script { isolation, receipt, source: Source::Block(Arc::new(step.into())), stop }
+        let takes_bare_json = takes_bare_json(&step.program);
+        Script {
+            isolation,
+            takes_bare_json,
+            receipt,
+            source: Source::Block(Arc::new(step.into())),
+            stop,
+        }
     }
 
     /// A quick rehearsal may be advanced on a thread that has other work, and may end in [`Cue::TooLong`].

@@ -125,3 +125,23 @@ fn unbinding_a_database_leaves_a_transaction_in_doubt() {
     world.bind(None);
     assert_eq!(failures(&world.finish()), ["InDoubt"]);
 }
+
+#[test]
+fn a_program_of_release_0_3_sends_no_bare_value_as_json_wherever_it_is() {
+    let calls = [
+        "rebind('r').execute('a', 1.5)",
+        "r = resource('r'); travel('b'); r.execute('a', 1.5)",
+        "with rebind('r').transaction() as r: r.execute('a', 1.5)",
+    ];
+    for (call, is_old) in calls.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut world = World::new();
+        world.builds_with_moving_time = is_old;
+        world.bind(Some(Binding::new(Kind::Postgres, String::new())));
+        world.launch(Limits::default(), &format!("def main():\n    {call}"));
+        world.answer_fence(&[]);
+        let exchange = world.next_exchange();
+        let Task::Transact { script, .. } = &exchange.task else { panic!("{exchange:?}") };
+        assert_eq!(script.takes_bare_json, !is_old, "{call}");
+        assert!(matches!(script.rehearse(false).advance(), Cue::Statement(it) if it.sql == "a"));
+    }
+}

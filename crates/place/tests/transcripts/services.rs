@@ -203,3 +203,29 @@ def main():
     world.retire(A, B);
     assert_eq!(result(&world.finish()), 201);
 }
+
+#[test]
+fn a_body_that_a_node_of_release_0_3_has_left_compressed_reads_as_any_other() {
+    const GZIP: &[u8] = b"\x1f\x8b\x08\0\0\0\0\0\x02\x0331\x02\0\x88\xb0$2\x02\0\0\0";
+    let source = "
+def main():
+    answer = rebind('r').get('/')
+    return answer.headers.get('content-encoding') or answer.text
+";
+    let bodies: [(_, &[u8], _); 6] = [
+        ("GZIP", GZIP, "42"),
+        ("identity, gzip", &GZIP.repeat(2), "4242"),
+        ("deflate", b"x\x9c31\x02\0\0\x9c\0g", "42"),
+        ("deflate", b"31\x02\0", "42"),
+        ("gzip", &GZIP[..15], "gzip"),
+        ("br, gzip", GZIP, "br"),
+    ];
+    for (coding, body, read) in bodies {
+        let mut world = calling(false, source);
+        let (exchange, head) =
+            (world.next_exchange(), json!([200, [["content-encoding", coding]]]));
+        let response = [format!("{head}\n").as_bytes(), body].concat();
+        world.report(&exchange, AttemptResult::Answered(Answer::Bytes(response.into())));
+        assert_eq!(result(&world.finish()), read, "{coding}");
+    }
+}

@@ -31,7 +31,40 @@ def stored(column: str, value: object) -> Any:
     return row["it"]
 
 
+def value_of(expression: str, *params: object) -> Any:
+    try:
+        return db.query(f"select {expression} as it", *params)[0]["it"]
+    except TypeError as refusal:
+        assert "::jsonb" in str(refusal), refusal
+        return TypeError
+
+
+def check_lists_of_dicts() -> None:
+    items, array = [{"a": 1}], "array['0'::jsonb]"
+    for expression in "'[0]'::jsonb || $1", "to_jsonb('[0]'::jsonb || $1)", "'[0]'::jsonb || to_jsonb($1)", f"{array} || $1":
+        assert value_of(expression, items) == [0, *items], expression
+    assert value_of(f"{array} || $1::jsonb[]", items) == [0, *items]
+    assert value_of(f"jsonb_build_array($1 || '[0]'::jsonb, {array} || $2, $3)", items, items, items) == [
+        [*items, 0],
+        [0, *items],
+        items,
+    ]
+    assert value_of("$1", items) == value_of("(select jsonb_agg(it) from unnest($1) as it)", items) == items
+    assert value_of("(select '[0]'::jsonb || it from (select $1 as it) as given)", items) is TypeError
+    assert value_of("$1::text", [1, "a"]) is TypeError
+
+
+def check_several_parameters() -> None:
+    for last, values in ("$3 * $4", (3, 4)), ("(jsonb_build_object('n', $3) ->> 'n')::int * $4", (6, 2)):
+        statement = f"insert into docs (doc, plain, id) values ($1, $2, {last}) returning doc, plain, id"
+        assert db.query(statement, [1, 2], True, *values) == [{"doc": [1, 2], "plain": True, "id": 12}], last
+    rows = ", ".join(f"(${3 * row + 1} * ${3 * row + 2}, ${3 * row + 3})" for row in range(40))
+    assert db.execute(f"insert into docs (id, doc) values {rows}", *[20, 30, [4]] * 40) == 40
+
+
 def main() -> None:
+    check_lists_of_dicts()
+    check_several_parameters()
     for text in PLAIN + BARE:
         for value in read(text), through_a_table(text), spawn(read, text).join():
             for column in "doc", "plain":

@@ -46,3 +46,22 @@ fn our_node_keeps_the_rule_of_its_programs() {
     run(Command::new(released).args(["run", program, "--cluster"]).arg(cluster.directory()), "")
         .succeeds();
 }
+
+#[test]
+#[ignore = "it needs a build of the last release: run `.ci/run upgrade-from-release`"]
+fn its_node_changes_no_list_of_our_programs() {
+    let (cluster, _postgres, _) = on_its_node();
+    let source = r#"from waypoint import SqlError, rebind
+def value(expression, items):
+    try:
+        return rebind('db').query(f'select {expression} as it', items)[0]['it']
+    except (SqlError, TypeError):
+        return 'refused'
+def main(_):
+    dicts = [{'a': 1}]
+    return [value("'[0]'::jsonb || $1", dicts), value('$1::text', [1, 'a']), value('cardinality($1)', dicts),
+        value("array['0'::jsonb] || $1::jsonb[]", dicts)]
+"#;
+    cluster.launch(source, "b", &launches(1, "depot-0"));
+    assert_eq!(cluster.results("b"), [json!(["refused", "refused", 1, [0, {"a": 1}]])]);
+}

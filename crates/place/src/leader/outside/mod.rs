@@ -400,7 +400,13 @@ impl Leader {
                 let idempotency_key = digest(&[&identity.to_le_bytes(), &call.key.to_le_bytes()]);
                 return Task::Http { request, idempotency_key };
             }
-            OutsideRequest::Sql(statement) => Script::of_statement(call.key, statement),
+            OutsideRequest::Sql(statement) => {
+                let state = self.draft.state();
+                let agent = reply_to.filter(|it| it.place == state.id);
+                let agent = agent.and_then(|it| state.residents.get(it.resident));
+                let program = agent.and_then(|it| context.programs.get(&it.terms.program));
+                Script::of_statement(call.key, statement, program.map(|it| &**it))
+            }
             OutsideRequest::Transaction(isolation) => {
                 let id = reply_to
                     .expect("the call of an agent that was killed is not tried again")
