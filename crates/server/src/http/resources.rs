@@ -164,6 +164,13 @@ pub async fn list(call: Call) -> Answered {
     Ok(json(&BoundResources { resources: on_a_thread(publishing).await?, unreachable, error }))
 }
 
+/// Why the calls on a resource wait. Only its own place knows.
+pub async fn trouble_with(call: &Call, place: PlaceId, name: &str) -> Option<String> {
+    let reply = call.ask(place, OutsideCommand::List.into()).await;
+    let Ok(Reply::Outside(OutsideReply::Resources(all))) = reply else { return None };
+    all.into_iter().find(|it| *it.name == *name)?.trouble
+}
+
 async fn set(
     call: &Call,
     place: PlaceId,

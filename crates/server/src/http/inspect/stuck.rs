@@ -72,7 +72,13 @@ pub async fn list(call: Call, Query(threshold): Query<Threshold>) -> Answered {
         troubles.halts = find_halts(&call).await;
     }
     let mut published = Vec::new();
-    for ranked in rank(groups, &troubles) {
+    for mut ranked in rank(groups, &troubles) {
+        if let (Cause::Outside, Some(place), Some(name)) = &ranked.key
+            && ranked.group.trouble.is_none()
+            && !troubles.silent.contains(place)
+        {
+            ranked.group.trouble = crate::http::resources::trouble_with(&call, *place, name).await;
+        }
         let lines = find_lines(&call, &ranked, &troubles).await;
         published.extend(publish(&call, ranked, lines, &troubles));
     }
