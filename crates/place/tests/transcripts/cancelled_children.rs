@@ -3,9 +3,9 @@
 use serde_json::{Value, json};
 use waypoint_place::{Command, Limits};
 
-use crate::holds::{holding, listed};
+use crate::holds::{holding, listed, retry};
 use crate::services::calling;
-use crate::world::{HOME, World, failures, result, the_launch};
+use crate::world::{A, HOME, World, failures, result, the_launch};
 
 const HELPERS: &str = "from waypoint import Cancelled
 def ending(child, timeout=None):
@@ -217,4 +217,26 @@ def main():
     return [*endings, still]
 ";
     assert_eq!(run(source), json!(["AgentFailed", "TimeoutError"]));
+}
+
+#[test]
+fn an_agent_that_a_cleanup_has_started_is_held_although_it_was_cancelled() {
+    for seconds in [1, 3] {
+        let mut world = holding(&format!(
+            "def undo(began):
+    sleep(2)
+    stock.add('undone', 1)
+    assert now() > began + 15
+def main():
+    try: pass
+    finally: child = spawn(undo, now())
+    sleep({seconds})
+    child.cancel()"
+        ));
+        world.pass(20.0);
+        assert_eq!(world.row(A, "undone"), None);
+        retry(&mut world, 1);
+        assert_eq!(failures(&world.finish()), [""; 0]);
+        assert_eq!(world.row(A, "undone"), Some(json!(1)));
+    }
 }
