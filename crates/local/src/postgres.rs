@@ -113,6 +113,7 @@ impl Postgres {
         let installed =
             versions.map(|it| it.path().join("bin").join(program)).filter(|it| it.exists());
         let chosen = std::env::var_os(CHOSEN_VERSION).map(|it| PathBuf::from(it).join(program));
+        let chosen = chosen.filter(|it| it.exists() || program == "initdb");
         let mut command =
             Command::new(chosen.or(installed.max()).unwrap_or_else(|| program.into()));
         command.current_dir(&self.directory).env("PGPORT", self.port().to_string());

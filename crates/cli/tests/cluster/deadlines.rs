@@ -226,3 +226,15 @@ fn an_abandoned_commit_whose_trigger_never_ends_holds_up_no_other_call() {
     assert_eq!(site.cluster.outcomes("killed")[0]["error"]["type"], "Cancelled");
     assert_eq!(site.result("return db.execute('table notes')"), 0);
 }
+
+#[test]
+fn stuck_says_why_a_call_at_another_place_waits() {
+    let ((url, _), cluster) = (start_service(|_| 429), Cluster::start(1, 2));
+    bind(&cluster, &url, json!({"retry_on": [429]})).succeeds();
+    let source =
+        "from waypoint import resource\ndef main(_): resource('carrier', at='depot-0').post('/')";
+    cluster.launch(source, "b", &launches(1, "depot-1"));
+    wait_until("it shows the status", || {
+        cluster.run(&["stuck", "--older-than=0"], "").stdout.contains("answers 429")
+    });
+}

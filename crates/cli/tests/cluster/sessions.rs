@@ -877,3 +877,32 @@ fn a_function_that_catches_errors_sees_none_while_it_waits_for_a_lock() {
     let state = "select json_build_array(qty, (select count(*) from failures)) from stock";
     assert_eq!(sql(&site.postgres, state), json!([7, 0]));
 }
+
+#[test]
+fn a_float_keeps_its_digits_and_a_negative_timedelta_its_length() {
+    let setup = "alter database postgres set timezone = 'Europe/Berlin'; create table sums (one numeric, many numeric[], rough float8)";
+    let program = r#"
+    from datetime import timedelta
+    long = 12345678901234.56
+    db.execute('insert into sums values ($1, $2, $3 * $4)', long, [long, 1.5], long, 1 / 3)
+    db.execute('update sums set one = one + $1 where one = $1', long)
+    assert value('(select rough from sums)') == long * (1 / 3) and value('$1', long) == long
+    assert type(value('1.5 * $1', long)) is float
+    earlier = "((timestamptz '2024-03-31 10:00Z' + $1) at time zone 'UTC')::time::text"
+    spans = [value('$1::interval::text', value('$1::interval', it)) for it in ('-1 day +23:55', '-5 min', '-2 days')]
+    return value('(select concat(one, many) from sums)'), value(earlier, timedelta(minutes=-5)), spans"#;
+    let spans = ["-1 days +23:55:00", "-00:05:00", "-2 days"];
+    assert_eq!(
+        Site::new(1, setup).result(program),
+        json!(["24691357802469.12{12345678901234.56,1.5}", "09:55:00", spans])
+    );
+}
+
+#[test]
+fn a_transaction_that_always_conflicts_with_itself_gets_the_error() {
+    let site = Site::new(1, "create extension dblink; create table hot as select 0 as n");
+    site.bind(&site.postgres.url(), 6);
+    let linked =
+        format!("select dblink_exec('{}', 'update hot set n = n + 1')", site.postgres.url());
+    assert_eq!(site.result(&format!("return block({linked:?}, 'update hot set n = 0')")), "40001");
+}

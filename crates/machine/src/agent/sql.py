@@ -84,7 +84,9 @@ def _dump(value):
     if type(value) is _Interval and value._text:
         return _INTERVAL, value._text
     if isinstance(value, timedelta):
-        return _INTERVAL, f"{value.days:+} days {value.seconds:+}.{value.microseconds:06} seconds"
+        # A server's day may have 23 or 25 hours, so five minutes less must not be a day less and the rest more.
+        sign, size = ("-", -value) if value.days < 0 else ("+", value)
+        return _INTERVAL, f"{sign}{size.days} days {sign}{size.seconds}.{size.microseconds:06} seconds"
     if isinstance(value, (bytes, bytearray, memoryview)):
         return _BYTEA, "\\x" + value.hex()
     if isinstance(value, (dict, Json)):
@@ -146,6 +148,14 @@ def _time(micros, zone=None):
     return (_EPOCH + since_midnight).time().replace(tzinfo=zone)
 
 
+def _interval(micros: int) -> timedelta:
+    """Unless its row has an original, its days and the rest are those of the `timedelta`."""
+    value = timedelta(0, 0, micros)
+    if value.days < 0 and (value.seconds or value.microseconds):
+        return _with_months(value, f"{value.days} days {value.seconds:+}.{value.microseconds:06} seconds")
+    return value
+
+
 _LOADERS = {
     "numeric": Decimal,
     "float": float,
@@ -156,7 +166,7 @@ _LOADERS = {
     "timestamptz": lambda micros: _EPOCH_IN_UTC + timedelta(0, 0, micros),
     "time": _time,
     "timetz": lambda value: _time(value["micros"], timezone(timedelta(0, -value["west"]))),
-    "interval": lambda micros: timedelta(0, 0, micros),
+    "interval": _interval,
 }
 
 
@@ -201,6 +211,8 @@ def perform(handle, sql, values, wants_rows):
         oids, text = _dump(value)
         if oids[0] == _JSONB[1]:
             text = _note_for(sql, len(parameters) // 2 + 1) + text
+        elif oids[0] in _FLOAT8 and len(text) > 16:
+            text = "\n" + text
         parameters += oids[0], text
     answer = _ask(_sql, handle._place, handle._name, sql, parameters, wants_rows)
     if not wants_rows:

@@ -1,4 +1,4 @@
-//! Asking the server which of a statement's parameters are JSON.
+//! Asking the server which of a statement's parameters are JSON, or `numeric`.
 //!
 //! A number, a boolean or a list has a type of its own, and the server casts none of those to JSON. So the statement is parsed
 //! with some types left open, each time in a savepoint.
@@ -6,20 +6,24 @@
 //! A list of dicts is also an array of JSON values, and many statements accept both. `doc || $1` appends to a document in one case,
 //! and nests it in the other. Such a list is what the server infers for it. If that is neither, it is JSON, unless the statement
 //! may join or index it.
+//!
+//! A float of over 15 digits goes as a `numeric` where the server would otherwise round it to one, unless that changes a column
+//! of the result.
 
 use std::mem::replace;
 
+use futures_util::future::join3;
 use tokio_postgres::error::{DbError, ErrorPosition, SqlState};
 use tokio_postgres::types::Type;
 use waypoint_machine::Statement;
 
-use super::parameters::{Parameter, is_json, is_json_array};
+use super::parameters::{Parameter, is_json, is_json_array, is_numeric};
 use super::server::Failure;
 use super::session::Session;
 
 /// How many parameters are suspected of each refusal.
 const SUSPECTS_MAX: usize = 32;
-/// Each takes three round trips, and all share the statement's timeout.
+/// Each takes a round trip, and all share the statement's timeout.
 const TRIES_MAX: usize = 256;
 
 /// Whether the server may have refused to parse the statement only because it wants JSON for a number, a boolean or a list.
@@ -43,7 +47,7 @@ fn may_join_or_index(sql: &str) -> bool {
     sql.contains("||") || sql.replace("[]", "").contains('[')
 }
 
-/// The types that a statement's parameters get, or its refusal.
+/// The types that a statement's parameters get, and then those of its columns. Or its refusal.
 type Parse = Result<Vec<Type>, Box<DbError>>;
 
 pub struct Inference<'a, 'p> {
@@ -87,6 +91,42 @@ impl<'a, 'p> Inference<'a, 'p> {
             }
         }
         Ok(Ok(()))
+    }
+
+    /// Gives a type to each float that is to keep its digits.
+    pub async fn find_numerics(mut self) -> Result<(), Failure> {
+        let floats = self.those(|it| it.exact_type().is_some());
+        let mut groups = Vec::from_iter((!floats.is_empty()).then_some(&floats[..]));
+        while let Some(group) = groups.pop().filter(|_| self.tries < TRIES_MAX) {
+            let is_decided = match self.parse(group, Type::UNKNOWN).await? {
+                Ok(types) => {
+                    let exact =
+                        Vec::from_iter(group.iter().copied().filter(|it| is_numeric(&types[*it])));
+                    exact.is_empty() || self.make_exact(&exact).await?
+                }
+                Err(refusal) => {
+                    group.len() == 1 && is_for_any_type(&refusal) && self.make_exact(group).await?
+                }
+            };
+            if !is_decided && group.len() > 1 {
+                groups.extend(group.chunks(group.len().div_ceil(2)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether that has left the statement's columns as they were. If not, it is undone.
+    async fn make_exact(&mut self, floats: &[usize]) -> Result<bool, Failure> {
+        let count = self.parameters.len();
+        let columns =
+            |parse: Parse| parse.ok().map(|types| Vec::from_iter(types.into_iter().skip(count)));
+        let before = columns(self.parse(&[], Type::UNKNOWN).await?);
+        floats
+            .iter()
+            .for_each(|it| self.parameters[*it].chosen_type = self.parameters[*it].exact_type());
+        let is_alike = before.is_some() && before == columns(self.parse(&[], Type::UNKNOWN).await?);
+        floats.iter().filter(|_| !is_alike).for_each(|it| self.parameters[*it].chosen_type = None);
+        Ok(is_alike)
     }
 
     fn those(&self, is_meant: impl Fn(&Parameter<'p>) -> bool) -> Vec<usize> {
@@ -168,13 +208,23 @@ impl<'a, 'p> Inference<'a, 'p> {
         let mut types = Vec::from_iter(self.parameters.iter().map(Parameter::declared_type));
         changed.iter().for_each(|it| types[*it] = to.clone());
         let client = &self.session.client;
-        client.batch_execute("savepoint waypoint").await?;
-        let parse = match client.prepare_typed(self.sql, &types).await.map_err(Failure::from) {
-            Ok(prepared) => Ok(prepared.params().to_vec()),
+        // Each is queued at its first poll.
+        let (began, prepared, ended) = join3(
+            client.batch_execute("savepoint waypoint"),
+            client.prepare_typed(self.sql, &types),
+            client.batch_execute("rollback to waypoint; release waypoint"),
+        )
+        .await;
+        began?;
+        let parse = match prepared.map_err(Failure::from) {
+            Ok(prepared) => {
+                let columns = prepared.columns().iter().map(|it| it.type_());
+                Ok(prepared.params().iter().chain(columns).cloned().collect())
+            }
             Err(Failure::Refused(error)) if *error.code() != SqlState::QUERY_CANCELED => Err(error),
             Err(failure) => return Err(failure),
         };
-        client.batch_execute("rollback to waypoint; release waypoint").await?;
+        ended?;
         Ok(parse)
     }
 }

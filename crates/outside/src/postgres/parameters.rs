@@ -3,8 +3,8 @@
 //! Some values are written in one way as JSON, and in another way as anything else. Only the server knows which
 //! the statement wants, so `sql.py` gives them OIDs that no type has. To release 0.3, 9 is of unknown type.
 //!
-//! A node of an earlier release would get two kinds of list wrong. So their text begins with a line, which is a *note*. An empty one
-//! changes nothing there. Any other makes the server refuse the text as an array, and tells the program why.
+//! Two kinds of list, and long floats, mean more than they did in earlier releases. So their text begins with a line, which is a
+//! *note*. An empty one changes nothing on such a release's node. Any other makes the server refuse the text as an array, and tells the program why.
 
 use std::error::Error;
 
@@ -34,6 +34,9 @@ const AMBIGUOUS_LIST: u32 = 6;
 /// A list of dicts, so a `jsonb[]`, with a `NULL_OR_JSON_NULL`.
 const AMBIGUOUS_DICTS: u32 = 7;
 
+/// What the cast from `float8` to `numeric` keeps.
+const FLOAT_DIGITS: usize = 15;
+
 #[derive(Debug)]
 pub struct Parameter<'a> {
     oid: u32,
@@ -46,7 +49,8 @@ pub struct Parameter<'a> {
 
 impl<'a> Parameter<'a> {
     pub fn new((oid, text): &'a (u32, Option<String>)) -> Self {
-        let may_have_note = [Type::INT4_ARRAY.oid(), Type::JSONB_ARRAY.oid()].contains(oid);
+        let with_notes = [Type::INT4_ARRAY, Type::JSONB_ARRAY, Type::FLOAT8, Type::FLOAT8_ARRAY];
+        let may_have_note = with_notes.iter().any(|it| it.oid() == *oid);
         let noted = text.as_deref().filter(|it| may_have_note && !it.starts_with(['{', '[']));
         let after_note = noted.and_then(|it| Some(it.split_once('\n')?.1));
         let oid = match (*oid, text) {
@@ -80,6 +84,17 @@ impl<'a> Parameter<'a> {
     /// Whether it is a list of dicts that may yet be JSON, although it passes as an array. In an earlier release's program it may not.
     pub fn has_two_forms(&self) -> bool {
         self.has_note && self.declared_type() == Type::JSONB_ARRAY
+    }
+
+    /// If it has a float that the server would round on its way to a `numeric`, the type that keeps all the digits.
+    pub fn exact_type(&self) -> Option<Type> {
+        let is_long = |number: &str| number.replace('.', "").trim_matches('0').len() > FLOAT_DIGITS;
+        let exact = match self.declared_type() {
+            Type::FLOAT8 if self.has_note => Type::NUMERIC,
+            Type::FLOAT8_ARRAY if self.has_note => Type::NUMERIC_ARRAY,
+            _ => return None,
+        };
+        self.text?.split(|it: char| !it.is_ascii_digit() && it != '.').any(is_long).then_some(exact)
     }
 
     /// Why it cannot have that type. `number` is its place in the statement.
@@ -181,6 +196,14 @@ pub fn is_json_array(of: &Type) -> bool {
         Kind::Domain(base) => is_json_array(base),
         Kind::Array(item) => is_json(item),
         _ => false,
+    }
+}
+
+/// Or an array of those.
+pub fn is_numeric(of: &Type) -> bool {
+    match of.kind() {
+        Kind::Domain(inner) | Kind::Array(inner) => is_numeric(inner),
+        _ => *of == Type::NUMERIC,
     }
 }
 

@@ -59,6 +59,7 @@ impl Session {
         {
             return Ok(Err(refusal));
         }
+        Inference::new(self, &statement.sql, &mut parameters).find_numerics().await?;
         let prepared = self.prepare(&statement.sql, &mut parameters).await?;
         if prepared.params().len() != given {
             return Ok(Err(format!(

@@ -48,7 +48,7 @@ fn our_node_keeps_the_rule_of_its_programs() {
 }
 
 #[test]
-#[ignore = "it needs a build of the last release: run `.ci/run upgrade-from-release`"]
+#[ignore = "it needs a build of release 0.3: run `.ci/run upgrade-from-release`"]
 fn its_node_changes_no_list_of_our_programs() {
     let (cluster, _postgres, _) = on_its_node();
     let source = r#"from waypoint import SqlError, rebind
