@@ -98,6 +98,8 @@ pub enum Post {
     Cancel(AgentId),
     /// Comes before the end of a `main` that has returned. It needs format 15.
     Visited(std::sync::Arc<waypoint_primitives::visits::Visits>),
+    /// The agent is part of a cleanup, so its cancellation through its handle is void. It needs format 16.
+    Spared(AgentId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -358,6 +358,7 @@ fn mail_in(machine: AgentId, posts: &[Post]) -> impl Iterator<Item = Leftover> {
         | Post::Joined(_)
         | Post::WaitsOn
         | Post::Cancel(_)
+        | Post::Spared(_)
         | Post::Visited(_)
         | Post::InCleanup(_) => Vec::new(),
     })

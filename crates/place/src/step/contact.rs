@@ -73,6 +73,7 @@ impl Contact {
             Post::Output(_) | Post::Note(_) | Post::Parted { .. } | Post::Joined(_) => None,
             Post::Cancelled { .. } | Post::CannotUnwind | Post::InCleanup(_) => None,
             Post::OutOfRoom | Post::Interrupted | Post::WaitsOn | Post::Visited(_) => None,
+            Post::Spared(_) => None,
         }
     }
 }
