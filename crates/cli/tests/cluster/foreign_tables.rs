@@ -104,7 +104,7 @@ fn a_foreign_write_is_refused_in_the_deferred_trigger_of_a_partition() {
 #[test]
 fn a_foreign_write_is_refused_although_a_migration_has_brought_it_about_since_the_snapshot() {
     let site = site();
-    let setup = "create table gate (); create table keys (sql text primary key); create table first (sql text); \
+    let setup = "create table keys (sql text primary key); create table first (sql text); \
         create table second (sql text references keys); insert into keys values ('insert into public.ledger values (2)')";
     sql(&site.postgres, setup);
     let trigger = |table| {
@@ -138,10 +138,14 @@ fn a_foreign_write_is_refused_although_a_migration_has_brought_it_about_since_th
         assert_eq!(site.cluster.results(&format!("b{index}")), ["0A000"], "{migration}");
     }
     assert_eq!(entries(&site), json!([1]));
-    assert_eq!(
-        site.result("return block('table ledger', 'insert into keys values (1)')"),
-        Value::Null
-    );
+}
+
+#[test]
+fn a_foreign_table_can_be_read_beside_a_write_to_a_table_with_foreign_keys() {
+    let site = site();
+    sql(&site.postgres, "create table tree (id int primary key, parent int references tree)");
+    let program = "return block('table ledger', 'insert into tree values (1, 1)')";
+    assert_eq!(site.result(program), Value::Null);
 }
 
 /// This is expected to fail: see docs/known-issues.md.

@@ -11,11 +11,20 @@ use crate::agent::cancellation::Cancellation;
 use crate::agent::hold::{Hold, OnFailure};
 use crate::agent::post::{Awaited, Post};
 use crate::agent::report::Report;
-use crate::agent::resident::{Form, ResidentOption, Wait, Wakeup};
+use crate::agent::resident::{Boundary, Form, ResidentOption, Wait, Wakeup};
+use crate::common::version::VERSION_16;
 
 impl AgentStep {
     pub(super) fn holds_failures(&self) -> bool {
-        self.resident.terms.on_failure == OnFailure::Hold && self.cancellation.is_none()
+        self.resident.terms.on_failure == OnFailure::Hold
+            && (self.cancellation.is_none() || self.is_spared())
+    }
+
+    /// Whether it has been cancelled through its handle although it is part of a cleanup, which its home cannot know.
+    fn is_spared(&self) -> bool {
+        self.cancellation == Some(Cancellation::ByHandle)
+            && self.resident.boundaries.last().is_some_and(Boundary::is_part_of_cleanup)
+            && self.directory.cluster_version >= VERSION_16
     }
 
     /// See [`Resident::cancel_retry`](crate::agent::resident::Resident::cancel_retry).
@@ -37,6 +46,7 @@ impl AgentStep {
         };
         let report = Report::new(Failure { parting: None, ..failure }, self.place, agent);
         let awaited = Awaited::Retry(Arc::new(Hold { report, has_crossed_a_wait: false }));
+        effects.posts.extend(self.is_spared().then_some(Post::Spared(agent.agent)));
         effects.posts.push(Post::Await { agent: agent.agent, awaited });
         let mut wakeup = match wakeup {
             // The transaction has left nothing in its database, so a retry asks again.

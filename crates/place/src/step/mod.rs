@@ -159,9 +159,6 @@ impl AgentStep {
 
     /// Runs the step, or goes on with it, and adds to `fuel_spent`. Returns `None` if it does not end in this tier.
     pub(crate) fn attempt(&mut self, tier: Tier, fuel_spent: &mut u64) -> Option<Effects> {
-        // Its home cannot tell that such an agent is to be spared.
-        let is_spared = self.resident.boundaries.last().is_some_and(|it| it.is_part_of_cleanup());
-        self.cancellation.take_if(|it| is_spared && *it == Cancellation::ByHandle);
         let mut effects = self.run_or_stop(tier, fuel_spent)?;
         self.tell_home_of_cancellation(&mut effects);
         Some(effects)

@@ -5,7 +5,7 @@ use waypoint_place::{Command, Limits};
 
 use crate::holds::{holding, listed, retry};
 use crate::services::calling;
-use crate::world::{A, HOME, World, failures, result, the_launch};
+use crate::world::{HOME, World, failures, result, the_launch};
 
 const HELPERS: &str = "from waypoint import Cancelled
 def ending(child, timeout=None):
@@ -234,9 +234,9 @@ def main():
     child.cancel()"
         ));
         world.pass(20.0);
-        assert_eq!(world.row(A, "undone"), None);
+        assert_eq!(world.row(HOME, "undone"), None);
         retry(&mut world, 1);
         assert_eq!(failures(&world.finish()), [""; 0]);
-        assert_eq!(world.row(A, "undone"), Some(json!(1)));
+        assert_eq!(world.row(HOME, "undone"), Some(json!(1)));
     }
 }

@@ -130,7 +130,7 @@ fn unbinding_a_database_leaves_a_transaction_in_doubt() {
 fn a_program_of_release_0_3_sends_no_bare_value_as_json_wherever_it_is() {
     let calls = [
         "rebind('r').execute('a', 1.5)",
-        "r = resource('r'); travel('b'); r.execute('a', 1.5)",
+        "from waypoint import resource; r = resource('r'); travel('b'); r.execute('a', 1.5)",
         "with rebind('r').transaction() as r: r.execute('a', 1.5)",
     ];
     for (call, is_old) in calls.into_iter().flat_map(|it| [(it, false), (it, true)]) {
