@@ -2,13 +2,14 @@
 """Errors of a database that never reach the program. Arguments name the cases to run."""
 
 import sys
+import threading
 from functools import partial
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "promises"))
 sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
 
-from harness import by_id, main, require, to_lines
+from harness import by_id, main, require, to_lines, wait_until
 from postgres import URL, Postgres
 from stage import Stage, run_cases
 
@@ -34,6 +35,22 @@ def main():
         return error.sqlstate
 """
 
+TIMEOUT_S = 2
+LOCKED_S = 12
+
+IMPATIENT = """
+from waypoint import SqlError, rebind
+def main(lock_timeout, sql):
+    erp = rebind("erp")
+    try:
+        with erp.transaction():
+            erp.execute(f"set local lock_timeout = '{lock_timeout}'")
+            erp.execute(sql)
+    except SqlError as error:
+        return error.sqlstate
+    return "committed"
+"""
+
 
 def raised(code):
     with Postgres() as database, Stage(1, 2) as stage:
@@ -48,7 +65,34 @@ def raised(code):
         return f"SqlError {code} after {tries} tries"
 
 
+def own_lock_timeout(lock_timeout, sql, check="immediate"):
+    with Postgres() as database, Stage(1, 2) as stage:
+        database.sql(f"""
+            create table stock (sku int primary key, qty int);
+            create table orders (sku int references stock deferrable initially {check});
+            insert into stock values (1, 40)
+        """)
+        binding = {"place": "depot-0", "postgres": URL, "timeout": TIMEOUT_S}
+        stage.command("resource", "bind", "erp", stdin=to_lines([binding]))
+        (clerk := stage.folder / "clerk.py").write_text(IMPATIENT)
+        holding = f"select from stock for update; select pg_sleep({LOCKED_S})"
+        (holder := threading.Thread(target=database.sql, args=[holding])).start()
+        sleepers = "select count(*) from pg_stat_activity where wait_event = 'PgSleep'"
+        wait_until(lambda: int(database.sql(sleepers)), "the row is locked")
+        stage.launch(clerk, "bookings", [{"id": "a", "place": "depot-0", "args": [lock_timeout, sql]}])
+        result = stage.results("bookings", timeout_s=60)["a"].get("result")
+        holder.join()
+        require(result == "55P03", f"with a lock_timeout of {lock_timeout}, it waited {LOCKED_S} s and is {result}")
+        return f"SqlError {result}"
+
+
+UPDATE, ORDER = "update stock set qty = 0", "insert into orders values (1)"
+
 CASES = {
+    "long-lock-timeout": partial(own_lock_timeout, "3s", UPDATE),
+    "long-lock-timeout-control": partial(own_lock_timeout, "1s", UPDATE),
+    "lock-timeout-at-commit": partial(own_lock_timeout, "1s", ORDER, "deferred"),
+    "lock-timeout-at-commit-control": partial(own_lock_timeout, "1s", ORDER),
     "raised-read-only": partial(raised, "25006"),
     "raised-read-only-control": partial(raised, "55000"),
 }
