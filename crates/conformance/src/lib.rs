@@ -2,7 +2,7 @@
 //!
 //! - `tests/language.rs` holds the language to CPython's output.
 //! - `tests/launched.rs` does so for the results of whole launches.
-//! - `tests/tiers.rs` holds the fast tier to the general path.
+//! - `tests/tiers/` holds the fast tier to the general path.
 //! - `tests/agents/` runs agents that move, on a host in which nothing fails.
 //! - `tests/pinned.rs` wakes an agent that an earlier binary saved.
 //! - `tests/released.rs` finishes the programs that each release built and saved.

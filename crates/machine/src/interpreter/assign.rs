@@ -231,7 +231,11 @@ impl Machine {
                 if set.is_none() && delete.is_none() {
                     return Ok(None);
                 }
-                (set.unwrap_or(Value::NONE), delete.unwrap_or(Value::NONE), vec![attribute, object])
+                if let Some(method) = if value.is_some() { set } else { delete } {
+                    let arguments = Vec::from_iter([object].into_iter().chain(value));
+                    return self.method_call(method, attribute, &arguments).map(Some);
+                }
+                (Value::NONE, Value::NONE, Vec::new())
             }
             _ => return Ok(None),
         };

@@ -185,9 +185,7 @@ impl Machine {
         }
         let initializer = self.heap.class_attribute(class, "__init__")?;
         let has_plain_initializer = match initializer {
-            Some(initializer) => {
-                matches!(self.heap.object(initializer)?, Some(Object::Function(_)))
-            }
+            Some(initializer) => binds_as_method(&self.heap, initializer),
             None => {
                 call.keywords.is_empty() && (builtin != Type::Object || call.positional.is_empty())
             }

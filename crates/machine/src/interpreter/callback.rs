@@ -14,6 +14,7 @@
 //! is kept with its question, and an instruction that asks another, or leaves one unused, is
 //! `Unsupported`: a native that breaks the rules cannot go wrong silently.
 
+use super::call::binds_as_method;
 use super::price::HELPER_FUEL;
 use crate::error::{Cause, Interrupt, Result, fault, unsupported};
 use crate::heap::Object;
@@ -174,7 +175,7 @@ impl Machine {
         receiver: Value,
         arguments: &[Value],
     ) -> Result<(Value, Vec<Value>)> {
-        if let Some(Object::Function(_)) = self.heap.object(method)? {
+        if binds_as_method(&self.heap, method) {
             return Ok((method, [&[receiver], arguments].concat()));
         }
         Ok((self.helper("_call_method")?, [&[method, receiver], arguments].concat()))

@@ -77,6 +77,8 @@ impl Sprint<'_> {
         let routine = self.program.routine(id);
         let (parameters, slots) = (routine.code.parameters, routine.code.locals.len());
         let (positional, mut count) = (parameters.positional as usize, routine.keywords.len());
+        // `instantiate` puts the instance in the first slot afterwards, so it must not go into `*args`.
+        require(role != Role::Initializer || positional > 0)?;
         let cost = self.cost_of_frame(entry.anchor_at, slots)?;
         require(self.fuel >= BINDING_FUEL_MAX && heap.has_room(BINDING_BYTES_MAX))?;
         require(self.top - entry.first <= VALUES_MAX && count + 2 <= VALUES_MAX)?;

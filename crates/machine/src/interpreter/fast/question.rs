@@ -4,6 +4,7 @@
 use super::call::Entry;
 use super::{FUEL_MARGIN, Sprint, require};
 use crate::heap::{Heap, Iter, Object};
+use crate::interpreter::call::binds_as_method;
 use crate::interpreter::callback::{QUESTION_SLOTS, constant_topic};
 use crate::interpreter::dispatch::NEXT;
 use crate::interpreter::price::HELPER_FUEL;
@@ -66,7 +67,7 @@ fn question_for(heap: &Heap, iterator: Value) -> Option<Question> {
 pub(super) fn special_function(heap: &Heap, instance: Value, name: Value) -> Option<Value> {
     let Object::Instance(instance) = heap.glance(instance)? else { return None };
     let method = heap.inherited(instance.class, name).ok()??;
-    matches!(heap.peek(method)?, Object::Function(_)).then_some(method)
+    binds_as_method(heap, method).then_some(method)
 }
 
 impl Sprint<'_> {

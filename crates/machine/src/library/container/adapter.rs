@@ -66,9 +66,9 @@ fn next_of_instance(machine: &mut Machine, iterator: Value) -> Result<Value> {
         let class = machine.heap.type_name(iterator);
         return Err(type_error(format!("'{class}' object is not an iterator")));
     };
-    match machine.heap.object(method)? {
-        Some(Object::Function(_)) => machine.ask("_next_by_function", &[method, iterator]),
-        _ => machine.ask("_next_by_special", &[iterator]),
+    match crate::interpreter::binds_as_method(&machine.heap, method) {
+        true => machine.ask("_next_by_function", &[method, iterator]),
+        false => machine.ask("_next_by_special", &[iterator]),
     }
 }
 

@@ -1,8 +1,10 @@
 //! The fast tier, which `run` uses, leaves exactly the state that the general path does, which is
 //! all that `step` uses: the same stop, output, fuel and image, wherever the fuel runs out.
 
+mod shapes;
+
 use waypoint_compiler::Sources;
-use waypoint_conformance::{corpus, programs_in, repository_path, start_top_level};
+use waypoint_conformance::{corpus, programs_in, repository_path, setting, start_top_level};
 use waypoint_machine::{Budget, Machine, Stop};
 
 /// The last is enough for most programs to end, and for the benchmarks to collect garbage.
@@ -53,6 +55,18 @@ fn both_tiers_agree_on_straight_loops_at_every_amount_of_fuel() {
     let sources = Sources::single("loops.py", STRAIGHT_LOOPS);
     let mut start = start_top_level(&sources).expect("the program builds");
     assert_eq!((1..9000).find_map(|fuel| difference(&mut start, fuel)), None);
+}
+
+#[test]
+fn both_tiers_agree_on_every_shape_of_signature_call_descriptor_and_subclass() {
+    for seed in 0..setting("WAYPOINT_SHAPES", 60) {
+        let source = shapes::program(seed);
+        let start = &mut start_top_level(&Sources::single("shapes.py", &source))
+            .expect("the program builds");
+        let fuels = [fastrand::Rng::with_seed(seed).u64(..50_000), 3_000_000];
+        let difference = fuels.into_iter().find_map(|fuel| difference(start, fuel));
+        assert!(difference.is_none(), "seed {seed}: {difference:?}\n{source}");
+    }
 }
 
 fn difference(start: &mut Machine, fuel: u64) -> Option<String> {
