@@ -4,6 +4,7 @@ use super::exception::{Message, message};
 use super::kind::charge_units;
 use super::quote;
 use super::repr::{NESTING_MAX, builtin_repr, too_deep, write_repr};
+use super::subclass::is_of_subclass;
 use crate::error::{Result, raise, type_error, unsupported, value_error};
 use crate::heap::{Object, View};
 use crate::library::{Args, Native};
@@ -65,17 +66,20 @@ impl Machine {
         let repr = self.repr(value)?;
         let text = self.heap.str(&repr)?;
         charge_units(&self.heap, text.len())?;
+        if is_of_subclass(&self.heap, repr) && text.is_ascii() {
+            return Ok(repr);
+        }
         self.heap.reserve(text.len())?;
         self.heap.new_str(quote::escape_non_ascii(text))
     }
 
-    /// The plain string in what a special method returned.
+    /// What a special method returned, which may be an instance of a subclass of `str`.
     pub(super) fn expect_text(&self, text: Value, method: &str) -> Result<Value> {
         if !matches!(self.heap.plain_view(&text)?, View::Str(_)) {
             let found = self.heap.type_name(text);
             return Err(type_error(format!("{method} returned non-string (type {found})")));
         }
-        self.heap.plain(text)
+        Ok(text)
     }
 
     fn str_from(&mut self, source: Source) -> Result<Value> {

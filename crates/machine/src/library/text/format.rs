@@ -1,5 +1,6 @@
 //! `format`, which is also one field of an f-string.
 
+use super::subclass::is_handed_on;
 use crate::bytecode::Conversion;
 use crate::error::{Result, type_error, value_error};
 use crate::heap::{Heap, Object, View};
@@ -90,7 +91,10 @@ pub fn builtin_format(machine: &mut Machine, mut value: Value, spec: Value) -> R
     let spec = heap.str(&spec)?;
     heap.charge(SPEC_FUEL + spec.len())?;
     let text = match heap.plain_view(&value)? {
-        View::Str(text) => format_str(heap, text, Spec::parse(spec)?)?,
+        View::Str(text) => match format_str(heap, text, Spec::parse(spec)?)? {
+            text if is_handed_on(heap, value, text.as_bytes()) => return Ok(value),
+            text => text,
+        },
         View::Bool(_) | View::Int(_) | View::BigInt(_) | View::Float(_) => {
             number::format(machine, heap.plain(value)?, spec)?
         }

@@ -7,7 +7,8 @@ use smallvec::SmallVec;
 use super::bytes::as_bytes;
 use super::convert::{character, short_decimal};
 use super::kind::{Text, charge_units, part, raw};
-use crate::bytecode::{Conversion, Origin};
+use super::subclass::{is_handed_on, is_of_subclass};
+use crate::bytecode::{Constant, Conversion, Op, Origin};
 use crate::error::{Result, key_error, raise, type_error, value_error};
 use crate::heap::{Heap, Object, View};
 use crate::library::container::is_index;
@@ -43,6 +44,8 @@ struct Filler<'a, T: ?Sized> {
     /// See `Machine::with_stable_reads`.
     asks: bool,
     out: Vec<u8>,
+    /// The text of a field that ends the template.
+    last: Value,
     class: PhantomData<T>,
 }
 
@@ -71,7 +74,9 @@ fn fill_once<T: Text + ?Sized>(
     let mapping = is_mapping::<T>(heap, operand)?.then_some(operand);
     let out = Vec::with_capacity(bytes.len() + 32);
     let (bytes, class) = (&bytes[..], PhantomData::<T>);
-    Filler { machine, template, bytes, cursor: 0, mapping, arguments, asks, out, class }.fill()
+    let last = Value::NONE;
+    Filler { machine, template, bytes, cursor: 0, mapping, arguments, asks, out, last, class }
+        .fill()
 }
 
 fn is_mapping<T: Text + ?Sized>(heap: &Heap, operand: Value) -> Result<bool> {
@@ -102,6 +107,9 @@ impl<T: Text + ?Sized> Filler<'_, T> {
         self.out.extend_from_slice(&self.bytes[self.cursor..]);
         if self.mapping.is_none() && !self.arguments.is_empty() {
             return Err(type_error("not all arguments converted during string formatting"));
+        }
+        if T::IS_STR && is_handed_on(&self.machine.heap, self.last, &self.out) {
+            return Ok(self.last);
         }
         T::build(&mut self.machine.heap, self.out)
     }
@@ -154,7 +162,47 @@ impl<T: Text + ?Sized> Filler<'_, T> {
                 return Err(value_error(message));
             }
         };
+        if T::IS_STR && is_of_subclass(&self.machine.heap, text) {
+            return self.text_of_subclass(&field, text);
+        }
         self.text(&field, field.precision, text)
+    }
+
+    #[cold]
+    fn text_of_subclass(&mut self, field: &Field, text: Value) -> Result<()> {
+        let is_last = self.cursor == self.bytes.len();
+        if !self.is_f_string_in_cpython() {
+            self.last = if is_last && field.sign.is_empty() { text } else { Value::NONE };
+            return self.text(field, field.precision, text);
+        }
+        let mut spec = match (field.width, field.is_left) {
+            (0, _) => String::new(),
+            (width, true) => width.to_string(),
+            (width, false) => format!(">{width}"),
+        };
+        spec.extend(field.precision.map(|it| format!(".{it}")));
+        let spec = self.machine.heap.new_str(spec)?;
+        let text = self.machine.ask("_format_value", &[text, spec])?;
+        if is_last && memchr::memrchr(b'%', self.bytes) == Some(0) {
+            self.last = text;
+        }
+        self.text(&Field::default(), None, text)
+    }
+
+    /// CPython compiles `"%s and %r" % (a, b)` as an f-string, which formats the text of each value once more.
+    fn is_f_string_in_cpython(&self) -> bool {
+        let frame = self.machine.frame();
+        let code = &self.machine.program().routine(frame.routine).code;
+        let is_template =
+            |it: &Constant| matches!(it, Constant::Str(it) if it.as_bytes() == self.bytes);
+        let mut rest = self.bytes.iter();
+        let mut kinds = std::iter::from_fn(|| {
+            rest.find(|it| **it == b'%')?;
+            rest.find(|it| !b"-+ #.".contains(it) && !it.is_ascii_digit())
+        });
+        matches!(code.ops[..=frame.pc as usize], [.., Op::BuildTuple(_), Op::Binary(_)])
+            && code.constants.iter().any(is_template)
+            && kinds.all(|it| b"sra%".contains(it))
     }
 
     fn keyed_argument(&mut self) -> Result<Value> {

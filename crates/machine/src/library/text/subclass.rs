@@ -2,9 +2,23 @@
 //! instance of a subclass, the class of the result shows that.
 
 use crate::error::Result;
-use crate::heap::Heap;
+use crate::heap::{Heap, Object};
 use crate::library::Args;
 use crate::value::Value;
+
+/// Whether a string is an instance of a subclass.
+#[inline]
+pub(super) fn is_of_subclass(heap: &Heap, text: Value) -> bool {
+    matches!(heap.peek(text), Some(Object::Instance(_)))
+}
+
+/// Whether formatting gives back the very string that it has written. It does if that is all of the result.
+#[inline]
+pub(super) fn is_handed_on(heap: &Heap, text: Value, result: &[u8]) -> bool {
+    is_of_subclass(heap, text)
+        && !result.is_empty()
+        && heap.str_bytes(&text).is_ok_and(|it| it == result)
+}
 
 /// The result of a method that was called on the plain value inside `instance`, as CPython gives it.
 pub fn with_instance(

@@ -4,6 +4,7 @@
 //! same order as in CPython.
 
 use super::convert::append;
+use super::subclass::is_handed_on;
 use crate::bytecode::Conversion;
 use crate::error::{Result, key_error, raise, value_error};
 use crate::heap::Object;
@@ -93,6 +94,9 @@ impl Filler<'_> {
                 (field, rest) = Field::parse(after)?;
                 let text = self.fill_field(field, nesting)?;
                 append(self.machine, &mut out, self.machine.heap.str(&text)?)?;
+                if rest.is_empty() && is_handed_on(&self.machine.heap, text, out.as_bytes()) {
+                    return Ok(text);
+                }
             }
         }
         out.push_str(rest);
