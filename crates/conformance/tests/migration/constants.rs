@@ -78,8 +78,43 @@ fn a_constant_may_change_if_one_line_uses_it_or_none_has_run() {
 }
 
 #[test]
-#[should_panic(expected = "Ok(\"5\")")]
-fn known_issue_a_function_does_not_change_between_a_writer_and_its_reader() {
-    let outcome = corrected(&scaled("def scale(): return «1¦100»", "scale()"), false);
-    assert!(outcome.is_err(), "{outcome:?}");
+fn a_constant_counts_however_it_reaches_a_writer_and_its_reader() {
+    let main = "it = pack(12); sleep(0); return int(unpack(it) * 10)";
+    let plain =
+        "SCALE = «100¦1000»\ndef pack(x): return x * SCALE\ndef unpack(n): return n / SCALE";
+    for top in [
+        "SCALE = «100¦1000»\ndef pack(x, k=SCALE): return x * k\ndef unpack(n, k=SCALE): return n / k",
+        "def given(k): return lambda f: lambda x: f(x, k)\nSCALE = «100¦1000»\n\
+        @given(SCALE)\ndef pack(x, k): return x * k\n@given(SCALE)\ndef unpack(n, k): return n / k",
+        "def codec(k): return lambda x: x * k, lambda n: n / k\npack, unpack = codec(«100¦1000»)",
+        "class Units: scale = «100¦1000»\ndef unit(name='scale'): return getattr(Units, name.lower())\n\
+        def pack(x): return x * unit()\ndef unpack(n): return n / unit()",
+        "from installed import pack, unpack",
+        "import pkgutil\ndef unit(): return int(pkgutil.get_data('rules', 'factor'))\n\
+        def pack(x): return x * unit()\ndef unpack(n): return n / unit()",
+    ] {
+        let installed = if top.contains("installed") { plain } else { "" };
+        let factor = if top.contains("factor") { "«100¦1000»" } else { "" };
+        let source = format!(
+            "{}\n# installed.py\n{installed}\n# rules/factor\n{factor}",
+            program(top, main)
+        );
+        needs_flag(TWO_READERS, "12", &source);
+    }
+}
+
+#[test]
+fn an_import_or_a_setting_of_the_library_counts_for_each_use() {
+    let main = "a = times(1); sleep(0); return a + times(10)";
+    needs_flag(TWO_READERS, "32", &program("from «by_2¦by_3» import times", main));
+    let top = "import decimal\nDIGITS = «2¦3»\ndecimal.getcontext().prec = DIGITS";
+    let main = "a = decimal.Decimal(1) / 3; sleep(0); return a == decimal.Decimal(1) / 3";
+    let outcome = corrected(&program(top, main), false);
+    assert!(outcome.as_ref().is_err_and(|it| it.contains("the state of `")), "{outcome:?}");
+}
+
+#[test]
+fn a_missing_key_counts_if_its_error_may_have_been_caught() {
+    let top = "UNITS = {«¦'kg': 100»}\ndef unit(name):\n    try: return UNITS[name]\n    except KeyError: return 1";
+    needs_flag(TWO_READERS, "5", &scaled(top, "unit('kg')"));
 }

@@ -4,12 +4,13 @@ use waypoint_machine::Migration;
 
 use crate::{build, finish_with, launch, step};
 
+/// The old source is side 0.
+pub fn version(both: &str, side: usize) -> String {
+    both.split(['«', '»']).map(|part| part.split('¦').nth(side).unwrap_or(part)).collect()
+}
+
 pub fn corrected(both: &str, keeps_values: bool) -> Result<String, String> {
-    let version = |side| {
-        let parts = both.split(['«', '»']).map(|part| part.split('¦').nth(side).unwrap_or(part));
-        String::from_iter(parts)
-    };
-    let (old, new) = (build("job.py", &version(0)), build("fixed.py", &version(1)));
+    let (old, new) = (build("job.py", &version(both, 0)), build("fixed.py", &version(both, 1)));
     let mut machine = launch(&old, "[]");
     assert_eq!(step(&mut machine), None);
     finish_with(

@@ -5,6 +5,7 @@ mod doubts;
 mod edits;
 mod examples;
 mod misplaced;
+mod mixtures;
 mod moves;
 mod random;
 mod replaced;
@@ -18,16 +19,26 @@ use waypoint_compiler::{SentDirectory, Sources};
 use waypoint_machine::{Answer, Budget, Ending, Machine, Migration, Program, Request, Stop};
 
 /// What follows a line `# parts.py` is a second file, and what follows `# installed.py` is an installed package.
+/// After those, `# rules/factor` begins a data file. `by_2` and `by_3` are there to be imported.
 fn build(file: &str, source: &str) -> Arc<Program> {
+    let (source, factor) = source.split_once("# rules/factor\n").unwrap_or((source, ""));
     let (source, installed) = source.split_once("# installed.py\n").unwrap_or((source, ""));
     let (main, parts) = source.split_once("# parts.py\n").unwrap_or((source, ""));
     let directory = |files: &[(&str, &str)]| {
         let files = files.iter().map(|&(name, text)| {
-            (name.to_owned(), format!("from waypoint import sleep\n{text}").into_bytes())
+            let head = if name.ends_with(".py") { "from waypoint import sleep\n" } else { "" };
+            (name.to_owned(), format!("{head}{text}").into_bytes())
         });
         SentDirectory::new(files.collect(), Default::default())
     };
-    let own = directory(&[(file, main), ("parts.py", parts)]);
+    let own = directory(&[
+        (file, main),
+        ("parts.py", parts),
+        ("rules/__init__.py", ""),
+        ("rules/factor", factor),
+        ("by_2.py", "def times(x): return x * 2"),
+        ("by_3.py", "def times(x): return x * 3"),
+    ]);
     let sources = Sources::sent(file, own, &[directory(&[("installed.py", installed)])]);
     let built = waypoint_compiler::build(&sources, Budget::default());
     Arc::new(

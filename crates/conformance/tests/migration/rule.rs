@@ -207,3 +207,70 @@ fn a_frame_goes_on_in_its_own_statement_among_equal_ones() {
         "LOG.append(1); sleep(0); LOG.append(2); «¦sleep(0); LOG.append(3); »sleep(0); return LOG";
     accepts("[1,2,3]", &program("LOG = []", main));
 }
+
+#[test]
+fn a_block_that_waits_as_it_ends_has_run() {
+    let top = "class Block:\n    def __enter__(self): pass\n    def __exit__(self, *_): sleep(0)";
+    for (reason, block) in [
+        (TWO_EDITS, "with Block():;   total = «5¦500»"),
+        (TWO_EDITS, "with Block():;   for n in 0, 1:;     total = «5¦500»"),
+        (ADDED, "with Block():;   total = 5«¦;   total *= 100»"),
+        (ADDED, "with Block():«¦;  » total = 5«¦;   total *= 100»"),
+    ] {
+        needs_flag(reason, "0", &program(top, &format!("{block}; return total«¦ // 100»")));
+    }
+}
+
+#[test]
+fn an_edit_counts_once_for_each_use_of_its_function() {
+    const SHARED: &str = "more than one line may use it";
+    let key = "def key(sku): return «sku¦sku.upper()»";
+    for (top, start, call) in [
+        (key, "pass", "key"),
+        (&format!("{key}\ndef outer(sku): return key(sku)"), "pass", "outer"),
+        (key, "it = key", "it"),
+        (key, "it = [key]", "it[0]"),
+        (&format!("{key}\nKEYS = {{0: key}}"), "it = KEYS", "it[0]"),
+        ("", key, "key"),
+        ("key = lambda sku: «sku¦sku.upper()»", "pass", "key"),
+        ("class It:\n    def key(self, sku): return «sku¦sku.upper()»", "pass", "It().key"),
+        ("class It:\n    def __call__(self, sku): return «sku¦sku.upper()»", "it = It()", "it"),
+    ] {
+        let main = format!(
+            "{start}; counts = {{{call}('a'): 3}}; sleep(0); return counts.get({call}('a'), 0)"
+        );
+        needs_flag(SHARED, "0", &program(top, &main));
+    }
+}
+
+#[test]
+fn a_function_with_one_use_may_change_after_it_has_run() {
+    let cost = "def cost(n): return «1¦2»";
+    for (top, value) in [
+        (cost, "cost(n)"),
+        (cost, "sum(map(cost, [n]))"),
+        (cost, "sum(cost(it) for it in [n])"),
+        (&format!("{cost}\ndef outer(n): return cost(n)\ndef unused(): cost(0)"), "outer(n)"),
+        (&format!("{cost}\nCOSTS = {{0: cost, 1: cost}}"), "COSTS[n](n)"),
+        (&format!("import functools\n@functools.cache\n{cost}"), "cost(n)"),
+        (&format!("def same(f): return lambda n: f(n)\n@same\n{cost}"), "cost(n)"),
+        (
+            "import dataclasses\n@dataclasses.dataclass\nclass It:\n    n: int\n    def cost(self): return «1¦2»",
+            "It(n).cost()",
+        ),
+        ("def cost(n, each=«1¦2»): return each", "cost(n)"),
+        ("", "max([1, 2], key=lambda it: «-it¦it»)"),
+    ] {
+        let main = format!(
+            "total = 0; for n in 0, 1:;   n and sleep(0);   total += {value}; return total"
+        );
+        accepts("3", &program(top, &main));
+    }
+}
+
+#[test]
+fn a_function_that_is_defined_elsewhere_may_get_other_defaults() {
+    let main = "k = 500; «def f(k=k): return k; k = 50000¦k = 50000; def f(k=k): return k»; sleep(0); return f()«¦ // 100»";
+    let outcome = crate::examples::corrected(&program("", main), false);
+    assert!(outcome.as_ref().is_err_and(|it| it.contains("may have run")), "{outcome:?}");
+}

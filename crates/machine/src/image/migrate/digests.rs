@@ -60,25 +60,6 @@ impl<'a> Digests<'a> {
         self.contents(id, 0)
     }
 
-    /// Of the attributes of a class that are data, apart from those that Python or its library keeps there.
-    pub fn of_class_data(&mut self, id: Id) -> u64 {
-        let heap = self.heap;
-        let Ok(Object::Class(class)) = heap.get(id) else { return 0 };
-        let data = class.attributes.iter().filter(|(name, value)| {
-            heap.str(name).is_ok_and(|it| !it.ends_with('_') && !it.starts_with('<'))
-                && !matches!(
-                    heap.peek(*value),
-                    Some(
-                        Object::Function(_)
-                            | Object::Property { .. }
-                            | Object::StaticMethod(_)
-                            | Object::ClassMethod(_)
-                    )
-                )
-        });
-        data.fold(0, |sum, (name, value)| sum.wrapping_add(hash((self.of(name), self.of(value)))))
-    }
-
     fn value(&mut self, value: Value, depth: u8) -> u64 {
         let program = self.heap.program();
         match value.unpack() {
@@ -132,7 +113,7 @@ impl<'a> Digests<'a> {
     }
 
     /// What an object holds apart from values.
-    fn scalars(&self, object: &Object) -> u64 {
+    pub fn scalars(&self, object: &Object) -> u64 {
         let routine =
             |id: RoutineId| self.routines.map_or(Some(id), |it| it.get(id)).map(|it| it.0);
         match object {

@@ -9,6 +9,7 @@ use similar::{Algorithm, DiffTag, capture_diff_slices};
 
 use super::Programs;
 use super::anatomy::is_programs;
+use super::operands::hash;
 use crate::program::ModuleId;
 
 pub(super) type Lines = RangeInclusive<u32>;
@@ -29,7 +30,7 @@ pub struct Statement {
     pub body: Vec<Statement>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum StatementKind {
     Function(String),
     Class(String),
@@ -60,6 +61,8 @@ pub(super) struct Edit {
     pub within: Vec<Enclosure>,
     /// The line of the old code at which it is, or before which it is added.
     pub line: u32,
+    /// Whether an earlier statement is on that line too.
+    pub shares_its_line: bool,
     /// These have no bodies. One at least is there.
     pub old: Option<Statement>,
     pub new: Option<Statement>,
@@ -96,6 +99,12 @@ impl Edits {
 
     pub(super) fn has_any_in(&self, module: ModuleId, lines: Lines) -> bool {
         self.all.iter().any(|it| it.module == module && lines.contains(&it.line))
+    }
+
+    /// Whether the line is in a statement that is changed or removed.
+    pub(super) fn has_changed(&self, module: ModuleId, line: u32) -> bool {
+        let is_on_line = |it: &&Edit| it.old.as_ref().is_some_and(|it| it.lines.contains(&line));
+        self.all.iter().filter(is_on_line).any(|it| it.module == module)
     }
 
     /// The old and the new lines of the statements that are on this line of the old code, if the file has been edited.
@@ -147,7 +156,11 @@ impl Comparison<'_> {
             (self.within.last().map_or(1, |it| it.body), self.within.is_empty());
         let is_in_function = self.within.iter().any(|it| matches!(it.kind, Function(_)));
         let is_repeated = |kind| was.iter().filter(|it| it.kind == kind).nth(1).is_some();
+        let is_in_both =
+            |kind: &_| [was, is].iter().all(|all| all.iter().any(|it| it.kind == *kind));
         let is_definition = |it: &&Statement| match it.kind {
+            // Its defaults, its decorators or its body are computed where it stands.
+            Function(_) | Class(_) if is_in_function && is_in_both(&it.kind) => false,
             // Where it stands decides which of its namesakes the other statements get.
             Function(_) | Class(_) | Import(_) if is_in_function => !is_repeated(it.kind.clone()),
             Function(_) | Class(_) | Import(_) => true,
@@ -188,7 +201,8 @@ impl Comparison<'_> {
     }
 
     fn in_order(&mut self, was: &[&Statement], is: &[&Statement], start: u32) {
-        let [old, new] = [was, is].map(|all| Vec::from_iter(all.iter().map(|it| it.digest)));
+        let [old, new] =
+            [was, is].map(|all| Vec::from_iter(all.iter().map(|it| hash((it.digest, &it.kind)))));
         for hunk in capture_diff_slices(Algorithm::Myers, &old, &new) {
             let (tag, lost, gained) = hunk.as_tag_tuple();
             // The clauses of a new `try` tell whether it matters.
@@ -213,7 +227,7 @@ impl Comparison<'_> {
     }
 
     fn pair(&mut self, old: &Statement, new: &Statement) {
-        if old.digest != new.digest {
+        if old.digest != new.digest || old.kind != new.kind {
             self.note(old.first_line(), Some(old), Some(new));
         }
         if old.kind != StatementKind::Try {
@@ -229,6 +243,8 @@ impl Comparison<'_> {
     fn note(&mut self, line: u32, old: Option<&Statement>, new: Option<&Statement>) {
         let [old, new] = [old, new].map(|it| it.map(Statement::without_body));
         let (module, within) = (self.module, self.within.clone());
-        self.edits.all.push(Edit { module, within, line, old, new });
+        let kept = self.edits.kept.get(&module.0).into_iter().flatten();
+        let shares_its_line = kept.rev().take(1).any(|it| it[0].contains(&line));
+        self.edits.all.push(Edit { module, within, line, shares_its_line, old, new });
     }
 }

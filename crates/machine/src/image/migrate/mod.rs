@@ -5,7 +5,9 @@
 //! for certain is a [`Mismatch`].
 //!
 //! - `edits` lists the statements that differ, `past` says what an agent may have run, and `rule` judges the one by the other,
-//!   with the help of `stored_keys` and `readers`.
+//!   with the help of `progress` and `stored_keys`.
+//! - `effects` counts the ways in which the old code meets a difference, in an `influence` graph of `differences`, `uses` and
+//!   the `library_state`.
 //! - `routines` pairs the two programs' code. `candidates` and `counterparts` pair their frozen objects, with the help of
 //!   `anatomy`, `digests` and `growth`. `names` finds the definitions that have changed, and `replacements` and `partials`
 //!   the code that something else stands in for.
@@ -20,22 +22,27 @@ mod assignments;
 mod caches;
 mod candidates;
 mod counterparts;
+mod differences;
 mod digests;
 pub mod edits;
+mod effects;
 mod escapes;
 mod growth;
+mod influence;
 mod keys;
+mod library_state;
 mod names;
 mod operands;
 mod partials;
 mod past;
 mod position;
-mod readers;
+mod progress;
 mod replacements;
 mod routines;
 mod rule;
 mod stored_keys;
 mod translate;
+mod uses;
 mod variables;
 
 pub use anatomy::attribute;
@@ -51,10 +58,11 @@ use self::assignments::Assignments;
 use self::counterparts::Counterparts;
 use self::digests::Digests;
 use self::edits::{Edits, Parser};
+use self::effects::Effects;
 use self::names::Names;
+use self::past::Past;
 use self::position::Relocation;
 use self::routines::Routines;
-use self::rule::Build;
 use self::translate::{LibraryState, Translator};
 use super::ImageError;
 use crate::error::Interrupt;
@@ -75,7 +83,9 @@ pub struct Migration {
     edits: Edits,
     /// Whether the owner vouches for the agents' values, whatever the edits are.
     keeps_values: bool,
-    build: OnceLock<Build>,
+    /// What the old top levels may have called.
+    build: OnceLock<Past>,
+    effects: OnceLock<Effects>,
     abandoned_keys: OnceLock<Vec<stored_keys::Store>>,
     counterparts: Counterparts,
     names: Names,
@@ -140,6 +150,7 @@ impl Migration {
             edits: Edits::between(&programs, parser),
             keeps_values: false,
             build: OnceLock::new(),
+            effects: OnceLock::new(),
             abandoned_keys: OnceLock::new(),
             programs,
             routines,

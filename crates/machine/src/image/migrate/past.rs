@@ -18,7 +18,7 @@ use super::operands::successors;
 use super::position::Outline;
 use super::replacements::Route;
 use super::variables::first_captured;
-use crate::bytecode::{Code, Constant, Op};
+use crate::bytecode::{Constant, Op};
 use crate::heap::{Class, Heap, Id, Object, Position, Region};
 use crate::machine::Machine;
 use crate::program::{ModuleId, Program, RoutineId};
@@ -26,7 +26,7 @@ use crate::types::Type;
 use crate::value::{Unpacked, Value};
 
 /// With one of these, code can find any function of the program.
-const FINDERS_OF_CODE: [&str; 6] =
+pub const FINDERS_OF_CODE: [&str; 6] =
     ["__subclasses__", "__globals__", "f_globals", "modules", "import_module", "__import__"];
 /// With one of these, it can find a method without naming it.
 pub const FINDERS_OF_METHODS: [&str; 8] = [
@@ -50,7 +50,6 @@ pub enum Past {
         reached: HashSet<Value>,
         /// The attributes, globals and strings of those ops.
         names: HashSet<String>,
-        frames: Vec<Position>,
     },
 }
 
@@ -90,7 +89,7 @@ impl Past {
         }
         // `print` calls whatever a top level has put there.
         search.values.extend(program.module_named("sys").map(Value::module));
-        search.finish(frames.iter().map(|it| it.position()).collect())
+        search.finish()
     }
 
     /// What the program's top levels may have called.
@@ -106,7 +105,21 @@ impl Past {
                     || matches!(ops[pc..], [Op::MakeFunction(_), Op::Call(_), ..])
             });
         }
-        search.finish(Vec::new())
+        search.finish()
+    }
+
+    /// What a launch may run, from its start to its end.
+    pub fn of_any_launch(heap: &Heap) -> Past {
+        let (program, mut search) = (heap.program(), Search::new(heap));
+        search.values.extend(program.global(program.main, "main"));
+        search.values.extend(program.module_named("sys").map(Value::module));
+        search.finish()
+    }
+
+    /// For a frozen object, a module or a builtin.
+    pub fn may_have_reached(&self, value: Value) -> bool {
+        let Past::Known { reached, .. } = self else { return true };
+        value == Value::module(ModuleId::PRELUDE) || reached.contains(&value)
     }
 
     pub fn may_have_taken(&self, route: Route) -> bool {
@@ -121,25 +134,6 @@ impl Past {
     pub fn may_have_named(&self, name: &str) -> bool {
         let Past::Known { names, .. } = self else { return true };
         names.contains(name) || FINDERS_OF_METHODS.iter().any(|it| names.contains(*it))
-    }
-
-    /// The line on which a frame of the routine stands, if no call of it has ever gone further.
-    pub fn last_line(&self, routine: RoutineId, code: &Code) -> Option<u32> {
-        let Past::Known { ops, frames, .. } = self else { return None };
-        let has_run = ops.get(&routine)?;
-        let is_last = |&pc: &usize| {
-            let is_later = |it: usize| it == pc + 1 || code.lines[it] > code.lines[pc];
-            !(pc + 1..has_run.len()).any(|it| has_run[it] && is_later(it))
-        };
-        let own = frames.iter().filter(|it| it.routine == routine).map(|it| it.pc as usize);
-        own.filter(is_last).map(|pc| code.lines[pc]).max()
-    }
-
-    /// Whether a call of the routine may have come to this line or a later one, or have returned.
-    pub fn may_have_passed(&self, routine: RoutineId, code: &Code, line: u32) -> bool {
-        let ops = (0..).zip(&code.ops).zip(&code.lines);
-        ops.filter(|((_, op), at)| **at >= line || **op == Op::Return)
-            .any(|((pc, _), _)| self.may_have_run(Position { routine, pc }))
     }
 
     pub fn may_have_run(&self, at: Position) -> bool {
@@ -277,6 +271,18 @@ impl<'a> Search<'a> {
         let (program, code) = (self.program, &self.program.routine(routine).code);
         let known = self.ops.entry(routine).or_insert_with(|| vec![false; code.ops.len()]);
         for (pc, op) in code.ops.iter().enumerate().filter(|it| has_run(it.0)) {
+            match looked_up(program, code, *op) {
+                Some("open") => self.reached.extend(program.builtin("open")),
+                // The text may name any global.
+                Some("eval" | "exec")
+                    if !matches!(op, Op::GetAttr(_) | Op::LoadMethod(_))
+                        && program.module_of(routine).is_own =>
+                {
+                    self.names.insert("globals");
+                    self.values.push(Value::module(program.routine(routine).module));
+                }
+                _ => {}
+            }
             match *op {
                 _ if std::mem::replace(&mut known[pc], true) => {}
                 Op::LoadGlobal(slot) => {
@@ -300,7 +306,7 @@ impl<'a> Search<'a> {
         }
     }
 
-    fn finish(mut self, frames: Vec<Position>) -> Past {
+    fn finish(mut self) -> Past {
         loop {
             if let Some(routine) = self.routines.pop() {
                 match self.program.routine(routine).module {
@@ -329,7 +335,7 @@ impl<'a> Search<'a> {
             return Past::Unknown;
         }
         let names = self.names.into_iter().map(str::to_owned).collect();
-        Past::Known { ops: self.ops, globals: self.globals, reached: self.reached, names, frames }
+        Past::Known { ops: self.ops, globals: self.globals, reached: self.reached, names }
     }
 
     fn object(&mut self, id: Id) {

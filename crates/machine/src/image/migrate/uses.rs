@@ -1,0 +1,348 @@
+//! The uses that the old code makes of what differs, as edges of an `influence` graph.
+//!
+//! A load of a value is one use only if the ops that follow show it to be. Wherever else a changed function or container
+//! goes, it counts as used many times.
+
+use std::ops::Range;
+
+use foldhash::{HashMap, HashSet};
+
+use super::anatomy::{attribute, is_programs};
+use super::differences::{Differences, Pair};
+use super::escapes::called_name;
+use super::influence::{BOTTOMLESS, Edge, Kind, NodeId};
+use super::names::own_routines;
+use super::operands::looked_up;
+use super::past::{FINDERS_OF_CODE, FINDERS_OF_METHODS, Past};
+use super::position::Outline;
+use crate::bytecode::{Code, Constant, Op};
+use crate::heap::{Heap, Object, Position};
+use crate::program::{ModuleId, Program, RoutineId};
+use crate::value::{Unpacked, Value};
+
+/// These builtins read or call an argument, and keep it no longer than a loop would.
+#[rustfmt::skip]
+const CONSUMERS: [&str; 17] = [
+    "all", "any", "dict", "enumerate", "filter", "frozenset", "len", "list", "map", "max", "min", "set", "sort", "sorted", "sum",
+    "tuple", "zip",
+];
+/// These call their first argument.
+const STARTERS: [&str; 2] = ["agent", "spawn"];
+/// With one of these, code can read any global of its module.
+const FINDERS_OF_GLOBALS: [&str; 3] = ["eval", "exec", "globals"];
+
+/// Adds the uses in all of the program's code. `whole` is what any launch may run.
+pub fn add_all(differences: &mut Differences, whole: &Past) -> HashMap<String, NodeId> {
+    let old = differences.heaps[0].program();
+    let can_run = |it: &RoutineId| whole.may_have_run(Position { routine: *it, pc: 0 });
+    let own =
+        Vec::from_iter(own_routines(old).filter(|it| old.module_of(*it).is_own).filter(can_run));
+    let catches = |error: &str| own.iter().any(|it| may_catch(old, &old.routine(*it).code, error));
+    let mut uses = Uses {
+        catches_missing_keys: catches("KeyError") || catches("LookupError"),
+        catches_missing_names: catches("NameError"),
+        differences,
+        names: HashMap::default(),
+    };
+    own_routines(old).for_each(|it| uses.routine(it));
+    uses.names
+}
+
+struct Uses<'d, 'a> {
+    differences: &'d mut Differences<'a>,
+    /// For the members of each name that the code mentions.
+    names: HashMap<String, NodeId>,
+    /// Otherwise no agent has got past a read of a key, or of a global, that only the new code has.
+    catches_missing_keys: bool,
+    catches_missing_names: bool,
+}
+
+impl Uses<'_, '_> {
+    fn routine(&mut self, routine: RoutineId) {
+        let old = self.differences.heaps[0].program();
+        let code = &old.routine(routine).code;
+        let mut outline = None;
+        let mut earlier: Option<(usize, NodeId)> = None;
+        for pc in (0..code.ops.len()).filter(|pc| old.routine(routine).depths[*pc].is_some()) {
+            let at = Position { routine, pc: pc as u32 };
+            for (edge, node) in self.loads(at) {
+                let Some(node) = node else { continue };
+                if let Op::LoadGlobal(slot) = code.ops[pc] {
+                    let outline = outline.get_or_insert_with(|| Outline::of(old, routine));
+                    let is_repeat = earlier.replace((pc, node)).is_some_and(|it| {
+                        it == (pc - 1, node) && old.globals[slot as usize].as_object().is_none()
+                    });
+                    if is_repeat || is_only_shown(old, outline, pc) {
+                        continue;
+                    }
+                }
+                self.differences.graph.link(routine.0 as NodeId, edge, Some(node));
+                self.differences.readers.push((at, node));
+            }
+        }
+    }
+
+    /// What the op may read.
+    fn loads(&mut self, at: Position) -> Vec<(Edge, Option<NodeId>)> {
+        let (old, pc) = (self.differences.heaps[0].program(), at.pc as usize);
+        let (routine, mut found) = (old.routine(at.routine), Vec::new());
+        let code = &routine.code;
+        match code.ops[pc] {
+            Op::LoadGlobal(slot) => found.extend(self.global(at, slot)),
+            Op::MakeFunction(made) => found.push((Edge::Load(at), Some(made as NodeId))),
+            Op::GetAttr(name) | Op::LoadMethod(name) | Op::SetAttr(name) | Op::DeleteAttr(name) => {
+                found.extend(text_of(code, name).map(|it| (Edge::Load(at), Some(self.name(it)))));
+            }
+            Op::Const(_) if matches!(code.ops.get(pc + 1), Some(Op::GetItem | Op::SetItem)) => {}
+            Op::Const(constant) => {
+                // An `import`, a pattern, `getattr` and a template name things by strings.
+                let module = text_of(code, constant).and_then(|it| old.module_named(it));
+                let is_import = pc > 0 && looked_up(old, code, code.ops[pc - 1]) == Some("_import");
+                found
+                    .extend(module.filter(|_| is_import).map(|it| (Edge::Escape, self.module(it))));
+                found.extend(
+                    names_in(code, constant)
+                        .into_iter()
+                        .map(|it| (Edge::Escape, Some(self.name(it)))),
+                );
+            }
+            _ => {}
+        }
+        match looked_up(old, code, code.ops[pc]) {
+            Some(name) if FINDERS_OF_GLOBALS.contains(&name) => {
+                found.push((Edge::Escape, self.module(routine.module)))
+            }
+            Some(name) if FINDERS_OF_CODE.contains(&name) && old.module(routine.module).is_own => {
+                let all =
+                    (0..old.modules.len() as u32).map(ModuleId).filter(|it| is_programs(old, *it));
+                found.extend(all.map(|it| (Edge::Escape, self.module(it))));
+            }
+            _ => {}
+        }
+        found
+    }
+
+    fn global(&mut self, at: Position, slot: u32) -> Option<(Edge, Option<NodeId>)> {
+        let (migration, pair) = (self.differences.migration, self.differences.global(slot));
+        let (old, routine) = (&migration.programs.old, migration.programs.old.routine(at.routine));
+        let line = routine.code.lines[at.pc as usize];
+        // A name that is gone can be read only by the statement that was edited, which counts already.
+        let is_gone = pair[1].is_unbound() && migration.edits.has_changed(routine.module, line);
+        let was_missing =
+            pair[0].is_unbound() && old.public_builtin(old.owner_of_global(slot).1).is_none();
+        if is_gone || was_missing && !self.catches_missing_names {
+            return None;
+        }
+        let (pair, end) = follow_path(self.differences.heaps, at, pair);
+        let rest = &routine.code.ops[end.pc as usize + 1..];
+        let is_subscripted =
+            matches!(rest, [Op::LoadLocal(_) | Op::LoadCell(_) | Op::Const(_), ..])
+                && consumer(&routine.depths, &routine.code, end.pc as usize)
+                    .is_some_and(|it| routine.code.ops[it.0] == Op::GetItem && it.1 == 0);
+        let node = match is_subscripted && !self.catches_missing_keys {
+            true => self.differences.old_entries(pair),
+            false => self.differences.node(pair),
+        };
+        Some((Edge::Load(end), node))
+    }
+
+    fn module(&mut self, module: ModuleId) -> Option<NodeId> {
+        let partner = self.differences.migration.programs.module(module);
+        self.differences
+            .node([Value::module(module), partner.map_or(Value::UNBOUND, Value::module)])
+    }
+
+    fn name(&mut self, name: &str) -> NodeId {
+        match self.names.get(name) {
+            Some(node) => *node,
+            None => *self
+                .names
+                .entry(name.to_owned())
+                .or_insert(self.differences.graph.add(Kind::Holder(0))),
+        }
+    }
+}
+
+/// The use of a variable that holds this pair, by the op that loads it.
+pub fn load_of(differences: &mut Differences, at: Position, pair: Pair) -> (Edge, Option<NodeId>) {
+    let (pair, end) = follow_path(differences.heaps, at, pair);
+    (Edge::Load(end), differences.node(pair))
+}
+
+/// Follows the attributes and the literal keys that are read at once from what the op loads. Gives the last op of those.
+fn follow_path(heaps: [&Heap; 2], mut at: Position, mut pair: Pair) -> (Pair, Position) {
+    let code = &heaps[0].program().routine(at.routine).code;
+    loop {
+        let (name, length) = match code.ops[at.pc as usize + 1..] {
+            [Op::GetAttr(name) | Op::LoadMethod(name), ..] => (text_of(code, name), 1),
+            [Op::Const(key), Op::GetItem, ..] => (text_of(code, key), 2),
+            _ => (None, 0),
+        };
+        let part = |side: usize| match (pair[side].unpack(), heaps[side].peek(pair[side]), length) {
+            (Unpacked::Module(it), _, 1) => {
+                heaps[side].program().global(it, name?).filter(|it| !it.is_unbound())
+            }
+            (_, Some(Object::Dict(table)), 2) => heaps[side].lookup_str(table, name?).ok()?,
+            (_, Some(Object::Instance(it)), 1) => {
+                // A descriptor may give something else.
+                let inherited = heaps[side]
+                    .class_attribute(it.class, name?)
+                    .ok()?
+                    .and_then(|it| heaps[side].peek(it));
+                attribute(heaps[side], pair[side], name?)
+                    .filter(|_| !matches!(inherited, Some(Object::Property { .. })))
+            }
+            _ => None,
+        };
+        let [Some(was), Some(is)] = [0, 1].map(part) else { return (pair, at) };
+        (pair, at.pc) = ([was, is], at.pc + length);
+    }
+}
+
+/// For each use of the value that the op leaves, how many subscripts or calls are certain to be all that is done with it.
+pub fn steps_before_escape(program: &Program, outline: &Outline, made: usize) -> Vec<u8> {
+    let ops = &outline.code.ops;
+    let Some(&(Op::StoreLocal(slot) | Op::StoreCell(slot))) = ops.get(made + 1) else {
+        return vec![steps_in_expression(program, outline, made)];
+    };
+    let of_use = |(pc, op): (usize, &Op)| match *op {
+        Op::LoadLocal(it) | Op::LoadCell(it) if it == slot => {
+            Some(steps_in_expression(program, outline, pc))
+        }
+        Op::MakeFunction(it) if program.routine(RoutineId(it)).code.captures.contains(&slot) => {
+            Some(0)
+        }
+        _ => matches!(
+            looked_up(program, outline.code, *op),
+            Some("locals" | "vars" | "eval" | "exec")
+        )
+        .then_some(0),
+    };
+    let is_outer = slot as usize >= super::variables::first_captured(outline.code);
+    ops.iter().enumerate().filter_map(of_use).chain(is_outer.then_some(0)).collect()
+}
+
+fn steps_in_expression(program: &Program, outline: &Outline, mut made: usize) -> u8 {
+    let (code, mut steps) = (outline.code, 0);
+    let depths =
+        Vec::from_iter(outline.operands.iter().map(|it| it.as_ref().map(|it| it.len() as u32)));
+    while let Some((pc, nth)) = consumer(&depths, code, made).filter(|_| steps < BOTTOMLESS - 1) {
+        match code.ops[pc] {
+            Op::GetItem if nth == 0 => steps += 1,
+            Op::ForIter(_) | Op::Contains(_) | Op::Unpack(_) => return steps + 1,
+            Op::GetIter => {}
+            Op::LoadMethod(name) => match text_of(code, name) {
+                Some("count" | "get" | "index" | "items" | "keys" | "values") => {
+                    let Some((call, 0)) = consumer(&depths, code, pc) else { break };
+                    steps += u8::from(!text_of(code, name).is_some_and(|it| it.ends_with('s')));
+                    made = call;
+                    continue;
+                }
+                _ => break,
+            },
+            _ if outline.is_call(pc) && nth == 0 => return BOTTOMLESS - 1,
+            _ if outline.is_call(pc) && is_consumed(program, outline, pc, nth) => return steps + 1,
+            _ => break,
+        }
+        made = pc;
+    }
+    steps
+}
+
+fn is_consumed(program: &Program, outline: &Outline, call: usize, nth: usize) -> bool {
+    let is_programs_function = outline.split(call).1[0]
+        .fixed
+        .and_then(Value::as_object)
+        .is_some_and(|it| is_programs(program, super::anatomy::owner(program, it)));
+    let first = if let Op::CallMethod(_) = outline.code.ops[call] { 2 } else { 1 };
+    let is_known = |name| {
+        CONSUMERS.contains(&name) && (first == 1 || name == "sort")
+            || STARTERS.contains(&name) && nth == first
+    };
+    !is_programs_function && called_name(program, outline, call).is_some_and(is_known)
+}
+
+/// The op that takes the value which this one leaves, and which of its operands that is.
+fn consumer(depths: &[Option<u32>], code: &Code, made: usize) -> Option<(usize, usize)> {
+    let beneath =
+        |pc: usize| Some(u64::from(depths[pc]?).saturating_sub(code.ops[pc].effect().pops));
+    let depth = beneath(made)?;
+    let pc = (made + 1..code.ops.len()).find(|pc| beneath(*pc).is_some_and(|it| it <= depth))?;
+    // The value is one branch of a conditional expression.
+    (u64::from(depths[pc]?) > depth).then_some((pc, (depth - beneath(pc)?) as usize))
+}
+
+/// Whether the op is in the arguments of a `print`, or in the f-string of a `raise`, which compute nothing from its value.
+fn is_only_shown(program: &Program, outline: &Outline, pc: usize) -> bool {
+    let ops = &outline.code.ops;
+    let Some(call) = (pc..ops.len()).find(|it| outline.is_call(*it)) else { return false };
+    let is_message = match ops[call..] {
+        [Op::Call(1), Op::Raise, ..] => matches!(ops[call - 1], Op::BuildString(_)),
+        [Op::Call(_), ..] => called_name(program, outline, call) == Some("print"),
+        _ => false,
+    };
+    let arguments = || -> Range<usize> { outline.start_of_operand(call, 1)..call };
+    let computes = |pc: usize| {
+        matches!(
+            ops[pc],
+            Op::Binary(_)
+                | Op::Compare(_)
+                | Op::Contains(_)
+                | Op::GetItem
+                | Op::StoreLocal(_)
+                | Op::StoreCell(_)
+                | Op::StoreGlobal(_)
+        )
+    };
+    is_message && arguments().contains(&pc) && !arguments().any(computes)
+}
+
+/// Whether the code has a handler that could take this error.
+fn may_catch(program: &Program, code: &Code, error: &str) -> bool {
+    let names = HashSet::from_iter(code.ops.iter().filter_map(|it| looked_up(program, code, *it)));
+    let is_bare = |clause: &crate::bytecode::Handling| {
+        let ops = &code.ops[clause.start as usize..clause.end as usize];
+        !ops.contains(&Op::MatchException) && code.ops.get(clause.end as usize) == Some(&Op::Pop)
+    };
+    code.handling.iter().any(is_bare)
+        || (code.ops.contains(&Op::MatchException) || names.contains("suppress"))
+            && [error, "Exception", "BaseException"].iter().any(|it| names.contains(it))
+}
+
+fn text_of(code: &Code, constant: u32) -> Option<&str> {
+    match &code.constants[constant as usize] {
+        Constant::Str(text) => Some(text),
+        _ => None,
+    }
+}
+
+/// The attributes that a constant could name.
+fn names_in(code: &Code, constant: u32) -> Vec<&str> {
+    match &code.constants[constant as usize] {
+        Constant::Tuple(items) => items.iter().filter_map(|it| text_of(code, *it)).collect(),
+        Constant::Str(text) if text.contains('{') => {
+            let name = |it| str::split(it, |it: char| !it.is_alphanumeric() && it != '_').next();
+            text.split('.').skip(1).filter_map(name).collect()
+        }
+        Constant::Str(text) => vec![text],
+        _ => Vec::new(),
+    }
+}
+
+/// The names by which the library's code finds attributes.
+pub fn named_by_library<'p>(program: &'p Program, whole: &Past) -> HashSet<&'p str> {
+    let is_reached = |it| it == ModuleId::PRELUDE || whole.may_have_reached(Value::module(it));
+    let routines = program
+        .routines
+        .iter()
+        .filter(|it| !is_programs(program, it.module) && is_reached(it.module));
+    let mut names = HashSet::default();
+    for code in routines.map(|it| &it.code) {
+        let looked_up = || code.ops.iter().filter_map(|it| looked_up(program, code, *it));
+        names.extend(looked_up());
+        if looked_up().any(|it| it == "hasattr" || FINDERS_OF_METHODS.contains(&it)) {
+            names.extend((0..code.constants.len() as u32).filter_map(|it| text_of(code, it)));
+        }
+    }
+    names
+}
