@@ -508,6 +508,7 @@ impl Builder {
             };
             let imports = compiled.imports.iter().filter(can_be_reached);
             let imports = imports.filter(|it| !self.machine.has_run(&it.module));
+            let imports = imports.filter(|it| may_bring_in(loader, compiled, &it.module));
             let imports =
                 imports.filter(|it| !it.may_be_attribute || loader.is_installed(&it.module));
             wanted.extend(imports.map(|it| Wanted {
@@ -529,9 +530,12 @@ impl Builder {
                     modules.filter(|it| !loader.is_package(it) && !self.machine.has_run(it));
                 wanted.extend(modules.map(|it| certain(it, true)));
             }
-            if reads_data(compiled) {
-                // It may read its own package's files, or those of one that it names.
-                let named = BTreeSet::from_iter(compiled.words().chain([&**name]).map(package_of));
+            if let Some(asked) = &compiled.asked_data {
+                // It may read the files of its own package, and of those that it asks for or imports.
+                let imported = compiled.imports.iter().map(|it| package_of(&it.module));
+                let named = imported.filter(|it| self.has(it)).chain([package_of(name)]);
+                let mut named = BTreeSet::from_iter(named.chain(asked.iter().map(String::as_str)));
+                named.retain(|it| may_bring_in(loader, compiled, it));
                 // Whether a package that it imports is needed has been decided above.
                 let is_left_out = |name| {
                     let mut imports = compiled.imports.iter().filter(|it| it.module == name);
@@ -653,14 +657,16 @@ fn is_between_packages(loader: &Loader, importer: &str, imported: &str) -> bool 
         && !loader.is_own(from)
 }
 
+/// What an installed module may need is never a reason to ship one of the program's own files.
+fn may_bring_in(loader: &Loader, importer: &Compiled, module: &str) -> bool {
+    importer.unit.is_own
+        || importer.unit.origin != Origin::Program
+        || !loader.is_own(package_of(module)) && !loader.is_own(module)
+}
+
 fn computes_imports(compiled: &Compiled) -> bool {
     compiled.unit.origin == Origin::Program
         && compiled.words().any(|it| COMPUTED_IMPORTS.contains(&it))
-}
-
-fn reads_data(compiled: &Compiled) -> bool {
-    let is_reader = |import: &Import| matches!(&*import.module, "importlib.resources" | "pkgutil");
-    compiled.unit.origin == Origin::Program && compiled.imports.iter().any(is_reader)
 }
 
 fn unpickles_own_data(compiled: &Compiled) -> bool {

@@ -53,9 +53,11 @@ pub fn files_module(package: &str) -> String {
 /// The inverse of [`files_module`]. Any path that a program opens leads to such a name.
 pub fn package_with_files(module: &str) -> Option<&str> {
     let package = module.strip_prefix("<files of ")?.strip_suffix('>')?;
-    let is_name =
-        !package.is_empty() && package.chars().all(|it| it.is_alphanumeric() || it == '_');
-    is_name.then_some(package)
+    is_name(package).then_some(package)
+}
+
+fn is_name(text: &str) -> bool {
+    !text.is_empty() && text.chars().all(|it| it.is_alphanumeric() || it == '_')
 }
 
 /// The module that exists if one of the program's own files hides this standard module.
@@ -103,11 +105,16 @@ pub fn compile(module: &str, sources: &Sources) -> Result<Option<Compiled>, Buil
         };
         return source.map(compile).transpose();
     }
-    // The answer to these two questions is whether the module exists.
+    // The answer to these three questions is whether the module exists.
     let empty = || unit::compile(&File { origin: Origin::Library, ..file(module, module, "") });
     if let Some(name) = module.strip_prefix("<hiding ").and_then(|it| it.strip_suffix('>')) {
         let hider = (!BUILT_INTO_CPYTHON.contains(&name)).then(|| sources.hider_of(name));
         return hider.flatten().map(|_| empty()).transpose();
+    }
+    if let Some(name) = module.strip_prefix("<own ").and_then(|it| it.strip_suffix('>')) {
+        let is_own = is_name(name)
+            && matches!(sources.locate(name), Some(Located::Package(at)) if at.is_own());
+        return is_own.then(empty).transpose();
     }
     if let Some(question) = module.strip_prefix("<is ").and_then(|it| it.strip_suffix('>')) {
         let found =

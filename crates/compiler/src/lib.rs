@@ -14,6 +14,7 @@
 mod build;
 mod builtins;
 mod check;
+mod data_readers;
 mod diagnostic;
 mod extensions;
 mod generate;

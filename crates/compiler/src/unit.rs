@@ -6,7 +6,7 @@ use waypoint_machine::bytecode::{Constant, Origin, Unit};
 
 use crate::diagnostic::Reporter;
 use crate::imports::{self, Import};
-use crate::{BuildError, Diagnostics, generate, parse, scope, subset};
+use crate::{BuildError, Diagnostics, data_readers, generate, parse, scope, subset};
 
 pub struct Compiled {
     pub unit: Unit,
@@ -15,6 +15,8 @@ pub struct Compiled {
     pub imports: Vec<Import>,
     /// The directories that its functions might add to `sys.path`.
     pub search_paths: Option<BTreeSet<String>>,
+    /// The packages whose data files it asks for, if it imports a module that can read them.
+    pub asked_data: Option<BTreeSet<String>>,
     /// Whether it gives `rebind` or `resource` the argument `decimals` by position.
     passes_decimals: bool,
     pub warnings: Diagnostics,
@@ -91,11 +93,15 @@ pub fn compile(file: &File) -> Result<Compiled, BuildError> {
     }
     let search_paths = if file.is_own { imports::search_paths(&body) } else { None };
     let passes_decimals = file.origin == Origin::Program && imports::passes_decimals(&body);
+    let is_reader = |import: &Import| matches!(&*import.module, "importlib.resources" | "pkgutil");
+    let asked_data = (file.origin == Origin::Program && imports.iter().any(is_reader))
+        .then(|| data_readers::asked_packages(&body));
     Ok(Compiled {
         unit,
         defines,
         imports,
         search_paths,
+        asked_data,
         passes_decimals,
         warnings: reporter.take_warnings(),
     })

@@ -50,6 +50,19 @@ fn a_package_may_look_closely_at_python() {
 }
 
 #[test]
+fn eval_stops_at_what_it_cannot_do() {
+    for source in [
+        "compile('assert False', 'rule', 'exec', optimize=1)",
+        "exec('import math', {'__builtins__': {'__import__': print}})",
+        "def f(): [exec('x = 1') for _ in 'a']\nf()",
+        "run = exec\ndef f(): run('x = 1')\nf()",
+        "import functools\nfunctools.reduce(lambda _, f: f(), [0, functools.partial(eval, '__name__')])",
+    ] {
+        assert!(printed(source, &[]).contains("Unsupported"), "{source}");
+    }
+}
+
+#[test]
 fn a_package_reads_its_own_catalogue() {
     let header = "Content-Type: text/plain; charset=UTF-8\nPlural-Forms: nplurals=2; plural=n%10!=1 || n==11 ? 1 : 0;";
     let texts = ["", "box\0boxes", header, "Kiste\0Kisten"];
@@ -85,4 +98,80 @@ fn entry_points_are_found() {
 fn a_file_may_be_in_windows_1252() {
     let module: &[u8] = b"# coding: windows-1252\nprint('\x80 \xe9')";
     assert_eq!(printed("from . import old", &[("pkg/old.py", module)]), "€ é");
+}
+
+#[test]
+fn the_library_reads_no_environment_for_the_program() {
+    let top = "import collections, json, logging, os, urllib.parse, xml.sax\n";
+    for read in [
+        "collections.ChainMap(os.environ, {'A': 1})['A']",
+        "collections.UserDict(os.environ)",
+        "collections.defaultdict(os.getpid)[0]",
+        "urllib.parse.urlencode(os.environ)",
+        "json.loads('1', parse_int=os.getenv)",
+    ] {
+        let built = build(&Sources::single("main.py", &format!("{top}{read}")), Budget::default());
+        assert!(built.is_err_and(|it| it.to_string().contains("Unsupported: `os.")), "{read}");
+        assert_eq!(printed(&format!("{top}{read}"), &[]), "", "{read}");
+    }
+}
+
+/// Whether the data of the program's own package `data` ships, or else why the build fails.
+fn ships_own_data(main: &str, package: &str) -> Result<bool, String> {
+    const KEY: &str = "a private key";
+    let directory = |files: &[(&str, &str)]| {
+        let files = files.iter().map(|(name, it)| (name.to_string(), it.as_bytes().to_vec()));
+        SentDirectory::new(files.collect(), [].into())
+    };
+    let own = directory(&[
+        ("main.py", main),
+        ("data/__init__.py", "HERE = __file__"),
+        ("data/key.pem", KEY),
+    ]);
+    let installed = directory(&[("pkg/__init__.py", package), ("pkg/data.bin", "")]);
+    let built = build(&Sources::sent("main.py", own, &[installed]), Budget::default());
+    let has_key = |bytes: &[u8]| bytes.windows(KEY.len()).any(|it| it == KEY.as_bytes());
+    Ok(built.map_err(|error| error.to_string())?.modules.iter().any(|it| has_key(it.bytes())))
+}
+
+#[test]
+fn an_installed_module_brings_in_none_of_the_programs_own_files() {
+    for package in [
+        "import pkgutil\npkgutil.get_data(__name__, 'data.bin')",
+        "from importlib.resources import files\ndata = 1\ndef f(): return files('data')",
+        "def f(): import data",
+        "import importlib\ndef f(): importlib.import_module('data')",
+    ] {
+        assert_eq!(ships_own_data("import pkg", package), Ok(false), "{package}");
+    }
+    let probe = ships_own_data("import pkg", "import os\nos.path.exists('data/cache')");
+    assert!(probe.as_ref().is_err_and(|it| it.contains("Unsupported")), "{probe:?}");
+}
+
+#[test]
+fn data_ships_only_with_a_package_that_is_imported_or_asked_for() {
+    for (body, ships) in [
+        ("def main(row): return row['data'], 'data.json'", false),
+        ("data = 1\ndef main(): return r.files('pkg') / 'data.bin'", false),
+        ("def main(path): return path.read_text('data')", false),
+        (
+            "def load(package, name): return r.read_text(package, name)\ndef main(): load('pkg', 'data.bin')",
+            false,
+        ),
+        ("def main(): return r.files('data')", true),
+        ("def main(part): return r.files(f'data.{part}')", true),
+        (
+            "from pkgutil import get_data as get\nNAME = 'data'\ndef main(): return get(NAME, 'key.pem')",
+            true,
+        ),
+        (
+            "def load(package, name): return r.read_text(package, name)\ndef main(): load('data', 'key.pem')",
+            true,
+        ),
+        ("def main(): return [r.files(it) for it in ('pkg', 'data')]", true),
+        ("import data as d\ndef main(): return r.files(d)", true),
+    ] {
+        let main = format!("import importlib.resources as r\n{body}");
+        assert_eq!(ships_own_data(&main, ""), Ok(ships), "{body}");
+    }
 }

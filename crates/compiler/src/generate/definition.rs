@@ -56,7 +56,7 @@ impl<'a> Generator<'a, '_> {
         self.decorated(&class.decorator_list, &class.name, |this| {
             let scope = this.scopes.of(class);
             let parameters = Parameters { positional: 1, ..Parameters::default() };
-            this.builtin("_build_class");
+            this.replaceable_builtin("_build_class", "__build_class__");
             this.no_defaults();
             this.make_function(scope, parameters, None, |this| this.class_body(&class.body));
             this.push_str(&class.name);

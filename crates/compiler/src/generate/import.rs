@@ -59,7 +59,7 @@ impl Generator<'_, '_> {
     }
 
     fn push_module(&mut self, module: &str) {
-        self.builtin("_import");
+        self.replaceable_builtin("_import", "__import__");
         self.push_str(module);
         self.emit(Op::Call(1));
     }

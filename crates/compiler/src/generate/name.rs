@@ -102,6 +102,17 @@ impl Generator<'_, '_> {
         }
     }
 
+    /// The same for one that CPython finds as `public` in the `__builtins__` that `exec` was given.
+    pub fn replaceable_builtin(&mut self, name: &str, public: &str) {
+        if self.file.mode != Mode::Module {
+            self.builtin("_check_builtin");
+            self.load_mapping(scope::GLOBALS);
+            self.push_str(public);
+            self.emit_all([Op::Call(2), Op::Pop]);
+        }
+        self.builtin(name);
+    }
+
     /// Whether nothing in the file can give this name a meaning of its own here.
     pub fn is_unshadowed(&self, name: &str) -> bool {
         matches!(self.scopes.home(self.frame.scope, name), Home::Global) && !self.defines(name)
@@ -155,7 +166,7 @@ impl Generator<'_, '_> {
 
     /// What an op on a global does in code for `eval` or `exec`.
     fn in_mapping(&mut self, name: &str, op: Op) {
-        let is_local = self.frame.scope == scope::MODULE && !self.scope().global.contains(name);
+        let is_local = self.frame.scope == scope::MODULE && !self.scopes.declares_global(name);
         let mapping = if is_local { scope::LOCALS } else { scope::GLOBALS };
         match op {
             Op::LoadGlobal(_) => {

@@ -4,7 +4,7 @@ use ruff_python_ast::visitor::{self, Visitor};
 use ruff_python_ast::{self as ast, Expr, ExprContext, Pattern, Stmt};
 use ruff_text_size::{Ranged, TextRange};
 
-use waypoint_machine::bytecode::{CAUGHT, Origin};
+use waypoint_machine::bytecode::{CAUGHT, Origin, SNAPSHOT};
 
 use super::{CLASS_CELL, Holds, MODULE, Scope, ScopeId, ScopeKind, Scopes};
 use crate::diagnostic::Reporter;
@@ -381,7 +381,15 @@ impl<'t> Visitor<'t> for Collector<'_, '_> {
 
     fn visit_expr(&mut self, node: &'t Expr) {
         match node {
-            Expr::Name(name) if name.ctx == ExprContext::Load => self.note_use(&name.id),
+            Expr::Name(name) if name.ctx == ExprContext::Load => {
+                if matches!(name.id.as_str(), "locals" | "vars" | "eval" | "exec")
+                    && self.origin == Origin::Program
+                    && self.scope().kind == ScopeKind::Function
+                {
+                    self.hidden(SNAPSHOT.trim_start_matches('.'));
+                }
+                self.note_use(&name.id)
+            }
             Expr::Name(name) => self.bind(&name.id, name.range()),
             Expr::Named(named) => self.walrus(named),
             Expr::Lambda(lambda) => {

@@ -160,6 +160,11 @@ pub fn captured_name(pattern: &Pattern) -> Option<&Identifier> {
 }
 
 impl Scopes {
+    /// In text for `exec`, a function's `global` holds for the top level too.
+    pub fn declares_global(&self, name: &str) -> bool {
+        self.all.iter().any(|it| it.global.contains(name))
+    }
+
     /// The scope that a `def`, a `class`, a `lambda` or a comprehension opens.
     pub fn of(&self, node: impl Ranged) -> ScopeId {
         self.by_node[&node.range()]

@@ -161,3 +161,6 @@ pub enum Constant {
 
 /// A local of each function that can catch an exception. The machine keeps in it what such an exception holds of the frame.
 pub const CAUGHT: &str = ".except";
+
+/// A local of each function that may ask for `locals()`. It holds that dict, which is the same each time.
+pub const SNAPSHOT: &str = ".local variables";

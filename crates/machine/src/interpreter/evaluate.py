@@ -14,14 +14,16 @@ class _Compiled:
 
 def compile(source, filename, mode, flags=0, dont_inherit=False, optimize=-1):
     if isinstance(source, (bytes, bytearray)):
-        source = source.decode()
-    if not isinstance(source, str) or mode not in ("eval", "exec") or flags:
+        source = source.decode("utf-8-sig") if b"coding" not in b"".join(source.split(b"\n", 2)[:2]) else None
+    if not isinstance(source, str) or mode not in ("eval", "exec") or flags or optimize not in (-1, 0):
         _unsupported("`compile` of anything but plain source, for `eval` or `exec`,")
+    if mode == "eval":
+        source = _expression_in(source)
     # By this text, `html5lib` and its copies ask whether strings can hold surrogates.
     if source == '"\\uD800"' and _is_for_package():
         raise SyntaxError("a string cannot hold a lone surrogate")
     find = _find_module if _trial and _is_own(_calling_module()) else _find_or_request
-    if (module := find(f"<{mode}>{source.strip() if mode == 'eval' else source}")) is None:
+    if (module := find(f"<{mode}>{source}")) is None:
         _unsupported("compiling code in an agent")
     function = _top_level(module)
     # Text that does not compile becomes a module that only raises the `SyntaxError`.
@@ -30,25 +32,50 @@ def compile(source, filename, mode, flags=0, dont_inherit=False, optimize=-1):
     return _Compiled(function, filename)
 
 
+def _expression_in(source: str) -> str:
+    """The compiler reads it as a statement, which may be laid out more freely."""
+    lines = source.replace("\r\n", "\n").replace("\r", "\n").split("\n")
+    first = next((it for it in lines if it.lstrip(" \t\f")[:1] not in ("", "#")), "")
+    if first.rpartition("\f")[2][:1] in (" ", "\t") or len(lines) > 1 and lines[-1] and not lines[-1].strip(" \t"):
+        raise IndentationError("unexpected indent")
+    if (source := source.strip(" \t\f\r\n")).endswith(";") and "#" not in source:
+        raise SyntaxError("invalid syntax")
+    return source
+
+
 def _evaluate(mode, code, globals, locals):
+    unkept = None
+    if locals is not None and not hasattr(type(locals), "__getitem__"):
+        raise TypeError("locals must be a mapping")
     if globals is None:
-        globals, locals = _Globals(_calling_module()), _local_names() if locals is None else locals
+        # A function of ours that stands for one in C, such as `partial`, has called this.
+        if _is_standard(_calling_module()):
+            _unsupported(f"`{mode}` without namespaces, when the library calls it,")
+        globals = _Globals(_calling_module())
+        if locals is None and _class_of(locals := _local_names()) is dict and locals is not _local_names():
+            unkept = set(locals)
     elif not isinstance(globals, dict):
         raise TypeError("globals must be a dict")
     elif type(globals) is not _Globals and "__builtins__" not in globals:
-        globals["__builtins__"] = _find_module("builtins")
+        globals["__builtins__"] = _builtins_dict()
     if _class_of(code) is not _Compiled:
         if not isinstance(code, (str, bytes, bytearray)):
             raise TypeError(f"{mode}() arg 1 must be a string, bytes or code object")
-        code = compile(code, "<string>", mode)
-    return code._function(globals, globals if locals is None else locals)
+        code = compile(code.lstrip(" \t" if isinstance(code, str) else b" \t") if mode == "eval" else code, "<string>", mode)
+    try:
+        return code._function(globals, globals if locals is None else locals)
+    finally:
+        if unkept is not None and not unkept.issuperset(locals):
+            _unsupported(f"making a local variable by `{mode}` in a comprehension, or under another name,")
 
 
 def eval(source, globals=None, locals=None, /):
     return _evaluate("eval", source, globals, locals)
 
 
-def exec(source, globals=None, locals=None, /):
+def exec(source, globals=None, locals=None, /, *, closure=None):
+    if closure is not None:
+        _unsupported("`exec` with a closure")
     _evaluate("exec", source, globals, locals)
 
 
@@ -96,11 +123,35 @@ def _load_name(globals, locals, name):
             pass
     if name in globals:
         return globals[name]
-    builtins = globals.get("__builtins__")
-    if _class_of(builtins) is dict or builtins is None and "__builtins__" in globals:
-        return builtins[name] if name in builtins else _name_error(name)
-    value = "builtins" if name == "__name__" else getattr(_find_module("builtins"), name, _EXHAUSTED)
+    value = _builtin_in(globals, name)
     return _name_error(name) if value is _EXHAUSTED else value
+
+
+def _has_usual_builtins(globals: dict) -> bool:
+    if "__builtins__" not in globals:
+        return True
+    builtins = globals["__builtins__"]
+    return (builtins._module if _class_of(builtins) is _Globals else builtins) is _find_module("builtins")
+
+
+def _builtin_in(globals: dict, name: str) -> object:
+    if _has_usual_builtins(globals):
+        return "builtins" if name == "__name__" else getattr(_find_module("builtins"), name, _EXHAUSTED)
+    builtins = globals["__builtins__"]
+    try:
+        return (vars(builtins) if isinstance(builtins, _class_of(_main_module())) else builtins)[name]
+    except KeyError:
+        return _EXHAUSTED
+
+
+def _check_builtin(globals: dict, name: str) -> None:
+    """For `import` and `class`, which CPython carries out by the builtins that `exec` was given."""
+    if _has_usual_builtins(globals):
+        return
+    if (found := _builtin_in(globals, name)) is _EXHAUSTED:
+        raise (ImportError if name == "__import__" else NameError)(f"{name} not found")
+    if found is not (__import__ if name == "__import__" else _build_class):
+        _unsupported(f"replacing `{name}`")
 
 
 def _in_module(function, globals):

@@ -3,12 +3,15 @@
 //! A frame is described by a tuple, which is a snapshot: its module, its file, its code's name, its line, and its
 //! code's position in the module.
 
-use crate::bytecode::{Constant, Op, Origin};
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use crate::bytecode::{Code, Constant, Op, Origin, SNAPSHOT};
 use crate::error::Result;
 use crate::heap::{Exception, Object, Position};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
-use crate::program::ModuleId;
+use crate::program::{ModuleId, Program, RoutineId};
 use crate::stack::Frame;
 use crate::types::Type;
 use crate::value::Value;
@@ -115,7 +118,7 @@ fn calling_module(machine: &mut Machine, _: Args<'_>) -> Result<Value> {
     Ok(Value::module(machine.program().routine(caller(machine)?.routine).module))
 }
 
-/// `_frame_variables(index=the caller's)`: a new dict of the variables of one of [`frames`]; the namespace of a class
+/// `_frame_variables(index=the caller's)`: a dict of the variables of one of [`frames`]; the namespace of a class
 /// body; or for a top level, `None`.
 fn frame_variables(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let frame = match args.bind([], [""])? {
@@ -127,25 +130,69 @@ fn frame_variables(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let (frame, program) =
         (frame.ok_or_else(|| args.error("needs a frame"))?, machine.program().clone());
     let routine = program.routine(frame.routine);
-    if program.module(routine.module).top_level == frame.routine {
+    let (code, base) = (&routine.code, frame.base as usize);
+    machine.heap.charge(code.locals.len() + code.handlers.len())?;
+    let inlined = used_by_comprehension(&program, code, frame.pc);
+    if inlined.is_none() && program.module(routine.module).top_level == frame.routine {
         return Ok(Value::NONE);
     }
-    machine.heap.charge(routine.code.locals.len())?;
-    let variables = machine.heap.new_dict()?;
-    for (name, slot) in routine.code.locals.iter().zip(frame.base as usize..) {
-        let value = match machine.heap.peek(machine.stack[slot]) {
+    let kept = code.locals.iter().position(|it| it == SNAPSHOT).filter(|_| inlined.is_none());
+    let variables = match kept.map(|it| machine.stack[base + it]) {
+        Some(earlier) if !earlier.is_unbound() => earlier,
+        _ => machine.heap.new_dict()?,
+    };
+    kept.into_iter().for_each(|it| machine.stack[base + it] = variables);
+    for (slot, name) in code.locals.iter().enumerate() {
+        let value = match machine.heap.peek(machine.stack[base + slot]) {
             Some(Object::Cell(held)) => *held,
-            _ => machine.stack[slot],
+            _ => machine.stack[base + slot],
         };
-        if name == ".class" {
+        if name == ".class" && inlined.is_none() {
             return Ok(if value.is_unbound() { variables } else { value });
         }
-        if !name.starts_with('.') && !value.is_unbound() {
-            let name = machine.heap.new_str(name.as_str())?;
-            machine.heap.insert(variables, name, value)?;
+        if name.starts_with('.') || inlined.as_ref().is_some_and(|it| !it.contains(&(slot as u32)))
+        {
+            continue;
+        }
+        let key = machine.heap.new_str(name.as_str())?;
+        if !value.is_unbound() {
+            machine.heap.insert(variables, key, value)?;
+        } else if kept.is_some() && !is_only_inlined(code, slot as u32) {
+            machine.heap.remove(variables, key)?;
         }
     }
     Ok(variables)
+}
+
+/// The ops of each comprehension that runs in the frame, the innermost first, with the slots that it clears when it fails.
+fn comprehensions(code: &Code) -> impl Iterator<Item = (Range<u32>, &[Op])> {
+    code.handlers.iter().filter_map(|it| {
+        let cleanup = code.ops.get(it.target as usize..)?;
+        let cleared = cleanup.iter().position(|it| !matches!(it, Op::ClearLocal(_)))?;
+        let is_loop = matches!(code.ops.get(it.start as usize)?, Op::ForIter(_));
+        (is_loop && cleanup[cleared] == Op::Reraise)
+            .then(|| (it.start..it.end, &cleanup[..cleared]))
+    })
+}
+
+fn is_only_inlined(code: &Code, slot: u32) -> bool {
+    comprehensions(code).any(|it| it.1.contains(&Op::ClearLocal(slot)))
+}
+
+/// If the op is in a comprehension, the slots which that uses. In CPython it has a frame of its own, with only those.
+fn used_by_comprehension(program: &Program, code: &Code, pc: u32) -> Option<BTreeSet<u32>> {
+    let (ops, _) = comprehensions(code).find(|it| it.0.contains(&pc))?;
+    let mut slots = BTreeSet::new();
+    for op in code.ops.get(ops.start as usize..ops.end as usize)? {
+        match *op {
+            Op::LoadLocal(it) | Op::StoreLocal(it) | Op::LoadCell(it) | Op::StoreCell(it) => {
+                _ = slots.insert(it)
+            }
+            Op::MakeFunction(it) => slots.extend(&program.routine(RoutineId(it)).code.captures),
+            _ => {}
+        }
+    }
+    Some(slots)
 }
 
 /// `_frames()`: the frames inside the innermost boundary, outermost first. Those of our own library are left

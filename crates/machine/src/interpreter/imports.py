@@ -489,7 +489,12 @@ def _files_with(path):
         path = method()
     if isinstance(path, str) and "_files" in _modules and path in _modules["_files"]._temporary_files:
         return _modules["_files"]
-    if isinstance(path, str) and _find_or_request(name := f"<files of {path.removeprefix(_PROGRAM_ROOT).partition('/')[0]}>"):
+    if not isinstance(path, str):
+        return None
+    package = path.removeprefix(_PROGRAM_ROOT).partition("/")[0]
+    # A path that an installed module looks at brings in no package of the program's that nothing has imported.
+    is_foreign = _is_building() and package not in _modules and _is_for_package() and _find_or_request(f"<own {package}>")
+    if (_find_module if is_foreign else _find_or_request)(name := f"<files of {package}>"):
         return _import(name).files
 
 

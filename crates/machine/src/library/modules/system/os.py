@@ -31,12 +31,20 @@ class PathLike(_ABC):
         return _check_methods(subclass, "__fspath__") if cls is PathLike else NotImplemented
 
 
+# These look for settings of Python's own. Any other standard module that reads the environment was handed it by its caller.
+_READERS_OF_SETTINGS = "asyncio.coroutines", "urllib.request", "xml.dom.domreg", "xml.sax"
+
+
 def _only_for_packages(name):
-    for frame in reversed(_frames()):
-        if not _is_own(frame[0]) and _Globals(frame[0]).get("__package__"):
-            return
-        if not _is_standard(frame[0]):
+    for module, *_ in reversed(_frames()):
+        names = {} if _module_name(module).startswith("<") else _Globals(module)
+        is_in_package = not _is_own(module) and names.get("__package__")
+        if not _is_standard(module):
+            if is_in_package:
+                return
             break
+        if names.get("__name__") in _READERS_OF_SETTINGS if name == "environ" else is_in_package and "os" in names:
+            return
     _unsupported(f"`os.{name}`, which needs the host,")
 
 
