@@ -96,3 +96,37 @@ def test_a_traceback_with_variables_does_not_show_the_token(cluster, tmp_path, m
     token = (cluster.directory / "credentials/operator.token").read_text().strip()
     assert "ZeroDivisionError" in report and "Waypoint-Cluster" in report
     assert token not in report
+
+
+FORKING_BESIDE_A_CALL = """
+import os, signal, ssl, threading, time
+from waypoint.client import Client
+
+# It stands for a lock of OpenSSL's, which another thread holds for a moment.
+lock, is_held = threading.Lock(), threading.Event()
+def locked(self, *arguments, real=getattr(ssl.{0}, "{1}"), **keywords):
+    with lock:
+        if not is_held.is_set():
+            is_held.set()
+            time.sleep(0.3)
+        return real(self, *arguments, **keywords)
+ssl.{0}.{1} = locked
+
+table = Client().table("depot-0", "inventory")
+threading.Thread(target=table.add, args=("count", 1)).start()
+is_held.wait()
+if child := os.fork():
+    print(os.waitpid(child, 0)[1])
+else:
+    signal.alarm(20)
+    table.add("count", 1)
+    os._exit(0)
+"""
+
+
+@pytest.mark.parametrize(
+    "method", ["SSLContext.load_verify_locations", "SSLSocket.do_handshake", "SSLSocket.recv_into"]
+)
+def test_a_process_that_is_forked_beside_a_threads_call_can_use_the_client(cluster, method):
+    script = FORKING_BESIDE_A_CALL.format(*method.split("."))
+    assert subprocess.check_output([sys.executable, "-c", script]) == b"0\n"

@@ -5,11 +5,11 @@ import os
 import ssl
 import zlib
 from dataclasses import dataclass
-from functools import cached_property
 from pathlib import Path
 from typing import Any
 
 from .errors import NoCluster
+from .forks import between_forks
 
 FORMAT = 4
 
@@ -71,10 +71,18 @@ class Directory:
         self.path = Path(path).absolute()
         self.id, self.map_cache = self._read_description()
         self.token = self._find_token(token)
+        self._tls: ssl.SSLContext | None = None
 
-    @cached_property
+    @property
     def tls(self) -> ssl.SSLContext:
         """It trusts the cluster's own authority, and no other."""
+        # `cached_property` would take a lock, which a forked process could find held.
+        if self._tls is None:
+            with between_forks():
+                self._tls = self._new_tls()
+        return self._tls
+
+    def _new_tls(self) -> ssl.SSLContext:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         try:

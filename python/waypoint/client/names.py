@@ -4,10 +4,13 @@ A look-up takes five seconds or more if the first name server is dead. So only t
 host waits for one. Later ones use the last good addresses, and refresh them in the background.
 """
 
+import encodings.idna  # noqa: F401 (or the first connection imports it, under a lock)
 import socket
 import threading
 import time
 from contextlib import suppress
+
+from .forks import between_forks
 
 REFRESH_AFTER_SECONDS = 5.0
 
@@ -38,6 +41,7 @@ def _refresh(host: str) -> None:
 
 
 def _look_up(host: str) -> list[str]:
-    found = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)
+    with between_forks():
+        found = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)
     _known[host] = [str(each[4][0]) for each in found], time.monotonic()
     return _known[host][0]

@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from .errors import Invalid
+from .forks import between_forks
 from .values import dump
 
 FLAGS = {"fuel": "--fuel", "memory_bytes": "--max-memory"}
@@ -43,7 +44,8 @@ def build(
 ) -> bytes | None:
     """The body of an upload of the built program, or `None` if it cannot be built here."""
     # That package imports this one.
-    from waypoint.testing.binary import NoBinary, find_binary
+    with between_forks():
+        from waypoint.testing.binary import NoBinary, find_binary
 
     options = [f"--import-path={path}" for path in import_paths]
     options += [f"{flag}={limits[name]}" for name, flag in FLAGS.items() if limits.get(name)]

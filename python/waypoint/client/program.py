@@ -29,14 +29,15 @@ from typing import Any
 from . import prebuilt
 from .directory import Node
 from .errors import Invalid, Silent
+from .forks import keep_from_children
 from .nodes import Nodes, Request
 from .route import Route
 from .values import BODY_BYTES_MAX, NAME_BYTES_MAX, dump
 
 # A node may take this long to run a program's top level.
 BUILD_TIMEOUT_SECONDS = 30.0
-# A node refuses a larger file in any case.
-FILE_BYTES_MAX = 24 << 20
+# One byte more than a package's data may have, so no build can take a file that was cut short.
+FILE_BYTES_MAX = (48 << 20) + 1
 # Guesses only save round trips, so they must leave room in a request for what is really needed.
 GUESSED_FILES_MAX = 4096
 GUESSED_BYTES_MAX = 4 << 20
@@ -61,8 +62,12 @@ class _Directory:
         # Unsent files that go with a request all the same, while there is room.
         self._guessed: dict[str, str] = {}
         self._room_for_guesses = GUESSED_PACKAGES_BYTES_MAX
-        self._lock = threading.Lock()
+        self.start_afresh()
+        keep_from_children(self)
         self._list("")
+
+    def start_afresh(self) -> None:
+        self._lock = threading.Lock()
 
     def describe(self) -> dict[str, object]:
         with self._lock:
@@ -220,6 +225,7 @@ class Program:
 
     def _request(self, limits: Mapping[str, object]) -> Request:
         is_large = sum(each.size() for each in self._import_paths) > SENT_PACKAGES_BYTES_MAX
+        is_large |= sum(each.size() for each in self._directories()) > BODY_BYTES_MAX // 2
         if is_large and dump(limits) not in self._prebuilt:
             beside = self._beside.path if self._beside else None
             paths = [each.path for each in self._import_paths]

@@ -6,6 +6,7 @@ waits in short ticks and calls a *watch* after each, which raises if the wait sh
 
 import http.client
 import io
+import selectors
 import socket
 import ssl
 import time
@@ -15,11 +16,14 @@ from typing import Any, TypeVar
 
 from .directory import Directory, Node
 from .errors import Silent, WrongCluster
+from .forks import between_forks
 from .names import connect
 
 TICK_SECONDS = 0.25
 CONNECT_TIMEOUT_SECONDS = 2.0
 _SEND_BYTES_MAX = 1 << 16
+# This takes no descriptor of its own, and unlike `select` has no bound on their numbers.
+_Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
 
 T = TypeVar("T")
 Watch = Callable[[float], None]
@@ -27,21 +31,41 @@ Watch = Callable[[float], None]
 
 
 class _WatchedSocket:
-    def __init__(self, plain: socket.socket) -> None:
-        plain.settimeout(TICK_SECONDS)
+    def __init__(self, plain: ssl.SSLSocket) -> None:
+        # It waits outside OpenSSL, so that a fork need not wait for the node.
+        plain.setblocking(False)
         self.plain = plain
         self.watch: Watch = lambda seconds: None
 
     def patiently(self, operation: Callable[[Any], T], argument: object) -> T:
-        started = time.monotonic()
+        started = ticked = time.monotonic()
         while True:
             try:
-                return operation(argument)
-            except TimeoutError as error:
-                # One with a number is the kernel's, and means that the connection is dead.
-                if error.errno is not None:
-                    raise
-            self.watch(time.monotonic() - started)
+                with between_forks():
+                    return operation(argument)
+            except ssl.SSLWantReadError:
+                event = selectors.EVENT_READ
+            except ssl.SSLWantWriteError:
+                event = selectors.EVENT_WRITE
+            if time.monotonic() - ticked >= TICK_SECONDS:
+                self.watch(time.monotonic() - started)
+                ticked = time.monotonic()
+            with _Selector() as selector:
+                selector.register(self.plain, event)
+                selector.select(ticked + TICK_SECONDS - time.monotonic())
+
+    def shake_hands(self, timeout: float) -> None:
+        def watch(seconds: float) -> None:
+            if seconds >= timeout:
+                raise TimeoutError("the handshake timed out")
+
+        unwatched, self.watch = self.watch, watch
+        try:
+            self.patiently(self.plain.do_handshake, False)
+        except BaseException:
+            self.plain.close()
+            raise
+        self.watch = unwatched
 
     def sendall(self, data: bytes) -> None:
         rest = memoryview(data)
@@ -80,13 +104,16 @@ class Connection:
         with _as_silence(node):
             self._http.sock = connect(self._http.host, self._http.port, CONNECT_TIMEOUT_SECONDS)
             self._http.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            self._http.sock.settimeout(timeout)
-            plain = tls.wrap_socket(self._http.sock, server_hostname=name)
+            with between_forks():
+                plain = tls.wrap_socket(
+                    self._http.sock, server_hostname=name, do_handshake_on_connect=False
+                )
+            self._socket = self._http.sock = _WatchedSocket(plain)
+            self._socket.shake_hands(timeout)
         self.certificate = plain.getpeercert(binary_form=True) or b""
         self.is_proven = self.passes_for_release_03 = False
         self._node = node
         self._authorization = {"Authorization": f"Bearer {directory.token}"}
-        self._socket = self._http.sock = _WatchedSocket(plain)
         self.is_reusable = False
 
     def watch(self, watch: Watch) -> None:
