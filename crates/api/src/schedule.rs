@@ -1,10 +1,11 @@
 //! Schedules, which make a batch at each of their ticks.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
 use super::{Limits, OnFailure};
 
+/// A setting that is left out stays as it is. The defaults are those of a new schedule.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SetSchedule {
@@ -19,16 +20,25 @@ pub struct SetSchedule {
     pub place: Option<String>,
     #[serde(default)]
     pub limits: Limits,
-    #[serde(default)]
-    pub on_failure: OnFailure,
-    #[serde(default)]
-    pub overlap: Overlap,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub on_failure: Option<OnFailure>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub overlap: Option<Overlap>,
     /// An older tick is skipped. By default 24 hours.
     pub catch_up_seconds: Option<u64>,
-    /// A tick that has not ended so long after its time is late. By default none is.
-    pub late_after_seconds: Option<u64>,
-    /// A batch is forgotten so long after its end. By default none is.
-    pub keep_seconds: Option<u64>,
+    /// A tick that has not ended so long after its time is late. With null, the default, it is once the next is due.
+    #[serde(default, deserialize_with = "given", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub late_after_seconds: Option<Option<u64>>,
+    /// A batch is forgotten so long after its end. With null, the default, none is.
+    #[serde(default, deserialize_with = "given", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub keep_seconds: Option<Option<u64>>,
+}
+
+/// Tells null from a field that is left out.
+fn given<'a, D: Deserializer<'a>>(field: D) -> Result<Option<Option<u64>>, D::Error> {
+    Option::deserialize(field).map(Some)
 }
 
 /// What becomes of a tick while an earlier one runs.
@@ -57,12 +67,15 @@ pub struct Schedule {
     pub place: String,
     pub on_failure: OnFailure,
     pub overlap: Overlap,
+    /// Those that are null have the cluster's defaults.
+    #[serde(default)]
+    pub limits: Limits,
     pub catch_up_seconds: u64,
     pub late_after_seconds: Option<u64>,
     pub keep_seconds: Option<u64>,
     /// By how much its oldest waiting or running tick is late, or 0.
     pub late_seconds: f64,
-    /// Whether its last finished tick failed, or a later one was skipped for its age or for want of a token.
+    /// Whether the last tick to end or the latest one failed, or later ones have been missed.
     pub failed: bool,
 }
 

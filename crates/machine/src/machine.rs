@@ -43,6 +43,7 @@ pub struct Machine {
     pub(crate) undelivered: Option<Result<Answer>>,
     pub(crate) unwound: Unwound,
     pub(crate) output: Vec<Output>,
+    pub(crate) plan_step: Option<crate::agent::PlanStep>,
     pub(crate) pages: Option<Box<crate::agent::Pages>>,
     pub(crate) hosts_word: crate::agent::HostsWord,
 }
@@ -89,6 +90,7 @@ impl Machine {
             undelivered: None,
             unwound: Unwound::default(),
             output: Vec::new(),
+            plan_step: None,
             pages: None,
             hosts_word: Default::default(),
         }

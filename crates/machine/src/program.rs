@@ -2,8 +2,8 @@
 //! its agents.
 
 use std::ops::Range;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 
@@ -214,9 +214,9 @@ impl Program {
         })
     }
 
-    /// Whether its main module defines a `plan`, for a schedule.
-    pub fn has_plan(&self) -> bool {
-        self.global(self.main_module(), "plan").is_some()
+    /// Whether its main module has this name once the top level has run, however it came by it.
+    pub fn defines(self: &Arc<Self>, name: &str) -> bool {
+        crate::Machine::new(self.clone(), crate::Budget::default()).has_entry_point(name)
     }
 
     /// Whether the release that built it could run a `plan`.
@@ -225,8 +225,8 @@ impl Program {
     }
 
     /// Whether its main module defines a `main` to launch.
-    pub fn has_main(&self) -> bool {
-        self.global(self.main_module(), "main").is_some()
+    pub fn has_main(self: &Arc<Self>) -> bool {
+        self.defines("main")
     }
 
     /// A global of the prelude, a built-in class or a native function.

@@ -1,13 +1,14 @@
 //! A tick from its start to its end. Each change says which stage it follows, so a repeat or a late one does nothing.
-
-use std::collections::BTreeSet;
+//!
+//! No stage after `Running` is final: a batch that gets another launch runs again.
 
 use serde::{Deserialize, Serialize};
 use waypoint_api::{Limits, OnFailure, RunStatus};
 use waypoint_machine::ProgramHash;
 use waypoint_place::{Name, PlaceId};
 
-use crate::schedule::{Expiry, Schedule};
+use crate::expiry::Expiry;
+use crate::schedule::Schedule;
 
 pub(crate) const RUNS_SHOWN: usize = 100;
 const ERROR_BYTES_MAX: usize = 1000;
@@ -21,10 +22,11 @@ pub struct Run {
     pub error: Option<String>,
     /// Whether a launch has been seen to fail. Its batch may be forgotten before it is seen to end.
     pub(crate) has_failed_launch: bool,
-    /// Those of the plan's launches, while it has not ended. If they are not known, any place may be one.
-    pub homes: Option<BTreeSet<PlaceId>>,
     pub(crate) late_after: Option<u64>,
     pub(crate) keep: Option<u64>,
+    /// When it started, and the latest time at which it is known to have run. These need format 16.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) span: Option<(i64, i64)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,13 +55,6 @@ pub struct Order {
     pub on_failure: OnFailure,
 }
 
-/// How a plan has ended.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Verdict {
-    pub error: Option<String>,
-    pub homes: Option<BTreeSet<PlaceId>>,
-}
-
 /// The launches of a batch.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Counts {
@@ -67,6 +62,12 @@ pub struct Counts {
     pub running: u64,
     pub held: u64,
     pub failed: u64,
+    /// With those that have failed.
+    pub ended: u64,
+    /// By the clock of that launch's home.
+    pub last_ended: Option<i64>,
+    /// Some homes have not answered, so there may be more.
+    pub is_partial: bool,
 }
 
 impl Run {
@@ -84,6 +85,15 @@ impl Run {
     pub fn is_launched(&self) -> bool {
         matches!(self.stage, Stage::Running | Stage::Held)
     }
+
+    /// Whether its batch had no launch that ran or was held, when it was last counted.
+    pub fn has_ended(&self) -> bool {
+        matches!(self.stage, Stage::Done | Stage::Failed)
+    }
+
+    fn note_running_at(&mut self, time: i64) {
+        self.span.iter_mut().for_each(|(_, until)| *until = time.max(*until));
+    }
 }
 
 impl Schedule {
@@ -91,11 +101,11 @@ impl Schedule {
         self.runs.iter().find(|run| run.due == due)
     }
 
-    fn run_at(&mut self, due: i64, stages: &[Stage]) -> Option<&mut Run> {
+    pub(crate) fn run_at(&mut self, due: i64, stages: &[Stage]) -> Option<&mut Run> {
         self.runs.iter_mut().find(|run| run.due == due && stages.contains(&run.stage))
     }
 
-    pub fn refuse(&mut self, due: i64, reason: &str) {
+    pub(crate) fn refuse(&mut self, due: i64, reason: &str) {
         if let Some(run) = self.run_at(due, &[Stage::Planning]) {
             *run = Run { due, stage: Stage::Refused, error: Some(cut(reason)), ..Run::default() };
             self.has_failed = true;
@@ -103,12 +113,23 @@ impl Schedule {
         }
     }
 
-    pub fn end_plan(&mut self, due: i64, verdict: &Verdict) {
+    /// The plan goes on, and the tick fails at its end. This must be stored before the plan drops that line.
+    pub fn note_bad_line(&mut self, due: i64, error: &str) {
         if let Some(run) = self.run_at(due, &[Stage::Planning]) {
-            (run.error, run.homes) = (verdict.error.as_deref().map(cut), verdict.homes.clone());
-            run.stage = Stage::Planned;
-            if run.order.take().is_some_and(|order| order.has_plan) {
-                self.expiries.insert(Expiry { at: 0, due, is_plan: true, keep: 0 });
+            run.error.get_or_insert_with(|| cut(error));
+        }
+    }
+
+    /// Without an error, the plan has ended well and every line has had its verdict.
+    pub fn end_plan(&mut self, due: i64, error: Option<&str>, now: i64) {
+        if let Some(run) = self.run_at(due, &[Stage::Planning]) {
+            let errors = run.error.take().into_iter().chain(error.map(cut));
+            (run.error, run.stage) =
+                (errors.reduce(|a, b| format!("{a}; then {b}")), Stage::Planned);
+            run.note_running_at(now);
+            // What a failed plan has left stays for as long as the tick's batch.
+            if run.order.take().is_some_and(|order| order.has_plan) && run.error.is_none() {
+                self.expiries.insert(Expiry::of_plan(due));
             }
         }
     }
@@ -120,27 +141,30 @@ impl Schedule {
 
     /// The counts must have been taken after the plan had ended.
     pub fn note_counts(&mut self, due: i64, counts: Counts, now: i64) {
-        let stages = [Stage::Planned, Stage::Running, Stage::Held];
+        let stages = [Stage::Planned, Stage::Running, Stage::Held, Stage::Done, Stage::Failed];
         let Some(run) = self.run_at(due, &stages) else { return };
         run.has_failed_launch |= counts.failed > 0;
-        run.stage = match counts {
+        let stage = match counts {
             _ if run.stage == Stage::Planned => return,
             Counts { running: 1.., .. } => Stage::Running,
+            Counts { is_partial: true, .. } if run.is_launched() => return,
             Counts { held: 1.., .. } => Stage::Held,
             _ if run.has_failed_launch || run.error.is_some() => Stage::Failed,
             _ => Stage::Done,
         };
-        if !run.is_launched() {
-            // The last launch may have ended late in this second.
-            let expiry = run.keep.take().map(|keep| Expiry {
-                at: (now + 1).saturating_add_unsigned(keep),
-                due,
-                is_plan: false,
-                keep,
-            });
-            run.homes = None;
-            self.has_failed = run.stage == Stage::Failed || self.last_missed > Some(due);
+        if std::mem::replace(&mut run.stage, stage) == stage {
+            return;
+        }
+        counts.last_ended.into_iter().for_each(|time| run.note_running_at(time.min(now)));
+        if run.has_ended() {
+            let expiry = run.keep.take().map(|keep| Expiry::of_batch(due, keep, now));
             self.expiries.extend(expiry);
+            // A tick that makes up for an old one says nothing of the latest.
+            let ended = self.runs.iter().filter(|it| it.has_ended() || it.stage == Stage::Refused);
+            let latest = ended.filter(|it| it.due <= now.max(due)).max_by_key(|it| it.due);
+            self.has_failed = stage == Stage::Failed
+                || latest
+                    .is_some_and(|it| it.stage != Stage::Done || self.last_missed > Some(it.due));
             self.drop_old_runs();
         }
     }

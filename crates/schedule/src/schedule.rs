@@ -10,12 +10,18 @@ use waypoint_api::{Code, Limits, OnFailure, Overlap, Problem};
 use waypoint_machine::ProgramHash;
 use waypoint_place::PlaceId;
 
+use crate::expiry::Expiry;
 use crate::run::{Run, Stage};
 use crate::timetable::Timetable;
 
 /// Each setting is kept while ticks wait under it.
 const PERIODS_MAX: usize = 64;
-const REQUESTS_REMEMBERED: usize = 16;
+/// A request is remembered for this many seconds, and beyond that while it is among the latest few.
+const REQUEST_AGE: i64 = 60 * 60;
+const REQUESTS_MIN: usize = 64;
+const REQUESTS_MAX: usize = 4096;
+/// If the ticks of so many seconds from now have been dealt with, the clocks have been wrong.
+const LEAD_MAX: i64 = 60;
 
 /// It is stored as JSON, so a later release may add fields that have defaults.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -31,8 +37,11 @@ pub struct Schedule {
     pub has_failed: bool,
     /// The latest tick that was skipped for its age, or for want of a token.
     pub(crate) last_missed: Option<i64>,
+    /// The latest stretches of such ticks, each from the tick before it to its last. This needs format 16.
+    #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
+    pub(crate) missed: VecDeque<(i64, i64)>,
     pub expiries: BTreeSet<Expiry>,
-    /// The clients' latest requests, each with the time that it meant.
+    /// The clients' latest requests, newest first, each with its time.
     requests: VecDeque<(u64, i64)>,
 }
 
@@ -60,18 +69,6 @@ pub struct Settings {
     pub keep: Option<u64>,
 }
 
-/// A batch that is to be forgotten.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Expiry {
-    pub at: i64,
-    pub due: i64,
-    /// Whether it is the hidden batch of the tick's plan.
-    pub is_plan: bool,
-    /// For how many seconds it is kept after any launch that has joined it since.
-    #[serde(default)]
-    pub keep: u64,
-}
-
 impl Settings {
     /// It is `None` only if a later release's zones lack this one.
     pub fn timetable(&self) -> Option<Timetable> {
@@ -89,6 +86,13 @@ impl Schedule {
         serde_json::from_slice(&zstd::decode_all(bytes).ok()?).ok()
     }
 
+    /// For a cluster that has yet to switch to format 16.
+    pub fn keep_to_format_15(&mut self) {
+        self.missed.clear();
+        self.runs.iter_mut().for_each(|run| run.span = None);
+        self.expiries = self.expiries.iter().map(|it| it.without_timer()).collect();
+    }
+
     /// What it was last set to, unless it is deleted.
     pub fn settings(&self) -> Option<&Settings> {
         Some(&self.periods.back()?.settings)
@@ -96,6 +100,11 @@ impl Schedule {
 
     pub fn is_paused(&self) -> bool {
         self.periods.back().is_some_and(|period| period.is_paused)
+    }
+
+    /// Whether the last tick to end failed, or ticks are being missed.
+    pub fn is_failing(&self, now: i64) -> bool {
+        self.has_failed || self.is_ahead_of(now)
     }
 
     /// The code that its ticks may yet need.
@@ -128,27 +137,54 @@ impl Schedule {
         }
     }
 
-    /// The plans that have begun go on to their ends, and no batch of a tick is forgotten.
-    pub fn delete(&mut self) {
+    /// The plans that have begun go on to their ends. No batch of a tick is forgotten, once [`Schedule::is_forgetting`]
+    /// is false. Until a restored cluster is resumed, no driver can have begun to forget one.
+    pub fn delete(&mut self, is_resumed: bool) {
         let Schedule { mut runs, mut expiries, requests, .. } = std::mem::take(self);
         runs.retain(|run| run.stage < Stage::Running);
         runs.iter_mut().for_each(|run| run.keep = None);
-        expiries.retain(|expiry| expiry.is_plan);
+        expiries.retain(|expiry| expiry.is_plan || expiry.is_marked() && is_resumed);
         *self = Schedule { runs, expiries, requests, ..Schedule::default() };
     }
 
-    /// The time that this request meant, if it has been carried out.
+    /// When this request was carried out, if it has been.
     pub fn recall(&self, request: u64) -> Option<i64> {
         self.requests.iter().find(|(known, _)| *known == request).map(|(_, time)| *time)
     }
 
-    pub fn remember(&mut self, request: u64, time: i64) {
-        self.requests.push_front((request, time));
-        self.requests.truncate(REQUESTS_REMEMBERED);
+    pub fn remember(&mut self, request: u64, now: i64) -> Result<(), Problem> {
+        let is_old = |(_, time): &(u64, i64)| now.abs_diff(*time) > REQUEST_AGE as u64;
+        while self.requests.len() >= REQUESTS_MIN && self.requests.back().is_some_and(is_old) {
+            self.requests.pop_back();
+        }
+        if self.requests.len() >= REQUESTS_MAX {
+            let message = format!("the schedule has been changed {REQUESTS_MAX} times in an hour");
+            return Err(Problem::new(Code::Busy, message));
+        }
+        self.requests.push_front((request, now));
+        Ok(())
+    }
+
+    pub(crate) fn is_ahead_of(&self, now: i64) -> bool {
+        self.periods.back().is_some_and(|last| last.after > now + LEAD_MAX)
+    }
+
+    /// Makes the ticks after this time due again, with the latest settings, except for those that have been made.
+    pub(crate) fn put_back(&mut self, time: i64) {
+        let after = self.periods.front().map_or(time, |first| first.after.min(time));
+        self.periods =
+            self.periods.pop_back().map(|it| Period { after, ..it }).into_iter().collect();
+        self.runs.retain(|run| run.due <= after || run.stage != Stage::Skipped);
+        self.made_early.extend(self.runs.iter().map(|run| run.due).filter(|due| *due > after));
+        self.missed.retain(|(_, last)| *last <= after);
+        self.last_missed.take_if(|due| *due > after);
     }
 
     fn begin_period(&mut self, settings: Settings, is_paused: bool, now: i64) {
-        // This node's clock may be behind that of the one which has dealt with the last tick.
+        if self.is_ahead_of(now) {
+            self.put_back(now);
+        }
+        // This node's clock may be a little behind that of the one which has dealt with the last tick.
         let after = self.periods.back().map_or(now, |last| last.after.max(now));
         self.periods.back_mut().into_iter().for_each(|last| last.until = Some(after));
         self.periods.retain(|period| period.ticks(after).next().is_some());

@@ -5,17 +5,23 @@ use std::collections::BTreeMap;
 use waypoint_api::{Limits, Overlap, RunStatus};
 use waypoint_place::{Name, PlaceId};
 
-use crate::run::{Order, RUNS_SHOWN, Run, Stage};
-use crate::schedule::{Schedule, Settings};
+use crate::run::{Counts, Order, RUNS_SHOWN, Run, Stage};
+use crate::schedule::{Period, Schedule, Settings};
 
 /// One call deals with no more ticks than this, so that it takes a few milliseconds.
 const TICKS_AT_ONCE_MAX: usize = 20_000;
 /// Further ticks wait, even with `--overlap allow`.
 const PLANS_MAX: usize = 256;
+const MISSED_STRETCHES_MAX: usize = 16;
+/// Before format 16 a run has no span. One that still runs is taken to have run for this many seconds.
+const SPAN_ASSUMED: i64 = 3;
 
 /// What decides a tick's fate, besides its schedule.
 pub struct World<'a> {
+    /// No one clock may decide it.
     pub now: i64,
+    /// The batches that have just been counted, by their ticks.
+    pub counts: &'a BTreeMap<i64, Counts>,
     /// False in a restored cluster that has not been resumed.
     pub may_start: bool,
     /// What the owner's newest valid token allows, if it has one.
@@ -32,8 +38,17 @@ pub struct Grant {
 }
 
 impl Schedule {
-    /// Deals with the ticks that are due, in order, up to the first that must wait. Returns whether more are ready.
+    /// Notes the counts, and deals with the ticks that are due, in order, up to the first that must wait. Returns whether
+    /// more are ready.
     pub fn advance(&mut self, world: &World<'_>) -> bool {
+        world.counts.iter().for_each(|(due, counts)| self.note_counts(*due, *counts, world.now));
+        // Clocks that were far ahead have made it miss ticks that are yet to come.
+        let missed = self.missed.iter().find(|(from, last)| (*from..*last).contains(&world.now));
+        if let Some(&(from, _)) = missed.filter(|_| self.is_ahead_of(world.now)) {
+            self.put_back(from);
+        }
+        let spans = Vec::from_iter(self.runs.iter().filter_map(|run| span_of(run, world)));
+        let has_overlap = |due| spans.iter().any(|(began, until)| *began < due && due <= *until);
         let count =
             |stages: &[Stage]| self.runs.iter().filter(|it| stages.contains(&it.stage)).count();
         let mut plans = count(&[Stage::Planning, Stage::Planned]);
@@ -49,9 +64,9 @@ impl Schedule {
                     _ if period.is_paused => self.skip(due),
                     _ if !world.may_start => break 'periods,
                     (None, _) => self.miss(due),
+                    (_, Overlap::Skip) if has_overlap(due) => self.skip(due),
                     _ if is_too_old => self.miss(due),
-                    (_, Overlap::Skip) if is_running => self.skip(due),
-                    (_, Overlap::Wait) if is_running => break 'periods,
+                    (_, Overlap::Wait | Overlap::Skip) if is_running => break 'periods,
                     _ if plans >= PLANS_MAX => break 'periods,
                     (Some(grant), _) => {
                         self.start(due, settings, grant, world);
@@ -86,6 +101,25 @@ impl Schedule {
         self.periods.iter().any(|period| period.ticks(now).next().is_some())
     }
 
+    /// Whether a tick would start now but for the launches that may have joined the batches of earlier ones.
+    pub fn needs_ended_counted(&self, counts: &BTreeMap<i64, Counts>, now: i64) -> bool {
+        let is_running = |run: &Run| {
+            run.stage < Stage::Running || counts.get(&run.due).is_some_and(|it| it.running > 0)
+        };
+        let minds = |it: &&Period| !it.is_paused && it.settings.overlap != Overlap::Allow;
+        !self.runs.iter().any(is_running)
+            && self.periods.iter().filter(minds).any(|it| it.ticks(now).next().is_some())
+    }
+
+    /// The ticks that the latest settings have after this time, without those that have been made already.
+    pub fn upcoming(&self, from: Option<i64>, now: i64) -> impl Iterator<Item = i64> {
+        let last = self.periods.back();
+        let from = from.unwrap_or(last.map_or(now, |it| it.after.max(now)));
+        let timetable = last.and_then(|it| it.settings.timetable());
+        let next = move |after: &i64| timetable.as_ref()?.next_after(*after);
+        std::iter::successors(next(&from), next).filter(|due| !self.made_early.contains(due))
+    }
+
     /// The first tick that is later than now.
     pub fn next_due(&self, now: i64) -> Option<i64> {
         self.periods.iter().find_map(|period| {
@@ -116,15 +150,20 @@ impl Schedule {
         latest.into_iter().collect()
     }
 
-    /// The earliest time by which a tick that waits or runs was to have ended.
+    /// The earliest time by which a tick that waits or runs was to have ended. By default that is when the next is due.
     pub fn deadline(&self, now: i64) -> Option<i64> {
         let running = self.runs.iter().filter(|run| run.status() == RunStatus::Running);
+        let running = running.map(|it| (it.due, it.span.map(|(began, _)| began), it.late_after));
         let waiting = self.periods.iter().filter(|period| !period.is_paused).filter_map(|period| {
             let due = period.ticks(now).find(|due| !self.made_early.contains(due))?;
-            Some((due, period.settings.late_after))
+            Some((due, None, period.settings.late_after))
         });
-        let all = running.map(|run| (run.due, run.late_after)).chain(waiting);
-        all.filter_map(|(due, late_after)| Some(due.saturating_add_unsigned(late_after?))).min()
+        let timetable = self.settings()?.timetable();
+        let deadline = |(due, began, late_after): (i64, Option<i64>, _)| match late_after {
+            Some(seconds) => Some(due.saturating_add_unsigned(seconds)),
+            None => timetable.as_ref()?.next_after(due.max(began.unwrap_or(due))),
+        };
+        running.chain(waiting).filter_map(deadline).min()
     }
 
     fn start(&mut self, due: i64, settings: &Settings, grant: &Grant, world: &World<'_>) {
@@ -161,6 +200,7 @@ impl Schedule {
             order,
             late_after,
             keep,
+            span: Some((world.now, world.now)),
             ..Run::default()
         });
     }
@@ -173,5 +213,19 @@ impl Schedule {
     fn miss(&mut self, due: i64) {
         self.skip(due);
         (self.has_failed, self.last_missed) = (true, self.last_missed.max(Some(due)));
+        let before = self.periods[0].after;
+        let from = self.missed.pop_front_if(|(_, last)| *last == before).map_or(before, |it| it.0);
+        self.missed.push_front((from, due));
+        self.missed.truncate(MISSED_STRETCHES_MAX);
+    }
+}
+
+/// From when until when the tick is known to have run. That its stage is `Running` may be old news.
+fn span_of(run: &Run, world: &World<'_>) -> Option<(i64, i64)> {
+    let has_launches = world.counts.get(&run.due).is_some_and(|it| it.running > 0);
+    match run.span {
+        _ if run.stage >= Stage::Running && !has_launches => run.span,
+        Some((began, _)) => Some((began, world.now)),
+        None => Some((world.now - SPAN_ASSUMED, world.now)),
     }
 }

@@ -27,7 +27,7 @@ pub struct Results {
     /// Print CSV, for a spreadsheet
     #[arg(long)]
     csv: bool,
-    /// Fail if any agent has failed or is held, even a child of a launch that is done
+    /// Wait as --wait does, and fail if any agent has failed or is held, even a child of a launch that is done
     #[arg(long)]
     check: bool,
 }
@@ -53,7 +53,9 @@ impl Results {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
         named.with_reading_client(async |client| {
             let mut counts = Counts::default();
-            let outcomes = client.results(&self.batch, self.wait).inspect_ok(|it| counts.add(it));
+            let outcomes = client
+                .results(&self.batch, self.wait || self.check)
+                .inspect_ok(|it| counts.add(it));
             let printing = self.print(outcomes.err_into());
             child_failures::announce_during(&client, &self.batch, printing).await?;
             self.conclude(counts)
@@ -87,7 +89,7 @@ impl Results {
             output::note(&format!("{outcomes} may lack lines of output: see `output_incomplete`"));
         }
         if all == 0 {
-            output::note(&match self.wait {
+            output::note(&match self.wait || self.check {
                 true => format!("the batch `{batch}` has no launches"),
                 false => format!("no launch of `{batch}` has ended: --wait waits for them"),
             });

@@ -1,9 +1,10 @@
 //! `waypoint schedule`: programs that the cluster launches by itself, at set times.
 
 use std::path::PathBuf;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use waypoint_client::api::{self, RunStatus, ScheduleRun, describe_seconds};
+use waypoint_place::schedules::TickName;
 
 use super::launch::OnFailure;
 use crate::budget::BudgetOptions;
@@ -14,7 +15,7 @@ use crate::{output, program};
 
 #[derive(clap::Subcommand)]
 pub enum Schedule {
-    /// Store a program, to be launched at each tick. Setting a name again changes later ticks only
+    /// Store a program, to be launched at each tick. Setting a name again changes later ticks only, and keeps the options that are left out
     Set(Box<Set>),
     /// Show every schedule, with its last run and its next
     List {
@@ -77,21 +78,21 @@ pub struct Set {
     /// Where `plan` runs [default: the first open place]
     #[arg(long)]
     place: Option<String>,
-    /// What becomes of a tick while an earlier one runs
-    #[arg(long, value_name = "ACTION", default_value = "wait")]
-    overlap: Overlap,
+    /// What becomes of a tick while an earlier one runs [default: wait]
+    #[arg(long, value_name = "ACTION")]
+    overlap: Option<Overlap>,
     /// Skip a tick that has waited, or was missed, for longer than this [default: 24h]
     #[arg(long, value_name = "DURATION", value_parser = seconds)]
     catch_up: Option<u64>,
-    /// Report a tick as late if it has not ended so long after its time, such as 4h
-    #[arg(long, value_name = "DURATION", value_parser = seconds)]
-    late_after: Option<u64>,
-    /// Forget a batch so long after its last launch has ended, such as 14d [default: never]
-    #[arg(long, value_name = "DURATION", value_parser = seconds)]
-    keep: Option<u64>,
-    /// What becomes of an agent that fails. The plan is never held
-    #[arg(long, value_name = "ACTION", default_value = "fail")]
-    on_failure: OnFailure,
+    /// Report a tick as late if it has not ended so long after its time, such as 4h, or by the `next` tick [default: next]
+    #[arg(long, value_name = "DURATION", value_parser = |text: &str| seconds_or("next", text))]
+    late_after: Option<Limit>,
+    /// Forget a batch so long after its last launch has ended, such as 14d [default: forever]
+    #[arg(long, value_name = "DURATION", value_parser = |text: &str| seconds_or("forever", text))]
+    keep: Option<Limit>,
+    /// What becomes of an agent that fails. The plan is never held [default: fail]
+    #[arg(long, value_name = "ACTION")]
+    on_failure: Option<OnFailure>,
     #[command(flatten)]
     imports: program::ImportPaths,
     #[command(flatten)]
@@ -106,6 +107,13 @@ enum Overlap {
     Skip,
     /// It starts at once
     Allow,
+}
+
+/// Seconds, or none for the default.
+type Limit = Option<u64>;
+
+fn seconds_or(default: &str, text: &str) -> Result<Limit, humantime::DurationError> {
+    (text != default).then(|| seconds(text)).transpose()
 }
 
 /// Rounds up to whole seconds.
@@ -146,7 +154,13 @@ impl Schedule {
                 named.with_client(async |client| Ok(client.delete_schedule(&it.name).await?))
             }
             Schedule::Run { name, at } => named.with_client(async |client| {
-                output::write_defused(&(client.run_schedule(&name, at.as_deref()).await? + "\n"))
+                let batch = client.run_schedule(&name, at.as_deref()).await?;
+                if at.is_some() && is_yet_to_come(&batch) {
+                    output::note(
+                        "that time is yet to come, and its tick will not be made again then",
+                    );
+                }
+                output::write_defused(&(batch + "\n"))
             }),
         }
     }
@@ -160,19 +174,24 @@ impl Set {
             zone: self.zone,
             place: self.place,
             limits: self.budget.limits(),
-            on_failure: self.on_failure.into(),
-            overlap: match self.overlap {
+            on_failure: self.on_failure.map(Into::into),
+            overlap: self.overlap.map(|overlap| match overlap {
                 Overlap::Wait => api::Overlap::Wait,
                 Overlap::Skip => api::Overlap::Skip,
                 Overlap::Allow => api::Overlap::Allow,
-            },
+            }),
             catch_up_seconds: self.catch_up,
             late_after_seconds: self.late_after,
             keep_seconds: self.keep,
         };
         named.with_client(async |client| {
             let program = program::upload(&client, &self.file, &self.imports, &self.budget).await?;
-            Ok(client.set_schedule(&self.name, &program, settings).await?)
+            client.set_schedule(&self.name, &program, settings).await?;
+            // It is set, whether or not it can be shown.
+            if let Ok(schedule) = client.schedule(&self.name, None, Some(1)).await {
+                describe_settings(&schedule).lines().for_each(output::note);
+            }
+            Ok(())
         })
     }
 }
@@ -198,15 +217,29 @@ fn describe_all(all: &[api::Schedule]) -> String {
     )
 }
 
-fn describe(it: &api::Schedule) -> String {
-    let duration = |seconds: Option<u64>| {
-        seconds.map_or("never".to_owned(), |it| {
+fn is_yet_to_come(batch: &str) -> bool {
+    let due =
+        TickName::parse(batch).map(|it| UNIX_EPOCH + Duration::from_secs(it.due.unsigned_abs()));
+    due.is_some_and(|due| due > SystemTime::now())
+}
+
+fn describe_settings(it: &api::Schedule) -> String {
+    let duration = |seconds: Option<u64>, default: &str| {
+        seconds.map_or(default.to_owned(), |it| {
             humantime::format_duration(Duration::from_secs(it)).to_string()
         })
     };
-    let mut text = format!(
-        "{} is {}. It ticks at `{}` in {}, and begins at {}.\n\
-         Overlap: {}. Catch up: {}. Late after: {}. Forgotten after: {}. Skipped: {}.\n\
+    let api::Limits { fuel, memory_bytes, children, mailbox } = it.limits;
+    let limits = [
+        ("fuel", fuel),
+        ("max-memory", memory_bytes),
+        ("max-children", children),
+        ("max-mailbox", mailbox),
+    ];
+    let given = |(option, limit): (_, Option<u64>)| Some(format!(" --{option} {}", limit?));
+    format!(
+        "{} is {}. It ticks at `{}`.\n\
+         Options: --zone {} --place {} --overlap {} --catch-up '{}' --late-after '{}' --keep '{}' --on-failure {}{}\n\
          Next: {}\n",
         output::one_line(&it.name),
         state(it),
@@ -214,12 +247,17 @@ fn describe(it: &api::Schedule) -> String {
         it.zone,
         it.place,
         word(it.overlap),
-        duration(Some(it.catch_up_seconds)),
-        duration(it.late_after_seconds),
-        duration(it.keep_seconds),
-        it.skipped,
+        duration(Some(it.catch_up_seconds), ""),
+        duration(it.late_after_seconds, "next"),
+        duration(it.keep_seconds, "forever"),
+        word(it.on_failure),
+        String::from_iter(limits.into_iter().filter_map(given)),
         it.next.join(", "),
-    );
+    )
+}
+
+fn describe(it: &api::Schedule) -> String {
+    let mut text = format!("{}Skipped: {}\n", describe_settings(it), it.skipped);
     if !it.runs.is_empty() {
         let row = |run: &ScheduleRun| {
             let [batch, error] = [&run.batch, &run.error].map(|it| it.clone().unwrap_or_default());

@@ -19,6 +19,7 @@ mod memory;
 mod natives;
 mod outside;
 mod pages;
+mod plan;
 mod report;
 mod request;
 mod result;
@@ -38,6 +39,7 @@ pub use memory::{Extent, Holder, MemoryReport};
 pub use natives::NATIVES;
 pub use outside::{HttpRequest, Isolation, OutsideRequest, Statement};
 pub(crate) use pages::Pages;
+pub(crate) use plan::PlanStep;
 pub use report::{BUDGET_EXCEEDED, Failure, FrameReport, Site};
 pub use request::{
     Answer, Ending, Problem, ROW_BYTES_MAX, RefusalReason, Request, TableOperation, add_json,

@@ -69,7 +69,11 @@ impl Machine {
 
     /// Whether the main module has defined a `main` to launch.
     pub fn has_main(&self) -> bool {
-        matches!(self.global_by_name(self.program().main_module(), "main"), Ok(Some(_)))
+        self.has_entry_point("main")
+    }
+
+    pub(crate) fn has_entry_point(&self, name: &str) -> bool {
+        matches!(self.global_by_name(self.program().main_module(), name), Ok(Some(_)))
     }
 
     /// Whether the module's top level has begun to run.

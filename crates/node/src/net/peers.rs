@@ -377,11 +377,19 @@ impl Peers {
 
     /// The earliest and the latest time of day that the neighbours' clocks should be showing.
     pub fn wall_clocks(&self, now: Moment) -> Option<[Timestamp; 2]> {
-        let heard = || {
-            let readings = self.neighbours().filter_map(|id| self.neighbours.get(id)?.wall_clock);
-            readings.map(|(reading, read_at)| SteadyClock { reading, read_at }.at(now))
-        };
-        Some([heard().min()?, heard().max()?])
+        Some([self.wall_clocks_heard(now).min()?, self.wall_clocks_heard(now).max()?])
+    }
+
+    /// The median of those clocks and this node's own. Of two in the middle, it is the earlier.
+    pub fn middle_wall_clock(&self, own: Timestamp, now: Moment) -> Timestamp {
+        let mut all = Vec::from_iter(self.wall_clocks_heard(now).chain([own]));
+        all.sort_unstable();
+        all[(all.len() - 1) / 2]
+    }
+
+    fn wall_clocks_heard(&self, now: Moment) -> impl Iterator<Item = Timestamp> {
+        let readings = self.neighbours().filter_map(|id| self.neighbours.get(id)?.wall_clock);
+        readings.map(move |(reading, read_at)| SteadyClock { reading, read_at }.at(now))
     }
 
     pub fn note_batch_of_writes(&mut self) {

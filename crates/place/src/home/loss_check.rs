@@ -239,7 +239,9 @@ impl LaunchMut<'_> {
     /// A machine that waits here has no letter in flight. So once every machine is in a wait with no timeout, only
     /// a message from outside can wake one. `main` may wait for that if the program has joined each such agent.
     pub(crate) fn stop_if_deadlocked_by_loss(&mut self, effects: &mut Effects) {
-        let all_wait = self.untimed_waiters == self.machines.count() && self.owed.is_empty();
+        let all_wait = self.untimed_waiters == self.machines.count()
+            && self.owed.is_empty()
+            && !self.awaits_driver(effects);
         let may_be_awaited = |reason: Cancellation| {
             self.silenced
                 .iter()

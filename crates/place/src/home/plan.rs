@@ -8,6 +8,7 @@ use super::launch::{Effects, Launch};
 use super::parts::{LaunchMut, Parts, Whole};
 use crate::agent::output::Printed;
 use crate::agent::resident::Wakeup;
+use crate::common::version::VERSION_16;
 use crate::ids::AgentId;
 use crate::schedules::{PLAN_READER, pause_line};
 
@@ -23,9 +24,15 @@ impl<R: Deref<Target = Launch>, P: Deref<Target = Parts>> Whole<R, P> {
 }
 
 impl LaunchMut<'_> {
+    /// Whether it is a plan that the driver will wake, so that its agents are not deadlocked.
+    pub(super) fn awaits_driver(&self, effects: &Effects) -> bool {
+        effects.version >= VERSION_16 && self.is_paused_plan(AgentId::FIRST)
+    }
+
     pub fn take_lines(&mut self, effects: &mut Effects) {
-        // After a loss, the output also says which letters have been read. The launch is about to end then.
-        if self.newest_output.losses.is_none() {
+        // Once letters are lost, the output also says which have been read. The launch is about to end then.
+        let losses = self.newest_output.losses.as_ref();
+        if losses.is_none_or(|it| it.marks.is_none() && effects.version >= VERSION_16) {
             *self.all_output_mut() = Printed::default();
         }
         self.wake(AgentId::FIRST, Wakeup::Answer(Answer::Done), effects);

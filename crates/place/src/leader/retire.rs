@@ -27,10 +27,10 @@ impl Leader {
     pub(super) fn occupancy(&self, context: Context<'_>) -> Occupancy {
         account_for_fields! {
             State: self.draft.state();
-            handles: residents outside tables outbox homes;
-            ignores: version id lifecycle capacity capacity_session clock wall_offset_micros anchor
+            handles: residents outside tables outbox homes lifecycle queue;
+            ignores: version id capacity capacity_session clock wall_offset_micros anchor
                 tally alarms appointments sweeps handovers partial_handovers last_home_number
-                storage queue witness cancellations loss_recovery is_halted forgotten closed_bytes
+                storage witness cancellations loss_recovery is_halted forgotten closed_bytes
                 launch_holds is_newcomer places_told sessions launchers document stamp swapped
                 backup options
         }
@@ -42,9 +42,12 @@ impl Leader {
         let free_bytes = context.room.free_disk.map_or(u64::MAX, |it| it.least_bytes);
         let room_bytes = free_bytes - DISK_SPARED_BYTES.min(free_bytes / 4);
         let handover_bytes = state.handover_bytes();
+        // Closing leaves only the first launches of ticks in the queue, and they will start here.
+        let starting = if state.lifecycle == Lifecycle::Open { 0 } else { state.queue.len() };
         Occupancy {
             // An agent at another place may be waiting for a call that this one makes.
-            agents: state.residents.agents().max(state.outside.calls.len() as u64),
+            agents: state.residents.agents().max(state.outside.calls.len() as u64)
+                + starting as u64,
             servers: state.residents.servers(),
             rows: if self.saving.has_saved(self.draft.tables()) { 0 } else { state.tables.rows() },
             has_overdue_letters: self.has_overdue_letters(context),

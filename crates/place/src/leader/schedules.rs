@@ -35,6 +35,9 @@ impl Leader {
                 }
                 ScheduleChange::TakeLines { home: at, plan }
             }
+            ScheduleCommand::ReadClock => {
+                return Ok(ScheduleReply::Clock(state.id, self.clock.now()));
+            }
             ScheduleCommand::Gathered(era) => ScheduleChange::Gathered(era),
             _ if schedules.gathered < home.era => return Ok(ScheduleReply::NeedsCopies(home.era)),
             ScheduleCommand::Get(name) => {

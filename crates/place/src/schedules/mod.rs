@@ -16,12 +16,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
-pub(crate) use self::plan::pause_line;
-pub use self::plan::{PLAN_ID, PLAN_LAUNCHER, PLAN_MARK, PLAN_READER};
+pub use self::plan::{PLAN_ID, PLAN_LAUNCHER, PLAN_MARK, PLAN_READER, WHOLE_TICK};
+pub(crate) use self::plan::{follows_its_place, pause_line};
 pub(crate) use self::store::Schedules;
 use crate::common::ledger::name_bytes;
 pub use crate::common::tick_names::{TickName, is_plan, plan_batch};
-use crate::ids::{Era, LaunchKey, Name};
+use crate::ids::{Era, LaunchKey, Name, PlaceId, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StoredSchedule {
@@ -57,6 +57,8 @@ pub enum ScheduleCommand {
 
     /// `Done`, from the plan's home. If the plan has paused after so many lines, they are dropped and it goes on.
     TakeLines { plan: LaunchKey, count: u64 },
+    /// `Clock`, from any place. It needs format 16.
+    ReadClock,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -70,13 +72,15 @@ pub enum ScheduleReply {
     /// Send the command again, and let it bring this program.
     Lacks(ProgramHash),
     NeedsCopies(Era),
+    /// The place that has answered, and its steady clock.
+    Clock(PlaceId, Timestamp),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ScheduleChange {
     Keep(StoredSchedule),
     Gathered(Era),
-    TakeLines { home: crate::ids::PlaceId, plan: LaunchKey },
+    TakeLines { home: PlaceId, plan: LaunchKey },
 }
 
 impl StoredSchedule {

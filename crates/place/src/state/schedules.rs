@@ -4,9 +4,11 @@ use std::sync::{Arc, LazyLock};
 
 use super::options::StateOption;
 use super::{Event, Item, State};
+use crate::agent::launch::NewLaunch;
+use crate::common::version::VERSION_16;
 use crate::handoff::letter::Letter;
 use crate::ids::PlaceId;
-use crate::schedules::{ScheduleChange, Schedules, StoredSchedule};
+use crate::schedules::{ScheduleChange, Schedules, StoredSchedule, follows_its_place};
 
 impl State {
     pub(crate) fn schedules(&self) -> &Schedules {
@@ -15,6 +17,11 @@ impl State {
             if let StateOption::Schedules(all) = option { Some(&**all) } else { None }
         });
         stored.unwrap_or(&NONE)
+    }
+
+    /// Whether the launch is a tick's first, which must not be refused because its place has begun to retire.
+    pub(super) fn starts_anyway(&self, launch: &NewLaunch) -> bool {
+        self.version >= VERSION_16 && !self.lifecycle.is_frozen() && follows_its_place(launch)
     }
 
     fn change_schedules(&mut self, change: impl FnOnce(&mut Schedules)) {

@@ -108,7 +108,11 @@ pub async fn close(call: Call, Path(batch): Path<String>, mut body: Payload) -> 
     let mut closed = publish(&roll).unfinished;
     closed.retain(|it| is_meant(&it.id));
     roll.close(|it| is_meant(&it.launcher.tag.id));
-    launchers.enforce(&roll).await?;
+    let (BatchLaunchers { call, batch }, enforcing) = (&launchers, launchers.enforce(&roll));
+    match is_meant(waypoint_place::schedules::PLAN_LAUNCHER) {
+        true => call.after_stopping_plan(batch, false, enforcing).await?,
+        false => enforcing.await?,
+    }
     Ok(json(&ClosedLaunchers { closed }))
 }
 

@@ -8,25 +8,24 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::task::{Id, JoinSet};
-use tokio::time::{Instant, sleep, timeout};
-use waypoint_api::{Code, Problem};
+use tokio::time::{Instant, sleep};
+use waypoint_api::Problem;
 use waypoint_node::NodeMetrics;
-use waypoint_place::schedules::{ScheduleCommand, ScheduleReply, TickName, plan_batch};
+use waypoint_place::schedules::{ScheduleCommand, ScheduleReply};
 use waypoint_place::{Name, PlaceId};
-use waypoint_schedule::{Expiry, Run, Schedule, Stage};
+use waypoint_schedule::{Expiry, Schedule, Stage};
 
+use super::clock::AgreedClock;
+use super::silence::Silences;
 use super::store::Known;
-use super::{PAUSE_MAX, PAUSE_MIN, now, persist, tick};
-use crate::clock::wall_clock;
-use crate::http::caller::Caller;
+use super::{PAUSE_MAX, PAUSE_MIN, expiry, persist, tick};
+use crate::http::allowance::Allowance;
 use crate::http::gateway::{Call, Gateway, unexpected};
-use crate::http::pauses::uptime;
 
 /// How often a replica of the first keeper looks whether it leads.
 const LEAD_INTERVAL: Duration = Duration::from_millis(500);
-const TIMEOUT: Duration = Duration::from_secs(5);
 /// A task looks at the time of day at least this often, because that may be changed.
 const SLEEP_MAX: Duration = Duration::from_secs(60);
 /// Launches that are held are looked at this often, and a little less often for each tick that has some.
@@ -34,16 +33,14 @@ const HELD_INTERVAL: Duration = Duration::from_secs(1);
 const COPY_INTERVAL: Duration = Duration::from_secs(1);
 const COPIES_AT_ONCE: usize = 64;
 const EXPIRIES_AT_ONCE: usize = 8;
-/// A batch that could not be forgotten is left alone for this many seconds.
-const EXPIRY_PAUSE: i64 = 5;
-/// Of all plans together.
-const LAUNCHES_UNDER_WAY_MAX: usize = 32_768;
 
 /// The schedules that this node drives. It has none unless it leads their place.
 pub struct Driven {
     all: Mutex<BTreeMap<Name, Arc<Tended>>>,
-    /// Every launch of a plan takes a permit until it has its verdict.
-    pub(super) launches: Semaphore,
+    /// For the lines of plans, while they are being sent.
+    pub(super) room: Allowance,
+    pub(super) silences: Silences,
+    pub(super) clock: AgreedClock,
 }
 
 /// One schedule, as the tasks that work on it share it.
@@ -70,13 +67,13 @@ pub struct Gauges {
 
 impl Default for Driven {
     fn default() -> Driven {
-        Driven { all: Mutex::default(), launches: Semaphore::new(LAUNCHES_UNDER_WAY_MAX) }
+        let (all, silences, clock) = Default::default();
+        Driven { all, room: Allowance::new(), silences, clock }
     }
 }
 
 pub async fn drive(gateway: Arc<Gateway>) {
-    let call =
-        Call { gateway, caller: Caller::of_schedule(None), timeout: TIMEOUT, read_at: uptime() };
+    let call = super::own_call(gateway);
     loop {
         if let Some(lead) = call.current_lead().await {
             let deposed = async {
@@ -104,7 +101,9 @@ impl Call {
         if !is_loaded || !map.members(keeper).any(|node| node == self.gateway.me) {
             return None;
         }
-        self.lead_in(&self.gateway.node.metrics_of(self.gateway.me, u64::MAX).await?)
+        let metrics = self.gateway.node.metrics_of(self.gateway.me, u64::MAX).await?;
+        self.note_time(&metrics);
+        self.lead_in(&metrics)
     }
 
     fn lead_in(&self, metrics: &NodeMetrics) -> Option<(PlaceId, u64)> {
@@ -118,11 +117,11 @@ impl Call {
         let all = Vec::from_iter(self.gateway.schedules.all.lock().values().cloned());
         let gauges = |tended: Arc<Tended>| {
             let schedule = tended.schedule();
-            let (name, late_seconds) = (tended.name.clone(), super::view::late_seconds(&schedule));
+            let (name, late_seconds) = (tended.name.clone(), self.late_seconds(&schedule));
             schedule.settings().map(|_| Gauges {
                 name,
                 late_seconds,
-                has_failed: schedule.has_failed,
+                has_failed: schedule.is_failing(self.now()),
             })
         };
         all.into_iter().filter_map(gauges).collect()
@@ -202,7 +201,7 @@ async fn tend(tended: Arc<Tended>) {
         }
         let pause = match stepped {
             Ok(true) => Duration::ZERO,
-            Ok(false) => pause_after(&schedule, changed_at.elapsed()),
+            Ok(false) => pause_after(&schedule, tended.call.time(), changed_at.elapsed()),
             Err(_) => PAUSE_MAX,
         };
         let is_over =
@@ -218,8 +217,8 @@ async fn tend(tended: Arc<Tended>) {
 }
 
 /// How long nothing is due. Launches that have run for a while are looked at less often.
-fn pause_after(schedule: &Schedule, unchanged_for: Duration) -> Duration {
-    let (time, now) = (wall_clock().seconds_since_1970(), now());
+fn pause_after(schedule: &Schedule, time: f64, unchanged_for: Duration) -> Duration {
+    let now = time as i64;
     let expiry = schedule.expiries.iter().map(|it| it.at).find(|at| *at > now);
     let until =
         |at: i64| Duration::from_secs_f64((at as f64 - time).clamp(0.0, SLEEP_MAX.as_secs_f64()));
@@ -237,7 +236,7 @@ fn pause_after(schedule: &Schedule, unchanged_for: Duration) -> Duration {
 async fn work(tended: Arc<Tended>, job: Job) {
     let worked = match job {
         Job::Plan(due) => tick::carry_out(&tended, due).await,
-        Job::Forget(expiry) => tended.forget(expiry).await,
+        Job::Forget(expiry) => expiry::carry_out(&tended, expiry).await,
     };
     if let Err(problem) = worked {
         if !problem.code.is_transient() {
@@ -252,7 +251,11 @@ impl Tended {
         self.known.borrow().schedule.clone()
     }
 
-    fn learn(&self, new: Known) {
+    pub fn known(&self) -> Known {
+        self.known.borrow().clone()
+    }
+
+    pub fn learn(&self, new: Known) {
         self.known.send_if_modified(|known| {
             (new.stored.revision > known.stored.revision).then(|| *known = new).is_some()
         });
@@ -260,63 +263,23 @@ impl Tended {
 
     pub async fn change<T>(&self, change: impl Fn(&mut Schedule) -> T) -> Result<T, Problem> {
         let _turn = self.turn.lock().await;
-        let known = self.known.borrow().clone();
-        let (known, result) = self.call.change_schedule(known, false, |it| Ok(change(it))).await?;
+        let (known, result) =
+            self.call.change_schedule(self.known(), false, |it| Ok(change(it))).await?;
         self.learn(known);
         Ok(result)
     }
 
     /// Looks at the launches, and deals with the ticks that are due. Returns whether more of those are ready.
     async fn step(&self) -> Result<bool, Problem> {
-        let counts = self.call.count_launches(&self.name, &self.schedule(), Run::is_launched).await;
-        self.change(|schedule| {
-            counts.iter().for_each(|(due, counts)| schedule.note_counts(*due, *counts, now()));
-            self.call.in_world_of(&self.name, |world| schedule.advance(world))
-        })
-        .await
+        let (call, name) = (&self.call, &self.name);
+        let (now, counts) = call.look_before_ticks(name, &self.schedule()).await;
+        self.change(|it| call.in_world_of(name, now, &counts, |world| it.advance(world))).await
     }
 
     fn jobs(&self, schedule: &Schedule) -> Vec<Job> {
         let plans = schedule.runs.iter().filter(|run| run.stage < Stage::Running);
-        let expired = schedule.expiries.iter().take(EXPIRIES_AT_ONCE).filter(|it| it.at <= now());
+        let expired =
+            schedule.expiries.iter().take(EXPIRIES_AT_ONCE).filter(|it| it.at <= self.call.now());
         plans.map(|run| Job::Plan(run.due)).chain(expired.copied().map(Job::Forget)).collect()
-    }
-
-    async fn forget(&self, expiry: Expiry) -> Result<(), Problem> {
-        self.call.until_resumed().await;
-        let tick = TickName { schedule: &self.name, due: expiry.due };
-        let batch = if expiry.is_plan { plan_batch(tick) } else { tick.batch() };
-        let call = Call { read_at: uptime(), ..self.call.clone() };
-        if expiry.is_plan {
-            // It still runs if it has yielded a bad line. What keeps this from working keeps the next step from it too.
-            let _ = timeout(TIMEOUT, call.stop_plan(&batch)).await;
-        } else {
-            // Launches may have joined the batch since its tick ended.
-            let at = match call.end_of_launches(&batch).await {
-                Ok(Some(end)) => end.saturating_add_unsigned(expiry.keep),
-                Err(problem) if !problem.code.is_transient() => expiry.at,
-                Ok(None) | Err(_) => now() + EXPIRY_PAUSE,
-            };
-            if at > now() {
-                return self.put_off(expiry, Some(at)).await;
-            }
-        }
-        let forgotten =
-            crate::http::batches::forget(call, axum::extract::Path(batch.to_string())).await;
-        let is_gone = forgotten
-            .err()
-            .is_none_or(|it| matches!(it.code(), Code::NoSuchBatch | Code::Forgotten));
-        self.put_off(expiry, (!is_gone).then_some(now() + EXPIRY_PAUSE)).await
-    }
-
-    /// With no time, the expiry is done with.
-    async fn put_off(&self, expiry: Expiry, until: Option<i64>) -> Result<(), Problem> {
-        let again = until.map(|at| Expiry { at, ..expiry });
-        self.change(|schedule| {
-            if schedule.expiries.remove(&expiry) {
-                schedule.expiries.extend(again);
-            }
-        })
-        .await
     }
 }

@@ -1,125 +1,217 @@
 //! Running a tick's plan, and reading the lines that it yields. `waypoint_place::schedules` has the protocol.
+//!
+//! The plan's home keeps its output until every line in it has had a verdict. So the driver holds text only while it
+//! sends that, under a reservation, and reads a line again if it has had to wait.
+
+use std::sync::Arc;
 
 use serde_json::json;
 use tokio::time::sleep;
-use waypoint_api::{Code, Launch, OnFailure, Problem};
-use waypoint_machine::Failure;
-use waypoint_place::launchers::LauncherState;
+use waypoint_api::{Code, Launch, Problem};
 use waypoint_place::schedules::{
-    PLAN_ID, PLAN_LAUNCHER, PLAN_MARK, ScheduleCommand, TickName, plan_batch,
+    PLAN_ID, PLAN_MARK, ScheduleCommand, TickName, WHOLE_TICK, plan_batch,
 };
-use waypoint_place::{Command, LaunchKey, Name, Read, Reply};
-use waypoint_schedule::{Order, Verdict};
+use waypoint_place::{Command, LaunchKey, Outcome, PlaceId, Read, Rejection, Reply, Report};
+use waypoint_schedule::Order;
 
-use super::lines::Lines;
-use super::{PAUSE_MAX, persist};
-use crate::http::allowance::FREE_BYTES_MAX;
+use super::driver::Tended;
+use super::lines::{Line, Lines, Sender, working_bytes};
+use super::{PAUSE_MAX, PAUSE_MIN, persist};
+use crate::http::allowance::Reservation;
 use crate::http::gateway::{Call, unexpected};
 
 /// After this many polls without news, the output is read again from its start.
 const SILENT_POLLS_MAX: u32 = 4;
+/// A poll waits for news with room for this much, and no reservation.
+const POLLED_BYTES_MAX: usize = 2 << 10;
+/// No line that can be launched is shorter, with its mark.
+const LINE_BYTES_MIN: usize = 32;
+
+/// Why a plan has not ended well.
+pub enum Setback {
+    Failed(String),
+    /// The batch takes no more lines, and the plan may still be running.
+    GivenUp(&'static str),
+}
 
 /// What a part of a plan's output holds.
 #[derive(Debug, Default, PartialEq)]
 struct Yielded {
-    /// Each with its number, from 0.
-    lines: Vec<(u64, String)>,
+    lines: Vec<Line>,
     /// The plan waits, after so many lines in all.
     pause: Option<u64>,
 }
 
-/// Returns once the plan has ended, and each of its lines has been launched, or at the first that cannot be.
-pub async fn launch(call: &Call, tick: TickName<'_>, order: &Order) -> Verdict {
-    let batch = tick.batch();
-    let mut lines = Lines::new(call, batch.clone(), order);
-    let first = |id: &str| {
-        json!({"id": id, "place": call.directory().name(order.place), "args": [tick.due]})
-            .to_string()
-    };
-    let launching = async {
-        if !order.has_plan {
-            lines.launch(vec![(0, first("main"))]).await?;
-            return lines.settle().await;
+impl From<Problem> for Setback {
+    fn from(problem: Problem) -> Setback {
+        match problem.code {
+            Code::LeaseExpired => Setback::GivenUp(super::tick::CLOSED),
+            Code::Forgotten => Setback::GivenUp(super::tick::FORGOTTEN),
+            _ => Setback::Failed(problem.message),
         }
-        let plan = LaunchKey { batch: plan_batch(tick), id: PLAN_ID.into() };
-        let order = Order { on_failure: OnFailure::Fail, ..order.clone() };
-        start(call, &plan, &order, &first(PLAN_ID)).await.map_err(|it| it.message)?;
-        read(call, &plan, &mut lines).await
-    };
-    let ended = tokio::select! {
-        ended = launching => ended,
-        reason = until_given_up(call, &batch) => Err(reason.to_owned()),
-    };
-    Verdict { error: ended.err(), homes: lines.into_homes() }
+    }
 }
 
-async fn start(call: &Call, plan: &LaunchKey, order: &Order, line: &str) -> Result<(), Problem> {
-    let launch = Launch::parse(line.as_bytes())?;
-    for launch in call.prepare_for(&plan.batch, order, None, vec![launch])? {
+/// Returns once the plan has ended, and each of its lines has been launched or recorded as refused.
+pub async fn launch(tended: &Tended, tick: TickName<'_>, order: &Order) -> Result<(), Setback> {
+    let (call, sender) = (&tended.call, Sender::new(&tended.call, tick, order));
+    let first = |id| {
+        let place = call.directory().name(order.place).to_owned();
+        Launch::parse(json!({"id": id, "place": place, "args": [tick.due]}).to_string().as_bytes())
+    };
+    let prepared = match order.has_plan {
+        true => sender.prepare_hidden(vec![first(PLAN_ID)?])?,
+        false => sender.prepare(WHOLE_TICK, vec![first("main")?])?,
+    };
+    for launch in prepared {
         match persist(|| async { call.launch(launch.clone()).await.map_err(|it| it.0) }).await {
             // The tick was begun before with other settings, by a schedule that has since been lost.
-            Err(problem) if problem.code == Code::Conflict => {}
+            Err(problem) if problem.code == Code::Conflict && order.has_plan => {}
             launched => launched?,
         }
     }
-    Ok(())
+    if !order.has_plan {
+        return Ok(());
+    }
+    let plan = LaunchKey { batch: plan_batch(tick), id: PLAN_ID.into() };
+    read(tended, tick.due, &plan, Lines::new(sender)).await
 }
 
-async fn read(call: &Call, plan: &LaunchKey, lines: &mut Lines) -> Result<(), String> {
-    let failed = |problem: Problem| problem.message;
-    let home = persist(|| call.find_home(plan)).await.map_err(failed)?;
-    let (watching, mut from, mut silent_polls, mut taken) = (call.watching(), 0, 0, None);
+async fn read(
+    tended: &Tended,
+    due: i64,
+    plan: &LaunchKey,
+    mut lines: Lines,
+) -> Result<(), Setback> {
+    let call = &tended.call;
+    let home = persist(|| call.find_home(plan)).await?;
+    let (mut from, mut silent_polls, mut taken, mut pause_to_retry) = (0, 0, None, PAUSE_MIN);
     loop {
-        let follow = Read::Follow { launch: plan.clone(), from, notes_from: 0 };
-        let following = persist(|| watching.read(home, follow.clone(), FREE_BYTES_MAX));
-        let (Reply::Progress { output, outcome, .. }, _) = following.await.map_err(failed)? else {
-            return Err(failed(unexpected()));
-        };
-        if let Some(outcome) = outcome {
-            lines.launch(parse(outcome.output_around_gap().0).lines).await?;
-            lines.settle().await?;
-            return outcome.result.as_ref().map(drop).map_err(|report| describe(&report.failure));
-        }
+        let (reply, mut room) = persist(|| follow(&lines, home, plan, from)).await?;
+        let Reply::Progress { output, outcome, .. } = reply else { Err(unexpected())? };
+        let output = Arc::new(outcome.as_ref().map_or(output, |it| it.output.clone()));
+        let (verdict, is_whole) = (outcome.as_deref().map(judge), from == 0 || outcome.is_some());
+        drop(outcome);
         let Yielded { lines: new, pause } = parse(&output);
-        // If another driver has taken lines, the output has begun again, and `from` may be anywhere in it.
-        let first = new.first().map(|(number, _)| *number).or(pause);
-        silent_polls = if output.is_empty() { silent_polls + 1 } else { 0 };
-        if from > 0 && first.is_some_and(|it| it > lines.count()) {
+        room.shrink_to(working_bytes(output.len(), new.len()));
+        let first = new.first().map(|line| line.number);
+        if is_whole {
+            // Another driver may have taken the earlier lines.
+            let all = verdict.as_ref().map(|it| it.count.unwrap_or(lines.count()));
+            first.or(all).into_iter().for_each(|number| lines.skip_to(number));
+        } else if first.or(pause).is_some_and(|it| it > lines.count()) {
+            // So the output has begun again, and `from` may be anywhere in it.
             from = 0;
             continue;
+        }
+        silent_polls = if output.is_empty() { silent_polls + 1 } else { 0 };
+        from += output.len() as u64;
+        let has_launched_some = lines.launch(output, new).await?;
+        drop(room);
+        if let Some(error) = lines.take_first_error() {
+            persist(|| tended.change(|it| it.note_bad_line(due, &error))).await?;
+            persist(async || call.spread_schedule(&tended.known().stored).await).await?;
+        }
+        if lines.are_waiting() {
+            while verdict.is_some() && !lines.may_retry() {
+                sleep(PAUSE_MAX / 4).await;
+            }
+            if lines.may_retry() {
+                pause_to_retry =
+                    if has_launched_some { PAUSE_MIN } else { PAUSE_MAX.min(2 * pause_to_retry) };
+                sleep(pause_to_retry).await;
+                from = 0;
+            }
+        } else if let Some(verdict) = verdict {
+            return verdict.given(lines.count());
+        } else if let Some(count) = pause.filter(|_| pause > taken) {
+            // The output stays as it is if the plan was cancelled during its pause.
+            let take = ScheduleCommand::TakeLines { plan: plan.clone(), count };
+            persist(|| call.ask_about_schedules(home, take.clone())).await?;
+            (from, taken) = (0, pause);
         }
         if silent_polls >= SILENT_POLLS_MAX {
             // A leader that is cut off would have no news for ever. It cannot answer this.
             let _ = call.ask(home, Command::Ping).await;
             (from, silent_polls) = (0, 0);
         }
-        from += output.len() as u64;
-        lines.launch(new).await?;
-        // The output stays as it is if the plan was cancelled during its pause.
-        if let Some(count) = pause.filter(|_| pause > taken) {
-            lines.settle().await?;
-            let take = ScheduleCommand::TakeLines { plan: plan.clone(), count };
-            persist(|| call.ask_about_schedules(home, take.clone())).await.map_err(failed)?;
-            (from, taken) = (0, pause);
+    }
+}
+
+/// The plan's progress, with the memory that it takes to launch the lines in it.
+async fn follow(
+    lines: &Lines,
+    home: PlaceId,
+    plan: &LaunchKey,
+    from: u64,
+) -> Result<(Reply, Reservation), Problem> {
+    let call: &Call = &lines.call().watching();
+    let reserve = |bytes| {
+        let bytes = working_bytes(bytes, bytes / LINE_BYTES_MIN);
+        call.gateway.schedules.room.reserve(&call.caller, bytes)
+    };
+    let (mut bytes_max, mut room) = (POLLED_BYTES_MAX, None);
+    loop {
+        let read = Box::new(Read::Follow { launch: plan.clone(), from, notes_from: 0 });
+        match (call.ask(home, Command::Read { read, bytes_max: bytes_max as u64 }).await?, room) {
+            (Reply::Rejected(Rejection::NeedsRoom(bytes)), earlier) => {
+                drop(earlier);
+                // The plan goes on meanwhile.
+                bytes_max = (bytes as usize).saturating_add((bytes as usize).min(1 << 20));
+                room = Some(reserve(bytes_max).await);
+            }
+            (reply, Some(room)) => return Ok((reply, room)),
+            (reply, None) => {
+                let room = reserve(reply.read_bytes()).await;
+                return Ok((reply, room));
+            }
         }
     }
 }
 
-/// Leaves out whatever else the plan has printed.
+/// Before format 16, the output may also have what the plan has printed.
 fn parse(output: &str) -> Yielded {
     let mut yielded = Yielded::default();
-    for line in output.split(PLAN_MARK).skip(1).filter_map(|it| Some(it.split_once('\n')?.0)) {
-        match line.split_once(' ') {
-            Some((number, json)) => {
-                yielded.lines.extend(number.parse().ok().map(|it| (it, json.to_owned())))
-            }
-            None => yielded.pause = line.parse().ok(),
+    for (at, _) in output.match_indices(PLAN_MARK) {
+        let start = at + PLAN_MARK.len();
+        let Some((line, _)) = output[start..].split_once('\n') else { break };
+        yielded.pause = line.parse().ok();
+        if let Some((digits, _)) = line.split_once(' ')
+            && let Ok(number) = digits.parse()
+        {
+            yielded.lines.push(Line::new(number, start + digits.len() + 1..start + line.len()));
         }
     }
     yielded
 }
 
-fn describe(failure: &Failure) -> String {
+/// What a plan's outcome says.
+struct Verdict {
+    error: Option<String>,
+    /// How many lines it has yielded, unless it has failed, or release 0.4 has built it.
+    count: Option<u64>,
+}
+
+/// Whatever would make `results --check` fail for a launch is an error.
+fn judge(outcome: &Outcome) -> Verdict {
+    let of_child = |report| format!("{}, in a child of the plan", describe(report));
+    let error = match &outcome.result {
+        Err(report) => Some(describe(report)),
+        Ok(_) => outcome.failures.first().map(of_child),
+    };
+    Verdict { error, count: outcome.result.as_ref().ok().and_then(|json| json.parse().ok()) }
+}
+
+impl Verdict {
+    fn given(self, lines_seen: u64) -> Result<(), Setback> {
+        let miscount = self.count.filter(|count| *count != lines_seen).map(|count| {
+            format!("the plan has yielded {count} lines, but {lines_seen} have arrived")
+        });
+        self.error.or(miscount).map_or(Ok(()), |error| Err(Setback::Failed(error)))
+    }
+}
+
+fn describe(Report { failure, .. }: &Report) -> String {
     let site = failure.site().map(|site| format!(" ({}, line {})", site.file, site.line));
     let message = if failure.message.is_empty() {
         String::new()
@@ -129,42 +221,15 @@ fn describe(failure: &Failure) -> String {
     format!("{}{message}{}", failure.kind, site.unwrap_or_default())
 }
 
-/// Says why the batch is to have no more launches.
-async fn until_given_up(call: &Call, batch: &Name) -> &'static str {
-    loop {
-        sleep(PAUSE_MAX).await;
-        let Ok(roll) = call.plan_roll(batch).await else { continue };
-        if roll.is_cancelled {
-            return "Cancelled: its batch was cancelled";
-        }
-        if roll
-            .launchers
-            .get(PLAN_LAUNCHER)
-            .is_some_and(|it| it.launcher.state == LauncherState::Closed)
-        {
-            return "Cancelled: its batch was closed";
-        }
-    }
-}
-
-impl Call {
-    pub(super) async fn stop_plan(&self, batch: &Name) -> Result<(), Problem> {
-        let plan = LaunchKey { batch: batch.clone(), id: PLAN_ID.into() };
-        self.ask(self.find_home(&plan).await?, Command::Cancel(plan)).await.map(drop)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn lines_are_found_among_what_the_plan_prints() {
-        let output =
-            format!("3 {{}}\nhi{PLAN_MARK}4 {{\"id\": 1}}\nthere\n{PLAN_MARK}5\n{PLAN_MARK}6");
-        assert_eq!(
-            parse(&output),
-            Yielded { lines: vec![(4, "{\"id\": 1}".into())], pause: Some(5) }
-        );
+    fn only_whole_lines_are_taken_from_a_part_of_the_output() {
+        let output = format!("3 {{}}\n{PLAN_MARK}4 {{\"id\": 1}}\n{PLAN_MARK}5\n{PLAN_MARK}6");
+        let start = output.find("{\"id").unwrap();
+        let lines = vec![Line::new(4, start..start + 9)];
+        assert_eq!(parse(&output), Yielded { lines, pause: Some(5) });
     }
 }

@@ -1,16 +1,20 @@
 //! The routes by which owners set, change and look at their schedules.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use axum::extract::{Path, Query};
+use futures_util::future::join;
 use serde::Deserialize;
+use tokio::time::{Instant, sleep};
 use utoipa::IntoParams;
 use waypoint_api::{self as api, BatchName, Code, Problem, Schedules, SetSchedule, check_new_name};
 use waypoint_place::schedules::{TickName, is_plan};
 use waypoint_place::{Name, Standing};
-use waypoint_schedule::{Run, Schedule, Settings, Stage, Timetable, World, parse_time};
+use waypoint_schedule::{Batch, Run, Schedule, Settings, Stage, Timetable, World, parse_time};
 
-use super::now;
+use super::PAUSE_MIN;
 use super::store::Known;
-use super::tick::Claim;
 use crate::http::body::{Done, Payload, done, json, on_a_thread};
 use crate::http::gateway::Call;
 use crate::http::guard::Answered;
@@ -19,7 +23,10 @@ use crate::http::{budgets, programs};
 
 /// With its owner's in front. The names of its batches are longer.
 const NAME_BYTES_MAX: usize = 200;
+const ZONE: &str = "UTC";
 const CATCH_UP_SECONDS: u64 = 24 * 60 * 60;
+/// A batch whose homes do not answer `show` by then keeps the status that it had.
+const COUNT_TIMEOUT: Duration = Duration::from_secs(2);
 const NEXT_COUNT: usize = 5;
 const NEXT_COUNT_MAX: usize = 10_000;
 
@@ -63,7 +70,7 @@ pub struct After {
 
 /// Store a program, to be launched at each tick of a cron expression.
 ///
-/// Setting a name again changes only later ticks.
+/// Setting a name again changes only later ticks, and keeps the settings that are left out.
 #[utoipa::path(put, path = "/v1/schedules/{schedule}", operation_id = "set_schedule",
     tag = "schedules", params(Once), request_body = SetSchedule, responses((status = OK, body = Done)))]
 pub async fn set(
@@ -80,8 +87,7 @@ pub async fn set(
         );
         Err(Problem::new(Code::Invalid, format!("a schedule's name must {rule}")))?;
     }
-    let zone = request.zone.unwrap_or_else(|| "UTC".to_owned());
-    Timetable::new(&request.cron, &zone)?;
+    Timetable::new(&request.cron, request.zone.as_deref().unwrap_or(ZONE))?;
     budgets::of_launch(request.limits, call.caller.owner())?;
     let program = programs::parse_name(&call, &request.program)?;
     let named = async |place| call.place(place).await.map(Some);
@@ -97,28 +103,42 @@ pub async fn set(
     if !linked.has_main() {
         Err(Problem::new(Code::Invalid, "the program has no `main` for an agent to start in"))?;
     }
-    if linked.has_plan() && !linked.can_plan() {
+    let has_plan = linked.defines("plan");
+    if has_plan && !linked.can_plan() {
         Err(Problem::new(
             Code::Invalid,
             "an earlier release has built the program, so its `plan` cannot run",
         ))?;
     }
-    let settings = Settings {
-        cron: request.cron,
-        zone,
-        place,
-        program,
-        has_plan: linked.has_plan(),
-        limits: request.limits,
-        on_failure: request.on_failure,
-        overlap: request.overlap,
-        catch_up: request.catch_up_seconds.unwrap_or(CATCH_UP_SECONDS),
-        late_after: request.late_after_seconds,
-        keep: request.keep_seconds,
-    };
-    let known = call.read_schedule(&full_name).await?;
+    if !has_plan && linked.defines("__getattr__") {
+        let message = "the main file's `__getattr__` may give a `plan`: define that in the file, \
+                       or move `__getattr__` to another";
+        Err(Problem::new(Code::Invalid, message))?;
+    }
+    let known = call.read_named(&name).await?;
     let set = |it: &mut Schedule, world: &World<'_>| {
-        it.set(settings.clone(), world.now).map(|()| world.now)
+        let (earlier, given) = (it.settings(), request.limits);
+        let limits = earlier.map(|it| it.limits).unwrap_or_default();
+        let settings = Settings {
+            cron: request.cron.clone(),
+            zone: request.zone.as_deref().or(earlier.map(|it| &*it.zone)).unwrap_or(ZONE).into(),
+            place: earlier.filter(|_| request.place.is_none()).map_or(place, |it| it.place),
+            program,
+            has_plan,
+            limits: api::Limits {
+                fuel: given.fuel.or(limits.fuel),
+                memory_bytes: given.memory_bytes.or(limits.memory_bytes),
+                children: given.children.or(limits.children),
+                mailbox: given.mailbox.or(limits.mailbox),
+            },
+            on_failure: request.on_failure.or(earlier.map(|it| it.on_failure)).unwrap_or_default(),
+            overlap: request.overlap.or(earlier.map(|it| it.overlap)).unwrap_or_default(),
+            catch_up: (request.catch_up_seconds.or(earlier.map(|it| it.catch_up)))
+                .unwrap_or(CATCH_UP_SECONDS),
+            late_after: request.late_after_seconds.unwrap_or(earlier.and_then(|it| it.late_after)),
+            keep: request.keep_seconds.unwrap_or(earlier.and_then(|it| it.keep)),
+        };
+        it.set(settings, world.now)
     };
     call.change_once(known, once, true, set).await?;
     Ok(done())
@@ -131,6 +151,7 @@ pub async fn list(call: Call, Query(After { after }): Query<After>) -> Answered 
     let after = after.map(|name| call.batch_name(&name)).transpose()?.unwrap_or_default();
     let page =
         if call.finds_schedules().await? { call.read_schedules(after).await? } else { Vec::new() };
+    call.agree_on_time().await?;
     let publish = move || {
         let (mut schedules, next) = (Vec::new(), page.last().map(|it| call.own_name(&it.name)));
         for stored in page {
@@ -138,6 +159,7 @@ pub async fn list(call: Call, Query(After { after }): Query<After>) -> Answered 
             schedules.extend(call.publish_schedule(
                 &stored.name,
                 Schedule::clone(&schedule),
+                &BTreeMap::new(),
                 None,
                 NEXT_COUNT,
             ));
@@ -164,11 +186,16 @@ pub async fn show(
     let mut schedule = Schedule::clone(&schedule);
     let planned = schedule.runs.iter().filter(|run| run.stage == Stage::Planned).map(|run| run.due);
     Vec::from_iter(planned).into_iter().for_each(|due| schedule.note_announced(due));
-    for (due, counts) in call.count_launches(&stored.name, &schedule, Run::is_launched).await {
-        schedule.note_counts(due, counts, now());
-    }
+    let counter = Call { timeout: COUNT_TIMEOUT, ..call.clone() };
+    let (mut counts, of_ended) = join(
+        counter.count_launched(&stored.name, &schedule),
+        counter.count_ended(&stored.name, &schedule),
+    )
+    .await;
+    counts.extend(of_ended);
     let publish = move || {
-        call.publish_schedule(&stored.name, schedule, from, count).ok_or_else(|| unknown(&name))
+        let published = call.publish_schedule(&stored.name, schedule, &counts, from, count);
+        published.ok_or_else(|| unknown(&name))
     };
     Ok(json(&on_a_thread(publish).await?))
 }
@@ -181,13 +208,15 @@ pub async fn pause(
     Path(name): Path<String>,
     Query(Once { once }): Query<Once>,
 ) -> Answered {
+    let known = call.read_named(&name).await?;
+    // A tick that came a moment before the pause is not to be skipped for that.
+    let counter = Call { timeout: COUNT_TIMEOUT, ..call.clone() };
+    let (now, counts) = counter.look_before_ticks(&known.stored.name, &known.schedule).await;
     let pause = |schedule: &mut Schedule, world: &World<'_>| {
-        // A tick that came a moment before the pause is not to be skipped for that.
-        schedule.advance(world);
+        schedule.advance(&World { now, counts: &counts, grant: world.grant.clone(), ..*world });
         schedule.pause();
-        Ok(world.now)
     };
-    call.change_existing(&name, once, pause).await?;
+    call.change_existing(known, once, pause).await?;
     Ok(done())
 }
 
@@ -199,11 +228,8 @@ pub async fn resume(
     Path(name): Path<String>,
     Query(Once { once }): Query<Once>,
 ) -> Answered {
-    let resume = |schedule: &mut Schedule, world: &World<'_>| {
-        schedule.resume(world.now);
-        Ok(world.now)
-    };
-    call.change_existing(&name, once, resume).await?;
+    let resume = |schedule: &mut Schedule, world: &World<'_>| schedule.resume(world.now);
+    call.change_existing(call.read_named(&name).await?, once, resume).await?;
     Ok(done())
 }
 
@@ -215,11 +241,19 @@ pub async fn delete(
     Path(name): Path<String>,
     Query(Once { once }): Query<Once>,
 ) -> Answered {
-    let delete = |schedule: &mut Schedule, world: &World<'_>| {
-        schedule.delete();
-        Ok(world.now)
-    };
-    call.change_existing(&name, once, delete).await?;
+    let delete = |schedule: &mut Schedule, world: &World<'_>| schedule.delete(world.may_start);
+    let mut known = call.change_existing(call.read_named(&name).await?, once, delete).await?;
+    let deadline = Instant::now() + call.timeout / 2;
+    while known.schedule.is_forgetting() && known.schedule.settings().is_none() {
+        if Instant::now() >= deadline {
+            let message =
+                "the schedule is deleted, but a batch whose time was up is still being forgotten";
+            Err(Problem::new(Code::Unavailable, message))?;
+        }
+        sleep(5 * PAUSE_MIN).await;
+        known = call.read_named(&name).await?;
+    }
+    call.spread_schedule(&known.stored).await?;
     Ok(done())
 }
 
@@ -231,14 +265,21 @@ pub async fn run(
     Path(name): Path<String>,
     Query(At { at, once }): Query<At>,
 ) -> Answered {
-    let due = at.as_deref().map_or(Ok(now()), parse_time)?;
+    let at = at.as_deref().map(parse_time).transpose()?;
     let known = call.read_named(&name).await?;
     let schedule = &known.stored.name;
+    let due = at.unwrap_or(call.now());
     if known.schedule.settings().is_some()
         && known.schedule.run(due).is_none_or(|it| it.stage == Stage::Skipped)
     {
-        // The tick may have been made so long ago that nothing remembers it but its forgotten name.
-        call.ask(call.first_keeper(), count_command(&TickName { schedule, due }.batch())).await?;
+        // The tick may have been made so long ago that nothing remembers it but its batch, or its forgotten name.
+        let batch = TickName { schedule, due }.batch();
+        call.ask(call.first_keeper(), count_command(&batch)).await?;
+        if at.is_some()
+            && matches!(call.state_of(&batch).await?, Batch::Announced(_) | Batch::GivenUp(_))
+        {
+            return Ok(json(&BatchName { name: call.own_name(&batch) }));
+        }
     }
     let start = |schedule: &mut Schedule, world: &World<'_>| {
         let refuse = |message, remedy: &str| Problem {
@@ -256,21 +297,18 @@ pub async fn run(
                 "give it one with `waypoint token create`",
             )),
             Some(grant) => {
-                schedule.start_now(due, grant, world);
-                Ok(due)
+                schedule.start_now(at.unwrap_or(world.now), grant, world);
+                Ok(())
             }
         }
     };
-    let (mut known, due) = call.change_once(known.clone(), once, true, start).await?;
+    // A request that names its time is safe to repeat, so it need not be remembered.
+    let once = once.filter(|_| at.is_none());
+    let (mut known, now) = call.change_once(known.clone(), once, true, start).await?;
+    let due = at.unwrap_or(now);
     let batch = TickName { schedule, due }.batch();
-    if known.schedule.run(due).is_some_and(|run| run.stage == Stage::Planning)
-        && let Claim::Taken(reason) = call.claim_batch(&batch).await?
-    {
-        let refuse = |schedule: &mut Schedule| {
-            schedule.refuse(due, &reason);
-            Ok(())
-        };
-        known = call.change_schedule(known, false, refuse).await?.0;
+    if known.schedule.run(due).is_some_and(|run| run.stage == Stage::Planning) {
+        known = call.begin_tick(known, due).await?.0;
     }
     match known.schedule.run(due).filter(|run| run.stage == Stage::Refused) {
         Some(Run { error, .. }) => {
@@ -294,11 +332,12 @@ impl Call {
 
     async fn read_named(&self, name: &str) -> Result<Known, Problem> {
         let name: Name = self.batch_name(name)?;
-        if self.finds_schedules().await? {
-            self.read_schedule(&name).await
-        } else {
-            Ok(Known::unset(&name))
-        }
+        let known = match self.finds_schedules().await? {
+            true => self.read_schedule(&name).await?,
+            false => Known::unset(&name),
+        };
+        self.agree_on_time().await?;
+        Ok(known)
     }
 
     async fn find_schedule(&self, name: &str) -> Result<Known, Problem> {
@@ -309,24 +348,26 @@ impl Call {
 
     async fn change_existing(
         &self,
-        name: &str,
+        known: Known,
         once: Option<u64>,
-        change: impl Fn(&mut Schedule, &World<'_>) -> Result<i64, Problem>,
-    ) -> Result<(), Problem> {
-        let change = |schedule: &mut Schedule, world: &World<'_>| match schedule.settings() {
-            Some(_) => change(schedule, world),
-            None => Err(unknown(name)),
+        change: impl Fn(&mut Schedule, &World<'_>),
+    ) -> Result<Known, Problem> {
+        let name = self.own_name(&known.stored.name);
+        let change = |schedule: &mut Schedule, world: &World<'_>| {
+            schedule.settings().ok_or_else(|| unknown(&name))?;
+            change(schedule, world);
+            Ok(())
         };
-        self.change_once(self.read_named(name).await?, once, false, change).await.map(drop)
+        Ok(self.change_once(known, once, false, change).await?.0)
     }
 
-    /// Carries out a client's request, unless that has been done. `change` gives the time that the request means.
+    /// Carries out a client's request, unless that has been done, and says when it was. A second place then has it.
     async fn change_once(
         &self,
         known: Known,
         once: Option<u64>,
         needs_room: bool,
-        change: impl Fn(&mut Schedule, &World<'_>) -> Result<i64, Problem>,
+        change: impl Fn(&mut Schedule, &World<'_>) -> Result<(), Problem>,
     ) -> Result<(Known, i64), Problem> {
         let name = known.stored.name.clone();
         let change = |schedule: &mut Schedule| {
@@ -334,12 +375,12 @@ impl Call {
                 return Ok(time);
             }
             self.check_not_paused()?;
-            let time = self.in_world_of(&name, |world| change(schedule, world))?;
-            once.inspect(|once| schedule.remember(*once, time));
-            Ok(time)
+            let now = self.now();
+            self.in_world_of(&name, now, &BTreeMap::new(), |world| change(schedule, world))?;
+            once.map_or(Ok(()), |once| schedule.remember(once, now)).map(|()| now)
         };
         let (known, time) = self.change_schedule(known, needs_room, change).await?;
-        self.spread_schedule(&known.stored).await;
+        self.spread_schedule(&known.stored).await?;
         Ok((known, time))
     }
 }

@@ -1,24 +1,27 @@
 //! Reading and writing schedules at the places that keep them. `waypoint_place::schedules` has their side.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{join_all, try_join_all};
-use tokio::time::timeout;
+use futures_util::StreamExt;
+use futures_util::future::try_join_all;
+use futures_util::stream::FuturesUnordered;
+use tokio::time::{Instant, timeout};
 use waypoint_api::{Code, Problem};
 use waypoint_machine::ProgramHash;
 use waypoint_place::schedules::{ScheduleCommand, ScheduleReply, StoredSchedule};
-use waypoint_place::{Command, Name, PlaceId, Reply};
+use waypoint_place::{Command, Directory, Name, PlaceId, Reply, VERSION_16};
 use waypoint_schedule::Schedule;
 
 use crate::clock::wall_clock;
 use crate::http::gateway::{Call, unexpected};
 
-/// The original and two copies.
-const KEEPERS: usize = 3;
-/// How long a client's change waits for its copies. The driver makes those that are missing.
-const COPY_TIMEOUT: Duration = Duration::from_secs(1);
+/// A schedule has at least this many copies, and one in each other region up to the most.
+const COPIES_MIN: usize = 2;
+const COPIES_MAX: usize = 4;
+/// While no keeper has taken a copy, further places are asked at this interval.
+const COPY_PATIENCE: Duration = Duration::from_millis(500);
 
 /// A schedule as it was stored. One that has never been set is empty, and has the revision 0.
 #[derive(Clone)]
@@ -62,13 +65,11 @@ impl Call {
         PlaceId(self.directory().registrars().start)
     }
 
-    /// The places that are to have copies. They are far apart among the registrars, because neighbours share nodes.
+    /// The places that are to have copies.
     pub(super) fn other_keepers(&self) -> Vec<PlaceId> {
-        let directory = self.directory();
-        let spread = directory.registrars().step_by(directory.registrars().len().div_ceil(KEEPERS));
-        let all = spread.map(PlaceId).chain(directory.places()).map(|it| directory.resolve(it));
-        let mut seen = BTreeSet::new();
-        all.filter(|place| seen.insert(*place)).take(KEEPERS).skip(1).collect()
+        let (mut places, copies) = places_for_copies(&self.directory(), self.first_keeper());
+        places.truncate(copies);
+        places
     }
 
     pub(super) async fn ask_about_schedules(
@@ -151,6 +152,9 @@ impl Call {
         loop {
             let mut schedule = Schedule::clone(&known.schedule);
             let result = change(&mut schedule)?;
+            if self.directory().cluster_version < VERSION_16 {
+                schedule.keep_to_format_15();
+            }
             if schedule == *known.schedule {
                 return Ok((known, result));
             }
@@ -168,11 +172,69 @@ impl Call {
         }
     }
 
-    /// Makes the copies, as far as their places answer soon.
-    pub(super) async fn spread_schedule(&self, stored: &StoredSchedule) {
-        let copy = |to| self.copy_schedule(stored, self.first_keeper(), to);
-        let _ = timeout(COPY_TIMEOUT, join_all(self.other_keepers().into_iter().map(copy))).await;
+    /// Succeeds once a second place has this revision, so that the loss of no one place undoes it. Any place will do,
+    /// since a stand-in gathers the copies of all. The driver makes those that the other keepers lack.
+    pub(super) async fn spread_schedule(&self, stored: &StoredSchedule) -> Result<(), Problem> {
+        let (first, deadline) = (self.first_keeper(), Instant::now() + self.timeout);
+        let ((mut places, copies), silent) =
+            (places_for_copies(&self.directory(), first), self.silent_places());
+        places.sort_by_key(|place| silent.contains(place));
+        let copy = |to| async move { (to, self.copy_schedule(stored, first, to).await) };
+        let (mut places, mut copying) = (places.into_iter(), FuturesUnordered::new());
+        let (mut failure, mut more) = (None, copies);
+        loop {
+            if Instant::now() < deadline {
+                copying.extend(places.by_ref().take(more).map(copy));
+            }
+            more = match timeout(COPY_PATIENCE, copying.next()).await {
+                Ok(Some((_, Ok(())))) => return Ok(()),
+                Ok(Some((place, Err(problem)))) => {
+                    if problem.code == Code::Unavailable {
+                        self.note_silence(place);
+                    }
+                    failure = Some(problem);
+                    1
+                }
+                // A cluster may have only one place.
+                Ok(None) if places.len() == 0 || failure.is_some() => {
+                    return failure.map_or(Ok(()), Err);
+                }
+                Ok(None) => return Err(self.unavailable(places.as_slice())),
+                Err(_) => copying.len(),
+            };
+        }
     }
+}
+
+/// The places that may keep copies, those first that are least likely to be lost with the first keeper or with each other,
+/// and how many of them are to.
+fn places_for_copies(directory: &Directory, first_keeper: PlaceId) -> (Vec<PlaceId>, usize) {
+    let first = directory.resolve(first_keeper);
+    let nodes = |of: PlaceId| directory.nodes.get(of.0 as usize).map_or(&[][..], Vec::as_slice);
+    let region = |of: PlaceId| directory.regions.get(of.0 as usize).and_then(Option::as_deref);
+    let shared = |of: PlaceId| nodes(of).iter().filter(|it| nodes(first).contains(it)).count();
+    let mut places = Vec::from_iter(directory.living().filter(|place| *place != first));
+    // Whatever takes the first keeper's majority would take these too.
+    let is_apart = |place: &PlaceId| 2 * shared(*place) <= nodes(*place).len();
+    if places.iter().any(is_apart) {
+        places.retain(is_apart);
+    }
+    places.sort_by_cached_key(|place| (shared(*place), !directory.is_registry(*place)));
+    // The regions take turns, and within each, places that share no node with an earlier choice come first.
+    let (mut turns, mut used) = (HashMap::from([(region(first), 1)]), BTreeSet::<u32>::new());
+    let mut is_fresh = |place: &PlaceId| {
+        let is_fresh = nodes(*place).iter().all(|node| !used.contains(node));
+        used.extend(nodes(*place).iter().filter(|_| is_fresh));
+        is_fresh
+    };
+    let (fresh, others): (Vec<PlaceId>, Vec<PlaceId>) = places.into_iter().partition(&mut is_fresh);
+    let mut ranked = Vec::from_iter(fresh.into_iter().chain(others).map(|place| {
+        let turn = turns.entry(region(place)).or_insert(0);
+        *turn += 1;
+        (*turn, region(place) == region(first), place)
+    }));
+    ranked.sort_by_key(|&(turn, is_near, _)| (turn, is_near));
+    (ranked.into_iter().map(|it| it.2).collect(), (turns.len() - 1).clamp(COPIES_MIN, COPIES_MAX))
 }
 
 fn page_in(reply: ScheduleReply) -> Result<Vec<StoredSchedule>, Problem> {

@@ -1,35 +1,34 @@
 //! A schedule as the API shows it.
 
+use std::collections::BTreeMap;
+
 use waypoint_api::{self as api, RunStatus, ScheduleRun};
 use waypoint_place::schedules::TickName;
-use waypoint_schedule::{Run, Schedule, World, format_time};
+use waypoint_schedule::{Counts, Run, Schedule, World, format_time};
 
-use super::now;
-use crate::clock::wall_clock;
 use crate::http::gateway::Call;
 
-pub fn late_seconds(schedule: &Schedule) -> f64 {
-    let late = schedule.deadline(now()).map(|it| wall_clock().seconds_since_1970() - it as f64);
-    late.unwrap_or(0.0).max(0.0)
-}
-
 impl Call {
+    pub(super) fn late_seconds(&self, schedule: &Schedule) -> f64 {
+        schedule.deadline(self.now()).map_or(0.0, |it| self.time() - it as f64).max(0.0)
+    }
+
     /// Returns `None` for a schedule that is deleted. `next` has `count` times after `from`.
     pub(super) fn publish_schedule(
         &self,
         name: &str,
         mut schedule: Schedule,
+        counts: &BTreeMap<i64, Counts>,
         from: Option<i64>,
         count: usize,
     ) -> Option<api::Schedule> {
         let settings = schedule.settings()?.clone();
-        let (now, place) = self.in_world_of(name, |world| {
+        let (now, place) = self.in_world_of(name, self.now(), counts, |world| {
             // A tick that has come during a pause is skipped, whether or not the driver has seen to that yet.
             schedule.advance(&World { may_start: false, grant: None, ..*world });
             (world.now, (world.open_place)(settings.place))
         });
-        let (name, timetable) = (self.own_name(name), settings.timetable());
-        let next = timetable.iter().flat_map(|it| it.after(from.unwrap_or(now))).take(count);
+        let (name, next) = (self.own_name(name), schedule.upcoming(from, now).take(count));
         let publish = |(due, run): (i64, Option<&Run>)| {
             let status = run.map_or(RunStatus::Waiting, Run::status);
             let batch = (status != RunStatus::Skipped)
@@ -50,8 +49,9 @@ impl Call {
             catch_up_seconds: settings.catch_up,
             late_after_seconds: settings.late_after,
             keep_seconds: settings.keep,
-            late_seconds: late_seconds(&schedule),
-            failed: schedule.has_failed,
+            limits: settings.limits,
+            late_seconds: self.late_seconds(&schedule),
+            failed: schedule.is_failing(now),
         })
     }
 }
