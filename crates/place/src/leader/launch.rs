@@ -21,7 +21,7 @@ use crate::home::Verdict;
 use crate::host::{Context, Output};
 use crate::ids::{LaunchKey, Moment, PlaceId, Timestamp, owner_of};
 use crate::launchers::LauncherState;
-use crate::record::{Change, Lifecycle};
+use crate::record::Change;
 use crate::state::State;
 
 /// A home with more launches than this waiting to start takes no more.
@@ -227,7 +227,7 @@ impl Leader {
         if state.queue.len() == 0 {
             return false;
         }
-        debug_assert_eq!(state.lifecycle, Lifecycle::Open, "closing a place empties its queue");
+        debug_assert!(!state.lifecycle.is_frozen(), "freezing a place empties its queue");
         let owners = || state.queue.bytes().owners();
         let later = owners().filter(|owner| Some(*owner) > self.last_starter.as_ref());
         let Some((owner, position)) = later

@@ -46,6 +46,11 @@ pub async fn cancel(
 ) -> Answered {
     let batch = call.batch_name(&batch)?;
     call.check_batch_exists(&batch).await?;
+    call.after_stopping_plan(&batch, kill, cancel_batch(call.clone(), batch.clone(), kill)).await
+}
+
+/// The batch need not exist yet.
+pub(super) async fn cancel_batch(call: Call, batch: Name, kill: bool) -> Answered {
     let (command, reason) = match kill {
         true => (Command::Kill(Kill::Batch(batch.clone())), Cancellation::Killed),
         false => (Command::CancelBatch(batch.clone()), Cancellation::Requested),
@@ -85,7 +90,7 @@ pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
     // would have freed their outcomes. So all places are checked first. The first check disturbs
     // no launcher. The second is made while no place takes launches, so its answer stays true.
     check_ended(&call, &batch).await?;
-    call.note_end_of_tick(&batch).await;
+    call.prepare_to_forget(&batch).await?;
     let holder = fastrand::u64(..);
     let hold = |time| Command::HoldLaunches { batch: batch.clone(), holder, time };
     let checking = async {

@@ -29,8 +29,8 @@ pub struct Refused(Problem);
 pub type Answered = Result<Response, Refused>;
 
 impl Refused {
-    pub fn code(&self) -> Code {
-        self.0.code
+    pub fn into_problem(self) -> Problem {
+        self.0
     }
 }
 

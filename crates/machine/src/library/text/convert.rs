@@ -241,8 +241,7 @@ fn write(machine: &mut Machine, text: &str) -> Result<Value> {
     machine.heap.charge(machine.output.len())?;
     machine.heap.reserve(waiting_bytes + text.len())?;
     machine.heap.charge_bytes(text.len())?;
-    machine.write(text);
-    Ok(Value::NONE)
+    machine.print(text)
 }
 
 fn chr(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
