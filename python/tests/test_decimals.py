@@ -48,3 +48,11 @@ def test_one_that_is_not_finite_is_invalid(text):
 def test_digits_last_at_any_depth():
     text = b"[" * 998 + b"19.90" + b"]" * 998
     assert dump(parse(text, decimals=True)) == text
+
+
+def test_an_argument_whose_digits_a_float_would_lose_is_refused(cluster):
+    good = {"price": Decimal("19.90"), "count": Decimal(10**30)}
+    cluster.client.launch(ECHO, "good", [("a", "depot-0", [good])])
+    assert [each.result for each in cluster.client.results("good")] == [{"price": 19.9, "count": 10**30}]
+    with pytest.raises(Invalid, match="as the float"):
+        cluster.client.launch(ECHO, "bad", [("a", "depot-0", [{"prices": [LONG]}])])

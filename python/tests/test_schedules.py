@@ -32,6 +32,9 @@ def test_a_schedule_is_set_run_paused_and_deleted(cluster: Cluster) -> None:
     shown = client.schedule("uk", after=due, count=1)
     assert (shown["paused"], shown["next"], shown["keep_seconds"]) == (True, ["2028-02-29T01:30:00Z"], 14 * 86400)
     assert [run["status"] for run in shown["runs"]] == ["done", "failed"]
+    for change, keep in ({}, 14 * 86400), ({"keep": "forever"}, None):
+        client.set_schedule("uk", NIGHT, cron="45 1 29 2 *", **change)
+        assert [client.schedule("uk")[it] for it in ("zone", "keep_seconds")] == ["Europe/London", keep]
     client.resume_schedule("uk")
     assert [(each["name"], each["paused"]) for each in client.schedules()] == [("uk", False)]
     with pytest.raises(Invalid, match="time zone"):

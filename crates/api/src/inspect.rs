@@ -61,6 +61,9 @@ pub struct Failures {
     /// Some of those, with the children of launches that still run first.
     #[serde(default)]
     pub children: Vec<FailedChild>,
+    /// The error of the plan that was to fill a tick's batch, until the batch is closed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub plan_error: Option<String>,
     pub unreachable: Vec<String>,
     /// Why the answer is not whole, if it is not.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -15,7 +15,7 @@ const PAUSE: u64 = 5;
 /// A launch that joins a recent batch is noticed within this part of `--keep`.
 const LOOKS: u64 = 8;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Expiry {
     /// It is 0 once the expiry is marked.
     pub at: i64,
@@ -27,7 +27,7 @@ pub struct Expiry {
     pub(crate) timer: Option<Timer>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Timer {
     keep: u64,
     /// For how long no launch has run, at least.

@@ -1,7 +1,7 @@
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use waypoint_api::{Limits, Overlap, RunStatus};
-use waypoint_place::PlaceId;
+use waypoint_place::{PlaceId, Timestamp};
 
 use crate::*;
 
@@ -22,7 +22,14 @@ fn every_ten_seconds(overlap: Overlap) -> Settings {
 }
 
 fn world(now: i64) -> World<'static> {
-    World { now, may_start: true, grant: Some(Grant::default()), open_place: &|place| place }
+    static COUNTS: BTreeMap<i64, Counts> = BTreeMap::new();
+    World {
+        now,
+        counts: &COUNTS,
+        may_start: true,
+        grant: Some(Grant::default()),
+        open_place: &|place| place,
+    }
 }
 
 fn set_at(now: i64, settings: Settings) -> Schedule {
@@ -32,7 +39,7 @@ fn set_at(now: i64, settings: Settings) -> Schedule {
 }
 
 fn launch(schedule: &mut Schedule, due: i64, counts: Counts, now: i64) {
-    schedule.end_plan(due, &Verdict::default());
+    schedule.end_plan(due, None, now);
     schedule.note_announced(due);
     schedule.note_counts(due, counts, now);
 }
@@ -51,6 +58,7 @@ fn overlap_decides_what_becomes_of_a_tick_and_a_held_launch_is_no_obstacle() {
         (Overlap::Allow, "RRR", "HRRR"),
     ] {
         let mut schedule = set_at(0, every_ten_seconds(overlap));
+        schedule.advance(&world(10));
         schedule.advance(&world(30));
         assert_eq!((&*story(&schedule, 30), schedule.deadline(30)), (before, Some(15)));
         launch(&mut schedule, 10, Counts { held: 1, ..Counts::default() }, 35);
@@ -69,7 +77,8 @@ fn a_missed_tick_counts_as_a_failure_until_a_later_one_is_done() {
     assert_eq!((&*story(&schedule, 120), schedule.has_failed), ("SRWWWWWWWWWW", true));
     launch(&mut schedule, 20, Counts::default(), 121);
     assert!(
-        !schedule.has_failed && schedule.expiries.iter().any(|it| (it.at, it.due) == (182, 20))
+        !schedule.has_failed
+            && schedule.expiries.iter().any(|it| (it.due, it.is_plan) == (20, false))
     );
     schedule.advance(&world(121));
     schedule.advance(&World { grant: None, ..world(121) });
@@ -171,14 +180,175 @@ fn whatever_happens_each_tick_is_started_or_skipped_once_and_in_order() {
     }
 }
 
-/// Every later release must read this.
+/// Ticks come every ten seconds, and each ends as it starts.
+fn run_all(schedule: &mut Schedule, now: i64) -> Vec<i64> {
+    let mut started = Vec::new();
+    loop {
+        while schedule.advance(&world(now)) {}
+        let Some(run) = schedule.runs.iter().find(|it| it.stage == Stage::Planning) else {
+            return started;
+        };
+        started.push(run.due);
+        launch(schedule, run.due, Counts::default(), now);
+    }
+}
+
+fn by_hand(schedule: &mut Schedule, due: i64, counts: Counts, now: i64) {
+    schedule.start_now(due, &Grant::default(), &world(now));
+    launch(schedule, due, counts, now);
+}
+
+const RUNNING: Counts =
+    Counts { running: 1, held: 0, failed: 0, ended: 0, last_ended: None, is_partial: false };
+const FAILED: Counts = Counts { running: 0, failed: 1, ..RUNNING };
+
+#[test]
+fn a_tick_is_skipped_only_for_one_that_ran_at_its_own_time() {
+    let mut schedule = set_at(0, every_ten_seconds(Overlap::Skip));
+    schedule.advance(&world(10));
+    launch(&mut schedule, 10, RUNNING, 10);
+    // After an outage, nothing says yet whether the first still runs.
+    schedule.advance(&world(45));
+    assert_eq!(story(&schedule, 45), "RWWW");
+    schedule.note_counts(10, Counts { last_ended: Some(21), ..Counts::default() }, 45);
+    schedule.advance(&world(45));
+    assert_eq!(story(&schedule, 45), "DSRW");
+    launch(&mut schedule, 30, Counts { last_ended: Some(52), ..Counts::default() }, 52);
+    assert_eq!(run_all(&mut schedule, 52), [40]);
+    assert_eq!((&*story(&schedule, 52), schedule.has_failed), ("DSDDS", false));
+}
+
+#[test]
+fn a_tick_waits_for_launches_that_have_joined_one_that_had_ended() {
+    let mut schedule = set_at(0, every_ten_seconds(Overlap::Wait));
+    by_hand(&mut schedule, 1, FAILED, 2);
+    assert!(schedule.needs_ended_counted(&BTreeMap::new(), 10));
+    schedule.advance(&World { counts: &[(1, RUNNING)].into(), ..world(10) });
+    schedule.note_counts(1, Counts { is_partial: true, ..Counts::default() }, 11);
+    assert_eq!(story(&schedule, 11), "RW");
+    schedule.advance(&World { counts: &[(1, Counts::default())].into(), ..world(12) });
+    assert_eq!(story(&schedule, 12), "FR");
+}
+
+#[test]
+fn the_alarm_goes_by_the_latest_tick_and_one_is_late_once_the_next_is_due() {
+    let mut schedule =
+        set_at(100, Settings { late_after: None, ..every_ten_seconds(Overlap::Wait) });
+    by_hand(&mut schedule, 95, FAILED, 101);
+    by_hand(&mut schedule, 5, Counts::default(), 102);
+    assert!(schedule.is_failing(102));
+    by_hand(&mut schedule, 96, Counts::default(), 103);
+    assert!(!schedule.is_failing(103));
+    by_hand(&mut schedule, 6, RUNNING, 104);
+    assert_eq!(schedule.deadline(104), Some(110));
+}
+
+#[test]
+fn ticks_that_fast_clocks_have_missed_come_due_again_but_slow_clocks_repeat_none() {
+    let mut schedule = set_at(1000, every_ten_seconds(Overlap::Wait));
+    assert_eq!(run_all(&mut schedule, 1010), [1010]);
+    assert_eq!(run_all(&mut schedule, 500_000).len(), 11);
+    assert_eq!(run_all(&mut schedule, 1035), [1020, 1030]);
+    assert!(!schedule.is_failing(1035));
+    assert_eq!(
+        schedule.upcoming(Some(499_885), 1035).take(2).collect::<Vec<_>>(),
+        [499_890, 500_010]
+    );
+    assert_eq!((run_all(&mut schedule, 500), schedule.is_failing(500)), (vec![], true));
+    assert_eq!(run_all(&mut schedule, 1040), [1040]);
+}
+
+#[test]
+fn a_schedule_that_was_set_by_fast_clocks_fails_until_it_is_set_again() {
+    let mut schedule = set_at(500_000, every_ten_seconds(Overlap::Wait));
+    assert_eq!((schedule.is_failing(5), schedule.upcoming(None, 5).next()), (true, Some(500_010)));
+    schedule.set(every_ten_seconds(Overlap::Wait), 5).unwrap();
+    assert_eq!((run_all(&mut schedule, 20), schedule.is_failing(20)), (vec![10, 20], false));
+}
+
+#[test]
+fn a_tick_that_was_made_early_is_not_announced() {
+    let mut schedule = set_at(0, every_ten_seconds(Overlap::Wait));
+    by_hand(&mut schedule, 10, Counts::default(), 1);
+    assert_eq!(schedule.upcoming(None, 1).next(), Some(20));
+}
+
+#[test]
+fn a_request_is_remembered_for_an_hour_however_many_follow() {
+    let mut schedule = Schedule::default();
+    let taken = (0..).take_while(|request| schedule.remember(*request, 3600).is_ok()).count();
+    assert_eq!((taken, schedule.recall(0)), (4096, Some(3600)));
+    schedule.remember(5000, 7201).unwrap();
+    assert_eq!((schedule.recall(0), schedule.recall(4095)), (None, Some(3600)));
+}
+
+#[test]
+fn a_batch_is_forgotten_by_the_steady_clock_after_its_last_launch() {
+    let mut schedule = set_at(0, every_ten_seconds(Overlap::Wait));
+    by_hand(&mut schedule, 1, Counts::default(), 2);
+    // The time of day leaps ahead at every look.
+    let mut now = 0;
+    let mut look = |schedule: &mut Schedule, ended, place, seconds: u64| {
+        let expiry = *schedule.expiries.iter().find(|it| !it.is_plan).unwrap();
+        let clock = Some((PlaceId(place), Timestamp(seconds * 1_000_000)));
+        now += 1_000_000;
+        let forgets = schedule.look(expiry, Counts { ended, ..Counts::default() }, clock, now);
+        (schedule.is_forgetting(), forgets)
+    };
+    // A launch joins after 59 s, and another place takes over 30 s after that.
+    for (ended, place, seconds) in
+        [(1, 0, 0), (1, 0, 59), (2, 0, 70), (2, 0, 100), (2, 1, 900), (2, 1, 929)]
+    {
+        assert_eq!(look(&mut schedule, ended, place, seconds), (false, false), "{seconds}");
+    }
+    assert_eq!(look(&mut schedule, 2, 1, 930), (true, false));
+    assert_eq!(look(&mut schedule.clone(), 3, 1, 931), (false, false));
+    assert_eq!(look(&mut schedule, 2, 1, 931), (true, true));
+
+    let marked = *schedule.expiries.iter().find(|it| !it.is_plan).unwrap();
+    schedule.delete(false);
+    assert!(!schedule.look(marked, Counts::default(), Some((PlaceId(1), Timestamp(0))), 9));
+}
+
+#[test]
+fn a_tick_succeeds_only_on_evidence_and_one_that_had_been_made_gets_no_expiry() {
+    let mut started = set_at(0, every_ten_seconds(Overlap::Wait));
+    started.advance(&world(10));
+    let errand = started.clone().decide(10, &Batch::GivenUp("closed"), &world(10));
+    assert_eq!(errand, Some(Errand::Stop("closed")));
+
+    let mut schedule = started.clone();
+    schedule.note_bad_line(10, "line 5");
+    launch(&mut schedule, 10, Counts::default(), 11);
+    assert!(story(&schedule, 11) == "F" && schedule.expiries.iter().all(|it| !it.is_plan));
+
+    let mut schedule = started.clone();
+    schedule.decide(10, &Batch::Announced(None), &world(10));
+    launch(&mut schedule, 10, Counts::default(), 11);
+    assert!(story(&schedule, 11) == "D" && schedule.expiries.iter().all(|it| it.is_plan));
+
+    let moved = World { open_place: &|_| PlaceId(3), ..world(10) };
+    assert_eq!(started.decide(10, &Batch::Unused, &moved), None);
+    assert_eq!(started.decide(10, &Batch::Unused, &moved), Some(Errand::MakeBatch));
+    assert_eq!(started.runs[0].order.as_ref().unwrap().place, PlaceId(3));
+}
+
+/// Every later release must read these. Release 0.4 has written the first.
 #[test]
 fn a_stored_schedule_is_as_pinned() {
     let mut schedule = set_at(0, every_ten_seconds(Overlap::Allow));
     schedule.advance(&world(20));
-    launch(&mut schedule, 10, Counts { failed: 1, ..Counts::default() }, 21);
-    schedule.remember(7, 20);
-    let pinned = include_str!("stored.json");
-    let written = serde_json::to_string(&schedule).unwrap();
-    assert_eq!(serde_json::from_str::<Schedule>(pinned).ok(), Some(schedule), "{written}");
+    launch(&mut schedule, 10, FAILED, 21);
+    schedule.remember(7, 20).unwrap();
+    let mut in_format_15 = schedule.clone();
+    in_format_15.keep_to_format_15();
+    schedule.advance(&World { grant: None, ..world(30) });
+    let expiry = *schedule.expiries.last().unwrap();
+    schedule.look(expiry, FAILED, Some((PlaceId(0), Timestamp(5))), 30);
+    for (schedule, pinned) in
+        [(in_format_15, include_str!("stored.json")), (schedule, include_str!("stored_16.json"))]
+    {
+        let written = serde_json::to_string(&schedule).unwrap();
+        assert_eq!(serde_json::from_str::<Schedule>(pinned).ok(), Some(schedule), "{written}");
+    }
 }

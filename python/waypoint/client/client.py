@@ -4,7 +4,7 @@ import os
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import asdict
 from datetime import datetime, timedelta
-from typing import Any, Self, get_args
+from typing import Any, Literal, Self, get_args
 from urllib.parse import urlencode
 
 from . import bulk, finding, retries, schedules, status
@@ -260,20 +260,26 @@ class Client:
         program: ProgramLike,
         *,
         cron: str,
-        zone: str = "UTC",
+        zone: str | None = None,
         place: str | None = None,
-        overlap: Overlap = "wait",
+        overlap: Overlap | None = None,
         catch_up: Duration | None = None,
-        late_after: Duration | None = None,
-        keep: Duration | None = None,
+        late_after: Duration | Literal["next"] | None = None,
+        keep: Duration | Literal["forever"] | None = None,
         limits: Limits = Limits(),
-        on_failure: OnFailure = "fail",
+        on_failure: OnFailure | None = None,
     ) -> None:
-        """Stores a program, which the cluster launches at each tick, as `waypoint schedule set` does."""
-        settings: dict[str, object] = {"cron": cron, "zone": zone, "place": place, "overlap": overlap}
-        settings |= {"limits": asdict(limits), "on_failure": on_failure}
-        for what, duration in {"catch_up": catch_up, "late_after": late_after, "keep": keep}.items():
-            settings[f"{what}_seconds"] = seconds(what, duration)
+        """Stores a program, which the cluster launches at each tick, as `waypoint schedule set` does.
+
+        A setting that is `None` stays as it is, or has its default in a new schedule.
+        """
+        given = {"cron": cron, "zone": zone, "place": place, "overlap": overlap, "on_failure": on_failure}
+        settings: dict[str, object] = {name: value for name, value in given.items() if value is not None}
+        settings["limits"] = asdict(limits)
+        durations = ("catch_up", catch_up, None), ("late_after", late_after, "next"), ("keep", keep, "forever")
+        for what, duration, default in durations:
+            if duration is not None:
+                settings[f"{what}_seconds"] = None if duration == default else seconds(what, duration)
         schedules.store(self._nodes, name, settings, Upload(self._nodes, as_program(program), asdict(limits)))
 
     def schedules(self) -> list[dict[str, Any]]:

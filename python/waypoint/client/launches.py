@@ -22,7 +22,7 @@ from .launchers import Reporter
 from .nodes import Nodes, Request
 from .program import Upload
 from .route import Abandoned, Route, check_place
-from .values import ARGUMENTS_DEPTH_MAX, batch_path, check_name, dump, encode, name_some
+from .values import batch_path, check_name, dump, encode_arguments, name_some
 
 _log = logging.getLogger("waypoint")
 
@@ -188,7 +188,7 @@ class Launcher:
             if not isinstance(args, tuple | list):
                 raise Invalid(f"`args` must be a list, not {type(args).__name__}")
             check_name("a launch's id", id)
-            fields = dump(id), dump(check_place(self._nodes, place)), encode(args, ARGUMENTS_DEPTH_MAX)
+            fields = dump(id), dump(check_place(self._nodes, place)), encode_arguments(args)
             pairs = check_labels(labels)
         except Problem as problem:
             raise type(problem)(f"launch {number}: {problem.message}", problem.remedy) from None

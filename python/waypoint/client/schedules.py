@@ -20,9 +20,7 @@ Time = datetime | float | str
 """A number is of seconds since 1970, and a string is in RFC 3339."""
 
 
-def seconds(what: str, duration: Duration | None) -> int | None:
-    if duration is None:
-        return None
+def seconds(what: str, duration: object) -> int:
     number = duration.total_seconds() if isinstance(duration, timedelta) else duration
     if not isinstance(number, int | float) or not 0 <= number < math.inf:
         raise Invalid(f"`{what}` must be a timedelta or a number of seconds, not {duration!r}")

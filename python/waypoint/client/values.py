@@ -195,12 +195,27 @@ def _write(value: object) -> str:
 
 
 def encode(value: object, depth_max: int = ROW_DEPTH_MAX) -> bytes:
-    """A row's value, or a launch's arguments."""
+    """A row's value, a message, or a launch's arguments."""
     text = dump(value)
     if len(text) > VALUE_BYTES_MAX:
         raise TooLarge(f"a value may have {VALUE_BYTES_MAX} bytes at most, not {len(text)}")
     if text.count(b"[") + text.count(b"{") > depth_max and _depth(text) > depth_max:
         raise Invalid(f"a value may be nested {depth_max} deep at most")
+    return text
+
+
+def encode_arguments(arguments: object) -> bytes:
+    """An agent gets each `Decimal` as a float, so one whose digits that would lose is refused."""
+    text, waiting = encode(arguments, ARGUMENTS_DEPTH_MAX), [arguments]
+    while waiting:
+        item = waiting.pop()
+        if isinstance(item, dict | list | tuple):
+            items = item.values() if isinstance(item, dict) else item
+            if not _SCALARS.issuperset(map(type, items)):
+                waiting += items
+        # One without a fraction or an exponent arrives as an int.
+        elif isinstance(item, Decimal) and item.as_tuple().exponent != 0 and Decimal(repr(float(item))) != item:
+            raise Invalid(f"{item!r} would reach the agent as the float {float(item)!r}", "send it as text, with `str`")
     return text
 
 

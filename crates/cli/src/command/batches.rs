@@ -111,7 +111,17 @@ fn describe_groups(groups: &[FailureGroup]) -> String {
 }
 
 fn describe_failures(
-    Failures { failed, failures, held, groups, failed_children, children, unreachable, error }: &Failures,
+    Failures {
+        failed,
+        failures,
+        held,
+        groups,
+        failed_children,
+        children,
+        plan_error,
+        unreachable,
+        error,
+    }: &Failures,
     rows_max: usize,
 ) -> String {
     let row = |FailedLaunch { id, kind, message, place }: &FailedLaunch| {
@@ -119,7 +129,7 @@ fn describe_failures(
     };
     let mut text = match failed {
         0 if *held > 0 => String::new(),
-        0 if *failed_children > 0 => "No launch has failed.\n".to_owned(),
+        0 if *failed_children > 0 || plan_error.is_some() => "No launch has failed.\n".to_owned(),
         0 => "No failures found.\n".to_owned(),
         _ => {
             let rows = table(["ID", "PLACE", "ERROR"], 3, failures.iter().map(row), rows_max);
@@ -133,6 +143,9 @@ fn describe_failures(
         text += &format!(
             "{launches} held. `waypoint retry BATCH --error TYPE` resumes those of one type.\n"
         );
+    }
+    if let Some(error) = plan_error {
+        text += &format!("The plan has failed with {}\n", output::one_line(error));
     }
     if !groups.is_empty() {
         text = format!("{}\n{text}", describe_groups(groups));

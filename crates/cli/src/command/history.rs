@@ -38,6 +38,8 @@ impl History {
 fn describe(history: &api::History) -> String {
     let api::History { launch, agent, visits, visits_left_out, unreachable, .. } = history;
     let (id, batch, status) = (&launch.id, &launch.batch, spell(launch.status));
+    let status =
+        if visits.is_empty() && !unreachable.is_empty() { "unknown".into() } else { status };
     let heading = format!("{id} of {batch}: {status}  {}", describe_labels(launch));
     let mut rows = Vec::from_iter(visits.iter().enumerate().map(|(index, visit)| {
         let next = visits.get(index + 1).filter(|_| index > 0 || *visits_left_out == 0);

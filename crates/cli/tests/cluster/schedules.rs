@@ -1,5 +1,8 @@
 //! Schedules. Ticks come by the clock, so these tests count on none but those that they wait for.
 
+mod keeping;
+mod plans;
+
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -193,7 +196,7 @@ def main():
 }
 
 #[test]
-fn a_plan_that_goes_wrong_launches_the_lines_before_and_fails_its_readers() {
+fn a_plan_that_goes_wrong_launches_its_good_lines_and_fails_its_readers() {
     let cluster = Cluster::start(1, 2);
     let source = "
 def plan(due):
@@ -208,7 +211,7 @@ def plan(due):
             lambda: {'id': 'x', 'place': 'depot-0', 'argz': []},
             lambda: {'id': 'x', 'place': 'depot-0', 'args': [{1}]},
         ][due]()
-        while True:
+        for _ in range(40_000):
             yield {'id': 'later', 'place': 'depot-0'}
     finally:
         pass
@@ -220,7 +223,9 @@ def main():
         ["(job.py, line 8)", "line 102: the id `7`", "no place `nowhere`", "argz", "TypeError"];
     for (error, due) in errors.into_iter().zip(0..) {
         let results = cluster.run(&["results", &cluster.batch_of_tick("bad", due), "--wait"], "");
-        assert_eq!(results.fails(1, error).lines().len(), 100);
+        // An error that is raised in the plan ends it.
+        let later = usize::from((1..=3).contains(&due));
+        assert_eq!(results.fails(1, error).lines().len(), 100 + later);
         let run = cluster.runs("bad", "failed").pop().unwrap();
         assert!(run["due"] == due && run["error"].as_str().unwrap().contains(error), "{run}");
     }
@@ -275,7 +280,7 @@ def main(due):
     wait_until("it is forgotten", || !cluster.batch_names().contains(&batch));
     assert_eq!(cluster.batch_of_tick("uk", 2), batch);
 
-    cluster.set_schedule("uk", source, &[NEVER]);
+    cluster.set_schedule("uk", source, &[NEVER, "--keep=forever"]);
     let kept = cluster.batch_of_tick("uk", 3);
     assert_eq!(cluster.results(&kept), [2 + 1 + 3]);
     cluster.run(&["schedule", "delete", "uk"], "").succeeds();

@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
+use waypoint_place::launchers::LauncherTag;
 use waypoint_place::schedules::ScheduleCommand::{Gathered, Get, KeepCopy, Replace, TakeLines};
 use waypoint_place::schedules::ScheduleReply::{Done, NeedsCopies, Outdated, Page};
 use waypoint_place::schedules::{
-    PLAN_ID, PLAN_MARK, ScheduleCommand, ScheduleReply, StoredSchedule, TickName, plan_batch,
+    PLAN_ID, PLAN_LAUNCHER, PLAN_MARK, ScheduleCommand, ScheduleReply, StoredSchedule, TickName,
+    WHOLE_TICK, plan_batch,
 };
 use waypoint_place::{Command, Era, LaunchKey, Limits, NewLaunch, PlaceId, Reply, Terms};
 
@@ -111,4 +113,30 @@ fn a_plan_holds_few_lines_and_a_late_request_drops_none_that_were_not_taken() {
         pauses.push(count);
     }
     assert!(pauses.len() >= 3 && numbers.into_iter().eq(0..300));
+}
+
+#[test]
+fn a_tick_s_first_launch_starts_although_its_place_has_closed_or_retired() {
+    for is_retired in [false, true] {
+        let mut world = World::new();
+        let launch = world.new_launch(Limits::default(), "def main(due): return here()", "[]");
+        let key =
+            LaunchKey { batch: TickName { schedule: "uk", due: 0 }.batch(), id: "main".into() };
+        let terms = Arc::new(Terms { launch: key.clone(), home: A, ..Terms::clone(&launch.terms) });
+        let tag = LauncherTag { id: PLAN_LAUNCHER.into(), name: None, attempt: WHOLE_TICK };
+        world.ask(A, Command::Close);
+        if is_retired {
+            world.retire(A, B);
+        }
+        let launch =
+            NewLaunch { launcher: Some(Arc::new(tag)), ..NewLaunch::new(terms, "[0]".into()) };
+        assert_eq!(world.submit(launch), Reply::Done);
+        world.pass(5.0);
+        let follow = Command::Follow { launch: key, from: 0, notes_from: 0 };
+        let Reply::Progress { outcome, .. } = world.ask(A, follow) else { panic!() };
+        assert_eq!(
+            outcome.unwrap().result.as_deref().ok(),
+            Some(if is_retired { "\"b\"" } else { "\"a\"" })
+        );
+    }
 }

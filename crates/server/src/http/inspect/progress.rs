@@ -110,6 +110,7 @@ pub async fn failures(call: Call, Path(batch): Path<String>) -> Answered {
     let batch = call.batch_name(&batch)?;
     let query = |_| InspectQuery::Failures(batch.clone());
     let sweep = call.sweep_homes(BatchChoice::Named(batch.clone()), query).await?;
+    let plan_error = call.briefly().error_of_plan(&batch).await?;
     let directory = call.directory();
     let (mut failed, mut listed) = (0, Vec::new());
     let (mut all_failed_children, mut children) = (0, Vec::new());
@@ -161,6 +162,7 @@ pub async fn failures(call: Call, Path(batch): Path<String>) -> Answered {
         groups: publish_groups(&directory, all_groups),
         failed_children: all_failed_children,
         children: children.collect(),
+        plan_error,
         error,
         unreachable,
     }))

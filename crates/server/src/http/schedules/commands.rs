@@ -8,7 +8,7 @@ use futures_util::{FutureExt, TryFutureExt};
 use tokio::time::{Instant, sleep, timeout};
 use waypoint_api::{Code, Problem};
 use waypoint_place::Name;
-use waypoint_place::launchers::LauncherState;
+use waypoint_place::launchers::{LauncherState, Roll};
 use waypoint_place::schedules::{PLAN_LAUNCHER, TickName, is_plan, plan_batch};
 use waypoint_schedule::{Schedule, Stage};
 
@@ -62,6 +62,16 @@ impl Call {
         }
     }
 
+    /// As far as the batch's keepers answer, and only until the batch is closed.
+    pub async fn error_of_plan(&self, batch: &Name) -> Result<Option<String>, Problem> {
+        let Some(_) = self.tick_of(batch) else { return Ok(None) };
+        let (rolls, _) = self.ask_keepers(vec![batch.clone()], Default::default()).await?;
+        let mut unfinished = rolls.values().flat_map(Roll::unfinished).map(|it| &it.launcher.tag);
+        Ok(unfinished
+            .find(|tag| tag.id == PLAN_LAUNCHER)
+            .and_then(|tag| Some(tag.name.as_ref()?.to_string())))
+    }
+
     /// Succeeds if the batch is gone, or never was. The future is boxed because forgetting a tick forgets its plan.
     pub(super) fn forget_batch(&self, batch: &Name) -> BoxFuture<'static, Result<(), Problem>> {
         let forgetting = batches::forget(self.clone(), Path(self.own_name(batch)));
@@ -104,7 +114,7 @@ impl Call {
 
     async fn note_end_of_tick(&self, batch: &Name) -> Result<(), Problem> {
         let Some(TickName { schedule, due }) = self.tick_of(batch) else { return Ok(()) };
-        let known = self.read_schedule(&schedule.into()).await?;
+        let known = self.read_latest_schedule(&schedule.into()).await?;
         let stages = Stage::Planned..=Stage::Held;
         if known.schedule.run(due).is_some_and(|run| stages.contains(&run.stage)) {
             self.agree_on_time().await?;

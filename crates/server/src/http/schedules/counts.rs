@@ -44,7 +44,8 @@ impl Call {
         counted.take_until(sleep(self.timeout * 3 / 2)).collect().await
     }
 
-    /// The same for the runs that have ended. It asks each home about all of them at once.
+    /// The same for the runs that have ended. It asks each home about all of them at once. A place that has been lost
+    /// since does not make them fail.
     pub(super) async fn count_ended(
         &self,
         name: &str,
@@ -52,13 +53,15 @@ impl Call {
     ) -> BTreeMap<i64, Counts> {
         let ended = schedule.runs.iter().filter(|run| run.has_ended());
         let batches = ended.map(|run| TickName { schedule: name, due: run.due }.batch()).collect();
-        let counted = self.count_all(BatchChoice::WithPrefix(format!("{name}-").into()), batches);
+        let counted =
+            self.count_all(BatchChoice::WithPrefix(format!("{name}-").into()), batches, false);
         let by_tick = |(batch, counts): (Name, _)| Some((TickName::parse(&batch)?.due, counts));
         counted.await.into_iter().filter_map(by_tick).collect()
     }
 
     pub(super) async fn count(&self, batch: &Name) -> Counts {
-        let counted = self.count_all(BatchChoice::Named(batch.clone()), [batch.clone()].into());
+        let counted =
+            self.count_all(BatchChoice::Named(batch.clone()), [batch.clone()].into(), true);
         counted.await.remove(batch).unwrap_or_default()
     }
 
@@ -66,6 +69,7 @@ impl Call {
         &self,
         choice: BatchChoice,
         batches: BTreeSet<Name>,
+        minds_losses: bool,
     ) -> BTreeMap<Name, Counts> {
         let mut all = BTreeMap::from_iter(batches.iter().map(|it| (it.clone(), Counts::default())));
         let (mut homes, silent) =
@@ -82,6 +86,7 @@ impl Call {
                 }
                 is_partial |= reply.is_err();
                 for (batch, tally) in reply.into_iter().flatten() {
+                    let tally = Tally { is_lost: tally.is_lost && minds_losses, ..tally };
                     all.entry(batch).and_modify(|counts| add(counts, tally));
                 }
             }

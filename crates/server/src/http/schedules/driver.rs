@@ -6,6 +6,7 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -133,6 +134,8 @@ async fn lead_schedules(call: &Call) -> Result<(), Problem> {
     // A stand-in gathers its copies before it answers this.
     let none = Name::default();
     persist(|| call.read_schedule(&none)).await?;
+    // The first keeper may have gone on from an old disk. A tick would then overwrite the newer copies.
+    join_all(call.other_keepers().into_iter().map(|keeper| call.gather_from(keeper))).await;
     let (mut tasks, mut after) = (JoinSet::new(), 0);
     loop {
         let watch =

@@ -333,7 +333,7 @@ impl Call {
     async fn read_named(&self, name: &str) -> Result<Known, Problem> {
         let name: Name = self.batch_name(name)?;
         let known = match self.finds_schedules().await? {
-            true => self.read_schedule(&name).await?,
+            true => self.read_latest_schedule(&name).await?,
             false => Known::unset(&name),
         };
         self.agree_on_time().await?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::try_join_all;
+use futures_util::future::{join, join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout};
 use waypoint_api::{Code, Problem};
@@ -22,6 +22,7 @@ const COPIES_MIN: usize = 2;
 const COPIES_MAX: usize = 4;
 /// While no keeper has taken a copy, further places are asked at this interval.
 const COPY_PATIENCE: Duration = Duration::from_millis(500);
+const COPY_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A schedule as it was stored. One that has never been set is empty, and has the revision 0.
 #[derive(Clone)]
@@ -133,6 +134,30 @@ impl Call {
     pub(super) async fn read_schedule(&self, name: &Name) -> Result<Known, Problem> {
         let mut page = page_in(self.ask_first_keeper(ScheduleCommand::Get(name.clone())).await?)?;
         page.pop().map_or_else(|| Ok(Known::unset(name)), Known::decode)
+    }
+
+    /// The same, but a newer copy stands. The first keeper may have gone on from an old disk, and its driver may not have
+    /// gathered the copies yet. A change to what it has would then overwrite them.
+    pub(super) async fn read_latest_schedule(&self, name: &Name) -> Result<Known, Problem> {
+        let (brief, silent) =
+            (Call { timeout: COPY_READ_TIMEOUT, ..self.clone() }, self.silent_places());
+        let read_copy = async |place| {
+            let reply = brief.ask_about_schedules(place, ScheduleCommand::Get(name.clone())).await;
+            if reply.as_ref().is_err_and(|problem| problem.code == Code::Unavailable) {
+                self.note_silence(place);
+            }
+            Some((place, reply.and_then(page_in).ok()?.pop()?))
+        };
+        let keepers = self.other_keepers().into_iter().filter(|place| !silent.contains(place));
+        let (known, copies) =
+            join(self.read_schedule(name), join_all(keepers.map(read_copy))).await;
+        match (known?, copies.into_iter().flatten().max_by_key(|(_, copy)| copy.revision)) {
+            (known, Some((place, copy))) if copy.revision > known.stored.revision => {
+                self.copy_schedule(&copy, place, self.first_keeper()).await?;
+                self.read_schedule(name).await
+            }
+            (known, _) => Ok(known),
+        }
     }
 
     pub(super) async fn read_schedules(&self, after: Name) -> Result<Vec<StoredSchedule>, Problem> {

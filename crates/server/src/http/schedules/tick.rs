@@ -4,9 +4,10 @@
 //! plan's error is the name of a launcher that has failed, and the batch itself shows that a tick has made it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use waypoint_api::{Code, Problem};
 use waypoint_place::launchers::{
     Launcher, LauncherCommand, LauncherState, LauncherTag, Roll, Wanted,
@@ -18,7 +19,7 @@ use waypoint_schedule::{Batch, Errand, Stage, World};
 use super::driver::Tended;
 use super::plan::{self, Setback};
 use super::store::Known;
-use super::{PAUSE_MAX, persist};
+use super::{PAUSE_MAX, PAUSE_MIN, persist};
 use crate::http::gateway::Call;
 use crate::http::launchers::{BatchLaunchers, rolls_in};
 use crate::http::results::count_command;
@@ -46,11 +47,16 @@ pub async fn carry_out(tended: &Tended, due: i64) -> Result<(), Problem> {
             Some(Errand::Stop(reason)) => Err(Setback::GivenUp(reason)),
             Some(Errand::Launch(order)) => tokio::select! {
                 ended = plan::launch(tended, tick, &order) => ended,
-                reason = until_given_up(call, &batch) => Err(Setback::GivenUp(reason)),
+                reason = until_given_up(call, &batch, PAUSE_MAX) => Err(Setback::GivenUp(reason)),
             },
         };
         let error = match ended {
             Ok(()) => None,
+            // The command that has cancelled the plan is about to reach the batch, which tells which it was.
+            Err(Setback::Failed(error)) if error.starts_with("Cancelled") => {
+                let reason = timeout(PAUSE_MAX, until_given_up(call, &batch, PAUSE_MIN)).await;
+                Some(reason.map_or(error, str::to_owned))
+            }
             Err(Setback::Failed(error)) => Some(error),
             Err(Setback::GivenUp(reason)) => {
                 let order = tended.schedule().run(due).and_then(|run| run.order.clone());
@@ -68,9 +74,9 @@ pub async fn carry_out(tended: &Tended, due: i64) -> Result<(), Problem> {
 
 /// A command on the batch cancels the plan by itself. This covers one that was interrupted, or that an earlier release has
 /// served, and it ends the wait of lines for a place that is down.
-async fn until_given_up(call: &Call, batch: &Name) -> &'static str {
+async fn until_given_up(call: &Call, batch: &Name, interval: Duration) -> &'static str {
     loop {
-        sleep(PAUSE_MAX).await;
+        sleep(interval).await;
         if let Ok(Batch::GivenUp(reason)) = call.state_of_used(batch).await {
             return reason;
         }
@@ -101,6 +107,9 @@ impl Call {
             // A launch that is offered to a place that is down could not be told from one that has run there.
             if let Some(order) = order.filter(|_| state == Batch::Unused) {
                 self.ask(order.place, Command::Ping).await?;
+                // A loss recovery casts doubt on each batch that it finds. A stand-in answers this once that is over.
+                let lost = self.directory().losses().map(|(place, _)| place).collect();
+                self.tell_each(lost, count_command(&batch)).await?;
             }
             let errand;
             (known, errand) = self
