@@ -9,6 +9,7 @@
 //! [`outcomes`] models the two copies of an outcome, while places are lost or retire.
 //! [`launchers`] models how a reader of results knows that a batch is whole.
 //! [`registry`] models how a batch is cancelled or forgotten while places are offline.
+//! [`schedule`] runs a schedule's real decisions through one tick, with two drivers.
 //! [`slots`] models how a transaction in an outside database commits exactly once.
 //!
 //! Liveness ("the protocol can always finish") is checked as an invariant: from each reachable
@@ -25,6 +26,7 @@ pub mod launchers;
 pub mod outcomes;
 pub mod recovery;
 pub mod registry;
+pub mod schedule;
 pub mod slots;
 
 use std::fmt::Debug;

@@ -5,7 +5,8 @@ use std::time::Instant;
 
 use clap::Parser;
 use waypoint_model::{
-    bookmark, check, cut, founding, handoff, launchers, outcomes, recovery, registry, slots,
+    bookmark, check, cut, founding, handoff, launchers, outcomes, recovery, registry, schedule,
+    slots,
 };
 
 #[global_allocator]
@@ -29,6 +30,7 @@ enum Protocol {
     Outcomes(outcomes::Outcomes),
     Launchers(launchers::Launchers),
     Registry(registry::Registry),
+    Schedule(schedule::ScheduleModel),
     Slots(slots::Slots),
     Recovery(recovery::RecoveryModel),
     /// Takes random walks through the model of recovery, on one thread, instead of visiting every state.
@@ -52,6 +54,7 @@ fn main() -> ExitCode {
         Protocol::Outcomes(model) => check(model, threads),
         Protocol::Launchers(model) => check(model, threads),
         Protocol::Registry(model) => check(model, threads),
+        Protocol::Schedule(model) => check(model, threads),
         Protocol::Slots(model) => check(model, threads),
         Protocol::Recovery(model) => check(model, threads),
         Protocol::Walk { walks, from, model } => model.walk(from..from.saturating_add(walks)),

@@ -97,16 +97,25 @@ impl Tracker {
         }
     }
 
-    async fn ask_home(&self) -> Result<KeptVisits, Problem> {
+    /// A silent home is a silent place like any other. The agent may still be found elsewhere.
+    async fn ask_home(&mut self) -> Result<KeptVisits, Problem> {
         let mut from = 0;
-        loop {
+        while !self.silent.contains(&self.home) {
             let query = InspectQuery::Visits { launch: self.launch.clone(), agent: self.tag, from };
-            let reply = self.call.ask(self.home, Command::Inspect(Box::new(query))).await?;
-            let Reply::View(view) = reply else { return Err(unexpected()) };
+            let reply = self.call.briefly().ask(self.home, Command::Inspect(Box::new(query))).await;
+            if reply.as_ref().is_err_and(|problem| problem.code == Code::Unavailable) {
+                self.silent.insert(self.home);
+                break;
+            }
+            let Reply::View(view) = reply? else { return Err(unexpected()) };
             let View::Visits(kept) = *view else { return Err(unexpected()) };
             let Keeper::Unsure(next) = kept.whereabouts else { return Ok(*kept) };
             from = next;
         }
+        let (labels, started_at, ended_at, position) = Default::default();
+        let (id, status) = (self.launch.id.clone(), waypoint_place::Progression::Running);
+        let launch = waypoint_place::Match { id, status, labels, started_at, ended_at, position };
+        Ok(KeptVisits { launch, whereabouts: Keeper::Agent })
     }
 
     /// Returns the latest sign of the agent, and whether no silent place can have a later one. Once a place has the agent
@@ -139,6 +148,7 @@ impl Tracker {
     }
 
     fn publish(&self, kept: KeptVisits, visits: &Visits, is_current: bool) -> History {
+        let is_current = is_current && !self.silent.contains(&self.home);
         let directory = self.call.directory();
         let shown = visits.shown().map(|visit| api::Visit {
             place: directory.name(visit.place).to_owned(),
