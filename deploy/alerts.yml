@@ -101,3 +101,10 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The last run of the schedule {{ $labels.schedule }} of {{ or $labels.owner \"the operator\" }} failed or was missed. `waypoint schedule show` has its runs."
+
+      - alert: WaypointSchedulesStopped
+        expr: absent(waypoint_schedule_names) and on () max(max_over_time(waypoint_schedule_names[7d])) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node drives the schedules, so none of them ticks. `waypoint status` shows what is down."

@@ -53,3 +53,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, owner: ann, schedule: uk}
             exp_annotations: {summary: "The last run of the schedule uk of ann failed or was missed. `waypoint schedule show` has its runs."}
+
+  - name: the place that keeps the schedules is down, and comes back without any
+    interval: 1m
+    input_series:
+      - {series: 'waypoint_schedule_names{instance="h0"}', values: 2 2 stale}
+      - {series: 'waypoint_schedule_names{instance="h1"}', values: _ _ _ _ _ _ _ _ _ 0 0}
+    alert_rule_test:
+      - {alertname: WaypointSchedulesStopped, eval_time: 4m, exp_alerts: []}
+      - alertname: WaypointSchedulesStopped
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No node drives the schedules, so none of them ticks. `waypoint status` shows what is down."}
+      - {alertname: WaypointSchedulesStopped, eval_time: 10m, exp_alerts: []}

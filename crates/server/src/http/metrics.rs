@@ -110,7 +110,10 @@ impl Page {
     }
 
     fn add_schedules(&mut self, call: &Call, metrics: &NodeMetrics) {
-        for it in call.schedule_gauges(metrics) {
+        let Some(all) = call.schedule_gauges(metrics) else { return };
+        let help = "How many schedules are set. No node has this while none can tick.";
+        self.gauge("waypoint_schedule_names", help, all.len() as f64);
+        for it in all {
             let owner = waypoint_api::owner_of_batch(&it.name);
             let schedule = owner.map_or(&*it.name, |owner| &it.name["@/".len() + owner.len()..]);
             let labels = [("owner", owner.unwrap_or_default()), ("schedule", schedule)];

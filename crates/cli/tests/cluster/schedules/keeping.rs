@@ -173,3 +173,23 @@ fn set_keeps_what_it_is_not_given_and_prints_it() {
     assert!(early.succeeds().stderr.contains("will not be made again"));
     assert_eq!(cluster.schedule("uk")["next"][0], next[1]);
 }
+
+#[test]
+fn a_keeper_that_goes_on_from_an_old_disk_takes_the_newer_copies_first() {
+    let mut cluster = Cluster::start(6, 6);
+    cluster.set_schedule("uk", MAIN, &[EVERY_SECOND, "--place=depot-3"]);
+    cluster.wait_for_a_new_tick("uk");
+    cluster.run(&["status", "--wait-healthy"], "").succeeds();
+    cluster.kill_nodes([2]);
+    cluster.run(&["schedule", "delete", "uk"], "").succeeds();
+    cluster.kill_nodes([0, 1]);
+    cluster.empty_disks([0, 1]);
+    cluster.start_nodes(0..3);
+    cluster.accept_losses_at("depot-0");
+    wait_until("all serve", || {
+        cluster.run(&["place", "accept-loss", "--force"], "");
+        cluster.status()["places"].as_array().unwrap().iter().all(|it| it["leader"].is_string())
+    });
+    wait_for_an_expiry(&cluster);
+    cluster.run(&["schedule", "show", "uk"], "").fails(2, "no schedule");
+}

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::future::pending;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -38,6 +39,8 @@ const EXPIRIES_AT_ONCE: usize = 8;
 /// The schedules that this node drives. It has none unless it leads their place.
 pub struct Driven {
     all: Mutex<BTreeMap<Name, Arc<Tended>>>,
+    /// Whether it has read them since it began to lead.
+    has_read: AtomicBool,
     /// For the lines of plans, while they are being sent.
     pub(super) room: Allowance,
     pub(super) silences: Silences,
@@ -68,8 +71,8 @@ pub struct Gauges {
 
 impl Default for Driven {
     fn default() -> Driven {
-        let (all, silences, clock) = Default::default();
-        Driven { all, room: Allowance::new(), silences, clock }
+        let (all, has_read, silences, clock) = Default::default();
+        Driven { all, has_read, room: Allowance::new(), silences, clock }
     }
 }
 
@@ -87,6 +90,7 @@ pub async fn drive(gateway: Arc<Gateway>) {
                 () = keep_copies(&call) => {}
                 () = deposed => {}
             }
+            call.gateway.schedules.has_read.store(false, Ordering::Relaxed);
             call.gateway.schedules.all.lock().clear();
         }
         sleep(LEAD_INTERVAL).await;
@@ -112,9 +116,10 @@ impl Call {
         metrics.led.iter().find(|led| led.place == keeper).map(|led| (keeper, led.term))
     }
 
-    /// There are none unless this node leads the first keeper.
-    pub fn schedule_gauges(&self, metrics: &NodeMetrics) -> Vec<Gauges> {
-        let Some(_) = self.lead_in(metrics) else { return Vec::new() };
+    /// It is `None` unless this node drives the schedules.
+    pub fn schedule_gauges(&self, metrics: &NodeMetrics) -> Option<Vec<Gauges>> {
+        self.lead_in(metrics)
+            .filter(|_| self.gateway.schedules.has_read.load(Ordering::Relaxed))?;
         let all = Vec::from_iter(self.gateway.schedules.all.lock().values().cloned());
         let gauges = |tended: Arc<Tended>| {
             let schedule = tended.schedule();
@@ -125,7 +130,7 @@ impl Call {
                 has_failed: schedule.is_failing(self.now()),
             })
         };
-        all.into_iter().filter_map(gauges).collect()
+        Some(all.into_iter().filter_map(gauges).collect())
     }
 }
 
@@ -159,6 +164,7 @@ async fn lead_schedules(call: &Call) -> Result<(), Problem> {
             });
             tended.learn(known);
         }
+        call.gateway.schedules.has_read.store(true, Ordering::Relaxed);
     }
 }
 
