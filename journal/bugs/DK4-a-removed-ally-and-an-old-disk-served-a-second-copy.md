@@ -8,7 +8,7 @@
 
 **Fix.** A replica relies on no pact if it or its node has lost data, or if the watermark or `cluster.json` shows a map or a removal that the node lacks. See [decision 1050](../decisions/1050-what-an-old-disk-may-be-trusted-with.md).
 
-**Test.** `a_removed_ally_and_a_bad_disk_do_not_make_a_second_group` in `crates/model`, whose walks no longer have that exception, and four scripts in `crates/sim/src/regressions/removals.rs`. The model's test of `KeepVouching` emptied a disk, which now hides that flaw, so it rolls the disk back instead.
+**Test.** `a_removed_ally_and_a_bad_disk_do_not_make_a_second_group` in `crates/model`, whose walks no longer have that exception, and four scripts in `crates/sim/src/regressions/removals.rs`. The new rule hid two older flaws from their tests, so the model applies it only where a removal is possible.
 
 **Cost.** A replica that has lost data waits for an excluded peer, or for its forced removal. Before, it recovered from its ally alone. The watermark is synced once for each new map.
 

@@ -253,7 +253,7 @@ impl WatermarkFile {
         watermark.is_exact &= retracted_in.is_some_and(|it| {
             [NEVER_RETRACTED, shared_memory_id()].contains(&u64::from_le_bytes(*it))
         });
-        watermark.furthest_map = furthest_map_in(&bytes, rest).unwrap_or_default();
+        watermark = watermark.with_map(furthest_map_in(&bytes, rest).unwrap_or_default());
         if File::options().write(true).open(self.path()).is_err() {
             watermark = watermark.without_logs();
         }

@@ -125,7 +125,7 @@ fn news_of_a_removal_must_not_come_before_the_map() {
 }
 
 /// Node 1 is rolled back to an exclusion that has ended, and recovers. Node 0 then commits with node 2 and
-/// is rolled back unawares. If node 1 still vouched for it, it would not ask node 2.
+/// loses its disk. If node 1 still vouched for it, it would not ask node 2.
 #[test]
 fn a_replica_stops_vouching_for_a_pledge_that_is_not_renewed() {
     for flaw in [None, Some(Flaw::KeepVouching)] {
@@ -142,7 +142,7 @@ fn a_replica_stops_vouching_for_a_pledge_that_is_not_renewed() {
         model.exchange(state, &[0, 1, 2]);
         force(state, Propose(0));
         model.talk(state, 0, &[2]);
-        force(state, Forget(0, 0, 1));
+        force(state, Wipe(0));
         model.talk(state, 0, &[1]);
         force(state, Campaign(1));
         model.talk(state, 1, &[0]);

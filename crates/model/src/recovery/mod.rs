@@ -565,7 +565,7 @@ impl RecoveryModel {
     }
 
     fn context<'a>(&self, configuration: &'a Configuration) -> Context<'a> {
-        Context { configuration, flaw: self.flaw }
+        Context { configuration, flaw: self.flaw, may_remove: self.removal || self.removal_first }
     }
 
     fn adopt(&self, state: &mut State, me: u8, epoch: u8) {
@@ -738,7 +738,7 @@ impl RecoveryModel {
             state.known_to(me) == state.newest()
                 && exclusion.pact() == Some(Pact { ally: node(peer), excluded: node(third) })
                 && exclusion.promises.vouches
-                && !state.at(me).doubts_pacts(self.flaw)
+                && !state.at(me).doubts_pacts(self.context(state.newest()))
         };
         let [x, y, z] = all[..] else { return true };
         let is_settled = state.newest().pending().is_none() && state.removed_member().is_none();

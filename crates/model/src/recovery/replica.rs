@@ -122,6 +122,8 @@ pub struct Replica {
 pub struct Context<'a> {
     pub configuration: &'a Configuration,
     pub flaw: Option<Flaw>,
+    /// If not, even an emptied replica trusts a pact. The real one never does, but that would hide the other flaws.
+    pub may_remove: bool,
 }
 
 impl Context<'_> {
@@ -203,11 +205,11 @@ impl Replica {
     }
 
     /// Whether it waits for an excluded peer, although its ally vouches for it.
-    pub fn doubts_pacts(&self, flaw: Option<Flaw>) -> bool {
+    pub fn doubts_pacts(&self, Context { flaw, may_remove, .. }: Context<'_>) -> bool {
         let Disk { epoch, removed, is_lost, .. } = self.disk;
         let is_behind =
             self.removal_noted_in.is_some_and(|it| (epoch, removed.is_some()) < (it, true));
-        (is_lost && flaw != Some(Flaw::EmptyDiskTrustsAPact))
+        (is_lost && may_remove && flaw != Some(Flaw::EmptyDiskTrustsAPact))
             || (is_behind && flaw != Some(Flaw::RemovalOnlyOnDisk))
     }
 
@@ -471,9 +473,9 @@ impl Replica {
         from: u8,
         answer: Answer,
         mut stance: Stance,
-        flaw: Option<Flaw>,
+        context: Context<'_>,
     ) -> Option<u64> {
-        match flaw {
+        match context.flaw {
             Some(Flaw::KeepVouching) if !stance.vouches => {
                 return self.recovery.handle_answer(node(from), answer);
             }
@@ -482,7 +484,7 @@ impl Replica {
             }
             _ => {}
         }
-        let is_doubted = self.doubts_pacts(flaw);
+        let is_doubted = self.doubts_pacts(context);
         self.exclusion.handle_answer(node(from), (answer, stance), is_doubted, &mut self.recovery)
     }
 
@@ -547,7 +549,7 @@ impl Replica {
         stance: Stance,
         context: Context<'_>,
     ) -> Outcome {
-        if let Some(highest) = self.take_answer(from, theirs, stance, context.flaw) {
+        if let Some(highest) = self.take_answer(from, theirs, stance, context) {
             let (term, position) = (self.disk.term.into(), self.last());
             let own = Answer { term, position, provenance: self.provenance() };
             let answers = self.recovery.answers().chain([(node(self.me), own)]).collect();

@@ -85,6 +85,10 @@ impl Watermark {
         !self.logs.is_empty()
     }
 
+    pub fn with_map(self, mark: MapMark) -> Watermark {
+        Watermark { furthest_map: mark, stored_map: mark, ..self }
+    }
+
     pub fn into_copy(self) -> Watermark {
         Watermark { is_copy: true, ..self }
     }

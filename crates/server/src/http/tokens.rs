@@ -89,11 +89,10 @@ pub async fn grant(call: Call, Path(hash): Path<String>, mut body: Payload) -> A
 }
 
 /// Revoke a token for good.
-///
-/// The path may have several hashes, with commas between them.
 #[utoipa::path(delete, path = "/v1/tokens/{hash}", operation_id = "revoke_token",
     tag = "tokens", responses((status = OK, body = Spread)))]
 pub async fn revoke(call: Call, Path(hash): Path<String>) -> Answered {
+    // An owner may have thousands.
     let hashes = hash.split(',').map(parse_hash).collect::<Result<Vec<_>, _>>()?;
     let edit = match hashes[..] {
         [only] => AccessEdit::Revoke(only, now()),
