@@ -176,6 +176,24 @@ def stopped_cluster_moves_back():
         return "bookmarks from before the move do not halt it"
 
 
+def last_to_stop_keeps_its_bookmark():
+    """The agent makes the last leader propose an entry that nobody else gets."""
+    with Machines(3, 1) as site:
+        site.start_agent(LISTENER)
+        site.command("send", "b", "a", "7")
+        wait_until(lambda: site.dump("inventory"), "the message is received")
+        for node in site.nodes:
+            site.stop(node)
+            time.sleep(1)
+        site.move_in_place(*site.nodes)
+        site.reboot("n0", "n1")
+        site.restart("n2")
+        require(site.attempt("status", "--wait-healthy", timeout_s=60).returncode == 0, "the place halts")
+        site.load("inventory", [("depot-0", "go", 1)])
+        require(site.results("b")["a"].get("result") == 7, "the launch does not end as it should")
+        return "the place serves"
+
+
 def chown_shows(path):
     os.chown(path, os.getuid(), -1)
     return path.stat().st_ctime > path.stat().st_mtime + 1
@@ -292,6 +310,7 @@ CASES = {
     "put-back-behind-the-bookmark": put_back_behind_the_bookmark,
     "cold-copies-beside-a-later-disk": cold_copies_beside_a_later_disk,
     "cold-copies-behind-their-bookmarks": cold_copies_behind_their_bookmarks,
+    "last-to-stop-keeps-its-bookmark": last_to_stop_keeps_its_bookmark,
     "stopped-cluster-moves-back": stopped_cluster_moves_back,
     "stopped-cluster-moves": lambda: stopped_cluster_moves(3),
     "only-node-moves": lambda: stopped_cluster_moves(1),

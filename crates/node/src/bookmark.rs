@@ -154,6 +154,7 @@ impl Stored {
         let is_outdated =
             watermark.is_ahead_of(self) || any_bookmark.is_some_and(|it| !has_reached(self, it));
         self.is_moved = is_sealed && !is_current && !is_outdated && Watermark::of(self).has_peers;
+        self.is_moved_whole = is_sealed && is_current;
         self.watermark.iter_mut().for_each(|it| it.is_copy = !is_current && !self.is_moved);
     }
 }

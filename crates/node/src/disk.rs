@@ -141,8 +141,9 @@ pub struct Stored {
     pub spaces: BTreeSet<Space>,
     /// The last [`Output::Bookmark`](crate::Output::Bookmark), which the host adds too, if it still has it.
     pub bookmark: Option<Bookmark>,
-    /// Set by [`Stored::judge_copy`].
+    /// [`Stored::judge_copy`] sets one of these for a copy from a clean stop, unless it is known to be old.
     pub is_moved: bool,
+    pub is_moved_whole: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use waypoint_map::{Configuration, NodeId, Position};
 
-use crate::provenance::{ANY_POSITION, MOVED, Reach};
+use crate::provenance::{ANY_POSITION, MOVED, MOVED_WHOLE, Reach};
 use crate::recovery::Answer;
 
 /// Why a group cannot go on.
@@ -44,10 +44,37 @@ pub fn find_halt(
     let best = answers.values().map(|answer| answer.position).max().unwrap_or_default();
     // Moved files are believed, unless a replica that has stayed has got further than all of them.
     let is_moved = |answer: &Answer| answer.provenance.lost == Some(MOVED);
-    let are_outdated = !answers.values().any(|it| is_moved(it) && it.position == best);
+    let has_stayed = |it: &Answer| !matches!(it.provenance.lost, Some(MOVED | MOVED_WHOLE));
+    let are_outdated = answers.values().filter(|it| it.position == best).all(has_stayed);
     let has_lost = |it: &Answer| it.lost(answers) > Some(best) || (is_moved(it) && are_outdated);
     let is_gone =
         |node: NodeId| removed.contains(&node) || answers.get(&node).is_some_and(has_lost);
     let halt = if best.index == 0 { Halt::NoCopy } else { Halt::MayBeBehind };
     configuration.has_lost_a_quorum(is_gone).then_some(halt)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::provenance::Provenance;
+
+    /// The last replica's log is the longest.
+    fn halt_with(losses: [Option<Position>; 3]) -> Option<Halt> {
+        let answer = |(node, lost)| {
+            let position = Position { term: 1, index: 5 + u64::from(node) };
+            let provenance = Provenance { lost, ..Provenance::default() };
+            (NodeId(node), Answer { term: 1, position, provenance })
+        };
+        let replicas = (0..3).map(NodeId).collect();
+        let configuration = Configuration { epoch: 0, replicas, arrival: None };
+        find_halt(&configuration, &BTreeSet::new(), &(0..).zip(losses).map(answer).collect())
+    }
+
+    #[test]
+    fn files_that_were_moved_whole_neither_outdate_others_nor_are_outdated() {
+        let (moved, whole) = (Some(MOVED), Some(MOVED_WHOLE));
+        assert_eq!(halt_with([moved, moved, None]), Some(Halt::MayBeBehind));
+        assert_eq!(halt_with([moved, moved, whole]), None);
+        assert_eq!(halt_with([whole, whole, None]), None);
+    }
 }

@@ -21,6 +21,8 @@ pub const ANY_POSITION: Position = Position { term: u64::MAX, index: u64::MAX };
 /// Stands in [`Provenance::lost`] for a copy of a cleanly stopped node's files. They have lost nothing if they were just moved,
 /// but look the same if they were put back later. It is below every entry, so by itself it counts as no loss.
 pub const MOVED: Position = Position { term: 0, index: 1 };
+/// The same for moved files that their bookmark shows to be whole. It is only ever in an answer.
+pub const MOVED_WHOLE: Position = Position { term: 0, index: 2 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Provenance {

@@ -71,7 +71,7 @@ impl Node {
         &mut self,
         hint: Arc<ClusterMap>,
         stored_map: Option<Arc<ClusterMap>>,
-        stored_groups: BTreeMap<GroupId, StoredGroup>,
+        mut stored_groups: BTreeMap<GroupId, StoredGroup>,
         stored_removals: BTreeSet<NodeId>,
         intact: &BTreeSet<GroupId>,
     ) -> Result<(), StartError> {
@@ -86,6 +86,8 @@ impl Node {
         if outgrown_groups(&hint, &map, self.me).any(is_small) {
             self.outputs.push(Output::StartFrom(map));
         }
+        // A replica that has just been founded may have stored nothing yet.
+        intact.iter().for_each(|group| _ = stored_groups.entry(*group).or_default());
         for (group, stored) in stored_groups {
             self.recover_group(group, stored, intact.contains(&group))?;
         }

@@ -14,7 +14,8 @@ use crate::writer::Writer;
 pub struct OwnDisk {
     pub id: DiskId,
     written: WriteNumber,
-    /// Whether this process drew the id, and has neither deleted a replica nor been suspended since.
+    /// Whether this process drew the id, or inherited an unused disk, and has neither deleted a replica nor been suspended
+    /// since.
     pub is_fresh: bool,
     /// Whether the disk has yet to get its first map.
     is_unused: bool,
@@ -23,12 +24,18 @@ pub struct OwnDisk {
 impl OwnDisk {
     /// A disk that has just been found to have lost data gets a new id, and so is no founder any more. The first
     /// release stored something longer under this key. An unused disk draws a part of its id again, so that a map which
-    /// has the whole id is known to have been made during this run.
-    pub fn recover(stored: &Stored, random: &mut Random, writer: &mut Writer) -> OwnDisk {
+    /// has the whole id is known to have been made during this run. It need not if its bookmark shows that it `is_whole`.
+    pub fn recover(
+        stored: &Stored,
+        is_whole: bool,
+        random: &mut Random,
+        writer: &mut Writer,
+    ) -> OwnDisk {
         let bytes = stored.blobs.get(&BlobKey::DiskId).and_then(|it| it[..].try_into().ok());
         let kept = bytes.filter(|_| stored.watermark_that_shows_a_loss().is_none());
         let is_unused = stored.groups.is_empty() && !stored.blobs.contains_key(&BlobKey::Map);
         let id = match kept.map(DiskId::from_random) {
+            Some(id) if is_unused && is_whole => id,
             Some(id) if is_unused => id.with_run_of(DiskId::from_random(random.bytes())),
             Some(id) => {
                 return OwnDisk { id, written: WriteNumber::default(), is_fresh: false, is_unused };
@@ -36,6 +43,15 @@ impl OwnDisk {
             None => DiskId::from_random(random.bytes()),
         };
         OwnDisk { id, written: store(id, writer), is_fresh: true, is_unused }
+    }
+
+    /// The disk may have been put back while the process ran, so no later run may inherit its id either.
+    pub fn doubt(&mut self, random: &mut Random, writer: &mut Writer) {
+        self.is_fresh = false;
+        if self.is_unused {
+            self.id = self.id.with_run_of(DiskId::from_random(random.bytes()));
+            self.written = store(self.id, writer);
+        }
     }
 
     /// Whether the id is this disk's, perhaps from an earlier run.

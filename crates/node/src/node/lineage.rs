@@ -81,7 +81,7 @@ impl Node {
         doubtful.into_iter().for_each(|id| self.scheduler.post(id, Input::Suspended));
         // None of them is intact once it has run.
         self.drain_replicas();
-        self.disk.is_fresh = false;
+        self.disk.doubt(&mut self.random, &mut self.writer);
         self.outputs.push(Output::Bookmark(self.bookmarks.synced()));
         for neighbour in Vec::from_iter(self.peers.neighbours()) {
             self.announce_lineage(neighbour);

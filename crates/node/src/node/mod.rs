@@ -188,9 +188,9 @@ impl Node {
         }
         let (settings, mut random) = (Arc::new(settings), Random::new(seed));
         let incarnation = Incarnation(random.bytes());
-        let disk = OwnDisk::recover(&stored, &mut random, &mut writer);
-        stored.finish_checkpoints().into_iter().for_each(|write| _ = writer.write(write));
         let (inherited, intact) = inheritance(&stored).filter(|_| loss.is_none()).unzip();
+        let disk = OwnDisk::recover(&stored, inherited.is_some(), &mut random, &mut writer);
+        stored.finish_checkpoints().into_iter().for_each(|write| _ = writer.write(write));
         let intact = intact.unwrap_or_default();
         let evidence = map_trust::Evidence::new(&stored, &given, !intact.is_empty());
         let mut node = Node {
@@ -257,6 +257,9 @@ impl Node {
         node.spread_topology();
         node.outputs.push(Output::Map(node.topology.map.clone()));
         node.open_replicas(given, seen, stored.groups, removed, &intact)?;
+        for id in intact.into_iter().filter(|_| stored.is_moved_whole) {
+            node.scheduler.update(id, |replica| replica.note_moved_whole());
+        }
         Ok(node)
     }
 

@@ -109,8 +109,8 @@ pub struct Replica {
     talks: Talks,
     /// Why the last answers did not let recovery go on.
     halt: Option<Halt>,
-    /// Where the log ended when it was opened, if its files had been moved.
-    moved_at: Option<Position>,
+    /// Where the log ended when it was opened, and what its answers say of that, if its files had been moved.
+    moved_at: Option<(Position, Position)>,
     /// The peers that have said, since they last started, that their history is another.
     other_histories: BTreeMap<NodeId, History>,
     /// The barrier that this replica last proposed in its epoch.

@@ -11,7 +11,7 @@ use super::view::View;
 use crate::disk::{StoredGroup, Write};
 use crate::halt::{Halt, find_halt};
 use crate::packet::{Item, RaftMessage};
-use crate::provenance::{ANY_POSITION, History, MOVED, Provenance, Reach};
+use crate::provenance::{ANY_POSITION, History, MOVED, MOVED_WHOLE, Provenance, Reach};
 use crate::recovery::{Answer, Recovery};
 
 impl Replica {
@@ -44,12 +44,19 @@ impl Replica {
         if configuration.members().eq([view.me]) && provenance.history.id != 0 {
             provenance.history.id = self.new_history_id();
         }
-        self.moved_at = (provenance.lost == Some(MOVED)).then(|| stored.last_position());
+        self.moved_at = (provenance.lost == Some(MOVED)).then(|| (stored.last_position(), MOVED));
         self.outputs.provenance = stored.provenance;
         self.set_provenance(provenance);
         if !is_first_run {
             self.check_that_it_is_new(view);
             self.begin_recovery(view);
+        }
+    }
+
+    /// Call this just after [`Replica::open`], if the node's files were moved and its bookmark vouches for them.
+    pub fn note_moved_whole(&mut self) {
+        if self.has_entries() {
+            self.moved_at.get_or_insert((self.raft.last_position(), MOVED_WHOLE));
         }
     }
 
@@ -79,8 +86,8 @@ impl Replica {
         // A learner cannot lead, so a peer might never be able to catch up with it.
         let (mut position, mut provenance) = (self.raft.last_position(), self.outputs.provenance);
         // The first to recover must not pass for a replica that has stayed, and so outdate the others.
-        if self.moved_at == Some(position) {
-            provenance.lost = provenance.lost.or(Some(MOVED));
+        if let Some((_, how)) = self.moved_at.filter(|(at, _)| *at == position) {
+            provenance.lost = provenance.lost.or(Some(how));
         }
         if self.slots.configuration.learner() == Some(view.me) {
             (position, provenance.lost) = (Position::default(), Some(Position::default()));

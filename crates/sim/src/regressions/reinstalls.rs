@@ -250,3 +250,20 @@ fn machines_that_are_installed_afresh_and_interrupted_do_not_go_on_with_an_empty
         assert_eq!(told, Ok(()), "with seed {seed}:{}", sim.world().describe_what_is_left());
     }
 }
+
+#[test]
+fn a_founding_does_without_an_absent_machine_although_a_process_is_killed_in_the_middle_of_it() {
+    for (seed, millis) in (0..).zip([0, 1, 2, 5, 10, 50, 200, 500, 1000]) {
+        let sim = &Sim::of(cluster(3, 1), Random::new(seed), Detail::Nothing);
+        let told = sim.drive(async {
+            [N0, N1].into_iter().try_for_each(|node| sim.world().start(node))?;
+            wait_until(sim, "the disks are named", || sim.used_ticket.get().is_some()).await?;
+            sim.sleep(Duration::from_millis(millis)).await;
+            sim.world().stop(N1, Stop::Killed)?;
+            sim.world().start(N1)?;
+            sim.at_most(30 * SECOND, write(sim, PLACE)).await.ok_or("it waits for n2")?;
+            Ok(())
+        });
+        assert_eq!(told, Ok(()), "after {millis} ms");
+    }
+}

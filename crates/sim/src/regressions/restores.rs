@@ -228,6 +228,22 @@ fn a_node_that_was_left_out_rejoins_without_its_edits_however_many_they_are() {
     }
 }
 
+/// This is the known issue TS3. Its data may have the only copy of some writes, so it waits for the operator to move that.
+#[test]
+#[should_panic(expected = "waited in vain until n3 has the true map")]
+fn a_node_that_was_left_out_rejoins_although_its_history_has_added_a_node() {
+    run(
+        || cluster(4, 4),
+        async |sim| {
+            restore_to_before(sim, grow_by(sim, 1)).await?;
+            sim.world().host(N3).disk.is_bad = true;
+            sim.world().start(N3)?;
+            let has_it = || sim.world().host(N3).node().is_some_and(|it| it.map().nodes.len() == 4);
+            wait_until(sim, "n3 has the true map", has_it).await
+        },
+    );
+}
+
 #[test]
 fn a_node_that_is_added_again_after_a_restore_starts_only_without_its_namesakes_data() {
     run(
