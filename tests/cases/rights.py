@@ -241,6 +241,27 @@ def removed_machine_gets_no_token():
         return "it was sent no token"
 
 
+def removed_machine_gets_no_older_token():
+    """The machine has kept its disk, and is the only one that the client can reach."""
+    with Site(4, 1) as site:
+        site.heal()
+        token = site.command("token", "create", "ann").strip()
+        shutil.copytree(site._config, old := site.folder / "client")
+        site.kill("n3")
+        kept = shutil.copytree(site._data("n3"), site.folder / "kept")
+        site.remove_node("n3", is_dead=True)
+        site.kill(*site.nodes)
+        serving = [binary(), "serve", old, "n3", "--data", kept]
+        with subprocess.Popen(serving, stderr=subprocess.DEVNULL) as removed:
+            try:
+                said = site.attempt("--token", token, *DUMP, old, timeout_s=12).stderr
+            finally:
+                removed.kill()
+        # A node that knows a token says this only in answer to a request that has it.
+        require("n3 waits for other nodes" not in said, "the removed machine was sent the token")
+        return "it was sent no token"
+
+
 def lone_node_is_trusted_in_the_end():
     with Site(1, 1) as site:
         site.add_node()
@@ -296,6 +317,7 @@ CASES = {
     "authority-vouches-for-no-other-site": authority_vouches_for_no_other_site,
     "backup-holds-no-secret": backup_holds_no_secret,
     "removed-machine-gets-no-token": removed_machine_gets_no_token,
+    "removed-machine-gets-no-older-token": removed_machine_gets_no_older_token,
     "audit-outlasts-a-flood": audit_outlasts_a_flood,
     "reader-gives-up-no-live-launcher": reader_gives_up_no_live_launcher,
 }
