@@ -90,7 +90,14 @@ impl LaunchMut<'_> {
                 Some(InterruptedWait::Receive { seconds_left })
             }
             Some(Wants::Other | Wants::Ends(_)) => joined.map(InterruptedWait::Join),
-            Some(Wants::Call | Wants::Credit | Wants::Retry(_) | Wants::End { .. }) | None => None,
+            Some(
+                Wants::Call
+                | Wants::Credit
+                | Wants::Retry(_)
+                | Wants::End { .. }
+                | Wants::EndsWithin { .. },
+            )
+            | None => None,
         };
         self.wake(agent, Wakeup::interrupting(wait, by, effects.version), effects);
     }

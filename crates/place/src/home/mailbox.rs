@@ -110,6 +110,11 @@ pub enum Wants {
     End {
         due: Timestamp,
     },
+    /// `Ends` with a timeout. It needs format 16.
+    EndsWithin {
+        siblings: Siblings,
+        due: Timestamp,
+    },
 }
 
 impl Wants {
@@ -117,7 +122,7 @@ impl Wants {
     fn due(self) -> Option<Timestamp> {
         match self {
             Wants::Message { due } => due,
-            Wants::End { due } => Some(due),
+            Wants::End { due } | Wants::EndsWithin { due, .. } => Some(due),
             Wants::Call | Wants::Other | Wants::Credit | Wants::Retry(_) | Wants::Ends(_) => None,
         }
     }
@@ -246,7 +251,7 @@ impl<R: Deref<Target = Launch>, P: Deref<Target = Parts>> Whole<R, P> {
             Wants::Retry(_) => (Cause::Held, None),
             Wants::Other if self.is_calling(waiter.machine) => (Cause::Reply, None),
             Wants::Other | Wants::Ends(_) => (Cause::Join, None),
-            Wants::End { due } => (Cause::Join, Some(due)),
+            Wants::End { due } | Wants::EndsWithin { due, .. } => (Cause::Join, Some(due)),
         };
         let left = due.map(|due| due.since(now));
         let wait = Waited { left, ..Waited::new(cause, Some(waiter.since), now) };
@@ -299,7 +304,9 @@ impl LaunchMut<'_> {
         };
         let joined = match awaited {
             Awaited::End { agent: other } | Awaited::EndWithin { agent: other, .. } => Some(other),
-            Awaited::Ends(siblings) => Some(agent.child(siblings.number)),
+            Awaited::Ends(siblings) | Awaited::EndsWithin { siblings, .. } => {
+                Some(agent.child(siblings.number))
+            }
             _ => None,
         };
         let joins = joined.filter(|_| interruption.is_none());
@@ -311,6 +318,9 @@ impl LaunchMut<'_> {
             Awaited::End { .. } | Awaited::Reply { .. } => Wants::Other,
             Awaited::EndWithin { seconds, .. } => {
                 Wants::End { due: effects.clock.after_seconds(seconds) }
+            }
+            Awaited::EndsWithin { siblings, seconds } => {
+                Wants::EndsWithin { siblings, due: effects.clock.after_seconds(seconds) }
             }
             Awaited::Credit { .. } => Wants::Credit,
             Awaited::Retry(ref hold) => Wants::Retry(CauseId::of(&hold.report.failure)),
@@ -340,7 +350,9 @@ impl LaunchMut<'_> {
             Awaited::End { agent: other } | Awaited::EndWithin { agent: other, .. } => {
                 self.join(agent, other, effects)
             }
-            Awaited::Ends(siblings) => self.join(agent, agent.child(siblings.number), effects),
+            Awaited::Ends(siblings) | Awaited::EndsWithin { siblings, .. } => {
+                self.join(agent, agent.child(siblings.number), effects)
+            }
             Awaited::Reply { server, call } => self.call(agent, machine, server, call, effects),
             Awaited::Retry(hold) => self.begin_hold(agent, hold, effects),
             Awaited::Credit { has_spawned } => {
@@ -462,8 +474,10 @@ impl LaunchMut<'_> {
     }
 
     pub fn time_out(&mut self, agent: AgentId, effects: &mut Effects) {
-        let joiner =
-            self.members().get(agent).filter(|it| matches!(it.wants(), Some(Wants::End { .. })));
+        let joiner = self
+            .members()
+            .get(agent)
+            .filter(|it| matches!(it.wants(), Some(Wants::End { .. } | Wants::EndsWithin { .. })));
         match joiner.and_then(|it| it.joins) {
             // It has ended in time, and its large value waits for its turn.
             Some(joined) if self.has_seen_end_of(joined) => return,
@@ -540,7 +554,9 @@ impl LaunchMut<'_> {
 
     /// Ends the agent's `join`, and adds the ends of the siblings that it has asked for.
     fn give_end(&mut self, agent: AgentId, answer: Answer, effects: &mut Effects) {
-        let Some(Wants::Ends(siblings)) = self.members().get(agent).and_then(Member::wants) else {
+        let Some(Wants::Ends(siblings) | Wants::EndsWithin { siblings, .. }) =
+            self.members().get(agent).and_then(Member::wants)
+        else {
             return self.answer(agent, answer, effects);
         };
         let (mut of_siblings, mut bytes) = (Vec::new(), 0);

@@ -12,6 +12,7 @@ use crate::agent::joins::{Ends, Siblings};
 use crate::agent::post::{Awaited, Post};
 use crate::agent::resident::{Wait, Wakeup};
 use crate::agent::trace::Tracing;
+use crate::common::version::VERSION_16;
 use crate::ids::AgentId;
 
 /// A parent of fewer children joins them one at a time.
@@ -66,7 +67,12 @@ impl<'a> Run<'a> {
         if let Some(seconds) = timeout_seconds {
             self.require_upgrade("`join(timeout=)`")?;
             self.note_timer(seconds);
-            return self.ask_home(Awaited::EndWithin { agent, seconds: self.with_lead(seconds) });
+            let seconds = self.with_lead(seconds);
+            let may_ask = self.step.directory.cluster_version >= VERSION_16;
+            return self.ask_home(match self.siblings_of(agent).filter(|_| may_ask) {
+                Some(siblings) => Awaited::EndsWithin { siblings, seconds },
+                None => Awaited::EndWithin { agent, seconds },
+            });
         }
         self.ask_home(self.siblings_of(agent).map_or(Awaited::End { agent }, Awaited::Ends))
     }

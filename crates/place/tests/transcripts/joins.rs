@@ -27,6 +27,19 @@ fn thousands_of_joins_take_a_few_records_in_any_order() {
 }
 
 #[test]
+fn joins_with_a_timeout_take_as_few_records_and_still_time_out() {
+    let body = "total = sum(it.join(timeout=600) for it in children)
+    try: spawn(sleep, 20).join(timeout=1)
+    except TimeoutError: return total";
+    let mut world = World::new();
+    world.launch(Limits::default(), &parent(1000, body));
+    world.pass(4.0);
+    let records = world.elided(A).len();
+    assert_eq!(result(&world.finish()), json!(999 * 500));
+    assert!(world.elided(A).len() - records < 40);
+}
+
+#[test]
 fn each_join_renews_the_fuel() {
     let body = "for it in children:\n        it.join()\n        for _ in range(150): bytes(32_000)";
     let outcome = World::run(Limits { fuel: 200_000, ..Limits::default() }, &parent(12, body));
