@@ -128,6 +128,11 @@ pub enum Awaited {
         agent: AgentId,
         seconds: f64,
     },
+    /// `Ends` with a timeout. It needs format 16.
+    EndsWithin {
+        siblings: Siblings,
+        seconds: f64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -65,7 +65,7 @@ impl Contact {
             Post::Await { awaited, .. } => match awaited {
                 Awaited::Reply { .. } => Some(Contact::Acts),
                 Awaited::Message { timeout_seconds } => timeout_seconds.and(Some(Contact::Looks)),
-                Awaited::EndWithin { .. } => Some(Contact::Looks),
+                Awaited::EndWithin { .. } | Awaited::EndsWithin { .. } => Some(Contact::Looks),
                 Awaited::End { .. } | Awaited::Ends(_) | Awaited::Call => None,
                 Awaited::Credit { .. } | Awaited::Retry(_) => None,
             },
