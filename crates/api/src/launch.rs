@@ -211,3 +211,20 @@ impl Launch {
 fn no_arguments() -> Json {
     Json::parse("[]").expect("an empty array is JSON")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn labels_are_limited_while_they_are_parsed() {
+        let parse = |count: usize| {
+            let labels = Vec::from_iter((0..count).map(|it| format!(r#""{it}":"""#))).join(",");
+            serde_json::from_str::<Launch>(&format!(
+                r#"{{"id":1,"place":1,"labels":{{{labels}}}}}"#
+            ))
+        };
+        assert_eq!(parse(16).unwrap().labels.len(), 16);
+        assert!(parse(1000).unwrap_err().to_string().contains("16 labels at most, not 1000"));
+    }
+}

@@ -119,17 +119,28 @@ impl State {
         self.tables.cleared_prefixes().chain(of_collections).collect()
     }
 
-    /// Gives each other key that has changed since the last flush.
-    pub fn flush(&self, set: &mut Setter<'_>) {
+    fn encode_header(&self) -> Vec<u8> {
         let mut header = self.clone();
         let tables = std::mem::take(&mut header.tables);
         header.for_each_collection(|_, it| it.detach());
         let dropped = Vec::from_iter(self.storage.dropped_homes.iter().map(|home| home.number));
-        set(
-            keys::HEADER,
-            Some(&encoding::encode(FORMAT_VERSION, &(header, tables.totals(), dropped), 0)),
-        );
-        tables.flush(set);
+        encoding::encode(FORMAT_VERSION, &(header, tables.totals(), dropped), 0)
+    }
+
+    /// For a test: the length of the header that a flush would write now, and what the accounts would have of it. It is
+    /// `None` after a loss, and during a restore, whose records are not counted.
+    pub fn audit_header(&self) -> Option<(u64, u64)> {
+        let mut state = self.clone();
+        state.shelve(state.version);
+        let counted = state.header_bytes() + state.usage().name_bytes + state.sessions.size_bytes();
+        (!self.loss_recovery.has_losses() && self.backup.loading_bytes() == 0)
+            .then(|| (state.encode_header().len() as u64, counted))
+    }
+
+    /// Gives each other key that has changed since the last flush.
+    pub fn flush(&self, set: &mut Setter<'_>) {
+        set(keys::HEADER, Some(&self.encode_header()));
+        self.tables.flush(set);
         self.collections().for_each(|(prefix, it)| it.flush(prefix, set));
     }
 

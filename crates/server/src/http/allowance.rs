@@ -7,6 +7,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -65,6 +66,16 @@ impl Allowance {
         Reservation(permits)
     }
 
+    /// Like [`Allowance::reserve`], but gives up after a while.
+    pub async fn reserve_within(
+        &self,
+        patience: Duration,
+        caller: &Caller,
+        bytes: usize,
+    ) -> Option<Reservation> {
+        tokio::time::timeout(patience, self.reserve(caller, bytes)).await.ok()
+    }
+
     /// Whether what this caller holds may keep somebody waiting. Whoever waits has taken what was left.
     pub fn is_used_up(&self, caller: &Caller) -> bool {
         self.pools(caller).iter().any(|pool| pool.available_permits() == 0)
@@ -111,5 +122,25 @@ impl Reservation {
 impl AsRef<[u8]> for Reserved {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_request_waits_for_those_that_hold_the_memory_and_each_answer_frees_its_part() {
+        const MIB: usize = 1 << 20;
+        let (allowance, caller) = (Allowance::of(4 * MIB, MIB), Caller::of_schedule(None));
+        let fits = async |bytes| allowance.reserve_within(Duration::ZERO, &caller, bytes).await;
+        let mut room = allowance.reserve(&caller, 4 * MIB).await;
+        let silent = room.split(MIB).cover_future(std::future::pending::<()>());
+        let answered = room.split(3 * MIB).cover_future(async {});
+        assert!(fits(MIB).await.is_none());
+        answered.await;
+        assert!(fits(3 * MIB).await.is_some() && fits(4 * MIB).await.is_none());
+        drop(silent);
+        assert!(fits(4 * MIB).await.is_some());
     }
 }

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use tokio::time::timeout;
 use waypoint_api::{Code, Problem};
 
 use super::allowance::Reservation;
@@ -52,8 +51,8 @@ impl Call {
         future_bytes: usize,
     ) -> Result<Reservation, Problem> {
         let bytes = homes * (future_bytes + QUESTION_BYTES);
-        let reserving = self.gateway.readers.reserve(&self.caller, bytes);
-        timeout(READER_PATIENCE, reserving).await.map_err(|_| {
+        let reserving = self.gateway.readers.reserve_within(READER_PATIENCE, &self.caller, bytes);
+        reserving.await.ok_or_else(|| {
             let message = format!(
                 "{} has no memory for another reader of {homes} places, because other requests for \
                  results or lists hold it",

@@ -1,4 +1,4 @@
-//! The promises, checked. Nothing here looks inside a node except [`replicas`], [`elision`],
+//! The promises, checked. Nothing here looks inside a node except [`replicas`], [`elision`], [`memory`],
 //! [`regions`], [`failover`], [`time_order`] and [`doubt`]: the rest judges what clients sent and what they got back.
 
 pub mod doubt;
@@ -7,6 +7,7 @@ pub mod exclusions;
 pub mod failover;
 pub mod launch;
 pub mod losses;
+pub mod memory;
 pub mod outcomes;
 pub mod output;
 pub mod regions;

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use waypoint_node::{ClusterMap, METADATA_GROUP, NodeId};
 use waypoint_place::{PlaceId, Standing, State};
 
+use super::memory::check_header;
 use super::{Checked, require};
 use crate::world::Host;
 
@@ -57,6 +58,8 @@ impl Replicas {
                     self.retired.contains(&place) || node.map().slot_assignment(place).epoch > 0;
                 check_is_durable(node.map(), hosts, place, index, may_be_dropped)?;
                 node.with_replica(place, |_, state| check_visits(place, state)).transpose()?;
+                node.with_replica(place, |_, state| check_header(place, index, state))
+                    .transpose()?;
             }
             node.with_replica(place, |_, state| self.check_state(id, place, index, state))
                 .transpose()?;

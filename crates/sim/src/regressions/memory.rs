@@ -85,3 +85,39 @@ fn all_sleepers_wake_although_a_node_dies_while_places_wait_for_their_turns() {
         Ok(())
     });
 }
+
+/// Each launch fails while its child is at another place, and the child's cleanup outlasts many hints.
+const BAD_RELEASE: &str = "
+from waypoint import places, sleep, spawn, travel
+def reserve(place):
+    travel(place)
+    try: sleep(3600)
+    finally: sleep(8)
+def main():
+    for place in places()[::50]: spawn(reserve, place)
+    sleep(3)
+    raise ValueError
+";
+
+/// A few places hide every product of places and launches.
+#[test]
+fn failures_at_200_places_leave_little_in_any_header() {
+    run(
+        || cluster(3, 200),
+        async |sim| {
+            let code = release(Source { name: "bad", text: BAD_RELEASE }, 0);
+            for number in 0..20 {
+                launch_as(sim, "batch", &number.to_string(), PlaceId(number), &code, "[]").await;
+            }
+            let held = |weigh| held_at(sim, N0, weigh);
+            for _ in 0..60 {
+                sim.sleep(SECOND).await;
+                let bytes = held(State::header_bytes);
+                require!(bytes < 300_000, "a node's headers take {bytes} bytes");
+            }
+            let running = held(|state| state.summary().launches_running);
+            require!(running == 0, "{running} launches have not ended");
+            Ok(())
+        },
+    );
+}
