@@ -906,3 +906,42 @@ fn a_transaction_that_always_conflicts_with_itself_gets_the_error() {
         format!("select dblink_exec('{}', 'update hot set n = n + 1')", site.postgres.url());
     assert_eq!(site.result(&format!("return block({linked:?}, 'update hot set n = 0')")), "40001");
 }
+
+#[test]
+fn an_error_that_the_driver_could_have_caused_reaches_the_program_if_a_function_raises_it() {
+    let program = r#"
+    def raising(code): return f"do $do$ begin raise 'closed' using errcode = '{code}'; end $do$"
+    def deferred(code): return lambda: db.execute('insert into notes values ($1)', raising(code))
+    return [block(how(code)) for how in (raising, deferred) for code in ('25006', '22021')]"#;
+    assert_eq!(
+        Site::new(1, DEFERRING).result(program),
+        json!(["25006", "22021", "25006", "22021"])
+    );
+}
+
+#[test]
+fn a_lock_timeout_holds_although_it_is_long_or_the_wait_is_in_the_commit() {
+    let setup = "create table gate (); create table stock (sku int primary key); insert into stock values (1); \
+        create table orders (sku int references stock initially deferred)";
+    let site = Site::new(1, setup);
+    site.bind(&site.postgres.url(), 2);
+    let program = "
+    def wait(isolation, limit, statement):
+        try:
+            with db.transaction(isolation):
+                db.execute(f\"set local lock_timeout = '{limit}'\")
+                db.execute(statement)
+        except SqlError as error:
+            return error.sqlstate
+    order = 'insert into orders values (1)'
+    return wait('serializable', '3s', 'delete from stock'), wait('serializable', '1s', order), wait('read committed', '1s', order)";
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            sql(&site.postgres, &format!("select from stock for update; {WAIT_AT_GATE}"))
+        });
+        wait_until("the row is locked", || sleepers(&site.postgres) == 1);
+        let result = site.result(program);
+        sql(&site.postgres, "insert into gate default values");
+        assert_eq!(result, json!(["55P03", "55P03", "55P03"]));
+    });
+}

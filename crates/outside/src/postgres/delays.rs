@@ -6,6 +6,7 @@
 
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures_util::future::join;
 use tokio::time::{Instant, sleep};
@@ -20,11 +21,12 @@ const LOOKS: u32 = 8;
 #[derive(Default)]
 pub struct Watcher(tokio::sync::Mutex<Weak<Session>>);
 
-/// Awaits a statement. Also returns whether it has used up the binding's timeout, and was held up for a lock timeout or more.
+/// Awaits a statement. Also returns whether it has used up its timeout, and was held up for a lock timeout or more.
 /// That is unknown if the server has had no connection to spare.
 pub async fn watch<T>(
     server: &Server,
     process: i32,
+    timeout: Duration,
     statement: impl Future<Output = T>,
 ) -> (T, Option<bool>) {
     let (began, waits, looks) = (Instant::now(), AtomicU32::new(0), AtomicU32::new(0));
@@ -49,12 +51,37 @@ pub async fn watch<T>(
         _ = join(pauses, locks) => unreachable!("the watch for pauses has no end"),
     };
     let was_paused = awake_at.elapsed() >= server.lock_timeout();
-    let was_held_up = match began.elapsed() >= server.statement_timeout {
+    let was_held_up = match began.elapsed() >= timeout {
         true if was_paused || waits.into_inner() >= LOOKS => Some(true),
         true if looks.into_inner() < LOOKS => None,
         _ => Some(false),
     };
     (done, was_held_up)
+}
+
+impl Session {
+    /// Lengthens the timeout of the transaction's statements by its own lock timeout, so that this can end a wait. Returns the sum.
+    pub async fn make_room_for_lock_timeout(&self, server: &Server) -> Result<Duration, Failure> {
+        // Unlike a query, these take no snapshot.
+        let setting = self.last_value("show lock_timeout").await?.unwrap_or_default();
+        let (number, unit) =
+            setting.split_at(setting.find(char::is_alphabetic).unwrap_or(setting.len()));
+        let millis = match unit {
+            "s" => 1000,
+            "min" => 60_000,
+            "h" => 3_600_000,
+            "d" => 86_400_000,
+            _ => 1,
+        };
+        let own = Duration::from_millis(number.parse::<u64>().unwrap_or(0).saturating_mul(millis));
+        let sum = (server.statement_timeout + own).min(Duration::from_millis(i32::MAX as u64));
+        if !own.is_zero() {
+            self.client
+                .batch_execute(&format!("set local statement_timeout = {}", sum.as_millis()))
+                .await?;
+        }
+        Ok(sum)
+    }
 }
 
 /// Ends once the process has been seen waiting for locks for about a lock timeout in all.

@@ -44,8 +44,9 @@ static INSPECTION: LazyLock<String> = LazyLock::new(|| {
             (select bool_or({IS_WRITE}) from held join pg_foreign_table on ftrelid = relation), \
             (select array[to_regclass('waypoint.slots')::int8, {writes}, {definitions}, {SCHEMA_MARKS}] from held \
                 where has_triggers or relation >= {FIRST_USER_OID} and {IS_WRITE} \
-                    and current_setting('transaction_isolation') <> 'read committed' \
-                    and not exists (select from pg_class where oid = relation and not relhastriggers and xmax = '0' offset 0) \
+                    and case current_setting('transaction_isolation') \
+                        when 'read committed' then exists (select from pg_trigger where tgrelid = relation and tgdeferrable offset 0) \
+                        else not exists (select from pg_class where oid = relation and not relhastriggers and xmax = '0' offset 0) end \
                 limit 1), \
             {HAS_DROPPED}, \
             exists (select from held where {IS_UNSEEN}), \

@@ -39,14 +39,15 @@ use waypoint_place::outside::{AttemptResult, Binding, SlotRow};
 use waypoint_place::{Name, Script};
 
 use self::crashes::{CRASHES_MAX, Crashes};
-use self::server::Failure;
+use self::server::{Failure, asks_for_another_run};
 pub use self::server::{Server, url_to_store};
 use self::session::Session;
 use self::sessions::{FULL_SERVER_PAUSE, Lease, Sessions, Wish};
 pub use self::slots::Fence;
 pub use self::transaction::Warrant;
 use self::transaction::{
-    Ending, Suspicions, Transaction, answer_to, answer_to_crashes, is_raised_anywhere, next_cue,
+    Ending, HELD_UP, Suspicions, Transaction, answer_to, answer_to_crashes, is_raised_anywhere,
+    next_cue,
 };
 use crate::{Advance, CONNECT_TIMEOUT};
 
@@ -173,13 +174,21 @@ impl Database {
                 Ok(Ending::Interrupted(error)) => {
                     return Ok(AttemptResult::Unanswered(error.message().to_owned()));
                 }
-                Err(Failure::Conflict(error)) if !is_raised_anywhere(&error) => {
+                // The place's pauses keep a function that asks for another run from spinning.
+                Err(Failure::Conflict(error))
+                    if !(is_raised_anywhere(&error) && asks_for_another_run(&error)) =>
+                {
                     suspicions.note_conflict(&error);
                     conflict = error.message().to_owned();
                 }
                 Err(Failure::Fatal(error)) => {
                     tokio::time::sleep(FATAL_PAUSE * fatal_runs).await;
                     conflict = error.message().to_owned();
+                }
+                Err(Failure::Lost(why))
+                    if why == HELD_UP && suspicions.timeouts == 0 && !suspicions.was_held_up =>
+                {
+                    (suspicions.was_held_up, conflict) = (true, why);
                 }
                 Err(failure) => return Ok(AttemptResult::Aborted(failure.to_string())),
             }

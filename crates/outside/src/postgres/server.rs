@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tokio::time::timeout;
 use tokio_postgres::config::{ChannelBinding, LoadBalanceHosts, TargetSessionAttrs};
-use tokio_postgres::error::{DbError, Severity, SqlState};
+use tokio_postgres::error::{DbError, Severity};
 use tokio_postgres::{Client, Config, Connection, Socket};
 use waypoint_place::outside::Binding;
 
@@ -60,20 +60,20 @@ pub enum Failure {
 impl From<tokio_postgres::Error> for Failure {
     fn from(error: tokio_postgres::Error) -> Failure {
         let Some(refusal) = error.as_db_error() else { return Failure::Lost(describe(&error)) };
-        match (refusal.code().code(), refusal.routine()) {
-            // The last is the lock timeout, and not `nowait`.
-            ("40001" | "40P01", _) | ("55P03", Some("ProcessInterrupts")) => {
-                Failure::Conflict(refusal.clone().into())
-            }
-            _ if *refusal.code() == SqlState::TOO_MANY_CONNECTIONS => {
-                Failure::Conflict(refusal.clone().into())
-            }
-            _ if refusal.parsed_severity() == Some(Severity::Error) => {
-                Failure::Refused(refusal.clone().into())
-            }
+        match refusal.parsed_severity() {
+            _ if asks_for_another_run(refusal) => Failure::Conflict(refusal.clone().into()),
+            Some(Severity::Error) => Failure::Refused(refusal.clone().into()),
             _ => Failure::Fatal(refusal.clone().into()),
         }
     }
+}
+
+/// A conflict, too many connections, or a lock timeout that does not come from `nowait`.
+pub fn asks_for_another_run(error: &DbError) -> bool {
+    matches!(
+        (error.code().code(), error.routine()),
+        ("40001" | "40P01" | "53300", _) | ("55P03", Some("ProcessInterrupts"))
+    )
 }
 
 impl fmt::Display for Failure {
@@ -228,8 +228,16 @@ impl Server {
         &self,
         asking: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, Failure> {
-        within(self.statement_timeout + TIMEOUT_MARGIN, asking).await
+        in_time_of(self.statement_timeout, asking).await
     }
+}
+
+/// For the answer to a statement with this timeout.
+pub async fn in_time_of<T>(
+    timeout: Duration,
+    asking: impl Future<Output = Result<T, Failure>>,
+) -> Result<T, Failure> {
+    within(timeout + TIMEOUT_MARGIN, asking).await
 }
 
 async fn within<T>(

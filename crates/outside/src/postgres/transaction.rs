@@ -3,6 +3,7 @@
 //! However a run ends, its session has then been reset or closed.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use futures_util::future::{OptionFuture, join, join3, try_join};
 use tokio_postgres::error::{DbError, SqlState};
@@ -17,7 +18,7 @@ use super::delays::watch;
 use super::foreign::{FOREIGN_AT_COMMIT, doubt_refusal, write_refusal};
 use super::inference::{is_about_types, may_want_json};
 use super::inspection::{Finding, TOUCHED_AT_COMMIT};
-use super::server::{Failure, Server};
+use super::server::{Failure, Server, in_time_of};
 use super::session::{Session, tag};
 use super::slots::USE_SLOT;
 use super::statement::too_much;
@@ -27,7 +28,7 @@ use crate::Advance;
 const WRITER_READ_BYTES_MAX: usize = 256 << 10;
 /// A statement that times out while it cannot be watched gets so many more runs.
 const UNWATCHED_TIMEOUTS_MAX: u32 = 2;
-const HELD_UP: &str = "a statement has waited for a lock, or for its node, and runs again";
+pub const HELD_UP: &str = "a statement has waited for a lock, or for its node, and runs again";
 const MESSAGE_CHARACTERS_MAX: usize = 2000;
 
 const HAS_WRITTEN: &str = "select pg_catalog.pg_current_xact_id_if_assigned() is not null";
@@ -55,6 +56,7 @@ pub struct Transaction<'a> {
     /// It leaves together with the first statement's text.
     unsent_begin: Option<String>,
     read_bytes: usize,
+    statement_timeout: Duration,
     /// Why it may not commit a write: a parameter may have been taken for another value than the one that was read.
     ambiguity: Option<String>,
 }
@@ -76,6 +78,8 @@ pub struct Suspicions {
     pub needs_new_session: bool,
     /// The server has found a parameter's type wrong, and may want JSON there.
     pub seeks_json: bool,
+    /// A statement has timed out in a wait, perhaps before the transaction's own lock timeout could end that.
+    pub was_held_up: bool,
 }
 
 impl Suspicions {
@@ -204,6 +208,7 @@ impl<'a> Transaction<'a> {
             takes_bare_json: script.takes_bare_json,
             unsent_begin,
             read_bytes: 0,
+            statement_timeout: server.statement_timeout,
             ambiguity: None,
         }
     }
@@ -239,7 +244,10 @@ impl<'a> Transaction<'a> {
                 Cue::Commit | Cue::RollBack if self.suspicions.is_trial() => {
                     return Err(Failure::Lost(HELD_UP.to_owned()));
                 }
-                Cue::Commit => return self.finish(rehearsal).await,
+                Cue::Commit => {
+                    self.statement_timeout = self.server.statement_timeout;
+                    return self.finish(rehearsal).await;
+                }
                 Cue::RollBack => return Ok(Ending::Ended(rehearsal.into_receipt(None))),
                 Cue::TooLong => return Ok(Ending::TooLong),
             }
@@ -284,6 +292,10 @@ impl<'a> Transaction<'a> {
             let message = "an agent's text is always UTF-8, so SQL cannot change `client_encoding`: use `convert_to` or `convert_from`";
             return Ok(sql_error(SqlState::FEATURE_NOT_SUPPORTED.code(), message));
         }
+        if self.suspicions.was_held_up && !aborts(&answer) {
+            let lengthening = session.make_room_for_lock_timeout(self.server);
+            self.statement_timeout = self.server.in_time(lengthening).await?;
+        }
         self.ambiguity = self.ambiguity.take().or(ambiguity);
         if let (Answer::Json(rows), true) = (&answer, statement.wants_rows) {
             self.read_bytes += super::values::read_bytes(rows);
@@ -301,8 +313,9 @@ impl<'a> Transaction<'a> {
         &self,
         work: impl Future<Output = Result<T, Failure>>,
     ) -> Result<Result<T, Answer>, Failure> {
+        let timeout = self.statement_timeout;
         let (done, was_held_up) =
-            watch(self.server, self.session.process, self.server.in_time(work)).await;
+            watch(self.server, self.session.process, timeout, in_time_of(timeout, work)).await;
         match done {
             // Even an answer may come from a function that has caught the timeout.
             Ok(_) | Err(Failure::Refused(_)) if was_held_up == Some(true) => {

@@ -358,11 +358,11 @@ impl Leader {
             let may_begin = self.can_work() && start.is_some_and(|it| it <= context.now);
             let next = may_begin.then(|| self.dispatcher.lane(identity).poll_call());
             let Some((id, may_be_passed_over)) = next.flatten() else { return };
-            if self.dispatcher.calls.contains_key(&id)
-                && !self.end_if_cancelled(context, id)
-                && !self.end_if_overdue(id)
-                && !(may_be_passed_over && self.pass_over_if_short_of_time(id))
-            {
+            let is_dealt_with = !self.dispatcher.calls.contains_key(&id)
+                || self.end_if_cancelled(context, id)
+                || self.end_if_overdue(id)
+                || (may_be_passed_over && self.pass_over_if_short_of_time(id));
+            if !is_dealt_with {
                 self.attempt_call(context, id, bound.as_ref());
             }
         }
