@@ -89,7 +89,7 @@ async fn translate(
         .map_err(|mismatch| mismatch.0)
 }
 
-async fn held_launch(
+pub async fn held_launch(
     client: &mut Client<'_>,
     home: PlaceId,
     selection: &Selection,

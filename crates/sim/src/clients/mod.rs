@@ -10,7 +10,7 @@ mod founder;
 mod inspector;
 mod loss_operator;
 mod membership_operator;
-mod mender;
+pub mod mender;
 mod operators;
 mod owner;
 mod retirer;

@@ -1,6 +1,6 @@
-//! A service that allows only a few requests a second, and declines some. Its record judges deadlines, the rate and `Retry-After`.
+//! A service that allows only a few requests a second, and declines some. Its record judges deadlines, keys, the rate and `Retry-After`.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -28,6 +28,9 @@ pub struct Carrier {
     timed_out: RefCell<BTreeSet<String>>,
     /// When each target that may not be repeated was last declined.
     declined: RefCell<BTreeMap<String, Duration>>,
+    keys: RefCell<BTreeMap<String, u128>>,
+    /// While it is set, the answer to each effect is lost, and the repeats get 403.
+    pub forbids_repeats: Cell<bool>,
 }
 
 struct Arrival {
@@ -51,12 +54,20 @@ impl Carrier {
         [("carrier", plain.clone()), ("keyed carrier", Binding { is_idempotent: true, ..plain })]
     }
 
+    /// The same service as another cluster meets it, whose time is another.
+    #[cfg(test)]
+    pub fn forget_times(&self) {
+        self.arrivals.borrow_mut().clear();
+        self.declined.borrow_mut().clear();
+    }
+
     /// `began` is when the node was given the attempt.
     pub async fn call(
         &self,
         driver: Driver<'_>,
         exchange: &Exchange,
         HttpRequest { method, target, .. }: &HttpRequest,
+        key: u128,
         began: Duration,
     ) -> Result<AttemptResult, String> {
         let (sim, time) = (driver.sim, hosts_time(driver.sim));
@@ -64,6 +75,14 @@ impl Carrier {
             exchange,
             Arrival { time, node: driver.node, is_prompt: sim.now() - began < PROMPT },
         )?;
+        let first_key = *self.keys.borrow_mut().entry(target.clone()).or_insert(key);
+        require!(key == first_key, "{target} has had two keys");
+        if self.forbids_repeats.get() {
+            return Ok(match self.effects.borrow_mut().insert(target.clone()) {
+                true => AttemptResult::Unanswered("reset".to_owned()),
+                false => AttemptResult::Answered(Answer::Bytes("[403,[]]\n".into())),
+            });
+        }
         let is_once = method != "GET" && !exchange.binding.is_idempotent;
         let declined = self.declined.borrow().get(target).copied();
         require!(

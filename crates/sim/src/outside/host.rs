@@ -60,8 +60,8 @@ impl Driver<'_> {
                 resources.database.transact(self, *identity, *slot, script, &exchange.consent).await
             }
             Task::Http { .. } if !exchange.consent.claim() => Ok(AttemptResult::withdrawn()),
-            Task::Http { request, .. } if exchange.binding.manners.rate.is_some() => {
-                resources.carrier.call(self, exchange, request, began).await
+            Task::Http { request, idempotency_key } if exchange.binding.manners.rate.is_some() => {
+                resources.carrier.call(self, exchange, request, *idempotency_key, began).await
             }
             Task::Http { request, idempotency_key, .. } => {
                 resources.service.call(self, request, *idempotency_key).await

@@ -2,11 +2,14 @@
 //!
 //! `host.rs` stands for a node's drivers, `service.rs` for an HTTP service, and `database.rs` for a database.
 //! `carrier.rs` is a service that has a rate, and `hurriers.rs` has the launches that give their calls deadlines.
+//! `repairs.rs` has that carrier judge a restore, and `retry --ask-again`.
 
 mod carrier;
 mod database;
 mod host;
 mod hurriers;
+#[cfg(test)]
+mod repairs;
 mod service;
 
 use std::pin::pin;
@@ -64,14 +67,24 @@ async fn bind(sim: &Sim, place: PlaceId) -> Checked {
         [("plain", plain), ("keyed", keyed), ("db", Binding::new(Kind::Postgres, String::new()))];
     let carriers = Carrier::bindings().into_iter().filter(|_| sim.scenario.has_deadlines);
     for (name, binding) in usual.into_iter().chain(carriers) {
-        let Reply::Session(session) = client.command(place, Command::OpenSession).await else {
-            return Err(format!("{place:?} opens no session"));
-        };
-        let (name, binding) = (name.into(), Some(binding));
-        let command = OutsideCommand::Bind { name, binding, session, cluster: "sim".into() };
-        let reply = client.command(place, command.into()).await;
-        require!(reply == Reply::Done, "a binding was answered with {reply:?}");
+        bind_one(&mut client, place, name, binding).await?;
     }
+    Ok(())
+}
+
+async fn bind_one(
+    client: &mut Client<'_>,
+    place: PlaceId,
+    name: &str,
+    binding: Binding,
+) -> Checked {
+    let Reply::Session(session) = client.command(place, Command::OpenSession).await else {
+        return Err(format!("{place:?} opens no session"));
+    };
+    let (name, binding) = (name.into(), Some(binding));
+    let command = OutsideCommand::Bind { name, binding, session, cluster: "sim".into() };
+    let reply = client.command(place, command.into()).await;
+    require!(reply == Reply::Done, "a binding was answered with {reply:?}");
     Ok(())
 }
 
