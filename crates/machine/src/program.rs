@@ -62,12 +62,15 @@ pub struct Program {
     pub(crate) names_views: bool,
     /// Whether that code can read the flags of a decimal context.
     pub(crate) names_flags: bool,
+    /// Whether one of its packages defines a `__del__`.
+    pub(crate) has_finalizers: bool,
     /// Whether it can get the handle of `main`.
     pub(crate) names_me: bool,
     /// Long string constants are shared, so that equal names usually have equal bits.
     interned: HashMap<String, Value>,
     source_hash: OnceLock<[u8; 32]>,
     pub(crate) source_and_data_hash: OnceLock<[u8; 32]>,
+    pub(crate) hashes_with_less_data: OnceLock<Vec<[u8; 32]>>,
     pub(crate) provenance: Provenance,
     pub(crate) serial: Serial,
     /// Offsets into frozen strings, which all its agents share. See `library/text/offset.rs`.
@@ -282,6 +285,11 @@ impl Program {
             let constants = self.add_constants(&code.constants)?;
             let depths = depths.before;
             self.has_cleanups |= !code.cleanups.is_empty();
+            self.has_finalizers |= unit.origin == Origin::Program
+                && code
+                    .constants
+                    .iter()
+                    .any(|it| matches!(it, Constant::Str(it) if it == "__del__"));
             self.names_views |= unit.origin == Origin::Program
                 && code.constants.iter().any(
                     |it| matches!(it, Constant::Builtin(it) | Constant::Str(it) if is_view(it)),
