@@ -85,6 +85,7 @@ fn any_edit_is_taken_in_code_that_cannot_have_run() {
 fn nothing_is_added_or_removed_where_the_agent_may_have_been() {
     for (top, main) in [
         ("", "«¦a = 1; »sleep(0)"),
+        ("", "try:;   pass«¦;   a = 1»;   sleep(0); finally:;   print()"),
         ("", "if collections:;   a = 1«¦;   return 5»; sleep(0)"),
         ("", "if collections:;   pass«¦;   return 5»; sleep(0)"),
         ("", "for n in 1, 0:;   n or sleep(0)«¦;   print()»"),

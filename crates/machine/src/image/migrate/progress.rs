@@ -91,6 +91,10 @@ impl Call<'_> {
     /// The gap is reached by leaving the statements before it in its block, or if they have no op, by entering the block.
     fn has_come_to_gap(&self, edit: &Edit, function: usize) -> bool {
         let Some(block) = edit.within[function..].last() else { return true };
+        // A `try` is in the block with its body, and the ops that end it have its first line.
+        if self.has_entered(&(edit.line..=*block.lines.end())) == Some(true) {
+            return true;
+        }
         let is_one_line = block.body == *block.lines.start() && block.body == *block.lines.end();
         let by_earlier =
             self.has_left(block.body..edit.line).filter(|_| !is_one_line && !edit.shares_its_line);
