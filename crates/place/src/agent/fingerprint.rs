@@ -62,7 +62,12 @@ impl Fingerprint {
     /// How a launch of this program differs from the claim that has this fingerprint, whichever version made that.
     pub fn difference_of(self, launch: Fingerprint, program: &Program) -> Option<Difference> {
         let under = |version| self.difference_from(launch.with_source_of(program, version));
-        under(VERSION_14).and(under(BASE_VERSION))
+        // The release that built the first launch's program may have shipped less of the same files.
+        let has_less_data =
+            || program.hashes_with_less_data().iter().any(|it| shorten(it) == self.source);
+        under(VERSION_14)
+            .and(under(BASE_VERSION))
+            .filter(|it| *it != Difference::Source || !has_less_data())
     }
 
     /// Fills in the unknown parts from another copy.
