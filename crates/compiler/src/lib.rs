@@ -16,6 +16,7 @@ mod builtins;
 mod check;
 mod data_readers;
 mod diagnostic;
+mod distributions;
 mod extensions;
 mod generate;
 mod generated;

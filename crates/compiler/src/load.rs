@@ -188,6 +188,10 @@ impl<'a> Loader<'a> {
             })
         };
         Ok(Some(match self.locate(module) {
+            None if !module.contains('.') && self.sources.is_behind_a_finder(module) => {
+                let refusal = "_unsupported(f'importing `{__name__}`, an editable package whose directory is no --import-path,')";
+                from_text(module, refusal, Origin::Library, false)?
+            }
             None => return Ok(None),
             Some(Located::File(at)) => from_file(at, false)?,
             Some(Located::Package(at)) => from_file(at.join("__init__.py"), true)?,

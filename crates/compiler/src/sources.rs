@@ -239,7 +239,7 @@ impl Sources {
         Some(names)
     }
 
-    fn top(&self) -> Vec<Location> {
+    pub(crate) fn top(&self) -> Vec<Location> {
         (0..self.roots.len()).map(|root| Location { root, path: String::new() }).collect()
     }
 
@@ -286,29 +286,6 @@ impl Sources {
         names.sort();
         names.dedup();
         names
-    }
-
-    /// The version of an installed distribution, whose name is in lower case with underscores.
-    pub(crate) fn version_of(&self, distribution: &str) -> Option<String> {
-        self.top().iter().flat_map(|root| self.list(root)).find_map(|directory| {
-            let (name, version) = directory.strip_suffix(".dist-info")?.split_once('-')?;
-            (name.to_lowercase().replace('.', "_") == distribution).then(|| version.to_owned())
-        })
-    }
-
-    /// The `entry_points.txt` of each installed distribution that has one, by the distribution's name.
-    pub(crate) fn entry_points(&self) -> Result<BTreeMap<String, Vec<u8>>, BuildError> {
-        let mut files = BTreeMap::new();
-        for root in self.top() {
-            for directory in self.list(&root).iter().filter(|it| it.ends_with(".dist-info")) {
-                let file = root.join(directory).join("entry_points.txt");
-                if self.is_file(&file) {
-                    let name = directory.split('-').next().unwrap_or_default().to_lowercase();
-                    files.entry(name).or_insert(self.read_bytes(&file, FILE_BYTES_MAX)?);
-                }
-            }
-        }
-        Ok(files)
     }
 
     pub(crate) fn is_file(&self, at: &Location) -> bool {

@@ -3,7 +3,7 @@
 //! Code that never runs is not an error. So most of them are warnings, and the statement that holds one
 //! stops the program when it is reached.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use ruff_python_ast::visitor::{self, Visitor};
 use ruff_python_ast::{self as ast, Expr, Pattern, Stmt};
@@ -18,8 +18,12 @@ const INSTEAD_OF_ASYNC: &str =
 pub type Gaps = HashMap<TextRange, &'static str>;
 
 pub fn check(body: &[Stmt], is_own: bool, reporter: &mut Reporter) -> Gaps {
+    let may_have_surrogates =
+        !is_own && ["\\ud", "\\uD"].iter().any(|it| reporter.source.contains(it));
+    let patterns =
+        if may_have_surrogates { crate::surrogates::patterns(body) } else { HashSet::new() };
     let mut subset =
-        Subset { reporter, is_own, gaps: Gaps::new(), statement: TextRange::default() };
+        Subset { reporter, patterns, gaps: Gaps::new(), statement: TextRange::default() };
     subset.visit_body(body);
     subset.gaps
 }
@@ -31,7 +35,8 @@ pub fn forbidden_in_class(name: &str) -> Option<&'static str> {
 
 struct Subset<'r, 'a> {
     reporter: &'r mut Reporter<'a>,
-    is_own: bool,
+    /// The literals in which a range of surrogates can stay.
+    patterns: HashSet<TextRange>,
     gaps: Gaps,
     /// The innermost statement that is being visited.
     statement: TextRange,
@@ -121,7 +126,9 @@ impl<'t> Visitor<'t> for Subset<'_, '_> {
     }
 
     fn visit_string_literal(&mut self, literal: &'t ast::StringLiteral) {
-        if self.is_own || crate::surrogates::as_pattern(literal, self.reporter.source).is_none() {
+        if !self.patterns.contains(&literal.range)
+            || crate::surrogates::as_pattern(literal, self.reporter.source).is_none()
+        {
             self.text(&literal.value, literal.range());
         }
     }

@@ -175,3 +175,104 @@ fn data_ships_only_with_a_package_that_is_imported_or_asked_for() {
         assert_eq!(ships_own_data(&main, ""), Ok(ships), "{body}");
     }
 }
+
+#[test]
+fn a_class_with_a_finalizer_is_like_any_other() {
+    let top = "import copy, dataclasses, inspect
+class Client:
+    def __init__(self, host='a'): self.host = host
+    def __del__(self): print('gone')
+@dataclasses.dataclass(slots=True)
+class Session:
+    name: str
+    def __del__(self): print('gone')
+class Failure(Exception):
+    def __del__(self): print('gone')
+class Mixed(Client, dict): pass
+Again = type('Again', (), dict(vars(Client)))
+def f():";
+    for (body, expected) in [
+        ("print(Session('s').name)", "gone\ns"),
+        ("print(inspect.signature(Client), Client.__new__ is object.__new__)", "(host='a') True"),
+        ("print([it for it in vars(Client) if 'del' in it or 'new' in it])", "['__del__']"),
+        ("it = Client(); print(vars(it))", "{'host': 'a'}\ngone"),
+        (
+            "object.__new__(Client); Failure(); Mixed(); Again(); print('after')",
+            "gone\ngone\ngone\ngone\nafter",
+        ),
+        ("it = Client(); print(copy.copy(it).host)", "gone\na\ngone"),
+    ] {
+        assert_eq!(printed(&format!("{top} {body}\nf()"), &[]), expected, "{body}");
+    }
+}
+
+#[test]
+fn a_range_of_surrogates_is_only_for_re() {
+    let range = "'[\\ud800-\\udfff]'";
+    let pattern = format!("import re\nBAD = {range}\nprint(re.sub(f'{{BAD}}|a', '', 'abud'))");
+    assert_eq!(printed(&pattern, &[]), "bud");
+    for source in [
+        "print(len(@))",
+        "BAD = @",
+        "import re\nBAD = @\nre.compile(BAD)\nprint('u' in BAD)",
+        "import re\nre.sub('a', @, 'a')",
+    ] {
+        assert!(printed(&source.replace('@', range), &[]).contains("lone surrogate"), "{source}");
+    }
+}
+
+#[test]
+fn a_module_that_cannot_be_listed_as_in_cpython_is_unsupported() {
+    for source in ["import zlib\ndir(zlib)", "import errno\ndict(vars(errno))"] {
+        assert!(printed(source, &[]).contains("Unsupported"), "{source}");
+    }
+}
+
+#[test]
+fn what_an_installer_leaves_is_not_overlooked() {
+    let optional = "try: import house_rules\nexcept ImportError: print('absent')";
+    let finder: &[u8] = b"import finder";
+    assert_eq!(printed(optional, &[("__editable__.other-1.0.pth", finder)]), "absent");
+    for files in [
+        &[("__editable__.house_rules-1.0.pth", finder)][..],
+        &[
+            ("__editable__.other-1.0.pth", finder),
+            ("other-1.0.dist-info/top_level.txt", b"house_rules\n"),
+        ],
+    ] {
+        assert!(
+            printed(optional, files).contains("Unsupported: importing `house_rules`, an editable")
+        );
+    }
+    let source = "from importlib.metadata import entry_points, version\n\
+        print(version('fuel'), version('toll'), [it.name for it in entry_points(group='fees')])";
+    let files: [(&str, &[u8]); 2] = [
+        ("fuel-1.0-py3.11.egg-info/entry_points.txt", b"[fees]\nfuel = a:b"),
+        ("toll.egg-info/PKG-INFO", b"Version: 2"),
+    ];
+    assert_eq!(printed(source, &files), "1.0 2 ['fuel']");
+}
+
+#[test]
+fn a_program_knows_its_hash_without_the_data_that_an_earlier_release_left_out() {
+    let link = |package: &[(&str, &str)], is_own: bool| {
+        let directory = |files: Vec<(&str, &str)>| {
+            let files = files.iter().map(|(name, it)| (name.to_string(), it.as_bytes().to_vec()));
+            SentDirectory::new(files.collect(), [].into())
+        };
+        let mut files = [vec![("main.py", "import pkg")], Vec::new()];
+        files[usize::from(!is_own)]
+            .extend([("pkg/__init__.py", "HERE = __file__")].iter().chain(package));
+        let [own, installed] = files.map(directory);
+        let built = build(&Sources::sent("main.py", own, &[installed]), Budget::default()).unwrap();
+        waypoint_machine::Program::link(&built.modules).unwrap()
+    };
+    let large = "a".repeat(17 << 20);
+    for (data, is_own, is_known) in [("a", false, true), ("a", true, false), (&large, true, true)] {
+        let without = link(&[], is_own).source_and_data_hash();
+        assert_eq!(
+            link(&[("pkg/rates", data)], is_own).hashes_with_less_data().contains(&without),
+            is_known
+        );
+    }
+}

@@ -37,6 +37,11 @@ pub fn new_members(class: Type) -> &'static str {
     lines().find(|(name, _)| *name == class.name()).map_or("", |(_, names)| names)
 }
 
+/// What `dir` lists for a module, separated by spaces. It is empty for one that is not in the table.
+pub fn members_of_module(module: &str) -> &'static str {
+    lines().find(|it| it.0.strip_prefix("import ") == Some(module)).map_or("", |(_, names)| names)
+}
+
 /// Whether the name is in the class's own `__dict__`, for a class that can have subclasses. If so, it
 /// hides the same name in a mixin that comes later in a method resolution order.
 pub fn defines(class: Type, name: &str) -> bool {

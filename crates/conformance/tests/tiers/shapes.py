@@ -1,7 +1,7 @@
 # What each random program of shapes.rs begins with.
 
 import functools
-import operator
+import operator  # noqa: F401
 
 notes = 0
 
@@ -86,5 +86,5 @@ def attempt(number, use):
 
 
 def blank(kind):
-    base = [it for it in kind.__mro__ if it.__module__ == "builtins"][0]
+    base = next(it for it in kind.__mro__ if it.__module__ == "builtins")
     return base.__new__(kind)

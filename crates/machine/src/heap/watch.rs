@@ -154,6 +154,13 @@ fn is_open_stream<'a>(object: &Object, peek: impl Fn(Value) -> Option<&'a Object
 }
 
 impl Heap {
+    /// Whether the class has a `__del__`. Its instances must then be made by a built-in `__new__`, which has them watched.
+    #[inline(always)]
+    pub fn has_finalizer(&self, class: Value) -> bool {
+        self.program.has_finalizers
+            && matches!(self.inherited(class, const { Value::name("__del__") }), Ok(Some(_)))
+    }
+
     /// Watches frozen objects at no cost for as long as their paths last. Returns those whose paths have changed already.
     pub fn watch_dormant(&mut self, mut objects: Vec<Id>) -> Vec<Id> {
         let mut dormant = HashMap::<_, Vec<_>>::default();

@@ -195,6 +195,7 @@ impl Machine {
             || self.heap.class_attribute(class, "__new__")?.is_some()
                 && !is_new_only_for_subclasses(&self.heap, class)
             || self.is_abstract(class)?
+            || self.heap.has_finalizer(class)
         {
             let positional = self.heap.new_tuple(call.positional.as_slice())?;
             let keywords = self.dict_of(&call.keywords)?;

@@ -77,7 +77,13 @@ pub const NATIVES: &[Native] = &[
     Native::constructor("method()", new_method),
     Native::function("_method", new_method),
     Native::function("_is_from_library", |machine, args| {
-        Ok(Value::bool(machine.is_from_library(args.exactly::<1>()?[0])))
+        let [value] = args.exactly()?;
+        Ok(Value::bool(match value.unpack() {
+            crate::value::Unpacked::Module(it) => {
+                machine.program().module(it).origin == Origin::Library
+            }
+            _ => machine.is_from_library(value),
+        }))
     }),
     Native::function("isinstance", isinstance),
     Native::function("issubclass", issubclass),
@@ -260,6 +266,16 @@ pub(super) fn own_slots(heap: &Heap, class: &Class) -> Result<Option<Vec<Value>>
 
 /// `__new__` of every built-in class that has subclasses.
 fn object_new(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let instance = allocate_instance(machine, args)?;
+    match args.positional.first() {
+        Some(&class) if machine.heap.has_finalizer(class) => {
+            machine.delegate("_close_when_dropped", &[instance])
+        }
+        _ => Ok(instance),
+    }
+}
+
+fn allocate_instance(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let (&class, positional) =
         args.positional.split_first().ok_or_else(|| args.error("needs a class"))?;
     let builtin = machine.heap.builtin_ancestor(class)?;

@@ -18,7 +18,7 @@ def _class_entries(cls):
     for name, value in table.items():
         if name == "<implicit>":
             entries.update(dict.fromkeys(_implicit_names(cls, table), _ImplicitEntry()))
-        elif name not in ("__hash_fields__", "__plain_new__"):
+        elif name not in ("__hash_fields__", "__plain_new__") and value is not _call_del:
             entries[name] = value
     if "__hash_fields__" in table:
         entries.setdefault("__hash__", _ImplicitEntry())
@@ -77,7 +77,7 @@ class _ClassEntries:
         return _listed_entries(self.cls)
 
     def get(self, name, default=None, /):
-        if name in ("__dict__", "__weakref__", "__hash__", "__hash_fields__", "__plain_new__", "<implicit>"):
+        if name in ("__dict__", "__weakref__", "__hash__", "__hash_fields__", "__plain_new__", "<implicit>", "_del__"):
             return _class_entries(self.cls).get(name, default)
         return _class_attribute(self.cls, name) if type(name) is str and _class_defines(self.cls, name) else default
 

@@ -16,8 +16,6 @@ def _build_class(body, name, /, *written, **keywords):
         namespace["__classcell__"] = cell
     if bases is not written:
         namespace["__orig_bases__"] = written
-    if type(namespace) is dict and "__del__" in namespace and _is_for_package():
-        return _build_class_with_finalizer(metaclass, name, bases, namespace, keywords)
     if metaclass is type:
         return _make_class(type, name, bases, namespace, keywords)
     cls = metaclass(name, bases, namespace, **keywords)
@@ -139,6 +137,9 @@ def _make_class(metaclass, name, bases, namespace, keywords):
     for base in bases:
         if _inherits(_class_of(base), type) and _class_attribute(base, "<implicit>"):
             namespace["<implicit>"] = True
+    if "__del__" in namespace and _is_for_package():
+        # Among slots, the mark of an instance that is watched is not in its `__dict__`.
+        namespace["_del__"], namespace["<implicit>"] = _call_del, True
     namespace.setdefault("__doc__", None)
     if "__eq__" in namespace and "__hash_fields__" not in namespace:
         namespace.setdefault("__hash__", None)

@@ -16,18 +16,9 @@ def _close_when_dropped(stream: object) -> object:
     return stream
 
 
-def _build_class_with_finalizer(metaclass: type, name: str, bases: tuple, namespace: dict, keywords: dict) -> type:
-    """The instances of an installed package's class that has a `__del__` are watched as streams are."""
-    own = namespace.get("__new__")
-
-    def __new__(cls, /, *args, **named):
-        make = own or super(owner, cls).__new__
-        made = make(cls) if make is object.__new__ else make(cls, *args, **named)
-        return _close_when_dropped(made) if isinstance(made, owner) else made
-
-    namespace["__new__"], namespace["_del__"] = __new__, lambda self: type(self).__del__(self)
-    owner = metaclass(name, bases, namespace, **keywords)
-    return owner
+def _call_del(instance: object) -> None:
+    """The `_del__` of an installed package's class that has a `__del__`. The machine watches its instances as it does streams."""
+    _special(instance, "__del__")()
 
 
 def _close_wrapper_when_dropped(wrapper: object, slot: str) -> None:

@@ -40,7 +40,9 @@ impl Machine {
     pub(crate) fn new_exception(&mut self, class: Value, arguments: &[Value]) -> Result<Value> {
         self.heap.charge(EXCEPTION_FUEL)?;
         let class = match (class.as_type(), arguments) {
-            (Some(Type::OsError), [number, _]) => Value::builtin_type(os_error_class(*number)),
+            (Some(Type::OsError), [number, _]) => {
+                Value::builtin_type(os_error_class(self.heap.plain(*number)?))
+            }
             _ => class,
         };
         if (3..=5).contains(&arguments.len())

@@ -220,7 +220,7 @@ def _import_all(module, importer):
     is_ours = _class_of(module) is _class_of(_main_module())
     names = _module_global(module, "__all__") if is_ours and _is_standard(module) else getattr(module, "__all__", _EXHAUSTED)
     if names is _EXHAUSTED:
-        names = [name for name in module.__dict__ if not name.startswith("_")]
+        names = [name for name in (_module_names(module) if is_ours else module.__dict__) if not name.startswith("_")]
     for name in names:
         _import_submodule(module, name)
         importer[name] = getattr(module, name)
@@ -338,9 +338,10 @@ class _Globals:
 
     def get(self, name, default=None, /):
         value = _module_global(self._module, name) if isinstance(name, str) else _EXHAUSTED
-        if value is _EXHAUSTED and isinstance(name, str) and not name.startswith("_") and _module_name(self._module) == "builtins":
-            constants = {"False": False, "None": None, "True": True}
-            return constants[name] if name in constants else getattr(self._module, name, default)
+        if isinstance(name, str) and _stands_for_module(self._module) and _cpython_lacks(own := _module_name(self._module), ""):
+            if _cpython_lacks(own, name):
+                return default if name.startswith("_") or value is _EXHAUSTED else value
+            return _listed_value(self._module, name)
         return default if value is _EXHAUSTED else value
 
     def __contains__(self, name):
@@ -376,7 +377,8 @@ class _Globals:
             self[name] = value
 
     def copy(self):
-        return {name: _module_global(self._module, name) for name in _module_names(self._module)}
+        read = _listed_value if _stands_for_module(self._module) else _module_global
+        return {name: read(self._module, name) for name in _listed_names(self._module)}
 
     def __getattr__(self, name):
         if view := {"keys": _GlobalKeys, "values": _GlobalValues, "items": _GlobalItems}.get(name):
@@ -386,10 +388,12 @@ class _Globals:
         return getattr(self.copy(), name)
 
     def __iter__(self):
+        if _stands_for_module(self._module):
+            return iter(_listed_names(self._module))
         return _global_names(self._module, _module_names(self._module))
 
     def __len__(self):
-        return len(_module_names(self._module))
+        return len(_listed_names(self._module))
 
     def __eq__(self, other):
         return self.copy() == (other.copy() if type(other) is _Globals else other)
@@ -402,6 +406,33 @@ class _Globals:
 
     def __repr__(self):
         return repr(self.copy())
+
+
+def _stands_for_module(module: object) -> bool:
+    """Whether it is ours, and stands for one of CPython's. Its own globals are then not what a program would find there."""
+    return _is_from_library(module) and _module_name(module) != "waypoint"
+
+
+def _listed_names(module: object) -> list:
+    if not _stands_for_module(module):
+        return _module_names(module)
+    return _cpython_members(module).split() or _unsupported(f"listing the library's module `{_module_name(module)}`")
+
+
+_CONSTANTS = {"False": False, "None": None, "True": True, "__debug__": True}
+
+
+def _listed_value(module: object, name: str) -> object:
+    if _module_name(module) == "builtins" and name in _CONSTANTS:
+        return _CONSTANTS[name]
+    if _module_name(module) == "builtins" and name in _ABSENT_BUILTINS:
+        return _ABSENT_BUILTINS[name]
+    # A listing must not fail for the sake of a private name, which most readers skip.
+    if name.startswith("_") and name not in ("__build_class__", "__import__"):
+        if (value := _module_global(module, name)) is not _EXHAUSTED:
+            return value
+        return _Unavailable(name, (), {"_what": f"`{_module_name(module)}.{name}`"})
+    return getattr(module, name)
 
 
 def _global_names(module, names):
@@ -478,6 +509,9 @@ def _refusal(name):
 
 
 input, breakpoint, help, aiter, anext = [_refusal(_name) for _name in "input breakpoint help aiter anext".split()]
+
+# A listing must not fail for the sake of these, so each is something that can only be called, in vain.
+_ABSENT_BUILTINS = {_name: _refusal(_name) for _name in ("copyright", "credits", "license")}
 
 # What comes before a package's `__file__` once that is made absolute.
 _PROGRAM_ROOT = "/program/"

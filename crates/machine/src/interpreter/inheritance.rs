@@ -36,7 +36,7 @@ fn new_class(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         return Err(unsupported("a class attribute whose name has its own `__hash__`"));
     }
     for method in UNSUPPORTED_METHODS {
-        // An installed package's is called by this other name. See `_build_class_with_finalizer`.
+        // An installed package's is called by this other name. See `_call_del`.
         if heap.lookup_str(&attributes, method)?.is_some()
             && heap.lookup_str(&attributes, "_del__")?.is_none()
         {

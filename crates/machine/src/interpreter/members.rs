@@ -25,9 +25,14 @@ pub(super) fn annotate(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     Ok(function)
 }
 
-/// `_cpython_members(class)`: the names that a built-in class has and its base has not.
+/// `_cpython_members(class)`: the names that a built-in class has and its base has not, or those of a module.
 pub(super) fn cpython_members(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [class] = args.exactly()?;
+    if let crate::value::Unpacked::Module(module) = class.unpack() {
+        return machine
+            .heap
+            .new_str(cpython::members_of_module(&machine.program().module(module).name));
+    }
     let class = machine.heap.builtin_ancestor(class)?;
     machine.heap.new_str(cpython::new_members(class))
 }

@@ -156,7 +156,7 @@ def dir(*value):
 def _default_dir(value):
     if _class_of(value) is _class_of(_main_module()):
         listing = _module_global(value, "__dir__")
-        return sorted(_module_names(value) if listing is _EXHAUSTED else listing())
+        return sorted(_listed_names(value) if listing is _EXHAUSTED else listing())
     if type(value).__name__ in ("method", "super"):
         _unsupported(f"`dir` of a {type(value).__name__}")
     cls = value if isinstance(value, type) else type(value)

@@ -116,6 +116,7 @@ impl<'a> Sprint<'a> {
             return self.enter(sole_constructor(self.heap, class)?, entry, Role::Call);
         }
         let initializer = self.heap.inherited(class, const { Value::name("__init__") }).ok()??;
+        require(!self.heap.has_finalizer(class))?;
         // With this much to spare of both, making an instance cannot fail.
         require(self.fuel >= 2 * FUEL_MARGIN && self.heap.has_room(2 * OBJECT_BYTES))?;
         self.enter(initializer, Entry { receiver: Some(Value::NONE), ..entry }, Role::Initializer)?;

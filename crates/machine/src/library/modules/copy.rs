@@ -12,7 +12,8 @@ pub const SHORTCUTS: Shortcuts = ("copy", &[("copy", shallow), ("deepcopy", deep
 /// This bounds the recursion, and leaves cycles to Python.
 const NESTING_MAX: u32 = 24;
 const OBJECT_FUEL: usize = 8;
-const HOOKS: [&str; 11] = [
+const HOOKS: [&str; 12] = [
+    "__del__",
     "__copy__",
     "__deepcopy__",
     "__reduce__",

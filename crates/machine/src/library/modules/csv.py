@@ -175,7 +175,7 @@ class writer:
 
     def _field(self, value):
         dialect = self.dialect
-        text = value if isinstance(value, str) else "" if value is None else str(value)
+        text = value if _inherits(_class_of(value), str) else "" if value is None else str(value)
         is_quoted = dialect.quoting == QUOTE_ALL or dialect.quoting == QUOTE_NONNUMERIC and not (
             isinstance(value, complex) or any([_special(value, name) for name in ("__index__", "__int__", "__float__")]))
         if not self._special.isdisjoint(text):

@@ -88,12 +88,14 @@ def sha3_512(string=b"", *, usedforsecurity=True):
     return HASH("sha3_512", _advance("sha3_512", None, 0 if string is None else string))
 
 
-def new(name, data=b"", *, usedforsecurity=True):
+def new(name, data=b"", **kwargs):
     if not isinstance(name, str):
         raise TypeError("name must be a string")
     known = name.lower().replace("sha3-", "sha3_").replace("sha-", "sha")
     if name in ("blake2b", "blake2s"):
-        return (blake2b if name == "blake2b" else blake2s)(data)
+        return (blake2b if name == "blake2b" else blake2s)(data, **kwargs)
+    if unknown := kwargs.keys() - {"usedforsecurity"}:
+        raise TypeError(f"{unknown.pop()!r} is an invalid keyword argument for new()")
     if name in ("shake_128", "shake128", "shake_256", "shake256"):
         return (shake_128 if name.endswith("128") else shake_256)(data)
     if known not in _SIZES:

@@ -52,6 +52,7 @@ pub fn construct(
     names: &[Value],
 ) -> Option<Value> {
     let Object::Class(defined) = heap.peek(class)? else { return None };
+    require(!heap.has_finalizer(class))?;
     let attribute = |name| heap.inherited(class, name).ok();
     let (new, initializer) = (const { Value::name("__new__") }, const { Value::name("__init__") });
     let (positional, named) =

@@ -82,6 +82,7 @@ pub const TABLE: super::Table = &[
     }),
     ("object.__new__", |heap, args| {
         let Object::Class(class) = heap.peek(only(args)?)? else { return None };
+        require(!heap.has_finalizer(*args.first()?))?;
         require(class.builtin == Type::Object && class.metaclass().is_none())?;
         heap.new_instance(args[0], Value::UNBOUND).ok()
     }),

@@ -93,11 +93,11 @@ def files(package):
     return _Resource(data, path)
 
 
-def as_file(resource: _Resource) -> object:
+def as_file(path: _Resource) -> object:
     from contextlib import nullcontext
     from pathlib import Path
 
-    return nullcontext(Path(resource))
+    return nullcontext(Path(path))
 
 
 def open_binary(package, resource):

@@ -21,7 +21,26 @@ def find_spec(name, package=None):
             return None if package_name else _check_search_path(name, False)
         if package_name not in _installed_modules:
             _unsupported(f"looking for `{name}`, which did not ship with the program,")
-    return _ModuleSpec(name, _Loader())
+    return _FoundSpec(name)
+
+
+class _FoundSpec(_ModuleSpec):
+    """What CPython learns from a module's file is known here only once its top level has run."""
+
+    def __init__(self, name: str) -> None:
+        self.name, self.loader, self.loader_state = name, _Loader(), None
+
+    def __getattr__(self, attribute: str) -> object:
+        if attribute not in ("cached", "has_location", "origin", "parent", "submodule_search_locations"):
+            raise AttributeError(f"'ModuleSpec' object has no attribute {attribute!r}")
+        module = _modules.get(self.name)
+        if attribute == "cached" or _class_of(module) is not _class_of(_main_module()) or _is_from_library(module) or module is _main_module():
+            _unsupported(f"`{attribute}` of the spec of `{self.name}`, or of any module that is not imported yet,")
+        spec = _spec_of(module)
+        return spec.origin is not None if attribute == "has_location" else getattr(spec, attribute)
+
+
+_FoundSpec.__name__ = _FoundSpec.__qualname__ = "ModuleSpec"
 
 
 class _Loader:

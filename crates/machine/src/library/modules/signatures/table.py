@@ -138,3 +138,142 @@ _GROUPS = (
     (lambda iterable, /, start=0: 0, 'sum'),
 )
 MODELS = {name: model for model, names in _GROUPS for name in names.split()}
+_GROUPS = (
+    (lambda : 0, 'abc.get_cache_token contextvars.copy_context csv.list_dialects decimal.getcontext re.Match re.Pattern struct._clearcache '
+     'unicodedata.UCD weakref.CallableProxyType weakref.ProxyType '),
+    (lambda arraytype, typecode, mformat_code, items, /: 0, 'array._array_reconstructor'),
+    (None, 'array.array binascii.b2a_hex binascii.hexlify cmath.log collections.OrderedDict collections.OrderedDict.clear '
+     'collections.OrderedDict.copy collections.OrderedDict.items collections.OrderedDict.keys collections.OrderedDict.pop '
+     'collections.OrderedDict.update collections.OrderedDict.values collections._tuplegetter collections.defaultdict '
+     'collections.defaultdict.copy collections.deque collections.deque.append collections.deque.appendleft '
+     'collections.deque.clear collections.deque.copy collections.deque.count collections.deque.extend '
+     'collections.deque.extendleft collections.deque.index collections.deque.insert collections.deque.pop '
+     'collections.deque.popleft collections.deque.remove collections.deque.reverse collections.deque.rotate '
+     'contextvars.Context contextvars.Context.run contextvars.ContextVar contextvars.ContextVar.get contextvars.Token '
+     'csv.Dialect csv.field_size_limit csv.reader csv.register_dialect csv.writer datetime.date datetime.date.ctime '
+     'datetime.date.fromisocalendar datetime.date.fromisoformat datetime.date.fromordinal datetime.date.isocalendar '
+     'datetime.date.isoformat datetime.date.isoweekday datetime.date.replace datetime.date.strftime datetime.date.timetuple '
+     'datetime.date.today datetime.date.toordinal datetime.date.weekday datetime.datetime datetime.datetime.astimezone '
+     'datetime.datetime.combine datetime.datetime.ctime datetime.datetime.date datetime.datetime.dst '
+     'datetime.datetime.fromisoformat datetime.datetime.fromtimestamp datetime.datetime.isoformat datetime.datetime.replace '
+     'datetime.datetime.strptime datetime.datetime.time datetime.datetime.timestamp datetime.datetime.timetuple '
+     'datetime.datetime.timetz datetime.datetime.tzname datetime.datetime.utcfromtimestamp datetime.datetime.utcnow '
+     'datetime.datetime.utcoffset datetime.datetime.utctimetuple datetime.time datetime.time.dst datetime.time.fromisoformat '
+     'datetime.time.isoformat datetime.time.replace datetime.time.strftime datetime.time.tzname datetime.time.utcoffset '
+     'datetime.timedelta datetime.timedelta.total_seconds datetime.timezone datetime.timezone.dst datetime.timezone.fromutc '
+     'datetime.timezone.tzname datetime.timezone.utcoffset datetime.tzinfo datetime.tzinfo.dst datetime.tzinfo.fromutc '
+     'datetime.tzinfo.tzname datetime.tzinfo.utcoffset functools._lru_cache_wrapper functools._lru_cache_wrapper.cache_clear '
+     'functools._lru_cache_wrapper.cache_info functools.cmp_to_key functools.partial functools.reduce io.BufferedRWPair.close '
+     'io.BufferedRWPair.flush io.BufferedRWPair.isatty io.BufferedRWPair.peek io.BufferedRWPair.read io.BufferedRWPair.read1 '
+     'io.BufferedRWPair.readable io.BufferedRWPair.readinto io.BufferedRWPair.readinto1 io.BufferedRWPair.writable '
+     'io.BufferedRWPair.write io.BufferedRandom.close io.BufferedRandom.detach io.BufferedRandom.fileno '
+     'io.BufferedRandom.flush io.BufferedRandom.isatty io.BufferedRandom.readable io.BufferedRandom.seekable '
+     'io.BufferedRandom.tell io.BufferedRandom.writable io.BufferedReader.close io.BufferedReader.detach '
+     'io.BufferedReader.fileno io.BufferedReader.flush io.BufferedReader.isatty io.BufferedReader.readable '
+     'io.BufferedReader.seekable io.BufferedReader.tell io.BufferedWriter.close io.BufferedWriter.detach '
+     'io.BufferedWriter.fileno io.BufferedWriter.flush io.BufferedWriter.isatty io.BufferedWriter.seekable '
+     'io.BufferedWriter.tell io.BufferedWriter.writable itertools._grouper itertools._tee_dataobject itertools.chain '
+     'itertools.islice itertools.product itertools.repeat itertools.zip_longest math.hypot math.log operator.attrgetter '
+     'operator.itemgetter operator.methodcaller re.Match.group struct.Struct struct.Struct.pack struct.Struct.pack_into '
+     'struct.pack struct.pack_into thread.RLock thread.RLock.acquire thread.RLock.release time.asctime time.clock_getres '
+     'time.clock_gettime time.clock_gettime_ns time.clock_settime time.clock_settime_ns time.ctime time.get_clock_info '
+     'time.gmtime time.localtime time.mktime time.monotonic time.monotonic_ns time.perf_counter time.perf_counter_ns '
+     'time.process_time time.process_time_ns time.pthread_getcpuclockid time.sleep time.strftime time.strptime '
+     'time.thread_time time.thread_time_ns time.time time.time_ns time.tzset types.GenericAlias unicodedata.UCD.decimal '
+     'unicodedata.UCD.digit unicodedata.UCD.name unicodedata.UCD.numeric unicodedata.decimal unicodedata.digit '
+     'unicodedata.name unicodedata.numeric weakref.ReferenceType zoneinfo.ZoneInfo zoneinfo.ZoneInfo.clear_cache '
+     'zoneinfo.ZoneInfo.dst zoneinfo.ZoneInfo.from_file zoneinfo.ZoneInfo.fromutc zoneinfo.ZoneInfo.no_cache '
+     'zoneinfo.ZoneInfo.tzname zoneinfo.ZoneInfo.utcoffset '),
+    (lambda data, /, *, strict_mode=False: 0, 'binascii.a2b_base64'),
+    (lambda hexstr, /: 0, 'binascii.a2b_hex binascii.unhexlify'),
+    (lambda data, header=False: 0, 'binascii.a2b_qp'),
+    (lambda data, /: 0, 'binascii.a2b_uu'),
+    (lambda data, /, *, newline=True: 0, 'binascii.b2a_base64'),
+    (lambda data, quotetabs=False, istext=True, header=False: 0, 'binascii.b2a_qp'),
+    (lambda data, /, *, backtick=False: 0, 'binascii.b2a_uu'),
+    (lambda data, crc=0, /: 0, 'binascii.crc32'),
+    (lambda data, crc, /: 0, 'binascii.crc_hqx'),
+    (lambda a, x, lo=0, hi=None, *, key=None: 0, 'bisect.bisect_left bisect.bisect_right bisect.insort_left bisect.insort_right'),
+    (lambda data=b'', /, *, digest_size=64, key=b'', salt=b'', person=b'', fanout=1, depth=1, leaf_size=0, node_offset=0, node_depth=0, inner_size=0, last_node=False, usedforsecurity=True: 0, 'blake2.blake2b'),
+    (lambda data=b'', /, *, digest_size=32, key=b'', salt=b'', person=b'', fanout=1, depth=1, leaf_size=0, node_offset=0, node_depth=0, inner_size=0, last_node=False, usedforsecurity=True: 0, 'blake2.blake2s'),
+    (lambda z, /: 0, 'cmath.acos cmath.acosh cmath.asin cmath.asinh cmath.atan cmath.atanh cmath.cos cmath.cosh cmath.exp cmath.isfinite '
+     'cmath.isinf cmath.isnan cmath.log10 cmath.phase cmath.polar cmath.sin cmath.sinh cmath.sqrt cmath.tan cmath.tanh '),
+    (lambda a, b, *, rel_tol=1e-09, abs_tol=0.0: 0, 'cmath.isclose math.isclose'),
+    (lambda r, phi, /: 0, 'cmath.rect'),
+    (lambda mapping, iterable, /: 0, 'collections._count_elements'),
+    (lambda name: 0, 'csv.get_dialect csv.unregister_dialect'),
+    (lambda prec=None, rounding=None, Emin=None, Emax=None, capitals=None, clamp=None, flags=None, traps=None: 0, 'decimal.Context'),
+    (lambda value='0', context=None: 0, 'decimal.Decimal'),
+    (lambda ctx=None, **kwargs: 0, 'decimal.localcontext'),
+    (lambda context, /: 0, 'decimal.setcontext'),
+    (lambda string=b'', *, usedforsecurity=True: 0, 'hashlib.md5 hashlib.openssl_md5 hashlib.openssl_sha1 hashlib.openssl_sha224 hashlib.openssl_sha256 '
+     'hashlib.openssl_sha384 hashlib.openssl_sha3_224 hashlib.openssl_sha3_256 hashlib.openssl_sha3_384 '
+     'hashlib.openssl_sha3_512 hashlib.openssl_sha512 hashlib.openssl_shake_128 hashlib.openssl_shake_256 hashlib.sha1 '
+     'hashlib.sha224 hashlib.sha256 hashlib.sha384 hashlib.sha3_224 hashlib.sha3_256 hashlib.sha3_384 hashlib.sha3_512 '
+     'hashlib.sha512 hashlib.shake_128 hashlib.shake_256 '),
+    (lambda hash_name, password, salt, iterations, dklen=None: 0, 'hashlib.pbkdf2_hmac'),
+    (lambda password, *, salt=None, n=None, r=None, p=None, maxmem=0, dklen=64: 0, 'hashlib.scrypt'),
+    (lambda heap, /: 0, 'heapq._heapify_max heapq._heappop_max heapq.heapify heapq.heappop'),
+    (lambda heap, item, /: 0, 'heapq._heapreplace_max heapq.heappush heapq.heappushpop heapq.heapreplace'),
+    (lambda reader, writer, buffer_size=8192, /: 0, 'io.BufferedRWPair'),
+    (lambda raw, buffer_size=8192: 0, 'io.BufferedRandom io.BufferedReader io.BufferedWriter'),
+    (lambda initial_bytes=b'': 0, 'io.BytesIO'),
+    (lambda file, mode='r', closefd=True, opener=None: 0, 'io.FileIO'),
+    (lambda decoder, translate, errors='strict': 0, 'io.IncrementalNewlineDecoder'),
+    (lambda initial_value='', newline='\n': 0, 'io.StringIO'),
+    (lambda buffer, encoding=None, errors=None, newline=None, line_buffering=False, write_through=False: 0, 'io.TextIOWrapper'),
+    (lambda file, mode='r', buffering=-1, encoding=None, errors=None, newline=None, closefd=True, opener=None: 0, 'io.open'),
+    (lambda path: 0, 'io.open_code'),
+    (lambda encoding, stacklevel=2, /: 0, 'io.text_encoding'),
+    (lambda iterable, /: 0, 'itertools._tee itertools.cycle itertools.pairwise'),
+    (lambda iterable, func=None, *, initial=None: 0, 'itertools.accumulate'),
+    (lambda iterable, r: 0, 'itertools.combinations itertools.combinations_with_replacement'),
+    (lambda data, selectors: 0, 'itertools.compress'),
+    (lambda start=0, step=1: 0, 'itertools.count'),
+    (lambda predicate, iterable, /: 0, 'itertools.dropwhile itertools.takewhile'),
+    (lambda function, iterable, /: 0, 'itertools.filterfalse itertools.starmap'),
+    (lambda iterable, key=None: 0, 'itertools.groupby'),
+    (lambda iterable, r=None: 0, 'itertools.permutations'),
+    (lambda iterable, n=2, /: 0, 'itertools.tee'),
+    (lambda x, /: 0, 'math.acos math.acosh math.asin math.asinh math.atan math.atanh math.cbrt math.ceil math.cos math.cosh math.degrees '
+     'math.erf math.erfc math.exp math.exp2 math.expm1 math.fabs math.floor math.frexp math.gamma math.isfinite math.isinf '
+     'math.isnan math.lgamma math.log10 math.log1p math.log2 math.modf math.radians math.sin math.sinh math.sqrt math.tan '
+     'math.tanh math.trunc math.ulp '),
+    (lambda y, x, /: 0, 'math.atan2'),
+    (lambda n, k, /: 0, 'math.comb'),
+    (lambda x, y, /: 0, 'math.copysign math.fmod math.nextafter math.pow math.remainder'),
+    (lambda p, q, /: 0, 'math.dist'),
+    (lambda n, /: 0, 'math.factorial math.isqrt'),
+    (lambda seq, /: 0, 'math.fsum'),
+    (lambda *integers: 0, 'math.gcd math.lcm'),
+    (lambda x, i, /: 0, 'math.ldexp'),
+    (lambda n, k=None, /: 0, 'math.perm'),
+    (lambda iterable, /, *, start=1: 0, 'math.prod'),
+    (lambda a, /: 0, 'operator.abs operator.index operator.inv operator.invert operator.neg operator.not_ operator.pos operator.truth'),
+    (lambda a, b, /: 0, 'operator.add operator.and_ operator.concat operator.contains operator.countOf operator.delitem operator.eq '
+     'operator.floordiv operator.ge operator.getitem operator.gt operator.iadd operator.iand operator.iconcat '
+     'operator.ifloordiv operator.ilshift operator.imatmul operator.imod operator.imul operator.indexOf operator.ior '
+     'operator.ipow operator.irshift operator.is_ operator.is_not operator.isub operator.itruediv operator.ixor operator.le '
+     'operator.lshift operator.lt operator.matmul operator.mod operator.mul operator.ne operator.or_ operator.pow '
+     'operator.rshift operator.sub operator.truediv operator.xor '),
+    (lambda obj, /, *args, **kwargs: 0, 'operator.call'),
+    (lambda obj, default=0, /: 0, 'operator.length_hint'),
+    (lambda a, b, c, /: 0, 'operator.setitem'),
+    (lambda format, /: 0, 'struct.calcsize'),
+    (lambda format, buffer, /: 0, 'struct.iter_unpack struct.unpack'),
+    (lambda format, /, buffer, offset=0: 0, 'struct.unpack_from'),
+    (lambda chr, /: 0, 'unicodedata.bidirectional unicodedata.category unicodedata.combining unicodedata.decomposition '
+     'unicodedata.east_asian_width unicodedata.mirrored '),
+    (lambda form, unistr, /: 0, 'unicodedata.is_normalized unicodedata.normalize'),
+    (lambda name, /: 0, 'unicodedata.lookup'),
+    (lambda dct, key, /: 0, 'weakref._remove_dead_weakref'),
+    (lambda object, /: 0, 'weakref.getweakrefcount weakref.getweakrefs'),
+    (lambda object, callback=None, /: 0, 'weakref.proxy'),
+    (lambda data, value=1, /: 0, 'zlib.adler32'),
+    (lambda data, /, level=-1, wbits=15: 0, 'zlib.compress'),
+    (lambda level=-1, method=8, wbits=15, memLevel=8, strategy=0, zdict=None: 0, 'zlib.compressobj'),
+    (lambda data, value=0, /: 0, 'zlib.crc32'),
+    (lambda data, /, wbits=15, bufsize=16384: 0, 'zlib.decompress'),
+    (lambda wbits=15, zdict=b'': 0, 'zlib.decompressobj'),
+)
+OF_MODULES = {name: model for model, names in _GROUPS for name in names.split()}

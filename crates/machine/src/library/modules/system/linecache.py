@@ -18,8 +18,13 @@ def getline(filename, lineno, module_globals=None):
     return lines[lineno - 1] + "\n" if 1 <= lineno <= len(lines) and any(lines[lineno - 1:]) else ""
 
 
-def checkcache(*_):
+def checkcache(filename=None):
     pass
 
 
-clearcache = lazycache = checkcache
+def lazycache(filename, module_globals):
+    pass
+
+
+def clearcache():
+    pass

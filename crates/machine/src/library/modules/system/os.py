@@ -63,7 +63,7 @@ def getcwd():
     return _PROGRAM_ROOT.rstrip("/")
 
 
-def readlink(path):
+def readlink(path, *, dir_fd=None):
     """This is how packages learn the local time zone."""
     _only_for_packages("readlink")
     return "/usr/share/zoneinfo/UTC" if fspath(path) == "/etc/localtime" else __getattr__("readlink")()
