@@ -52,6 +52,7 @@ BASE = {
     "crowd_size": 0,
     "only_load": None,  # One of `loads/`, in place of them all and of the errands.
     "has_extra_loads": False,
+    "has_schedules": False,
     "tellers": 6,
     "teller_gap_s": 0.03,
     "grants_share": 0.5,  # Of runs, those in which tokens are granted and revoked all the time.
@@ -83,6 +84,7 @@ PROFILES = {
         "floods_max": 1,
         "has_database": True,
         "has_extra_loads": True,
+        "has_schedules": True,
         # What `doctor.py` needs, however slow the machine is.
         "least_events": {"wave": 20, "errand": 6, "corrected": 1, "role": 300, "paged": 3},
     },
@@ -109,6 +111,9 @@ PROFILES = {
     "rapid-requests": REQUESTS
     | {"nodes": 3, "places": 6, "acts": DISKS + PLACES, "tolerated_share": 0}
     | {"outages_s": [0, 0, 0, 0.05, 0.2, 0.8, 1.3], "fault_gap_s": 0.25},
+    # Drivers of schedules are deposed in the middle of their plans.
+    "schedules": {"has_schedules": True, "nodes": 4, "places": 6, "waves_max": 2, "tellers": 0}
+    | {"acts": DISKS + PLACES, "tolerated_share": 0, "fault_gap_s": 1},
     # Outages that outlast the timeouts of leases, removals, requests and the cache of code.
     "long": {
         "nodes": 6,

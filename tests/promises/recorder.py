@@ -97,6 +97,8 @@ def drive(nodes, history, network, new_binary):
         clients += [crew.start(load.keep_running, clerks, stop) for load in loads.SHARING]
     if settings["has_extra_loads"]:
         clients += [crew.start(load.keep_running, clerks, stop) for load in loads.EXTRA]
+    if settings["has_schedules"]:
+        clients += [crew.start(loads.schedules.keep_running, clerks, stop)]
     clients += clerks.start(stop)
     try:
         time.sleep(2)

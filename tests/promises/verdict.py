@@ -103,6 +103,7 @@ CHECKS = {
     "halt": (150, "With two bad disks a place halts, and the right disks end that"),
     "bookmark": (151, "A restarted process serves although a neighbour has died meanwhile"),
     "sessions": (152, "A database session shows no other agent's state, and keeps its rules"),
+    "ticks": (190, "A tick launches each line once or keeps it, and is done only if all is well"),
     "serving": (153, "declare-lost refuses a place that serves, unless it is forced"),
 }
 

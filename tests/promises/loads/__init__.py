@@ -22,15 +22,16 @@ from . import (
     riddles,
     roles,
     rollout,
+    schedules,
     scripts,
     sends,
     sheets,
     tides,
 )
 
-__all__ = ["ALL", "EXTRA", "SHARING", "batches", "nights"]
+__all__ = ["ALL", "EXTRA", "SHARING", "batches", "nights", "schedules"]
 
 SHARING = [archive, calls, crowds, databases, growers, holds, ledger, roles, rollout, sends, tides]
 # The requests behind past bugs. Only some profiles add them, since they would slow the others' batches.
 EXTRA = [chronicles, cursors, drops, mistakes, repairs, riddles, scripts, sheets]
-ALL = [*SHARING, *EXTRA, nights]
+ALL = [*SHARING, *EXTRA, nights, schedules]
