@@ -19,9 +19,9 @@ fn main() -> ExitCode {
     match build(&sources, Budget { fuel: FUEL, ..Budget::default() }) {
         Ok(built) => {
             print!("{}", built.output);
-            let program = Program::link(&built.modules).expect("a new build links");
+            let program = Arc::new(Program::link(&built.modules).expect("a new build links"));
             if program.has_main() {
-                let world = World::run(Arc::new(program), Mode::Plain);
+                let world = World::run(program, Mode::Plain);
                 print!("{}", world.output);
                 world.failures.iter().for_each(|failure| println!("{}", failure.traceback));
             }
