@@ -149,8 +149,9 @@ fn member(random: &mut Rng, name: &str, usual: usize, result: &str) -> String {
     let count = if random.bool() { usual } else { random.usize(..=3) };
     let mut names = ["a", "b", "c"][..count].to_vec();
     let required = if random.bool() { count } else { random.usize(..=count) };
-    let with_default =
-        |(at, name)| if at < required { format!("{name}") } else { format!("{name}={at}") };
+    let with_default = |(at, name): (usize, &&str)| {
+        if at < required { name.to_string() } else { format!("{name}={at}") }
+    };
     let mut parameters = Vec::from_iter(names.iter().enumerate().map(with_default));
     if count > 0 && random.u8(..4) == 0 {
         parameters.insert(random.usize(1..=count), "/".into());
