@@ -30,11 +30,14 @@ fn a_constant_does_not_change_between_a_writer_and_its_reader() {
         ("import decimal\nSCALE = decimal.Decimal(«1¦100»)", "SCALE"),
         ("import enum\nclass Unit(enum.Enum): CENT = «1¦100»", "Unit.CENT.value"),
         ("import parts", "parts.SCALE"),
+        ("def unit(): '«1¦100»'", "int(unit.__doc__)"),
+        ("«¦from parts import *»", "abs(1)"),
         ("from math import «floor¦ceil» as to", "100 ** to(0.5)"),
         ("all = [100, 1]\n«A = all.pop()\nB = all.pop()¦B = all.pop()\nA = all.pop()»", "A"),
     ] {
         let parts = if top == "import parts" { "«1¦100»" } else { "0" };
-        let source = format!("{}\n# parts.py\nSCALE = {parts}", scaled(top, scale));
+        let source =
+            format!("{}\n# parts.py\nSCALE = {parts}\ndef abs(_): return 100", scaled(top, scale));
         needs_flag(TWO_READERS, "5", &source);
     }
     for (top, main) in [

@@ -231,6 +231,7 @@ fn an_edit_counts_once_for_each_use_of_its_function() {
         (&format!("{key}\ndef outer(sku): return key(sku)"), "pass", "outer"),
         (key, "it = key", "it"),
         (key, "it = [key]", "it[0]"),
+        (key, "it = dict(a=key)", "it['a']"),
         (&format!("{key}\nKEYS = {{0: key}}"), "it = KEYS", "it[0]"),
         ("", key, "key"),
         ("key = lambda sku: «sku¦sku.upper()»", "pass", "key"),

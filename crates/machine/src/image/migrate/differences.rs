@@ -351,6 +351,9 @@ impl<'a> Differences<'a> {
             lineage.iter().filter_map(|it| it.as_object()).map(|it| owner(program, it)).any(|it| {
                 !is_programs(program, it) && !PASSIVE_BASES.contains(&&*program.module(it).name)
             });
+        let docs = [0, 1]
+            .map(|side| self.heaps[side].class_attribute(pair[side], "__doc__").ok().flatten());
+        self.add_member(id, "__doc__".to_owned(), docs.map(|it| it.unwrap_or(Value::NONE)), false);
         let is_record = matches!(old.class_attribute(pair[0], "__dataclass_fields__"), Ok(Some(_)));
         for (name, values) in self.attributes(pair) {
             let is_special = name.ends_with('_') && name.starts_with('_') || name.starts_with('<');
@@ -425,6 +428,14 @@ impl<'a> Differences<'a> {
                 // A call binds its defaults when it begins.
                 self.readers.extend(part.map(|it| (Position { routine, pc: 0 }, it)));
             }
+        }
+        if code.doc != new_code.doc {
+            self.members.push(Member {
+                holder: id,
+                name: "__doc__".to_owned(),
+                node: self.scalar,
+                is_implicit: false,
+            });
         }
         for (name, values) in self.attributes([was.attributes, is.attributes]) {
             self.add_member(id, name, values, false);

@@ -93,8 +93,8 @@ fn link_members(
             differences.graph.link(*name, Edge::Part, Some(member.node));
         }
         let holder = Value::object(member.holder);
-        // The library looks at `__wrapped__` only to describe a function.
-        if member.name != "__wrapped__"
+        // The library looks at these only to describe a function or a class.
+        if !matches!(&*member.name, "__doc__" | "__wrapped__")
             && (member.is_implicit || can_find_any || of_library.contains(&*member.name))
         {
             let description = match heap.class_name(holder) {

@@ -22,8 +22,8 @@ use crate::value::{Unpacked, Value};
 
 /// These builtins read or call an argument, and keep it no longer than a loop would.
 #[rustfmt::skip]
-const CONSUMERS: [&str; 17] = [
-    "all", "any", "dict", "enumerate", "filter", "frozenset", "len", "list", "map", "max", "min", "set", "sort", "sorted", "sum",
+const CONSUMERS: [&str; 16] = [
+    "all", "any", "enumerate", "filter", "frozenset", "len", "list", "map", "max", "min", "set", "sort", "sorted", "sum",
     "tuple", "zip",
 ];
 /// These call their first argument.
@@ -93,6 +93,16 @@ impl Uses<'_, '_> {
             Op::GetAttr(name) | Op::LoadMethod(name) | Op::SetAttr(name) | Op::DeleteAttr(name) => {
                 found.extend(text_of(code, name).map(|it| (Edge::Load(at), Some(self.name(it)))));
             }
+            // A global of the new code may hide it.
+            Op::Const(it) if let Constant::Builtin(name) = &code.constants[it as usize] => {
+                let programs = &self.differences.migration.programs;
+                let now =
+                    programs.module(routine.module).and_then(|it| programs.new.global(it, name));
+                let pair = now
+                    .filter(|it| !it.is_unbound())
+                    .map(|now| [routine.constants[it as usize], now]);
+                found.extend(pair.map(|it| (Edge::Load(at), self.differences.node(it))));
+            }
             Op::Const(_) if matches!(code.ops.get(pc + 1), Some(Op::GetItem | Op::SetItem)) => {}
             Op::Const(constant) => {
                 // An `import`, a pattern, `getattr` and a template name things by strings.
@@ -128,9 +138,8 @@ impl Uses<'_, '_> {
         let line = routine.code.lines[at.pc as usize];
         // A name that is gone can be read only by the statement that was edited, which counts already.
         let is_gone = pair[1].is_unbound() && migration.edits.has_changed(routine.module, line);
-        let was_missing =
-            pair[0].is_unbound() && old.public_builtin(old.owner_of_global(slot).1).is_none();
-        if is_gone || was_missing && !self.catches_missing_names {
+        let was_missing = pair[0].is_unbound() && !self.catches_missing_names;
+        if (is_gone || was_missing) && old.public_builtin(old.owner_of_global(slot).1).is_none() {
             return None;
         }
         let (pair, end) = follow_path(self.differences.heaps, at, pair);
