@@ -24,6 +24,7 @@ const OPTIONAL_PRELUDE_NAMES: &[&str] = &[
     "_collect_cycles",
     "_files_with",
     "_has_lost_a_payload",
+    "_list_after",
     "_needs_init",
     "_sorting",
     "_time_stands_still",

@@ -10,7 +10,7 @@ use crate::bytecode::{Code, Op};
 use crate::error::{Interrupt, Result, fault, raise, value_error};
 use crate::heap::{Dict, Function, Object};
 use crate::machine::Machine;
-use crate::program::{Program, Routine, RoutineId};
+use crate::program::{ModuleId, Program, Routine, RoutineId};
 use crate::types::Type;
 use crate::value::Value;
 
@@ -266,7 +266,16 @@ impl Machine {
     }
 
     fn unpack_star(&mut self, before: usize, after: usize) -> Result<Flow> {
-        let sequence = self.as_sequence(self.peek(0))?;
+        let iterable = self.peek(0);
+        let sequence = match self.heap.special(iterable, "__iter__")? {
+            Some(_)
+                if before > 0
+                    && self.program().global(ModuleId::PRELUDE, "_list_after").is_some() =>
+            {
+                self.ask("_list_after", &[iterable, Value::count(before)])?
+            }
+            _ => self.as_sequence(iterable)?,
+        };
         let mut items = self.collect(sequence)?;
         if items.len() < before + after {
             return Err(too_few(&format!("at least {}", before + after), items.len()));

@@ -82,9 +82,14 @@ impl Machine {
 
     fn describe_position(&mut self, position: Position) -> Result<Value> {
         let program = self.program().clone();
+        self.describe_as(position, &program.routine(position.routine).code.name)
+    }
+
+    fn describe_as(&mut self, position: Position, name: &str) -> Result<Value> {
+        let program = self.program().clone();
         let routine = program.routine(position.routine);
         let file = self.heap.new_str(program.module(routine.module).file.as_str())?;
-        let name = self.heap.new_str(routine.code.name.as_str())?;
+        let name = self.heap.new_str(name)?;
         let number =
             Value::int((position.routine.0 - program.module(routine.module).top_level.0).into());
         self.heap.new_tuple([
@@ -122,17 +127,17 @@ fn calling_module(machine: &mut Machine, _: Args<'_>) -> Result<Value> {
 /// body; or for a top level, `None`.
 fn frame_variables(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let frame = match args.bind([], [""])? {
-        ([], [None]) => Some(caller(machine)?),
+        ([], [None]) => scopes_of(machine.program(), caller(machine)?).pop(),
         ([], [Some(index)]) => {
-            shown_frames(machine)?.get(index.as_int().unwrap_or(-1) as usize).copied()
+            shown_frames(machine)?.get(index.as_int().unwrap_or(-1) as usize).cloned()
         }
     };
-    let (frame, program) =
+    let ((frame, ops), program) =
         (frame.ok_or_else(|| args.error("needs a frame"))?, machine.program().clone());
     let routine = program.routine(frame.routine);
     let (code, base) = (&routine.code, frame.base as usize);
     machine.heap.charge(code.locals.len() + code.handlers.len())?;
-    let inlined = used_by_comprehension(&program, code, frame.pc);
+    let inlined = ops.map(|it| slots_used(&program, code, it));
     if inlined.is_none() && program.module(routine.module).top_level == frame.routine {
         return Ok(Value::NONE);
     }
@@ -150,28 +155,30 @@ fn frame_variables(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         if name == ".class" && inlined.is_none() {
             return Ok(if value.is_unbound() { variables } else { value });
         }
-        if name.starts_with('.') || inlined.as_ref().is_some_and(|it| !it.contains(&(slot as u32)))
+        let is_seen = |it: &BTreeSet<u32>| it.contains(&(slot as u32));
+        if name.starts_with('.')
+            || !inlined.as_ref().map_or(!is_only_inlined(code, slot as u32), is_seen)
         {
             continue;
         }
         let key = machine.heap.new_str(name.as_str())?;
         if !value.is_unbound() {
             machine.heap.insert(variables, key, value)?;
-        } else if kept.is_some() && !is_only_inlined(code, slot as u32) {
+        } else if kept.is_some() {
             machine.heap.remove(variables, key)?;
         }
     }
     Ok(variables)
 }
 
-/// The ops of each comprehension that runs in the frame, the innermost first, with the slots that it clears when it fails.
+/// The ops of each comprehension that runs in the frame, with the slots that it clears when it fails.
 fn comprehensions(code: &Code) -> impl Iterator<Item = (Range<u32>, &[Op])> {
     code.handlers.iter().filter_map(|it| {
         let cleanup = code.ops.get(it.target as usize..)?;
         let cleared = cleanup.iter().position(|it| !matches!(it, Op::ClearLocal(_)))?;
         let is_loop = matches!(code.ops.get(it.start as usize)?, Op::ForIter(_));
         (is_loop && cleanup[cleared] == Op::Reraise)
-            .then(|| (it.start..it.end, &cleanup[..cleared]))
+            .then(|| (it.start..it.target, &cleanup[..cleared]))
     })
 }
 
@@ -179,11 +186,26 @@ fn is_only_inlined(code: &Code, slot: u32) -> bool {
     comprehensions(code).any(|it| it.1.contains(&Op::ClearLocal(slot)))
 }
 
-/// If the op is in a comprehension, the slots which that uses. In CPython it has a frame of its own, with only those.
-fn used_by_comprehension(program: &Program, code: &Code, pc: u32) -> Option<BTreeSet<u32>> {
-    let (ops, _) = comprehensions(code).find(|it| it.0.contains(&pc))?;
+/// A frame as CPython would have it: that of a call, or with its ops, that of a comprehension which runs in the call's.
+type Scope = (Frame, Option<Range<u32>>);
+
+/// The outermost is first.
+fn scopes_of(program: &Program, frame: Frame) -> Vec<Scope> {
+    let around =
+        comprehensions(&program.routine(frame.routine).code).filter(|it| it.0.contains(&frame.pc));
+    let mut scopes = Vec::from_iter(around.map(|it| (frame, Some(it.0))).chain([(frame, None)]));
+    scopes.sort_by_key(|it| it.1.as_ref().map(|ops| ops.start));
+    scopes
+}
+
+fn ops_in(code: &Code, ops: Range<u32>) -> &[Op] {
+    code.ops.get(ops.start as usize..ops.end as usize).unwrap_or_default()
+}
+
+/// A comprehension's own frame would have only these.
+fn slots_used(program: &Program, code: &Code, ops: Range<u32>) -> BTreeSet<u32> {
     let mut slots = BTreeSet::new();
-    for op in code.ops.get(ops.start as usize..ops.end as usize)? {
+    for op in ops_in(code, ops) {
         match *op {
             Op::LoadLocal(it) | Op::StoreLocal(it) | Op::LoadCell(it) | Op::StoreCell(it) => {
                 _ = slots.insert(it)
@@ -192,22 +214,32 @@ fn used_by_comprehension(program: &Program, code: &Code, pc: u32) -> Option<BTre
             _ => {}
         }
     }
-    Some(slots)
+    slots
 }
 
 /// `_frames()`: the frames inside the innermost boundary, outermost first. Those of our own library are left
 /// out, as those of C functions are in CPython.
 fn frames(machine: &mut Machine, _: Args<'_>) -> Result<Value> {
-    let described =
-        shown_frames(machine)?.into_iter().map(|it| machine.describe_position(it.position()));
-    let described = described.collect::<Result<_>>()?;
+    let (program, mut described) = (machine.program().clone(), Vec::new());
+    for (frame, ops) in shown_frames(machine)? {
+        let code = &program.routine(frame.routine).code;
+        let name =
+            ops.into_iter().flat_map(|it| ops_in(code, it).iter().rev()).find_map(|op| match op {
+                Op::ListAppend(_) => Some("<listcomp>"),
+                Op::SetAdd(_) => Some("<setcomp>"),
+                Op::DictSet(_) => Some("<dictcomp>"),
+                _ => None,
+            });
+        described.push(machine.describe_as(frame.position(), name.unwrap_or(&code.name))?);
+    }
     machine.heap.new_list(described)
 }
 
-fn shown_frames(machine: &Machine) -> Result<Vec<Frame>> {
+fn shown_frames(machine: &Machine) -> Result<Vec<Scope>> {
     machine.heap.charge(machine.frames.len())?;
     let is_shown = |it: &Frame| machine.program().module_of(it.routine).origin != Origin::Library;
-    Ok(machine.frames[machine.innermost_boundary()..].iter().copied().filter(is_shown).collect())
+    let shown = machine.frames[machine.innermost_boundary()..].iter().copied().filter(is_shown);
+    Ok(shown.flat_map(|it| scopes_of(machine.program(), it)).collect())
 }
 
 /// `_source_of(file)`: the text of one of the program's files, or an empty string.

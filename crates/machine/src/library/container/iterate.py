@@ -138,3 +138,13 @@ def _filter_or_stop(function, source):
         item = next(source)
         if item if function is None else function(item):
             return item
+
+
+def _list_after(iterable: object, count: int) -> list:
+    """For `a, *rest = iterable`, in which CPython asks the iterator for an iterator once more, to make the rest."""
+    iterator, items = iter(iterable), []
+    while len(items) < count:
+        if (item := next(iterator, _EXHAUSTED)) is _EXHAUSTED:
+            return items
+        items.append(item)
+    return items + list(iterator)
