@@ -8,6 +8,7 @@ from waypoint.client.values import dump, parse
 
 LONG = Decimal("1234567890123456789012345678901234.50")
 ECHO = Program.from_source("def main(value): return value")
+READ = Program.from_source("from waypoint import rebind\ndef main(): return rebind('inventory').get('0000')")
 
 
 @pytest.mark.waypoint(decimals=True)
@@ -15,7 +16,7 @@ def test_rows_and_results_are_read_as_decimals(cluster):
     client, row = cluster.client, {"price": LONG, "qty": 3, "rate": Decimal("1E+3")}
     client.load("inventory", [("depot-0", f"{number:04}", row) for number in range(500)])
     table = client.table("depot-0", "inventory")
-    read = [table.get("0000"), table.scan()[0][1], cluster.run(ECHO, row)]
+    read = [table.get("0000"), table.scan()[0][1], cluster.run(READ)]
     read += [each.result for each in client.results("runs")]
     read += [each.value for place in [None, "depot-0"] for each in client.dump("inventory", place)]
     assert list(map(repr, read)) == [repr(row)] * 1004

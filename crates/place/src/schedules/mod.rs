@@ -16,8 +16,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
+pub(crate) use self::plan::pause_line;
 pub use self::plan::{PLAN_ID, PLAN_LAUNCHER, PLAN_MARK, PLAN_READER, WHOLE_TICK};
-pub(crate) use self::plan::{follows_its_place, pause_line};
 pub(crate) use self::store::Schedules;
 use crate::common::ledger::name_bytes;
 pub use crate::common::tick_names::{TickName, is_plan, plan_batch};

@@ -5,8 +5,6 @@
 //! alone, and calls `PLAN_READER`. No agent has that id. The home answers once the node says that it has launched those
 //! lines, and drops the output. `machine/src/agent/plan.py` is the plan's side of this.
 
-use crate::agent::launch::NewLaunch;
-use crate::common::tick_names::is_plan;
 use crate::ids::AgentId;
 
 pub const PLAN_ID: &str = "plan";
@@ -19,11 +17,4 @@ pub const PLAN_READER: AgentId = AgentId(u128::MAX - 1);
 
 pub(crate) fn pause_line(count: u64) -> String {
     format!("{PLAN_MARK}{count}\n")
-}
-
-/// Whether the launch runs at its schedule's place. From version 16 it starts even if that has closed or retired meanwhile.
-pub(crate) fn follows_its_place(launch: &NewLaunch) -> bool {
-    let launcher = launch.launcher.as_ref();
-    is_plan(&launch.terms.launch.batch)
-        || launcher.is_some_and(|it| it.attempt == WHOLE_TICK && it.id == PLAN_LAUNCHER)
 }

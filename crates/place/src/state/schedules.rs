@@ -8,7 +8,9 @@ use crate::agent::launch::NewLaunch;
 use crate::common::version::VERSION_16;
 use crate::handoff::letter::Letter;
 use crate::ids::PlaceId;
-use crate::schedules::{ScheduleChange, Schedules, StoredSchedule, follows_its_place};
+use crate::schedules::{
+    PLAN_LAUNCHER, ScheduleChange, Schedules, StoredSchedule, WHOLE_TICK, is_plan,
+};
 
 impl State {
     pub(crate) fn schedules(&self) -> &Schedules {
@@ -21,7 +23,11 @@ impl State {
 
     /// Whether the launch is a tick's first, which must not be refused because its place has begun to retire.
     pub(super) fn starts_anyway(&self, launch: &NewLaunch) -> bool {
-        self.version >= VERSION_16 && !self.lifecycle.is_frozen() && follows_its_place(launch)
+        let is_whole_tick = (launch.launcher.as_ref())
+            .is_some_and(|it| it.attempt == WHOLE_TICK && it.id == PLAN_LAUNCHER);
+        self.version >= VERSION_16
+            && !self.lifecycle.is_frozen()
+            && (is_whole_tick || is_plan(&launch.terms.launch.batch))
     }
 
     fn change_schedules(&mut self, change: impl FnOnce(&mut Schedules)) {

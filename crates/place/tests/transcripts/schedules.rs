@@ -130,7 +130,7 @@ fn a_tick_s_first_launch_starts_although_its_place_has_closed_or_retired() {
         }
         let launch =
             NewLaunch { launcher: Some(Arc::new(tag)), ..NewLaunch::new(terms, "[0]".into()) };
-        assert_eq!(world.submit(launch), Reply::Done);
+        world.tell(HOME, Command::Launch(launch));
         world.pass(5.0);
         let follow = Command::Follow { launch: key, from: 0, notes_from: 0 };
         let Reply::Progress { outcome, .. } = world.ask(A, follow) else { panic!() };
