@@ -51,7 +51,7 @@ def main(text):
     assert!(outcomes.iter().any(|it| it["id"] == "7" && it["result"] == "first"));
 
     let hidden = "uk (plan)-19700101T000000Z";
-    let records = cluster.outcomes(hidden);
+    let records = cluster.run(&["results", hidden], "").succeeds().lines();
     assert_eq!(ids(&records), ["line 2", "line 3", "line 4", "plan"].map(String::from).into());
     let record = &records.iter().find(|it| it["id"] == "line 3").unwrap()["result"];
     assert_eq!(record["line"], r#"{"id":"x","place":"nowhere"}"#);

@@ -12,7 +12,7 @@ use waypoint_place::launchers::{LauncherState, Roll};
 use waypoint_place::schedules::{PLAN_LAUNCHER, TickName, is_plan, plan_batch};
 use waypoint_schedule::{Schedule, Stage};
 
-use super::{PAUSE_MAX, PAUSE_MIN, persist};
+use super::PAUSE_MIN;
 use crate::http::batches;
 use crate::http::gateway::Call;
 use crate::http::guard::Refused;
@@ -79,17 +79,6 @@ impl Call {
         (forgetting.map_ok(drop).map_err(Refused::into_problem))
             .or_else(move |it| async move { if is_gone(&it) { Ok(()) } else { Err(it) } })
             .boxed()
-    }
-
-    /// Returns once the plan has ended, or can never begin.
-    pub(super) async fn stop_plan(&self, plan: &Name) -> Result<(), Problem> {
-        persist(|| self.cancel_plan(plan, false)).await?;
-        let mut pause = PAUSE_MIN;
-        while self.count(plan).map(|it| it.is_partial || it.running > 0).await {
-            sleep(pause).await;
-            pause = PAUSE_MAX.min(2 * pause);
-        }
-        Ok(())
     }
 
     pub(super) async fn cancel_plan(&self, plan: &Name, kill: bool) -> Result<(), Problem> {

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, stream};
 use tokio::time::sleep;
 use waypoint_api::{Code, Problem};
 use waypoint_place::schedules::TickName;
 use waypoint_place::{BatchChoice, Command, InspectQuery, Name, PlaceId, Reply, Tally, View};
 use waypoint_schedule::{Counts, Run, Schedule};
 
+use super::{PAUSE_MAX, PAUSE_MIN};
 use crate::http::gateway::{Call, unexpected};
 
 const COUNTS_AT_ONCE: usize = 16;
@@ -35,6 +36,10 @@ impl Call {
         name: &str,
         schedule: &Schedule,
     ) -> BTreeMap<i64, Counts> {
+        if !self.directory().records_homes() {
+            return self.count_together(name, schedule, Run::is_launched, true).await;
+        }
+        // Each is asked about at its own homes, so that a place which is down holds up no other.
         let mut counting = Vec::new();
         for &Run { due, .. } in schedule.runs.iter().rev().filter(|run| run.is_launched()) {
             let batch = TickName { schedule: name, due }.batch();
@@ -44,25 +49,46 @@ impl Call {
         counted.take_until(sleep(self.timeout * 3 / 2)).collect().await
     }
 
-    /// The same for the runs that have ended. It asks each home about all of them at once. A place that has been lost
-    /// since does not make them fail.
+    /// The same for the runs that have ended. A place that has been lost since does not make them fail.
     pub(super) async fn count_ended(
         &self,
         name: &str,
         schedule: &Schedule,
     ) -> BTreeMap<i64, Counts> {
-        let ended = schedule.runs.iter().filter(|run| run.has_ended());
-        let batches = ended.map(|run| TickName { schedule: name, due: run.due }.batch()).collect();
-        let counted =
-            self.count_all(BatchChoice::WithPrefix(format!("{name}-").into()), batches, false);
-        let by_tick = |(batch, counts): (Name, _)| Some((TickName::parse(&batch)?.due, counts));
-        counted.await.into_iter().filter_map(by_tick).collect()
+        self.count_together(name, schedule, Run::has_ended, false).await
     }
 
     pub(super) async fn count(&self, batch: &Name) -> Counts {
         let counted =
             self.count_all(BatchChoice::Named(batch.clone()), [batch.clone()].into(), true);
         counted.await.remove(batch).unwrap_or_default()
+    }
+
+    pub(super) async fn until_ended(&self, batch: &Name) {
+        let mut pause = PAUSE_MIN;
+        while self.count(batch).map(|it| it.is_partial || it.running > 0).await {
+            sleep(pause).await;
+            pause = PAUSE_MAX.min(2 * pause);
+        }
+    }
+
+    /// It asks each home about all these runs at once.
+    async fn count_together(
+        &self,
+        name: &str,
+        schedule: &Schedule,
+        is_wanted: fn(&Run) -> bool,
+        minds_losses: bool,
+    ) -> BTreeMap<i64, Counts> {
+        let wanted = schedule.runs.iter().filter(|run| is_wanted(run));
+        let batches = wanted.map(|run| TickName { schedule: name, due: run.due }.batch()).collect();
+        let choice = BatchChoice::WithPrefix(format!("{name}-").into());
+        let by_tick = |(batch, counts): (Name, _)| Some((TickName::parse(&batch)?.due, counts));
+        self.count_all(choice, batches, minds_losses)
+            .await
+            .into_iter()
+            .filter_map(by_tick)
+            .collect()
     }
 
     async fn count_all(

@@ -19,6 +19,8 @@ pub async fn carry_out(tended: &Tended, expiry: Expiry) -> Result<(), Problem> {
     let call = &super::own_call(tended.call.gateway.clone());
     let tick = TickName { schedule: &tended.name, due: expiry.due };
     let forgotten = if expiry.is_plan {
+        // A stand-in that lacked the verdict would need the plan's outcome.
+        call.spread_schedule(&tended.known().stored).await?;
         forget_plan(call, &plan_batch(tick)).await
     } else if expiry.is_marked() {
         let (batch, holder) = (tick.batch(), fastrand::u64(..));

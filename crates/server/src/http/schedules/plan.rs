@@ -27,11 +27,14 @@ const POLLED_BYTES_MAX: usize = 2 << 10;
 /// No line that can be launched is shorter, with its mark.
 const LINE_BYTES_MIN: usize = 32;
 
-/// Why a plan has not ended well.
+/// Why a plan has not been seen to end well.
 pub enum Setback {
+    /// It has ended with this error.
     Failed(String),
-    /// The batch takes no more lines, and the plan may still be running.
-    GivenUp(&'static str),
+    /// No more of its lines can be launched, as this says, and it may still be running.
+    GivenUp(String),
+    /// The fault is this node's, which may be stopping. It says nothing of the plan.
+    Interrupted(Problem),
 }
 
 /// What a part of a plan's output holds.
@@ -45,9 +48,10 @@ struct Yielded {
 impl From<Problem> for Setback {
     fn from(problem: Problem) -> Setback {
         match problem.code {
-            Code::LeaseExpired => Setback::GivenUp(super::tick::CLOSED),
-            Code::Forgotten => Setback::GivenUp(super::tick::FORGOTTEN),
-            _ => Setback::Failed(problem.message),
+            Code::LeaseExpired => Setback::GivenUp(super::tick::CLOSED.to_owned()),
+            Code::Forgotten => Setback::GivenUp(super::tick::FORGOTTEN.to_owned()),
+            Code::Internal | Code::Busy | Code::Unavailable => Setback::Interrupted(problem),
+            _ => Setback::GivenUp(problem.message),
         }
     }
 }

@@ -31,7 +31,7 @@ const CANCELLED: &str = "Cancelled: its batch was cancelled";
 /// Takes a tick from whatever stage it is in to `Running`.
 pub async fn carry_out(tended: &Tended, due: i64) -> Result<(), Problem> {
     let (call, tick) = (&tended.call, TickName { schedule: &tended.name, due });
-    let batch = tick.batch();
+    let (batch, hidden) = (tick.batch(), plan_batch(tick));
     call.until_resumed().await;
     while tended.schedule().run(due).is_some_and(|run| run.stage < Stage::Running) {
         let (known, errand) = persist(|| call.begin_tick(tended.known(), due)).await?;
@@ -44,12 +44,14 @@ pub async fn carry_out(tended: &Tended, due: i64) -> Result<(), Problem> {
                 persist(|| call.report_plan(&batch, state, error.as_deref())).await?;
                 return tended.change(|it| it.note_announced(due)).await;
             }
-            Some(Errand::Stop(reason)) => Err(Setback::GivenUp(reason)),
+            Some(Errand::Stop(reason)) => Err(Setback::GivenUp(reason.to_owned())),
             Some(Errand::Launch(order)) => tokio::select! {
                 ended = plan::launch(tended, tick, &order) => ended,
-                reason = until_given_up(call, &batch, PAUSE_MAX) => Err(Setback::GivenUp(reason)),
+                reason = until_given_up(call, &batch, PAUSE_MAX) => Err(Setback::GivenUp(reason.to_owned())),
             },
         };
+        let schedule = tended.schedule();
+        let run = schedule.run(due).filter(|run| run.order.as_ref().is_some_and(|it| it.has_plan));
         let error = match ended {
             Ok(()) => None,
             // The command that has cancelled the plan is about to reach the batch, which tells which it was.
@@ -59,13 +61,17 @@ pub async fn carry_out(tended: &Tended, due: i64) -> Result<(), Problem> {
             }
             Err(Setback::Failed(error)) => Some(error),
             Err(Setback::GivenUp(reason)) => {
-                let order = tended.schedule().run(due).and_then(|run| run.order.clone());
-                if order.is_some_and(|order| order.has_plan) {
-                    call.stop_plan(&plan_batch(tick)).await?;
+                if run.is_some() {
+                    persist(|| call.cancel_plan(&hidden, false)).await?;
                 }
-                Some(reason.to_owned())
+                Some(reason)
             }
+            Err(Setback::Interrupted(problem)) => return Err(problem),
         };
+        // Whoever is told of a failure finds that the plan has stopped, and that the records of its bad lines are there.
+        if run.is_some_and(|run| run.error.is_some() || error.is_some()) {
+            call.until_ended(&hidden).await;
+        }
         // Two drivers may differ on the verdict, and the one that is stored stands.
         persist(|| tended.change(|it| it.end_plan(due, error.as_deref(), call.now()))).await?;
     }
