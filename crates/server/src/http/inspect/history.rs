@@ -53,9 +53,16 @@ pub async fn history(
 ) -> Answered {
     let (launch, tag) = (call.launch_key(&batch, &id)?, tag(agent.as_deref().unwrap_or(MAIN))?);
     call.check_finalized("`history`").await?;
-    let home = call.find_home(&launch).await?;
-    let mut tracker = Tracker { call, launch, home, tag, silent: BTreeSet::new() };
-    Ok(json(&tracker.track().await?))
+    let (home, is_known) = match call.briefly().find_home(&launch).await {
+        Err(it) if it.code == Code::Unavailable => (call.directory().registrar_of(&launch), false),
+        home => (home?, true),
+    };
+    let silent = BTreeSet::from_iter((!is_known).then_some(home));
+    let mut history = Tracker { call, launch, home, tag, silent }.track().await?;
+    if !is_known {
+        history.launch.place.clear();
+    }
+    Ok(json(&history))
 }
 
 impl Tracker {
