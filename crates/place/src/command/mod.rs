@@ -226,7 +226,7 @@ pub struct ClosedBatches {
     /// False if the sender was added lately, and still waits for these names itself.
     pub is_complete: bool,
     pub cancelled: Vec<(Name, Cancellation)>,
-    pub forgotten: crate::common::name_set::NameSet,
+    pub forgotten: crate::store::name_set::NameSet,
     /// The batches in which a loss may have hidden launches, if the sender has that list.
     pub doubtful: Option<Vec<Name>>,
 }

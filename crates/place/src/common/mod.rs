@@ -4,12 +4,9 @@ pub mod backstop;
 pub mod directory;
 pub mod fields;
 pub mod ledger;
-pub mod name_set;
-pub mod ranges;
 pub mod sizes;
 pub mod tenant;
 pub mod tick_names;
-mod tick_runs;
 pub mod version;
 
 pub use waypoint_primitives::{by_place, delta, encoding};

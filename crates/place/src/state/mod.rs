@@ -65,7 +65,6 @@ use crate::common::encoding;
 use crate::common::encoding::Malformed;
 use crate::common::fields::account_for_fields;
 use crate::common::ledger::Ledger;
-use crate::common::name_set::NameSet;
 use crate::handoff::letter::{HandoverState, Letter};
 use crate::home::{Home, Verdict};
 use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Stamp, Timestamp};
@@ -73,6 +72,7 @@ use crate::launchers::Launchers;
 use crate::record::{Anchor, Change, Lifecycle};
 use crate::store::alarms::Alarms;
 use crate::store::mirror::Mirror;
+use crate::store::name_set::NameSet;
 use crate::store::stored_tables::StoredTables;
 
 /// The limit on the large answers that wait at one place for the steps of one owner's agents.

@@ -7,9 +7,9 @@ use std::sync::{Mutex, PoisonError};
 
 use serde::{Deserialize, Serialize};
 
-use super::ledger::{Ledger, name_bytes};
 use super::ranges::Ranges;
 use super::tick_runs;
+use crate::common::ledger::{Ledger, name_bytes};
 use crate::common::tick_names::TickName;
 use crate::ids::{Name, owner_of};
 use crate::store::shelf::{AnyShelf, Names, as_set};
