@@ -55,17 +55,19 @@ impl Connection {
             if std::mem::replace(&mut was_revoked, is_revoked) && is_revoked {
                 return;
             }
-            let awaited = match self.is_write_blocked.load(Relaxed) {
-                true => Some(&gateway.answers),
-                false => self.is_receiving.load(Relaxed).then_some(&gateway.bodies),
+            let is_write_blocked = self.is_write_blocked.load(Relaxed);
+            let held: &[_] = match is_write_blocked {
+                true => &[&gateway.answers, &gateway.readers, &gateway.questions],
+                false => &[&gateway.bodies],
             };
             let bytes = self.moved_bytes.load(Relaxed);
-            match awaited.filter(|_| bytes - earlier_bytes < PROGRESS_BYTES_MIN) {
-                Some(allowance) if checks >= STALLED_CHECKS && allowance.is_used_up(&caller) => {
-                    return;
-                }
-                Some(_) => checks += 1,
-                None => (checks, earlier_bytes) = (0, bytes),
+            let is_awaited = is_write_blocked || self.is_receiving.load(Relaxed);
+            if !is_awaited || bytes - earlier_bytes >= PROGRESS_BYTES_MIN {
+                (checks, earlier_bytes) = (0, bytes);
+            } else if checks >= STALLED_CHECKS && held.iter().any(|it| it.is_used_up(&caller)) {
+                return;
+            } else {
+                checks += 1;
             }
         }
     }
