@@ -10,6 +10,6 @@
 
 **The test.** `kept_and_forgotten_batches_leave_the_header_from_format_16_on`, in the transcripts, and `a_node_with_large_headers_refuses_launches_but_lets_work_end`.
 
-**What it cost.** Nine new kinds of key in format 16. Before `upgrade finalize`, a cluster with many kept batches may refuse launches that it used to take.
+**What it cost.** Eleven new kinds of key in format 16. Before `upgrade finalize`, a cluster with many kept batches may refuse launches that it used to take. At a place that keeps the names of hundreds of cancelled batches, each step looks in the store for its own.
 
 **What is left.** A loss recovery still passes the names of all kept batches through the memory of every place.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A place's header had an entry for each batch in up to seven maps, and one for each forgotten name. With 600 places on a node, 400 batches filled 1 GiB (bugs LM2 and LM8). A year of hourly batches is 8,760.
+A place's header had an entry for each batch in up to nine maps, and one for each forgotten name. With 600 places on a node, 400 batches filled 1 GiB (bugs LM2 and LM8). A year of hourly batches is 8,760.
 
 ## The decision
 

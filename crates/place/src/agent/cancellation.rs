@@ -8,13 +8,14 @@
 //! (`leader/hinting.rs`), and for an owner's command every place (`leader/announce.rs`). A place is sent a whole list with a
 //! version number, and each list replaces the previous one. So a launch that has ended is simply missing from the next.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{BUDGET_EXCEEDED, Failure};
 
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, Timestamp};
+use crate::store::shelf::{AnyShelf, Names, as_set};
 
 /// The version that counts as heard from a lost place, so that no list of its own is heard again.
 const LAST_VERSION: u64 = u64::MAX;
@@ -223,9 +224,11 @@ pub struct Listed {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Cancellations {
-    pub cancelled_batches: BTreeSet<Name>,
+    #[serde(with = "as_set")]
+    pub cancelled_batches: Names,
     /// Those of the cancelled batches that have been killed.
-    pub killed_batches: BTreeSet<Name>,
+    #[serde(with = "as_set")]
+    pub killed_batches: Names,
     pub issued: BTreeMap<Target, Cancellation>,
     pub(crate) version: u64,
     /// The version that each place was last sent, unless that list was empty.
@@ -314,6 +317,14 @@ impl Cancellations {
         self.issued.extend(other.issued);
         self.announced.extend(other.announced.into_keys().map(|place| (place, 0)));
         self.version += u64::from(other.version > 0);
+    }
+
+    /// A copy that can be sent to another place.
+    pub fn in_memory(&self) -> Cancellations {
+        let mut copy = self.clone();
+        copy.cancelled_batches.load_all();
+        copy.killed_batches.load_all();
+        copy
     }
 
     pub fn entries(&self) -> usize {

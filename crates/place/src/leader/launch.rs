@@ -278,9 +278,8 @@ pub fn check_room_of(
     let is_overloaded = context.is_short_of_room
         && load_bytes + bytes
             > context.room.share_bytes + shares.held_back_bytes(state, owner_of(batch));
-    // Nothing frees a forgotten name, so it is no work under way.
-    let forgotten_bytes = state.forgotten.bytes().of(owner_of(batch));
-    let working_bytes = Some(usage.working_bytes + usage.name_bytes - forgotten_bytes);
+    let shelved_bytes = state.shelved_name_bytes(|it| it.of(owner_of(batch)));
+    let working_bytes = Some(usage.working_bytes + usage.name_bytes - shelved_bytes);
     let held = room::Holding { total_bytes: usage.total_bytes + usage.name_bytes, working_bytes };
     match room::check(state, context, Priority::Launch, held, bytes) {
         _ if context.is_short_of_disk => Err(Rejection::ShortOfDisk),

@@ -44,9 +44,9 @@ impl State {
         events: &mut Vec<Event>,
     ) {
         self.count_closing(&name);
-        self.cancellations.cancelled_batches.insert(name.clone());
+        self.cancellations.cancelled_batches.add(&name);
         if reason.kills() {
-            self.cancellations.killed_batches.insert(name.clone());
+            self.cancellations.killed_batches.add(&name);
         }
         for launch in self.queue.remove_all(|key| key.batch == name) {
             self.abandon(&launch, reason.describe(), events);
@@ -64,8 +64,8 @@ impl State {
     }
 
     pub(super) fn cancelled_batches(&self) -> Vec<(Name, Cancellation)> {
-        let names = self.cancellations.cancelled_batches.iter();
-        names.filter_map(|name| Some((name.clone(), self.cancellations.of_batch(name)?))).collect()
+        let names = self.cancellations.cancelled_batches.keys();
+        names.filter_map(|name| Some((name.clone(), self.cancellations.of_batch(&name)?))).collect()
     }
 
     /// Why this machine's innermost agent is cancelled, if this place knows that it is.

@@ -61,6 +61,8 @@ impl State {
     listed! { plain_shelves, plain_shelves_mut, dyn AnyShelf:
         TracedBatch => loss_recovery.batches,
         DoubtfulBatch => loss_recovery.doubtful,
+        CancelledBatch => cancellations.cancelled_batches,
+        KilledBatch => cancellations.killed_batches,
         ForgottenName => forgotten.unnumbered,
         ForgottenRange => forgotten.ranges.all,
     }

@@ -41,7 +41,7 @@ impl State {
             first_part: self.handover_part(attempt, &start),
             closed: self.closed_batches(),
             clock: self.clock,
-            cancellations: self.cancellations.clone(),
+            cancellations: self.cancellations.in_memory(),
             batches: self.loss_recovery.batches(),
             launch_holds: self.launch_holds.clone(),
             launchers: self.launchers.clone(),

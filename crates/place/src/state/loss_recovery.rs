@@ -170,7 +170,7 @@ impl State {
         let LossRecovery { batches, doubtful, .. } = &self.loss_recovery;
         let cancelled = &self.cancellations.cancelled_batches;
         let mut all: BTreeSet<Name> =
-            batches.keys().chain(doubtful.keys()).chain(cancelled.iter().cloned()).collect();
+            batches.keys().chain(doubtful.keys()).chain(cancelled.keys()).collect();
         all.extend(self.launchers.iter().map(|(batch, _)| batch.clone()));
         all.into_iter().collect()
     }

@@ -155,9 +155,13 @@ impl State {
             working_bytes: active_bytes + waiting_bytes + read(self.outbox.bytes()),
             name_bytes: read(self.launchers.bytes())
                 + read(self.schedules().bytes())
-                + read(self.forgotten.bytes())
-                + read(&self.closed_bytes),
+                + self.shelved_name_bytes(&read),
         }
+    }
+
+    /// The part of `name_bytes` that counts as header until it is in the store, and so never as work under way.
+    pub(crate) fn shelved_name_bytes(&self, read: impl Fn(&Ledger) -> u64) -> u64 {
+        read(self.forgotten.bytes()) + read(&self.closed_bytes)
     }
 
     /// What belongs to no owner and no table.
@@ -174,7 +178,9 @@ impl State {
         match &self.tally.0 {
             Some(sums) => sums.flushable_bytes,
             None => {
-                self.residents.parked.bytes.total() + self.forgotten.bytes().total() + of_homes()
+                self.residents.parked.bytes.total()
+                    + self.shelved_name_bytes(Ledger::total)
+                    + of_homes()
             }
         }
     }

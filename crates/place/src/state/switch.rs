@@ -16,8 +16,16 @@ impl State {
         }
         if earlier < VERSION_16 && version >= VERSION_16 {
             self.relist_what_was_heard();
-            let batches = self.homes.values_mut().flat_map(|home| home.batches.active_mut());
-            batches.for_each(|(_, batch)| batch.keep_only_listed_children());
+            self.list_fewer_failed_children();
+        }
+    }
+
+    /// A leader's two states share their batches until one is changed, and a cluster that needs this switch may be nearly full.
+    fn list_fewer_failed_children(&mut self) {
+        for home in self.homes.values_mut() {
+            if home.batches.active().values().any(|it| !it.children_of_running.is_empty()) {
+                home.batches.active_mut().for_each(|(_, batch)| batch.keep_only_listed_children());
+            }
         }
     }
 

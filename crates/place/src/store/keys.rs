@@ -70,6 +70,9 @@ pub enum Kind {
     WitnessedList = 87,
     /// By stem, and by first number, greatest first.
     ForgottenRange = 88,
+    /// By name.
+    CancelledBatch = 89,
+    KilledBatch = 90,
 }
 
 /// `a shelf's prefix`, with the marks of its entries.

@@ -122,6 +122,11 @@ fn kept_and_forgotten_batches_leave_the_header_from_format_16_on() {
             assert_eq!(launch_in(world, &first, batch_name(number)), Reply::Done);
         }
         world.pass(5.0);
+        for batch in numbers.clone().filter(|it| it % 4 < 2).map(batch_name) {
+            for place in [A, B, BYSTANDER] {
+                assert_eq!(world.ask(place, Command::CancelBatch(batch.clone())), Reply::Done);
+            }
+        }
         for batch in numbers.rev().filter(|it| is_forgotten(*it)).map(batch_name) {
             for place in [A, B, BYSTANDER] {
                 assert_eq!(world.ask(place, Command::Forget(batch.clone())), Reply::Done);
@@ -148,6 +153,8 @@ fn kept_and_forgotten_batches_leave_the_header_from_format_16_on() {
             reply => assert_eq!([&reply, &repeat], [&forgotten; 2], "{number}"),
         }
     }
+    let Reply::ClosedBatches(closed) = world.ask(A, Command::ListClosedBatches) else { panic!() };
+    assert_eq!((closed.cancelled.len(), closed.forgotten.iter().count()), (45, 90));
     world.retire(A, B);
     world.pass(5.0);
     let results = Command::Results { batch: batch_name(1), from: 0, wait: false };

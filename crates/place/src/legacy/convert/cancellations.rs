@@ -9,8 +9,8 @@ impl Convert for v10::agent::cancellation::Cancellations {
 
     fn convert(self) -> Cancellations {
         Cancellations {
-            killed_batches: self.cancelled_batches.clone(),
-            cancelled_batches: self.cancelled_batches,
+            killed_batches: self.cancelled_batches.clone().into(),
+            cancelled_batches: self.cancelled_batches.into(),
             issued: self.issued.convert(),
             version: self.version,
             announced: self.announced,

@@ -65,9 +65,9 @@ impl Convert for v10::state::State {
         for (home, number) in state.homes.values_mut().chain(handed_over).zip(0..) {
             (home.number, state.last_home_number) = (number, number);
         }
-        let cancelled = state.cancellations.cancelled_batches.iter();
+        let cancelled = state.cancellations.cancelled_batches.keys();
         for batch in cancelled.filter(|it| !state.forgotten.contains(it)) {
-            state.closed_bytes.add(owner_of(batch), name_bytes(batch));
+            state.closed_bytes.add(owner_of(&batch), name_bytes(&batch));
         }
         state
     }
