@@ -10,4 +10,4 @@ An independent tester (a model) found it.
 
 **The tests.** `crates/place/tests/transcripts/lapses.rs`, `a_restored_cluster_does_not_say_…` in `crates/cli/tests/cluster/deadlines.rs`, and the simulator's `outside/repairs.rs`. `a_call_of_the_lost_history_…` is expected to fail: a call that comes after that day is taken for new.
 
-**What it cost.** A waiting request that may not be repeated raises `InDoubt` after a restore, where it was sent again. For a day, deadlines raise `InDoubt`, and an idempotent service's 409, 429 and 5xx are withheld as for any repeat.
+**What it cost.** For a day, deadlines raise `InDoubt`, and an idempotent service's 409, 429 and 5xx are withheld as for any repeat.

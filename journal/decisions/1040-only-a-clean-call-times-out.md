@@ -10,6 +10,9 @@ A call is *clean* only if this cluster can prove that no attempt under its key h
 
 `Cancelled` does not use it. After a restore, an interruption between two attempts means no more than a cancel that came before the call, and an agent could otherwise not be cancelled while its service is down.
 
+The first version raised `InDoubt` for a request that was waiting in the backup and may not be repeated, as `accept-loss` does. The tests of released backups failed, and rightly: a restore keeps its waiting calls,
+and repeats every later request anyway. Such a request is now sent, and only loses its `TimeoutError`.
+
 ## Where the evidence is kept
 
 | that a place has gone back | |

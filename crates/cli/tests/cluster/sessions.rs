@@ -945,3 +945,16 @@ fn a_lock_timeout_holds_although_it_is_long_or_the_wait_is_in_the_commit() {
         assert_eq!(result, json!(["55P03", "55P03", "55P03"]));
     });
 }
+
+/// This is expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "it has changed the record of commits")]
+fn a_role_that_owns_the_schema_cannot_change_it_through_a_second_connection() {
+    let site = Site::new(1, "create extension dblink");
+    let change = "concat('alter table way', 'point.slots rename receipt to other')";
+    let linked = format!("select dblink_exec('{}', {change})", site.postgres.url());
+    site.launch("b", &format!("return block({linked:?}, 'select 1 / 0')"));
+    site.cluster.outcomes("b");
+    let columns = "select count(*) from pg_attribute where attrelid = 'waypoint.slots'::regclass and attname = 'receipt'";
+    assert_eq!(sql(&site.postgres, columns), 1, "it has changed the record of commits");
+}

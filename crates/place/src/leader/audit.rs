@@ -15,7 +15,7 @@ use crate::handoff::letter::Letter;
 use crate::handoff::message::Message;
 use crate::host::Context;
 use crate::ids::PlaceId;
-use crate::record::Change;
+use crate::record::{Change, OutsideChange};
 
 /// Such a message may be from the forgotten time, and must not add to what its destination has said in the audit.
 pub(super) fn is_from_an_audited_place(context: Context<'_>, message: &Message) -> bool {
@@ -80,6 +80,7 @@ impl Leader {
         }
         if !self.is_halted() {
             facts.into_iter().for_each(|fact| self.learn_again(fact));
+            self.doubt_waiting_requests();
             self.begin_lapse();
         }
     }
@@ -107,6 +108,17 @@ impl Leader {
             | Fact::Recovered { .. }
             | Fact::Unaccounted { .. }
             | Fact::Retirements(_) => {}
+        }
+    }
+
+    /// The place may have forgotten that it marked and sent them, and no other place would know.
+    fn doubt_waiting_requests(&mut self) {
+        let calls = self.draft.state().outside.calls.iter();
+        let unsent =
+            calls.filter(|(_, it)| it.call.needs_marks() && it.mark.is_none() && !it.has_left);
+        for call in Vec::from_iter(unsent.map(|(id, _)| *id)) {
+            let change = OutsideChange::Unmark { call, has_left: true };
+            self.draft.change(Change::Outside(Box::new(change)));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What a place remembers of having gone back to an earlier state, by a restore or by `accept-loss`.
 
-use super::History;
+use super::{CallId, History};
 use crate::ids::Timestamp;
 
 /// While it lasts, the history that was lost may have made any call that the place is given, under the same key.
@@ -11,6 +11,8 @@ use crate::ids::Timestamp;
 pub struct Lapse {
     /// By the steady clock. It is `None` until agents run again.
     pub until: Option<Timestamp>,
+    /// It never ends for the calls before this one, which were waiting when it began.
+    pub first_call: CallId,
     /// Whether the operator has accepted a database that had transactions from the lost history.
     pub has_repeats: bool,
 }
@@ -20,14 +22,18 @@ impl Lapse {
 }
 
 impl From<Lapse> for History {
-    fn from(Lapse { until, has_repeats }: Lapse) -> History {
+    fn from(Lapse { until, first_call, has_repeats }: Lapse) -> History {
         let (epoch, in_doubt) = (until.map_or(0, |it| it.0), has_repeats.then(Default::default));
-        History { epoch, in_doubt, ..History::default() }
+        History { epoch, first_call, in_doubt, ..History::default() }
     }
 }
 
 impl From<&History> for Lapse {
-    fn from(History { epoch, in_doubt, .. }: &History) -> Lapse {
-        Lapse { until: (*epoch > 0).then_some(Timestamp(*epoch)), has_repeats: in_doubt.is_some() }
+    fn from(&History { epoch, first_call, ref in_doubt, .. }: &History) -> Lapse {
+        Lapse {
+            until: (epoch > 0).then_some(Timestamp(epoch)),
+            first_call,
+            has_repeats: in_doubt.is_some(),
+        }
     }
 }

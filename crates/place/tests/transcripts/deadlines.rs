@@ -214,3 +214,15 @@ fn a_cluster_that_is_not_finalized_stops_what_it_cannot_store() {
         assert!(message.contains("upgrade finalize"), "{message}");
     }
 }
+
+/// This is expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "it waits for the database")]
+fn a_transaction_that_has_sent_no_commit_times_out_after_a_failover_while_its_database_is_down() {
+    let mut world = transacting(&timed("block(10)"));
+    world.next_exchange();
+    world.fail_over(A);
+    world.fail_fence();
+    world.pass(20.0);
+    assert_eq!(world.summary(crate::world::HOME).launches_running, 0, "it waits for the database");
+}

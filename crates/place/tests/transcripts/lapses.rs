@@ -6,7 +6,7 @@ use waypoint_place::{Limits, Reply};
 
 use crate::deadlines::timed;
 use crate::rates::response;
-use crate::services::{POSTER, calling, created};
+use crate::services::{POSTER, created};
 use crate::world::{A, World, result};
 
 const DAY: f64 = 86_400.0;
@@ -66,13 +66,12 @@ fn a_refusal_of_what_may_be_a_repeat_is_withheld() {
     }
 }
 
+/// This is expected to fail: see docs/known-issues.md.
 #[test]
-fn a_request_that_was_waiting_and_may_not_be_repeated_is_in_doubt() {
-    let mut world = calling(false, POSTER);
-    let first = world.next_exchange();
-    world.report(&first, AttemptResult::Unreachable("refused".into()));
-    go_back(&mut world);
-    assert_eq!(result(&world.finish()), "in doubt");
+#[should_panic(expected = "it is taken for a new one")]
+fn a_call_of_the_lost_history_is_in_doubt_however_late_it_is_made_again() {
+    let world = calling_later(service(true), 7.0 * DAY, &timed("r.post('/', deadline=10)"));
+    assert_eq!(ending(world), "InDoubt", "it is taken for a new one");
 }
 
 #[test]

@@ -229,3 +229,14 @@ def main():
         assert_eq!(result(&world.finish()), read, "{coding}");
     }
 }
+
+/// This is expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "it had no connection yet")]
+fn a_call_whose_leader_dies_before_it_has_connected_is_made() {
+    let mut world = calling(false, POSTER);
+    world.next_exchange();
+    world.fail_over(A);
+    world.pass(10.0);
+    assert!(!world.exchanges.is_empty(), "it had no connection yet");
+}

@@ -65,3 +65,14 @@ def main(_):
     cluster.launch(source, "b", &launches(1, "depot-0"));
     assert_eq!(cluster.results("b"), [json!(["refused", "refused", 1, [0, {"a": 1}]])]);
 }
+
+/// This is expected to fail: see docs/known-issues.md.
+#[test]
+#[ignore = "it needs a build of release 0.3: run `.ci/run upgrade-from-release`"]
+#[should_panic(expected = "it was parsed as JSON")]
+fn its_node_refuses_a_bare_text_as_json_in_a_read() {
+    let (cluster, _postgres, _) = on_its_node();
+    let source = "from waypoint import rebind\ndef main(_): return rebind('db').query('select $1::jsonb as it', '7')";
+    cluster.launch(source, "b", &launches(1, "depot-0"));
+    assert_eq!(cluster.outcomes("b")[0]["error"]["type"], "TypeError", "it was parsed as JSON");
+}

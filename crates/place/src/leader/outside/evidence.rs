@@ -7,8 +7,7 @@
 //! |---|---|
 //! | an attempt had no answer | `Pending::has_left` for HTTP, and the slots for a database (`slots.rs`). |
 //! | it is asked again after a response that may have been to a repeat | Its timing, until the leader has set `has_left`. |
-//! | it was waiting when the place went back to an earlier state | The same two, which are set at that point. |
-//! | the place has gone back within a day | The place's [`Lapse`]. A database that has had nothing since then clears its calls. |
+//! | the place has gone back to an earlier state while it waited, or within a day | The place's [`Lapse`]. A database that has had nothing since then clears its calls. |
 
 use std::time::Duration;
 
@@ -26,7 +25,8 @@ impl Leader {
     pub(super) fn is_clean(&self, id: CallId) -> bool {
         let Pending { call, has_left, .. } = self.pending(id);
         let lapse = self.draft.state().lapse();
-        let lapse = lapse.filter(|it| it.until.is_none_or(|until| self.clock.now() < until));
+        let lasts = |it: &Lapse| it.until.is_none_or(|until| self.clock.now() < until);
+        let lapse = lapse.filter(|it| id < it.first_call || lasts(it));
         match Kind::of(&call.request) {
             Kind::Http => !call.needs_marks() || (!has_left && lapse.is_none()),
             Kind::Postgres => {
@@ -54,16 +54,14 @@ impl Leader {
     /// The place has gone back to an earlier state. It may have forgotten any attempt, and no other place would know.
     pub(in crate::leader) fn begin_lapse(&mut self) {
         let state = self.draft.state();
-        let unsent = (state.outside.calls.iter())
-            .filter(|(_, it)| it.call.needs_marks() && it.mark.is_none() && !it.has_left)
-            .map(|(call, _)| OutsideChange::Unmark { call: *call, has_left: true });
+        let first_call = state.outside.next_call;
         let outages = state.outside.bindings.0.keys().filter_map(|name| {
             let history = state.history(name).filter(|it| it.in_doubt.is_some())?;
             let history = History { in_doubt: None, ..history.clone() };
             Some(OutsideChange::History(name.clone(), history))
         });
-        Vec::from_iter(unsent.chain(outages)).into_iter().for_each(|it| self.change_outside(it));
-        self.store_lapse(Lapse::default());
+        Vec::from_iter(outages).into_iter().for_each(|it| self.change_outside(it));
+        self.store_lapse(Lapse { first_call, ..Lapse::default() });
     }
 
     pub(super) fn time_lapse(&mut self) {
