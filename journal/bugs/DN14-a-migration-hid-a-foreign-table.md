@@ -10,4 +10,4 @@ An independent tester (a model) found it.
 
 **The tests.** `a_foreign_write_is_refused_although_a_migration_…`, in `crates/cli/tests/cluster/foreign_tables.rs`.
 
-**What it cost.** See the decision: a commit that writes to a table with foreign keys takes longer.
+**What it cost.** A serializable write to a table with foreign keys or other triggers costs the server about 1.7 ms more, where a single insert cost 2.1 ms.
