@@ -1,8 +1,11 @@
 #!/usr/bin/env python3
 """Errors of a database that never reach the program. Arguments name the cases to run."""
 
+import contextlib
+import socket
 import sys
 import threading
+import time
 from functools import partial
 from pathlib import Path
 
@@ -51,6 +54,17 @@ def main(lock_timeout, sql):
     return "committed"
 """
 
+LINK_BYTES_PER_S = 250_000
+
+READER = """
+from waypoint import SqlError, rebind
+def main(rows):
+    try:
+        return len(rebind("erp").query("select repeat('x', 1000) from generate_series(1, $1)", rows))
+    except SqlError as error:
+        return error.sqlstate
+"""
+
 
 def raised(code):
     with Postgres() as database, Stage(1, 2) as stage:
@@ -86,9 +100,44 @@ def own_lock_timeout(lock_timeout, sql, check="immediate"):
         return f"SqlError {result}"
 
 
+def carry(source, destination):
+    with contextlib.suppress(OSError):
+        while data := source.recv(16384):
+            destination.sendall(data)
+            time.sleep(len(data) / LINK_BYTES_PER_S)
+    for end in source, destination:
+        with contextlib.suppress(OSError):
+            end.shutdown(socket.SHUT_RDWR)
+
+
+def relay(listener):
+    """A link to the database that is slow, and loses nothing."""
+    with contextlib.suppress(OSError):
+        while True:
+            ends = listener.accept()[0], socket.create_connection(("127.0.0.1", 5432))
+            for pair in ends, ends[::-1]:
+                threading.Thread(target=carry, args=pair, daemon=True).start()
+
+
+def slow_link(rows):
+    with Postgres(), socket.create_server(("127.0.0.1", 0)) as listener, Stage(1, 2) as stage:
+        threading.Thread(target=relay, args=[listener], daemon=True).start()
+        url = URL.replace("5432", str(listener.getsockname()[1]))
+        binding = {"place": "depot-0", "postgres": url, "timeout": TIMEOUT_S}
+        stage.command("resource", "bind", "erp", stdin=to_lines([binding]))
+        (reader := stage.folder / "reader.py").write_text(READER)
+        stage.launch(reader, "reports", [{"id": "a", "place": "depot-0", "args": [rows]}])
+        outcomes = by_id(stage.attempt("results", "reports", "--wait", timeout_s=PATIENCE_S).stdout)
+        require(outcomes, f"after {PATIENCE_S} s, the agent has had neither its rows nor 57014")
+        require(outcomes["a"].get("result") in (rows, "57014"), f"the outcome is {outcomes['a']}")
+        return f"the result is {outcomes['a']['result']}"
+
+
 UPDATE, ORDER = "update stock set qty = 0", "insert into orders values (1)"
 
 CASES = {
+    "rows-over-a-slow-link": partial(slow_link, 1000),
+    "rows-over-a-slow-link-control": partial(slow_link, 300),
     "long-lock-timeout": partial(own_lock_timeout, "3s", UPDATE),
     "long-lock-timeout-control": partial(own_lock_timeout, "1s", UPDATE),
     "lock-timeout-at-commit": partial(own_lock_timeout, "1s", ORDER, "deferred"),
