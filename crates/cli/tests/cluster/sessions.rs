@@ -958,3 +958,45 @@ fn a_role_that_owns_the_schema_cannot_change_it_through_a_second_connection() {
     let columns = "select count(*) from pg_attribute where attrelid = 'waypoint.slots'::regclass and attname = 'receipt'";
     assert_eq!(sql(&site.postgres, columns), 1, "it has changed the record of commits");
 }
+
+#[test]
+fn rows_that_take_longer_than_the_timeout_to_arrive_end_their_call() {
+    let (site, listener) = (Site::new(1, ""), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (port, address) = (site.postgres.port(), listener.local_addr().unwrap().to_string());
+    let carry = |mut from: TcpStream, mut to: TcpStream| -> std::io::Result<()> {
+        let mut buffer = [0; 10_000];
+        while let length @ 1.. = from.read(&mut buffer)? {
+            to.write_all(&buffer[..length])?;
+            std::thread::sleep(std::time::Duration::from_micros(4 * length as u64));
+        }
+        to.shutdown(Shutdown::Both)
+    };
+    std::thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(server) = TcpStream::connect(("127.0.0.1", port)) else { return };
+            for ends in [[&client, &server], [&server, &client]] {
+                let [from, to] = ends.map(|it| it.try_clone().unwrap());
+                std::thread::spawn(move || carry(from, to));
+            }
+        }
+    });
+    site.bind(&site.postgres.url().replace(&format!("127.0.0.1:{port}"), &address), 2);
+    let query = "select repeat('a', 1000) as it from generate_series(1, 900)";
+    let ending = site.result(&format!("return block(lambda: db.query({query:?}))"));
+    // The server itself ends a statement, or a session, that has had to wait for the link.
+    assert!([json!(null), json!("57014"), json!("25P03")].contains(&ending), "{ending}");
+}
+
+#[test]
+fn a_deferred_constraint_is_checked_with_the_transactions_search_path() {
+    let setup = "create function half(n int) returns int language plpgsql immutable as 'begin return n / 2; end'; \
+        create function pair(n int) returns int language plpgsql immutable as 'begin return half(n); end'; \
+        create table seats (n int, exclude (pair(n) with =) initially deferred); insert into seats values (0)";
+    let program = "
+    for isolation in 'serializable', 'read committed':
+        with db.transaction(isolation):
+            db.execute('insert into seats select 1 - n from seats')
+            db.execute('delete from seats where n = $1', int(isolation != 'serializable'))
+    return db.query('table seats')";
+    assert_eq!(Site::new(1, setup).result(program), json!([{"n": 0}]));
+}

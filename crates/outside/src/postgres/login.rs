@@ -6,7 +6,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicI32;
 
 use futures_util::future::BoxFuture;
 use tokio_postgres::config::{SslMode, SslNegotiation};
@@ -16,7 +15,7 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_util::either::Either;
 
 use super::hosts::ask_for_tls;
-use super::stream::Stream;
+use super::stream::{Stream, Traffic};
 
 #[derive(Clone)]
 pub struct Connector {
@@ -25,8 +24,7 @@ pub struct Connector {
     mode: SslMode,
     negotiation: SslNegotiation,
     host: String,
-    /// The id of the session's process, as the login gives it.
-    announced_process: Arc<AtomicI32>,
+    traffic: Arc<Traffic>,
 }
 
 impl Connector {
@@ -35,19 +33,12 @@ impl Connector {
         let mode = if verifies { SslMode::Require } else { config.get_ssl_mode() };
         let (tls, negotiation) = (MakeRustlsConnect::new(tls), config.get_ssl_negotiation());
         config.ssl_mode(SslMode::Require).ssl_negotiation(SslNegotiation::Direct);
-        Connector {
-            tls,
-            verifies,
-            mode,
-            negotiation,
-            host: String::new(),
-            announced_process: Arc::default(),
-        }
+        Connector { tls, verifies, mode, negotiation, host: String::new(), traffic: Arc::default() }
     }
 
-    /// A copy for one connection, which notes the id that the login gives its process.
-    pub fn noting(&self, announced_process: Arc<AtomicI32>) -> Connector {
-        Connector { announced_process, ..self.clone() }
+    /// A copy for one connection, which notes its traffic.
+    pub fn noting(&self, traffic: Arc<Traffic>) -> Connector {
+        Connector { traffic, ..self.clone() }
     }
 
     async fn negotiate(mut self, mut socket: Socket) -> io::Result<Stream> {
@@ -68,11 +59,7 @@ impl Connector {
         } else {
             Either::Left(socket)
         };
-        Ok(Stream::new(
-            inner,
-            self.verifies || self.mode == SslMode::Disable,
-            self.announced_process,
-        ))
+        Ok(Stream::new(inner, self.verifies || self.mode == SslMode::Disable, self.traffic))
     }
 }
 

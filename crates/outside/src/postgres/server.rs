@@ -1,12 +1,13 @@
 //! Connecting to a database, and what its errors mean for a transaction.
 
 use std::fmt;
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_postgres::config::{ChannelBinding, LoadBalanceHosts, TargetSessionAttrs};
 use tokio_postgres::error::{DbError, Severity};
 use tokio_postgres::{Client, Config, Connection, Socket};
@@ -16,7 +17,7 @@ use super::certificates::{Check, client_config};
 use super::delays::Watcher;
 use super::hosts::Target;
 use super::login::Connector;
-use super::stream::Stream;
+use super::stream::{Stream, Traffic};
 use super::url::Url;
 use crate::flaws::{Flaws, PATIENCE_MIN};
 use crate::pool::IDLE_TIME_MAX;
@@ -43,8 +44,7 @@ pub struct Server {
     pub first_turn: FirstTurn,
 }
 
-/// The number is the id that the login has given the session's process.
-type Connected = (Client, Connection<Socket, Stream>, i32);
+type Connected = (Client, Connection<Socket, Stream>, Arc<Traffic>);
 
 pub enum Failure {
     /// The server has refused a statement, and would do so again.
@@ -174,11 +174,11 @@ impl Server {
         self.balance(&mut addresses);
         let mut failure = Failure::Lost("its name has no address".to_owned());
         for address in addresses {
-            let (config, process) =
-                (target.config(&self.config, address), Arc::<AtomicI32>::default());
-            let connecting = async { Ok(config.connect(self.tls.noting(process.clone())).await?) };
+            let (config, traffic) =
+                (target.config(&self.config, address), Arc::<Traffic>::default());
+            let connecting = async { Ok(config.connect(self.tls.noting(traffic.clone())).await?) };
             match within(limit, connecting).await {
-                Ok((client, socket)) => return Ok((client, socket, process.load(SeqCst))),
+                Ok((client, socket)) => return Ok((client, socket, traffic)),
                 // What a server has said counts for more than an address at which nothing listens.
                 Err(other) if matches!(failure, Failure::Lost(_)) => failure = other,
                 Err(_) => {}
@@ -228,24 +228,36 @@ impl Server {
         &self,
         asking: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, Failure> {
-        in_time_of(self.statement_timeout, asking).await
+        within(self.statement_timeout + TIMEOUT_MARGIN, asking).await
     }
 }
 
-/// For the answer to a statement with this timeout.
-pub async fn in_time_of<T>(
+/// For the answer to a program's statement with this timeout. A slow link is not a lost one, so only silence counts.
+pub async fn while_it_moves<T>(
+    traffic: &Traffic,
     timeout: Duration,
     asking: impl Future<Output = Result<T, Failure>>,
 ) -> Result<T, Failure> {
-    within(timeout + TIMEOUT_MARGIN, asking).await
+    let (mut asking, limit) = (pin!(asking), timeout + TIMEOUT_MARGIN);
+    let mut due = Instant::now() + limit;
+    loop {
+        if let Ok(answer) = timeout_at(due, asking.as_mut()).await {
+            return answer;
+        }
+        let later = traffic.moved_at.lock().map(|it| it + limit).filter(|it| *it > due);
+        due = later.ok_or_else(|| late(limit))?;
+    }
+}
+
+fn late(limit: Duration) -> Failure {
+    Failure::Lost(format!("it has not answered within {limit:?}"))
 }
 
 async fn within<T>(
     limit: Duration,
     work: impl Future<Output = Result<T, Failure>>,
 ) -> Result<T, Failure> {
-    let late = |_| Err(Failure::Lost(format!("it has not answered within {limit:?}")));
-    timeout(limit, work).await.unwrap_or_else(late)
+    timeout(limit, work).await.unwrap_or_else(|_| Err(late(limit)))
 }
 
 #[cfg(test)]

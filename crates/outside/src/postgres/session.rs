@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures_util::future::{try_join, try_join3};
@@ -15,6 +17,7 @@ use super::connection::Connection;
 use super::crashes::SERVER_RUN;
 use super::inspection::OWN_PATH;
 use super::server::{Failure, Server};
+use super::stream::Traffic;
 
 /// How often the server hears from a session whose program is computing.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,6 +35,7 @@ pub struct Session {
     links: Option<String>,
     /// See [`SERVER_RUN`].
     pub opened_in_run: Vec<u8>,
+    pub(super) traffic: Arc<Traffic>,
     pub(super) hidden: Hidden,
     pub(super) connection: Connection,
     pub(super) schema_version: Mutex<Option<String>>,
@@ -64,13 +68,14 @@ pub fn tag(identity: u128, slot: &Slot) -> String {
 
 impl Session {
     pub async fn open(server: &Server) -> Result<Session, Failure> {
-        let (client, socket, announced_process) = server.connect().await?;
+        let (client, socket, traffic) = server.connect().await?;
         let mut session = Session {
             client,
             process: 0,
             is_pooled: false,
             links: None,
             opened_in_run: Vec::new(),
+            traffic,
             hidden: Hidden::default(),
             connection: Connection::serve(socket),
             schema_version: Mutex::default(),
@@ -86,7 +91,7 @@ impl Session {
             server.in_time(try_join3(setting, session.last_value(&hidden), process)).await?;
         (session.hidden, session.process) =
             (Hidden(hidden.unwrap_or_default()), process.try_get(0)?);
-        session.is_pooled = session.process != announced_process;
+        session.is_pooled = session.process != session.traffic.announced_process.load(SeqCst);
         let links = if session.hidden.has("pg_proc") { LINKS_WITHOUT_PG_PROC } else { LINKS };
         let links = format!("{OWN_PATH}; {links}");
         ((), session.links, session.opened_in_run) = server

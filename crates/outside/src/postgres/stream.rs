@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
 use std::task::{Context, Poll, ready};
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::Instant;
 use tokio_postgres::Socket;
 use tokio_postgres::tls::{ChannelBinding, MakeTlsConnect, TlsStream};
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -25,6 +27,15 @@ pub const TOO_LARGE: io::ErrorKind = io::ErrorKind::FileTooLarge;
 
 type Inner = Either<Socket, <MakeRustlsConnect as MakeTlsConnect<Socket>>::Stream>;
 
+/// What a stream has seen that tokio-postgres does not tell.
+#[derive(Default)]
+pub struct Traffic {
+    /// The id that the login has given the session's process.
+    pub announced_process: AtomicI32,
+    /// When it last carried part of a request or of a row. A function can send notices for ever, so they do not count.
+    pub moved_at: Mutex<Option<Instant>>,
+}
+
 pub struct Stream {
     inner: Inner,
     may_get_password: bool,
@@ -32,22 +43,31 @@ pub struct Stream {
     body_bytes: usize,
     /// As much as has come of the next message's type and length, and of its first number if it belongs to the login.
     head: Vec<u8>,
-    announced_process: Arc<AtomicI32>,
+    is_in_a_row: bool,
+    traffic: Arc<Traffic>,
 }
 
 impl Stream {
-    pub fn new(inner: Inner, may_get_password: bool, announced_process: Arc<AtomicI32>) -> Stream {
-        Stream { inner, may_get_password, body_bytes: 0, head: Vec::new(), announced_process }
+    pub fn new(inner: Inner, may_get_password: bool, traffic: Arc<Traffic>) -> Stream {
+        Stream {
+            inner,
+            may_get_password,
+            body_bytes: 0,
+            head: Vec::new(),
+            is_in_a_row: false,
+            traffic,
+        }
     }
 
     fn check(&mut self, mut read: &[u8]) -> io::Result<()> {
+        let mut has_rows = self.is_in_a_row && self.body_bytes > 0;
         while let Some([next, rest @ ..]) = read.get(self.body_bytes..) {
             self.head.push(*next);
             (read, self.body_bytes) = (rest, 0);
             self.body_bytes = match self.head[..] {
                 [kind, a, b, c, d, e, f, g, h] => {
                     match (kind, i32::from_be_bytes([e, f, g, h])) {
-                        (b'K', process) => self.announced_process.store(process, SeqCst),
+                        (b'K', process) => self.traffic.announced_process.store(process, SeqCst),
                         (_, CLEAR_PASSWORD) if !self.may_get_password => {
                             return Err(io::Error::other(REFUSAL));
                         }
@@ -60,13 +80,22 @@ impl Stream {
                 }
                 _ => continue,
             };
+            self.is_in_a_row = self.head[0] == b'D';
+            has_rows |= self.is_in_a_row;
             self.head.clear();
             if self.body_bytes > MESSAGE_BYTES_MAX {
                 return Err(io::Error::new(TOO_LARGE, "it has sent a message that is too large"));
             }
         }
         self.body_bytes -= read.len();
+        if has_rows {
+            self.note_movement();
+        }
         Ok(())
+    }
+
+    fn note_movement(&self) {
+        *self.traffic.moved_at.lock() = Some(Instant::now());
     }
 }
 
@@ -98,7 +127,9 @@ impl AsyncWrite for Stream {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.inner).poll_write(context, bytes)
+        let written = ready!(Pin::new(&mut self.inner).poll_write(context, bytes));
+        self.note_movement();
+        Poll::Ready(written)
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

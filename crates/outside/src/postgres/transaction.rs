@@ -18,7 +18,7 @@ use super::delays::watch;
 use super::foreign::{FOREIGN_AT_COMMIT, doubt_refusal, write_refusal};
 use super::inference::{is_about_types, may_want_json};
 use super::inspection::{Finding, TOUCHED_AT_COMMIT};
-use super::server::{Failure, Server, in_time_of};
+use super::server::{Failure, Server, while_it_moves};
 use super::session::{Session, tag};
 use super::slots::USE_SLOT;
 use super::statement::too_much;
@@ -314,8 +314,8 @@ impl<'a> Transaction<'a> {
         work: impl Future<Output = Result<T, Failure>>,
     ) -> Result<Result<T, Answer>, Failure> {
         let timeout = self.statement_timeout;
-        let (done, was_held_up) =
-            watch(self.server, self.session.process, timeout, in_time_of(timeout, work)).await;
+        let work = while_it_moves(&self.session.traffic, timeout, work);
+        let (done, was_held_up) = watch(self.server, self.session.process, timeout, work).await;
         match done {
             // Even an answer may come from a function that has caught the timeout.
             Ok(_) | Err(Failure::Refused(_)) if was_held_up == Some(true) => {
