@@ -10,7 +10,7 @@ use super::pause::Pending;
 use crate::agent::resident::{ResidentOption, Wait, Wakeup};
 use crate::outside::{Manners, status_of};
 
-/// The wait with which a step begins, if it is made again.
+/// The call with which a step begins, if it is made again.
 #[derive(Clone)]
 pub struct Again {
     /// Only the resource's place knows whether its status is now in `retry_on`, so it goes there with the call.
@@ -35,7 +35,9 @@ impl AgentStep {
         }
         let request = machine.awaited_request()?;
         let earlier_response = match (&request, answer) {
-            (Request::Go { .. }, Answer::Refused(_)) => None,
+            (Request::Go { .. }, Answer::Refused(_)) => {
+                return Some((Pending::Stop(Stop::Request(request)), None));
+            }
             (Request::Outside { request, .. }, _) if has_timed_out || is_get(request) => None,
             (Request::Outside { .. }, Answer::Bytes(response))
                 if status_of(answer).is_some_and(|it| Manners::RETRIABLE.contains(&it)) =>
