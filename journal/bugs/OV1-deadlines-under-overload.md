@@ -6,7 +6,7 @@ An independent tester (a model) found it.
 
 **The cause.** The oldest call in the queue had the least time left, so each turn went to one that was about to end.
 
-**The fix.** A call with less time left than twice the usual answer takes is passed over. Such calls begin only if no other waits, the latest first.
+**The fix.** A call with less time left than twice the usual answer takes is passed over. Such calls begin only if no other waits, the latest first. The same load on a real node then had 175 answers in 10 s and no `InDoubt`, against 176 without deadlines, in one run.
 
 **The tests.** `deadlines_waste_few_turns_under_overload`, in `crates/place/tests/transcripts/rates.rs`.
 
