@@ -1,11 +1,15 @@
 # CB4. An editable package, or one with an `.egg-info`, counts as not installed
 
-**This is open.** A project with no `src` was installed by `pip install -e .`. A program with `from house_rules import VAT` inside a `try` for `ImportError` ended as `done` with its fallback, 0, where the client's own interpreter gives 19. `waypoint run` with `VIRTUAL_ENV` does the same. An installed module that does not ship is promised to be `Unsupported`.
+A project with no `src` was installed by `pip install -e .`. A program with `from house_rules import VAT` inside a `try` for `ImportError` ended as `done` with its fallback, 0, where the client's own interpreter gives 19. `waypoint run` with `VIRTUAL_ENV` does the same. An installed module that does not ship is promised to be `Unsupported`.
 
 A distribution with an `.egg-info` folder likewise has no `metadata.version`, and `entry_points` silently leaves its plugins out. Modules in a zip file on `PYTHONPATH` count as missing too.
 
 **Found by** an independent tester (a model).
 
 **Cause.** `_installed` in `python/waypoint/client/program.py` and `installed_in` in `cli/src/program.rs` take each line of a `.pth` file for a path. For such a project, setuptools writes a line that installs a finder. `version_of` and `entry_points` in `compiler/src/sources.rs` look only at `.dist-info`.
+
+**Fix.** The compiler reads `.egg-info` too. A module that an editable distribution provides by a finder is `Unsupported` (`distributions.rs`), which `what_an_installer_leaves_is_not_overlooked` in `compiler/tests/packages.rs` tests. That costs a listing for each module that is absent.
+
+**Zip files are still open,** as CB4z. `client_programs:zipped-package` is expected to fail.
 
 **Test.** `client_programs:editable-package` `client_programs:egg-info-plugin` in `tests/cases/`. The controls have a plain path in the `.pth` file, and a `.dist-info`.

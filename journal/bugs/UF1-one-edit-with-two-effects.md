@@ -11,7 +11,7 @@ It did so with agents of this release, of 0.3 and of 0.2. Of the 45 that were me
 | 3 | It only puts top-level assignments in another order, or adds a function that registers itself. Neither counted as an edit. | The same check sees the values that they change. |
 | 5 | A new function hides a builtin, an older function or an inherited method, and so changes a reader for free. | Such a function counts as an edit, whether or not the name has been used yet. |
 | 2 | A function's two local functions of one name change places with a call. | Namesakes in a function are compared in order. |
-| 2 | It changes one statement of a function that both a writer and a reader call. | Still taken, and a known issue. |
+| 2 | It changes one statement of a function that both a writer and a reader call. | Taken until [PY3](PY3-an-edit-of-a-shared-function.md) was fixed. |
 
 Refusing the last kind would refuse a fix to any helper that has two callers, which is the plain case of "one changed statement".
 

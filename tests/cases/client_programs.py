@@ -5,6 +5,7 @@ import os
 import sys
 import sysconfig
 import venv
+import zipfile
 from functools import partial
 from pathlib import Path
 
@@ -92,6 +93,12 @@ def install_editable(has_finder, packages, project):
     (packages / "__editable__.house_rules-1.0.pth").write_text("import rules_finder" if has_finder else str(project))
 
 
+def install_zipped(packages, _project):
+    with zipfile.ZipFile(packages / "rules.zip", "w") as archive:
+        archive.writestr("house_rules.py", "VAT = 19\n")
+    (packages / "rules.pth").write_text("rules.zip")
+
+
 def install_plugin(suffix, metadata, packages, _project):
     (folder := packages / f"fuel-1.0.{suffix}").mkdir()
     (folder / metadata).write_text("Name: fuel\nVersion: 1.0\n")
@@ -102,6 +109,7 @@ def install_plugin(suffix, metadata, packages, _project):
 CASES = {
     "editable-package": partial(as_its_interpreter, FALLBACK, partial(install_editable, True)),
     "editable-package-control": partial(as_its_interpreter, FALLBACK, partial(install_editable, False)),
+    "zipped-package": partial(as_its_interpreter, FALLBACK, install_zipped),
     "egg-info-plugin": partial(as_its_interpreter, PLUGINS, partial(install_plugin, "egg-info", "PKG-INFO")),
     "egg-info-plugin-control": partial(as_its_interpreter, PLUGINS, partial(install_plugin, "dist-info", "METADATA")),
     "large-data-file": partial(large_data_file, 26),

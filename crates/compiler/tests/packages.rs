@@ -276,3 +276,28 @@ fn a_program_knows_its_hash_without_the_data_that_an_earlier_release_left_out() 
         );
     }
 }
+
+/// A release that did not ship the modules for a package's pickles has another fingerprint for the same files.
+#[test]
+#[should_panic(expected = "no hash is the same")]
+fn known_issue_a_program_knows_its_hash_without_the_modules_that_an_earlier_release_left_out() {
+    let link = |more: &[(&str, &str)]| {
+        let directory = |files: &[(&str, &str)]| {
+            let files = files.iter().map(|(name, it)| (name.to_string(), it.as_bytes().to_vec()));
+            SentDirectory::new(files.collect(), [].into())
+        };
+        let installed = [&[("pkg/__init__.py", "import pickle\nHERE = __file__")], more].concat();
+        let sources = Sources::sent(
+            "main.py",
+            directory(&[("main.py", "import pkg")]),
+            &[directory(&installed)],
+        );
+        waypoint_machine::Program::link(&build(&sources, Budget::default()).unwrap().modules)
+            .unwrap()
+    };
+    let (earlier, now) = (link(&[]).source_and_data_hash(), link(&[("pkg/kinds.py", "")]));
+    assert!(
+        now.source_and_data_hash() == earlier || now.hashes_with_less_data().contains(&earlier),
+        "no hash is the same"
+    );
+}

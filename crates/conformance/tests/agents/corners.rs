@@ -31,3 +31,14 @@ fn what_would_differ_is_unsupported() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "it was packed")]
+fn known_issue_another_agent_does_not_drop_the_payload_of_a_nan() {
+    let body =
+        "import waypoint; struct.pack('<d', *waypoint.spawn(struct.unpack, '<d', NAN).join())";
+    assert!(
+        !crate::run_text(&format!("{TOP_LEVEL}    {body}")).failures.is_empty(),
+        "it was packed"
+    );
+}
