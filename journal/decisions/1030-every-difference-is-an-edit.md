@@ -40,4 +40,4 @@ A fix that has run needs `--keep-values` if it is in a helper with two callers, 
 
 One statement in a loop can still store a value in one round and read it in the next. That is the case for which the rule exists, and the manual says that earlier rounds keep their values.
 
-Between programs of different releases the library's own state cannot be compared. A changed statement of a top level that is run for its effect then counts as many uses. A changed constant that such a statement passes to the library is not seen.
+Between programs of different releases the library's own state cannot be compared. A changed constant that a top level reads then counts as many uses, and so does a changed statement there that is run for its effect.

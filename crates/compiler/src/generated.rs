@@ -177,7 +177,7 @@ fn with_files(module: &str, files: BTreeMap<String, Vec<u8>>) -> Result<Compiled
 }
 
 /// Python files are listed, but are empty. Tests and hidden files are left out, and only their names are
-/// kept, as `<file>PATH` or `<directory>PATH`.
+/// kept, as `<file>PATH` or `<directory>PATH`. An empty directory is `<empty>PATH`.
 fn data_files(package: &str, sources: &Sources) -> Result<BTreeMap<String, Vec<u8>>, BuildError> {
     let mut waiting: Vec<Location> =
         sources.locate(package).map_or(Vec::new(), Located::into_directories);
@@ -187,7 +187,10 @@ fn data_files(package: &str, sources: &Sources) -> Result<BTreeMap<String, Vec<u
         if !sources.is_file(&at) {
             let is_left_out =
                 |it: &str| it.starts_with('.') || it.ends_with(".so") || it == "tests";
-            for name in sources.list(&at).iter().filter(|it| *it != "__pycache__") {
+            let mut names = sources.list(&at);
+            names.retain(|it| it != "__pycache__");
+            files.extend(names.is_empty().then(|| (format!("<empty>{}", at.path), Vec::new())));
+            for name in &names {
                 let inner = at.join(name);
                 if is_left_out(name) {
                     let kind = if sources.is_file(&inner) { "file" } else { "directory" };

@@ -207,6 +207,12 @@ def f():";
 }
 
 #[test]
+fn an_empty_folder_of_a_package_exists() {
+    let source = "import os\nhere = os.path.dirname(__file__)\nprint(os.listdir(here + '/out'), 'out' in os.listdir(here))";
+    assert_eq!(printed(source, &[("pkg/out/__pycache__/a", b"")]), "[] True");
+}
+
+#[test]
 fn a_range_of_surrogates_is_only_for_re() {
     let range = "'[\\ud800-\\udfff]'";
     let pattern = format!("import re\nBAD = {range}\nprint(re.sub(f'{{BAD}}|a', '', 'abud'))");

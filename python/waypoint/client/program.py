@@ -131,6 +131,9 @@ class _Directory:
             elif os.path.isfile(self.path / path):
                 listed.append(path)
         self._unsent.update(listed)
+        if prefix and not listed:
+            # A node knows of a directory only by a path in it, and ships nothing of this name.
+            self._unsent.add(f"{prefix}__pycache__/")
 
 
 def _is_utf_8(name: str) -> bool:

@@ -68,6 +68,7 @@ fn any_edit_is_taken_in_code_that_cannot_have_run() {
             "import logging«¦, re»\nLOG = logging.getLogger(__name__)",
             "LOG.info(''); sleep(0); «¦print()»",
         ),
+        ("import logging", "logging.getLogger(__name__); sleep(0); logging.getLogger(__name__)"),
         ("count = 0", "«¦global count; »sleep(0); count += 1"),
         ("import parts", "parts.first(); sleep(0); parts.second()"),
     ] {

@@ -55,6 +55,7 @@ impl Effects {
         differences.finish();
         unnamed.extend(link_members(&mut differences, &names, &whole));
         unnamed.extend(changed_files(&mut differences));
+        unnamed.extend(given_to_another_library(&differences));
         for (node, it) in &unnamed {
             let is_reached = it.holders.iter().any(|it| whole.may_have_reached(*it));
             differences.graph.link(root, Edge::Escape, is_reached.then_some(*node));
@@ -126,6 +127,34 @@ fn changed_files(differences: &mut Differences) -> Vec<(NodeId, Unnamed)> {
     found
 }
 
+/// What the top levels do to the library's state shows only beside the same library. Otherwise they may have put any changed
+/// value there that they read, and any statement of theirs that is run for its effect may have changed it.
+fn given_to_another_library(differences: &Differences) -> Vec<(NodeId, Unnamed)> {
+    let (edits, old) = (&differences.migration.edits.all, differences.heaps[0].program());
+    let kinds = Vec::from_iter(
+        edits.iter().filter(|it| function_around(it).is_none()).map(|it| &it.statement().kind),
+    );
+    if differences.is_one_release
+        || kinds
+            .iter()
+            .all(|it| matches!(it, StatementKind::Function(_) | StatementKind::Import(_)))
+    {
+        return Vec::new();
+    }
+    let has_effect =
+        kinds.iter().any(|it| matches!(it, StatementKind::MethodCall(_) | StatementKind::Other));
+    let read = differences
+        .readers
+        .iter()
+        .filter(|it| old.module_of(it.0.routine).top_level == it.0.routine)
+        .map(|it| it.1);
+    let unnamed = || Unnamed {
+        holders: vec![Value::module(ModuleId::PRELUDE)],
+        description: "what a top level may give to another release's library".to_owned(),
+    };
+    read.chain(has_effect.then_some(differences.scalar)).map(|it| (it, unnamed())).collect()
+}
+
 /// The modules of the library through which a program can read those, and the builtin.
 fn openers_of_files(program: &Program) -> Vec<Value> {
     let opens = |it: &Constant| match it {
@@ -150,11 +179,7 @@ fn add_edit(differences: &mut Differences, edit: &Edit, root: NodeId) {
         Some(at) => routine_of(old, edit.module, &edit.within[at].kind, &edit.within[at].lines),
         None => Some(old.module(edit.module).top_level),
     };
-    // What a statement of a top level does to the library shows only beside the same library.
-    let is_unexamined = !differences.is_one_release
-        && function_around(edit).is_none()
-        && matches!(statement.kind, StatementKind::MethodCall(_) | StatementKind::Other);
-    let Some(routine) = routine.filter(|_| !is_unexamined) else {
+    let Some(routine) = routine else {
         return differences.graph.0[root].own.ways = MANY;
     };
     let is_changed_inside = |it: &RoutineId| {

@@ -139,7 +139,11 @@ impl Uses<'_, '_> {
         // A name that is gone can be read only by the statement that was edited, which counts already.
         let is_gone = pair[1].is_unbound() && migration.edits.has_changed(routine.module, line);
         let was_missing = pair[0].is_unbound() && !self.catches_missing_names;
-        if (is_gone || was_missing) && old.public_builtin(old.owner_of_global(slot).1).is_none() {
+        let name = old.owner_of_global(slot).1;
+        // The main file may have another name.
+        if matches!(name, "__name__" | "__file__")
+            || (is_gone || was_missing) && old.public_builtin(name).is_none()
+        {
             return None;
         }
         let (pair, end) = follow_path(self.differences.heaps, at, pair);

@@ -37,7 +37,7 @@ class _Resource:
             path = path.rpartition("/")[0]
 
     def is_dir(self):
-        return f"<directory>{self._path}" in self._files or not self.is_file() and any(self.iterdir())
+        return f"<directory>{self._path}" in self._files or f"<empty>{self._path}" in self._files or not self.is_file() and any(self.iterdir())
 
     def exists(self):
         return self.is_file() or self.is_dir()
@@ -45,7 +45,7 @@ class _Resource:
     def iterdir(self):
         self._check_shipped(self._path)
         prefix = self._path + "/"
-        paths = [path.removeprefix("<file>").removeprefix("<directory>") for path in self._files]
+        paths = [path.removeprefix("<file>").removeprefix("<directory>").removeprefix("<empty>") for path in self._files]
         names = {path[len(prefix):].partition("/")[0] for path in paths if path.startswith(prefix)}
         return map(self.joinpath, sorted(names))
 
