@@ -104,6 +104,12 @@ impl ServeError {
     /// Whether the operator asked for something that cannot work, as opposed to the work failing.
     /// A supervisor should not try such a start again.
     pub fn is_bad_input(&self) -> bool {
+        if let Self::DataUnusable { source, .. } = self {
+            return !matches!(
+                source.kind(),
+                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+            );
+        }
         !matches!(
             self,
             Self::OnlyCopyDamaged { .. }

@@ -3,7 +3,7 @@
 
 use std::path::Path;
 use std::time::Duration;
-use std::{fs, io};
+use std::{env, fs, io};
 
 use waypoint_engine::disk::Trouble;
 
@@ -16,9 +16,15 @@ pub const RESERVE_FILE: &str = "reserve";
 /// Enough for a few directories and small files.
 const FREE_BYTES_MIN: u64 = 128 << 10;
 const MEASURE_INTERVAL: Duration = Duration::from_secs(1);
+/// Set in a process that has already waited.
+const HAS_WAITED: &str = "WAYPOINT_HAS_WAITED_FOR_ROOM";
 
-pub fn lacked_room(error: &ServeError) -> bool {
+pub fn should_wait(data: &Path, error: &ServeError) -> bool {
     match error {
+        // If it finds no space again on a disk that has some, freeing more will not help.
+        ServeError::DataUnusable { source, .. } if source.kind() == io::ErrorKind::StorageFull => {
+            env::var_os(HAS_WAITED).is_none() || !has_room(data)
+        }
         ServeError::DataUnusable { source, .. } => Trouble::of(source) == Trouble::NoRoom,
         ServeError::LogUnreadable { source, .. } => matches!(source, LogError::Full),
         ServeError::StoreUnreadable { source, .. } => {
@@ -37,7 +43,7 @@ pub async fn start_again_with_room(data: &Path, error: &ServeError) -> io::Resul
         loop {
             tokio::time::sleep(MEASURE_INTERVAL).await;
             if has_room(data) {
-                process::restart([])
+                process::restart([(HAS_WAITED, "1".to_owned())])
             }
         }
     };

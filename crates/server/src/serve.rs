@@ -90,7 +90,7 @@ pub fn serve(
         run(&cluster, id, data, &settings, (cores, memory), (release, releases)).await
     });
     let outcome = match outcome {
-        Err(error) if full_start::lacked_room(&error) => runtime
+        Err(error) if full_start::should_wait(data_path, &error) => runtime
             .block_on(full_start::start_again_with_room(data_path, &error))
             .map_err(Into::into),
         outcome => outcome,
