@@ -5,19 +5,19 @@
 Two decisions rested on a disk's map before anything had confirmed it: who is an operator ([DK2](../bugs/DK2-an-old-disk-admitted-a-revoked-operator.md)), and whether an ally is still a member ([DK4](../bugs/DK4-a-removed-ally-and-an-old-disk-served-a-second-copy.md)).
 Neither can simply wait for the confirmation. The first must work in a broken cluster, and the second is how the metadata group itself recovers beside a dead node.
 
-The watermark now notes the furthest map version, and count of removals, that the node has had on any disk. It is synced before the node acts on either. It follows the bytes that release 0.4 reads, with a checksum over both.
+The watermark now notes the furthest map version, and all the removals, that the node has had on any disk. It is synced before the node acts on either. It follows the bytes that release 0.4 reads, with a checksum over both.
 It never goes down with an old disk, or a second copy put back would go unnoticed. It is reset only once a node that lost data has had its map confirmed, since the whole cluster may have gone back.
 
 ## Removals
 
-Only the last was built. The others were judged by reading the model and the code.
+The last two were built. The others were judged by reading the model and the code.
 
 | option | verdict |
 |---|---|
 | Take the removals from the watermark and `cluster.json`, and count no removed node's answer. | Unsafe. A replica in an old configuration would stop asking the removed node, and ask only one that has been replaced since. The model's flaw `RemovalAheadOfTheMap` loses an entry in that way. |
 | Only let a replica that has lost entries distrust a pact. | Not enough. If its slot has moved since, the watermark has no log to compare. |
-| Let a replica that has lost entries trust a pact if its watermark has survived. | It would keep a place serving beside one dead node and one damaged disk. But a watermark that was lost earlier must then be told from one that is whole, through any number of restarts. |
-| **Evidence from outside only makes a node wait. A pact counts only if nothing shows a loss, or a later map or removal.** | Chosen. The replica still keeps the pledge, and asks its ally again, since the doubt can end. |
+| Evidence from outside only makes a node wait. A pact counts only if nothing shows a loss, or a later map or removal. | Safe, but with one node dead and another's data emptied, a real cluster stopped until `node remove --force`. That accepts a loss, which can fail launches, although nothing was lost. |
+| **The same, but a loss does not matter if the watermark is known to be the latest, and the replica had recovered under it.** | Chosen. The watermark must be untouched and of this boot, because an image would bring back an old one. A replica that doubts still keeps the pledge, and asks its ally again, since the doubt can end. |
 
 ## Operators
 

@@ -19,8 +19,8 @@
 //! has recovered, unless A's answer renews the pledge.
 //!
 //! A forced removal of B breaks that invariant: A ends its pledge without B, whose disk goes on vouching for it. If A then
-//! forgot the removal, the two would serve a second copy of the group. So an A that knows that it has lost data, or may have
-//! forgotten a removal, *doubts* B. It keeps the pledge, but waits for X's answer too.
+//! forgot the removal, the two would serve a second copy of the group. So an A that may have forgotten a removal *doubts* B. It
+//! keeps the pledge, but waits for X's answer too. One that has lost data may have, unless its watermark shows otherwise.
 //!
 //! A must ignore a newcomer as well as X. The newcomer could lead, commit an entry on the disks of A and X,
 //! and leave the group. Only a learner is heard, because it can do none of that.
@@ -64,6 +64,14 @@ pub struct Promises {
     pub pacts: BTreeSet<Pact>,
     /// Whether it vouches for the ally of its only pact.
     pub vouches: bool,
+}
+
+/// Whether a recovering replica doubts its ally, by what its node knows.
+#[derive(Clone, Copy, Debug)]
+pub enum Doubt {
+    Never,
+    IfDataIsLost,
+    Always,
 }
 
 /// What a replica tells a recovering peer.

@@ -56,6 +56,11 @@ pub struct Found {
 }
 
 impl Found {
+    /// Whether it is certain that the node has had no later map on this machine.
+    pub fn had_no_map_after(&self, version: u64) -> bool {
+        self.map_version.is_some_and(|kept| kept <= version)
+    }
+
     /// The bookmark, unless the disk has a later map. The node has then run elsewhere since, and has come back.
     pub fn unless_before(&self, stored: &Stored) -> Option<Bookmark> {
         let map = stored.blobs.get(&BlobKey::Map).and_then(|it| ClusterMap::decode(it));

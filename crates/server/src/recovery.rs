@@ -93,6 +93,11 @@ fn start_from_log(
     stored.open_states(&store)?;
     // A log that has been set aside shows that the node has run, as well as the watermark does.
     stored.watermark = watermark.read().or(data.has_set_a_log_aside().then(Watermark::default));
+    if let Some(found) = &mut stored.watermark {
+        // A volume can be put back to an image without a reboot.
+        found.is_latest =
+            watermark.is_latest() && bookmark.had_no_map_after(found.furthest_map.version);
+    }
     stored.bookmark = bookmark.trusted;
     stored.judge_by_bookmark(bookmark.any);
     // No peer would correct a node that has a place's only copy.

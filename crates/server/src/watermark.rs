@@ -163,6 +163,19 @@ impl WatermarkFile {
         }
     }
 
+    /// See [`Watermark::is_latest`]. A run that has had to use the spare file may have lost that with its data.
+    pub fn is_latest(&self) -> bool {
+        self.is_as_the_node_left_it() && self.is_unretracted()
+    }
+
+    fn is_unretracted(&self) -> bool {
+        let bytes = fs::read(self.path()).unwrap_or_default();
+        let rest = decode(&bytes).and_then(|(_, rest)| rest.get(size_of::<RunId>()..));
+        let retracted_in = rest.and_then(<[u8]>::first_chunk).map(|it| u64::from_le_bytes(*it));
+        self.last_run().is_some_and(|run| !run.retraction().exists())
+            && retracted_in.is_some_and(|it| [NEVER_RETRACTED, shared_memory_id()].contains(&it))
+    }
+
     /// Whether the node has run, and its machine has been started again or its data has been moved since. A
     /// restore of whole disks, or to another directory, leaves no other trace.
     pub fn may_be_restored(&self) -> bool {
@@ -248,11 +261,7 @@ impl WatermarkFile {
         let Some(((cluster, .., mut watermark), rest)) = decode(&bytes) else {
             return Some(Watermark::default());
         };
-        watermark.is_exact &= self.last_run().is_some_and(|run| !run.retraction().exists());
-        let retracted_in = rest.get(size_of::<RunId>()..).and_then(<[u8]>::first_chunk);
-        watermark.is_exact &= retracted_in.is_some_and(|it| {
-            [NEVER_RETRACTED, shared_memory_id()].contains(&u64::from_le_bytes(*it))
-        });
+        watermark.is_exact &= self.is_unretracted();
         watermark = watermark.with_map(furthest_map_in(&bytes, rest).unwrap_or_default());
         if File::options().write(true).open(self.path()).is_err() {
             watermark = watermark.without_logs();
@@ -276,7 +285,8 @@ impl WatermarkFile {
     /// Call this after writes have been synced, and before the node is told so.
     pub fn note<'a>(&mut self, writes: impl Iterator<Item = &'a Write>) {
         let is_first = self.opened.take().map(|opened| self.watermark = opened).is_some();
-        let (was_alone, earlier_map) = (!self.watermark.has_peers, self.watermark.furthest_map);
+        let (was_alone, earlier_map) =
+            (!self.watermark.has_peers, self.watermark.furthest_map.clone());
         let has_changed = writes.filter(|write| self.watermark.note(write)).count() > 0;
         if self.watermark.is_exact {
             // The first commit after a quiet time does not wait for a new file.
@@ -499,7 +509,10 @@ mod tests {
             machine.stored = Stored { watermark: machine.start().read(), ..old.clone() };
             machine.run(entry_of(1), true);
             let furthest = machine.start().read().unwrap().furthest_map;
-            assert_eq!(furthest, MapMark { version: 1, removals: 1 });
+            assert_eq!(
+                furthest,
+                MapMark { version: 1, removals: [waypoint_node::NodeId(2)].into() }
+            );
         }
     }
 

@@ -44,6 +44,7 @@
 //! - A restored machine's clock shows a gap. Without one, only a peer that has heard from it since can tell it,
 //!   and the flaw `RestoreUnnoticed` shows what happens until then.
 //! - A node's watermark shows it that it has forgotten a removal, unless its disk is empty, which it knows in any case.
+//!   An empty disk whose watermark is known to be the latest is like one that is rolled back to its beginning.
 //! - A node never goes back to a map in which its replica was alone, or to any before it.
 //! - A node hears of a removal only once it has the configuration in which that happened. The real node
 //!   takes such news only if its map is as new as the sender's. That is the same, unless the operator

@@ -7,6 +7,8 @@
 //!
 //! It also notes how much the node has known of the cluster (`node/map_trust.rs`).
 
+use std::collections::BTreeSet;
+
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use waypoint_map::{ClusterMap, NodeId, Position};
@@ -30,15 +32,19 @@ pub struct Watermark {
     pub furthest_map: MapMark,
     #[serde(skip)]
     stored_map: MapMark,
+    /// Whether the host knows that this is the last that the node wrote: nothing has touched it, and the machine has not
+    /// rebooted, as it would have to be put back to an image.
+    #[serde(skip)]
+    pub is_latest: bool,
 }
 
 /// How much a node knows of the cluster. On one disk it only grows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MapMark {
     /// 0 if it is not known.
     pub version: u64,
     /// A forced removal may come before the map that shows it.
-    pub removals: usize,
+    pub removals: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,7 +66,7 @@ impl Watermark {
             logs: stored.groups.iter().map(|(id, group)| (*id, mark(group))).collect(),
             is_exact: true,
             has_peers: earlier.is_some_and(|it| it.has_peers),
-            furthest_map: earlier.map(|it| it.furthest_map).unwrap_or_default(),
+            furthest_map: earlier.map(|it| it.furthest_map.clone()).unwrap_or_default(),
             ..Watermark::default()
         };
         for key in [BlobKey::Map, BlobKey::Removed] {
@@ -86,7 +92,7 @@ impl Watermark {
     }
 
     pub fn with_map(self, mark: MapMark) -> Watermark {
-        Watermark { furthest_map: mark, stored_map: mark, ..self }
+        Watermark { furthest_map: mark.clone(), stored_map: mark, ..self }
     }
 
     pub fn into_copy(self) -> Watermark {
@@ -110,7 +116,7 @@ impl Watermark {
                 self.note_blob(key, data);
             }
             // The map has been confirmed. If it is still behind, the whole cluster has gone back.
-            Write::DropBlob { key: BlobKey::Loss } => self.furthest_map = self.stored_map,
+            Write::DropBlob { key: BlobKey::Loss } => self.furthest_map = self.stored_map.clone(),
             _ => return false,
         }
         true
@@ -118,13 +124,20 @@ impl Watermark {
 
     fn note_blob(&mut self, key: BlobKey, data: &[u8]) {
         if key == BlobKey::Removed {
-            let removed = postcard::from_bytes::<Vec<NodeId>>(data);
-            self.stored_map.removals = removed.map_or(0, |it| it.len());
+            self.stored_map.removals = postcard::from_bytes(data).unwrap_or_default();
         } else if let Some(map) = ClusterMap::decode(data) {
             self.stored_map.version = map.version;
             self.has_peers |= map.nodes.len() > 1;
         }
-        self.furthest_map = self.furthest_map.max(self.stored_map);
+        self.furthest_map.version = self.furthest_map.version.max(self.stored_map.version);
+        self.furthest_map.removals.extend(&self.stored_map.removals);
+    }
+
+    /// The groups whose replicas have heard of no removal that this watermark lacks. One that has yet to recover may
+    /// have done so under an earlier watermark, which was lost.
+    pub(crate) fn groups_with_all_removals(&self) -> BTreeSet<GroupId> {
+        let is_whole = self.is_latest && !self.is_copy && self.furthest_map.version > 0;
+        self.logs.iter().filter(|(_, it)| is_whole && !it.is_refilling).map(|(id, _)| *id).collect()
     }
 
     fn mark(&mut self, group: GroupId) -> &mut Mark {

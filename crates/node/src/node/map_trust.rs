@@ -9,16 +9,18 @@
 
 use std::collections::BTreeSet;
 
-use waypoint_map::{ClusterMap, NodeId};
+use waypoint_map::ClusterMap;
 
 use super::Node;
-use crate::disk::{MapMark, Stored};
+use crate::disk::{GroupId, MapMark, Stored};
+use crate::exclusion::Doubt;
 use crate::interface::{MapTrust, Output};
 
 /// What the node has found outside its data, at its start.
 pub struct Evidence {
     furthest_map: MapMark,
-    hinted_removals: BTreeSet<NodeId>,
+    /// The groups for which that has every removal.
+    remembered: BTreeSet<GroupId>,
     /// Whether the bookmark shows that the disk is as it was when a replica had recovered.
     is_intact: bool,
     trust: MapTrust,
@@ -26,22 +28,29 @@ pub struct Evidence {
 
 impl Evidence {
     pub fn new(stored: &Stored, hint: &ClusterMap, is_intact: bool) -> Evidence {
-        let furthest_map = stored.watermark.as_ref().map(|it| it.furthest_map).unwrap_or_default();
-        Evidence { furthest_map, hinted_removals: hint.removed(), is_intact, trust: MapTrust::None }
+        let watermark = stored.watermark.clone().unwrap_or_default();
+        let remembered = watermark.groups_with_all_removals();
+        let mut furthest_map = watermark.furthest_map;
+        furthest_map.removals.extend(hint.removed());
+        Evidence { furthest_map, remembered, is_intact, trust: MapTrust::None }
     }
 }
 
 impl Node {
     fn is_behind(&self) -> bool {
-        let (evidence, removed) = (&self.evidence, &self.topology.removed);
-        let own = MapMark { version: self.topology.map.version, removals: removed.len() };
-        evidence.trust < MapTrust::Confirmed
-            && (own < evidence.furthest_map || !evidence.hinted_removals.is_subset(removed))
+        let MapMark { version, removals } = &self.evidence.furthest_map;
+        self.topology.map.version < *version || !removals.is_subset(&self.topology.removed)
     }
 
-    /// Whether the node may once have known of a forced removal that it does not know of now. See `exclusion.rs`.
-    pub(super) fn may_have_forgotten_a_removal(&self) -> bool {
-        self.loss.is_some() || self.is_behind()
+    /// Whether a replica's ally may have been removed by force, although the node does not know of that now.
+    pub(super) fn doubt_of_ally(&self, group: GroupId) -> Doubt {
+        match self.is_behind() {
+            false if self.evidence.remembered.contains(&group) => Doubt::Never,
+            // A node stays behind a history that the cluster has abandoned.
+            true if self.evidence.trust < MapTrust::Confirmed => Doubt::Always,
+            _ if self.loss.is_some() => Doubt::Always,
+            _ => Doubt::IfDataIsLost,
+        }
     }
 
     /// A revocation that every node has confirmed is on every good disk, so one peer with the same map is enough.

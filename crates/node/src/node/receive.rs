@@ -196,8 +196,8 @@ impl Node {
             Item::Answer { nonce, .. } if nonce != self.nonce => {}
             Item::Answer { group, epoch, answer, stance, lineage, .. } => {
                 if self.check_lineage(from, Some(group), lineage) {
-                    let may_be_removed = self.may_have_forgotten_a_removal();
-                    let input = Input::Answer { from, epoch, answer, stance, may_be_removed };
+                    let doubt = self.doubt_of_ally(group);
+                    let input = Input::Answer { from, epoch, answer, stance, doubt };
                     self.scheduler.post(group, input);
                 }
             }

@@ -42,8 +42,7 @@ pub enum Input {
         epoch: u64,
         answer: Answer,
         stance: Stance,
-        /// Whether the node cannot be sure that the sender has not been removed by force.
-        may_be_removed: bool,
+        doubt: crate::exclusion::Doubt,
     },
     Exclusion {
         from: NodeId,

@@ -11,6 +11,7 @@ use super::interface::{Input, Output};
 use super::raft::NUMBER_MAX;
 use super::view::View;
 use super::{Question, Replica};
+use crate::exclusion::Doubt;
 use crate::packet::{Call, Item, RaftMessage};
 use crate::pages::PageRead;
 use crate::provenance::History;
@@ -34,8 +35,12 @@ impl Replica {
                 self.questions.push((from, Question { epoch, nonce }));
             }
             Input::Answer { answer, .. } if answer.term >= NUMBER_MAX => {}
-            Input::Answer { from, answer, stance, may_be_removed, .. } => {
-                let is_doubted = may_be_removed || self.outputs.provenance.has_lost_data();
+            Input::Answer { from, answer, stance, doubt, .. } => {
+                let is_doubted = match doubt {
+                    Doubt::Never => false,
+                    Doubt::IfDataIsLost => self.outputs.provenance.has_lost_data(),
+                    Doubt::Always => true,
+                };
                 let recovery = &mut self.recovery;
                 if let Some(term) =
                     self.exclusion.handle_answer(from, (answer, stance), is_doubted, recovery)

@@ -154,7 +154,7 @@ fn bring_back_a_removed_ally(
             wait_until_arranged(sim).await?;
             let (before, latest) = (write(sim, PLACE).await, sim.map());
 
-            sim.world().stop(N1, Stop::PowerLost)?;
+            sim.world().stop(N1, Stop::Killed)?;
             sim.world().host(N1).disk.is_bad = true;
             spoil(sim.world().host(N1), old, old_watermark, latest);
             isolate(sim, &[N0, N1]);
@@ -178,10 +178,42 @@ fn a_removed_ally_does_not_serve_with_an_old_disk() {
 #[test]
 fn a_removed_ally_does_not_serve_with_an_old_disk_whose_watermark_shows_only_a_later_map() {
     bring_back_a_removed_ally(|host, old, mut watermark, _| {
-        let furthest = host.disk.watermark.as_ref().map(|it| it.furthest_map);
+        let furthest = host.disk.watermark.take().map(|it| it.furthest_map);
         watermark.iter_mut().zip(furthest).for_each(|(it, furthest)| it.furthest_map = furthest);
-        (host.disk.durable, host.disk.watermark) = (old, watermark);
+        (host.disk.durable, host.disk.watermark, host.disk.bookmark) = (old, watermark, None);
     });
+}
+
+#[test]
+fn a_removed_ally_does_not_serve_with_an_empty_disk() {
+    bring_back_a_removed_ally(|host, _, _, _| host.disk.durable = Stored::default());
+}
+
+#[test]
+fn a_removed_ally_does_not_serve_with_an_empty_disk_beside_the_watermark_of_an_image() {
+    bring_back_a_removed_ally(|host, _, watermark, _| {
+        let disk = &mut host.disk;
+        (disk.durable, disk.watermark, disk.bookmark) = (Stored::default(), watermark, None);
+    });
+}
+
+#[test]
+fn an_emptied_disk_needs_no_excluded_peer_if_its_watermark_shows_no_removal() {
+    run(
+        || cluster(3, 1),
+        async |sim| {
+            sim.world().stop(N2, Stop::Killed)?;
+            sim.sleep(4 * SECOND).await;
+            let before = write(sim, PLACE).await;
+            sim.world().stop(N1, Stop::Killed)?;
+            sim.world().host(N1).disk.durable = Stored::default();
+            sim.world().host(N1).disk.is_bad = true;
+            sim.world().start(N1)?;
+            wait_until_recovered(sim, N1).await?;
+            require!(write(sim, PLACE).await > before, "a write was lost");
+            Ok(())
+        },
+    );
 }
 
 #[test]
@@ -195,5 +227,6 @@ fn a_removed_ally_does_not_serve_with_a_machine_that_was_installed_afresh() {
 fn a_removed_ally_does_not_serve_with_an_image_of_a_machine_that_has_the_latest_description() {
     bring_back_a_removed_ally(|host, old, watermark, latest| {
         (host.disk.durable, host.disk.watermark, host.first_map) = (old, watermark, Some(latest));
+        host.disk.bookmark = None;
     });
 }

@@ -400,7 +400,13 @@ impl Group {
                 let more = vouched.map(|node| format!(", you had excluded {node}"));
                 (
                     text + &more.unwrap_or_default(),
-                    Input::Answer { from, epoch, answer, stance, may_be_removed: false },
+                    Input::Answer {
+                        from,
+                        epoch,
+                        answer,
+                        stance,
+                        doubt: crate::exclusion::Doubt::IfDataIsLost,
+                    },
                 )
             }
             Item::Exclusion { epoch, message, .. } => {
