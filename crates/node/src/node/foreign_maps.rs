@@ -150,6 +150,9 @@ impl Node {
         let now = self.now.moment;
         let begin = || Inquiry { since: now, as_old: BTreeSet::from([self.me]) };
         let Inquiry { since, as_old } = self.foreign_maps.inquiry.get_or_insert_with(begin);
+        for replica in own.members(METADATA_GROUP).filter(|it| !as_old.contains(it)) {
+            self.peers.send(replica, Item::WantMap);
+        }
         // Usually a witness or the group has settled it by then. Machines that start together have met, too.
         if now.since(*since) < self.settings.introduction_interval / 2 {
             return !witnesses.is_empty();

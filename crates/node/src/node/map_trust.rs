@@ -67,9 +67,11 @@ impl Node {
 
     /// See [`Freshness::poll_first_confirmation`](crate::freshness::Freshness::poll_first_confirmation).
     pub(super) fn review_map_after_start(&mut self) {
-        let have_peers_answered =
-            !self.scheduler.is_empty() && self.scheduler.recovering().len() == 0;
         let (now, version) = (self.now.moment, self.topology.map.version);
+        // They may all have missed a map that this node has forgotten.
+        let have_peers_answered = version >= self.evidence.furthest_map.version
+            && !self.scheduler.is_empty()
+            && self.scheduler.recovering().len() == 0;
         if self.freshness.poll_first_confirmation(now, version, have_peers_answered) {
             self.trust_map(MapTrust::Confirmed);
             self.forget_loss();

@@ -123,3 +123,31 @@ fn an_old_disk_waits_for_a_witness_that_is_down_but_not_for_one_that_is_as_far_b
         },
     );
 }
+
+/// The node would then admit a token whose revocation it has confirmed.
+#[test]
+fn peers_that_were_away_do_not_confirm_a_map_that_an_old_disk_has_brought_back() {
+    run(
+        || cluster(9, 1),
+        async |sim| {
+            let up = spare_nodes(sim).into_iter().collect();
+            let map = edit(sim, Edit::AddPlace { name: "north".into(), region: None, up }).await?;
+            let island = map.replicas(PlaceId(1));
+            write(sim, PlaceId(1)).await;
+            sim.sleep(5 * SECOND).await;
+            let (node, old) = (island[0], sim.world().host(island[0]).disk.durable.clone());
+            isolate(sim, &island[1..]);
+            let version = sim.map().version;
+            sim.ask(N0, Request::EditMap(Edit::Outdate(version)), 5 * SECOND).await;
+            wait_until(sim, "it has the edit", || status(sim, node).map_version > version).await?;
+            sim.world().stop(node, Stop::PowerLost)?;
+            heal(sim);
+            isolate(sim, island);
+            restart_with(sim, node, old)?;
+            sim.sleep(10 * SECOND).await;
+            require!(status(sim, node).recovering > 0, "it trusts its old map");
+            heal(sim);
+            wait_until_recovered(sim, node).await
+        },
+    );
+}
