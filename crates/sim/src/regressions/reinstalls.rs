@@ -257,9 +257,17 @@ fn a_founding_does_without_an_absent_machine_although_a_process_is_killed_in_the
         let sim = &Sim::of(cluster(3, 1), Random::new(seed), Detail::Nothing);
         let told = sim.drive(async {
             [N0, N1].into_iter().try_for_each(|node| sim.world().start(node))?;
+            if millis == 0 {
+                // The first map must not reach its disk.
+                sim.sleep(SECOND).await;
+                sim.world().host(N1).disk.slowness = SECOND;
+            }
             wait_until(sim, "the disks are named", || sim.used_ticket.get().is_some()).await?;
             sim.sleep(Duration::from_millis(millis)).await;
+            let synced = sim.world().host(N1).disk.durable.clone();
             sim.world().stop(N1, Stop::Killed)?;
+            sim.world().host(N1).disk.durable = synced;
+            sim.world().host(N1).disk.slowness = Duration::ZERO;
             sim.world().start(N1)?;
             sim.at_most(30 * SECOND, write(sim, PLACE)).await.ok_or("it waits for n2")?;
             Ok(())

@@ -130,44 +130,50 @@ fn a_new_metadata_group_is_founded_without_a_drained_node_that_the_lost_one_told
     );
 }
 
-/// n0 and n1 exclude n2, and n0 dies and is removed by force. Then `spoil` is given n1's host, and its disk and watermark
-/// of that time. n0 starts again, still vouches for n1, and reaches only that.
+/// n0 and n1 exclude n2, and n0 dies or is cut off, and is removed by force. Then `spoil` is given n1's host, and its disk and watermark
+/// of that time. n0 comes back, still vouches for n1, and reaches only that.
 fn bring_back_a_removed_ally(
     spoil: impl Fn(&mut Host, Stored, Option<Watermark>, Arc<ClusterMap>),
 ) {
-    run(
-        || cluster(4, 1),
-        async |sim| {
-            sim.world().stop(N2, Stop::Killed)?;
-            write(sim, PLACE).await;
-            sim.sleep(4 * SECOND).await;
-            require!(sim.is_excluded(PLACE, N2), "n2 has not been excluded");
-            let old = sim.world().host(N1).disk.durable.clone();
-            let old_watermark = sim.world().host(N1).disk.watermark.clone();
-            sim.world().stop(N0, Stop::PowerLost)?;
-            sim.world().start(N2)?;
-            sim.world().host(N0).is_written_off = true;
-            sim.world().host(N0).is_forced_out = true;
-            let may_lose = [METADATA_GROUP, PLACE].into();
-            sim.ask(N1, Request::ForceRemoval { node: N0, may_lose }, SECOND).await;
-            wait_until(sim, "n0 is removed", || sim.map().removed().contains(&N0)).await?;
-            wait_until_arranged(sim).await?;
-            let (before, latest) = (write(sim, PLACE).await, sim.map());
+    for has_died in [true, false] {
+        run(
+            || cluster(4, 1),
+            async |sim| {
+                sim.world().stop(N2, Stop::Killed)?;
+                write(sim, PLACE).await;
+                sim.sleep(4 * SECOND).await;
+                require!(sim.is_excluded(PLACE, N2), "n2 has not been excluded");
+                let old = sim.world().host(N1).disk.durable.clone();
+                let old_watermark = sim.world().host(N1).disk.watermark.clone();
+                isolate(sim, &[N0]);
+                if has_died {
+                    sim.world().stop(N0, Stop::PowerLost)?;
+                }
+                sim.world().start(N2)?;
+                sim.world().host(N0).is_written_off = true;
+                sim.world().host(N0).is_forced_out = true;
+                let may_lose = [METADATA_GROUP, PLACE].into();
+                sim.ask(N1, Request::ForceRemoval { node: N0, may_lose }, SECOND).await;
+                wait_until(sim, "n0 is removed", || sim.map().removed().contains(&N0)).await?;
+                wait_until_arranged(sim).await?;
+                let (before, latest) = (write(sim, PLACE).await, sim.map());
 
-            sim.world().stop(N1, Stop::Killed)?;
-            sim.world().host(N1).disk.is_bad = true;
-            spoil(sim.world().host(N1), old, old_watermark, latest);
-            isolate(sim, &[N0, N1]);
-            [N0, N1].into_iter().try_for_each(|node| sim.world().start(node))?;
-            let request = Request::Command { place: PLACE, command: Command::OpenSession };
-            let response = sim.ask(N1, request, 10 * SECOND).await;
-            require!(response.is_none(), "a second copy of the place gave {response:?}");
-            heal(sim);
-            wait_until_recovered(sim, N1).await?;
-            require!(write(sim, PLACE).await > before, "a write was lost");
-            Ok(())
-        },
-    );
+                sim.world().stop(N1, Stop::Killed)?;
+                sim.world().host(N1).disk.is_bad = true;
+                spoil(sim.world().host(N1), old, old_watermark, latest);
+                heal(sim);
+                isolate(sim, &[N0, N1]);
+                [N0, N1].into_iter().try_for_each(|node| sim.world().start(node))?;
+                let request = Request::Command { place: PLACE, command: Command::OpenSession };
+                let response = sim.ask(N1, request, 10 * SECOND).await;
+                require!(response.is_none(), "a second copy of the place gave {response:?}");
+                heal(sim);
+                wait_until_recovered(sim, N1).await?;
+                require!(write(sim, PLACE).await > before, "a write was lost");
+                Ok(())
+            },
+        );
+    }
 }
 
 #[test]
