@@ -80,7 +80,6 @@ fn known_issue_a_write_that_is_sent_as_a_zone_is_lost_takes_under_two_seconds() 
 }
 
 #[test]
-#[should_panic(expected = "has stopped for")]
-fn known_issue_it_does_after_an_addition_a_removal_and_a_replacement() {
+fn such_a_write_takes_under_two_seconds_after_an_addition_a_removal_and_a_replacement() {
     run(racks, async |sim| lose_each_zone_after_changes(sim, 2 * SECOND).await);
 }
