@@ -219,6 +219,9 @@ PROFILES = {
     # Packets are compressed, large agents go in chunks, and their entries are abridged.
     "distant": {"tls": True, "connect_ms": 6, "nodes": 4, "places": 8, "cores": [4]}
     | {"large_share": 0.2, "wave_size": 10, "waves_max": 6, "fault_gap_s": 1},
+    # Calls with deadlines queue for a service's rate.
+    "deadlines": {"only_load": "deadlines", "nodes": 3, "places": 3, "lasting_places": 1}
+    | {"waves_max": 1, "tellers": 1, "acts": DISKS, "tolerated_share": 0},
     # Agents grow until they must be swapped out.
     "swapping": {"host_mb": 1000, "only_load": "growers", "nodes": 4, "places": 6, "waves_max": 0}
     | {"tellers": 1, "acts": DISKS + NODES, "tolerated_share": 0, "fault_gap_s": 3},

@@ -12,6 +12,7 @@ from . import (
     crowds,
     cursors,
     databases,
+    deadlines,
     drops,
     growers,
     holds,
@@ -34,4 +35,4 @@ __all__ = ["ALL", "EXTRA", "SHARING", "batches", "nights", "schedules"]
 SHARING = [archive, calls, crowds, databases, growers, holds, ledger, roles, rollout, sends, tides]
 # The requests behind past bugs. Only some profiles add them, since they would slow the others' batches.
 EXTRA = [chronicles, cursors, drops, mistakes, repairs, riddles, scripts, sheets]
-ALL = [*SHARING, *EXTRA, nights, schedules]
+ALL = [*SHARING, *EXTRA, deadlines, nights, schedules]
