@@ -92,12 +92,16 @@ fn a_foreign_write_is_refused_in_the_deferred_trigger_of_a_partition() {
     let setup = "create table tasks (sql text) partition by list (sql); create table task partition of tasks default; \
         create constraint trigger later after insert on tasks initially deferred for each row execute function later()";
     sql(&site.postgres, setup);
+    // Only a session's first insert locks the parent, whose own trigger then shows.
     let program = "
-    with db.transaction('read committed'):
-        db.execute('insert into task values ($1)', 'insert into public.ledger values (2)')";
-    site.launch("b", program);
-    let message = site.cluster.outcomes("b")[0]["error"].to_string();
-    assert!(message.contains("foreign table"), "{message}");
+    def insert():
+        try:
+            with db.transaction('read committed'):
+                db.execute('insert into task values ($1)', 'insert into public.ledger values (2)')
+        except SqlError as error:
+            return error.sqlstate
+    return [insert() for _ in range(4)]";
+    assert_eq!(site.result(program), json!(["0A000", "0A000", "0A000", "0A000"]));
     assert_eq!(entries(&site), json!([1]));
 }
 
