@@ -217,9 +217,12 @@ fn a_range_of_surrogates_is_only_for_re() {
     let range = "'[\\ud800-\\udfff]'";
     let pattern = format!("import re\nBAD = {range}\nprint(re.sub(f'{{BAD}}|a', '', 'abud'))");
     assert_eq!(printed(&pattern, &[]), "bud");
+    assert_eq!(printed(&format!("UNUSED = {range}\nprint(1)"), &[]), "1");
     for source in [
         "print(len(@))",
-        "BAD = @",
+        "BAD = @\nglobals()['BAD']",
+        "BAD = @\nlist(globals())",
+        "BAD = @\nfrom pkg import BAD",
         "import re\nBAD = @\nre.compile(BAD)\nprint('u' in BAD)",
         "import re\nre.sub('a', @, 'a')",
     ] {

@@ -29,6 +29,7 @@ const OPTIONAL_PRELUDE_NAMES: &[&str] = &[
     "_sorting",
     "_time_stands_still",
     "_until_collection",
+    "_withheld",
 ];
 
 fn main() -> ExitCode {

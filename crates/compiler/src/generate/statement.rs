@@ -29,6 +29,22 @@ impl<'a> Generator<'a, '_> {
 
     fn statement(&mut self, statement: &'a Stmt) {
         if let Some(construct) = self.gaps.get(&statement.range()) {
+            // An installed module may define a string that cannot be, for others that never read it.
+            if let Stmt::Assign(ast::StmtAssign { targets, value, .. }) = statement
+                && let [ast::Expr::Name(name)] = &targets[..]
+                && let ast::Expr::StringLiteral(text) = &**value
+                && text
+                    .value
+                    .iter()
+                    .any(|it| crate::surrogates::as_pattern(it, self.reporter.source).is_some())
+                && (self.frame.scope, self.file.mode, self.file.is_own)
+                    == (crate::scope::MODULE, crate::unit::Mode::Module, false)
+            {
+                self.unbind(&name.id);
+                self.builtin("_withhold");
+                self.push_str(&name.id);
+                return self.emit_all([Op::Call(1), Op::Pop]);
+            }
             self.unsupported(construct);
             return self.emit(Op::Pop);
         }

@@ -220,7 +220,7 @@ def _import_all(module, importer):
     is_ours = _class_of(module) is _class_of(_main_module())
     names = _module_global(module, "__all__") if is_ours and _is_standard(module) else getattr(module, "__all__", _EXHAUSTED)
     if names is _EXHAUSTED:
-        names = [name for name in (_module_names(module) if is_ours else module.__dict__) if not name.startswith("_")]
+        names = [name for name in (_module_names(module) if is_ours and module not in _withheld else module.__dict__) if not name.startswith("_")]
     for name in names:
         _import_submodule(module, name)
         importer[name] = getattr(module, name)
@@ -342,6 +342,8 @@ class _Globals:
             if _cpython_lacks(own, name):
                 return default if name.startswith("_") or value is _EXHAUSTED else value
             return _listed_value(self._module, name)
+        if value is _EXHAUSTED and name in _withheld.get(self._module, ()):
+            return getattr(self._module, name)
         return default if value is _EXHAUSTED else value
 
     def __contains__(self, name):
@@ -390,7 +392,7 @@ class _Globals:
     def __iter__(self):
         if _stands_for_module(self._module):
             return iter(_listed_names(self._module))
-        return _global_names(self._module, _module_names(self._module))
+        return _global_names(self._module, _listed_names(self._module))
 
     def __len__(self):
         return len(_listed_names(self._module))
@@ -413,7 +415,16 @@ def _stands_for_module(module: object) -> bool:
     return _is_from_library(module) and _module_name(module) != "waypoint"
 
 
+_withheld = {}  # By module, the names of the globals whose values have lone surrogates. They are unbound.
+
+
+def _withhold(name: str) -> None:
+    _withheld.setdefault(_calling_module(), {})[name] = None
+
+
 def _listed_names(module: object) -> list:
+    for name in _withheld.get(module, ()):
+        getattr(module, name)
     if not _stands_for_module(module):
         return _module_names(module)
     return _cpython_members(module).split() or _unsupported(f"listing the library's module `{_module_name(module)}`")

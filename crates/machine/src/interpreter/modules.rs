@@ -110,8 +110,15 @@ impl Machine {
         }
     }
 
-    /// For a global that a module lacks. CPython's might have it, if the top level left with an inner agent.
+    /// For a global that a module lacks. CPython's might have it, if the top level left with an inner agent, or
+    /// could not make its value.
     pub(super) fn check_not_half_imported(&self, id: ModuleId, name: &str) -> Result<()> {
+        if let Some(withheld) = self.program().global(ModuleId::PRELUDE, "_withheld")
+            && let Some(names) = self.heap.lookup(self.heap.dict(withheld)?, Value::module(id))?
+            && self.heap.lookup_str(self.heap.dict(names)?, name)?.is_some()
+        {
+            return Err(unsupported(format!("`{name}`, a string with a lone surrogate,")));
+        }
         if let Some(halves) = self.program().global(ModuleId::PRELUDE, "_half_imported")
             && self.heap.lookup(self.heap.dict(halves)?, Value::module(id))?.is_some()
         {
