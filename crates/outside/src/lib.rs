@@ -146,6 +146,11 @@ async fn keep_while_in_use(driver: Arc<Driver>) {
     }
 }
 
+/// Checks a server's certificate as for a service that has no `ca`.
+pub fn https_client_config() -> Result<rustls::ClientConfig, String> {
+    postgres::certificates::client_config(postgres::certificates::Check::IssuerAndName, None)
+}
+
 /// Checks a binding's form, and returns as much of its address as is no secret.
 pub fn address_of(binding: &Binding) -> Result<String, String> {
     match Driver::new(binding)? {
