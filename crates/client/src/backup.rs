@@ -5,6 +5,7 @@
 //! again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -27,6 +28,8 @@ use crate::{Client, Error, Result};
 /// Each node reads only one of them at a time.
 const PLACES_AT_ONCE: usize = 16;
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// A node drops a copy that is unread for a minute. The store may take longer than that to make room for a piece.
+const REREAD_INTERVAL: Duration = Duration::from_secs(10);
 /// A backup that is not ended expires by itself.
 const END_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often a piece is asked for in vain, through different nodes, before another replica is tried.
@@ -87,32 +90,42 @@ impl Client {
     ) -> Result<Copied> {
         loop {
             let (id, uncopied) = (fastrand::u32(..).to_string(), Uncopied::default());
+            let time_is_up = async {
+                sleep_until(deadline.unwrap_or_else(Instant::now)).await;
+                writer.is_waiting()
+            };
             let outcome = tokio::select! {
-                outcome = self.try_backup(&id, writer, &uncopied, report) => Some(outcome),
+                outcome = self.try_backup(&id, writer, &uncopied, report) => Ok(outcome),
                 never = self.keep_renewing(&id) => match never {},
-                () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => None,
+                awaits_store = time_is_up, if deadline.is_some() => Err(awaits_store),
             };
             let end = self.tell(Route::anywhere(), Request::new(Method::DELETE, &["backups", &id]));
             let outcome = async {
                 match outcome {
-                    Some(outcome) => outcome,
-                    None => Err(self.timed_out(uncopied.into_inner()).await),
+                    Ok(outcome) => outcome,
+                    Err(awaits_store) => {
+                        Err(self.timed_out(uncopied.into_inner(), awaits_store).await)
+                    }
                 }
             };
             let (outcome, _) = tokio::join!(outcome, timeout(END_TIMEOUT, end));
             match outcome {
                 Err(Error::Refused(problem)) if problem.code == Code::BackupGone => {
                     self.force_report(&format!("the backup to begin again ({problem})"));
-                    writer.clear().await;
+                    // It may wait for the store, and the next attempt notices the deadline.
+                    let left = deadline.map_or(Duration::MAX, |it| it - Instant::now());
+                    let _ = timeout(left, writer.clear()).await;
                 }
                 outcome => return outcome,
             }
         }
     }
 
-    async fn timed_out(&self, uncopied: Option<BTreeSet<PlaceId>>) -> Error {
+    async fn timed_out(&self, uncopied: Option<BTreeSet<PlaceId>>, awaits_store: bool) -> Error {
         let directory = self.directory();
         let (mut names, otherwise) = match uncopied {
+            // A place that serves is then only waiting for its turn.
+            _ if awaits_store => (self.silent_places().await, ""),
             Some(places) => {
                 let names = places.iter().map(|place| directory.name(*place).to_owned());
                 (Vec::from_iter(names), "its manifest to be written")
@@ -122,6 +135,9 @@ impl Client {
         if names.len() > PLACES_NAMED_MAX {
             let others = names.split_off(PLACES_NAMED_MAX).len();
             names.push(format!("and {others} more"));
+        }
+        if awaits_store {
+            names.insert(0, "the store to take its files".to_owned());
         }
         let what = if names.is_empty() { otherwise.to_owned() } else { names.join(", ") };
         Error::Backup(format!("the backup has timed out, waiting for {what}"))
@@ -139,7 +155,7 @@ impl Client {
         places.filter(|it| !serves(it)).map(|it| it.name.clone()).collect()
     }
 
-    async fn keep_renewing(&self, id: &str) -> std::convert::Infallible {
+    async fn keep_renewing(&self, id: &str) -> Infallible {
         let request = Request::new(Method::POST, &["backups", id, "renew"]);
         loop {
             sleep(RENEWAL_INTERVAL).await;
@@ -156,7 +172,7 @@ impl Client {
         report: &(dyn Fn(Copied) + Sync),
     ) -> Result<Copied> {
         // Commands are a little slower from when a backup begins until every place has answered.
-        self.wait_for_service().await?;
+        self.wait_until_ready().await?;
         let (began_at, begin) = (SystemTime::now(), Request::new(Method::PUT, &["backups", id]));
         let BackupCut { map } = self.call(&mut Route::anywhere(), &begin).await?;
         let encoded = BASE64_STANDARD.decode(map).unwrap_or_default();
@@ -246,8 +262,8 @@ impl Attempt<'_> {
         let (mut file, mut first) = (self.writer.begin(part).await?, None::<PieceHead>);
         let (mut offset, mut tries) = (0, 0);
         loop {
-            let path = format!("{path}offset={offset}");
-            let (head, piece) = match self.read_piece(gateway, path, route.timeout()).await {
+            let at = |offset| format!("{path}offset={offset}");
+            let (head, piece) = match self.read_piece(gateway, at(offset), route.timeout()).await {
                 Ok(read) => read,
                 Err(reason) if reason.code() == Some(Code::BackupGone) => return Ok(Err(reason)),
                 Err(reason) => {
@@ -267,14 +283,26 @@ impl Attempt<'_> {
             }
             route.succeed();
             self.tally.add(0, piece.len());
+            let this_piece = at(offset);
             (offset, tries) = (offset + piece.len() as u64, 0);
-            file.append(piece, head.checksum).await?;
+            tokio::select! {
+                appended = file.append(piece, head.checksum) => appended?,
+                never = self.keep_position(gateway, this_piece, route.timeout()) => match never {},
+            }
             if head.last {
                 // The node can be read again while the store makes the file durable.
                 drop(turn);
                 file.finish(first.programs.clone()).await?;
                 return Ok(Ok(std::mem::take(&mut first.programs)));
             }
+        }
+    }
+
+    /// Reads the latest piece again and again. If that fails, so will the read of the next.
+    async fn keep_position(&self, gateway: NodeId, path: String, timeout: Duration) -> Infallible {
+        loop {
+            sleep(REREAD_INTERVAL).await;
+            let _ = self.read_piece(gateway, path.clone(), timeout).await;
         }
     }
 

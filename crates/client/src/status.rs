@@ -97,8 +97,12 @@ impl Client {
 
     /// Returns once every place has shown that it can commit. It [founds](Client::found) a new cluster.
     pub async fn wait_for_service(&self) -> Result<()> {
-        let ready = self.tell(Route::anywhere(), Request::new(Method::GET, &["ready"]));
-        tokio::try_join!(self.found(), ready).map(drop)
+        tokio::try_join!(self.found(), self.wait_until_ready()).map(drop)
+    }
+
+    /// The same for a call that only reads, and so founds nothing.
+    pub(crate) async fn wait_until_ready(&self) -> Result<()> {
+        self.tell(Route::anywhere(), Request::new(Method::GET, &["ready"])).await
     }
 
     pub async fn set_capacity(&self, place: &str, capacity: u64) -> Result<()> {

@@ -57,8 +57,8 @@ impl Backup {
                 error = interrupts.next() => Err(error),
             };
             drop(bar);
-            if outcome.is_err() {
-                writer.discard().await;
+            if outcome.is_err() && !writer.discard().await {
+                note(&format!("{path} has some of the unfinished backup: delete that, or name another"));
             }
             let copied = outcome?;
             let places = count(client.map().await.directory().inhabitable().count(), "place");

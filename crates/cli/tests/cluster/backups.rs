@@ -202,6 +202,14 @@ fn a_restored_cluster_has_the_places_as_they_were_and_none_of_the_credentials() 
 }
 
 #[test]
+fn a_backup_founds_no_cluster() {
+    let (mut cluster, backup) = (Cluster::stopped(1, 1), TempDir::new().unwrap());
+    cluster.start_nodes([0]);
+    cluster.run(&["backup", text(backup.path()), "--timeout", "3"], "").fails(1, "has timed out");
+    crate::founding::wait_until_none_has_a_map(&cluster);
+}
+
+#[test]
 fn a_backup_with_a_timeout_names_the_places_that_it_waited_for_and_leaves_nothing() {
     let (mut cluster, backup) = (Cluster::start(5, 5), TempDir::new().unwrap());
     cluster.kill_nodes([0, 1]);

@@ -2,9 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
 
 use serde_json::json;
 use tempfile::TempDir;
@@ -184,6 +187,64 @@ fn every_command_rides_out_a_store_that_fails_for_a_while() {
     assert_eq!(methods.len(), 4, "{lost:?}");
     verify("s3://depots/tuesday", store.port()).succeeds();
     assert_eq!(store.keys("tuesday").len(), 6);
+}
+
+#[test]
+#[ignore = "it needs SeaweedFS"]
+fn a_slow_line_makes_nothing_begin_again_and_is_named_if_time_runs_out() {
+    let (store, cluster) = (Seaweed::start(), Cluster::start(1, 1));
+    let (line, mut random) = (Line::to(&store), fastrand::Rng::with_seed(1));
+    // That is more than the command sends at once.
+    let rows = String::from_iter((0..900).map(|n| {
+        let value = String::from_iter((0..100_000).map(|_| random.alphanumeric()));
+        format!("{}\n", json!({"place": "depot-0", "key": n.to_string(), "value": value}))
+    }));
+    cluster.run(&["table", "load", "inventory"], &rows).succeeds();
+    line.set(Some(Fault::Slow));
+    let running = Running::start(&mut back_up(&cluster, MONDAY, line.port));
+    // A node drops a copy that nobody has read for a minute, when its place next does something.
+    std::thread::sleep(Duration::from_secs(70));
+    cluster.open_gate("depot-0", "gate");
+    line.set(None);
+    let said = running.finish().succeeds().stderr;
+    assert!(!said.contains("no longer has this piece"), "{said}");
+    verify(MONDAY, store.port()).succeeds();
+
+    line.set(Some(Fault::Slow));
+    let mut hurried = back_up(&cluster, "s3://depots/tuesday", line.port);
+    run(hurried.args(["--timeout", "15"]), "").fails(1, "timed out, waiting for the store");
+}
+
+#[test]
+#[ignore = "it needs SeaweedFS"]
+fn a_prefix_under_which_the_store_lists_nothing_is_refused() {
+    let (store, cluster) = (Seaweed::start(), Cluster::start(1, 1));
+    // This store keeps such a key with a slash.
+    run(&mut back_up(&cluster, r"s3://depots/a\b", store.port()), "").fails(1, "does not list");
+}
+
+#[test]
+fn a_store_may_show_a_self_signed_certificate_that_is_trusted() {
+    let (key, scratch) = (rcgen::KeyPair::generate().unwrap(), TempDir::new().unwrap());
+    let mut fields = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+    fields.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    let (certificate, trusted) = (fields.self_signed(&key).unwrap(), scratch.path().join("ca.pem"));
+    fs::write(&trusted, certificate.pem()).unwrap();
+    let key = rustls::pki_types::PrivatePkcs8KeyDer::from(key.serialize_der());
+    let tls = rustls::ServerConfig::builder().with_no_client_auth();
+    let tls = Arc::new(tls.with_single_cert(vec![certificate.der().clone()], key.into()).unwrap());
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut command = with_store(waypoint(&["backup", "--verify", MONDAY]), 0);
+    command.env("AWS_ENDPOINT_URL", format!("https://{}", listener.local_addr().unwrap()));
+    std::thread::spawn(move || {
+        for socket in listener.incoming().flatten() {
+            let connection = rustls::ServerConnection::new(tls.clone()).unwrap();
+            let mut stream = BufReader::new(rustls::StreamOwned::new(connection, socket));
+            (&mut stream).lines().map_while(Result::ok).find(String::is_empty);
+            let _ = stream.get_mut().write_all(b"HTTP/1.1 404 Not Found\r\n\r\n");
+        }
+    });
+    run(command.env("SSL_CERT_FILE", trusted), "").fails(2, "never finished");
 }
 
 #[test]

@@ -128,6 +128,8 @@ pub enum Fault {
     OutageAfter(usize),
     /// Each write takes effect, but the answer to its first try is lost.
     LostAnswers,
+    /// Each connection carries about 50 KB a second.
+    Slow,
 }
 
 #[derive(Default)]
@@ -206,6 +208,9 @@ fn pour(mut from: &TcpStream, mut to: &TcpStream, state: &Mutex<LineState>) -> i
             if *left == 0 {
                 break;
             }
+        }
+        if matches!(state.lock().unwrap().fault, Some(Fault::Slow)) {
+            std::thread::sleep(std::time::Duration::from_micros(20 * count as u64));
         }
         if to.write_all(&buffer[..count]).is_err() {
             break;

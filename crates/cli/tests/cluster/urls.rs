@@ -19,7 +19,14 @@ fn an_unknown_scheme_is_refused_wherever_a_path_is_written_or_restored_from() {
     ] {
         attempt(line).fails(2, "://` is unknown");
     }
-    attempt("backup s3:/bucket/monday").fails(2, "two slashes");
+    for line in ["backup s3:/bucket/monday", "backup s3:bucket/monday"] {
+        attempt(line).fails(2, "two slashes");
+    }
+    for line in
+        ["backup b2:bucket/monday", "backup me@host:monday", "token create ann --out host:ann"]
+    {
+        attempt(line).fails(2, "another machine");
+    }
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
     for line in ["backup ./ftp://host", "backup monday-01:00"] {
         attempt(line).succeeds();

@@ -15,7 +15,7 @@ use futures_util::future::{BoxFuture, FutureExt};
 use waypoint_engine::disk::{Trouble, read_uncached};
 
 use super::manifest::Manifest;
-use super::store::{Store, Upload};
+use super::store::{Store, Upload, changed};
 use super::tasks::on_a_thread;
 use super::{FOLDERS, MANIFEST, Part};
 use crate::Error;
@@ -82,8 +82,14 @@ impl Store for Folder {
         Ok(Box::new(FileUpload { path, file, writing: None }))
     }
 
-    async fn seal(&self, manifest: String) -> Result<(), Error> {
-        self.write_manifest(&manifest)
+    async fn seal(&self, manifest: &Manifest) -> Result<(), Error> {
+        for (name, listed) in &manifest.files {
+            let path = self.path(name);
+            if !fs::metadata(&path).is_ok_and(|it| it.len() == listed.bytes) {
+                return Err(changed(&path));
+            }
+        }
+        self.write_manifest(&manifest.encode())
     }
 
     async fn clear(&self) {
@@ -92,10 +98,11 @@ impl Store for Folder {
         paths.chain([self.path(&Part::Map.name())]).for_each(|it| drop(fs::remove_file(it)));
     }
 
-    async fn discard(&self) {
+    async fn discard(&self) -> bool {
         let _ = fs::remove_file(self.path(MANIFEST));
         self.clear().await;
         FOLDERS.iter().for_each(|folder| drop(fs::remove_dir(self.path(folder))));
+        !FOLDERS.iter().any(|folder| self.path(folder).exists())
     }
 
     async fn size(&self, name: &str) -> Result<Option<u64>, Error> {

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -10,6 +10,7 @@ use bytes::Bytes;
 
 use super::bucket::{Bucket, BucketUrl};
 use super::folder::Folder;
+use super::manifest::Manifest;
 use crate::Error;
 
 /// A backup's address, as the user gave it.
@@ -40,6 +41,13 @@ impl fmt::Display for Location {
     }
 }
 
+pub(super) fn changed(path: &Path) -> Error {
+    Error::Store(format!(
+        "{} has been changed or deleted since it was written; back up to where nothing else writes",
+        path.display()
+    ))
+}
+
 #[async_trait]
 pub(super) trait Store: Send + Sync {
     /// What messages call the file.
@@ -51,14 +59,15 @@ pub(super) trait Store: Send + Sync {
     /// Begins a file, in place of any earlier attempt at it.
     async fn begin(&self, name: &str) -> Result<Box<dyn Upload>, Error>;
 
-    /// Writes the manifest, once all else is durable.
-    async fn seal(&self, manifest: String) -> Result<(), Error>;
+    /// Writes the manifest, once all else is durable. It fails if a file is no longer as it was written.
+    async fn seal(&self, manifest: &Manifest) -> Result<(), Error>;
 
     /// Deletes the files so far. What cannot be deleted is in no manifest, and so does no harm.
     async fn clear(&self);
 
-    /// Undoes a `claim` that succeeded or was cut short, and all that followed, as far as it can.
-    async fn discard(&self);
+    /// Undoes a `claim` that succeeded or was cut short, and all that followed, as far as it can. Returns whether
+    /// that has left nothing.
+    async fn discard(&self) -> bool;
 
     /// `None` if there is no such file.
     async fn size(&self, name: &str) -> Result<Option<u64>, Error>;

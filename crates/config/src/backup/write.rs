@@ -17,6 +17,8 @@ use crate::Error;
 pub struct BackupWriter {
     store: Arc<dyn Store>,
     files: Mutex<BTreeMap<String, Listed>>,
+    /// Each call that waits for the store holds a clone.
+    waiting: Arc<()>,
 }
 
 pub struct FileWriter<'a> {
@@ -44,7 +46,17 @@ impl BackupWriter {
                 return Err(error);
             }
         }
-        Ok(BackupWriter { store, files: Mutex::default() })
+        Ok(BackupWriter { store, files: Mutex::default(), waiting: Arc::default() })
+    }
+
+    /// Whether any call is waiting for the store.
+    pub fn is_waiting(&self) -> bool {
+        Arc::strong_count(&self.waiting) > 1
+    }
+
+    async fn wait_for<T>(&self, store: impl Future<Output = T>) -> T {
+        let _waiting = self.waiting.clone();
+        store.await
     }
 
     /// Begins a file, in place of any earlier attempt at it.
@@ -54,7 +66,7 @@ impl BackupWriter {
             let cause = std::io::ErrorKind::InvalidFilename.into();
             return Err(Error::io("write", &self.store.path(&name), cause));
         }
-        let upload = self.store.begin(&name).await?;
+        let upload = self.wait_for(self.store.begin(&name)).await?;
         Ok(FileWriter { backup: self, name, upload, listed: Listed::default() })
     }
 
@@ -73,9 +85,9 @@ impl BackupWriter {
         self.store.clear().await;
     }
 
-    /// Leaves the location empty, so that the command can be given again.
-    pub async fn discard(self) {
-        self.store.discard().await;
+    /// Empties the location, so that the command can be given again. Returns whether that has succeeded.
+    pub async fn discard(self) -> bool {
+        self.store.discard().await
     }
 
     /// Makes the backup whole and durable, and returns its size. `format` is that of the cluster, not of this binary.
@@ -91,7 +103,7 @@ impl BackupWriter {
             began_at: humantime::format_rfc3339_seconds(began_at).to_string(),
             files: std::mem::take(&mut self.files.lock()),
         };
-        self.store.seal(manifest.encode()).await?;
+        self.wait_for(self.store.seal(&manifest)).await?;
         Ok(manifest.files.values().map(|file| file.bytes).sum())
     }
 }
@@ -101,12 +113,12 @@ impl FileWriter<'_> {
     pub async fn append(&mut self, piece: Bytes, checksum: String) -> Result<(), Error> {
         self.listed.bytes += piece.len() as u64;
         self.listed.pieces.push(checksum);
-        self.upload.append(piece).await
+        self.backup.wait_for(self.upload.append(piece)).await
     }
 
     /// Makes the file durable, and lists it with the programs that it needs.
     pub async fn finish(self, programs: Vec<String>) -> Result<(), Error> {
-        self.upload.finish().await?;
+        self.backup.wait_for(self.upload.finish()).await?;
         self.backup.files.lock().insert(self.name, Listed { programs, ..self.listed });
         Ok(())
     }

@@ -7,6 +7,8 @@ use object_store::RetryError;
 use object_store::client::{HttpError, HttpErrorKind};
 
 const REASON_CHARS_MAX: usize = 300;
+const PASSING_CODES: [&str; 5] =
+    ["InternalError", "SlowDown", "ServiceUnavailable", "RequestTimeout", "OperationAborted"];
 
 #[derive(Debug)]
 pub(super) struct Failure {
@@ -18,8 +20,8 @@ pub(super) struct Failure {
     pub reason: String,
 }
 
-impl From<object_store::Error> for Failure {
-    fn from(error: object_store::Error) -> Failure {
+impl From<&object_store::Error> for Failure {
+    fn from(error: &object_store::Error) -> Failure {
         let causes = || std::iter::successors(error.source(), |it| (*it).source());
         let answer = causes().find_map(|it| it.downcast_ref::<RetryError>());
         let element = |name: &str| {
@@ -29,12 +31,8 @@ impl From<object_store::Error> for Failure {
         let (status, code) = (answer.and_then(RetryError::status), element("Code"));
         let is_transient = match status.map(|it| it.as_u16()) {
             // The end of an upload may fail after its status has been sent.
-            Some(200 | 400 | 409) => code.as_deref().is_some_and(|code| {
-                ["InternalError", "SlowDown", "ServiceUnavailable", "RequestTimeout"]
-                    .contains(&code)
-                    || code == "ConditionalRequestConflict"
-            }),
-            Some(status) => matches!(status, 408 | 429 | 500 | 502..),
+            Some(200 | 400) => code.as_deref().is_some_and(|code| PASSING_CODES.contains(&code)),
+            Some(status) => matches!(status, 408 | 409 | 429 | 500 | 502..),
             None => causes()
                 .find_map(|it| it.downcast_ref::<HttpError>())
                 .is_some_and(|it| it.kind() != HttpErrorKind::InvalidRequest),
@@ -54,6 +52,16 @@ impl From<object_store::Error> for Failure {
 impl Failure {
     pub fn is(&self, status: StatusCode) -> bool {
         self.status == Some(status)
+    }
+
+    /// Whether a write was refused for its condition that there is no object yet.
+    pub fn finds_an_object(&self) -> bool {
+        self.is(StatusCode::PRECONDITION_FAILED) || self.is(StatusCode::NOT_MODIFIED)
+    }
+
+    /// Whether the store itself has not answered, and so may still carry out the request.
+    pub fn may_be_under_way(&self) -> bool {
+        matches!(self.status, None | Some(StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT))
     }
 
     pub fn remedy(&self) -> &'static str {

@@ -1,4 +1,4 @@
-//! Writing one object: with one request if it is small, and otherwise in parts, several of them at once.
+//! Writing one object: with one request if it is small and that is safe, and otherwise in parts, several of them at once.
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -6,14 +6,12 @@ use futures_util::future::{BoxFuture, FutureExt};
 use futures_util::stream::{FuturesOrdered, StreamExt};
 use hyper::StatusCode;
 use object_store::multipart::{MultipartStore, PartId};
-use object_store::{
-    Attribute, AttributeValue, Attributes, GetOptions, MultipartId, ObjectStore, PutPayload,
-};
+use object_store::{MultipartId, PutPayload};
 
 use super::Bucket;
+use crate::Error;
 use crate::backup::store::Upload;
 use crate::backup::tasks::in_a_task;
-use crate::{Error, credentials};
 
 /// For all objects together.
 pub const SENDING_MIB_MAX: usize = 64;
@@ -31,26 +29,18 @@ pub(super) struct ObjectUpload {
 
 struct Parts {
     id: MultipartId,
-    /// Tells this upload's object from that of an earlier attempt.
-    mark: AttributeValue,
     sent: Vec<PartId>,
     sending: FuturesOrdered<BoxFuture<'static, Result<PartId, Error>>>,
 }
 
-fn mark_attribute() -> Attribute {
-    Attribute::Metadata("upload".into())
-}
-
 impl Parts {
     async fn begin(bucket: &Bucket, name: &str) -> Result<Parts, Error> {
-        let key = bucket.key(name);
-        let mark = AttributeValue::from(format!("{:032x}", credentials::random_bits()?));
-        let attributes = Attributes::from_iter([(mark_attribute(), mark.clone())]);
+        bucket.check_may_replace(name).await?;
+        let (key, attributes) = (bucket.key(name), bucket.next_mark(name));
         let create = || bucket.0.s3.create_multipart_opts(&key, attributes.clone().into());
         let id = bucket.patiently(create).await.map_err(|it| bucket.cannot("write", name, it))?;
-        bucket.0.written.lock().insert(name.to_owned());
-        bucket.0.open_uploads.lock().insert(name.to_owned(), id.clone());
-        Ok(Parts { id, mark, sent: Vec::new(), sending: FuturesOrdered::new() })
+        bucket.note_upload(name, Some(id.clone()));
+        Ok(Parts { id, sent: Vec::new(), sending: FuturesOrdered::new() })
     }
 
     fn count(&self) -> usize {
@@ -79,19 +69,18 @@ impl Parts {
         while let Some(sent) = self.sending.next().await {
             self.sent.push(sent?);
         }
+        bucket.note_completing(name);
         let (s3, key) = (&bucket.0.s3, bucket.key(name));
         let complete = || s3.complete_multipart(&key, &self.id, self.sent.clone());
         if let Err(failure) = bucket.patiently(complete).await {
             // The upload is also unknown if an earlier try succeeded, and its answer was lost.
-            let head = || s3.get_opts(&key, GetOptions { head: true, ..GetOptions::default() });
-            let has_succeeded = failure.is(StatusCode::NOT_FOUND)
-                && (bucket.patiently(head).await)
-                    .is_ok_and(|it| it.attributes.get(&mark_attribute()) == Some(&self.mark));
+            let has_succeeded =
+                failure.is(StatusCode::NOT_FOUND) && bucket.size_of_latest(name).await?.is_some();
             if !has_succeeded {
                 return Err(bucket.cannot("write", name, failure));
             }
         }
-        bucket.0.open_uploads.lock().remove(name);
+        bucket.note_upload(name, None);
         Ok(())
     }
 }
@@ -121,8 +110,12 @@ impl Upload for ObjectUpload {
     async fn finish(self: Box<Self>) -> Result<(), Error> {
         let ObjectUpload { bucket, name, pieces, parts } = *self;
         let rest = PutPayload::from_iter(pieces);
-        let Some(mut parts) = parts else { return bucket.put(&name, rest).await };
-        if rest.content_length() > 0 {
+        let mut parts = match parts {
+            Some(parts) => parts,
+            None if bucket.may_create(&name) => return bucket.create(&name, &rest).await,
+            None => Parts::begin(&bucket, &name).await?,
+        };
+        if rest.content_length() > 0 || parts.count() == 0 {
             parts.send(&bucket, &name, rest).await?;
         }
         parts.complete(&bucket, &name).await
