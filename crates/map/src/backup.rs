@@ -183,6 +183,22 @@ mod tests {
     }
 
     #[test]
+    fn the_places_and_the_format_stay_as_they_are_until_the_backup_has_been_loaded() {
+        let old = ClusterMap::new(nodes(&[""; 3]), 2, 1);
+        let old = ClusterMap { cluster_version: waypoint_place::VERSION - 1, ..old };
+        let loading = old.restored_on(nodes(&[""; 3])).unwrap();
+        let loaded = loading.edited(&Edit::Backup(BackupEdit::FinishLoading)).unwrap().unwrap();
+        for edit in [
+            Edit::AddPlace { name: "annex".into(), region: None, up: Default::default() },
+            Edit::Retire { place: PlaceId(1), drops_tables: false },
+            Edit::RaiseVersion(waypoint_place::VERSION),
+        ] {
+            assert_eq!(loading.edited(&edit), Err(EditError::UnderWay("the restore")));
+            assert!(loaded.edited(&edit).unwrap().is_some(), "{edit:?}");
+        }
+    }
+
+    #[test]
     fn a_restored_place_stays_in_its_region_if_the_new_cluster_has_regions() {
         let old = ClusterMap::new(nodes(&["eu", "us", "eu", "us", "eu", "us"]), 4, 1);
         let new = old.restored_on(nodes(&["us", "us", "us", "us", "eu", "eu", "eu"])).unwrap();

@@ -231,6 +231,11 @@ impl ClusterMap {
             }
             Edit::Nothing | Edit::AbandonHandover { .. } | Edit::FinishHandover { .. } => {}
         }
+        // Loading ends once every place has its state from the backup, which has only these places, in this format.
+        let is_raised = matches!(edit, Edit::RaiseVersion(it) if *it > self.cluster_version);
+        if self.is_loading() && (is_raised || !next.listings().eq(self.listings())) {
+            return Err(EditError::UnderWay("the restore"));
+        }
         if let Some(mut audit) = next.audit.take() {
             audit.places.retain(|place| !next.replicas(*place).is_empty());
             next.audit = Some(audit).filter(|audit| !audit.places.is_empty());
