@@ -1,12 +1,13 @@
-# CC6. A restore on fewer nodes never ends if the backup has many programs.
+# CC6. A backup with many programs cannot be restored on fewer nodes
 
-**How it showed.** Six nodes of 1 GiB took 42 versions of a small program, each with one waiting agent. The backup had under 60 MiB. Restored on three such nodes, which is the default number, the cluster never served.
-The nodes used about 400 MB each. `status --wait` kept saying that the places have yet to be given the backup, and to run `status --wait`. Nothing can be cancelled or forgotten while a cluster loads.
-The guide says that the machines may be fewer, provided that the places fit on their disks.
+**How it showed.** A backup of six nodes of 1 GiB, with 42 programs, never finished loading on three.
 
 **Found by** an independent tester (a model).
 
-**Cause.** `program` in `crates/server/src/http/restore.rs` stores each program as a client's upload, which `has_room_for_code` refuses with `busy` once programs take a quarter of the memory. A program that comes from a peer has no such limit.
-The earlier programs stay pinned by `Load::Program`, so the client repeats its request for ever. Its message is that of the wait for service, and not the refusal.
+**Cause.** A backup's programs went through the check that keeps uploads to a quarter of a node's memory. Nothing can free a program while the cluster loads.
 
-**Test.** `restores:many-programs-on-fewer-nodes` in `tests/cases/` fails. `restores:many-programs-control` restores on six nodes, and passes.
+**Fix.** While the map is loading, a node takes every program, as it always takes those that a peer has.
+
+**Test.** The case `restores:many-programs-on-fewer-nodes`.
+
+**Cost.** Such a cluster refuses new programs until enough old launches have been forgotten. Programs that do not fit in a node's whole memory still cannot be restored on it.

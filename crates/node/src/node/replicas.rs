@@ -144,8 +144,12 @@ impl Node {
         }
     }
 
-    /// Whether a client's program may be kept. One that a peer has must be, because an entry may name it.
+    /// Whether a client's program may be kept. One that a peer has must be, because an entry may name it. So
+    /// must those of a backup, because nothing can free any until all are loaded.
     pub(super) fn has_room_for(&self, linked: &Linked) -> bool {
+        if self.topology.map.is_loading() {
+            return true;
+        }
         let Some(program) = linked.program.as_ref().ok().filter(|_| !self.code.has(linked.hash))
         else {
             return true;
