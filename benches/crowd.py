@@ -99,7 +99,8 @@ def settle():
 
 
 def night():
-    summary = json.loads(waypoint("night", "--json", "--state=4KiB", f"--agents={options.agents}")[0])
+    flags = "--json", "--state=4KiB", f"--agents={options.agents}"
+    summary = json.loads(waypoint("night", "--cluster", directory, *flags)[0])
     per_hop = summary["per_hop"]
     return (
         f"{summary['hops']:,} hops in {summary['seconds']:.1f} s, {summary['hops_per_second']:,.0f} a "

@@ -152,9 +152,10 @@ class Night:
             network(),
         )
         print(f"night {options}")
+        flags = f"night --json --seed 1 --skew 0 {options} {MORE}".split()
         self.out, self.errors = tempfile.TemporaryFile("w+"), tempfile.TemporaryFile("w+")  # noqa: SIM115
         self.process = subprocess.Popen(
-            [WAYPOINT, *f"night --json --seed 1 --skew 0 {options} {MORE}".split()],
+            [WAYPOINT, *flags, "--cluster", cluster.directory],
             stdout=self.out,
             stderr=self.errors,
         )
@@ -256,7 +257,7 @@ class Heavies:
 
 def beside(cluster: Cluster) -> None:
     night = Night(cluster, f"--state 4KiB --rate 200 --seconds {SECONDS + 15}")
-    time.sleep(6)  # A night must find no other agents when it begins, or when it ends.
+    time.sleep(6)  # A night that finds other agents first waits for them to leave.
     Heavies(3, SECONDS).finish()
     night.finish(alone=False)
 

@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use clap::parser::ValueSource;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use waypoint_client::Client;
 use waypoint_config::{Cluster, Token};
@@ -35,9 +36,21 @@ pub struct ClusterOption {
     )]
     #[arg(allow_hyphen_values = true)]
     token: Option<OsString>,
+    #[arg(skip)]
+    is_named_by_variable: bool,
 }
 
 impl ClusterOption {
+    pub fn note_sources(&mut self, matches: &clap::ArgMatches) {
+        self.is_named_by_variable =
+            matches.value_source("cluster") == Some(ValueSource::EnvVariable);
+    }
+
+    /// That of `--cluster` alone, for a command that must not meet a cluster by accident.
+    pub fn directory_on_command_line(&self) -> Option<&Path> {
+        self.directory().filter(|_| !self.is_named_by_variable)
+    }
+
     pub fn directory(&self) -> Option<&Path> {
         self.cluster.as_deref().filter(|name| !name.is_empty()).map(Path::new)
     }

@@ -25,7 +25,7 @@ mod table;
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 
 /// The version and the commit, from `build.rs`.
 const RELEASE: &str = env!("WAYPOINT_RELEASE");
@@ -43,7 +43,9 @@ struct Options {
 }
 
 fn main() -> ExitCode {
-    let options = Options::parse();
+    let matches = Options::command().get_matches();
+    let mut options = Options::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    options.cluster.note_sources(&matches);
     match options.command.run(&options.cluster) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => error.report(),
@@ -52,8 +54,6 @@ fn main() -> ExitCode {
 
 #[cfg(test)]
 mod tests {
-    use clap::CommandFactory;
-
     use super::*;
 
     /// `cluster up` and `cluster down` rely on this to read a running node's command line.

@@ -17,6 +17,9 @@ use crate::collector::Collector;
 use crate::launcher::Launcher;
 use crate::programs::Programs;
 
+/// Microseconds since 1970 have so many in hexadecimal, until the year 2112.
+const TIME_DIGITS: usize = 13;
+
 #[derive(Clone)]
 pub(crate) struct Batches {
     client: Client,
@@ -92,6 +95,13 @@ impl Batches {
 /// A forgotten batch's name cannot be used again, so the seed will not do.
 pub(crate) fn new_name(kind: &str) -> String {
     format!("{kind}-{:x}", SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros())
+}
+
+/// Whether [`new_name`] has named the batch, for agents that use the night's tables.
+pub(crate) fn is_of_a_night(batch: &str) -> bool {
+    let mut words = batch.rsplit('/').next().unwrap_or(batch).split('-');
+    let is_a_time = |word: &str| word.len() == TIME_DIGITS && u64::from_str_radix(word, 16).is_ok();
+    matches!(words.next(), Some("night" | "sleepers")) && words.next().is_some_and(is_a_time)
 }
 
 pub(crate) async fn join_all(tasks: &mut JoinSet<Result<(), Error>>) -> Result<(), Error> {

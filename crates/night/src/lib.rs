@@ -7,7 +7,7 @@
 //!   `batches` runs the two for each batch, and `programs` uploads each version of the agent.
 //! - `crashes` kills nodes meanwhile, and `usage` and `timing` keep the figures for the [`Summary`].
 //! - `depots` prepares the places beforehand and inspects them afterwards, and `disk` measures
-//!   what the disk would allow. `stock` does the same as `depots` for larger tables.
+//!   what the disk would allow. `stock` does the same as `depots` for larger tables, and `tables` names them.
 //! - `clerks`, `errands` and `sleepers` are the night's `company` on the cluster. The first two keep to a `schedule`.
 //!
 //! Everything streams, so memory follows the depots and the agents in flight, and not the total.
@@ -30,6 +30,7 @@ mod schedule;
 mod sleepers;
 mod stock;
 mod summary;
+mod tables;
 mod timing;
 mod usage;
 pub mod workload;
@@ -41,6 +42,7 @@ pub use postgres::Databases;
 pub use programs::Code;
 pub use progress::Progress;
 pub use summary::Summary;
+pub use tables::with_own_tables;
 
 pub const AGENT_FILE: &str = "reconcile.py";
 pub const AGENT_SOURCE: &str = include_str!("../../../examples/reconcile.py");
@@ -71,8 +73,8 @@ pub enum Error {
     #[error("no node of this cluster runs on this machine, so none can be crashed from here")]
     NoLocalNodes,
     #[error(
-        "{0} holds other agents, so the night's could not be told from them: \
-         wait for their batch to end, or cancel it"
+        "{0} may hold agents of another night, which would write to this one's rows: \
+         wait for its batch to end, or cancel it"
     )]
     NotIdle(String),
     #[error("cannot measure the disk: {0}")]

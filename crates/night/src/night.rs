@@ -107,7 +107,8 @@ impl Night {
 
         self.progress.stage("checking the tables and the places");
         checker.check_all_ended(timing.launched());
-        depots::inspect(&self.client, &self.workload, self.databases.as_ref(), &checker).await?;
+        let databases = self.databases.as_ref();
+        depots::inspect(&self.client, &self.workload, databases, &batches.open(), &checker).await?;
         let mut summary =
             Summary::new(setting, checker.take_verdict(), timing.figures(), used, disk_bandwidth);
         (summary.company, summary.load_seconds) = (company, load_seconds);

@@ -13,12 +13,12 @@ use waypoint_machine::Module;
 
 use crate::checker::Checker;
 use crate::collector::result_or_report;
+use crate::tables::{self, TALLIES as TABLE};
 use crate::workload::{Purpose, Workload};
 use crate::{Error, clerks};
 
 const CARGO_BYTES: usize = 4096;
 /// Each sleeper counts itself in this row, in the step in which it begins to wait.
-const TABLE: &str = "tallies";
 const TALLY: &str = "night-sleepers";
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const ID_PREFIX: &str = "sleeper-";
@@ -38,7 +38,7 @@ impl Sleepers {
             key: TALLY.to_owned(),
             value: clerks::number(0),
         };
-        self.client.create_table(TABLE).await?;
+        tables::create(&self.client, TABLE).await?;
         self.client.load(TABLE, stream::iter(self.workload.depots().iter().map(zero))).await?;
         let program = self.client.put_program(code).await?;
         let workload = self.workload.clone();

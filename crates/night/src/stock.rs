@@ -10,10 +10,10 @@ use waypoint_client::api::{self, Json, Operation};
 use crate::Error;
 use crate::batches::join_all;
 use crate::checker::Checker;
+use crate::tables::{self, STOCK as TABLE};
 use crate::workload::stock::{Stock, row_key, section_prefix};
 
 const DELETED_AT_ONCE: usize = 1000;
-pub(crate) const TABLE: &str = "stock";
 const TASKS: usize = 8;
 
 struct Section {
@@ -27,7 +27,7 @@ pub(crate) async fn load(
     stock: &Arc<Stock>,
     depots: &[String],
 ) -> Result<(), Error> {
-    client.create_table(TABLE).await?;
+    tables::create(client, TABLE).await?;
     clear(client, stock, depots).await?;
     let mut tasks = JoinSet::new();
     for share in shares(stock, depots) {

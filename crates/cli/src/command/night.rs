@@ -1,4 +1,4 @@
-//! `waypoint night`: the main job, on a throwaway cluster unless one is named. See `docs/night.md`.
+//! `waypoint night`: the main job, on a throwaway cluster unless `--cluster` names one. See `docs/night.md`.
 
 use std::collections::HashSet;
 use std::ops::RangeInclusive;
@@ -17,7 +17,7 @@ use waypoint_night::workload::{
 };
 use waypoint_night::{
     AGENT_FILE, Code, CrashPlan, ERRAND_SOURCE, Nodes, Pace, Progress, SLEEPER_SOURCE, Summary,
-    TALKER_FILE, TALKER_SOURCE, WORKER_FILE, WORKER_SOURCE, agent_source,
+    TALKER_FILE, TALKER_SOURCE, WORKER_FILE, WORKER_SOURCE, agent_source, with_own_tables,
 };
 
 use crate::connection::{self, ClusterOption, Interrupts};
@@ -75,7 +75,7 @@ pub struct Night {
     /// Keep to these places and regions, for launches' ids too, so that other nights can run on the rest
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     only: Vec<String>,
-    /// Processes in the throwaway cluster that is used when none is named [default: 3, or 9 with --wide-area]
+    /// Processes in the throwaway cluster that is used without --cluster [default: 3, or 9 with --wide-area]
     #[arg(long, value_name = "K")]
     nodes: Option<usize>,
     // It is off because it is a load of its own (journal/decisions/302-slow-links.md). Use it within
@@ -230,12 +230,15 @@ impl Night {
             first: build(true, self.sources(workload, FIRST_VERSION))?,
             released: build(self.release.is_some(), released)?,
             errand: build(self.errands.is_some(), Sources::single("errand.py", ERRAND_SOURCE))?,
-            sleeper: build(self.sleepers.is_some(), Sources::single("sleeper.py", SLEEPER_SOURCE))?,
+            sleeper: build(
+                self.sleepers.is_some(),
+                Sources::single("sleeper.py", &with_own_tables(SLEEPER_SOURCE)),
+            )?,
         })
     }
 
     fn sources(&self, workload: &Workload, version: u64) -> Sources {
-        let agent = agent_source(version);
+        let agent = with_own_tables(&agent_source(version));
         let main = match (workload.stock(), self.talk) {
             (Some(_), _) => (WORKER_FILE, WORKER_SOURCE),
             (None, true) => (TALKER_FILE, TALKER_SOURCE),
@@ -244,13 +247,19 @@ impl Night {
             }
             (None, false) => return Sources::single(AGENT_FILE, &agent),
         };
-        let files = [main, (AGENT_FILE, &agent)];
+        let files = [(main.0, with_own_tables(main.1)), (AGENT_FILE, agent)];
         Sources::in_memory(main.0, files.map(|(name, text)| (name.into(), text.into())))
     }
 
     async fn set_up(&self, named: &ClusterOption) -> Result<waypoint_night::Night, Error> {
-        let (cluster, nodes) = self.find_or_start_cluster(named.directory())?;
-        let token = named.token()?.filter(|_| named.directory().is_some());
+        let directory = named.directory_on_command_line();
+        if directory.is_none() && named.directory().is_some() {
+            output::note(
+                "the night makes a cluster of its own. It uses another only with --cluster",
+            );
+        }
+        let (cluster, nodes) = self.find_or_start_cluster(directory)?;
+        let token = if directory.is_some() { named.token()? } else { None };
         let progress = Progress::on_standard_error();
         let notes = progress.clone();
         let client = Client::connect_as(cluster.dir(), token).await?;

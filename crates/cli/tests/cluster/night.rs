@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Run, run, text, waypoint};
+use crate::harness::{Cluster, Run, launches, run, text, waypoint};
 
 fn words(line: &str) -> Vec<&str> {
     line.split(' ').collect()
@@ -79,6 +79,28 @@ fn a_night_with_a_release_keeps_to_its_places_and_accounts_for_each_node() {
     assert_eq!(nodes.iter().map(|node| &node["name"]).collect::<Vec<_>>(), ["n0", "n1", "n2"]);
 }
 
+fn night_on(cluster: &Cluster, line: &str) -> Run {
+    run(waypoint(&words(line)).arg("--cluster").arg(cluster.directory()), "")
+}
+
+#[test]
+fn a_night_meets_a_cluster_only_by_its_option_and_leaves_its_rows_and_agents_alone() {
+    let cluster = Cluster::start(1, 2);
+    let waiter = "from gates import wait_at\ndef main(n):\n    wait_at('gate')\n    return n";
+    cluster.launch(waiter, "night-1", &launches(1, "depot-1"));
+    cluster.wait_for_agents_at("depot-1", "gate", 1);
+    let tables = || cluster.run(&["table", "list", "--json"], "").succeeds().lines();
+    let (before, line) = (tables(), "night --json --agents 5 --state 2KiB");
+
+    assert_eq!(right_night(cluster.run(&words(line), ""), 5)["places"], 12);
+    assert_eq!(tables(), before);
+
+    assert_eq!(right_night(night_on(&cluster, line), 5)["places"], 2);
+    let mut after = tables();
+    after.retain(|table| table["name"] != "waypoint_night");
+    assert_eq!(after, before);
+}
+
 /// Stops the nodes even if the test fails.
 struct Up(Cluster);
 
@@ -95,13 +117,13 @@ fn a_named_cluster_has_the_same_night_twice_and_is_left_whole() {
     cluster.run(&["cluster", "up", text(&cluster.directory())], "").succeeds();
 
     let line = "night --json --agents 100 --seed 7";
-    let calm = right_night(cluster.run(&words(line), ""), 100);
+    let calm = right_night(night_on(cluster, line), 100);
     let line = format!("{line} --rate 1000 --crash-all-at 1");
-    let crashed = right_night(cluster.run(&words(&line), ""), 100);
+    let crashed = right_night(night_on(cluster, &line), 100);
     assert_eq!(calm["hops"], crashed["hops"]);
     assert_eq!(crashed["crashes"][0]["nodes"], json!(["n0", "n1", "n2"]));
 
-    cluster.run(&words("night --places 5"), "").fails(2, "only 4 places");
+    night_on(cluster, "night --places 5").fails(2, "only 4 places");
 }
 
 #[test]
@@ -111,6 +133,6 @@ fn a_night_of_working_visits_is_right_after_one_with_other_aisles() {
     cluster.run(&["cluster", "up", text(&cluster.directory())], "").succeeds();
     for seed in [1, 2] {
         let line = "night --json --agents 5 --visit integer --no-compute --total-rows 2000";
-        right_night(cluster.run(&words(&format!("{line} --seed {seed}")), ""), 5);
+        right_night(night_on(cluster, &format!("{line} --seed {seed}")), 5);
     }
 }

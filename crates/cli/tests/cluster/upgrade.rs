@@ -17,7 +17,8 @@ fn healthy(cluster: &Cluster) -> Value {
 fn a_night_is_right_while_every_node_is_restarted_in_turn() {
     let mut cluster = Cluster::start(4, 24);
     let night = ["night", "--json", "--agents", "900", "--rate", "2000"];
-    let mut night = Running::start(&mut cluster.command(&night));
+    let mut night =
+        Running::start(cluster.command(&night).arg("--cluster").arg(cluster.directory()));
     wait_until("agents are moving", || cluster.status()["totals"]["hops"].as_u64() > Some(500));
 
     // For as long as the night lasts, so that the restarts are under load on a machine of any speed.
