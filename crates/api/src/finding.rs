@@ -81,7 +81,7 @@ pub struct History {
     pub visits: Vec<Visit>,
     /// How many more were between the first two.
     pub visits_left_out: u64,
-    /// False if it may have made later visits that nothing records: it ended under an earlier release, or was lost with a place.
+    /// False if it may have made visits that nothing records: it began under an earlier release, or was lost with a place.
     pub complete: bool,
     /// The places that did not answer, if the agent may be at one of them.
     pub unreachable: Vec<String>,

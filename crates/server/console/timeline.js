@@ -51,7 +51,7 @@ function timeline({ agent, labels, status, ended_at, visits, visits_left_out, co
       isBeforeGap && h("li.soft.gap", `${count(visits_left_out)} more visits`),
     ];
   };
-  const lacking = unreachable.length > 0 ? `${names(unreachable)} did not answer, so it may have gone further.` : "Later visits are not known.";
+  const lacking = unreachable.length > 0 ? `${names(unreachable)} did not answer, so it may have gone further.` : "Some visits may be missing.";
   const began = times.length > 0 && h("span.soft", `from ${dateAndClock(1000 * start)}`);
   return card(
     ".timeline",

@@ -65,7 +65,7 @@ fn describe(history: &api::History) -> String {
         text += &format!("\nThe launch ended at {}.\n", describe_time(launch.ended_at));
     }
     if !history.complete && unreachable.is_empty() {
-        text += "\nLater visits are not known: it ended under an earlier release, or was lost with a place.\n";
+        text += "\nSome visits may be missing: it began under an earlier release, or was lost with a place.\n";
     }
     text + &output::incomplete(unreachable, "It may have gone further.")
 }

@@ -52,4 +52,5 @@ fn its_launches_are_found_once_the_upgrade_is_finalized() {
         route(&history(&cluster, &["b", "a2"])),
         json!([first, second, ["depot-0", "job.py", 6]])
     );
+    assert_eq!(history(&cluster, &["b", "a2"])["complete"], false);
 }

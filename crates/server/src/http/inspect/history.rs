@@ -86,7 +86,8 @@ impl Tracker {
         }
         match kept.whereabouts.clone() {
             Keeper::Home { visits, is_whole } => {
-                Ok(History { complete: is_whole, ..self.publish(kept, &visits, true) })
+                let complete = is_whole && is_counted_from_the_start(&visits);
+                Ok(History { complete, ..self.publish(kept, &visits, true) })
             }
             Keeper::Agent if !self.silent.is_empty() => {
                 Ok(self.publish(kept, &Visits::default(), false))
@@ -174,9 +175,14 @@ impl Tracker {
             },
             visits: shown.collect(),
             visits_left_out: visits.left_out(),
-            complete: is_current,
+            complete: is_current && is_counted_from_the_start(visits),
             error: incomplete(&unreachable),
             unreachable,
         }
     }
+}
+
+/// Visits from before format 15 have no time. They come from a trail, which lacks the hops that stayed at a place.
+fn is_counted_from_the_start(visits: &Visits) -> bool {
+    visits.shown().next().is_some_and(|first| first.arrived_at.is_some())
 }
