@@ -129,7 +129,7 @@ fn a_response_that_is_broken_for_a_while_is_asked_for_again() {
     assert_eq!(results(&cluster, 1, "text(service.get, '0')"), ["whole"]);
 }
 
-fn tls_config(certificate: &rcgen::Certificate, key: &rcgen::KeyPair) -> Arc<ServerConfig> {
+pub fn tls_config(certificate: &rcgen::Certificate, key: &rcgen::KeyPair) -> Arc<ServerConfig> {
     let key = key.serialize_der().try_into().unwrap();
     #[allow(deprecated, reason = "the nodes use ring too")]
     let provider = rustls::crypto::ring::default_provider().into();
