@@ -16,4 +16,7 @@ S3's documents allow all three: a store may lack conditions, and a request that 
 The store's kind is learnt by writing the claim twice with the condition. Only a refusal of the second write counts, because some stores ignore the header.
 `object_store` 0.14 turns both 412 and 304 into "already exists", and repeats a 409 only within its own retries, which we turn off. So we handle all three.
 
+One guess was wrong. At first, a refused write counted as done if the object had its mark, since an earlier try must then have succeeded. The check before the manifest then failed in the test of an outage.
+SeaweedFS 4.18 makes an empty object, with its metadata, of a request that is cut off before the first byte of its body. So such a file is now written again, in parts.
+
 What is left: at a store that lists lazily and also has no conditions, two commands can each miss the other's claim. Each then refuses an object that has the other's mark, and checks all its marks before the manifest, which leaves a narrow race.

@@ -6,7 +6,6 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::json;
@@ -230,9 +229,7 @@ fn a_store_may_show_a_self_signed_certificate_that_is_trusted() {
     fields.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
     let (certificate, trusted) = (fields.self_signed(&key).unwrap(), scratch.path().join("ca.pem"));
     fs::write(&trusted, certificate.pem()).unwrap();
-    let key = rustls::pki_types::PrivatePkcs8KeyDer::from(key.serialize_der());
-    let tls = rustls::ServerConfig::builder().with_no_client_auth();
-    let tls = Arc::new(tls.with_single_cert(vec![certificate.der().clone()], key.into()).unwrap());
+    let tls = crate::responses::tls_config(&certificate, &key);
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut command = with_store(waypoint(&["backup", "--verify", MONDAY]), 0);
     command.env("AWS_ENDPOINT_URL", format!("https://{}", listener.local_addr().unwrap()));

@@ -7,8 +7,14 @@ use object_store::RetryError;
 use object_store::client::{HttpError, HttpErrorKind};
 
 const REASON_CHARS_MAX: usize = 300;
-const PASSING_CODES: [&str; 5] =
-    ["InternalError", "SlowDown", "ServiceUnavailable", "RequestTimeout", "OperationAborted"];
+const PASSING_CODES: [&str; 6] = [
+    "IncompleteBody",
+    "InternalError",
+    "OperationAborted",
+    "RequestTimeout",
+    "ServiceUnavailable",
+    "SlowDown",
+];
 
 #[derive(Debug)]
 pub(super) struct Failure {

@@ -43,6 +43,8 @@ pub enum Fault {
     Late(u64),
     /// It takes effect, and is answered with 500.
     FailsAfterwards,
+    /// The same, but without its body.
+    CutOff,
     Refused(u16, &'static str),
 }
 
@@ -164,7 +166,7 @@ impl HttpConnector for Mock {
 impl HttpService for Mock {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (request, body) = request.into_parts();
-        let bytes = body.collect().await?.to_bytes().to_vec();
+        let mut bytes = body.collect().await?.to_bytes().to_vec();
         let fault = {
             let faults = &mut self.0.lock().faults;
             let strikes = |it: &(Kind, &str, Fault)| {
@@ -177,6 +179,9 @@ impl HttpService for Mock {
             Some(Fault::Slow(seconds) | Fault::Late(seconds)) => Duration::from_secs(seconds),
             _ => Duration::from_millis(10),
         };
+        if let Some(Fault::CutOff) = fault {
+            bytes.clear();
+        }
         let state = self.0.clone();
         let acting = tokio::spawn(async move {
             tokio::time::sleep(delay).await;
@@ -186,7 +191,7 @@ impl HttpService for Mock {
             Some(Fault::Late(_)) => {
                 Err(HttpError::new(HttpErrorKind::Interrupted, std::io::Error::other("it broke")))
             }
-            Some(Fault::FailsAfterwards) => {
+            Some(Fault::FailsAfterwards | Fault::CutOff) => {
                 Ok(acting.await.map(|_| error(500, "InternalError")).unwrap())
             }
             _ => Ok(acting.await.unwrap()),

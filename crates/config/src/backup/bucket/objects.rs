@@ -121,14 +121,14 @@ impl Bucket {
         self.0.keeps_conditions.load(Relaxed) && !self.0.written.lock().contains_key(name)
     }
 
-    pub(super) async fn create(&self, name: &str, payload: &PutPayload) -> Result<(), Error> {
+    /// Returns false if there is an object. It may be from an earlier try, but need not be whole even then: SeaweedFS
+    /// makes an empty one of a request that is cut off before its body.
+    pub(super) async fn create(&self, name: &str, payload: &PutPayload) -> Result<bool, Error> {
         let options = PutOptions { attributes: self.next_mark(name), ..PutMode::Create.into() };
         match self.put(name, payload, options).await {
-            // An earlier try may have succeeded.
-            Err(failure) if failure.finds_an_object() => {
-                self.size_of_latest(name).await?.map(drop).ok_or_else(|| self.taken())
-            }
-            written => written.map_err(|failure| self.cannot("write", name, failure)),
+            Ok(()) => Ok(true),
+            Err(failure) if failure.finds_an_object() => Ok(false),
+            Err(failure) => Err(self.cannot("write", name, failure)),
         }
     }
 

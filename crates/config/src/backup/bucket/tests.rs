@@ -157,6 +157,14 @@ async fn the_prefix_stays_claimed_while_a_delete_may_be_on_its_way() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn what_a_store_has_kept_of_a_broken_request_is_replaced() {
+    let mock = store(Kept, &[FILE, MANIFEST].map(|name| (Kind::Put, name, Fault::CutOff)));
+    back_up(&mock, "one").await.unwrap();
+    assert_holds(&mock, "one").await;
+    assert!(mock.0.lock().objects.values().all(|object| !object.bytes.is_empty()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_conflict_is_tried_again() {
     for (conditions, kind) in [(Kept, Kind::Put), (Refused, Kind::Begin), (Refused, Kind::Complete)]
     {

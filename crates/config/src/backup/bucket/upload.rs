@@ -112,7 +112,7 @@ impl Upload for ObjectUpload {
         let rest = PutPayload::from_iter(pieces);
         let mut parts = match parts {
             Some(parts) => parts,
-            None if bucket.may_create(&name) => return bucket.create(&name, &rest).await,
+            None if bucket.may_create(&name) && bucket.create(&name, &rest).await? => return Ok(()),
             None => Parts::begin(&bucket, &name).await?,
         };
         if rest.content_length() > 0 || parts.count() == 0 {
