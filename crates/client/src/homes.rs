@@ -104,7 +104,7 @@ impl Homes {
             if !pause.is_zero() {
                 sleep(pause).await;
             }
-            if let Some(recorded) = client.recorded_homes(&batch).await? {
+            if let Some(recorded) = client.recorded_homes(&batch, is_last).await? {
                 return Ok(recorded);
             }
             let directory =
@@ -116,13 +116,20 @@ impl Homes {
 }
 
 impl Client {
-    async fn recorded_homes(&self, batch: &str) -> Result<Option<(Vec<PlaceId>, u64)>> {
+    async fn recorded_homes(
+        &self,
+        batch: &str,
+        is_last: bool,
+    ) -> Result<Option<(Vec<PlaceId>, u64)>> {
         if self.directory().first_registrar == 0 {
             return Ok(None);
         }
-        let request = Request::new(Method::GET, &["batches", batch, "homes"]);
+        let mut request = Request::new(Method::GET, &["batches", batch, "homes"]);
+        request.path += &format!("?current={is_last}");
+        let known_era = u64::from(self.directory().era().0);
         let (names, era) = match self.call(&mut Route::anywhere(), &request).await {
-            Ok(api::Homes { homes: Some(names), era }) => (names, era),
+            // A list from an earlier era may come from the old replicas of a lost registry.
+            Ok(api::Homes { homes: Some(names), era }) if era >= known_era => (names, era),
             Err(error) if error.code() == Some(Code::Forgotten) => return Err(error),
             // A node of the last release lacks the route. The homes give any other refusal again.
             _ => return Ok(None),

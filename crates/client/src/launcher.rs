@@ -235,7 +235,10 @@ impl LauncherReporter {
             return Some(namesakes.into_iter().map(|it| replace(it, u64::MAX)).collect());
         }
         // A launcher that was killed has sent launches since its last report, of which only other places know.
-        let settling = self.launchers.settle(Settle { silent: Vec::new() });
+        // The time is meant for a silent place, so nodes that are cut off must not use it up.
+        let request =
+            || self.launchers.request(Method::POST, "settle").with(&Settle { silent: Vec::new() });
+        let settling = self.launchers.client.hedge::<Settlement>(LIST_HEDGE_INTERVAL, request);
         let unfinished =
             timeout(COMPARISON_TIMEOUT, settling).await.ok()?.ok()?.launchers.unfinished;
         let theirs = BTreeMap::from_iter(unfinished.into_iter().map(|it| (it.id, it.fingerprint)));

@@ -2,7 +2,8 @@
 //!
 //! Two ids are launched, again and again and at any of three places, before and after the switch to format 15.
 //! Meanwhile a client cancels or forgets the batch, and may begin again at any point. Letters may wait for ever, as
-//! they do for a place that is offline. The registry may be lost, and the last place then stands in for it.
+//! they do for a place that is offline. The registry may be lost, and the last place then stands in for it. Or it may go on
+//! from an old copy, without its letters. Each launch's agent hops about, and takes steps until it meets a place that has heard.
 //!
 //! A place is one atomic state here, and so is a loss recovery. The simulator covers both.
 
@@ -12,6 +13,7 @@ pub const ONCE: &str = "no id starts a second agent";
 pub const HOMES_LISTED: &str = "a list of homes has every home";
 pub const HOMES_TOLD: &str = "once the command has returned, every home has carried it out";
 pub const ALL_TOLD: &str = "once the command has returned, every place is bound to hear";
+pub const STOPPED: &str = "once the command has returned, no agent takes a step";
 
 const IDS: usize = 2;
 const PLACES: usize = 3;
@@ -40,6 +42,10 @@ pub enum Flaw {
     StandInNotTold,
     /// It is told, but does not pass that on.
     StandInSilent,
+    /// A registry that has gone back is told what the other places know, but does not pass that on.
+    OldCopySilent,
+    /// The command returns once the homes have heard, although agents may run elsewhere.
+    SilentMeansStopped,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -81,19 +87,33 @@ pub struct State {
     client: Client,
     /// How many agents each id has started.
     starts: [u8; IDS],
+    /// Where each agent is, while its launch is running.
+    agents: [Option<usize>; IDS],
+    has_late_step: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Switch,
-    Claim { id: usize, home: usize },
-    Decide { id: usize },
+    Claim {
+        id: usize,
+        home: usize,
+    },
+    Decide {
+        id: usize,
+    },
     BeginCommand,
     ListHomes,
     Tell(usize),
     Finish,
     DeliverLetter(usize),
     LoseRegistry,
+    PutRegistryBack,
+    /// The agent takes a step, which ends in a hop to this place, or in its end.
+    Step {
+        id: usize,
+        to: Option<usize>,
+    },
 }
 
 impl State {
@@ -144,8 +164,32 @@ impl Registry {
         claim.is_offered = false;
         home.is_closed |= claim.is_batch_cancelled;
         home.records[id] = true;
-        state.starts[id] += u8::from(!home.is_closed);
+        if !home.is_closed {
+            state.starts[id] += 1;
+            state.agents[id] = Some(claim.home);
+        }
         Some(())
+    }
+
+    fn step(&self, state: &mut State, id: usize, to: Option<usize>) -> Option<()> {
+        let is_stopped = state.places[state.agents[id]?].is_closed;
+        state.has_late_step |= !is_stopped && state.client == Client::Done;
+        state.agents[id] = to.filter(|_| !is_stopped);
+        Some(())
+    }
+
+    /// `http/stopping.rs`. A batch is forgotten only if nothing runs.
+    fn may_finish(&self, state: &State) -> bool {
+        state.agents == [None; IDS]
+            || state.places.iter().all(|place| place.is_closed)
+            || self.flaw == Some(Flaw::SilentMeansStopped)
+    }
+
+    /// The copy has every claim, or else the registry halts and is lost. The audit brings it the names.
+    fn put_registry_back(&self, state: &mut State) {
+        let is_known = state.places.iter().any(|place| place.is_closed);
+        state.is_told |= is_known;
+        state.letters = [is_known && self.flaw != Some(Flaw::OldCopySilent); PLACES];
     }
 
     fn lose_registry(&self, state: &mut State) {
@@ -180,7 +224,11 @@ impl Model for Registry {
         // A batch that has never had a home has no trace but at its registries.
         let has_run = state.starts != [0; IDS];
         actions.extend((has_run && !state.is_lost).then_some(Action::LoseRegistry));
-        actions.extend((0..IDS).map(|id| Action::Decide { id }));
+        actions.extend((has_run && !state.is_lost).then_some(Action::PutRegistryBack));
+        for id in 0..IDS {
+            actions.push(Action::Decide { id });
+            actions.extend((0..PLACES).map(Some).chain([None]).map(|to| Action::Step { id, to }));
+        }
         for place in 0..PLACES {
             actions.extend((0..IDS).map(|id| Action::Claim { id, home: place }));
             actions.push(Action::Tell(place));
@@ -206,7 +254,7 @@ impl Model for Registry {
                 untold[place] = false;
                 state.client = Client::Telling(untold);
             }
-            (Action::Finish, Client::Telling([false, false, false])) => {
+            (Action::Finish, Client::Telling([false, false, false])) if self.may_finish(&state) => {
                 if self.flaw != Some(Flaw::NoLetters) {
                     state.letters = state.places.map(|place| !place.is_closed);
                 }
@@ -220,6 +268,8 @@ impl Model for Registry {
                 state.letters[place] = false;
             }
             (Action::LoseRegistry, _) => self.lose_registry(&mut state),
+            (Action::PutRegistryBack, _) => self.put_registry_back(&mut state),
+            (Action::Step { id, to }, _) => self.step(&mut state, id, to)?,
             _ => return None,
         }
         Some(state)
@@ -239,6 +289,7 @@ impl Model for Registry {
                 let told = state.places.map(|place| place.is_closed);
                 state.client != Client::Done || includes(told, state.homes())
             }),
+            Property::always(STOPPED, |_, state: &State| !state.has_late_step),
             Property::always(ALL_TOLD, |_, state: &State| {
                 let untold = state.places.map(|place| !place.is_closed);
                 state.client != Client::Done || includes(state.letters, untold)
@@ -259,6 +310,8 @@ mod tests {
             (Some(Flaw::ListFirst), Some(HOMES_TOLD)),
             (Some(Flaw::NoLetters), Some(ALL_TOLD)),
             (Some(Flaw::StandInSilent), Some(ALL_TOLD)),
+            (Some(Flaw::OldCopySilent), Some(ALL_TOLD)),
+            (Some(Flaw::SilentMeansStopped), Some(STOPPED)),
         ] {
             for forgets in [false, true] {
                 let violation = crate::check(Registry { forgets, flaw }, 1).violation;

@@ -15,8 +15,8 @@ import queue
 import secrets
 import threading
 import time
-from collections.abc import Iterator
-from typing import Any, Self
+from collections.abc import Callable, Iterator
+from typing import Any, Self, TypeVar
 
 from .directory import Node
 from .errors import LeaseExpired, Problem, Silent, is_transient
@@ -37,6 +37,8 @@ COMPARISON_SECONDS_MAX = 5.0
 ROUND = 1 << 24
 # Nothing replaces this one.
 ATTEMPT_MAX = (1 << 32) - 1
+
+Answer = TypeVar("Answer")
 
 Standing = dict[str, Any]
 
@@ -132,10 +134,15 @@ class Reporter:
         know. So if a place is silent, none is repeated. Of one without a fingerprint, only the
         first id is known.
         """
-        route = Route(self._nodes, deadline=time.monotonic() + COMPARISON_SECONDS_MAX)
-        try:
-            settlement = route.call(Request("POST", batch_path(self._batch, "settle"), b"{}"))
-        except (Problem, TimeoutError):
+        request = Request("POST", batch_path(self._batch, "settle"), b"{}")
+
+        def settle_at(node: Node) -> Any:
+            with self._nodes.send(node, request, COMPARISON_SECONDS_MAX) as response:
+                return response.whole()
+
+        # The time is meant for a silent place, so nodes that are cut off must not use it up.
+        settlement = self._ask_ever_more(settle_at, time.monotonic() + COMPARISON_SECONDS_MAX)
+        if settlement is None:
             return {}
         return {
             it["id"]: self._read.length_of_prefix(it["fingerprint"]) if "fingerprint" in it else 1
@@ -173,16 +180,33 @@ class Reporter:
         return standing
 
     def _hedge(self, state: str, deadline: float | None = None) -> Standing | None:
+        def report_at(node: Node) -> Standing:
+            tag = self.tag()
+            with self._nodes.send(node, self._request(tag, state), TIMEOUT_SECONDS) as response:
+                standing: Standing = response.whole()
+            self._note(tag, standing)
+            return standing
+
+        return self._ask_ever_more(report_at, deadline)
+
+    def _ask_ever_more(self, ask: Callable[[Node], Answer], deadline: float | None) -> Answer | None:
         """Asks ever more nodes until one answers, or until the deadline or else the block's end."""
         nodes = self._nodes
         candidates = chance.sample(nodes.map_cache.nodes, len(nodes.map_cache.nodes))
         candidates.sort(key=nodes.seems_alive, reverse=True)
-        answers: queue.SimpleQueue[Problem | Standing] = queue.SimpleQueue()
+        answers: queue.SimpleQueue[Problem | Answer] = queue.SimpleQueue()
+
+        def try_at(node: Node) -> None:
+            try:
+                answers.put(ask(node))
+            except Problem as problem:
+                answers.put(problem)
+
         interval = FIRST_HEDGE_SECONDS
         for tried, node in enumerate(itertools.cycle(candidates), 1):
             if self._ended.is_set() if deadline is None else time.monotonic() > deadline:
                 break
-            threading.Thread(target=self._try_at, args=(node, state, answers), daemon=True).start()
+            threading.Thread(target=try_at, args=(node,), daemon=True).start()
             due = time.monotonic() + interval
             try:
                 while True:
@@ -198,18 +222,6 @@ class Reporter:
             except queue.Empty:
                 interval = min(2 * interval, BEAT_SECONDS)
         return None
-
-    def _try_at(
-        self, node: Node, state: str, answers: "queue.SimpleQueue[Problem | Standing]"
-    ) -> None:
-        tag = self.tag()
-        try:
-            with self._nodes.send(node, self._request(tag, state), TIMEOUT_SECONDS) as response:
-                standing = response.whole()
-        except Problem as problem:
-            return answers.put(problem)
-        self._note(tag, standing)
-        answers.put(standing)
 
     def _request(self, tag: dict[str, Any], state: str) -> Request:
         replaces = self._replaces if state == "finished" else []

@@ -143,13 +143,19 @@ class Reader:
         self._list_homes_at = float("inf")
         if not self._route.nodes.map_cache.has_registries:
             return None
-        request = Request("GET", batch_path(self._batch, "homes"))
+        # With no home left to read, the reading may end on this answer.
+        query = "" if self._unfinished else "?current=true"
+        request = Request("GET", batch_path(self._batch, "homes") + query)
+        known_era = self._route.nodes.map_cache.era
         try:
             answer = Route(self._route.nodes, deadline=self._deadline).call(request)
         except Problem as problem:
             if isinstance(problem, Forgotten) or is_transient(problem):
                 raise
             # A node of the last release lacks the route. The homes give any other refusal again.
+            return None
+        # A list from an earlier era may come from the old replicas of a lost registry.
+        if answer["era"] < known_era:
             return None
         homes: list[str] | None = answer["homes"]
         self._era = answer["era"]

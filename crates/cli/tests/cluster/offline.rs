@@ -78,11 +78,16 @@ fn a_region_that_is_down_holds_up_only_the_batches_with_a_home_there() {
     cluster.kill_nodes([0, 3, 6]);
     let reader = Running::start(&mut cluster.command(&["results", "there", "--wait"]));
     use_batches_at(&cluster, "depot-4");
-    cluster.run(&["cancel", "visiting"], "").succeeds();
+    // For all that the others know, the region is only cut off, and the visitor runs on.
+    let cancelling = Running::start(&mut cluster.command(&["cancel", "visiting"]));
+    wait_until("it names the silent places", || {
+        cancelling.stderr().contains("may still have agents")
+    });
     wait_until("the outcome outside the region is shown", || reader.stdout().contains("\"b\""));
 
     cluster.start_nodes([0, 3, 6]);
     assert_eq!(reader.finish().succeeds().lines().len(), 2);
+    cancelling.finish().succeeds();
     require_all_cancelled(&cluster, "visiting", 1);
     require_names_to_stay_closed_at(&cluster, "depot-0");
 }

@@ -228,14 +228,22 @@ impl Directory {
     /// apart as they can be, because neighbouring places share nodes. If that gives too few, the oldest
     /// other places make up the number.
     pub fn keepers_of(&self, batch: &Name) -> Vec<PlaceId> {
+        let candidates = self.first_keepers_of(batch).chain(self.places());
+        let mut seen = BTreeSet::new();
+        candidates.map(|it| self.resolve(it)).filter(|it| seen.insert(*it)).take(KEEPERS).collect()
+    }
+
+    /// Whether all that its first keepers knew may have gone with a loss.
+    pub fn has_lost_keepers_of(&self, batch: &Name) -> bool {
+        self.era != Era::default() && self.first_keepers_of(batch).all(|it| self.resolve(it) != it)
+    }
+
+    fn first_keepers_of(&self, batch: &Name) -> impl Iterator<Item = PlaceId> + use<> {
         let first = self.registrar_of(&LaunchKey { batch: batch.clone(), id: Name::default() });
         let registrars = self.registrars_of(batch);
         let count = registrars.len();
-        let from_first = registrars.map(PlaceId).cycle().skip_while(|it| *it != first);
-        let chosen = from_first.step_by((count / KEEPERS).max(1)).take(KEEPERS.min(count));
-        let candidates = chosen.chain(self.places()).map(|place| self.resolve(place));
-        let mut seen = BTreeSet::new();
-        candidates.filter(|place| seen.insert(*place)).take(KEEPERS).collect()
+        let from_first = registrars.map(PlaceId).cycle().skip_while(move |it| *it != first);
+        from_first.step_by((count / KEEPERS).max(1)).take(KEEPERS.min(count))
     }
 
     pub(crate) fn open_names_json(&self) -> &str {

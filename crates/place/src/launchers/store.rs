@@ -44,6 +44,18 @@ impl Launchers {
         self.unfinished.iter().chain(&self.ended).map(|((batch, _), launcher)| (batch, launcher))
     }
 
+    /// The batches that a launcher shows to exist, in order, from this name on.
+    pub fn batches_from(&self, first: Name) -> impl Iterator<Item = Name> + '_ {
+        let next = |from: Name| {
+            let start = (from, Name::default());
+            let firsts =
+                [&self.unfinished, &self.ended].map(|all| all.range(start.clone()..).next());
+            firsts.into_iter().flatten().map(|((batch, _), _)| batch.clone()).min()
+        };
+        let all = std::iter::successors(next(first), move |last| next(format!("{last}\0").into()));
+        all.filter(|batch| self.of(batch).any(|it| it.state != LauncherState::Withdrawn))
+    }
+
     /// What would be known of the launcher after learning this copy, if that is more than is known now.
     pub fn news_in(&self, batch: &Name, mut copy: Launcher) -> Option<Launcher> {
         let known = self.get(batch, &copy.tag.id);

@@ -75,6 +75,20 @@ impl Leader {
         }
     }
 
+    /// One that goes on from an old copy may have had letters waiting too. Once it has taken in the audit's facts, it has
+    /// every name that any place knows. A blank letter stands for them, because those facts may come many times.
+    pub(super) fn pass_closed_for_audited_registry(&mut self, context: Context<'_>, reply: &Reply) {
+        let (state, directory) = (self.draft.state(), context.directory);
+        if self.is_audited
+            && matches!(reply, Reply::Done | Reply::DoneInPart)
+            && !self.is_halted()
+            && state.version >= VERSION_15
+            && directory.is_registry(state.id)
+        {
+            self.pass_closed(ClosedBatches::blank(), directory.living().collect());
+        }
+    }
+
     fn pass_closed(&mut self, closed: ClosedBatches, mut places: Vec<PlaceId>) {
         places.retain(|place| *place != self.draft.state().id);
         self.draft.change(Change::PassClosed { closed: Box::new(closed), places });

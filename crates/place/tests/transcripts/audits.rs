@@ -2,8 +2,8 @@
 
 use serde_json::json;
 use waypoint_place::{
-    AuditCommand, Cancellation, Command, Era, Fact, KnownLaunch, LaunchKey, Limits, OwnerMessage,
-    Phase, PlaceId, Rejection, Reply,
+    AuditCommand, Cancellation, Closing, Command, Directory, Era, Fact, KnownLaunch, LaunchKey,
+    Limits, OwnerMessage, Phase, PlaceId, RegistryCommand, Rejection, Reply,
 };
 
 use crate::launches::{launch, lose, outcomes};
@@ -237,4 +237,23 @@ fn a_copy_from_before_another_place_ended_cannot_be_checked_and_halts() {
         assert!(world.forget(A, &facts, |_| {}));
         assert!(!World::new().forget(A, &facts, end));
     }
+}
+
+#[test]
+fn a_registry_that_has_forgotten_its_letters_tells_every_place_of_the_closed_batches() {
+    let mut world = World::new();
+    world.edit_directory(|directory| {
+        let listings = [HOME, A, B].map(|at| directory.listing(at).unwrap().clone());
+        *directory = Directory::new(listings.into(), 3);
+        directory.first_registrar = B.0;
+    });
+    let goes_on = world.forget(B, &[], |world| {
+        let (batch, closing) = ("old".into(), Closing::Forgotten);
+        world.ask(HOME, Command::Forget("old".into()));
+        world.ask(B, RegistryCommand::Pass { batch, closing, places: vec![A] }.into());
+    });
+    assert!(goes_on);
+    assert_eq!(world.ask(A, Command::KnowsBatch("old".into())), Reply::KnowsBatch(false));
+    world.pass(30.0);
+    assert_eq!(world.ask(A, Command::KnowsBatch("old".into())), Reply::KnowsBatch(true));
 }
