@@ -45,6 +45,9 @@ class MapCache:
         self.version: int = map["version"]
         self.cluster_version: int = map.get("cluster_version", 0)
         self.listings: list[dict[str, Any]] = listings
+        ended = [it["standing"] for it in listings if isinstance(it["standing"], dict)]
+        # That of the latest loss of a place.
+        self.era: int = max((it["Lost"]["era"] for it in ended if "Lost" in it), default=0)
         self.nodes_ever = len(nodes)
         self.nodes = [node for node, state in zip(nodes, memberships) if state != "Removed"]
         self.removed = {node.name for node in set(nodes) - set(self.nodes)}

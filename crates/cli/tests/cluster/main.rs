@@ -3,6 +3,7 @@
 //! Nothing here asserts how long something takes. An agent that must be in a certain state while a
 //! test does something waits at a *gate*, a row that the test writes when it is ready.
 
+mod absences;
 mod agents;
 mod attempts;
 mod backstop;

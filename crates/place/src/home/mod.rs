@@ -361,6 +361,7 @@ impl Home {
         &self,
         prefix: &Name,
         after: &Name,
+        with_launchers: impl Iterator<Item = Name>,
         is_forgotten: impl Fn(&Name) -> bool,
     ) -> Result<View, Rejection> {
         if self.loss == Loss::Uncounted {
@@ -377,6 +378,9 @@ impl Home {
             for name in lost.take(BATCHES_LISTED_MAX + 2) {
                 batches.entry(name.clone()).or_default().is_lost = true;
             }
+        }
+        for name in with_launchers.take_while(|it| is_wanted(&it)).take(BATCHES_LISTED_MAX + 2) {
+            batches.entry(name).or_default();
         }
         batches.remove(after);
         let has_more = batches.len() > BATCHES_LISTED_MAX;

@@ -68,7 +68,9 @@ impl<'a> Inspector<'a> {
             InspectQuery::Launch { launch, agents } => self.launch(at, &launch, agents)?,
             InspectQuery::Batches { prefix, after } => {
                 let home = self.state.homes.get(&at).ok_or(Rejection::Busy)?;
-                home.tallies(&prefix, &after, |batch| self.state.forgotten.contains(batch))?
+                let launched = self.state.launchers.batches_from((&prefix).max(&after).clone());
+                let is_forgotten = |batch: &Name| self.state.forgotten.contains(batch);
+                home.tallies(&prefix, &after, launched, is_forgotten)?
             }
             InspectQuery::Failures(batch) => self.state.home_for(at, &batch)?.failures(&batch),
             InspectQuery::SavedState { launch, child, from } => {

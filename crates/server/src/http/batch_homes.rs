@@ -6,9 +6,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use axum::extract::Path;
+use axum::extract::{Path, Query};
 use futures_util::StreamExt;
+use serde::Deserialize;
 use tokio::time::timeout;
+use utoipa::IntoParams;
 use waypoint_api::{Code, Homes, Problem};
 use waypoint_place::{BatchChoice, Closing, Command, Name, PlaceId, RegistryCommand, Reply};
 
@@ -27,16 +29,32 @@ pub struct BatchHomes {
     /// The registries have no lists, so they are not asked again.
     may_be_any: bool,
     needs_registries: bool,
+    knows_of_losses: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct HomesOptions {
+    /// First rule out that this node has missed the loss of a registry. A reader's last request needs this.
+    #[serde(default)]
+    current: bool,
 }
 
 /// List the places at which a batch has launches, which are the homes that a reader of its pages must ask.
 #[utoipa::path(get, path = "/v1/batches/{batch}/homes", operation_id = "list_homes",
-    tag = "results", responses((status = OK, body = Homes)))]
-pub async fn list(call: Call, Path(batch): Path<String>) -> Answered {
-    let homes = call.recorded_homes(&BatchChoice::Named(call.batch_name(&batch)?)).await?;
+    tag = "results", params(HomesOptions), responses((status = OK, body = Homes)))]
+pub async fn list(call: Call, Path(batch): Path<String>, options: Query<HomesOptions>) -> Answered {
+    let choice = BatchChoice::Named(call.batch_name(&batch)?);
+    if options.current {
+        call.learn_of_losses().await?;
+    }
+    // The list must not pass for one of a later era.
+    let era = call.directory().era().0.into();
+    let homes = call.recorded_homes(&choice).await?;
     let directory = call.directory();
     let homes = homes.map(|all| all.into_iter().map(|it| directory.name(it).to_owned()).collect());
-    Ok(json(&Homes { homes, era: directory.era().0.into() }))
+    Ok(json(&Homes { homes, era }))
 }
 
 impl BatchHomes {
@@ -50,7 +68,7 @@ impl BatchHomes {
     pub async fn not_asked(&mut self) -> Result<Option<Vec<PlaceId>>, Problem> {
         let answer = match self.may_be_any {
             true => Ok(None),
-            false => self.call.recorded_homes(&self.choice).await,
+            false => self.ask_registries().await,
         };
         let recorded = match (answer, &self.choice) {
             (Ok(recorded), _) => recorded,
@@ -66,6 +84,14 @@ impl BatchHomes {
         let new = Vec::from_iter(all.into_iter().filter(|home| self.asked.insert(*home)));
         Ok((!new.is_empty()).then_some(new))
     }
+
+    async fn ask_registries(&mut self) -> Result<Option<BTreeSet<PlaceId>>, Problem> {
+        if !self.knows_of_losses {
+            self.call.learn_of_losses().await?;
+            self.knows_of_losses = true;
+        }
+        self.call.recorded_homes(&self.choice).await
+    }
 }
 
 impl Call {
@@ -75,7 +101,14 @@ impl Call {
 
     pub fn homes_of_all(&self, choice: BatchChoice) -> BatchHomes {
         let (call, asked) = (self.clone(), BTreeSet::new());
-        BatchHomes { call, choice, asked, may_be_any: false, needs_registries: true }
+        BatchHomes {
+            call,
+            choice,
+            asked,
+            may_be_any: false,
+            needs_registries: true,
+            knows_of_losses: false,
+        }
     }
 
     /// They know all that clients have done to the batch. It is `None` in a cluster whose registries record no

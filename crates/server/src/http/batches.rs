@@ -36,7 +36,7 @@ pub struct CancelOptions {
     pub kill: bool,
 }
 
-/// Cancel a batch. It succeeds once every home has heard, and every other place is bound to.
+/// Cancel a batch. It succeeds once every place has heard, or no launch of the batch is running.
 #[utoipa::path(post, path = "/v1/batches/{batch}/cancel", operation_id = "cancel_batch",
     tag = "launches", params(CancelOptions), responses((status = OK, body = Done)))]
 pub async fn cancel(
@@ -62,7 +62,12 @@ pub(super) async fn cancel_batch(call: Call, batch: Name, kill: bool) -> Answere
     let telling_others = call.tell_those_that_answer(&command, registries.into_iter().collect());
     let (told, heard) = join(call.tell_batch(&batch, command.clone()), telling_others).await;
     told?;
-    call.pass_to_the_rest(&batch, Closing::Cancelled(reason), heard).await?;
+    call.pass_to_the_rest(&batch, Closing::Cancelled(reason), heard.clone()).await?;
+    call.reach_every_agent(&batch, &command, heard).await?;
+    // The registries that have heard may turn out to be the old replicas of lost ones.
+    if call.registries_of(&batch).is_none() {
+        call.tell_everywhere(command).await?;
+    }
     Ok(done())
 }
 
@@ -152,7 +157,7 @@ async fn is_partly_forgotten(call: &Call, batch: &Name) -> bool {
     replies.iter().any(|reply| reply.as_ref().is_err_and(|it| it.code == Code::Forgotten))
 }
 
-async fn check_ended(call: &Call, batch: &Name) -> Result<(), Problem> {
+pub(super) async fn check_ended(call: &Call, batch: &Name) -> Result<(), Problem> {
     let (mut homes, mut replies) = (call.homes_of(batch), Vec::new());
     loop {
         match homes.not_asked().await {
@@ -194,6 +199,18 @@ impl Call {
     /// place knows the batch, so a place that is down seldom matters. It reports that there is no
     /// such batch only if its registries have answered, or without those, every place.
     pub async fn check_batch_exists(&self, batch: &Name) -> Result<(), Problem> {
+        let era = self.directory().era();
+        let found = self.find_batch(batch).await;
+        if found.as_ref().is_err_and(|problem| problem.code == Code::NoSuchBatch) {
+            self.learn_of_losses().await?;
+            if self.directory().era() != era {
+                return self.find_batch(batch).await;
+            }
+        }
+        found
+    }
+
+    async fn find_batch(&self, batch: &Name) -> Result<(), Problem> {
         let ask = |place| self.ask(place, Command::KnowsBatch(batch.clone()));
         let mut failure = Problem::no_such_batch(&self.own_name(batch));
         let mut asked = BTreeSet::new();

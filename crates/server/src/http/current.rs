@@ -23,7 +23,7 @@ use waypoint_place::{ClosedBatches, Command, Directory, PlaceId, Reply, VERSION_
 use super::gateway::Call;
 
 /// How long the metadata group has to answer before all places are asked as well.
-const METADATA_TIMEOUT: Duration = Duration::from_millis(500);
+pub(super) const METADATA_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long `place add` waits before it names the places that do not answer, and tries again.
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many places are asked at a time for the names of closed batches, which may be many.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::extract::Path;
 use futures_util::StreamExt;
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 use waypoint_api::{
@@ -156,6 +156,8 @@ impl BatchLaunchers {
         };
         let keepers = self.call.directory().keepers_of(&self.batch);
         let mut replies = FuturesUnordered::from_iter(keepers.into_iter().map(start));
+        let copies = self.call.places_for_end(&self.batch, &command).into_iter().map(start);
+        let copies = join_all(copies);
         let mut rolls = loop {
             match replies.next().await {
                 Some(Ok(Ok(rolls))) => break rolls,
@@ -169,7 +171,7 @@ impl BatchLaunchers {
                 rolls.extend(reply.into_iter().flatten().flatten());
             }
         };
-        let _ = timeout(OTHER_KEEPERS_TIMEOUT, others).await;
+        let _ = timeout(OTHER_KEEPERS_TIMEOUT, join(others, copies)).await;
         Ok(rolls.into_iter().collect())
     }
 
@@ -177,6 +179,7 @@ impl BatchLaunchers {
     async fn gather(&self) -> Result<Roll, Problem> {
         let list = Command::from(LauncherCommand::List(vec![(self.batch.clone(), Wanted::All)]));
         let mut replies = Vec::new();
+        self.call.learn_of_losses().await?;
         if let Some(registries) = self.call.registries_of(&self.batch) {
             replies = self.call.ask_each(registries, list.clone()).await?;
         }
@@ -255,7 +258,11 @@ impl Call {
             let mut questions = BTreeMap::<PlaceId, Vec<_>>::new();
             for (batch, roll) in &rolls {
                 let ids = Vec::from_iter(roll.unfinished().map(|it| it.launcher.tag.id.clone()));
-                for keeper in directory.keepers_of(batch) {
+                let places = match ids.is_empty() {
+                    true => directory.keepers_of(batch),
+                    false => self.places_that_may_know_ends(batch),
+                };
+                for keeper in places {
                     if (is_first_round || !ids.is_empty()) && !silent.contains(&keeper) {
                         let wanted = Wanted::UnfinishedAnd(ids.clone());
                         questions.entry(keeper).or_default().push((batch.clone(), wanted));

@@ -1,7 +1,7 @@
 //! Reports the progress and the failures of batches. Each home keeps running counts, so no outcomes
 //! have to be read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::extract::{Path, Query};
 use serde::Deserialize;
@@ -11,8 +11,8 @@ use waypoint_api::{
 };
 use waypoint_place::launchers::{Roll, Sighting};
 use waypoint_place::{
-    BatchChoice, CauseId, Directory, Failed, FailureGroups, InspectQuery, Name, Tally, Timestamp,
-    View,
+    BatchChoice, CauseId, Directory, Failed, FailureGroups, InspectQuery, Name, PlaceId, Tally,
+    Timestamp, View,
 };
 
 use super::incomplete;
@@ -39,7 +39,11 @@ pub struct After {
 pub async fn batches(call: Call, Query(After { after }): Query<After>) -> Answered {
     let after = after.map(|name| call.batch_name(&name)).transpose()?.unwrap_or_default();
     let query = |_| InspectQuery::Batches { prefix: call.prefix(), after: after.clone() };
-    let sweep = call.sweep_homes(BatchChoice::WithPrefix(call.prefix()), query).await?;
+    let mut sweep = call.sweep_homes(BatchChoice::WithPrefix(call.prefix()), query).await?;
+    // A batch that has only a launcher has no home. Its keepers are among the registrars.
+    let mut rest = BTreeSet::from_iter(call.directory().registrars().map(PlaceId));
+    sweep.views.iter().map(|(it, _)| it).chain(&sweep.silent).for_each(|it| _ = rest.remove(it));
+    sweep.absorb(call.sweep(rest.into_iter(), query).await?);
     let (mut sums, mut cuts) = (BTreeMap::new(), Vec::new());
     for (_, view) in sweep.views {
         let View::Batches { batches, has_more } = view else { continue };
@@ -57,6 +61,8 @@ pub async fn batches(call: Call, Query(After { after }): Query<After>) -> Answer
     let silent = sweep.silent.into_iter().collect();
     let (rolls, silent) =
         call.briefly().ask_keepers(sums.keys().cloned().collect(), silent).await?;
+    // A place that has been offline may still have the launchers of a forgotten batch.
+    sums.retain(|name, sum| *sum != Tally::default() || rolls[name].shows_batch);
     let unreachable = call.place_names(&Vec::from_iter(silent));
     Ok(json(&Batches {
         batches: sums
