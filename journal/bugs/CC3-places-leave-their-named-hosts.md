@@ -1,10 +1,13 @@
-# CC3. A restore and `node add` take places off their named hosts.
+# CC3. Places left the hosts that were named for them.
 
-**How it showed.** A places file gave each of 20 places one of five hosts. After a restore onto the same five hosts, 8 places had no replica on their host. After one `node add`, 3 had none. Neither command warned, and no command can move them back.
-The guide says that a place keeps a replica on the host that was named for it.
+**How it showed.** 8 of 20 places were elsewhere after a restore on the same hosts, and 3 of 20 after one `node add`.
 
 **Found by** an independent tester (a model).
 
-**Cause.** The map keeps only the flag `has_chosen_host`, and not the host. Only `spread.rs` reads it. `slot_to_take` in `crates/map/src/arrange.rs` gives a joining node any first slot. `restored_on` in `crates/map/src/backup.rs` deals the replicas anew and keeps the flag, which then pins the place to a host that nobody chose.
+**Cause.** The map keeps only a flag. A joining node ignored it, and a restore dealt the places anew.
 
-**Test.** `operator_tools:named-hosts-after-a-restore` and `operator_tools:named-hosts-after-node-add` in `tests/cases/` fail. `operator_tools:named-hosts-control` only restarts the nodes, and passes.
+**Fix.** A joining node takes such a place's first slot only if it is on the same host, a slot that must move prefers that host, and a restore deals it there again.
+
+**Test.** `a_place_stays_on_its_named_host_when_a_node_is_added_or_the_cluster_is_restored` in `map/src/crowding.rs`, and `operator_tools:named-hosts-after-a-restore` and `named-hosts-after-node-add` in `tests/cases/`.
+
+**Cost.** A new node leads fewer places. A place whose host was down for longer than `replace_after` still does not return to it, because the map does not store the host's name.

@@ -4,6 +4,8 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use rustls::pki_types::ServerName;
 
+use waypoint_map::NodeEntry;
+
 use crate::Error;
 
 const REGION_BYTES_MAX: usize = 63;
@@ -37,6 +39,24 @@ pub(crate) fn check_region(region: &str) -> Result<(), Error> {
 
 pub(crate) fn check_zone(zone: &str) -> Result<(), Error> {
     check_label("zone", zone)
+}
+
+/// Two regions or zones that differ only in their case are surely meant to be one, as two such hosts are.
+pub(crate) fn check_spelling(node: &NodeEntry, others: &[NodeEntry]) -> Result<(), Error> {
+    for other in others.iter().filter(|it| it.membership.stays()) {
+        let pairs = [("region", &node.region, &other.region), ("zone", &node.zone, &other.zone)];
+        for pair in pairs {
+            if let (kind, Some(one), Some(known)) = pair
+                && one != known
+                && one.eq_ignore_ascii_case(known)
+            {
+                return Err(Error::BadOptions(format!(
+                    "the {kind}s `{known}` and `{one}` differ only in their case: spell one {kind} in one way"
+                )));
+            }
+        }
+    }
+    Ok(())
 }
 
 fn check_label(kind: &str, name: &str) -> Result<(), Error> {

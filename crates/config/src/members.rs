@@ -67,7 +67,7 @@ impl Cluster {
         let port = port.or_else(|| highest?.checked_add(1)).filter(|it| (1..u16::MAX).contains(it));
         let port = port.ok_or_else(|| Error::BadOptions("give a --port from 1 to 65534".into()))?;
         let id = NodeId(map.nodes.len() as u32);
-        Ok(NodeEntry {
+        let node = NodeEntry {
             name: id.to_string(),
             peer_address: address::join(&host, port),
             http_address: address::join(&host, port + 1),
@@ -75,6 +75,7 @@ impl Cluster {
             host,
             region,
             zone,
-        })
+        };
+        address::check_spelling(&node, &map.nodes).map(|()| node)
     }
 }

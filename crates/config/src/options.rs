@@ -43,6 +43,16 @@ impl InitOptions {
         }
     }
 
+    /// The hosts and zones that were given, and that none of these nodes has.
+    pub fn unused(&self, nodes: &[NodeEntry]) -> Vec<String> {
+        let hosts = self.normalised_hosts().unwrap_or_default().into_iter().map(|(_, host)| host);
+        let hosts = hosts.filter(|host| nodes.iter().all(|it| it.host != *host));
+        let zones = self.zones.iter().map(|zone| zone.trim());
+        let zones = zones.filter(|zone| nodes.iter().all(|it| it.zone.as_deref() != Some(zone)));
+        let hosts = hosts.map(|it| format!("the host {it}"));
+        hosts.chain(zones.map(|it| format!("the zone {it}"))).collect()
+    }
+
     pub(crate) fn to_map(&self) -> Result<ClusterMap, Error> {
         let map = match self.planned_places.is_empty() {
             true => ClusterMap::new(self.to_nodes()?, self.places, self.capacity),
@@ -91,7 +101,10 @@ impl InitOptions {
             region: region.clone(),
             zone: zones.get(id as usize % zones.len().max(1)).cloned(),
         });
-        Ok(nodes.collect())
+        let nodes = Vec::from_iter(nodes);
+        let with_earlier = |(id, node)| address::check_spelling(node, &nodes[..id]);
+        nodes.iter().enumerate().try_for_each(with_earlier)?;
+        Ok(nodes)
     }
 
     /// The zones that the nodes take in turn. A host is in one zone, unless the hosts are too few, as in a trial on one.

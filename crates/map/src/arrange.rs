@@ -7,7 +7,7 @@
 //! 2. A node that is silent, and is either leaving or has been down for long, is replaced.
 //! 3. A group with too few slots grows, and a leaving node's slots move to other nodes.
 //! 4. A joining node takes slots until it has its share.
-//! 5. A slot leaves a zone that has another of its group (`zones.rs`).
+//! 5. A slot leaves a region, zone or host that has another of its group (`crowding.rs`).
 //! 6. While agents queue, slots leave the busiest hosts (`spread.rs`).
 //!
 //! Except for the first kind, a move begins only if the group's other replicas are all *sound* (up and
@@ -113,7 +113,7 @@ impl ClusterMap {
             || !self.founding.unborn.is_empty()
             || self.nodes.iter().any(|node| is_passing(node.membership))
             || self.groups().any(is_amiss)
-            || (self.has_zones() && self.ways_to_more_zones().next().is_some())
+            || self.crowded_groups().next().is_some()
     }
 
     pub(super) fn arrange(&mut self, survey: &Survey) {
@@ -198,7 +198,7 @@ impl ClusterMap {
                 self.best_node(candidates, region, &chosen, slot, &loads)
             };
             let best = [true, false].into_iter().filter_map(best_of);
-            let best = best.min_by_key(|node| self.sharers_of_fate(*node, &chosen));
+            let best = best.min_by_key(|node| self.crowding(*node, &chosen));
             chosen.extend(best);
         }
         chosen
@@ -474,15 +474,15 @@ impl ClusterMap {
                 Some((place, self.with_learner(place, node, Some(from))))
             })
         });
-        for_members.or_else(|| self.next_move_to_another_zone(survey, loads))
+        for_members.or_else(|| self.next_move_to_spread(survey, loads))
     }
 
-    fn next_move_to_another_zone(
+    fn next_move_to_spread(
         &self,
         survey: &Survey,
         loads: &[Load],
     ) -> Option<(PlaceId, Configuration)> {
-        let mut ways = self.ways_to_more_zones().filter(|it| self.may_begin_move(survey, it.0));
+        let mut ways = self.ways_to_spread().filter(|it| self.may_begin_move(survey, it.0));
         ways.find_map(|(place, slot, takers)| {
             let mut others = self.replicas(place).to_vec();
             let from = others.remove(slot);
@@ -565,7 +565,12 @@ impl ClusterMap {
         let best_with = |level| {
             let up = self.staying().filter(|it| self.can_take_replica(survey, place, *it));
             let up = up.filter(|it| Some(*it) != from && trouble(*it) == level);
-            self.best_node(up, self.region_of_place(place), &others, slot, loads)
+            let (host, region) = (self.chosen_host(place, slot), self.region_of_place(place));
+            let (there, elsewhere): (Vec<_>, _) =
+                up.partition(|node| host.is_some_and(|it| self.is_on(*node, it)));
+            let best =
+                |nodes: Vec<_>| self.best_node(nodes.into_iter(), region, &others, slot, loads);
+            best(there).or_else(|| best(elsewhere))
         };
         let node = (0..=2).find_map(best_with)?;
         Some(self.with_learner(place, node, from))
@@ -586,9 +591,7 @@ impl ClusterMap {
     ) -> Option<NodeId> {
         candidates.filter(|node| self.may_hold_replica(region, *node, others)).min_by_key(|node| {
             let Load { slots, leads } = loads[node.0 as usize];
-            let sharers =
-                (self.sharers_of_region(*node, others), self.sharers_of_fate(*node, others));
-            (sharers, if slot == 0 { leads } else { 0 }, slots)
+            (self.crowding(*node, others), if slot == 0 { leads } else { 0 }, slots)
         })
     }
 
@@ -610,21 +613,17 @@ impl ClusterMap {
             let mut others = self.replicas(place).to_vec();
             let from = others.remove(slot);
             let theirs = loads[from.0 as usize];
+            let (then, now) = (self.crowding(node, &others), self.crowding(from, &others));
             let is_fair = match self.spans_regions(place) {
-                true => {
-                    self.sharers_of_region(node, &others) < self.sharers_of_region(from, &others)
-                }
+                true => then.region < now.region,
                 false => theirs.slots > own.slots + 1 && (slot > 0 || theirs.leads > own.leads + 1),
             };
-            let (sharers, sharers_now) =
-                (self.sharers_of_fate(node, &others), self.sharers_of_fate(from, &others));
             // Of two replicas in one zone or on one host, the one that is not the preferred leader moves.
-            let is_safer = sharers < sharers_now
-                && slot > 0
-                && self.sharers_of_region(node, &others) <= self.sharers_of_region(from, &others);
+            let is_safer = then < now && slot > 0;
             let leads = if slot == 0 { theirs.leads } else { 0 };
             let rank = (is_safer, leads, theirs.slots, Reverse(place));
-            (is_safer || (is_fair && sharers <= sharers_now)).then_some((rank, place, from))
+            let may_go = self.chosen_host(place, slot).is_none_or(|it| self.is_on(node, it));
+            (is_safer || (is_fair && then <= now && may_go)).then_some((rank, place, from))
         });
         ranked.max().map(|(_, place, from)| (place, from))
     }

@@ -8,6 +8,7 @@ mod appendix;
 mod arrange;
 mod backup;
 mod configuration;
+mod crowding;
 mod edit;
 mod founding;
 mod ids;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use waypoint_place::PlaceId;
 
-use crate::{ClusterMap, NodeEntry, deal_in_region};
+use crate::{ClusterMap, NodeEntry, NodeId, deal_in_region};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct PlannedPlace {
@@ -46,6 +46,33 @@ impl ClusterMap {
                 places.iter().map(|it| it.capacity.unwrap_or(capacity)).collect();
         }
         Ok(map)
+    }
+
+    /// The host that the slot is to stay on, if it is the first slot of a place for which one was named.
+    pub(crate) fn chosen_host(&self, place: PlaceId, slot: usize) -> Option<&str> {
+        let entry =
+            self.places.get(place.0 as usize).filter(|it| it.has_chosen_host && slot == 0)?;
+        Some(&self.node(*entry.replicas.first()?)?.host)
+    }
+
+    pub(crate) fn is_on(&self, node: NodeId, host: &str) -> bool {
+        self.node(node).is_some_and(|it| it.host == host)
+    }
+
+    /// For a restored map. Deals each place again whose chosen host in the `old` map is among the new nodes' too.
+    pub(crate) fn return_to_chosen_hosts(&mut self, old: &ClusterMap) {
+        let mut led = vec![0; self.nodes.len()];
+        for place in old.place_ids() {
+            let Some(host) = old.chosen_host(place, 0) else { continue };
+            let (nodes, entry) = (&self.nodes, &mut self.places[place.0 as usize]);
+            let suits = |it: &usize| nodes[*it].host == host && nodes[*it].region == entry.region;
+            let leader = (0..nodes.len()).filter(suits).min_by_key(|node| led[*node]);
+            entry.has_chosen_host = leader.is_some();
+            if let Some(leader) = leader {
+                entry.replicas = deal_in_region(nodes, led[leader] * nodes.len() + leader);
+                led[leader] += 1;
+            }
+        }
     }
 
     /// The capacity that a replica of the place has before its first entry.

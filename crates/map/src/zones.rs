@@ -68,11 +68,6 @@ impl ClusterMap {
         others.iter().filter(|other| entry(node).shares_zone_with(entry(**other))).count()
     }
 
-    /// How many of the others would fail with the node's zone, and with its host.
-    pub(crate) fn sharers_of_fate(&self, node: NodeId, others: &[NodeId]) -> (usize, usize) {
-        (self.sharers_of_zone(node, others), self.sharers_of_host(node, others))
-    }
-
     /// The last slot that shares a zone with an earlier one. It is never the preferred leader's.
     fn slot_in_a_shared_zone(&self, group: PlaceId) -> Option<usize> {
         let replicas = self.replicas(group);
@@ -82,29 +77,6 @@ impl ClusterMap {
     /// The groups that the loss of one zone would stop.
     pub fn groups_that_share_a_zone(&self) -> impl Iterator<Item = PlaceId> {
         self.groups().filter(|group| self.slot_in_a_shared_zone(*group).is_some())
-    }
-
-    /// The slots that could leave a shared zone, each with the nodes that could take it.
-    pub(crate) fn ways_to_more_zones(&self) -> impl Iterator<Item = (PlaceId, usize, Vec<NodeId>)> {
-        let mut zones = BTreeMap::<_, Vec<NodeId>>::new();
-        for node in self.node_ids().filter(|node| !self.must_give_up_slots(*node)) {
-            let NodeEntry { region, zone, .. } = &self.nodes[node.0 as usize];
-            zones.entry((region, zone)).or_default().push(node);
-        }
-        self.groups().filter_map(move |group| {
-            let slot = self.slot_in_a_shared_zone(group)?;
-            let (mut others, region) = (self.replicas(group).to_vec(), self.region_of_place(group));
-            let from = others.remove(slot);
-            let sharers =
-                |it| (self.sharers_of_region(it, &others), self.sharers_of_zone(it, &others));
-            let better = zones.values().filter(|nodes| {
-                region.is_none_or(|it| self.region_of_node(nodes[0]) == Some(it))
-                    && sharers(nodes[0]) < sharers(from)
-            });
-            let takers = better.flatten().filter(|it| self.may_hold_replica(region, **it, &others));
-            let takers = Vec::from_iter(takers.copied());
-            (!takers.is_empty()).then_some((group, slot, takers))
-        })
     }
 
     /// A node of an earlier release would drop the zones from the map.
@@ -127,7 +99,7 @@ impl ClusterMap {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
     use crate::{Barrier, Edit, Membership, Report, Survey};
 
@@ -141,12 +113,12 @@ mod tests {
         zones.chars().enumerate().map(|(number, zone)| node(number, zone)).collect()
     }
 
-    fn edit(map: &mut ClusterMap, edit: Edit) {
+    pub fn edit(map: &mut ClusterMap, edit: Edit) {
         *map = map.edited(&edit).unwrap().unwrap();
     }
 
     /// Lets every move succeed, while these nodes are silent.
-    fn settle(map: &mut ClusterMap, silent: &[u32]) {
+    pub fn settle(map: &mut ClusterMap, silent: &[u32]) {
         let silent = BTreeSet::from_iter(silent.iter().copied().map(NodeId));
         for _ in 0..200 {
             let barriers = map.groups().map(|it| (it, Barrier { is_at_newcomer: true })).collect();

@@ -7,9 +7,12 @@ use std::time::Duration;
 use waypoint_client::api::{Code, NodeStatus};
 use waypoint_config::{DEFAULT_BASE_PORT, DEFAULT_CAPACITY, InitOptions, Location};
 use waypoint_local::Detached;
-use waypoint_map::{ClusterMap, METADATA_GROUP, Membership};
+use waypoint_map::{ClusterMap, Membership};
 
 use super::backup::open_and_verify;
+use super::placement::{
+    warn_of_shared_zones, warn_of_unused_options, warn_of_what_a_restore_drops,
+};
 use crate::connection::{self, ClusterOption};
 use crate::error::Error;
 use crate::local_path::{backup_location, local_path};
@@ -150,6 +153,8 @@ impl Machines {
             self.directory.display(),
             backup.began_at()
         ));
+        warn_of_unused_options(&self.options(), cluster.map());
+        warn_of_what_a_restore_drops(backup.map(), cluster.map());
         warn_of_shared_zones(cluster.map());
         Ok(())
     }
@@ -173,6 +178,7 @@ impl Layout {
         }
         let cluster = waypoint_config::Cluster::init(&self.machines.directory, &options)?;
         note(&format!("made a cluster of {} in {}", size(cluster.map()), cluster.dir().display()));
+        warn_of_unused_options(&options, cluster.map());
         warn_of_shared_zones(cluster.map());
         Ok(cluster)
     }
@@ -341,20 +347,6 @@ fn local_nodes(map: &ClusterMap) -> Result<Vec<String>, Error> {
 pub fn is_this_machine(host: &str) -> bool {
     let addresses = (host, 0).to_socket_addrs();
     addresses.is_ok_and(|mut addresses| addresses.any(|address| UdpSocket::bind(address).is_ok()))
-}
-
-pub fn warn_of_shared_zones(map: &ClusterMap) {
-    let (own, places): (Vec<_>, Vec<_>) =
-        map.groups_that_share_a_zone().partition(|group| *group == METADATA_GROUP);
-    let places = (!places.is_empty()).then(|| count(places.len(), "place"));
-    let what =
-        Vec::from_iter(places.into_iter().chain(own.iter().map(|_| "the cluster map".into())));
-    if !what.is_empty() {
-        note(&format!(
-            "warning: the loss of one zone can stop {}. That takes three zones to avoid, in each region if there are any",
-            what.join(" and ")
-        ));
-    }
 }
 
 fn size(map: &ClusterMap) -> String {

@@ -18,6 +18,7 @@ mod list;
 mod night;
 mod node;
 mod place;
+mod placement;
 mod resource;
 mod results;
 mod retry;

@@ -8,7 +8,8 @@ use waypoint_config::Cluster;
 use waypoint_local::Detached;
 use waypoint_map::{ClusterMap, NodeEntry, NodeId};
 
-use super::cluster::{is_this_machine, warn_of_shared_zones};
+use super::cluster::is_this_machine;
+use super::placement::{warn_of_crowding, warn_of_shared_zones};
 use crate::connection::{self, ClusterOption};
 use crate::error::Error;
 use crate::output::{count, note};
@@ -193,6 +194,7 @@ async fn remove(
         note(&format!("no node is free to take {replicas}: use `waypoint node add`"));
     }
     warn_of_shared_zones(&map);
+    warn_of_crowding(&map);
     let removed = map.removed();
     let is_half_a_pair =
         |it: &_| map.is_stopped(*it, &removed) && !map.is_beyond_repair(*it, &removed);

@@ -76,3 +76,17 @@ fn init_keeps_a_host_in_one_zone_and_warns_of_too_few_zones() {
     assert!(outcome.succeeds().stderr.contains("4 places and the cluster map"));
     init("--zones a,,c").1.fails(2, "cannot be a zone");
 }
+
+#[test]
+fn no_name_that_decides_placement_is_misread_or_dropped_in_silence() {
+    let scratch = tempfile::tempdir().unwrap();
+    let init = |name: &str, flags: &[&str]| {
+        run(waypoint(&["cluster", "init", text(&scratch.path().join(name))]).args(flags), "")
+    };
+    init("a", &["--zones=a,A,b"]).fails(2, "differ only in their case");
+    init("b", &["--hosts=east=h1,east=h2,East=h3"]).fails(2, "differ only in their case");
+    assert!(
+        init("c", &["--hosts=h1,h2,h3,h4"]).succeeds().stderr.contains("no node has the host h4")
+    );
+    assert!(init("d", &["--zones=a,b,c,d"]).succeeds().stderr.contains("no node has the zone d"));
+}
