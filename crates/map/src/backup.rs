@@ -99,6 +99,7 @@ impl ClusterMap {
             }
             *new = crate::PlaceEntry { replicas, region, ..old.clone() };
         }
+        map.return_to_chosen_hosts(self);
         map.check_regions()?;
         (map.first_registrar, map.first_places) = (self.first_registrar, self.first_places);
         map.deal_panels_again();
