@@ -90,7 +90,7 @@ export class Actions {
     return [
       `${plural(retried, "launch", "launches")} retried. `,
       refused > 0 && h("span.error", `${plural(refused, "stays", "stay")} held.`, reasons),
-      error && complaint(error),
+      error && [complaint(error), h("span.attention", " Other launches may still be held, so retry again later.")],
     ];
   }
 

@@ -37,7 +37,10 @@ export function agentPage({ batch, id, agent }, watch) {
   /** Counted from the outermost. Until one is chosen, the innermost that has source is shown. */
   let frameIndex = null;
 
+  const shownAgent = () => agent ?? (launch && !hasEnded(launch) ? launch.agents[0]?.id : undefined) ?? "main";
+  const timeline = timelinePanel({ batch, id, agent }, shownAgent, watch);
   const draw = () => {
+    timeline.draw();
     const before = body.querySelector(".current")?.dataset.line;
     fill(status, statusBadges(launch));
     actions.show({ isHeld: launch.status === "held", isRunning: launch.status === "running", isOver: hasEnded(launch) });
@@ -65,7 +68,7 @@ export function agentPage({ batch, id, agent }, watch) {
     draw();
   });
   const breadcrumbs = h("nav", h("a", { href: "#" }, "Overview"), " / ", batchLink(batch), " / launch");
-  return [h("div.heading", breadcrumbs, h("h1", id), status), actions.element, body, timelinePanel({ batch, id, agent }, watch)];
+  return [h("div.heading", breadcrumbs, h("h1", id), status), actions.element, body, timeline.element];
 }
 
 /** Only the first few agents come with their frames, so a later one must be asked for by name. */
@@ -105,7 +108,7 @@ function launchPanels(launch, agentId, frameIndex) {
   return [
     held.length > 0 && [h("h2", "Held agents"), held.map(report)],
     agent ? summary(launch, agent) : h("section.card", empty(absent)),
-    h("div.stack", agent && stackPanels(agent, launch.sources, frameIndex)),
+    h("div.stack", agent && !isOutOfSight(launch, agent) && stackPanels(agent, launch.sources, frameIndex)),
     launch.agents.length + launch.unlisted > 1 && agentList(launch, agent),
     failedAgents(launch.failures, launch.unlisted_failures),
     launch.outcome && outputPanels(launch.outcome),
@@ -120,19 +123,25 @@ function heldReports({ outcome, agents, unlisted }) {
   return [{ ...outcome, agent }, ...outcome.failures];
 }
 
+/** Only its home has told of it, which knows no more than what it waits for, and where. */
+function isOutOfSight({ unreachable }, { place, frames }) {
+  return unreachable.includes(place) && frames.length === 0;
+}
+
 function summary(launch, agent) {
   const tone = HELD_UP.includes(agent.wait.cause) ? ".attention" : "";
+  const isUnseen = isOutOfSight(launch, agent);
   return h(
     "section.card.summary",
     facts([
       ["Now", h(`span.wait${tone}`, agent.wait.text)],
       ["At", agent.place],
       ["Agent", agent.id],
-      ["Hops", count(agent.hops)],
-      ["Saved state", bytes(agent.bytes)],
+      ["Hops", isUnseen ? UNKNOWN : count(agent.hops)],
+      ["Saved state", isUnseen || agent.bytes === 0 ? UNKNOWN : bytes(agent.bytes)],
       ["Home", launch.home ?? UNKNOWN],
     ]),
-    path(agent.path, agent.wait.cause === "in_doubt" && agent.wait.towards),
+    !isUnseen && path(agent.path, agent.wait.cause === "in_doubt" && agent.wait.towards),
   );
 }
 
@@ -188,13 +197,13 @@ function memoryCard({ total_bytes, holders, is_complete }) {
   return card(".memory", "Memory", total, table(["Held by", "In", "#Size"], holders.map(row)));
 }
 
-function agentList({ batch, id, agents, unlisted }, shown) {
+function agentList({ batch, id, agents, unlisted, unreachable }, shown) {
   const link = (agent) => h("a", { href: address({ batch, id, agent }) }, agent);
   const row = (agent) => [
     agent === shown ? h("b", agent.id) : link(agent.id),
     agent.place,
     agent.wait.text,
-    count(agent.hops),
+    isOutOfSight({ unreachable }, agent) ? UNKNOWN : count(agent.hops),
   ];
   const aside = h("span.soft", unlisted > 0 && `${count(unlisted)} more not listed`);
   const list = table(["Agent", "At", "Now", "#Hops"], agents.map(row));

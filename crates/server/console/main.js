@@ -26,7 +26,7 @@ import {
 const NOTICES_EVERY_MS = 1000;
 const SIGNED_OUT = "You have signed out.";
 /** An onward pass is void once its node has restarted, so it is renewed long before it expires. */
-const ONWARD_EVERY_MS = 15_000;
+const ONWARD_EVERY_MS = 5000;
 
 const main = document.querySelector("main");
 const search = document.querySelector("#search");
@@ -49,7 +49,7 @@ function showPage(complaint) {
   document.querySelector("#schedules").hidden = !session();
   who.textContent = session() && `Signed in as ${describe(session().identity)}`;
   const fields = here();
-  const subject = fields.find ?? fields.id ?? fields.batch;
+  const subject = session() && (fields.find ?? fields.id ?? fields.batch);
   document.title = subject ? `${subject} · Waypoint` : "Waypoint";
   if (!session()) return showSignIn(complaint);
   main.replaceChildren(...choosePage(fields)(fields, watch));
@@ -97,6 +97,9 @@ function watch(question, draw) {
 }
 
 function showSignIn(complaint) {
+  search.reset();
+  // The next user must not begin at this one's page.
+  if (complaint === SIGNED_OUT) history.replaceState(null, "", location.pathname);
   const input = h("input", { type: "password", required: "", "aria-label": "Token" });
   const submit = (event) => {
     event.preventDefault();

@@ -3,7 +3,7 @@
 import { badge, fill, h, prose } from "./dom.js";
 import { clock, duration, names } from "./format.js";
 import { headline } from "./headline.js";
-import { Silence, get, onwardPass, signOutEverywhere } from "./session.js";
+import { Silence, get, mayBeUp, onwardPass, signOutEverywhere } from "./session.js";
 import { amended } from "./links.js";
 
 const OTHER_NODES_MAX = 8;
@@ -65,8 +65,7 @@ function thisNode() {
 
 /** Buttons, since the address of a link could be copied with its pass. */
 function otherNodes() {
-  const others = nodes.filter((node) => !isThisNode(node) && !down.includes(node.name));
-  others.sort((one, other) => !onwardPass(one.name) - !onwardPass(other.name));
+  const others = nodes.filter((node) => !isThisNode(node) && !down.includes(node.name) && mayBeUp(node.name));
   const button = (node) => h("button", { value: node.http_address, click: moveTo }, node.name);
   return others.length > 0 && [" Carry on at", others.slice(0, OTHER_NODES_MAX).map(button)];
 }

@@ -68,7 +68,8 @@ export function batchPage({ batch, ...fields }, watch) {
     const isPartial = answer.unreachable.length > 0;
     if (found || isPartial) progress.show(found, isPartial);
     else fill(progress.element, empty("No launch has been recorded in this batch, or it has been forgotten."));
-    actions.show({ isHeld: found?.held > 0, isRunning: found?.running > 0 || isPartial, isOver: !found && !isPartial });
+    const isRunning = found?.running + found?.launchers_sending > 0 || isPartial;
+    actions.show({ isHeld: found?.held > 0, isRunning, isOver: !found && !isPartial });
     launches.follow(found, answer.groups, actions.performed);
     fill(failures, failuresPanel(answer, me.may_change));
   });
@@ -108,13 +109,15 @@ function waitsCard(watch) {
 
 /** Gives one batch or all, with the causes of their failures, which are seldom fetched unless they may have changed. */
 function watchBatches(watch, batch, draw) {
-  let listed = { counts: null, atMs: 0, groups: [], unreachable: [] };
+  let listed = { counts: null, atMs: 0, groups: [], plans: [], unreachable: [] };
   const ask = async () => {
     const answer = await (batch ? findBatch(batch) : get(["batches"]));
     const batches = byInterest(answer.batches);
-    const failing = batches.filter((batch) => batch.held + batch.failed + batch.failed_children > 0);
+    // A plan that has failed counts as a launcher that has stopped.
+    const troubles = (batch) => [batch.held, batch.failed, batch.failed_children, batch.launchers_stopped];
+    const failing = batches.filter((batch) => troubles(batch).some(Boolean));
     const chosen = failing.slice(0, FAILING_BATCHES_MAX);
-    const counts = JSON.stringify(chosen.map((each) => [each.name, each.held, each.failed, each.failed_children]));
+    const counts = JSON.stringify(chosen.map((each) => [each.name, troubles(each)]));
     const isOld = performance.now() - listed.atMs > FAILURES_EVERY_MS;
     // A retried launch may be held again for another error, which changes no count.
     const isAnyHeld = chosen.some(({ held }) => held > 0);
@@ -122,7 +125,8 @@ function watchBatches(watch, batch, draw) {
       listed = { counts, atMs: performance.now(), ...(await fetchFailures(chosen)) };
     }
     const unreachable = [...new Set([...answer.unreachable, ...listed.unreachable])];
-    return { groups: listed.groups, unlisted: failing.length - chosen.length, batches, next: answer.next, unreachable };
+    const { groups, plans } = listed;
+    return { groups, plans, unlisted: failing.length - chosen.length, batches, next: answer.next, unreachable };
   };
   watch({ ask, everyMs: BATCHES_EVERY_MS, gaps: silentPlaces }, ({ data, error }) => {
     if (!error) draw(data);
@@ -130,9 +134,10 @@ function watchBatches(watch, batch, draw) {
 }
 
 async function fetchFailures(batches) {
-  const all = { groups: [], unreachable: [] };
+  const all = { groups: [], plans: [], unreachable: [] };
   for (const { name } of batches) {
-    const { groups, unreachable } = await get(["batches", name, "failures"]);
+    const { groups, plan_error, unreachable } = await get(["batches", name, "failures"]);
+    if (plan_error) all.plans.push({ batch: name, error: plan_error });
     all.groups.push(...groups.map((group) => ({ batch: name, ...group })));
     all.unreachable.push(...unreachable);
   }

@@ -68,6 +68,7 @@ export class Progress {
       return [h("b", "Unfinished"), "a launcher stopped before the end of its input"];
     }
     if (batch.running === 0 && !isLaunching) {
+      if (isEmpty(batch)) return [h("b", "Empty"), "nothing was launched in it"];
       if (batch.held > 0) return [h("b", "Held"), "until its owner retries or cancels"];
       return [h("b", "Ended"), `at ${clock(1000 * (batch.began + batch.seconds))}`];
     }
@@ -103,6 +104,7 @@ export function byInterest(batches) {
   return batches.toSorted(
     (one, other) =>
       isActive(other) - isActive(one) ||
+      isEmpty(one) - isEmpty(other) ||
       (isActive(one) ? other.acknowledged - one.acknowledged : other.began - one.began),
   );
 }
@@ -122,6 +124,11 @@ export function batchTable(batches, isPartial) {
     table(headings, batches.slice(0, LISTED_MAX).map(row)),
     unlisted > 0 && empty(`Search to find the other ${count(unlisted)}.`),
   );
+}
+
+/** The cluster does not know when such a batch began. */
+function isEmpty(batch) {
+  return batch.acknowledged + batch.launchers_sending + batch.launchers_stopped === 0 && !batch.partly_lost;
 }
 
 function ended(batch) {
@@ -168,6 +175,7 @@ function state(batch, isPartial, isLaunching) {
   if (batch.running > 0) return badge("plain", "running");
   if (isPartial) return badge("warn", "unknown");
   if (isLaunching) return badge("plain", "launching");
+  if (isEmpty(batch)) return badge("plain", "empty");
   if (batch.held > 0) return badge("warn", "held");
   if (batch.acknowledged < givenSize(batch)) return badge("warn", "fewer than expected");
   return batch.failed + batch.failed_children > 0 ? badge("warn", "ended with failures") : badge("good", "done");

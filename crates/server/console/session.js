@@ -8,6 +8,8 @@
 const KEY = "session";
 /** A node answers within seconds with what it could reach, so by now it is frozen or cut off. */
 const REQUEST_TIMEOUT_MS = 8000;
+/** Unless the node is told to wait less for a place than that, a silent place would pass for a silent node. */
+const WAIT_SECONDS = 3;
 /** For work whose length depends on the size of a batch. */
 const LONG_TIMEOUT_MS = 120_000;
 const NAME_BYTES_MAX = 256;
@@ -28,8 +30,8 @@ export class Silence extends Error {}
 /** Whose session this is. */
 export const me = { owner: null, may_change: false };
 
-/** By the names of other nodes. They outlive this node, so they are never stored or given to another tab. */
-let onward = new Map();
+/** By the names of other nodes. They outlive this node, so they are never stored or given to another tab. It is null until the node has given some. */
+let onward = null;
 let lock = new AbortController();
 
 /** `{pass, identity}`, or null if nobody is signed in. */
@@ -40,7 +42,7 @@ export function session() {
 export function setSession(given) {
   sessionStorage.clear();
   lock.abort();
-  onward = new Map();
+  onward = null;
   if (!given) return;
   const text = JSON.stringify(given);
   sessionStorage.setItem(KEY, text);
@@ -99,11 +101,16 @@ export async function renewOnwardPasses() {
 }
 
 export function onwardPass(node) {
-  return onward.get(node);
+  return onward?.get(node);
+}
+
+/** This node gives no pass for one that it cannot reach. */
+export function mayBeUp(node) {
+  return onward?.has(node) ?? true;
 }
 
 /** `get(["batches", name], {after})` gives the JSON of `/v1/batches/NAME?after=…`. */
-export function get(segments, query = {}, parse = JSON.parse, waitSeconds) {
+export function get(segments, query = {}, parse = JSON.parse, waitSeconds = WAIT_SECONDS) {
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   return send(segments, query, { signal, ...waiting(waitSeconds) }, async (response) => parse(await response.text()));
 }

@@ -11,20 +11,31 @@ const EVERY_MS = 5000;
 const WAIT_SECONDS = 2;
 const BAR_PERCENT_MIN = 0.4;
 
-/** It is hidden while the launch, or the agent, is not known. The rest of the page says why. */
-export function timelinePanel({ batch, id, agent }, watch) {
+/**
+ * It is hidden while the launch, or the agent, is not known. The rest of the page says why. `whose()` names the agent that the
+ * rest shows, and `draw` must be called when that may have changed.
+ */
+export function timelinePanel({ batch, id, agent }, whose, watch) {
   const element = h("div", { hidden: "" });
   const refused = (error) => (error instanceof Refusal ? { refusal: error } : Promise.reject(error));
-  const ask = () => get(["batches", batch, "launches", id, "history"], { agent }, JSON.parse, WAIT_SECONDS).catch(refused);
+  const route = ["batches", batch, "launches", id, "history"];
+  const ask = async (asked = whose()) => ({ asked, ...(await get(route, { agent: asked }, JSON.parse, WAIT_SECONDS).catch(refused)) });
+  let answer = null;
+  const draw = () => {
+    const refusal = answer?.refusal;
+    element.hidden = answer?.asked !== whose() || (Boolean(refusal) && refusal.code !== "unavailable");
+    const unknown = () => card(".timeline", "Visits", null, empty(prose(`They are not known just now: ${refusal.message}.`)));
+    fill(element, !element.hidden && (refusal ? unknown() : timeline(answer)));
+  };
   watch({ ask, everyMs: EVERY_MS, gaps: () => null }, (feed) => {
     if (feed.error) return;
-    const { refusal, status } = feed.data;
-    if (status === "done" || status === "failed" || refusal?.code === "forgotten") feed.stop();
-    element.hidden = Boolean(refusal) && refusal.code !== "unavailable";
-    const unknown = () => card(".timeline", "Visits", null, empty(prose(`They are not known just now: ${refusal.message}.`)));
-    fill(element, refusal ? !element.hidden && unknown() : timeline(feed.data));
+    answer = feed.data;
+    // Once the launch has ended, the page may go back from a child to `main`.
+    const hasEnded = ["done", "failed"].includes(answer.status) && answer.asked === (agent ?? "main");
+    if (hasEnded || answer.refusal?.code === "forgotten") feed.stop();
+    draw();
   });
-  return element;
+  return { element, draw };
 }
 
 function timeline({ agent, labels, status, ended_at, visits, visits_left_out, complete, unreachable }) {

@@ -40,7 +40,7 @@ function waitRow({ title, count: agents, wait, needs_attention, advice, examples
 }
 
 /** Each of the `groups` has its `batch`. `unlisted` is how many more batches have failures. */
-export function failuresPanel({ groups, unlisted, unreachable }, mayRetry) {
+export function failuresPanel({ groups, plans, unlisted, unreachable }, mayRetry) {
   const isPartial = unreachable.length > 0;
   const total = sum(groups, (group) => group.count);
   const agents = `${atLeast(total, isPartial || unlisted > 0)} ${total === 1 ? "agent" : "agents"}`;
@@ -52,7 +52,11 @@ export function failuresPanel({ groups, unlisted, unreachable }, mayRetry) {
     total > 0
       ? h("div.scroll", table(["Cause", "#Held agents", "#Failed agents", "Example", mayRetry ? "" : "Batch"], rows))
       : empty(`No launch has failed${where}.`);
-  return [h("header", title, h("span.soft", aside)), body];
+  return [h("header", title, h("span.soft", aside)), ...plans.map(planLine), body];
+}
+
+function planLine({ batch, error }) {
+  return h("p.plan", h("b.error", "The plan of "), batchLink(batch), h("b.error", " has failed: "), inOrder(error));
 }
 
 function causeRow({ batch, type, file, line, held, failed, failed_children, example }, isPartial, mayRetry) {

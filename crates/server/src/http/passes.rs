@@ -217,6 +217,9 @@ pub async fn onward(Call { gateway, caller, .. }: Call) -> Answered {
     let removed = map.removed();
     let mut others =
         Vec::from_iter(map.node_ids().filter(|it| *it != gateway.me && !removed.contains(it)));
+    if let Some(condition) = gateway.condition().await {
+        others.retain(|node| condition.unreachable.iter().all(|it| it.node != *node));
+    }
     others.sort_by_key(|node| map.down.contains(node));
     let issue = |to: NodeId| -> Result<OnwardPass, Problem> {
         let serial = Serial { issued_at: since_1970(), random: random()? };

@@ -236,10 +236,9 @@ impl Search {
 
     /// The silent places, unless the answer is whole without them.
     fn unreachable(&mut self, standing: &Option<View>) -> Vec<String> {
-        // An agent that is in doubt may be running at its destination.
-        let is_current = |seen: &Seen| {
-            seen.wait.cause != Cause::InDoubt && !self.unconfirmed.contains(&seen.place)
-        };
+        // An agent that is in doubt may be running at its destination. Of one at a silent place, its home knows only the wait.
+        let is_current =
+            |seen: &Seen| seen.wait.cause != Cause::InDoubt && !self.silent.contains(&seen.place);
         let is_whole = match standing {
             _ if self.unconfirmed.contains(&self.home()) => false,
             Some(View::Running { live, .. }) => {
