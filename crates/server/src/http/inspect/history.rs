@@ -68,19 +68,20 @@ pub async fn history(
 impl Tracker {
     async fn track(&mut self) -> Result<History, Problem> {
         let mut kept = self.ask_home().await?;
+        // A source keeps its copy until it has the verdict, however far the agent has gone. So a copy in doubt is known to
+        // be recent only if it is later than all that the first sweep found.
+        let mut in_doubt = None::<Seen>;
         for sweep in 0..SWEEPS_MAX {
             if kept.whereabouts != Keeper::Agent {
                 break;
             }
             sleep(SWEEP_PAUSE * sweep).await;
             if let Some((seen, is_current)) = self.ask_places().await? {
-                let visits = match seen.wait.cause {
-                    Cause::NotStarted => {
-                        Arc::new(Visits::beginning(self.home, kept.launch.started_at))
-                    }
-                    _ => seen.trail.visits(seen.hops, seen.place),
-                };
-                return Ok(self.publish(kept, &visits, is_current));
+                let is_new = sweep > 0 && in_doubt.as_ref().is_none_or(|it| it.hops < seen.hops);
+                if !is_current || is_new || seen.wait.cause != Cause::InDoubt {
+                    return Ok(self.publish_seen(kept, &seen, is_current));
+                }
+                in_doubt = Some(seen);
             }
             kept = self.ask_home().await?;
         }
@@ -88,6 +89,10 @@ impl Tracker {
             Keeper::Home { visits, is_whole } => {
                 let complete = is_whole && is_counted_from_the_start(&visits);
                 Ok(History { complete, ..self.publish(kept, &visits, true) })
+            }
+            Keeper::Agent if let Some(seen) = in_doubt => {
+                self.silent.extend(seen.wait.towards);
+                Ok(self.publish_seen(kept, &seen, false))
             }
             Keeper::Agent if !self.silent.is_empty() => {
                 Ok(self.publish(kept, &Visits::default(), false))
@@ -153,6 +158,14 @@ impl Tracker {
             let is_current = !places.any(|it| self.silent.contains(&it));
             (seen, is_current)
         }))
+    }
+
+    fn publish_seen(&self, kept: KeptVisits, seen: &Seen, is_current: bool) -> History {
+        let visits = match seen.wait.cause {
+            Cause::NotStarted => Arc::new(Visits::beginning(self.home, kept.launch.started_at)),
+            _ => seen.trail.visits(seen.hops, seen.place),
+        };
+        self.publish(kept, &visits, is_current)
     }
 
     fn publish(&self, kept: KeptVisits, visits: &Visits, is_current: bool) -> History {
