@@ -14,7 +14,7 @@
 use waypoint_map::{NodeId, Position};
 use waypoint_place::Moment;
 
-use super::raft::Raft;
+use super::raft::{Flow, Progress, Raft};
 use super::slots::Slots;
 use super::view::View;
 use crate::exclusion::Exclusion;
@@ -68,7 +68,15 @@ impl Election {
     ) -> Option<Moment> {
         let is_ignored = |node| node != view.me && exclusion.ignores(node, &slots.configuration);
         let counts = |node| view.is_alive(node) && !is_ignored(node);
-        self.check_quorum(view, raft, should_step_down(view, slots, counts));
+        // A node that has taken a slot by force cannot recover while the third member is dead, so being alive is not enough.
+        let is_mute = |node| {
+            raft.is_leader()
+                && node != view.me
+                && slots.configuration.lacks_a_removed_disk(node, &view.topology.removed)
+                && matches!(raft.progress(node), Progress { flow: Flow::Probe, matched: 0, .. })
+        };
+        let is_alone = should_step_down(view, slots, |node| counts(node) && !is_mute(node));
+        self.check_quorum(view, raft, is_alone);
         if let Some(leader) = raft.leader().filter(|leader| is_ignored(*leader)) {
             raft.forget_leader_if(leader);
         }
