@@ -6,7 +6,7 @@
 
 **Cause.** `batches` lacked the tick (ZN8). `inspect` took its home's word for an agent at a silent place. The page gave up before the node did. Find made its request outside the frame that deals with errors.
 
-**Fix.** The failures show a plan's error, and a batch that is being launched can be cancelled. `inspect` names the silent place and exits 1. Every request gives the node less time than the page waits. A node issues no onward pass for a neighbour that it cannot reach, and only nodes with a pass are offered. Find is a feed like any other, and asks its batches for their failed children. Visits follow the agent that is shown.
+**Fix.** The failures show a plan's error, and a batch that is being launched can be cancelled. `inspect` names the silent place and exits 1. Every request gives the node less time than the page waits. An onward pass says whether its node seems to be down, and such a node is not offered. Find is a feed like any other, and asks its batches for their failed children. Visits follow the agent that is shown.
 
 **Test.** `tests/console/test_silence.py`, over HTTP and HTTPS. The choice of agent in Visits and the words of a partial retry have no test.
 

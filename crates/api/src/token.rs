@@ -114,6 +114,8 @@ pub struct OnwardPass {
     /// The one node that accepts it.
     pub node: String,
     pub token: String,
+    /// The node that gives the pass cannot reach that one just now.
+    pub seems_down: bool,
 }
 
 /// How far a committed change has spread.

@@ -97,16 +97,16 @@ function signOut() {
 export async function renewOnwardPasses() {
   const asked = session()?.pass;
   const answer = asked && (await post(["passes", "onward"]).catch(() => null));
-  if (answer && asked === session()?.pass) onward = new Map(answer.passes.map(({ node, token }) => [node, token]));
+  if (answer && asked === session()?.pass) onward = new Map(answer.passes.map((pass) => [pass.node, pass]));
 }
 
 export function onwardPass(node) {
-  return onward?.get(node);
+  return onward?.get(node)?.token;
 }
 
-/** This node gives no pass for one that it cannot reach. */
+/** In a large cluster, only some nodes have a pass. */
 export function mayBeUp(node) {
-  return onward?.has(node) ?? true;
+  return onward === null || onward.get(node)?.seems_down === false;
 }
 
 /** `get(["batches", name], {after})` gives the JSON of `/v1/batches/NAME?after=…`. */

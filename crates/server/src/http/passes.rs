@@ -217,17 +217,20 @@ pub async fn onward(Call { gateway, caller, .. }: Call) -> Answered {
     let removed = map.removed();
     let mut others =
         Vec::from_iter(map.node_ids().filter(|it| *it != gateway.me && !removed.contains(it)));
-    if let Some(condition) = gateway.condition().await {
-        others.retain(|node| condition.unreachable.iter().all(|it| it.node != *node));
-    }
-    others.sort_by_key(|node| map.down.contains(node));
+    let condition = gateway.condition().await;
+    let seems_down = |node: &NodeId| {
+        let mut unreachable = condition.iter().flat_map(|it| &it.unreachable);
+        map.down.contains(node) || unreachable.any(|it| it.node == *node)
+    };
+    others.sort_by_key(seems_down);
     let issue = |to: NodeId| -> Result<OnwardPass, Problem> {
         let serial = Serial { issued_at: since_1970(), random: random()? };
         let onward = Onward { to, token_id: token_id(caller.token).into(), serial };
         let statement = postcard::to_stdvec(&onward).map_err(internal)?;
         let signed = gateway.trust.passes.signer.sign(statement).map_err(internal)?;
         let text = BASE64_URL_SAFE_NO_PAD.encode(postcard::to_stdvec(&signed).map_err(internal)?);
-        Ok(OnwardPass { node: to.to_string(), token: format!("{ONWARD_PREFIX}{text}") })
+        let token = format!("{ONWARD_PREFIX}{text}");
+        Ok(OnwardPass { node: to.to_string(), token, seems_down: seems_down(&to) })
     };
     let passes = others.into_iter().take(ONWARD_NODES_MAX).map(issue).collect::<Result<_, _>>()?;
     Ok(json(&OnwardPasses { passes }))
