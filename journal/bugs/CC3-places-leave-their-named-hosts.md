@@ -10,4 +10,4 @@
 
 **Test.** `a_place_stays_on_its_named_host_when_a_node_is_added_or_the_cluster_is_restored` in `map/src/crowding.rs`, and `operator_tools:named-hosts-after-a-restore` and `named-hosts-after-node-add` in `tests/cases/`.
 
-**Cost.** A new node leads fewer places. A place whose host was down for longer than `replace_after` still does not return to it, because the map does not store the host's name.
+**Cost.** A new node leads fewer places. A place whose host was down for longer than `replace_after` loses the flag, and is not sure to return there, because the map does not store the host's name.

@@ -165,5 +165,9 @@ mod tests {
         edit(&mut map, Edit::DrainNode(NodeId(0)));
         settle(&mut map, &[]);
         assert!(is_as_named(&map));
+
+        edit(&mut map, Edit::DrainNode(NodeId(1)));
+        settle(&mut map, &[]);
+        assert!((0..20).all(|it| map.places[it].has_chosen_host == (host_of(it) != "h1")));
     }
 }

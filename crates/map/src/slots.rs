@@ -147,6 +147,11 @@ impl ClusterMap {
             before.arrival.filter(|it| it.stage == Stage::Recovering && arrival.is_some());
         let mut unfilled = overtaken.map(|it| it.node).into_iter().chain(before.unfilled);
         let unfilled = unfilled.find(|node| replicas.contains(node));
+        // The host that stands in for a chosen one is not chosen, so the old one can take the slot back when it returns.
+        let has_left = |host| replicas.first().is_none_or(|first| !self.is_on(*first, host));
+        if self.chosen_host(place, 0).is_some_and(has_left) {
+            self.places[place.0 as usize].has_chosen_host = false;
+        }
         match place {
             METADATA_GROUP => self.metadata_replicas = replicas,
             _ => self.places[place.0 as usize].replicas = replicas,
