@@ -49,8 +49,11 @@ fn describe(
     api::Batches { mut batches, unreachable, .. }: api::Batches,
     rows_max: usize,
 ) -> String {
-    batches
-        .sort_by(|a, b| (a.running == 0).cmp(&(b.running == 0)).then(b.began.total_cmp(&a.began)));
+    // A batch without launches has no time of its own, and must not pass for the newest for ever.
+    let rank = |it: &api::BatchProgress| {
+        (it.running == 0, it.acknowledged + it.launchers_sending + it.launchers_stopped == 0)
+    };
+    batches.sort_by(|a, b| rank(a).cmp(&rank(b)).then(b.began.total_cmp(&a.began)));
     let rows = batches.iter().map(|batch| row(batch, unreachable.is_empty()));
     let mut text = match batches.is_empty() {
         true => "No batches found.\n".to_owned(),
