@@ -30,15 +30,28 @@ def lost_registries_behind_a_partition():
         with crowd.cut(pair, rest):
             crowd.pause(*pair)
             for number in range(6):
-                crowd.command("place", "declare-lost", f"@registry-{number}", "--force", timeout_s=PATIENCE_S)
+                crowd.command(
+                    "place", "declare-lost", f"@registry-{number}", "--force", timeout_s=PATIENCE_S
+                )
             crowd.resume(*pair)
             lists = lambda name: crowd.request(rest[0], "GET", f"batches/{name}/homes") or {}
-            batch = wait_until(lambda: next((it for it in names if lists(it).get("homes", []) is None), None), "a name chooses the panel")
+            batch = wait_until(
+                lambda: next((it for it in names if lists(it).get("homes", []) is None), None),
+                "a name chooses the panel",
+            )
             line = to_lines([{"id": "a", "place": home, "args": []}])
             crowd.command("launch", PLAIN, "--batch", batch, stdin=line, timeout_s=PATIENCE_S)
-            for method, route in [("GET", "homes?current=true"), ("GET", "results"), ("POST", "cancel"), ("POST", "close")]:
+            for method, route in [
+                ("GET", "homes?current=true"),
+                ("GET", "results"),
+                ("POST", "cancel"),
+                ("POST", "close"),
+            ]:
                 code, text = Caller(crowd, pair[0], 5).ask(method, f"/v1/batches/{batch}/{route}")
-                require(code in (None, 503), f"the node that is cut off answered `{route}` with {code}: {text}")
+                require(
+                    code in (None, 503),
+                    f"the node that is cut off answered `{route}` with {code}: {text}",
+                )
             outcomes = crowd.results(batch, timeout_s=PATIENCE_S)
             require(len(outcomes) == 1, f"the outcomes are {outcomes}")
     return "the old replicas answered for nothing, and the command read the outcome elsewhere"
@@ -48,13 +61,22 @@ def repeats_beside_a_cut_off_region():
     """Each `launch` stops at a bad line, and is repeated while a region that it does not need is cut off."""
     with Crowd(9, 9, "--hosts", HOSTS) as crowd, ThreadPoolExecutor(4) as pool:
         good = to_lines([{"id": "a", "place": "depot-0", "args": []}])
-        launch = lambda name, lines: crowd.attempt("launch", PLAIN, "--batch", name, stdin=lines, timeout_s=PATIENCE_S)
+        launch = lambda name, lines: crowd.attempt(
+            "launch", PLAIN, "--batch", name, stdin=lines, timeout_s=PATIENCE_S
+        )
         names = [f"b{number}" for number in range(48)]
-        require(all(launch(name, good + "bad\n").returncode == 2 for name in names), "a bad line was taken")
+        require(
+            all(launch(name, good + "bad\n").returncode == 2 for name in names),
+            "a bad line was taken",
+        )
         with crowd.cut(crowd.nodes[6:], crowd.nodes[:6]):
             serves = lambda: "homes" in (crowd.request("n0", "GET", "batches/b0/homes") or {})
             wait_until(serves, "the registries serve without the region", PATIENCE_S)
-            doubts = [it.stderr for it in pool.map(lambda name: launch(name, good), names) if "did not say" in it.stderr]
+            doubts = [
+                it.stderr
+                for it in pool.map(lambda name: launch(name, good), names)
+                if "did not say" in it.stderr
+            ]
     require(not doubts, f"{len(doubts)} of {len(names)} repeats did not count: {doubts[:1]}")
     return f"all {len(names)} repeats counted"
 

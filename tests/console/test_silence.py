@@ -15,15 +15,22 @@ def plan(due):
 def main():
     pass
 """
-BROKEN_PLAN = "def plan(due):\n    raise ValueError('no depots')\n    yield\ndef main():\n    pass\n"
-RECEIVER = "from waypoint import receive, travel\ndef main(place):\n    travel(place)\n    receive()\n"
+BROKEN_PLAN = (
+    "def plan(due):\n    raise ValueError('no depots')\n    yield\ndef main():\n    pass\n"
+)
+RECEIVER = (
+    "from waypoint import receive, travel\ndef main(place):\n    travel(place)\n    receive()\n"
+)
 PARENT = "from waypoint import spawn\ndef child():\n    1 / 0\ndef main(fails):\n    if fails:\n        spawn(child)\n"
 TICK = "-20250330T010000Z"
 
 
 class SilenceTest(unittest.TestCase):
     def start(self, nodes, places):
-        self.cluster, self.browser = self.enterContext(Cluster(nodes, places)), self.enterContext(Browser())
+        self.cluster, self.browser = (
+            self.enterContext(Cluster(nodes, places)),
+            self.enterContext(Browser()),
+        )
         return self.cluster, self.browser
 
     def tearDown(self):
@@ -100,7 +107,9 @@ class SilenceTest(unittest.TestCase):
         browser.press("secret")
         browser.click("#sign-out")
         browser.wait_for(".sign-in", "You have signed out")
-        left = browser.evaluate("[document.title, location.hash, document.querySelector('#search input').value]")
+        left = browser.evaluate(
+            "[document.title, location.hash, document.querySelector('#search input').value]"
+        )
         self.assertEqual(left, ["Waypoint", "", ""])
 
 

@@ -38,7 +38,7 @@ fn nodes_of(place: &Value) -> Vec<usize> {
 fn in_first_panel(cluster: &Cluster, mut names: impl Iterator<Item = String>) -> String {
     let config = waypoint_config::Cluster::open(&cluster.directory()).unwrap();
     let (directory, first) = (config.map().directory(), config.map().first_registrar);
-    names.find(|name| directory.registrars_of(&name.as_str().into()).start == first).unwrap()
+    names.find(|name| directory.registrars_of(name).start == first).unwrap()
 }
 
 fn lose_first_panel(cluster: &Cluster) {
@@ -81,6 +81,7 @@ fn batches_lists_those_that_have_only_a_launcher_until_they_are_forgotten() {
         cluster.launch(ECHO, "full", &launches(1, "depot-0"));
         let names = || {
             let all = cluster.run(&["batches", "--json"], "").succeeds().lines();
+            let all = all[0]["batches"].as_array().unwrap();
             BTreeSet::from_iter(all.iter().map(|it| it["name"].as_str().unwrap().to_owned()))
         };
         assert_eq!(names(), ["empty", "full", "stopped"].map(String::from).into());
