@@ -184,7 +184,7 @@ def sleep_until(t: float | _datetime.datetime) -> None:
 
 
 def now() -> float:
-    """The time of day at this place, in seconds since 1970. It stands still until the next wait."""
+    """The time of day at this place, in seconds since 1970. Until the next wait, each call adds a microsecond."""
     raise _only_in_an_agent("now")
 
 

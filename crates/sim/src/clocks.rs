@@ -257,6 +257,57 @@ fn no_wait_ends_early_by_the_clock_of_a_leader_that_was_deposed_before_it_began(
 }
 
 #[test]
+fn a_follower_that_wakes_to_old_readings_makes_no_wait_late() {
+    const PAUSE: Duration = Duration::from_secs(4);
+    let sim = &Sim::unobserved(Scenario::calm(3));
+    let [killed, paused, restarted] = NODES;
+    let told = sim.drive(async {
+        sim.world().hosts.iter_mut().for_each(|host| host.clock.make_true());
+        NODES.into_iter().try_for_each(|node| sim.world().start(node))?;
+        sim.sleep(SLACK).await;
+        // These keep the leaders sending as the pause begins.
+        let waits = try_join_all((0..60).map(|number| async move {
+            sim.sleep(SLACK + number * Duration::from_millis(2) - Duration::from_millis(200)).await;
+            wait(sim, number, PAUSE / 2).await
+        }));
+        let trouble = async {
+            sim.sleep(SLACK - Duration::from_millis(100)).await;
+            sim.world().pause(paused, PAUSE);
+            sim.sleep(PAUSE / 8).await;
+            sim.world().stop(killed, Stop::Killed)?;
+            restart(sim, &[restarted], Duration::from_millis(10)).await?;
+            sim.sleep(2 * PAUSE).await;
+            sim.world().start(killed)
+        };
+        try_join(waits, trouble).await.map(drop)
+    });
+    assert_eq!(told, Ok(()));
+}
+
+/// While the cluster is idle, the followers' readings of the leader's uptime drift seconds ahead.
+#[test]
+fn no_wait_ends_early_at_a_follower_whose_clock_is_fast_and_has_long_been_idle() {
+    for slow in NODES {
+        for lives_millis in [1, 2, 3, 5, 8, 20, 100] {
+            let sim = &Sim::unobserved(Scenario::calm(3));
+            let told = sim.drive(async {
+                sim.world().hosts.iter_mut().for_each(|host| host.clock.make_true());
+                sim.world().host(slow).clock.rate_percent = 99;
+                NODES.into_iter().try_for_each(|node| sim.world().start(node))?;
+                sim.sleep(3 * WAIT).await;
+                let waits = try_join_all((0..3).map(|number| wait(sim, number, 2 * SLACK)));
+                let trouble = async {
+                    sim.sleep(Duration::from_millis(lives_millis)).await;
+                    sim.world().stop(slow, Stop::Killed)
+                };
+                try_join(waits, trouble).await.map(drop)
+            });
+            assert_eq!(told, Ok(()), "{slow}, {lives_millis} ms");
+        }
+    }
+}
+
+#[test]
 fn a_lone_node_trusts_no_clock_after_a_restart_and_its_sleeps_still_end() {
     let (sim, node) = (&Sim::unobserved(Scenario::calm(1)), [NodeId(0)]);
     let told = sim.drive(async {

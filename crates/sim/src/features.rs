@@ -175,6 +175,11 @@ pub struct Features {
     /// Adds launches whose short and long steps read the time, and then write or send.
     #[arg(long, conflicts_with = "losses")]
     pub stampers: bool,
+    // It checks the order of times for steps that only read (journal/decisions/1060-a-microsecond-for-each-reading.md).
+    // It is off because that order needs hosts' clocks to stay close. Use it after a change to the gate or to tickets.
+    /// Adds launches whose steps read the time and a counter, and keeps hosts' clocks within a second of each other.
+    #[arg(long, conflicts_with = "losses")]
+    pub auditors: bool,
     // It checks that every handler runs once, to its end (journal/decisions/136-cancelling-unwinds.md). It is
     // off to keep plain seeds as they are. Use it after a change to cancellation or to messages.
     /// Adds launches whose agents undo their work when they are cancelled.
@@ -235,6 +240,8 @@ impl Features {
         scenario.workloads.extend(self.credits.then(|| workloads::short_of_credit(self.losses)));
         scenario.workloads.extend([workloads::STOCKTAKE; 3].iter().filter(|_| self.stocktakes));
         scenario.workloads.extend([workloads::STAMPERS; 3].iter().filter(|_| self.stampers));
+        scenario.workloads.extend([workloads::AUDITORS; 3].iter().filter(|_| self.auditors));
+        scenario.has_close_clocks = self.auditors;
         scenario.takes_a_backup = self.backups;
         scenario.sends_approvals = self.approvals;
         scenario.uses_outside = self.outside;

@@ -50,6 +50,8 @@ pub struct Scenario {
     pub uses_outside: bool,
     pub kills_callers: bool,
     pub has_deadlines: bool,
+    /// Whether the hosts' clocks run at one rate, and never jump.
+    pub has_close_clocks: bool,
     pub allows_known_issues: bool,
     /// How many faults may be under way at once.
     pub saboteurs: u64,
@@ -89,6 +91,7 @@ impl Scenario {
             uses_outside: false,
             kills_callers: false,
             has_deadlines: false,
+            has_close_clocks: false,
             allows_known_issues: false,
             lasting_cuts_seed: None,
             place_names: place_names(&map),

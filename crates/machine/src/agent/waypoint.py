@@ -111,7 +111,7 @@ def _try_for_all_of(place: str, timeout: float, verdict: str) -> None:  # noqa: 
 
 
 def _keep_trying(place, timeout, verdict):
-    # The clock stands still during a step, and the step that called `travel` may have been long.
+    # The clock does not count the work of a step, and the step that called `travel` may have been long.
     deadline = None if timeout is None else _steady_clock() + timeout
     backoff = _BACKOFF_FIRST_SECONDS
     while verdict is not True:

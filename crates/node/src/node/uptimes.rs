@@ -29,7 +29,8 @@ impl UptimeExchange {
         }
     }
 
-    /// For when a group is at work. An idle node sends nothing.
+    /// Call this before a replica sends, so that no reading of a place's clock is much newer than that of its host's uptime.
+    /// An idle node sends nothing.
     pub fn remind(&mut self, now: Moment, peers: &mut Peers) {
         let Some(known) = self.known.as_ref().filter(|_| self.tell_at <= now) else { return };
         self.tell_at = now + TELL_INTERVAL;

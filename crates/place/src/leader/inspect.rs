@@ -58,7 +58,9 @@ impl Leader {
         let offered_for = |to, sequence| self.transmitter.offered_for(context.now, to, sequence);
         let (programs, now) = (context.programs, self.clock.now());
         let lacks_room = |id| matches!(self.blocked.get(id), Some(Blocked::Room(_)));
-        let awaits_home = |id| matches!(self.blocked.get(id), Some(Blocked::Outbox(..)));
+        let awaits_home = |id| {
+            matches!(self.blocked.get(id), Some(Blocked::Outbox(..) | Blocked::Letters { .. }))
+        };
         let inspector = Inspector {
             state: committed,
             programs,

@@ -1,6 +1,6 @@
 //! Keeps the steps of a place in the order of their times.
 //!
-//! Each attempt at a step gets a *ticket*: a few microseconds of its own, within which its `now()` stays. The place is
+//! Each attempt at a step gets a *ticket*: a few microseconds of its own, from which its `now()` begins. The place is
 //! *closed* up to one time. Recording a step that others can notice (`step/contact.rs`) closes it up to the latest time
 //! that the step's agent knows, and a timeout closes it up to its deadline.
 //!
@@ -12,6 +12,8 @@
 //! - **Progress.** A late step gets its next ticket in the future, further ahead than it took. It waits for that time, and
 //!   keeps nobody waiting until then.
 //!
+//! `spans.rs` finds more time for a step that outruns its ticket.
+//!
 //! A ticket is also later than any time that its agent has seen. If another host's clock has put the agent far ahead, its
 //! ticket is outside the line, and `clock.rs` keeps the step from being noticed until the place has caught up.
 
@@ -19,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::ids::{Moment, Timestamp};
-use crate::step::{FOLLOWED_LEAD_MAX_MICROS, TimeTicket};
+use crate::step::{FOLLOWED_LEAD_MAX_MICROS, Readings, TimeTicket};
 
 pub const PATIENCE: Duration = Duration::from_millis(100);
 
@@ -87,6 +89,13 @@ impl Tickets {
     pub fn close(&mut self, time: Timestamp) {
         self.closed = self.closed.max(time);
         self.latest = self.latest.max(time);
+    }
+
+    /// Makes new tickets follow a step that has outrun its own, unless that is in the future.
+    pub fn follow(&mut self, readings: Readings) {
+        if readings.ticket.first <= self.latest {
+            self.latest = self.latest.max(readings.last);
+        }
     }
 
     pub fn is_closed_at(&self, time: Timestamp) -> bool {

@@ -1,21 +1,23 @@
 //! The time that an agent reads from `now()`. `leader/time_order.rs` keeps the steps of a place in the order of their
 //! readings.
 //!
-//! A step happens at one instant, and is given a ticket for it. Its first few readings each take a microsecond of that,
-//! so that the time between two is seldom zero. Then its clock stands still.
+//! A step happens at one instant, and is given a ticket for it. Its first reading is the ticket's first microsecond, and
+//! each further one is a microsecond later. So a step that reads the time often may *outrun* its ticket.
 //!
 //! An agent may hop to a place whose clock is slightly behind. It carries its last reading, and its next ticket is later,
 //! so it does not see time go backwards.
 
-use waypoint_machine::{Answer, BUDGET_EXCEEDED, Failure, Problem};
+use waypoint_machine::{Answer, BUDGET_EXCEEDED, Problem};
 
 use super::run::Run;
-use super::{AgentStep, Dropped};
+use super::{Dropped, STEPS_LEAD_MAX_MICROS};
 use crate::agent::resident::{Resident, ResidentOption, Wait, Wakeup};
 use crate::ids::Timestamp;
 
-/// How many different readings a step can have between two waits.
-const INSTANT_MICROS: u64 = 4;
+/// The width of a ticket, unless steps have needed more.
+pub const WIDTH_MIN_MICROS: u64 = 4;
+/// No ticket is wider. A step that takes more time than this is not recorded until the rest has passed.
+pub const WIDTH_MAX_MICROS: u64 = 1000;
 /// A ticket has a further microsecond for each `join` that its step may pass (`join.rs`), up to this many.
 const PASSED_JOINS_MICROS_MAX: usize = 60;
 /// If the place is further behind the agent than this, one of the clocks was wrong. The agent then
@@ -27,16 +29,15 @@ pub const LEAD_MAX_MICROS: u64 = 2_000_000;
 const FUEL_PER_MICROSECOND: u64 = 1000;
 /// The stored agents of release 0.3 and earlier may wait by reading the time in a loop. So once such an agent's step has
 /// spent this much, or half of its budget, its clock shows the fuel since its first reading, as it did there.
-/// Until then it moves as little as it can. But it does move, since they may key rows by the time, or divide by a difference.
 const STILL_FUEL_MAX: u64 = 10_000_000;
 /// After the first of these, two readings are at most the second apart, so that one overpriced builtin causes no long wait.
 const UNCHECKED_OVERRUN_MICROS: u64 = 500_000;
 const STRIDE_MAX_MICROS: u64 = 10_000;
 
-const STANDS_STILL: &str = ". It kept reading the time, which stands still within a step: to wait for a time, \
-                            call sleep() or sleep_until()";
-const TAKES_NO_TIME: &str = ". It had just read the time, which stands still within a step: to time work, \
-                             call time.perf_counter()";
+const POLLS: &str = ". It kept reading the time, which moves only a microsecond with each reading: to wait for a \
+                     time, call sleep() or sleep_until()";
+const TAKES_TOO_MUCH_TIME: &str = "this step reads the time over 2,000,000 times, and writes or sends: \
+                                   call sleep(0) between the two, or sleep() to wait for a time";
 
 /// The microseconds that are an attempt's own.
 #[derive(Clone, Copy)]
@@ -55,30 +56,40 @@ impl TimeTicket {
             }
             _ => 0,
         };
-        INSTANT_MICROS + joins as u64
+        WIDTH_MIN_MICROS + joins as u64
+    }
+}
+
+/// The microseconds that no other step may read, from the start of the ticket.
+#[derive(Clone, Copy)]
+pub struct Readings {
+    pub ticket: TimeTicket,
+    pub last: Timestamp,
+}
+
+impl Readings {
+    pub fn width_micros(self) -> u64 {
+        self.last.0 - self.ticket.first.0 + 1
+    }
+
+    pub fn has_outrun_ticket(self) -> bool {
+        self.last > self.ticket.last
     }
 }
 
 /// Its times count from the start of the ticket, which may be exchanged until the first reading.
 #[derive(Default)]
 pub struct AgentClock {
-    /// Where the readings since the last passed `join` began, and how many there have been.
-    instant_micros: u64,
-    readings: u64,
+    /// The time that the readings so far have taken.
+    taken_micros: u64,
     /// The fuel that had been spent at the last reading.
     fuel_at_reading: Option<u64>,
-    /// How far beyond its ticket an earlier release would have moved the clock.
+    /// How far release 0.3 would have moved the clock.
     overrun_micros: u64,
-    /// How many readings the ticket had no room for, of those that such a release would have made different.
-    ticks: u64,
+    /// Whether the clock has moved so far, which it does only for that release's agents.
+    runs_by_fuel: bool,
     /// The fuel that the machine has been told of, for `time.perf_counter`.
     counted_fuel: u64,
-}
-
-impl AgentStep {
-    fn ticket_micros(&self) -> u64 {
-        self.ticket.last.0 - self.ticket.first.0
-    }
 }
 
 impl Run<'_> {
@@ -89,21 +100,40 @@ impl Run<'_> {
         let stride_max =
             UNCHECKED_OVERRUN_MICROS.saturating_sub(clock.overrun_micros).max(STRIDE_MAX_MICROS);
         let stride = (fuel / FUEL_PER_MICROSECOND).saturating_sub(since).min(stride_max);
-        let within_ticket = clock.instant_micros + clock.readings.min(INSTANT_MICROS - 1);
-        let has_stopped = clock.readings >= INSTANT_MICROS || within_ticket > step.ticket_micros();
         clock.overrun_micros += stride;
-        clock.ticks += u64::from(has_stopped && stride > 0);
         let is_long = fuel > STILL_FUEL_MAX.min(step.resident.terms.limits.fuel / 2);
-        if (is_long || has_stopped) && step.program.may_poll_the_time() {
-            let micros = if is_long { clock.overrun_micros } else { clock.ticks };
-            self.effects.clock.0 = step.clock.0 + micros;
+        clock.runs_by_fuel |= is_long && step.program.may_poll_the_time();
+        let mut micros = clock.taken_micros;
+        // A stored agent must not fail for having read too many times, so its readings stop taking any.
+        if micros >= LEAD_MAX_MICROS && !step.program.has_distinct_readings() {
+            micros -= 1;
         }
-        let micros =
-            within_ticket.min(step.ticket_micros()) + (self.effects.clock.0 - step.clock.0);
-        clock.readings += 1;
+        if clock.runs_by_fuel {
+            micros = micros.max(clock.overrun_micros);
+        }
+        clock.taken_micros = micros + 1;
+        let unwaited = if clock.runs_by_fuel { 0 } else { WIDTH_MAX_MICROS };
+        self.effects.clock.0 = step.clock.0 + micros.saturating_sub(unwaited);
         let reading = Timestamp(step.ticket.first.0.saturating_add(micros));
         self.reads.first_time.get_or_insert(reading);
         *self.effects.resident.last_reading.insert(reading)
+    }
+
+    /// Call this when the step has ended, and its contact is known.
+    pub(super) fn note_readings(&mut self) -> Result<(), Dropped> {
+        let (clock, ticket) = (&self.meters.clock, self.step.ticket);
+        let Some(micros) = clock.taken_micros.checked_sub(1) else { return Ok(()) };
+        let needs_open_time = self.effects.timed.is_some_and(|it| it.needs_open_time);
+        // Every step of the place that reads the time would have to wait for so long.
+        if needs_open_time && micros >= LEAD_MAX_MICROS && !clock.runs_by_fuel {
+            return Err(self.over_budget(TAKES_TOO_MUCH_TIME));
+        }
+        // A loop that only waits for the time holds up nobody, and a time from another host's clock is not this place's to give.
+        let is_polling = clock.runs_by_fuel || (!needs_open_time && micros > STEPS_LEAD_MAX_MICROS);
+        let last = Timestamp(ticket.first.0.saturating_add(micros));
+        let last = if is_polling || ticket.is_ahead { last.min(ticket.last) } else { last };
+        self.effects.readings = Some(Readings { ticket, last });
+        Ok(())
     }
 
     pub(super) fn steady_clock(&self) -> Answer {
@@ -134,48 +164,30 @@ impl Run<'_> {
         self.steady_clock()
     }
 
-    /// Moves on to a later instant, as a wait would. Returns whether the ticket has room for that.
-    pub(super) fn pass_instant(&mut self) -> bool {
-        let clock = &mut self.meters.clock;
-        let next = clock.instant_micros + clock.readings.min(INSTANT_MICROS);
-        let has_room = next <= self.step.ticket_micros();
-        if has_room {
-            (clock.instant_micros, clock.readings) = (next, 0);
-        }
-        has_room
+    /// Whether the ticket has room for another reading.
+    pub(super) fn has_time_left(&self) -> bool {
+        self.meters.clock.taken_micros <= self.step.ticket.last.0 - self.step.ticket.first.0
     }
 
-    /// Says so, if a step has exceeded a budget while it was still reading a clock that had stopped.
+    /// Says so, if a step has exceeded a budget while it was still reading the time again and again.
     pub(super) fn explain_polling(&self, mut dropped: Dropped) -> Dropped {
+        let AgentClock { taken_micros, fuel_at_reading, runs_by_fuel, .. } = self.meters.clock;
         if let Dropped::Failed(failure) = &mut dropped
             && failure.kind == BUDGET_EXCEEDED
-            && self.has_read_stopped_clock_since(self.fuel_spent() / 2)
+            && taken_micros > WIDTH_MAX_MICROS
+            && fuel_at_reading >= Some(self.fuel_spent() / 2)
+            && !runs_by_fuel
         {
-            failure.message += STANDS_STILL;
+            failure.message += POLLS;
         }
         dropped
-    }
-
-    /// Says so, if an agent has divided by zero just after reading a clock that had stopped.
-    pub(super) fn explain_division(&self, failure: &mut Failure) {
-        let just_before = self.fuel_spent().saturating_sub(FUEL_PER_MICROSECOND);
-        if failure.kind == "ZeroDivisionError" && self.has_read_stopped_clock_since(just_before) {
-            failure.message += TAKES_NO_TIME;
-        }
-    }
-
-    fn has_read_stopped_clock_since(&self, fuel: u64) -> bool {
-        let AgentClock { readings, fuel_at_reading, .. } = self.meters.clock;
-        readings > INSTANT_MICROS
-            && fuel_at_reading >= Some(fuel)
-            && !self.step.program.may_poll_the_time()
     }
 
     /// The length of a timeout. The agent's clock may be slightly ahead, and by that too it must not end early.
     pub(super) fn with_lead(&self, seconds: f64) -> f64 {
         let reading = self.effects.resident.last_reading.unwrap_or_default();
         let lead = reading.0.saturating_sub(self.step.time_of_day.0);
-        let is_ahead = seconds > 0.0 && lead <= super::STEPS_LEAD_MAX_MICROS;
+        let is_ahead = seconds > 0.0 && lead <= STEPS_LEAD_MAX_MICROS;
         if is_ahead { seconds + lead as f64 / 1e6 } else { seconds }
     }
 

@@ -217,19 +217,6 @@ def main():
 }
 
 #[test]
-fn the_time_stands_still_in_a_step_that_stamps_many_rows() {
-    let source = "
-def main():
-    times = set()
-    for number in range(20_000):
-        stock.put(str(number), now())
-        times.add(round(now() * 1e6))
-    return max(times) - min(times) < 4
-";
-    assert_eq!(run(source), json!(true));
-}
-
-#[test]
 fn a_parent_sees_a_new_time_after_each_join() {
     let source = "
 def main():
@@ -253,14 +240,17 @@ fn polling(body: &str) -> String {
 }
 
 #[test]
-fn a_loop_that_polls_the_time_is_told_to_sleep() {
+fn a_loop_that_polls_the_time_ends_or_is_told_to_sleep() {
     let is_told = |body: &str| {
         let outcome = World::run(Limits { fuel: LITTLE_FUEL, ..Limits::default() }, &polling(body));
         assert_eq!(failures(&outcome), ["BudgetExceeded"], "{body}");
-        outcome.result.as_ref().unwrap_err().failure.message.contains("stands still within a step")
+        outcome.result.as_ref().unwrap_err().failure.message.contains("call sleep()")
     };
-    assert!(POLLS.into_iter().all(is_told));
-    assert!(!is_told("[now() for _ in range(10)]\n    while True: pass"));
+    for poll in POLLS {
+        assert_eq!(result(&World::run(Limits::default(), &polling(poll))), json!(null));
+        assert!(is_told(&poll.replace("0.002", "60")), "{poll}");
+    }
+    assert!(!is_told("[now() for _ in range(2000)]\n    while True: pass"));
 }
 
 #[test]

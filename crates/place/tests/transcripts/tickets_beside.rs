@@ -3,7 +3,7 @@
 use serde_json::json;
 use waypoint_place::Limits;
 
-use crate::world::{HOME, World, failures, result};
+use crate::world::{HOME, World, result};
 
 /// From 0.1 s to 1.6 s, some timeout at the home is always waiting for a short step.
 fn among_timeouts(source: &str) -> World {
@@ -64,13 +64,10 @@ def main():
 }
 
 #[test]
-fn a_rate_from_a_stopped_clock_is_told_to_use_perf_counter() {
-    let is_told = |body: &str| {
-        let outcome = World::run(Limits::default(), &format!("def main():\n    {body}"));
-        assert_eq!(failures(&outcome), ["ZeroDivisionError"], "{body}");
-        outcome.result.as_ref().unwrap_err().failure.message.contains("time.perf_counter")
-    };
-    assert!(is_told("for _ in range(5): start = now(); sum(range(1000)); 1 / (now() - start)"));
-    assert!(!is_told("now(); 1 / 0"));
-    assert!(!is_told("[now() for _ in range(10)]\n    for _ in range(1000): pass\n    1 / 0"));
+fn a_rate_is_never_divided_by_zero() {
+    let body = "for _ in range(50): start = now(); 1 / (now() - start)";
+    assert_eq!(
+        result(&World::run(Limits::default(), &format!("def main():\n    {body}"))),
+        json!(null)
+    );
 }

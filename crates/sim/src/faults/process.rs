@@ -50,6 +50,9 @@ pub async fn slow_jobs(mut strike: Strike<'_>) -> Checked {
 
 /// Makes one of the victim's clocks jump. Unlike other faults, this is never undone.
 pub async fn jump_clock(mut strike: Strike<'_>) -> Checked {
+    if strike.sim.scenario.has_close_clocks {
+        return Ok(());
+    }
     let jump = strike.random.millis(10..=600_000);
     let mut world = strike.sim.world();
     let clock = &mut world.host(strike.victim).clock;

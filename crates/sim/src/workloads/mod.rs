@@ -58,6 +58,9 @@ pub const STOCKTAKE: Workload = stocktake::stocktake;
 /// Agents whose steps read the time, and act.
 pub const STAMPERS: Workload = stampers::stampers;
 
+/// Agents whose steps read the time and a counter, and write nothing.
+pub const AUDITORS: Workload = stampers::auditors;
+
 /// Agents that are held when they fail, until their owner retries them.
 pub const STUMBLERS: Workload = failures::stumblers;
 

@@ -1,4 +1,5 @@
-//! A workload for `check/time_order.rs`: steps of all lengths read the time and act, mostly at their home.
+//! Workloads for the order of times, with steps of all lengths. `check/time_order.rs` sees those that act, and the auditors
+//! check themselves.
 
 use serde_json::{Value, json};
 
@@ -25,4 +26,19 @@ pub fn stampers(draw: &mut Draw<'_>) -> Plan {
         .collect();
     let counts = rounds.iter().flatten().filter(|visit| visit[3] == "count").count();
     Plan::new(source!("stampers"), json!([places, rounds]), Ending::Returns(json!(counts)))
+}
+
+pub fn auditors(draw: &mut Draw<'_>) -> Plan {
+    let (shop, other) = (draw.place(), draw.place());
+    let random = &mut *draw.random;
+    let visit = |random: &mut Random| {
+        let (is_away, pause) = (random.percent(50), random.pick(&[0.0, 0.0, 0.001, 0.02]));
+        let (work, readings) = (random.pick(&[0, LONG_STEP_WORK]), random.pick(&[1, 1, 9, 1500]));
+        json!([is_away, pause, work, readings, random.pick(&["sell", "stamp", "audit", "audit"])])
+    };
+    let rounds: Vec<Vec<Value>> = (0..random.number(4..=12))
+        .map(|_| (0..random.number(2..=6)).map(|_| visit(random)).collect())
+        .collect();
+    let sales = rounds.iter().flatten().filter(|visit| visit[4] != "audit").count();
+    Plan::new(source!("auditors"), json!([shop, other, rounds]), Ending::Returns(json!(sales)))
 }

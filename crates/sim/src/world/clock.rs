@@ -11,7 +11,7 @@ use crate::random::Random;
 pub const WALL_CLOCK_AT_START_US: u64 = 1_800_000_000_000_000;
 
 pub struct Clock {
-    rate_percent: u64,
+    pub rate_percent: u64,
     steady_offset_us: u64,
     wall_offset_us: u64,
     has_jumped: bool,

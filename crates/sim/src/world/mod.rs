@@ -134,7 +134,13 @@ impl World {
             hosts: scenario
                 .map
                 .node_ids()
-                .map(|_| Host::new(&mut random, Some(scenario.map.clone())))
+                .map(|_| {
+                    let mut host = Host::new(&mut random, Some(scenario.map.clone()));
+                    if scenario.has_close_clocks {
+                        host.clock.rate_percent = 100;
+                    }
+                    host
+                })
                 .collect(),
             network: Network::new(scenario.pace.packet_us, random.fork()),
             log: Log::new(detail),

@@ -187,5 +187,6 @@ def _result_key(key):
 
 
 
-# A place looks for this name. See `Program::may_poll_the_time`.
+# A place looks for these names. See `Program::may_poll_the_time` and `Program::has_distinct_readings`.
 _time_stands_still = True
+_readings_differ = True

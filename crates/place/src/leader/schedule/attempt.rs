@@ -84,7 +84,10 @@ impl Leader {
         let mut fuel = 0;
         let effects = step.watched_attempt(context.backstop, tier, &mut fuel);
         self.scheduler.charge_inline_fuel(&step.resident.terms.launch, fuel);
-        effects.inspect(|_| self.scheduler.note_fuel_of_step(fuel))
+        effects.inspect(|effects| {
+            self.scheduler.note_fuel_of_step(fuel);
+            self.clock.claim_readings(effects);
+        })
     }
 
     /// Whether the step of an agent that arrives now may well go on at a worker.
@@ -136,7 +139,7 @@ impl Leader {
             bindings: state.outside.bindings.clone(),
             clock: self.clock.now(),
             time_of_day: self.clock.time_of_day(),
-            ticket: self.clock.ticket_for(&resident, 0),
+            ticket: self.clock.ticket_for(&resident, 0, 0),
             seed: self.scheduler.seed_for(id),
             cancellation: Cancellation::strongest([
                 from_home,

@@ -36,6 +36,7 @@ impl Leader {
         ticket: TimeTicket,
         effects: Option<&Effects>,
     ) {
+        effects.into_iter().for_each(|effects| self.clock.claim_readings(effects));
         let timed = effects.and_then(|effects| effects.timed);
         self.clock.tickets.finish(ticket, timed.is_some_and(|it| it.needs_open_time));
         let effects = effects.filter(|effects| effects.clock <= self.clock.now());

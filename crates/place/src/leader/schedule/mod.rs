@@ -103,6 +103,8 @@ struct Retry {
     overtaken: u8,
     /// Once it has been late: how far in the future its next ticket is to be.
     lead_micros: Option<u64>,
+    /// And how wide.
+    width_micros: u64,
     /// The end of its wait for a larger host, so that it does not wait twice.
     patient_until: Option<Moment>,
     /// The use of the map for which it has waited already.
@@ -242,6 +244,7 @@ impl Scheduler {
             read: Footprint::default(),
             overtaken: 0,
             lead_micros: None,
+            width_micros: 0,
             patient_until: None,
             confirmed: MapUse::None,
             cancellation,

@@ -40,6 +40,7 @@ impl Leader {
             only_stops: _,
             needs_larger_host: _,
             timed: _,
+            readings: _,
         } = effects;
         match next_seed {
             Some(seed) => self.scheduler.next_seeds.insert(id, *seed),

@@ -12,7 +12,7 @@ _MONTHS = "January February March April May June July August September October N
 _FIELDS = "tm_year tm_mon tm_mday tm_hour tm_min tm_sec tm_wday tm_yday tm_isdst".split()
 _steady_clock = _native("agent.steady_clock")
 # The last reading of `monotonic`, and the sum of the jumps of the time of day that it has left out. Then
-# how far the time of day was ahead of the agent's steady clock, which runs on through hops.
+# how far the time of day then was ahead of the agent's steady clock, which runs on through hops.
 _latest = [(0.0, 0.0, None)]
 # A smaller difference need not be a jump, because an agent's time may be this far ahead of its place's.
 _JUMP_SECONDS_MIN = 2.0
@@ -33,12 +33,10 @@ def time_ns():
 def monotonic():
     now, steady = time(), _steady_clock()
     last, jumps, offset = _latest[0]
-    if offset is None:
-        offset = now - steady
-    elif abs(now - steady - offset) > _JUMP_SECONDS_MIN:
-        jumps, offset = jumps + (now - steady - offset), now - steady
+    if offset is not None and abs(now - steady - offset) > _JUMP_SECONDS_MIN:
+        jumps += now - steady - offset
     last = max(last, now - jumps)
-    _latest[0] = last, jumps, offset
+    _latest[0] = last, jumps, now - steady
     return last
 
 

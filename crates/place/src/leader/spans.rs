@@ -1,0 +1,94 @@
+//! Keeps two steps from reading the same time, although a step may outrun its ticket.
+//!
+//! - **Safety.** Such a step is recorded only if it has claimed the *span* of all its readings, which it can if no recorded
+//!   step has read a later time than its ticket. Any other step that has read a time in a span runs again.
+//! - **Speed.** Tickets are as wide as recent steps have needed, so few are outrun.
+//! - **Progress.** A step that gets no span is late (`time_order.rs`). Its next ticket is wide enough, or so far in the
+//!   future that nobody has read those times when it claims them.
+
+use std::collections::BTreeMap;
+
+use crate::ids::Timestamp;
+use crate::step::{Readings, TimeTicket, WIDTH_MAX_MICROS, WIDTH_MIN_MICROS};
+
+/// Beyond this many the oldest are merged, which can only make a step run again.
+const SPANS_MAX: usize = 256;
+/// Each step that needs less narrows the tickets by one part in so many.
+const NARROWING_DIVISOR: u64 = 32;
+
+struct Span {
+    last: Timestamp,
+    is_recorded: bool,
+}
+
+#[derive(Default)]
+pub struct Spans {
+    /// By their first times. None overlap.
+    claimed: BTreeMap<Timestamp, Span>,
+    /// The latest time that a recorded step has read.
+    read: Timestamp,
+    usual_width_micros: u64,
+}
+
+/// A width that leaves some room for a step like this one.
+pub fn width_for(readings: Readings) -> u64 {
+    match readings.width_micros() {
+        ..=WIDTH_MIN_MICROS => 0,
+        width => (width + width / 2).min(WIDTH_MAX_MICROS),
+    }
+}
+
+impl Spans {
+    pub fn usual_width_micros(&self) -> u64 {
+        self.usual_width_micros
+    }
+
+    /// For a step that has outrun its ticket. Returns whether it has got its span.
+    pub fn claim(&mut self, readings: Readings) -> bool {
+        self.usual_width_micros = self.usual_width_micros.max(width_for(readings));
+        if self.read > readings.ticket.last || self.end_of_other(readings).is_some() {
+            return false;
+        }
+        let span = Span { last: readings.last, is_recorded: false };
+        self.claimed.insert(readings.ticket.first, span);
+        if self.claimed.len() > SPANS_MAX
+            && let Some(((first, _), (_, next))) =
+                self.claimed.pop_first().zip(self.claimed.pop_first())
+        {
+            self.claimed.insert(first, Span { is_recorded: true, ..next });
+        }
+        true
+    }
+
+    /// Frees the ticket's span, unless its step has been recorded.
+    pub fn give_back(&mut self, ticket: TimeTicket) {
+        if self.claimed.get(&ticket.first).is_some_and(|it| !it.is_recorded) {
+            self.claimed.remove(&ticket.first);
+        }
+    }
+
+    /// The end of the last span that has any of these times, if that is another step's.
+    pub fn end_of_other(&self, readings: Readings) -> Option<Timestamp> {
+        let (first, span) = self.claimed.range(..=readings.last).next_back()?;
+        (*first != readings.ticket.first && span.last >= readings.ticket.first).then_some(span.last)
+    }
+
+    /// Whether all these times are the step's own.
+    pub fn allows(&self, readings: Readings) -> bool {
+        let own = || self.claimed.get(&readings.ticket.first);
+        self.end_of_other(readings).is_none()
+            && (!readings.has_outrun_ticket() || own().is_some_and(|it| it.last >= readings.last))
+    }
+
+    pub fn note_recorded(&mut self, readings: Readings) {
+        if !readings.ticket.is_ahead {
+            self.read = self.read.max(readings.last);
+        }
+        if let Some(span) = self.claimed.get_mut(&readings.ticket.first) {
+            span.is_recorded = true;
+        }
+        let usual = self.usual_width_micros;
+        self.usual_width_micros =
+            width_for(readings).max(usual - usual.div_ceil(NARROWING_DIVISOR));
+    }
+}

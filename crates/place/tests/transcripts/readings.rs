@@ -1,0 +1,146 @@
+//! Each reading of the time is a microsecond after the last, and no two steps of a place share one.
+
+use serde_json::json;
+use waypoint_place::Limits;
+
+use crate::world::{A, World, result};
+
+const STAMPS: &str = "
+def work():
+    for _ in range(60_000): pass
+def read(count): return [round(now() * 1e6) for _ in range(count)]
+";
+
+fn launched(mut world: World, source: &str) -> World {
+    world.launch(Limits { fuel: 1_000_000_000, ..Limits::default() }, &format!("{STAMPS}{source}"));
+    world
+}
+
+#[test]
+fn a_step_keeps_every_row_that_it_keys_by_the_time() {
+    for stamp in ["now()", "time.time_ns()", "time.monotonic_ns()", "datetime.now().isoformat()"] {
+        let source = format!(
+            "
+import time
+from datetime import datetime
+def main():
+    for number in range(3000): stock.put(f'row {{{stamp}}}', number)
+    return len(stock.scan('row'))
+"
+        );
+        assert_eq!(result(&launched(World::new(), &source).finish()), json!(3000), "{stamp}");
+    }
+}
+
+#[test]
+fn steps_that_run_side_by_side_share_no_time_and_keep_its_order() {
+    let source = "
+def visit(count, is_long, kind):
+    sleep(0.01)
+    times = read(count)
+    if is_long: work()
+    seen = stock.add('count', 1) if kind == 'writes' else stock.get('count', 0) if kind == 'looks' else None
+    sleep(0)
+    return times, kind, seen
+def main():
+    children = [spawn(visit, count, is_long, kind)
+        for count in (7, 1, 50, 3000, 2, 9) for kind in ('writes', 'times', 'looks') for is_long in (True, False)]
+    steps = sorted(child.join() for child in children)
+    latest = count = 0
+    for times, kind, seen in steps:
+        assert latest < times[0] and times == list(range(times[0], times[-1] + 1)), kind
+        latest, count = times[-1], count + (kind == 'writes')
+        assert seen in (None, count), (kind, seen, count)
+    return count
+";
+    for (has_convoys, is_reversed) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut world = World::new();
+        has_convoys.then(|| world.form_convoys_at(A));
+        world.parks_steps = is_reversed;
+        let mut world = launched(world, source);
+        for _ in 0..20 {
+            world.pass(0.003);
+            world.parked.reverse();
+            world.unpark_and_keep_parking(A);
+        }
+        world.unpark(A);
+        assert_eq!(result(&world.finish()), json!(12), "{has_convoys}, {is_reversed}");
+    }
+}
+
+#[test]
+fn once_a_step_has_outrun_its_ticket_its_like_run_side_by_side_and_only_once() {
+    let source = "
+def stamp(number): stock.put(f'row {number}', read(20)); work()
+def main():
+    read(20)
+    sleep(0.001)
+    for child in [spawn(stamp, number) for number in range(8)]: child.join()
+";
+    let mut world = World::new();
+    world.parks_steps = true;
+    let mut world = launched(world, source);
+    world.pass(0.05);
+    world.unpark_and_keep_parking(A);
+    assert!((0..8).all(|number| world.row(A, &format!("row {number}")).is_some()));
+}
+
+#[test]
+fn a_step_that_stamps_very_many_rows_gets_through_beside_steps_that_never_stop_reading() {
+    let source = "
+def watch():
+    times = []
+    for _ in range(400): times += read(1); sleep(0.005)
+    return times
+def main():
+    watcher = spawn(watch)
+    sleep(0.01)
+    times = read(150_000)
+    stock.put('done', True)
+    first, last, times = times[0], times[-1], None
+    others = watcher.join()
+    return last - first, [it for it in others if first <= it <= last], others[-1] > last
+";
+    let mut world = World::new();
+    world.parks_steps = true;
+    let mut world = launched(world, source);
+    for _ in 0..10 {
+        world.pass(0.1);
+        world.unpark_and_keep_parking(A);
+    }
+    assert_eq!(world.row(A, "done"), Some(json!(true)));
+    world.unpark(A);
+    assert_eq!(result(&world.finish()), json!([149_999, [], true]));
+}
+
+#[test]
+fn no_step_takes_more_than_two_seconds_of_its_places_time() {
+    let source = "
+def main():
+    first = now()
+    for _ in range(2_000_100): last = now()
+    stock.put('taken', round(last - first, 3))
+";
+    let mut world = launched(World::new(), source);
+    let outcome = world.finish();
+    assert!(outcome.result.as_ref().unwrap_err().failure.message.contains("over 2,000,000 times"));
+    assert_eq!(world.row(A, "taken"), None);
+    let mut of_release_0_4 = World::new();
+    of_release_0_4.builds_with_still_time = true;
+    let mut world = launched(of_release_0_4, source);
+    assert_eq!((result(&world.finish()), world.row(A, "taken")), (json!(null), Some(json!(2.0))));
+}
+
+#[test]
+fn a_loop_that_only_waits_for_the_time_holds_up_nobody() {
+    let source = "
+def poll():
+    end = now() + 0.5
+    while now() < end: pass
+def main():
+    spawn(poll)
+    for _ in range(10): sleep(0.01); stock.put('last', now())
+    return stock.get('last') < 0.2
+";
+    assert_eq!(result(&launched(World::new(), source).finish()), json!(true));
+}
