@@ -186,6 +186,11 @@ impl Program {
         self.global(ModuleId::PRELUDE, "_time_stands_still").is_none()
     }
 
+    /// Whether it was built after release 0.4, whose `now()` stood still within a step.
+    pub fn has_distinct_readings(&self) -> bool {
+        self.global(ModuleId::PRELUDE, "_readings_differ").is_some()
+    }
+
     /// The module that has a global slot, and the global's name. The slot must exist.
     pub(crate) fn owner_of_global(&self, slot: u32) -> (ModuleId, &str) {
         let name = &self.global_names[slot as usize];

@@ -174,7 +174,6 @@ impl Node {
         let now = self.now.moment;
         match item {
             Item::Raft { group, epoch, term, message, clock, history } => {
-                self.uptimes.remind(now, &mut self.peers);
                 self.handle_raft(
                     group,
                     Leadership { node: from, epoch, term, history },

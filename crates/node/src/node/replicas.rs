@@ -265,6 +265,10 @@ impl Node {
         if self.scheduler.is_stale(id, &output) {
             return;
         }
+        if matches!(&output, Output::Send(_, item) | Output::SendOnceSynced(_, item) if item.is_raft())
+        {
+            self.uptimes.remind(self.now.moment, &mut self.peers);
+        }
         match output {
             Output::Send(to, Item::Reply { call, reply }) => self.send_reply(to, call, reply),
             Output::Send(to, item) => self.peers.send(to, item),

@@ -42,7 +42,7 @@ pub struct Inspector<'a> {
     pub offered_for: &'a dyn Fn(PlaceId, Sequence) -> Option<Duration>,
     /// Whether the resident's step waits for the place to have room for it.
     pub lacks_room: &'a dyn Fn(crate::ids::ResidentId) -> bool,
-    /// Whether it waits for its home to take the letters that are queued for it.
+    /// Whether it waits for its home to take the letters that are queued for it, or to read its earlier ones.
     pub awaits_home: &'a dyn Fn(crate::ids::ResidentId) -> bool,
     pub is_short_of_room: bool,
 }

@@ -45,6 +45,7 @@ mod schedule;
 mod schedules;
 mod send;
 mod shares;
+mod spans;
 mod stuck;
 mod stuck_answers;
 mod swap;

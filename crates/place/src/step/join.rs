@@ -51,7 +51,7 @@ impl<'a> Run<'a> {
             return Ok(Next::Continue);
         }
         if let Some(answer) = self.ends().filter(|it| self.may_pass(it)).and_then(|it| it.of(agent))
-            && self.pass_instant()
+            && self.has_time_left()
         {
             self.meters.joins.passed.push(agent);
             self.meters.random = None;

@@ -33,8 +33,8 @@ use waypoint_machine::{Program, TableOperation};
 
 pub use self::block::Cue;
 use self::cancel::ends_unrun;
-pub(crate) use self::clock::LEAD_MAX_MICROS;
-pub use self::clock::TimeTicket;
+pub(crate) use self::clock::{LEAD_MAX_MICROS, WIDTH_MAX_MICROS, WIDTH_MIN_MICROS};
+pub use self::clock::{Readings, TimeTicket};
 pub use self::contact::TimedContact;
 pub use self::convoy::{Queued, StepResult, Stint, StintDone, Track};
 use self::pause::Paused;
@@ -109,6 +109,8 @@ pub struct Effects {
     /// When the step happens, by the place's steady clock. It is not recorded before then.
     pub clock: Timestamp,
     pub timed: Option<TimedContact>,
+    /// Present if it has read the time.
+    pub readings: Option<Readings>,
 }
 
 impl Effects {
@@ -234,6 +236,7 @@ impl AgentStep {
             only_stops: false,
             needs_larger_host: false,
             timed: None,
+            readings: None,
             clock: self.clock,
         }
     }

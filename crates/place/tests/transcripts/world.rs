@@ -47,6 +47,7 @@ pub struct World {
     pub builds_without_cancelled: bool,
     /// Whether programs look as if they came from a release whose `now()` moved within a step.
     pub builds_with_moving_time: bool,
+    pub builds_with_still_time: bool,
     pub builds_without_marks: bool,
     /// What is sent to it is lost.
     pub unreachable: Option<PlaceId>,
@@ -185,6 +186,7 @@ impl World {
             lacks_quorums: false,
             builds_without_cancelled: false,
             builds_with_moving_time: false,
+            builds_with_still_time: false,
             builds_without_marks: false,
             unreachable: None,
             mute: None,
@@ -282,6 +284,9 @@ impl World {
         }
         if self.builds_without_marks {
             modules[0] = crate::older_cleanups::without_marks(&modules[0]);
+        }
+        if self.builds_with_still_time || self.builds_with_moving_time {
+            modules[0] = crate::tickets::without_name(&modules[0], b"_readings_differ");
         }
         if self.builds_with_moving_time {
             modules[0] = crate::tickets::with_moving_time(&modules[0]);

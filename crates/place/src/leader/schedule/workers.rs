@@ -294,10 +294,11 @@ impl Leader {
                 Some(step) => *step,
                 None => self.prepare(context, id, self.runnable(id).clone()),
             };
-            let lead_micros = self.scheduler.retries[&id].lead_micros;
+            let retry = &self.scheduler.retries[&id];
+            let (lead_micros, width_micros) = (retry.lead_micros, retry.width_micros);
             if self.needs_new_ticket(&step) {
                 let lead_micros = lead_micros.unwrap_or(0);
-                step.ticket = self.clock.ticket_for(&step.resident, lead_micros);
+                step.ticket = self.clock.ticket_for(&step.resident, lead_micros, width_micros);
                 step.time_of_day.0 = self.clock.time_of_day().0.saturating_add(lead_micros);
                 step.happen_at(Timestamp(self.clock.now().0 + lead_micros));
                 step.reads.has_early_copy = true;
@@ -408,6 +409,7 @@ impl Leader {
     pub(super) fn end_series(&mut self, context: Context<'_>, series: SeriesId) {
         let Running { tenant, steps, settled, .. } = self.scheduler.workers.remove(series);
         steps[settled..].iter().for_each(|(_, ticket)| self.clock.tickets.release(*ticket));
+        steps.iter().for_each(|(_, ticket)| self.clock.spans.give_back(*ticket));
         if settled < steps.len() {
             let lock = self.locks.of(Some(series));
             let rows = lock.map(|lock| lock.contested.clone()).unwrap_or_default();
@@ -439,8 +441,10 @@ impl Leader {
         assert_eq!(id, expected, "a series has changed its order");
         running.settled += 1;
         self.clock.tickets.release(ticket);
-        if attempt.effects().is_some_and(|effects| self.is_late(effects)) {
-            self.scheduler.retry_of(id).lead_micros = Some((took + took / 2).as_micros() as u64);
+        if let Some(effects) = attempt.effects().filter(|effects| self.is_late(effects)) {
+            let retry = self.scheduler.retry_of(id);
+            retry.lead_micros = Some((took + took / 2).as_micros() as u64);
+            retry.width_micros = effects.readings.map_or(0, crate::leader::spans::width_for);
         }
         match attempt {
             _ if self.has_missed_cancellation(context, id) => {
