@@ -1,0 +1,11 @@
+# CA4. A program's own `Unsupported` stops its launch.
+
+**Open.** A program defined `class Unsupported(Exception)`, and a child raised it. `main` was waiting for its owner's message, and was failed with "another agent of the launch did something that is not supported".
+`send` then exited 1. With any other name for the class, `main` waits and gets the message, as the language says: a child's failure does not end its parent's `receive()`.
+
+**Found by** an independent tester (a model).
+
+**Cause.** `LaunchMut::add_failure` (`place/src/home/launch.rs`) lists a child as silenced by the name of its error alone. `stop_if_deadlocked_by_loss` does the same for `main`.
+Neither asks `is_exception`, as `Report::is_cancellation` and `may_be_stale` do.
+
+**Test.** `error_names:own-unsupported` in `tests/cases/`. Its control is `own-other-name`.
