@@ -24,6 +24,24 @@ def main():
     return receive()
 """
 
+UNDO = """
+from waypoint import sleep, spawn
+
+class NAME(Exception):
+    pass
+
+def book():
+    try:
+        sleep(100)
+    finally:
+        raise NAME("the booking could not be undone")
+
+def main():
+    child = spawn(book)
+    sleep(0.2)
+    child.cancel()
+"""
+
 
 def main_outlives_its_child(name):
     with Stage(3, 2) as stage:
@@ -37,7 +55,22 @@ def main_outlives_its_child(name):
         return story
 
 
+def failed_undo_is_reported(name):
+    with Stage(3, 2) as stage:
+        (program := stage.folder / "job.py").write_text(UNDO.replace("NAME", name))
+        stage.launch(program, "b", [{"id": "a", "place": "depot-0", "args": []}])
+        checked = stage.attempt("results", "b", "--wait", "--check")
+        story = f"`results --check` exits {checked.returncode}"
+        require(
+            checked.returncode == 1 and "could not be undone" in checked.stdout,
+            f"{story} with {checked.stdout}",
+        )
+        return story
+
+
 CASES = {
+    "own-cancelled": lambda: failed_undo_is_reported("Cancelled"),
+    "own-other-name-in-an-undo": lambda: failed_undo_is_reported("Withdrawn"),
     "own-unsupported": lambda: main_outlives_its_child("Unsupported"),
     "own-other-name": lambda: main_outlives_its_child("NotOffered"),
 }
