@@ -72,6 +72,10 @@ impl Launch {
         self.holds.iter().flat_map(|holds| holds.all.values()).map(|(_, hold)| hold)
     }
 
+    pub(super) fn hold_of(&self, cause: CauseId, agent: AgentId) -> Option<Arc<Hold>> {
+        Some(self.holds.as_ref()?.all.get(&(cause, agent))?.1.clone())
+    }
+
     /// The holds that are selected, in the order of their causes, each with its number.
     pub(crate) fn selected_holds<'a>(
         &'a self,
@@ -152,6 +156,8 @@ impl<R: Deref<Target = Launch>, P: Deref<Target = Parts>> Whole<R, P> {
             "messages from its agents wait in a mailbox"
         } else if self.counts.failures > 0 {
             "one of its agents has failed for good"
+        } else if self.members().iter().any(|(_, it)| matches!(it.end, Some(Answer::Failed(..)))) {
+            "one of its agents was cancelled with what it had been lent"
         } else if values_bytes(&values) > VALUES_BYTES_MAX {
             "its children have returned over 16 MiB"
         } else {

@@ -8,13 +8,14 @@
 //! more than one further over its capacity than another already is.
 
 use super::{Item, State};
-use crate::agent::resident::Resident;
+use crate::agent::resident::{Resident, ResidentOption};
 use crate::ids::{PlaceId, Sequence};
 
 impl Resident {
     pub(super) fn is_patient(&self) -> bool {
         self.refusals.as_ref().is_some_and(|it| it.is_patient)
-            && matches!(&self.boundaries[..], [only] if !only.is_server)
+            && self.boundaries.last().is_some_and(|it| !it.is_server)
+            && (self.boundaries.len() == 1 || self.options.contains(&ResidentOption::PatientInside))
     }
 }
 

@@ -115,7 +115,7 @@ impl AgentStep {
         }))
     }
 
-    /// For a resident that sleeps, or is held, with this machine's image.
+    /// For a resident that sleeps with this machine's image.
     pub(super) fn options_for(&self, machine: &Machine) -> Vec<ResidentOption> {
         Vec::from_iter(self.declares_cleanup(machine).then_some(ResidentOption::InCleanup))
     }
@@ -253,6 +253,18 @@ impl Run<'_> {
             }
         }
         Err(dropped("MachineFault", "the machine did not enter the boundary that it asked for"))
+    }
+
+    /// Keeps [`Run::as_cancelled`] from taking a program's own class of that name for ours.
+    pub(super) fn tell_from_cancelled(&self, mut failure: Failure) -> Failure {
+        let innermost = self.effects.resident.boundaries.last();
+        if failure.kind == "Cancelled"
+            && innermost.is_some_and(|it| it.known_cancellation().is_some())
+            && !self.machine.has_failed_with_cancelled()
+        {
+            failure.kind = "the program's own Cancelled".to_owned();
+        }
+        failure
     }
 
     /// Reports any exception that ends an unwinding agent with its cancellation's type.

@@ -76,3 +76,15 @@ fn an_agent_that_may_give_up_its_hop_leaves_its_room_to_nobody() {
     assert_eq!([A, B].map(|at| world.summary(at).launches_running), [1, 1]);
     assert_eq!(outcomes(&mut world, B).len(), 1);
 }
+
+#[test]
+fn inner_agents_of_two_full_places_change_places() {
+    let mut world = World::new();
+    for (place, other) in [(A, "b"), (B, "a")] {
+        world.set_capacity(place, 2);
+        let source = format!("def main(_): agent(lambda: sleep(2) or travel('{other}')).join()");
+        launch(&mut world, place, other, &source);
+    }
+    world.pass(30.0);
+    assert_eq!([A, B].map(|place| outcomes(&mut world, place).len()), [1, 1]);
+}

@@ -48,6 +48,19 @@ fn visited(world: &mut World) -> Option<Vec<PlaceId>> {
 }
 
 #[test]
+fn a_launch_that_has_waited_to_start_ends_when_its_batch_is_cancelled() {
+    let mut world = World::new();
+    world.set_capacity(A, 0);
+    let launch = starting_at(&mut world, A, "a", "def main(_): pass").with_labels(&labels());
+    world.submit(launch);
+    world.pass(20.0);
+    world.ask(A, Command::CancelBatch("batch".into()));
+    world.pass(5.0);
+    let Match { started_at, ended_at, .. } = find(&mut world);
+    assert_eq!(ended_at.unwrap().since(started_at.unwrap()).as_secs(), 20);
+}
+
+#[test]
 fn the_home_hears_of_visits_only_at_the_end_and_a_failover_repeats_none() {
     let source = "def main(order):\n    travel('b')\n    sleep(5)\n    travel('b')\n    sleep(5)\n    travel('home')\n    sleep(5)\n    return order\n";
     let mut world = launch_at_a(source);

@@ -251,3 +251,13 @@ def main():
     assert_eq!(result(&world.finish()), 2);
     assert!(world.exchanges.is_empty());
 }
+
+#[test]
+fn new_code_is_refused_if_a_cancelled_child_has_left_a_parcel_of_the_old() {
+    let mut world =
+        held("def main(): agent(lambda: travel('b') or sleep(100)).cancel(); sleep(1); stumble()");
+    let (selection, from) = (selection(None), Default::default());
+    let list = HoldCommand::List { selection, from, detail: Detail::Values };
+    let HoldReply::Page(page) = ask(&mut world, list) else { panic!() };
+    assert!(page.launches[0].values.is_err());
+}

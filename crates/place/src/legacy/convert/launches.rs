@@ -25,7 +25,7 @@ pub fn add_record(home: &mut Home, key: &LaunchKey, mut old: v10::home::launch::
             messages.into_iter().for_each(|message| launch.add_message(None, agent, message));
             calls.into_iter().for_each(|(caller, call)| launch.add_call(caller, agent, call));
         }
-        failures.into_iter().for_each(|report| launch.add_failure(report));
+        failures.into_iter().for_each(|report| launch.add_failure(report, 0));
         launch.mail_bytes = mail_bytes;
     });
 }

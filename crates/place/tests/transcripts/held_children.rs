@@ -1,0 +1,146 @@
+//! Where holds, cancellations and cleanups meet, no half of a step commits and no failure or undo is lost.
+
+use serde_json::json;
+use waypoint_place::{Command, Limits};
+
+use crate::holds::{held, holding, listed, retry};
+use crate::sharing::add_one;
+use crate::world::{A, B, HOME, World, failures, the_launch};
+
+const TRANSFER: &str = "
+def transfer():
+    stock.add('shelf', -5)
+    stock.add('van', 5 * stock.get('rate'))
+";
+
+#[test]
+fn a_child_that_fails_after_its_cancellation_is_held() {
+    for child in [
+        "try: receive()\n    except Cancelled: pass\n    sleep(0); transfer()",
+        "try: receive()\n    except Cancelled: transfer()",
+        "try: sleep(100)\n    finally: transfer()",
+        "try: pass\n    finally: sleep(2); transfer()",
+        "try: pass\n    finally: sleep(0); transfer()",
+    ] {
+        let main = "def main(): it = spawn(child); sleep(1); it.cancel()";
+        let mut world = held(&format!("{TRANSFER}def child():\n    {child}\n{main}"));
+        assert_eq!(world.row(A, "shelf"), None, "{child}");
+        add_one(&mut world, "rate");
+        retry(&mut world, 1);
+        assert_eq!(failures(&world.finish()), [""; 0], "{child}");
+        assert_eq!([world.row(A, "shelf"), world.row(A, "van")], [Some(json!(-5)), Some(json!(5))]);
+    }
+}
+
+#[test]
+fn a_child_that_its_cancellation_ends_is_not_held() {
+    let source = "
+def child():
+    try: sleep(100)
+    finally: stock.add('undone', 1)
+def main(): it = spawn(child); sleep(1); it.cancel()
+";
+    let mut world = holding(source);
+    assert_eq!((failures(&world.finish()).len(), world.row(A, "undone")), (0, Some(json!(1))));
+}
+
+#[test]
+fn a_failure_is_reported_whether_the_cancel_reaches_the_home_before_the_hold_or_after() {
+    for severed in [None, Some((B, HOME))] {
+        let mut world = holding(&format!(
+            "{TRANSFER}
+def child(): travel('b'); sleep(1); transfer()
+def main(): it = spawn(child); sleep(3); it.cancel()"
+        ));
+        world.pass(0.5);
+        world.severed = severed;
+        world.pass(5.0);
+        world.severed = None;
+        assert_eq!(failures(&world.finish()), ["TypeError"], "{severed:?}");
+        assert_eq!(world.row(B, "shelf"), None);
+    }
+}
+
+#[test]
+fn an_undo_that_was_held_in_its_first_step_runs_to_its_end_with_its_children() {
+    let mut world = held(
+        "
+def undo(): agent(stock.add, 'shelf', 3 * stock.get('rate'))
+def main():
+    try: pass
+    finally: spawn(undo).join()
+",
+    );
+    add_one(&mut world, "rate");
+    world.ask(HOME, Command::Cancel(the_launch()));
+    world.finish();
+    assert_eq!(world.row(A, "shelf"), Some(json!(3)));
+}
+
+#[test]
+fn an_exception_that_has_waited_for_a_dropped_generator_is_final() {
+    for body in [
+        "for _ in tour(): transfer()",
+        "[transfer() for _ in tour()]",
+        "for _ in zip(tour(), tour()): transfer()",
+        "list(map(lambda _: transfer(), tour()))",
+    ] {
+        let mut world = holding(&format!(
+            "{TRANSFER}
+def tour():
+    try: yield
+    finally: sleep(1)
+def main():
+    {body}"
+        ));
+        world.pass(10.0);
+        let has_committed = world.row(A, "shelf").is_some();
+        assert_eq!(listed(&mut world, None).is_none(), has_committed, "{body}");
+    }
+}
+
+#[test]
+fn a_server_closes_its_methods_generators_before_it_is_closed() {
+    for caller in ["try: call()\n    except LookupError: pass", "call()"] {
+        let source = format!(
+            "
+def tour(ledger):
+    try: yield
+    finally: ledger.append(0); sleep(1); ledger.append(1); stock.add('undone', 1)
+class Seller:
+    def offer(self, ledger):
+        stops = tour(ledger)
+        for _ in stops: raise LookupError
+def call(): ref(Seller()).offer(ref([]))
+def main():
+    {caller}
+"
+        );
+        let mut world = World::new();
+        world.launch(Limits::default(), &source);
+        world.finish();
+        assert_eq!(world.row(A, "undone"), Some(json!(1)), "{caller}");
+    }
+}
+
+#[test]
+fn a_programs_own_exception_is_not_taken_for_one_of_ours() {
+    for name in ["Unsupported", "PlaceLost"] {
+        let mut world = World::new();
+        let source = format!(
+            "class {name}(Exception): pass\ndef child(): raise {name}\ndef main(): spawn(child); receive()"
+        );
+        world.launch(Limits::default(), &source);
+        world.pass(10.0);
+        assert_eq!(world.summary(A).agents, 1, "{name}");
+    }
+    let source = "
+class Cancelled(Exception): pass
+def child():
+    try: sleep(100)
+    finally: raise Cancelled('not undone')
+def main(): it = spawn(child); sleep(1); it.cancel()
+";
+    let outcome = World::run(Limits::default(), source);
+    assert!(outcome.failures[0].failure.message.ends_with("own Cancelled: not undone"));
+}
