@@ -98,7 +98,8 @@ pub enum Post {
     Cancel(AgentId),
     /// Comes before the end of a `main` that has returned. It needs format 15.
     Visited(std::sync::Arc<waypoint_primitives::visits::Visits>),
-    /// The agent is part of a cleanup, so its cancellation through its handle is void. It needs format 16.
+    /// No cancellation through the agent's handle ends the hold that follows: it is in a cleanup, or has failed after one.
+    /// It needs format 16.
     Spared(AgentId),
 }
 

@@ -5,7 +5,7 @@ use super::mailbox::{Member, Wants};
 use super::parts::LaunchMut;
 use crate::agent::cancellation::{Cancellation, InterruptedWait};
 use crate::agent::resident::Wakeup;
-use crate::common::version::VERSION_15;
+use crate::common::version::{VERSION_15, VERSION_16};
 use crate::ids::{AgentId, Timestamp};
 
 impl Launch {
@@ -164,6 +164,13 @@ impl LaunchMut<'_> {
 
     pub(super) fn close_servers_if_alone(&mut self, effects: &mut Effects) {
         if self.live_agents > 0 || self.live_servers == 0 || self.is_killed() {
+            return;
+        }
+        // A server that has answered may still be closing the generators that its method has left.
+        let is_tidying = |it: &Member| {
+            it.is_server && it.has_mailbox() && !it.is_serving() && it.wants() != Some(Wants::Call)
+        };
+        if effects.version >= VERSION_16 && self.members().iter().any(|(_, it)| is_tidying(&it)) {
             return;
         }
         let has_used_a_server = |agent| self.members().get(agent).is_some_and(Member::has_called);

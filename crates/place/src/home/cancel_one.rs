@@ -10,6 +10,9 @@ use super::launch::{Effects, Launch, LaunchOption};
 use super::mailbox::Wants;
 use super::parts::LaunchMut;
 use crate::agent::cancellation::Cancellation;
+use crate::agent::hold::Hold;
+use crate::agent::report::Report;
+use crate::common::version::VERSION_16;
 use crate::ids::AgentId;
 
 impl Launch {
@@ -50,16 +53,40 @@ impl LaunchMut<'_> {
         }
         let wait = member.waiter.as_ref().map(|it| (it.wants, self.is_calling(it.machine)));
         self.change_cancelled_agents(|all| _ = all.insert(agent));
-        let is_interrupted = wait.is_some_and(|(wants, is_call)| {
-            matches!(wants, Wants::Retry(_)) || self.interruption_of(agent, is_call).is_some()
+        let is_interrupted = wait.is_some_and(|(wants, is_call)| match wants {
+            Wants::Retry(_) => self.interruption_of_hold(agent, effects).is_some(),
+            _ => self.interruption_of(agent, is_call).is_some(),
         });
         if is_interrupted {
+            if let Some((Wants::Retry(cause), _)) = wait
+                && let Some(hold) = self.hold_of(cause, agent)
+            {
+                self.report_unrepaired(agent, &hold, effects);
+            }
             let joined = self.give_up_join(agent);
             self.interrupt(agent, joined, Cancellation::ByHandle, effects);
         }
         // A hold or a wait for credit is not the program's, so its agent may go on without raising `Cancelled`.
         if !is_interrupted || matches!(wait, Some((Wants::Retry(_) | Wants::Credit, _))) {
             effects.cancellations.push((Some(agent), Cancellation::ByHandle));
+        }
+    }
+
+    /// The cancellation that ends the agent's hold, if any does.
+    pub(super) fn interruption_of_hold(
+        &self,
+        agent: AgentId,
+        effects: &Effects,
+    ) -> Option<Cancellation> {
+        let is_spared = effects.version >= VERSION_16
+            && self.members().get(agent).is_some_and(|it| it.is_unwinding);
+        self.cancellation_of(agent).filter(|it| it.of_launch().is_some() || !is_spared)
+    }
+
+    /// For a hold that a handle's `cancel()` ends. Its owner has not given it up, and must still learn of the failure.
+    pub(super) fn report_unrepaired(&mut self, agent: AgentId, hold: &Hold, effects: &mut Effects) {
+        if effects.version >= VERSION_16 {
+            self.file_failure(Report { agent, ..hold.report.clone() }, effects);
         }
     }
 

@@ -295,8 +295,12 @@ impl LaunchMut<'_> {
         awaited: Awaited,
         effects: &mut Effects,
     ) {
-        let interruption = if let Awaited::Retry(_) = awaited {
-            self.cancellation_of(agent)
+        let interruption = if let Awaited::Retry(hold) = &awaited {
+            let interruption = self.interruption_of_hold(agent, effects);
+            if interruption == Some(Cancellation::ByHandle) {
+                self.report_unrepaired(agent, hold, effects);
+            }
+            interruption
         } else {
             self.note_progress(agent);
             let is_call = matches!(awaited, Awaited::Reply { server, .. } if server != PLAN_READER);

@@ -28,6 +28,7 @@ impl Leader {
 
     pub(super) fn cancel_batch(&mut self, batch: Name, reason: Cancellation) -> CommandResult {
         if !self.draft.state().forgotten.contains(&batch) {
+            self.draft.change(Change::Clock(self.clock.now()));
             self.draft.change(Change::CancelBatch(batch, reason));
         }
         Ok(Reply::Done)

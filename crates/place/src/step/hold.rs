@@ -12,28 +12,31 @@ use crate::agent::hold::{Hold, OnFailure};
 use crate::agent::post::{Awaited, Post};
 use crate::agent::report::Report;
 use crate::agent::resident::{Boundary, Form, ResidentOption, Wait, Wakeup};
-use crate::common::version::VERSION_16;
+use crate::common::version::{VERSION_14, VERSION_16};
 
 impl AgentStep {
     pub(super) fn holds_failures(&self) -> bool {
         self.resident.terms.on_failure == OnFailure::Hold
-            && (self.cancellation.is_none() || self.is_spared())
+            && (self.cancellation.is_none() || self.goes_on_after_cancellation())
     }
 
-    /// Whether it has been cancelled through its handle although it is part of a cleanup, which its home cannot know.
-    fn is_spared(&self) -> bool {
+    /// Only a launch's cancellation gives up the repair of its agents. Before format 16, the home would end the hold at once.
+    fn goes_on_after_cancellation(&self) -> bool {
         self.cancellation == Some(Cancellation::ByHandle)
-            && self.resident.boundaries.last().is_some_and(Boundary::is_part_of_cleanup)
             && self.directory.cluster_version >= VERSION_16
+    }
+
+    /// Whether the step begins in a cleanup, or in an agent that one has started. Such an agent has no image at first.
+    fn begins_in_cleanup(&self) -> bool {
+        let look = || self.machine_before().is_some_and(|it| it.is_cleaning_up());
+        self.resident.boundaries.first().is_some_and(Boundary::is_part_of_cleanup)
+            || catch_unwind(AssertUnwindSafe(look)).unwrap_or(false)
     }
 
     /// See [`Resident::cancel_retry`](crate::agent::resident::Resident::cancel_retry).
     pub(super) fn cancel_retry(&mut self, cancellation: Cancellation) {
         if self.resident.options.contains(&ResidentOption::Retried) {
-            let look = || {
-                !cancellation.kills() && self.machine_before().is_some_and(|it| it.is_cleaning_up())
-            };
-            let is_in_cleanup = catch_unwind(AssertUnwindSafe(look)).unwrap_or(false);
+            let is_in_cleanup = !cancellation.kills() && self.begins_in_cleanup();
             self.resident.cancel_retry(cancellation, is_in_cleanup);
         }
     }
@@ -46,7 +49,10 @@ impl AgentStep {
         };
         let report = Report::new(Failure { parting: None, ..failure }, self.place, agent);
         let awaited = Awaited::Retry(Arc::new(Hold { report, has_crossed_a_wait: false }));
-        effects.posts.extend(self.is_spared().then_some(Post::Spared(agent.agent)));
+        let (version, is_in_cleanup) = (self.directory.cluster_version, self.begins_in_cleanup());
+        if self.goes_on_after_cancellation() || (is_in_cleanup && version >= VERSION_16) {
+            effects.posts.push(Post::Spared(agent.agent));
+        }
         effects.posts.push(Post::Await { agent: agent.agent, awaited });
         let mut wakeup = match wakeup {
             // The transaction has left nothing in its database, so a retry asks again.
@@ -62,9 +68,9 @@ impl AgentStep {
         {
             (resident.form, wakeup) = (Form::Image(image), Wakeup::Start);
         }
-        let options = || self.machine_before().map(|it| self.options_for(&it));
-        resident.options =
-            catch_unwind(AssertUnwindSafe(options)).ok().flatten().unwrap_or_default();
+        resident.options = Vec::from_iter(
+            (is_in_cleanup && version >= VERSION_14).then_some(ResidentOption::InCleanup),
+        );
         resident.held = Some(Box::new(wakeup));
         resident.wait = Wait::Home { home: resident.terms.home };
         Effects { resident, ..effects }
@@ -75,6 +81,10 @@ impl Run<'_> {
     /// Whether the exception that has ended an agent drops the step and holds it. One that was raised before the last
     /// wait is final. No retry could avoid it, and the step has the rest of the cleanup that waited.
     pub(super) fn holds_exception(&self) -> bool {
-        self.step.holds_failures() && !self.machine.was_unwinding_in(|| self.step.machine_before())
+        let innermost = self.effects.resident.boundaries.last();
+        let is_unwinding = innermost.is_some_and(|it| it.known_cancellation().is_some());
+        self.step.holds_failures()
+            && !(is_unwinding && self.machine.has_failed_with_cancelled())
+            && !self.machine.was_unwinding_in(|| self.step.machine_before())
     }
 }

@@ -193,7 +193,7 @@ fn cancel_ends_a_hold_and_a_wait_for_a_service() {
         let outcome = world.finish();
         assert_eq!(
             (result(&outcome), failures(&outcome)),
-            (json!("AgentFailed"), vec![]),
+            (json!("AgentFailed"), vec!["ZeroDivisionError"]),
             "{child}"
         );
     }

@@ -31,6 +31,7 @@ mod flushing;
 mod following;
 mod gate;
 mod handoff;
+mod held_children;
 mod holds;
 mod identities;
 mod inspection;
