@@ -265,10 +265,11 @@ fn a_follower_that_wakes_to_old_readings_makes_no_wait_late() {
         sim.world().hosts.iter_mut().for_each(|host| host.clock.make_true());
         NODES.into_iter().try_for_each(|node| sim.world().start(node))?;
         sim.sleep(SLACK).await;
-        // These keep the leaders sending as the pause begins.
-        let waits = try_join_all((0..60).map(|number| async move {
+        let waits = try_join_all((60..66).map(|number| wait(sim, number, PAUSE / 2)));
+        // These keep the leaders sending as the pause begins. Some start only after the trouble.
+        let others = try_join_all((0..60).map(|number| async move {
             sim.sleep(SLACK + number * Duration::from_millis(2) - Duration::from_millis(200)).await;
-            wait(sim, number, PAUSE / 2).await
+            wait(sim, number, PHASE).await
         }));
         let trouble = async {
             sim.sleep(SLACK - Duration::from_millis(100)).await;
@@ -279,7 +280,7 @@ fn a_follower_that_wakes_to_old_readings_makes_no_wait_late() {
             sim.sleep(2 * PAUSE).await;
             sim.world().start(killed)
         };
-        try_join(waits, trouble).await.map(drop)
+        try_join(try_join(waits, others), trouble).await.map(drop)
     });
     assert_eq!(told, Ok(()));
 }

@@ -3,8 +3,7 @@
 use serde_json::json;
 use waypoint_place::{Command, Limits};
 
-use crate::holds::{held, holding, listed, retry};
-use crate::sharing::add_one;
+use crate::holds::{held, holding, listed, mend, retry};
 use crate::world::{A, B, HOME, World, failures, the_launch};
 
 const TRANSFER: &str = "
@@ -24,11 +23,14 @@ fn a_child_that_fails_after_its_cancellation_is_held() {
     ] {
         let main = "def main(): it = spawn(child); sleep(1); it.cancel()";
         let mut world = held(&format!("{TRANSFER}def child():\n    {child}\n{main}"));
-        assert_eq!(world.row(A, "shelf"), None, "{child}");
-        add_one(&mut world, "rate");
+        assert_eq!(world.row(HOME, "shelf"), None, "{child}");
+        mend(&mut world, HOME, "rate");
         retry(&mut world, 1);
         assert_eq!(failures(&world.finish()), [""; 0], "{child}");
-        assert_eq!([world.row(A, "shelf"), world.row(A, "van")], [Some(json!(-5)), Some(json!(5))]);
+        assert_eq!(
+            [world.row(HOME, "shelf"), world.row(HOME, "van")],
+            [Some(json!(-5)), Some(json!(5))]
+        );
     }
 }
 
@@ -41,7 +43,7 @@ def child():
 def main(): it = spawn(child); sleep(1); it.cancel()
 ";
     let mut world = holding(source);
-    assert_eq!((failures(&world.finish()).len(), world.row(A, "undone")), (0, Some(json!(1))));
+    assert_eq!((failures(&world.finish()).len(), world.row(HOME, "undone")), (0, Some(json!(1))));
 }
 
 #[test]
@@ -71,10 +73,10 @@ def main():
     finally: spawn(undo).join()
 ",
     );
-    add_one(&mut world, "rate");
+    mend(&mut world, HOME, "rate");
     world.ask(HOME, Command::Cancel(the_launch()));
     world.finish();
-    assert_eq!(world.row(A, "shelf"), Some(json!(3)));
+    assert_eq!(world.row(HOME, "shelf"), Some(json!(3)));
 }
 
 #[test]
@@ -94,7 +96,7 @@ def main():
     {body}"
         ));
         world.pass(10.0);
-        let has_committed = world.row(A, "shelf").is_some();
+        let has_committed = world.row(HOME, "shelf").is_some();
         assert_eq!(listed(&mut world, None).is_none(), has_committed, "{body}");
     }
 }

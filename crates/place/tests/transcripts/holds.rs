@@ -66,7 +66,7 @@ pub fn retry(world: &mut World, request: u64) {
     world.pass(10.0);
 }
 
-fn mend(world: &mut World, place: PlaceId, key: &str) {
+pub fn mend(world: &mut World, place: PlaceId, key: &str) {
     let Reply::Session(session) = world.ask(place, Command::OpenSession) else { panic!() };
     let operations = vec![TableOperation::Put { key: key.to_owned(), value: "1".to_owned() }];
     let once = Some(Once { session, number: 1 });
