@@ -44,7 +44,8 @@ impl LaunchMut<'_> {
         {
             effects.cancellations.push((None, Cancellation::LaunchEnded));
         }
-        let may_unwind = self.can_unwind && self.live_agents > 0;
+        let may_unwind =
+            self.can_unwind && (self.live_agents > 0 || self.has_tidying_server(effects));
         let cancellation = if may_unwind { asked } else { asked.as_kill() };
         if !cancellation.outranks(self.cancellation) {
             return;
@@ -163,14 +164,11 @@ impl LaunchMut<'_> {
     }
 
     pub(super) fn close_servers_if_alone(&mut self, effects: &mut Effects) {
-        if self.live_agents > 0 || self.live_servers == 0 || self.is_killed() {
-            return;
-        }
-        // A server that has answered may still be closing the generators that its method has left.
-        let is_tidying = |it: &Member| {
-            it.is_server && it.has_mailbox() && !it.is_serving() && it.wants() != Some(Wants::Call)
-        };
-        if effects.version >= VERSION_16 && self.members().iter().any(|(_, it)| is_tidying(&it)) {
+        if self.live_agents > 0
+            || self.live_servers == 0
+            || self.is_killed()
+            || self.has_tidying_server(effects)
+        {
             return;
         }
         let has_used_a_server = |agent| self.members().get(agent).is_some_and(Member::has_called);
@@ -183,6 +181,15 @@ impl LaunchMut<'_> {
             None => Cancellation::LaunchEnded,
         };
         self.cancel(reason, effects);
+    }
+
+    /// Whether a server has answered a call and has yet to ask for the next. It is closing what the call has dropped.
+    fn has_tidying_server(&self, effects: &Effects) -> bool {
+        let is_tidying =
+            |it: &Member| it.calls.start > 0 && !it.is_serving() && it.wants() != Some(Wants::Call);
+        effects.version >= VERSION_16
+            && self.live_servers > 0
+            && self.members().iter().any(|(_, it)| is_tidying(&it))
     }
 
     fn has_living_child(&self, parent: AgentId) -> bool {
