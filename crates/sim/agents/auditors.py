@@ -1,10 +1,10 @@
 """Sellers raise a counter, and some never read the time. Sorted by their times, the counts that steps see never fall."""
 
+from itertools import pairwise
 from typing import Any
 
-from waypoint import now, rebind, sleep, spawn, travel
-
 from trail import burn
+from waypoint import now, rebind, sleep, spawn, travel
 
 scratch = rebind("scratch")
 
@@ -33,7 +33,7 @@ def main(launch: str, shop: str, other: str, rounds: list[Any]) -> int:
     key = f"auditors {launch}"
     children = [spawn(visitor, key, shop, other, visits) for visits in rounds]
     seen = sorted(step for child in children for step in child.join())
-    for earlier, later in zip(seen, seen[1:]):
+    for earlier, later in pairwise(seen):
         assert earlier[1] < later[0] and earlier[2] <= later[2], f"{later} came after {earlier}"
     travel(shop)
     sales = scratch.get(key, 0)
