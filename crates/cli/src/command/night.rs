@@ -248,7 +248,7 @@ impl Night {
             (None, false) => return Sources::single(AGENT_FILE, &agent),
         };
         let files = [(main.0, with_own_tables(main.1)), (AGENT_FILE, agent)];
-        Sources::in_memory(main.0, files.map(|(name, text)| (name.into(), text.into())))
+        Sources::in_memory(main.0, files.map(|(name, text)| (name.into(), text)))
     }
 
     async fn set_up(&self, named: &ClusterOption) -> Result<waypoint_night::Night, Error> {
