@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+"""When a batch is said to have begun, after its home has gone. Arguments name the cases to run."""
+
+import json
+import sys
+import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
+
+from harness import from_lines, main, require
+from stage import Stage, run_cases
+
+PROGRAM = """
+from waypoint import sleep, travel
+def main():
+    travel("depot-0")
+    sleep(1000)
+"""
+
+
+def old_launch_stays_old(*removal):
+    with Stage(3, 3) as stage:
+        (program := stage.folder / "job.py").write_text(PROGRAM)
+        stage.launch(program, "b", [{"id": "a", "place": "depot-1", "args": []}])
+        time.sleep(2)
+        since = time.time()
+        time.sleep(3)
+        stage.command("place", *removal, timeout_s=60)
+        stamp = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(since))
+        listed = stage.attempt("list", "--since", stamp, "--json")
+        [batch] = json.loads(stage.command("batches", "--json"))["batches"]
+        found = len(from_lines(listed.stdout)) if listed.returncode == 0 else 0
+        late_s = (batch["began"] or 0) - since
+        story = f"`list --since` a later time finds {found}, and the batch began {late_s:+.1f} s from that time"
+        require(not found and late_s < 0, story)
+        return story
+
+
+CASES = {
+    "home-is-lost": lambda: old_launch_stays_old("declare-lost", "depot-1", "--force"),
+    "home-retires": lambda: old_launch_stays_old("retire", "depot-1"),
+}
+
+if __name__ == "__main__":
+    main(lambda: run_cases(CASES))
