@@ -24,3 +24,8 @@ What stays in a header is counted in `State::header_bytes`. It stops only launch
 | Store forgotten names one by one, and merge ranges only in memory | A hundred schedules that tick in turn would never form a range, and would take gigabytes of disk. |
 | Tell other nodes that a header is too large | The account in each packet has no room to grow. A node judges only for the places that it leads. |
 | A last brake from the allocator's own count | `jemalloc` keeps that count only in a build that pays for it at every allocation. It returns free pages within 2 s, so the brake uses the least resident size of the last 3 s. |
+
+## What the simulator's check found
+
+`sim/src/check/memory.rs` compares each encoded header with the counts. It at once found two things that we had listed as fixed in size: the launches that wait for a witness, and the tables' own entries.
+It skips a place that has suffered a loss, whose recovery is still not counted.

@@ -135,6 +135,7 @@ impl State {
         let mut state = self.clone();
         state.shelve(state.version);
         let counted = state.header_bytes() + state.usage().name_bytes + state.sessions.size_bytes();
+        let counted = counted + state.outbox.bytes().total();
         (!self.loss_recovery.has_losses() && self.backup.loading_bytes() == 0)
             .then(|| (state.encode_header().len() as u64, counted))
     }

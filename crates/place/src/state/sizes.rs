@@ -104,14 +104,16 @@ impl State {
         account_for_fields! {
             State: self;
             handles: sweeps outbox homes handovers partial_handovers cancellations loss_recovery
-                forgotten launch_holds options;
+                forgotten launch_holds witness tables options;
             // These have a fixed size, or count as work under way.
             ignores: version id lifecycle capacity capacity_session clock wall_offset_micros anchor
-                tables tally residents alarms appointments last_home_number storage queue witness
+                tally residents alarms appointments last_home_number storage queue
                 is_halted closed_bytes is_newcomer places_told sessions launchers document stamp
                 swapped backup outside
         }
         let entries = self.sweeps.len() + self.launch_holds.len() + self.cancellations.entries();
+        // The arguments of such a launch count with the letter that has their copy.
+        let entries = entries + 2 * self.witness.waiting.len() + self.tables.count();
         let of_shelves: usize = self.own_shelves().map(|(_, it)| it.header_bytes()).sum();
         let of_homes: usize = self.stored_homes().map(Home::header_bytes).sum();
         let of_channels = self.outbox.next.memory_bytes() + self.cancellations.channel_bytes();

@@ -127,6 +127,11 @@ impl StoredTables {
         self.tables.contains_key(name)
     }
 
+    /// How many tables there are.
+    pub fn count(&self) -> usize {
+        self.tables.len()
+    }
+
     pub fn rows(&self) -> u64 {
         self.totals.rows
     }
