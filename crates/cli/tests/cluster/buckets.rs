@@ -211,7 +211,7 @@ fn a_slow_line_makes_nothing_begin_again_and_is_named_if_time_runs_out() {
 
     line.set(Some(Fault::Slow));
     let mut hurried = back_up(&cluster, "s3://depots/tuesday", line.port);
-    run(hurried.args(["--timeout", "15"]), "").fails(1, "timed out, waiting for the store");
+    run(hurried.args(["--timeout", "30"]), "").fails(1, "timed out, waiting for the store");
 }
 
 #[test]
