@@ -12,7 +12,7 @@ use crate::error::Error;
 use crate::input::Input;
 use crate::progress::count_rows;
 use crate::spreadsheet::rows::{Columns, RowReader, print_rows};
-use crate::spreadsheet::{Apostrophes, Reading};
+use crate::spreadsheet::{Apostrophes, Reading, WithoutRepeats};
 use crate::{output, table};
 
 #[derive(clap::Subcommand)]
@@ -76,6 +76,9 @@ pub struct Load {
     /// The line that has the header. Whatever is above it is skipped
     #[arg(long, value_name = "N", requires = "csv")]
     header_line: Option<u64>,
+    /// Of two rows with the same place and key, keep the later [default: refuse it]
+    #[arg(long, requires = "csv")]
+    later_wins: bool,
 }
 
 #[derive(clap::Args)]
@@ -125,10 +128,12 @@ impl Load {
             let mark = self.decimal_comma.then_some(',').or(self.decimal_point.then_some('.'));
             let reading = Reading { header_line: self.header_line, apostrophes: self.apostrophes };
             let places = client.open_places().await.into_iter().collect();
-            Input::read_from(
-                RowReader::open(&self.columns, &self.numbers, mark, reading, places)
-                    .map_err(Error::Input)?,
-            )
+            let rows = RowReader::open(&self.columns, &self.numbers, mark, reading, places);
+            let rows = rows.map_err(Error::Input)?;
+            match self.later_wins {
+                true => Input::read_from(rows),
+                false => Input::read_from(WithoutRepeats::new(rows)),
+            }
         } else {
             Input::read(Row::parse)
         };

@@ -5,12 +5,15 @@ mod hidden;
 mod number;
 mod read;
 mod records;
+mod repeats;
 pub mod rows;
+mod seen;
 mod write;
 
 pub use formulas::{Apostrophes, Guard};
 pub use hidden::{Doubts, bare};
 pub use read::{Reading, Sheet};
+pub use repeats::WithoutRepeats;
 pub use write::print_records;
 
 /// Those that a file may have.

@@ -46,6 +46,18 @@ fn a_file_gives_the_same_rows_however_a_spreadsheet_has_saved_it() {
 }
 
 #[test]
+fn a_second_row_with_the_same_place_and_key_is_refused_unless_the_later_may_win() {
+    let cluster = Cluster::start(1, 2);
+    let load = ["table", "load", "inventory", "--csv", "--numbers", "qty"];
+    let file = "place,key,qty\ndepot-0,bolts,40\ndepot-1,bolts,7\n\n depot-0,\"bolts\",2\n";
+    let get = ["table", "get", "inventory", "bolts", "--place", "depot-0"];
+    cluster.run(&load, file).fails(2, "line 5: line 2 has the key `bolts` at depot-0 too");
+    assert_eq!(cluster.run(&get, "").succeeds().lines(), [json!({"qty": 40})]);
+    cluster.run(&[&load[..], &["--later-wins"]].concat(), file).succeeds();
+    assert_eq!(cluster.run(&get, "").succeeds().lines(), [json!({"qty": 2})]);
+}
+
+#[test]
 fn bad_input_is_named_with_its_line_and_its_cause() {
     let cluster = Cluster::start(1, 1);
     cluster.run(&["table", "create", "stock"], "").succeeds();
