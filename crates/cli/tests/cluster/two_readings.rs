@@ -23,7 +23,8 @@ fn only_a_marked_guard_is_removed_unless_the_user_says_otherwise() {
     let file = "place,key,'=n\ndepot-0,'+44,'tis\ndepot-0,+44,'@a\n";
     load(&cluster, "", file).fails(2, "line 1: column 3 has `'=n`");
     load(&cluster, "", &file.replace("'=n", "n")).fails(2, "line 2").fails(2, "--apostrophes keep");
-    load(&cluster, "--apostrophes remove", file).succeeds();
+    load(&cluster, "--apostrophes remove", file).fails(2, "line 2 has the key `+44`");
+    load(&cluster, "--apostrophes remove --later-wins", file).succeeds();
     assert_eq!(take_rows(&cluster), json!([["+44", {"=n": "@a"}]]));
     load(&cluster, "--apostrophes keep", file).succeeds();
     let dump = cluster.run(&["table", "dump", "inventory", "--csv"], "").succeeds().stdout;
