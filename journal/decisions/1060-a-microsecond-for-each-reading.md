@@ -35,4 +35,4 @@ Where no step reads more than four times, as in the night, no span is ever claim
 
 ## What is left
 
-A transaction block's readings come from its rehearsal, which does not pass the gate. They differ from each other, but two blocks that run side by side, and each read more times than their tickets are wide, can share a time.
+A transaction block's readings come from its rehearsal, which does not pass the gate. They differ from each other, but two blocks that run side by side, and each read more times than their tickets are wide, can share a time. `known_issue_transaction_blocks_that_run_side_by_side_share_no_time` shows it.

@@ -2,7 +2,9 @@
 
 use serde_json::json;
 use waypoint_place::Limits;
+use waypoint_place::outside::AttemptResult;
 
+use crate::databases::transacting;
 use crate::world::{A, World, result};
 
 const STAMPS: &str = "
@@ -143,4 +145,23 @@ def main():
     return stock.get('last') < 0.2
 ";
     assert_eq!(result(&launched(World::new(), source).finish()), json!(true));
+}
+
+#[test]
+#[should_panic(expected = "they share times")]
+fn known_issue_transaction_blocks_that_run_side_by_side_share_no_time() {
+    let mut world = transacting(
+        "
+def stamp():
+    with rebind('r').transaction() as db:
+        times = [now() for _ in range(20)]
+        db.execute('a', times)
+    return times
+def main(): return len({it for child in [spawn(stamp), spawn(stamp)] for it in child.join()})
+",
+    );
+    for (exchange, receipt, _) in [world.transact(1), world.transact(1)] {
+        world.report(&exchange, AttemptResult::Ended(receipt.into()));
+    }
+    assert_eq!(result(&world.finish()), json!(40), "they share times");
 }
