@@ -684,3 +684,163 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [UJ2](UJ2-timeouts-held-up-sleepers.md) | A row of timeouts held up a place's sleepers and cancellations |
 | [CI20](CI20-a-test-of-6321-syncs.md) | A test waited for 6,321 syncs in a row |
 | [CI21](CI21-a-test-met-a-bug-of-0-3.md) | A test of upgrades could meet a bug of release 0.3 |
+| [BK1](BK1-a-backup-over-a-slow-line.md) | A backup over a slow line never ends |
+| [BK2](BK2-a-forgotten-token-kept-its-streams.md) | A forgotten token kept its streams |
+| [BK3](BK3-a-reader-of-an-unknown-owner-got-every-table.md) | A reader of an unknown owner got every table |
+| [BK4](BK4-two-backups-share-a-prefix.md) | Two backups to one prefix both exit 0 |
+| [BK5](BK5-a-late-write-spoils-a-backup.md) | A late write spoils a backup that exits 0 |
+| [BK6](BK6-a-backup-that-gives-up-leaves-an-object.md) | A backup that gives up leaves an object |
+| [BK7](BK7-a-backup-founds-a-cluster.md) | `backup` founds an empty cluster |
+| [BK8](BK8-a-history-across-finalize.md) | A history that spans `finalize` lacks visits, and says that it is complete |
+| [BK9](BK9-place-add-stops-a-restore.md) | `place add` stops a restore for ever |
+| [BK10](BK10-an-old-agent-rounded-json.md) | After the upgrade, an agent of 0.3 rounded a JSON number |
+| [BK11](BK11-a-stores-own-certificate.md) | A store's self-signed certificate is refused |
+| [BK12](BK12-a-backup-destroys-an-earlier-one.md) | A backup destroys an earlier one that the listing does not show |
+| [BK13](BK13-a-repeat-after-an-upgrade.md) | After an upgrade, the repeat of a launch was a conflict |
+| [BK14](BK14-a-sleep-through-a-restore-looks-short.md) | A sleep through a restore looks short. |
+| [BK15](BK15-a-new-token-got-the-old-mark.md) | A new token got the mark of an old format |
+| [BK16](BK16-an-old-node-committed-a-mixed-list.md) | A node of 0.3 committed a list that both releases refuse |
+| [BK17](BK17-one-conflict-ends-a-backup.md) | One 409 `OperationAborted` ends a backup |
+| [CA1](CA1-a-cancelled-child-is-never-held.md) | After `handle.cancel()`, a child is never held. |
+| [CA2](CA2-cancelling-a-held-child-erases-its-failure.md) | Cancelling a held child erases its failure. |
+| [CA3](CA3-held-with-half-a-step-committed.md) | An agent is held although its failing step has committed. |
+| [CA4](CA4-a-programs-own-unsupported-stops-its-launch.md) | A program's own `Unsupported` stops its launch. |
+| [CA5](CA5-history-takes-a-copy-in-doubt-for-the-agent.md) | `history` took an old copy in doubt for the agent. |
+| [CA6](CA6-a-cancelled-launch-ended-before-the-cancel.md) | A cancelled launch is said to have ended before the cancel. |
+| [CA7](CA7-inner-agents-of-full-places-wait-for-ever.md) | Inner agents of full places wait for each other for ever. |
+| [CA8](CA8-cancel-cuts-an-undo-that-was-held.md) | `cancel` cuts short an undo that was held in its first step. |
+| [CA9](CA9-a-server-is-closed-in-a-cleanup.md) | A server is closed in the middle of a cleanup. |
+| [CA10](CA10-new-code-cannot-join-a-cancelled-child.md) | New code cannot join a child that was cancelled. |
+| [CA11](CA11-two-children-have-one-id.md) | Two children have one id. |
+| [CA12](CA12-a-delivered-message-is-refused-after-a-loss.md) | The repeat of a delivered message is refused after a loss. |
+| [CA13](CA13-a-loss-makes-old-launches-new.md) | A loss makes old launches new. |
+| [CB1](CB1-five-minutes-earlier-is-later.md) | A negative `timedelta` is an hour off after the clocks change |
+| [CB2](CB2-digits-rounded-into-numeric.md) | A number's digits are rounded to 15 on their way into a `numeric` column |
+| [CB3](CB3-the-client-cuts-a-data-file.md) | The Python client cuts a data file at 24 MiB |
+| [CB4](CB4-an-editable-package-counts-as-missing.md) | An editable package, or one with an `.egg-info`, counts as not installed |
+| [CB5](CB5-four-small-differences.md) | Four programs differ from CPython with no `Unsupported` |
+| [CB6](CB6-a-raised-25006-is-tried-for-ever.md) | A transaction is tried for ever if a function raises 25006 |
+| [CB7](CB7-a-lock-timeout-is-ignored.md) | A transaction's own `lock_timeout` is ignored in two cases |
+| [CB8](CB8-rows-over-a-slow-link.md) | A query whose rows outlast the timeout on their way is tried for ever |
+| [CB9](CB9-an-empty-folder-does-not-exist.md) | An empty folder of a package does not exist for its agent |
+| [CB10](CB10-a-deferred-exclusion-has-another-path.md) | A deferred exclusion constraint is checked with the driver's `search_path` |
+| [CC1](CC1-a-loss-deletes-another-places-saved-rows.md) | Giving up a place deletes the saved rows of another. |
+| [CC2](CC2-a-rotation-revokes-another-operators-token.md) | `token rotate` revokes another operator's token. |
+| [CC3](CC3-places-leave-their-named-hosts.md) | Places left the hosts that were named for them. |
+| [CC4](CC4-a-revocation-misses-a-token.md) | `token revoke OWNER` leaves a token valid if one node's clock is fast. |
+| [CC5](CC5-accept-loss-revives-a-deleted-schedule.md) | After `accept-loss`, a deleted schedule runs again, although two sound places know of the deletion. |
+| [CC5](CC5-an-old-keeper-overwrote-its-copies.md) | A keeper that went on from an old disk brought back a deleted schedule |
+| [CC6](CC6-a-restore-of-many-programs-never-ends.md) | A backup with many programs cannot be restored on fewer nodes |
+| [CC7](CC7-a-missed-tick-is-refused-after-two-losses.md) | A tick that waits out the loss of two places fails with part of its night. |
+| [CC8](CC8-a-finished-tick-hangs-after-a-panel-is-lost.md) | After a panel is lost, the readers of a finished tick wait for ever. |
+| [CC9](CC9-the-copies-of-schedules-share-their-nodes.md) | Two dead nodes take every schedule, in the cluster of the guide's own example. |
+| [CC10](CC10-labels-go-with-two-places.md) | A launch loses its labels with its home and its registrar, although replicas of both survive. |
+| [CC11](CC11-a-forced-removal-waits-for-a-false-leader.md) | `node remove --force` waited for ever for a place that was beyond repair. |
+| [CN10e](CN10e-conflicts-and-crashes-of-its-own-making.md) | A transaction that conflicted with itself, or stopped its server, was tried for ever |
+| [CSV1](CSV1-a-key-twice.md) | A CSV file with one key twice loses a row, and exits 0 |
+| [DK1](DK1-a-member-that-was-nobodys-neighbour-never-rejoined.md) | A member that was nobody's neighbour never rejoined |
+| [DK2](DK2-an-old-disk-admitted-a-revoked-operator.md) | An old disk admitted a revoked operator |
+| [DK3](DK3-a-confirmed-pause-was-undone.md) | A confirmed `pause` or `delete` was undone by a loss |
+| [DK4](DK4-a-removed-ally-and-an-old-disk-served-a-second-copy.md) | A removed ally and an old disk served a second copy of a place |
+| [DK5](DK5-two-members-waited-for-each-others-word.md) | Two members waited for each other's word |
+| [DK6](DK6-a-kill-during-a-start-voided-the-bookmark.md) | A kill during a start voided the bookmark |
+| [DK7](DK7-a-start-on-a-full-disk-exited.md) | A start on a full and damaged disk exited |
+| [DN1](DN1-ask-again-booked-twice.md) | `retry --ask-again` booked an order twice |
+| [DN2](DN2-a-restored-call-timed-out.md) | After a restore, calls that had been made raised `TimeoutError` |
+| [DN3](DN3-the-rate-after-an-outage.md) | The rate was exceeded after a network outage |
+| [DN4](DN4-a-compressed-response-on-an-old-node.md) | A compressed response failed while a node of 0.3 led |
+| [DN5](DN5-a-list-of-dicts-was-nested.md) | A list of dicts was nested instead of appended |
+| [DN6](DN6-a-trigger-stopped-a-database.md) | A deadline in a slow trigger stopped a whole database |
+| [DN7](DN7-an-upload-after-a-kill.md) | A request was still uploaded after its call was killed |
+| [DN8](DN8-a-silent-first-address.md) | A silent first address hid a service's second |
+| [DN9](DN9-a-cancel-made-an-undos-failure-final.md) | Cancelling a cleanup's agent made its failure final |
+| [DN10](DN10-a-failover-forgot-retry-after.md) | A failover forgot the `Retry-After` of a repeat |
+| [DN11](DN11-two-json-parameters-beside-a-third.md) | Two JSON parameters were refused beside a third |
+| [DN12](DN12-stuck-gave-no-reason.md) | `stuck` did not say why a call at another place waited |
+| [DN13](DN13-a-partitions-trigger-unchecked.md) | A partition's deferred trigger ran unchecked on PostgreSQL 13 and 14 |
+| [DN14](DN14-a-migration-hid-a-foreign-table.md) | A migration hid a foreign table from the check |
+| [KB6](KB6-two-guesses.md) | Two guesses: a range of surrogates, and the payload of a NaN |
+| [KB16](KB16-a-timeout-blames-the-places.md) | `backup --timeout` blames places when the store has stalled |
+| [KB26](KB26-a-schedules-alarms-could-be-silent.md) | A schedule's alarms could be silent |
+| [KN25b](KN25b-a-password-for-any-local-server.md) | A password went in clear to whoever listened on a loopback port |
+| [KN30b](KN30b-a-removed-machine-is-sent-an-older-token.md) | A removed machine is sent an older token |
+| [LM1](LM1-failed-launches-with-children.md) | Failed launches with children in cleanup killed every node |
+| [LM2](LM2-kept-batches.md) | A few hundred kept batches killed every node |
+| [LM3](LM3-failures-slow-a-large-cluster.md) | Failures with one child each slowed a cluster of 600 places fortyfold |
+| [LM4](LM4-one-launch-cancels-its-children.md) | One launch that cancelled its children put every node into a loop of crashes |
+| [LM5](LM5-waiting-readers.md) | A few hundred waiting readers killed a node |
+| [LM6](LM6-join-with-a-timeout.md) | `join(timeout=)` made a fan-out quadratic |
+| [LM7](LM7-failed-children-of-waiting-launches.md) | Failed children of waiting launches killed every node |
+| [LM8](LM8-forgotten-names.md) | After a few thousand forgotten batches, no launch was ever accepted again |
+| [LM9](LM9-too-many-labels.md) | Launches with too many labels killed the node that should refuse them |
+| [LM10](LM10-thousands-of-places.md) | A small night over 5,000 places killed every node |
+| [LM11](LM11-a-read-keeps-what-it-reads.md) | Reading the results of many held launches killed nodes |
+| [LM12](LM12-stuck-stalls-sleepers.md) | `stuck` stalled an idle cluster of sleepers, and called its places silent |
+| [LM13](LM13-a-lagging-node.md) | A node that had fallen behind did nothing else for a minute |
+| [OP5b](OP5b-a-kill-during-a-founding-waited-for-an-absent-machine.md) | A kill during a founding made it wait for an absent machine |
+| [OV1](OV1-deadlines-under-overload.md) | Under steady overload, no call with a deadline was answered |
+| [PY1](PY1-eval-saw-other-variables.md) | `eval` and `exec` saw other variables than in CPython |
+| [PY2](PY2-rows-keyed-by-the-time-overwrite-each-other.md) | Rows that one step keys by the time overwrite each other. |
+| [PY3](PY3-an-edit-of-a-shared-function.md) | `retry --code` took an edit of a function that a writer and a reader share |
+| [PY4](PY4-str-dropped-a-subclass.md) | `str()` dropped the subclass that a method returned |
+| [PY5](PY5-a-constant-with-hidden-readers.md) | `retry --code` took a changed constant that two defaults, a closure or a package read |
+| [PY6](PY6-swapped-imports-and-changed-data.md) | `retry --code` took a swapped import or a changed data file for no edit |
+| [PY7](PY7-a-class-with-del.md) | A package's class with a `__del__` could not be made again, and lost its signature |
+| [PY8](PY8-an-empty-environment.md) | A `ChainMap` over `os.environ` silently gave the default |
+| [PY9](PY9-a-key-shipped.md) | An installed module shipped the files of an unrelated package of the program's |
+| [PY10](PY10-a-fork-beside-a-call.md) | A process that was forked beside a thread's call could never use the client |
+| [PY11](PY11-the-signature-of-map.md) | `inspect.signature(map)` was empty |
+| [PY12](PY12-listing-builtins.md) | Listing `builtins` gave the machine's private names, and no classes |
+| [PY13](PY13-valid-calls-raised.md) | Valid calls of stand-ins raised ordinary errors |
+| [PY14](PY14-a-decorated-init.md) | A decorated `__init__` got the instance in place of its arguments |
+| [RA1](RA1-a-later-step-sees-older-rows.md) | A later step sees older rows. |
+| [RA2](RA2-a-step-misses-writes-from-before-its-time.md) | A step misses writes from before its time. |
+| [RA3](RA3-receive-times-out-before-a-message-sent-in-time.md) | `receive` times out before a message that was sent at the home in time. |
+| [RA4](RA4-a-write-through-resource-at-its-own-place-lands-late.md) | A write through `resource()` at its own place lands late. |
+| [RA5](RA5-perf-counter-misses-a-sleep-after-a-hop.md) | `perf_counter` misses a sleep after a hop. |
+| [RA6](RA6-a-paused-replica-makes-later-sleeps-late.md) | A paused replica makes later sleeps late. |
+| [SD1](SD1-no-lines-after-a-lost-child.md) | A plan that outlived a lost child launched nothing more, and was done |
+| [SD2](SD2-a-fast-clock-forgot-results.md) | One fast clock forgot every kept result |
+| [SD3](SD3-no-ticks-after-a-fast-clock.md) | After a fast clock was mended, a schedule never ticked |
+| [SD4](SD4-a-repaired-night-was-forgotten.md) | `--keep` forgot a repaired night as soon as it ended |
+| [SD5](SD5-kill-spared-the-plan.md) | `cancel --kill` did not kill a plan |
+| [SD6](SD6-done-while-its-launches-ran.md) | After a failover, a tick was done while its launches ran |
+| [SD7](SD7-a-dropped-step-lost-its-lines.md) | A plan that ran out of fuel lost its last lines |
+| [SD8](SD8-lines-after-a-conflict.md) | Whether lines after a conflict were launched depended on timing |
+| [SD9](SD9-a-tick-failed-as-its-place-retired.md) | A tick failed as its place began to retire |
+| [SD11](SD11-close-and-forget-left-the-plan.md) | `close` and `forget` left a plan running, and blocked its schedule |
+| [SD12](SD12-skip-dropped-missed-ticks.md) | With `--overlap skip`, an outage dropped the missed ticks |
+| [SD13](SD13-a-repeated-tick-was-forgotten.md) | Repeating an old tick forgot a batch that was to be kept |
+| [SD14](SD14-a-tick-at-a-dead-place.md) | A tick that came while its place was down failed at the loss |
+| [SD15](SD15-lines-vanished-after-a-bad-one.md) | A plan's lines vanished after a bad one |
+| [SD16](SD16-once-applied-twice.md) | A repeated change applied twice after 16 others |
+| [SD17](SD17-waiting-lines-held-up-other-schedules.md) | Lines that waited for an offline depot held up every schedule |
+| [SD18](SD18-many-plans-killed-each-node.md) | Twenty plans at once got each node killed for memory |
+| [SD19](SD19-the-next-night-ran-beside-a-repair.md) | The next night started while the last was being repaired |
+| [SD20](SD20-printed-text-forged-a-line.md) | Printed text could forge a line |
+| [SD21](SD21-a-plans-child-failed-unseen.md) | A plan's child failed, and left no trace |
+| [SD22](SD22-history-waited-for-a-silent-home.md) | `history` waited for ever while a launch's first place was down |
+| [SD23](SD23-one-region-had-every-copy.md) | The loss of one of two regions deleted every schedule |
+| [SD24](SD24-a-closed-tick-was-done.md) | A plan that `close` cut short was done after a failover |
+| [SD25](SD25-forgotten-after-delete.md) | A restored cluster forgot the batches of a deleted schedule |
+| [SD26](SD26-a-begun-tick-was-skipped.md) | A tick that had begun was skipped after a loss, and its readers hung |
+| [TV2](TV2-the-last-node-to-stop-outdated-the-others.md) | The last node to stop outdated the others |
+| [UR1](UR1-a-committed-block-counted-as-not-run.md) | `retry --code` took any edit of a `with` block that had committed |
+| [UR2](UR2-an-imported-plan-was-ignored.md) | A `plan` from `import *` was ignored |
+| [UR3](UR3-check-passed-a-failed-plan.md) | `results --check` exited 0 for a night whose plan had failed |
+| [UR4](UR4-a-bucket-without-slashes.md) | `backup s3:bucket/x` writes a local folder |
+| [UR5](UR5-the-night-writes-into-a-real-cluster.md) | The README's benchmark writes made-up stock into a real cluster |
+| [UR6](UR6-the-manual-says-that-an-owner-can-drop-a-table.md) | The manual said that an owner can drop a table. |
+| [UR7](UR7-a-rack-in-two-letter-cases-is-two-zones.md) | A rack in two letter cases was two zones. |
+| [UR8](UR8-set-reset-other-options.md) | `set` silently reset the options that it was not given |
+| [UR9](UR9-show-announced-a-used-tick.md) | `show` announced a tick that a trial run had used up |
+| [UR10](UR10-a-decimal-arrived-as-a-float.md) | A `Decimal` that a plan yielded arrived as a float |
+| [ZN1](ZN1-a-killed-batch-runs-on-in-a-cut-off-region.md) | A killed batch ran on in a region that was cut off. |
+| [ZN2](ZN2-a-removal-leaves-two-replicas-in-one-region.md) | A removal left two replicas in one region, or on one host. |
+| [ZN3](ZN3-the-old-replicas-of-a-lost-registry-answer.md) | The old replicas of a lost registry answered for a batch. |
+| [ZN4](ZN4-a-repeat-does-not-count-beside-a-cut-off-region.md) | A repeat did not count while another region was cut off. |
+| [ZN5](ZN5-finished-launchers-are-lost-with-their-keepers.md) | The ends of launchers were lost with their keepers. |
+| [ZN6](ZN6-a-cancel-is-lost-with-a-registrys-outbox.md) | A cancellation was lost with a registry's outbox. |
+| [ZN7](ZN7-the-guide-overstates-what-a-cut-off-region-spares.md) | The guide said that a cut-off region holds up no change to the cluster. |
+| [ZN8](ZN8-batches-leaves-out-a-batch-that-has-only-a-launcher.md) | `batches` left out a batch that had only a launcher. |
+| [console](console-silence-is-shown-as-an-answer.md) | The console showed silence and absence as answers. |

@@ -412,3 +412,20 @@
 | [961](961-a-build-from-a-profile.md) | A build that is optimised from a profile |
 | [962](962-an-independent-check.md) | An independent check of the promises |
 | [1000](1000-no-huge-pages-in-the-heap.md) | No huge pages in the heap |
+| [1001](1001-a-check-of-the-promises.md) | A check of the promises: the core |
+| [1010](1010-a-tick-is-read-from-its-batch.md) | A tick is read from its batch |
+| [1011](1011-passes-over-a-plans-output.md) | Passes over a plan's output, and where a bad line goes |
+| [1012](1012-clocks-and-copies-of-schedules.md) | Nothing that a schedule does for good rests on one clock or one copy |
+| [1020](1020-cancellations-go-to-nodes.md) | Cancellations go to nodes, and letters only confirm an owner's command |
+| [1021](1021-shelves.md) | What grows with history is shelved |
+| [1030](1030-every-difference-is-an-edit.md) | Every difference is an edit |
+| [1040](1040-only-a-clean-call-times-out.md) | Only a clean call times out |
+| [1041](1041-a-request-in-transit.md) | A request in transit |
+| [1042](1042-parameters-across-releases.md) | Parameters across releases |
+| [1043](1043-definitions-newer-than-the-snapshot.md) | Definitions that are newer than the snapshot |
+| [1050](1050-what-an-old-disk-may-be-trusted-with.md) | What an old disk may be trusted with |
+| [1051](1051-which-witnesses-are-awaited.md) | Which witnesses are awaited, and who is called |
+| [1060](1060-a-microsecond-for-each-reading.md) | A microsecond for each reading |
+| [1070](1070-writing-to-a-bucket-safely.md) | Writing to a bucket without trusting its conditions, its listing or its timing |
+| [1071](1071-finding-a-repeated-key.md) | Finding a repeated key in a file of 100 million rows |
+| [1080](1080-what-shows-that-a-registry-is-not-lost.md) | What shows that a registry has not been declared lost |
