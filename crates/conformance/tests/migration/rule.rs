@@ -277,3 +277,10 @@ fn a_function_that_is_defined_elsewhere_may_get_other_defaults() {
     let outcome = crate::examples::corrected(&program("", main), false);
     assert!(outcome.as_ref().is_err_and(|it| it.contains("may have run")), "{outcome:?}");
 }
+
+#[test]
+fn a_package_that_looks_at_the_list_of_modules_is_no_second_use() {
+    let main = "total = 0; for n in 0, 1:;   n and sleep(0);   installed.look();   total += «1¦2»; return total";
+    let installed = "import sys\ndef look(): return 'json' in sys.modules";
+    accepts("3", &format!("{}\n# installed.py\n{installed}", program("import installed", main)));
+}

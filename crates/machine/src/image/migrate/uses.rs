@@ -192,7 +192,8 @@ fn follow_path(heaps: [&Heap; 2], mut at: Position, mut pair: Pair) -> (Pair, Po
             _ => (None, 0),
         };
         let part = |side: usize| match (pair[side].unpack(), heaps[side].peek(pair[side]), length) {
-            (Unpacked::Module(it), _, 1) => {
+            // The library's state is compared apart, and `sys.modules` would lead to everything.
+            (Unpacked::Module(it), _, 1) if is_programs(heaps[side].program(), it) => {
                 heaps[side].program().global(it, name?).filter(|it| !it.is_unbound())
             }
             (_, Some(Object::Dict(table)), 2) => heaps[side].lookup_str(table, name?).ok()?,
