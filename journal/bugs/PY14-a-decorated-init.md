@@ -13,4 +13,5 @@ Twelve programs still differed. In those that were read, CPython calls an overri
 
 **The test.** `both_tiers_agree_on_every_shape_of_signature_call_descriptor_and_subclass` in `conformance/tests/tiers/`.
 
-**What it cost.** One more test of a flag in each call of a method.
+**What it cost.** One more test of a flag in each call of a method. With all of this round's fixes to the language, cachegrind counted these instructions in the debug profile, less those of an empty program:
+`calls` −0.21%, `classes` +0.05%, `formatting` +0.19% and `special_methods` +0.26%. An empty build went from 165 to 179 million, for the prelude has grown. The release profile was not counted.

@@ -27,12 +27,13 @@ imports and data ([PY6](../bugs/PY6-swapped-imports-and-changed-data.md)), and s
 
 - The first comparison of the library's state refused every correction in a file of another name, for `sys.argv`.
 - A gap was first taken to be passed only if control had left the statements before it. The property test broke that at its seed 1591: after `try: pass`, the only earlier ops are those that end the `try`. Now anything that has run after the gap counts too.
+- With `openpyxl`, `jinja2` or `yaml` in use, even an edit of `main` itself counted twice: a package reads `sys.modules`, which leads to `main`. Paths now stop at the library's modules.
 - A reading of the finished code found that an added `import *` can hide a builtin, that `dict(a=f)` keeps its argument, and that a docstring can be read.
 
 ## The property test
 
 `mixtures.rs` makes programs that come to a number in 36 ways, edits numbers and statements at random, and retries at each wait. What is taken must equal a fresh run of one version. The one exception is a list in which a loop only collects one expression.
-Of the 416 retries in its 120 seeds, 101 gave the new version's result, 20 the old one's, 3 a mixed list, and 292 were refused.
+Of the 416 retries in its 120 seeds, 101 gave the new version's result, 20 the old one's, 3 a mixed list, and 292 were refused. Three more runs of 600 seeds each found only the fault above.
 
 ## What it costs
 
