@@ -33,6 +33,17 @@ Where no step reads more than four times, as in the night, no span is ever claim
 - If it does, it fails beyond 2,000,000 readings. Two seconds is what a difference of clocks may already cost. Decision 811 called such a limit a guess, but the alternative is that one owner stops every timed step of a place.
 - A stored agent of 0.4 must not fail for that, so its clock stands still from there, as it used to. Those of 0.3 keep their clock that runs by fuel.
 
+## What it costs
+
+One run each, of a debug build with three nodes, on a machine whose load was about 100 on 32 cores. So only the ratios mean much, and there is no figure from before the change. Every visit writes a row at one depot. No two visits shared a time.
+
+| readings in a visit | 0 | 2 | 10 |
+|---|--:|--:|--:|
+| short visits a second | 6,316 · 6,261 | 4,858 | 4,695 |
+| the same with 40,000 rounds of a loop | 1,152 | 1,098 | 1,021 |
+
+Beside short visits that read twice, one step stamped 100,000 rows in 1.06 s and kept them all. The visits made 4,161 a second.
+
 ## What is left
 
 A transaction block's readings come from its rehearsal, which does not pass the gate. They differ from each other, but two blocks that run side by side, and each read more times than their tickets are wide, can share a time. `known_issue_transaction_blocks_that_run_side_by_side_share_no_time` shows it.
