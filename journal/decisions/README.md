@@ -429,3 +429,4 @@
 | [1070](1070-writing-to-a-bucket-safely.md) | Writing to a bucket without trusting its conditions, its listing or its timing |
 | [1071](1071-finding-a-repeated-key.md) | Finding a repeated key in a file of 100 million rows |
 | [1080](1080-what-shows-that-a-registry-is-not-lost.md) | What shows that a registry has not been declared lost |
+| [1004](1004-what-the-fixes-cost-the-night.md) | What the first fixes of 0.5 cost the night |
