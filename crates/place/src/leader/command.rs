@@ -161,11 +161,7 @@ impl Leader {
                 self.note_successor_room(successor_room_bytes);
                 return Ok(self.close(context, attempt));
             }
-            Command::Audit(command) => {
-                let reply = self.perform_audit(command);
-                self.pass_closed_for_audited_registry(context, &reply);
-                return Ok(reply);
-            }
+            Command::Audit(command) => return Ok(self.perform_audit(command)),
             Command::Backup(command) => return self.perform_backup(context, command),
             Command::LossRecovery(order) => return self.take_loss_recovery(context, order),
             Command::Close

@@ -150,6 +150,8 @@ pub struct Leader {
     /// See `restore.rs`.
     restoration: Option<crate::common::directory::Restoration>,
     is_audited: bool,
+    /// Whether it has taken in an audit's facts since it last advanced.
+    is_just_reconciled: bool,
     /// Whether this turn has carried out a command that may have read much, and changed nothing.
     has_read_for_client: bool,
 }
@@ -245,6 +247,7 @@ impl Leader {
             outputs: VecDeque::new(),
             cutter: backup::Cutter::default(),
             is_audited: context.directory.audited.contains(&committed.id),
+            is_just_reconciled: false,
             has_read_for_client: false,
             restoration: restore::restoration_of(committed.id, context),
         }
@@ -358,6 +361,7 @@ impl Leader {
         }
         if let Command::Audit(command) = command {
             let reply = self.perform_audit(command);
+            self.is_just_reconciled |= matches!(reply, Reply::Done | Reply::DoneInPart);
             return self.reply(ticket, Ok(reply), usize::MAX);
         }
         if (self.is_loading() && !matches!(command, Command::Backup(_)))
@@ -421,6 +425,7 @@ impl Leader {
         }
         if self.is_audited {
             self.clock.observe(context);
+            self.pass_closed_for_audited_registry(context);
             while self.can_work() && self.take_input(committed, context) {}
             return;
         }

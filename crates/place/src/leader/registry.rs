@@ -77,11 +77,9 @@ impl Leader {
 
     /// One that goes on from an old copy may have had letters waiting too. Once it has taken in the audit's facts, it has
     /// every name that any place knows. A blank letter stands for them, because those facts may come many times.
-    pub(super) fn pass_closed_for_audited_registry(&mut self, context: Context<'_>, reply: &Reply) {
+    pub(super) fn pass_closed_for_audited_registry(&mut self, context: Context<'_>) {
         let (state, directory) = (self.draft.state(), context.directory);
-        if self.is_audited
-            && matches!(reply, Reply::Done | Reply::DoneInPart)
-            && !self.is_halted()
+        if std::mem::take(&mut self.is_just_reconciled)
             && state.version >= VERSION_15
             && directory.is_registry(state.id)
         {

@@ -547,7 +547,10 @@ impl World {
     }
 
     pub fn edit_directory(&mut self, edit: impl FnOnce(&mut Directory)) {
-        let mut directory = Directory::new([HOME, A, B].map(|at| self.listing(at)).into(), 1);
+        let (first_registrar, listings) =
+            (self.directory().first_registrar, [HOME, A, B].map(|at| self.listing(at)));
+        let mut directory = Directory::new(listings.into(), first_registrar + 1);
+        directory.first_registrar = first_registrar;
         edit(&mut directory);
         self.around.directory = Arc::new(directory);
     }
