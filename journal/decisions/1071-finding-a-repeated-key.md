@@ -20,3 +20,5 @@ A debug build at idle priority, on 32 cores with a load of over 100, so only CPU
 |---|---|---|---|
 | `--later-wins`, with no check | 7.6 s, 8.1 s, 7.3 s | 204 to 222 MiB | 12.9 s, 24.7 s, 21.9 s |
 | with the check | 10.3 s, 9.9 s | 231 to 253 MiB | 16.4 s, 22.1 s |
+
+The check alone, optimised and with its files in memory, took 96 s and 191 MiB for 100 million keys, and then found each of 1,001 repeated keys with its line. A whole load of that size has not been run.
