@@ -45,16 +45,20 @@ def main(text):
     cluster.wait_for_agents_at("depot-2", "gate", 1);
     fail_over(&mut cluster);
     cluster.open_gate("depot-2", "gate");
-    let outcomes =
-        cluster.run(&["results", &batch, "--wait"], "").fails(1, "line 2: the id `7`").lines();
+    // The tick has the first refusal. That of line 2 comes later than the others if its place is busy.
+    let results = cluster.run(&["results", &batch, "--wait"], "").fails(1, "every line that");
+    let errors = ["line 2: the id `7`", "line 3: there is no place"];
+    assert!(errors.iter().any(|it| results.stderr.contains(it)), "{results:?}");
+    let outcomes = results.lines();
     assert_eq!(outcomes.len(), 6);
     assert!(outcomes.iter().any(|it| it["id"] == "7" && it["result"] == "first"));
 
     let hidden = "uk (plan)-19700101T000000Z";
     let records = cluster.run(&["results", hidden], "").succeeds().lines();
     assert_eq!(ids(&records), ["line 2", "line 3", "line 4", "plan"].map(String::from).into());
-    let record = &records.iter().find(|it| it["id"] == "line 3").unwrap()["result"];
-    assert_eq!(record["line"], r#"{"id":"x","place":"nowhere"}"#);
+    let record = |id: &str| &records.iter().find(|it| it["id"] == id).unwrap()["result"];
+    assert!(record("line 2")["error"].as_str().unwrap().starts_with("the id `7`"), "{records:?}");
+    assert_eq!(record("line 3")["line"], r#"{"id":"x","place":"nowhere"}"#);
     cluster.run(&["close", &batch], "").succeeds();
     cluster.run(&["forget", &batch], "").succeeds();
     cluster.run(&["results", hidden], "").fails(2, "forgotten");
