@@ -1,12 +1,13 @@
-# CC7. A tick that waits out the loss of two places fails with part of its night.
+# CC7. A tick that waited out the loss of two places failed with part of its night
 
-**How it showed.** Two of six nodes died, with two of twelve places. A tick came due. Its plan and all its 2,000 lines were at a healthy place, and the schedule's keeper was healthy too.
-The operator removed the nodes and declared the places lost, as the guide says. The tick then ran, and failed with about 1,670 launches: the cluster "cannot tell whether this id of the batch was launched before". No line had been launched before.
-A night that is missed in an outage is promised to run afterwards. A tick is never made again. A longer plan stops soon after the first refusal: it launched 28,535 of 60,000.
+**How it showed.** Two of six nodes died, with two of twelve places, and a tick came due at a healthy place. Once the places were declared lost it ran, and about 330 of its 2,000 lines were refused, although none had been launched before.
 
-**Found by** an independent tester (a model).
+An independent tester (a model) found it.
 
-**Cause.** `claim_batch` in `crates/server/src/http/schedules/tick.rs` waits for every registrar, so it goes on at the very moment of the last declaration. It makes the batch while the loss recovery runs.
-The recovery counts that batch among those that existed at the loss, so the stand-ins refuse its unknown ids. If the keeper was lost too, the same happens whenever the recovery takes over a second or so.
+**The cause.** The tick waited for every registrar, and so made its batch at the very moment of the last declaration. The loss recovery counted that batch among those that existed at the loss, in which stand-ins refuse unknown ids.
 
-**Test.** `lost_ticks:missed-tick-after-two-losses` in `tests/cases/` fails. `lost_ticks:missed-tick-control` has the same loss with the tick due after the recovery, and passes.
+**The fix.** A tick makes its batch only once the stand-in of every lost place has finished its recovery.
+
+**The tests.** `schedules:missed-tick-after-two-losses`, in `tests/cases/`.
+
+**What it cost.** After a loss, each new tick asks the lost places' stand-ins one more question.

@@ -1,6 +1,6 @@
 //! Reading and writing schedules at the places that keep them. `waypoint_place::schedules` has their side.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -237,23 +237,21 @@ fn places_for_copies(directory: &Directory, first_keeper: PlaceId) -> (Vec<Place
     let first = directory.resolve(first_keeper);
     let nodes = |of: PlaceId| directory.nodes.get(of.0 as usize).map_or(&[][..], Vec::as_slice);
     let region = |of: PlaceId| directory.regions.get(of.0 as usize).and_then(Option::as_deref);
-    let shared = |of: PlaceId| nodes(of).iter().filter(|it| nodes(first).contains(it)).count();
+    let shared =
+        |a: PlaceId, b: PlaceId| nodes(a).iter().filter(|it| nodes(b).contains(it)).count();
     let mut places = Vec::from_iter(directory.living().filter(|place| *place != first));
-    // Whatever takes the first keeper's majority would take these too.
-    let is_apart = |place: &PlaceId| 2 * shared(*place) <= nodes(*place).len();
+    // Whatever takes the first keeper's majority would take the others too.
+    let is_apart = |place: &PlaceId| 2 * shared(*place, first) <= nodes(*place).len();
     if places.iter().any(is_apart) {
         places.retain(is_apart);
     }
-    places.sort_by_cached_key(|place| (shared(*place), !directory.is_registry(*place)));
-    // The regions take turns, and within each, places that share no node with an earlier choice come first.
-    let (mut turns, mut used) = (HashMap::from([(region(first), 1)]), BTreeSet::<u32>::new());
-    let mut is_fresh = |place: &PlaceId| {
-        let is_fresh = nodes(*place).iter().all(|node| !used.contains(node));
-        used.extend(nodes(*place).iter().filter(|_| is_fresh));
-        is_fresh
-    };
-    let (fresh, others): (Vec<PlaceId>, Vec<PlaceId>) = places.into_iter().partition(&mut is_fresh);
-    let mut ranked = Vec::from_iter(fresh.into_iter().chain(others).map(|place| {
+    places.sort_by_cached_key(|place| (shared(*place, first), !directory.is_registry(*place)));
+    if let [best, others @ ..] = &mut places[..] {
+        others.sort_by_cached_key(|place| (shared(*place, first), shared(*place, *best)));
+    }
+    // The regions take turns.
+    let mut turns = HashMap::from([(region(first), 1)]);
+    let mut ranked = Vec::from_iter(places.into_iter().map(|place| {
         let turn = turns.entry(region(place)).or_insert(0);
         *turn += 1;
         (*turn, region(place) == region(first), place)
@@ -264,4 +262,32 @@ fn places_for_copies(directory: &Directory, first_keeper: PlaceId) -> (Vec<Place
 
 fn page_in(reply: ScheduleReply) -> Result<Vec<StoredSchedule>, Problem> {
     if let ScheduleReply::Page(page) = reply { Ok(page) } else { Err(unexpected()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use waypoint_place::{Listing, Standing};
+
+    use super::*;
+
+    #[test]
+    fn no_two_nodes_take_a_schedule_and_all_its_copies() {
+        for (nodes, places, run) in (4..10).flat_map(|n| [(n, 12, 1), (n, 60, 1), (n, 60, 3)]) {
+            let listing = |it| Listing { name: format!("{it}"), standing: Standing::Open };
+            let mut directory = Directory::new((0..places).map(listing).collect(), places);
+            // So many places in a row have the same nodes.
+            let replicas = |place: u32| Vec::from_iter((0..3).map(|it| (place / run + it) % nodes));
+            directory.nodes = (0..places).map(replicas).collect();
+            let (others, copies) = places_for_copies(&directory, PlaceId(0));
+            for dead in [[0, 1], [0, 2], [1, 2]] {
+                let survives =
+                    |place: &PlaceId| !dead.iter().all(|it| replicas(place.0).contains(it));
+                assert!(others[..copies].iter().any(survives), "{nodes} {places} {run} {dead:?}");
+                assert!(
+                    nodes == 4 || others.iter().all(survives),
+                    "{nodes} {places} {run} {dead:?}"
+                );
+            }
+        }
+    }
 }
