@@ -13,6 +13,9 @@ Each read of the output is a *pass*, under one reservation by owner. It tries ea
 
 Twenty plans of 30,000 lines on hosts of 1 GiB now peak at 375 MiB. Before, each node was killed in turn.
 
+Speed was measured only on a machine that others kept at a load of 80 to 130, with three nodes and six places. A million lines took 218, 212 and 193 s of CPU, against 208, 226 and 223 s for release 0.4.
+The times by the clock were 134, 99 and 52 s, against 67, 63 and 109 s, which is too noisy to compare. Side by side, 200,000 lines took 41 s against 39 s. It has yet to be timed on an idle machine.
+
 ## Bad lines
 
 | option | why not |
