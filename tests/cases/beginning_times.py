@@ -37,7 +37,27 @@ def old_launch_stays_old(*removal):
         return story
 
 
+def new_launch_stays_listed(*removal):
+    """The batch has older launches at the other places."""
+    with Stage(3, 3) as stage:
+        (program := stage.folder / "job.py").write_text(PROGRAM)
+        stage.launch(program, "b", [{"id": it, "place": it, "args": []} for it in ("depot-0", "depot-2")])
+        time.sleep(3)
+        stamp = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+        time.sleep(2)
+        stage.launch(program, "b", [{"id": "a", "place": "depot-1", "args": []}])
+        time.sleep(2)
+        stage.command("place", *removal, timeout_s=60)
+        listed = stage.attempt("list", "--since", stamp, "--json")
+        found = [it["id"] for it in from_lines(listed.stdout)]
+        story = f"`list --since` an earlier time exits {listed.returncode} with {found}"
+        require(listed.returncode == 1 or "a" in found, story)
+        return story
+
+
 CASES = {
+    "listed-after-a-loss": lambda: new_launch_stays_listed("declare-lost", "depot-1", "--force"),
+    "listed-after-a-retirement": lambda: new_launch_stays_listed("retire", "depot-1"),
     "home-is-lost": lambda: old_launch_stays_old("declare-lost", "depot-1", "--force"),
     "home-retires": lambda: old_launch_stays_old("retire", "depot-1"),
 }

@@ -320,7 +320,43 @@ def retirement_beside_a_lost_region():
         return "it handed over within its region"
 
 
+def image_beside_a_removed_ally(is_put_back):
+    """n0 and n1 have excluded n2. n0 is removed while it is down, and later starts beside an image of n1's machine."""
+    with Site(4, 1) as site:
+        site.leaving.update(site.nodes)
+        site.kill("n2")
+        time.sleep(4)
+        site.load("inventory", [("depot-0", "price", "old")])
+        site.kill("n1")
+        # The original files stand for the image, while a copy runs on.
+        (image := site.folder / "image").mkdir()
+        for path in list(site.folder.glob("n1.*")):
+            original = path.rename(image / path.name)
+            (shutil.copytree if original.is_dir() else shutil.copy)(original, path)
+        site.restart("n1")
+        site.load("inventory", [("depot-0", "price", "still old")], timeout_s=60)
+        site.kill("n0")
+        site.restart("n2")
+        site.nodes.remove("n0")
+        site.command("node", "remove", "n0", "--force", timeout_s=60)
+        site.heal()
+        site.load("inventory", [("depot-0", "price", "new")])
+        site.kill(*site.nodes)
+        site.forget_bookmark("n1")
+        for path in list(image.iterdir()) if is_put_back else ():
+            shutil.rmtree(site.folder / path.name, ignore_errors=True)
+            path.replace(site.folder / path.name)
+        site.nodes.append("n0")
+        site.restart("n0", "n1")
+        old = ["--cluster", site.folder / "n0.config"]
+        read = site.attempt("table", "get", "inventory", "price", "--place", "depot-0", *old)
+        require("old" not in read.stdout, f'a read gives {read.stdout.strip()} after "new" was confirmed')
+        return "the overwritten row is not served"
+
+
 CASES = {
+    "image-beside-a-removed-ally": lambda: image_beside_a_removed_ally(is_put_back=True),
+    "removed-ally-control": lambda: image_beside_a_removed_ally(is_put_back=False),
     "two-copies": two_copies,
     "copy-of-a-node-that-had-a-peer": copy_of_a_node_that_had_a_peer,
     "left-out-machine": left_out_machine,

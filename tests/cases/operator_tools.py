@@ -94,7 +94,21 @@ def hosts_after(change):
         return stage.require_places_at_home(f"after {change}")
 
 
+def hosts_after_a_long_outage():
+    with Named(HOSTS[:5]) as stage:
+        stage.environment = {node: {"WAYPOINT_REPLACE_AFTER": "5s"} for node in stage.nodes}
+        stage.name_places()
+        for node in "n4", "n3":
+            stage.kill(node)
+            wait_until(lambda node=node: all(node not in it["replicas"] for it in stage.place_status().values()), "it is replaced", 60)
+            stage.heal()
+        time.sleep(10)
+        stage.heal()
+        return stage.require_places_at_home("after two hosts were replaced and came back")
+
+
 CASES = {
+    "named-hosts-after-a-long-outage": hosts_after_a_long_outage,
     "saved-rows-outlast-another-loss": lambda: lose_in_turn("leeds.new", "leeds"),
     "saved-rows-control": lambda: lose_in_turn("leeds-new", "leeds"),
     "rotation-spares-another-operator": lambda: rotate_beside(True),
