@@ -178,7 +178,9 @@ def main():
             world.edit_directory(|it| it.cluster_version = 15);
             world.pass(5.0);
             world.loses_hints = loses_hints;
-            world.stop_losing_hints_after(20.0);
+            if wait.contains("child") {
+                world.stop_losing_hints_after(20.0);
+            }
             world.ask(HOME, Command::Cancel(the_launch()));
             world.pass(3.0);
             world.restart(B);

@@ -595,7 +595,7 @@ fn a_cancellation_that_a_second_place_knows_outlives_the_home() {
     };
     assert_eq!(world.ask(REGISTRAR, Command::Witness(known)), Reply::Done);
     lose(&mut world, &[A]);
-    world.loses_hints = false;
+    world.stop_losing_hints_after(20.0);
     assert_eq!(failures(&outcomes(&mut world, A)[0]), ["Cancelled"]);
     assert_eq!(world.summary(B).agents, 0);
 }
@@ -731,7 +731,7 @@ fn a_launch_can_be_cancelled_after_a_cancel_of_its_batch_that_missed_a_place() {
             };
             world.ask(B, Command::Witness(known));
             lose(&mut world, &[A]);
-            world.loses_hints = false;
+            world.stop_losing_hints_after(20.0);
         }
         let outcomes = outcomes(&mut world, A);
         assert_eq!(Vec::from_iter(outcomes.iter().flat_map(|it| failures(it))), ["Cancelled"]);

@@ -442,7 +442,9 @@ fn a_cancel_kills_a_program_whose_library_has_no_cancelled() {
             world.launch(Limits::default(), &format!("{server}{}", reserving("b", wait)));
             world.pass(5.0);
             route.cancel(&mut world);
-            world.stop_losing_hints_after(20.0);
+            if reports > 1 {
+                world.stop_losing_hints_after(20.0);
+            }
             assert_eq!(failures(&world.finish()), vec!["Cancelled"; reports], "{wait}, {route:?}");
             assert_eq!(world.row(A, "shelf"), Some(json!(-3)));
         }
