@@ -79,11 +79,12 @@ fn a_region_that_is_down_holds_up_only_the_batches_with_a_home_there() {
     let reader = Running::start(&mut cluster.command(&["results", "there", "--wait"]));
     use_batches_at(&cluster, "depot-4");
     // For all that the others know, the region is only cut off, and the visitor runs on.
-    let cancelling = Running::start(&mut cluster.command(&["cancel", "visiting"]));
+    let mut cancelling = Running::start(&mut cluster.command(&["cancel", "visiting"]));
     wait_until("it names the silent places", || {
         cancelling.stderr().contains("may still have agents")
     });
     wait_until("the outcome outside the region is shown", || reader.stdout().contains("\"b\""));
+    assert_eq!(cancelling.child.try_wait().unwrap(), None, "{}", cancelling.stderr());
 
     cluster.start_nodes([0, 3, 6]);
     assert_eq!(reader.finish().succeeds().lines().len(), 2);

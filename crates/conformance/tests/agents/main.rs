@@ -1099,7 +1099,7 @@ def main():
     let expected = "[[1], [], None] True [7] True\n[(470, [2]), (1, [])] True\n";
     assert_eq!(world.output, expected, "{:?}", world.failures);
     // The data is over 300 KB. The image is 20,100 bytes, give or take the lengths of 600 digests, which any change to the prelude draws anew.
-    assert!(world.hop_bytes[0] < 20_300, "{:?}", world.hop_bytes);
+    assert!(world.hop_bytes[0] < 20_160, "{:?}", world.hop_bytes);
 }
 
 #[test]
