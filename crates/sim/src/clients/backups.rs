@@ -58,8 +58,21 @@ pub async fn back_up_and_restore(sim: &Sim, ledger: &Ledger, orders: &[Order]) -
 }
 
 /// Also returns what `note` gave just before the try that succeeded.
+///
+/// Each request goes to any node, whose map may be too old to prepare a place. That spoils many tries.
 pub async fn take_backup<T>(
     sim: &Sim,
+    random: &mut Random,
+    links: &Cell<usize>,
+    note: impl Fn() -> T,
+) -> (Backup, T) {
+    take_backup_via(sim, None, random, links, note).await
+}
+
+/// With a `gateway`, one node begins the backup and prepares the places, as a server does.
+pub async fn take_backup_via<T>(
+    sim: &Sim,
+    gateway: Option<NodeId>,
     random: &mut Random,
     links: &Cell<usize>,
     note: impl Fn() -> T,
@@ -67,7 +80,7 @@ pub async fn take_backup<T>(
     loop {
         let noted = note();
         if let Some(backup) =
-            try_backup(sim, random.number(0..=u32::MAX.into()) as u32, links).await
+            try_backup(sim, gateway, random.number(0..=u32::MAX.into()) as u32, links).await
         {
             sim.tell(format_args!("a backup has been taken at map {}", backup.map.version));
             return (backup, noted);
@@ -104,11 +117,17 @@ pub fn restore(
     checked.map_err(|violation| format!("in the restored cluster: {violation}"))
 }
 
-async fn try_backup(sim: &Sim, id: u32, links: &Cell<usize>) -> Option<Backup> {
-    let edit = async |edit| Client::new(sim).try_edit(&Edit::Backup(edit)).await.ok();
+async fn try_backup(
+    sim: &Sim,
+    gateway: Option<NodeId>,
+    id: u32,
+    links: &Cell<usize>,
+) -> Option<Backup> {
+    let client = || gateway.map_or_else(|| Client::new(sim), |node| Client::at(sim, node));
+    let edit = async |edit| client().try_edit(&Edit::Backup(edit)).await.ok();
     let map = edit(BackupEdit::Begin(id)).await?;
     let number = map.backup?.order.number;
-    let tell = async |place, it| Client::new(sim).command(place, Command::Backup(it)).await;
+    let tell = async |place, it| client().command(place, Command::Backup(it)).await;
     let cutting = async {
         let prepare = |place| tell(place, BackupCommand::Prepare(number));
         join_all(map.directory().living().map(prepare)).await;

@@ -29,6 +29,11 @@ impl<'a> Client<'a> {
         Client { sim, node: random.pick(&sim.nodes()), node_changes: 0, random }
     }
 
+    /// It asks this node first.
+    pub fn at(sim: &'a Sim, node: NodeId) -> Client<'a> {
+        Client { node, ..Client::new(sim) }
+    }
+
     pub async fn command(&mut self, place: PlaceId, command: Command) -> Reply {
         self.command_with_code(place, command, None).await
     }

@@ -9,7 +9,7 @@ use waypoint_place::{
 };
 
 use super::*;
-use crate::clients::backups::{restore, take_backup};
+use crate::clients::backups::{restore, take_backup_via};
 use crate::programs::{release, source};
 use crate::scenario::regional_entry;
 
@@ -179,7 +179,7 @@ fn a_restored_cluster_has_the_lists_and_the_claims() {
     run(with_panels, async |sim| {
         launch_all(sim, "b", 0..IDS, HOME).await?;
         let links = Cell::new(0);
-        let (backup, _) = take_backup(sim, &mut sim.random(), &links, || ()).await;
+        let (backup, _) = take_backup_via(sim, Some(N1), &mut sim.random(), &links, || ()).await;
         restore(sim, &mut sim.random(), &backup, links.get(), async |restored| {
             edit(restored, Edit::Backup(BackupEdit::Resume)).await?;
             require_homes(restored, "b", Some(&[HOME])).await?;
