@@ -728,7 +728,6 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [CC2](CC2-a-rotation-revokes-another-operators-token.md) | `token rotate` revokes another operator's token. |
 | [CC3](CC3-places-leave-their-named-hosts.md) | Places left the hosts that were named for them. |
 | [CC4](CC4-a-revocation-misses-a-token.md) | `token revoke OWNER` leaves a token valid if one node's clock is fast. |
-| [CC5](CC5-accept-loss-revives-a-deleted-schedule.md) | After `accept-loss`, a deleted schedule runs again, although two sound places know of the deletion. |
 | [CC5](CC5-an-old-keeper-overwrote-its-copies.md) | A keeper that went on from an old disk brought back a deleted schedule |
 | [CC6](CC6-a-restore-of-many-programs-never-ends.md) | A backup with many programs cannot be restored on fewer nodes |
 | [CC7](CC7-a-missed-tick-is-refused-after-two-losses.md) | A tick that waits out the loss of two places fails with part of its night. |

@@ -202,8 +202,10 @@ def test_a_beat_that_arrives_after_the_launchers_end_does_not_undo_it(cluster):
         def _try_at(self, *arguments):
             is_beating.set()
             has_ended.wait()
-            super()._try_at(*arguments)
-            has_arrived.set()
+            try:
+                return super()._try_at(*arguments)
+            finally:
+                has_arrived.set()
 
     with Slow(cluster.client._nodes, "b", None, None):
         is_beating.wait()

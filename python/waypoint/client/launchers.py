@@ -180,14 +180,14 @@ class Reporter:
         return standing
 
     def _hedge(self, state: str, deadline: float | None = None) -> Standing | None:
-        def report_at(node: Node) -> Standing:
-            tag = self.tag()
-            with self._nodes.send(node, self._request(tag, state), TIMEOUT_SECONDS) as response:
-                standing: Standing = response.whole()
-            self._note(tag, standing)
-            return standing
+        return self._ask_ever_more(lambda node: self._try_at(node, state), deadline)
 
-        return self._ask_ever_more(report_at, deadline)
+    def _try_at(self, node: Node, state: str) -> Standing:
+        tag = self.tag()
+        with self._nodes.send(node, self._request(tag, state), TIMEOUT_SECONDS) as response:
+            standing: Standing = response.whole()
+        self._note(tag, standing)
+        return standing
 
     def _ask_ever_more(self, ask: Callable[[Node], Answer], deadline: float | None) -> Answer | None:
         """Asks ever more nodes until one answers, or until the deadline or else the block's end."""

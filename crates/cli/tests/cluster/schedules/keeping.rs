@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::json;
 use tempfile::TempDir;
@@ -177,13 +177,19 @@ fn set_keeps_what_it_is_not_given_and_prints_it() {
 #[test]
 fn a_keeper_that_goes_on_from_an_old_disk_takes_the_newer_copies_first() {
     let mut cluster = Cluster::start(6, 6);
-    cluster.set_schedule("uk", MAIN, &[EVERY_SECOND, "--place=depot-3"]);
-    cluster.wait_for_a_new_tick("uk");
+    cluster.run(&["status", "--wait-healthy"], "").succeeds();
+    // No tick may come before the deletion, because a copy that has missed a launch rightly halts again.
+    let due = now() + 45;
+    let cron = format!("--cron={} {} {} * * *", due % 60, due / 60 % 60, due / 3600 % 24);
+    cluster.set_schedule("uk", MAIN, &[&cron, "--place=depot-3"]);
+    // Even a lazy follower has it by then.
+    std::thread::sleep(Duration::from_secs(3));
     cluster.run(&["status", "--wait-healthy"], "").succeeds();
     cluster.kill_nodes([2]);
     cluster.run(&["schedule", "delete", "uk"], "").succeeds();
     cluster.kill_nodes([0, 1]);
     cluster.empty_disks([0, 1]);
+    wait_until("the tick is due", || now() > due);
     cluster.start_nodes(0..3);
     cluster.accept_losses_at("depot-0");
     wait_until("all serve", || {
