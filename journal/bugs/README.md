@@ -843,3 +843,25 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [ZN7](ZN7-the-guide-overstates-what-a-cut-off-region-spares.md) | The guide said that a cut-off region holds up no change to the cluster. |
 | [ZN8](ZN8-batches-leaves-out-a-batch-that-has-only-a-launcher.md) | `batches` left out a batch that had only a launcher. |
 | [console](console-silence-is-shown-as-an-answer.md) | The console showed silence and absence as answers. |
+| [CE1](CE1-a-retry-becomes-a-cancel.md) | The retry of a cancelled child never runs its held step |
+| [CE2](CE2-giving-up-commits-half-a-step.md) | `cancel` commits half of a held step |
+| [CE3](CE3-two-steps-read-the-same-times.md) | Two ordinary steps of a place read the same times |
+| [CE4](CE4-a-new-key-whose-absence-was-caught.md) | `retry --code` takes a dict's new key, although its absence was caught |
+| [CE5](CE5-uses-that-the-check-does-not-count.md) | `retry --code` misses the uses of some changed values |
+| [CE6](CE6-a-dicts-repr-calls-a-subclass.md) | A dict's `repr` calls the methods of a subclass of `str` |
+| [CE7](CE7-a-keyword-loses-its-class.md) | A keyword loses its class |
+| [CE8](CE8-no-builtins-on-an-older-node.md) | A new program finds no `int` in `vars(builtins)` on a node of release 0.4 |
+| [CE9](CE9-steady-clocks-gain-on-each-round-trip.md) | `time.monotonic` gains two hosts' difference on each round trip |
+| [CF2](CF2-a-list-is-nested-in-an-array.md) | A list of dicts is nested in an array of JSON values |
+| [CF3](CF3-a-float-is-still-rounded.md) | A long float is still rounded on its way to a `numeric` |
+| [CF6](CF6-a-bulk-insert-runs-out-of-tries.md) | A bulk insert runs out of tries |
+| [CF5](CF5-a-second-restore-forgets-the-repeats.md) | A second restore forgets the first one's repeats |
+| [CF4](CF4-a-real-conflict-reaches-the-program.md) | A real conflict reaches the program |
+| [CF1](CF1-a-deadline-never-gets-its-turn.md) | A call with a deadline never gets its turn |
+| [CD1](CD1-a-cancellation-takes-no-way-round-a-cut-link.md) | A program's cancellation takes no way round a cut link |
+| [CD2](CD2-two-dead-nodes-stop-every-schedule.md) | Two dead nodes stop every schedule, although the keeper serves |
+| [CD3](CD3-skip-drops-the-ticks-of-an-outage-of-the-place.md) | `--overlap skip` drops the ticks of an outage of the schedule's place |
+| [CD4](CD4-a-stored-plans-refused-lines-are-lost.md) | The refused lines of a schedule that release 0.4 has set are lost |
+| [CD5](CD5-a-tick-starts-after-pause-or-delete.md) | A tick that waits for its place starts after `pause` or `delete` |
+| [CD6](CD6-an-earlier-driver-forgets-a-refused-line.md) | A driver of release 0.4 forgets that a line was refused, and the tick is done |
+| [CD7](CD7-one-wrong-clock-makes-a-tick-that-is-not-due.md) | One wrong clock makes a tick that is not due |

@@ -1,0 +1,12 @@
+# CD4. The refused lines of a schedule that release 0.4 has set are lost.
+
+**How it showed.** A plan yielded 40,000 lines, two of them for a place that does not exist. The tick failed, and its error said that `waypoint results 'night (plan)-…'` has every line that was refused.
+That had `line 4` and `line 8`, each failed with "`_Plan.main()` takes 1 positional argument but 2 were given", and neither with its text or its reason. Only the first is in the tick's error, cut to 300 characters.
+A refused line is promised to be kept with its text. It takes no fault, and meets every schedule that was not set again after the upgrade. A short plan's lines are still in its output, among the good ones.
+
+**Found by** an independent tester (a model).
+
+**Cause.** `Pass::record` in `crates/server/src/http/schedules/lines.rs` records a line by launching the schedule's own program with a second argument. `_Plan.main` is part of that program, and release 0.4's takes only one.
+The driver checks only that the launch was accepted, and then lets the plan's home drop the line.
+
+**Test.** `stored_plans:refused-lines-of-an-earlier-plan` in `tests/cases/` fails. `stored_plans:refused-lines-control` passes.

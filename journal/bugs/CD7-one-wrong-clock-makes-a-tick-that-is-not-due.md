@@ -1,0 +1,12 @@
+# CD7. One wrong clock makes a tick that is not due.
+
+**How it showed.** A node with no replica had a clock that was two hours fast. `schedule pause` of 25 daily schedules then ran the tick of an hour later, for 7 or 8 of them. The command picks its node at random. Release 0.4 does that too.
+In a cluster of three, one node was down, and another restarted with a clock that was two hours slow. Of 25 schedules that were then set, 10 at once ran the tick of an hour before.
+One wrong clock is promised to change nothing, and ticks to begin only after `set`.
+
+**Found by** an independent tester (a model).
+
+**Cause.** `middle_wall_clock` in `crates/node/src/net/peers.rs` is the median of the node's own clock and those of the neighbours that it has heard since its start. With none it is its own, and with one it is the earlier.
+The routes in `crates/server/src/http/schedules/routes.rs` go by that at whichever node serves them. `pause` first starts the ticks that it takes to be due, and `set` stores its time as the start of the period.
+
+**Test.** `tick_clocks:pause-at-a-fast-spare-node` and `tick_clocks:set-beside-a-slow-clock-and-a-dead-node` in `tests/cases/` fail. `tick_clocks:fast-replica-control` and `tick_clocks:slow-clock-control` pass.

@@ -1,0 +1,12 @@
+# CE3. Two ordinary steps of a place read the same times.
+
+Fifty agents came from a host whose clock was a second ahead. Each read `now()` 20 times, and stored rows under those times after a `sleep(0)`. Of 1,000 rows, 400 were left, with no error.
+The reference promises that the time makes a key that is unique at its place, and neither of its exceptions applies.
+
+With equal clocks, 6 of 6,000 steps shared times on an overloaded machine, where some steps read the time 30,000 times. That probably has the same cause, since such steps put a place's time ahead of its host's.
+
+**Found by** an independent tester (a model).
+
+**Cause.** An agent that is over 10 ms ahead gets a ticket outside the line. `note_readings` (`place/src/step/clock.rs`) cuts such a step's readings to its ticket, so it claims no span, although the agent has seen the later times. Release 0.4 kept 200 of the rows.
+
+**Test.** `shared_times:from-a-clock-that-is-ahead` in `tests/cases/`. It is open.

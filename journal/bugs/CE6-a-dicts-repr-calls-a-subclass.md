@@ -1,0 +1,10 @@
+# CE6. A dict's `repr` calls the methods of a subclass of `str`.
+
+An object's `__repr__` returned markup, which escapes whatever is added to it. A dict that held the object was shown as `{&#x27;name&#x27;: <input>}`. CPython and release 0.4 show `{'name': <input>}`.
+A named tuple, a `SimpleNamespace` and an `OSError` likewise call the subclass's `__format__`.
+
+**Found by** an independent tester (a model).
+
+**Cause.** Since the fix of PY4, `repr` hands the subclass on. `_repr_entries` (`machine/src/library/text/prelude.py`) joins key and value with `+`.
+
+**Test.** `text_subclasses:markup-in-a-dict` in `tests/cases/`. It is open.

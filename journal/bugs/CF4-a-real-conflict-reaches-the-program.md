@@ -1,0 +1,11 @@
+# CF4. A real conflict reaches the program
+
+Another client updated one row for 70 s. A block that reads and then updates that row failed its agent with `SqlError` 40001 after 60 s. The database had the extension `dblink`, which nothing used. Without it, or with release 0.4, the block waits and commits. The binding's `timeout` was 5 s. With the default it would take five minutes.
+
+The reference says that a block runs again after a serialization failure, and that "the program cannot observe that". It excepts only an error that the transaction "may have brought on itself".
+
+**Found by** an independent tester (a model). [CN10e](CN10e-conflicts-and-crashes-of-its-own-making.md) names it as a cost, but neither the known issues nor the changelog does.
+
+**Cause.** `always_raises` in `outside/src/postgres/transaction.rs` counts every conflict if `has_links()`. That only says that the role may call `dblink_get_connections`, as every role may by default.
+
+**Test.** `contention:rush-beside-dblink` in `tests/cases/`. Its control has another extension.
