@@ -123,9 +123,11 @@ def all_stages() -> Iterator[Stage]:
         yield Stage(f"test-{share}", script, needs=("build-debug",), priority=Priority.LOW)
     slots = f"{cargo_test('rest')} -- --ignored slots::"
     yield Stage("slots", slots, needs=("build-debug",), priority=Priority.IDLE)
-    long = f"RUST_TEST_THREADS=2 {cargo_test('sim')} -- --ignored six_hundred\n"
-    long += f"{cargo_test('nodes')} -- --ignored log::tests::many_more_seeds"
+    threads = max(1, min(6, CORES // 5))
+    long = f"RUST_TEST_THREADS={threads} {cargo_test('sim')} -- --ignored six_hundred"
     yield Stage("long-tests", long, ("build-debug",), after=("cases",), priority=Priority.IDLE)
+    crashes = f"{cargo_test('nodes')} -- --ignored log::tests::many_more_seeds"
+    yield Stage("log-seeds", crashes, needs=("build-debug",), priority=Priority.IDLE)
     seeds = '"$BUILT/quick/waypoint-sim" suite'
     # Even at idle priority it slows the cases, which move much memory. The later stages leave cores free.
     yield Stage("seeds", seeds, needs=("build-quick",), after=("cases",), priority=Priority.IDLE)

@@ -50,3 +50,5 @@ Three tests were changed after this reading, and have had no second reader:
 | `registries::a_restored_cluster_has_the_lists_and_the_claims` | Its operator prepared each place through a random node, whose map could be old. About 9 of 33 places missed each try, so it passed only by luck. It now uses one node, as a server does. |
 
 The two tests of the 2 s bound in `regressions/zones.rs` also became one expected failure, because the second passed and failed by turns as the protocol changed.
+
+The promise check sometimes runs a command twice on purpose. Its new load of schedules failed once, because the first `schedule delete` exited 0 and the second rightly found no schedule. The judge now treats that as it does `table drop`. This has had no second reader either.

@@ -92,6 +92,7 @@ def crashes(events, check, _timeline):
 
 def was_dropped_by_a_first_try(done, events):
     is_gone = done["args"][:2] == ["table", "drop"] and "there is no table" in done["err"]
+    is_gone |= done["args"][:2] == ["schedule", "delete"] and "there is no schedule" in done["err"]
     return is_gone and any(each["args"] == done["args"] for each in events["first try"])
 
 

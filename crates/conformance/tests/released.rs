@@ -26,6 +26,7 @@ const OPTIONAL_PRELUDE_NAMES: &[&str] = &[
     "_has_lost_a_payload",
     "_list_after",
     "_needs_init",
+    "_readings_differ",
     "_sorting",
     "_time_stands_still",
     "_until_collection",
