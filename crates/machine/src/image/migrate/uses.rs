@@ -10,6 +10,7 @@ use foldhash::{HashMap, HashSet};
 use super::anatomy::{attribute, is_programs};
 use super::differences::{Differences, Pair};
 use super::escapes::called_name;
+use super::failures::Failures;
 use super::influence::{BOTTOMLESS, Edge, Kind, NodeId};
 use super::names::own_routines;
 use super::operands::looked_up;
@@ -34,13 +35,9 @@ const FINDERS_OF_GLOBALS: [&str; 3] = ["eval", "exec", "globals"];
 /// Adds the uses in all of the program's code. `whole` is what any launch may run.
 pub fn add_all(differences: &mut Differences, whole: &Past) -> HashMap<String, NodeId> {
     let old = differences.heaps[0].program();
-    let can_run = |it: &RoutineId| whole.may_have_run(Position { routine: *it, pc: 0 });
-    let own =
-        Vec::from_iter(own_routines(old).filter(|it| old.module_of(*it).is_own).filter(can_run));
-    let catches = |error: &str| own.iter().any(|it| may_catch(old, &old.routine(*it).code, error));
     let mut uses = Uses {
-        catches_missing_keys: catches("KeyError") || catches("LookupError"),
-        catches_missing_names: catches("NameError"),
+        failures: Failures::of(differences.heaps[0], whole),
+        may_read_output: may_read_output(old),
         differences,
         names: HashMap::default(),
     };
@@ -52,9 +49,9 @@ struct Uses<'d, 'a> {
     differences: &'d mut Differences<'a>,
     /// For the members of each name that the code mentions.
     names: HashMap<String, NodeId>,
-    /// Otherwise no agent has got past a read of a key, or of a global, that only the new code has.
-    catches_missing_keys: bool,
-    catches_missing_names: bool,
+    /// Where one is fatal, no agent has got past a read of a key, or of a global, that only the new code has.
+    failures: Failures<'a>,
+    may_read_output: bool,
 }
 
 impl Uses<'_, '_> {
@@ -72,7 +69,11 @@ impl Uses<'_, '_> {
                     let is_repeat = earlier.replace((pc, node)).is_some_and(|it| {
                         it == (pc - 1, node) && old.globals[slot as usize].as_object().is_none()
                     });
-                    if is_repeat || is_only_shown(old, outline, pc) {
+                    let is_unread = |shown| match shown {
+                        Shown::Printed => !self.may_read_output,
+                        Shown::Raised => self.failures.is_fatal(at),
+                    };
+                    if is_repeat || only_shown(old, outline, pc).is_some_and(is_unread) {
                         continue;
                     }
                 }
@@ -138,7 +139,7 @@ impl Uses<'_, '_> {
         let line = routine.code.lines[at.pc as usize];
         // A name that is gone can be read only by the statement that was edited, which counts already.
         let is_gone = pair[1].is_unbound() && migration.edits.has_changed(routine.module, line);
-        let was_missing = pair[0].is_unbound() && !self.catches_missing_names;
+        let was_missing = pair[0].is_unbound() && self.failures.is_fatal(at);
         let name = old.owner_of_global(slot).1;
         // The main file may have another name.
         if matches!(name, "__name__" | "__file__")
@@ -152,7 +153,7 @@ impl Uses<'_, '_> {
             matches!(rest, [Op::LoadLocal(_) | Op::LoadCell(_) | Op::Const(_), ..])
                 && consumer(&routine.depths, &routine.code, end.pc as usize)
                     .is_some_and(|it| routine.code.ops[it.0] == Op::GetItem && it.1 == 0);
-        let node = match is_subscripted && !self.catches_missing_keys {
+        let node = match is_subscripted && self.failures.is_fatal(at) {
             true => self.differences.old_entries(pair),
             false => self.differences.node(pair),
         };
@@ -270,14 +271,31 @@ fn is_consumed(program: &Program, outline: &Outline, call: usize, nth: usize) ->
         .is_some_and(|it| is_programs(program, super::anatomy::owner(program, it)));
     let first = if let Op::CallMethod(_) = outline.code.ops[call] { 2 } else { 1 };
     let is_known = |name| {
-        CONSUMERS.contains(&name) && (first == 1 || name == "sort")
+        CONSUMERS.contains(&name)
+            && (first == 1 || name == "sort")
+            && !may_be_result(outline.code, name, call, nth)
             || STARTERS.contains(&name) && nth == first
     };
     !is_programs_function && called_name(program, outline, call).is_some_and(is_known)
 }
 
+/// Whether the builtin can return this operand of its call, as `max(a, b)`, `min(items, default=a)` and `sum([], a)` do.
+fn may_be_result(code: &Code, name: &str, call: usize, nth: usize) -> bool {
+    let (count, keywords) = match code.ops[..=call] {
+        _ if !matches!(name, "max" | "min" | "sum") => return false,
+        [.., Op::Call(count)] => (count, Vec::new()),
+        [.., Op::Const(names), Op::CallKeywords(count)] => (count, names_in(code, names)),
+        _ => return true,
+    };
+    let positional = (count as usize).saturating_sub(keywords.len());
+    match nth.checked_sub(positional + 1) {
+        Some(keyword) => keywords.get(keyword) != Some(&"key"),
+        None => nth > 1 || positional > 1 && name != "sum",
+    }
+}
+
 /// The op that takes the value which this one leaves, and which of its operands that is.
-fn consumer(depths: &[Option<u32>], code: &Code, made: usize) -> Option<(usize, usize)> {
+pub fn consumer(depths: &[Option<u32>], code: &Code, made: usize) -> Option<(usize, usize)> {
     let beneath =
         |pc: usize| Some(u64::from(depths[pc]?).saturating_sub(code.ops[pc].effect().pops));
     let depth = beneath(made)?;
@@ -286,14 +304,31 @@ fn consumer(depths: &[Option<u32>], code: &Code, made: usize) -> Option<(usize, 
     (u64::from(depths[pc]?) > depth).then_some((pc, (depth - beneath(pc)?) as usize))
 }
 
-/// Whether the op is in the arguments of a `print`, or in the f-string of a `raise`, which compute nothing from its value.
-fn is_only_shown(program: &Program, outline: &Outline, pc: usize) -> bool {
+enum Shown {
+    Printed,
+    Raised,
+}
+
+/// Whether the program may put something of its own in the place of `sys.stdout`.
+fn may_read_output(program: &Program) -> bool {
+    let names_it = |code: &Code| {
+        let texts = (0..code.constants.len() as u32).filter_map(|it| text_of(code, it));
+        let mut names = texts.chain(code.ops.iter().filter_map(|it| looked_up(program, code, *it)));
+        names.any(|it| matches!(it, "stdout" | "sys.stdout" | "redirect_stdout"))
+    };
+    own_routines(program).any(|it| names_it(&program.routine(it).code))
+}
+
+/// `None` unless the op is in the arguments of a `print`, or in the f-string of a `raise`, which compute nothing from its value.
+fn only_shown(program: &Program, outline: &Outline, pc: usize) -> Option<Shown> {
     let ops = &outline.code.ops;
-    let Some(call) = (pc..ops.len()).find(|it| outline.is_call(*it)) else { return false };
-    let is_message = match ops[call..] {
-        [Op::Call(1), Op::Raise, ..] => matches!(ops[call - 1], Op::BuildString(_)),
-        [Op::Call(_), ..] => called_name(program, outline, call) == Some("print"),
-        _ => false,
+    let call = (pc..ops.len()).find(|it| outline.is_call(*it))?;
+    let shown = match ops[call..] {
+        [Op::Call(1), Op::Raise, ..] if matches!(ops[call - 1], Op::BuildString(_)) => {
+            Shown::Raised
+        }
+        [Op::Call(_), ..] if called_name(program, outline, call) == Some("print") => Shown::Printed,
+        _ => return None,
     };
     let arguments = || -> Range<usize> { outline.start_of_operand(call, 1)..call };
     let computes = |pc: usize| {
@@ -308,19 +343,7 @@ fn is_only_shown(program: &Program, outline: &Outline, pc: usize) -> bool {
                 | Op::StoreGlobal(_)
         )
     };
-    is_message && arguments().contains(&pc) && !arguments().any(computes)
-}
-
-/// Whether the code has a handler that could take this error.
-fn may_catch(program: &Program, code: &Code, error: &str) -> bool {
-    let names = HashSet::from_iter(code.ops.iter().filter_map(|it| looked_up(program, code, *it)));
-    let is_bare = |clause: &crate::bytecode::Handling| {
-        let ops = &code.ops[clause.start as usize..clause.end as usize];
-        !ops.contains(&Op::MatchException) && code.ops.get(clause.end as usize) == Some(&Op::Pop)
-    };
-    code.handling.iter().any(is_bare)
-        || (code.ops.contains(&Op::MatchException) || names.contains("suppress"))
-            && [error, "Exception", "BaseException"].iter().any(|it| names.contains(it))
+    (arguments().contains(&pc) && !arguments().any(computes)).then_some(shown)
 }
 
 fn text_of(code: &Code, constant: u32) -> Option<&str> {
