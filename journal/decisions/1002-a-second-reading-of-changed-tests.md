@@ -33,7 +33,7 @@ An independent reader (a model), which wrote none of these changes, read the rem
 | `released`, `rolling`, `pinned` | They gain release 0.4. Four new names of the prelude are optional, since old programs lack them. |
 | The tests of huge pages | They went with their code. |
 | `.ci/stages.py` | Stricter: eleven ignored tests have stages, and CI skips no stage. |
-| `sim/expected-failures` | 87 seeds for 97, with no new kind of failure. |
+| `sim/expected-failures` | 87 seeds for 97, with no new kind of failure. But K6d has three seeds for one. Every seed now runs differently, so that may be chance, and nobody has checked. |
 | `tests/cases/expected-failures` | Only new cases were added. |
 
 ## What became of the weaker tests

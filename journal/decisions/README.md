@@ -414,6 +414,7 @@
 | [1000](1000-no-huge-pages-in-the-heap.md) | No huge pages in the heap |
 | [1001](1001-a-check-of-the-promises.md) | A check of the promises: the core |
 | [1002](1002-a-second-reading-of-changed-tests.md) | A second reading of the tests that changed after release 0.4 |
+| [1003](1003-the-tests-that-were-eased.md) | The tests that were eased for release 0.4 |
 | [1010](1010-a-tick-is-read-from-its-batch.md) | A tick is read from its batch |
 | [1011](1011-passes-over-a-plans-output.md) | Passes over a plan's output, and where a bad line goes |
 | [1012](1012-clocks-and-copies-of-schedules.md) | Nothing that a schedule does for good rests on one clock or one copy |

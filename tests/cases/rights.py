@@ -37,6 +37,8 @@ from stage import run_cases
 from waypoint.client import Client
 from waypoint.client.removed import LIFETIME_SECONDS
 
+# A client once waited so long before it trusted a lone node.
+LONE_WAIT_S = 15
 CALLER = """
 from waypoint import rebind, receive
 def main():
@@ -279,7 +281,9 @@ def lone_node_is_trusted_in_the_end():
             client = Client(narrow, token=token, timeout=60)
             client.table("depot-0", "inventory").get("k")
             time.sleep(2 * LIFETIME_SECONDS)
+            started = time.monotonic()
             client.table("depot-0", "inventory").get("k")
+            require(time.monotonic() - started < LONE_WAIT_S, "the client waited again")
             for command in commands:
                 succeeded(command.result())
         return "both clients were served"

@@ -16,8 +16,14 @@ def keep_running(clerks, stop):
 
     # The corrected program passes every gate, and says so in its result.
     source, corrected = (AGENTS / "applicant.py").read_text(), nodes.folder / "corrected.py"
-    source = source.replace("            fail(how)", "            pass")
-    corrected.write_text(source.replace("return counts", 'return ["corrected", counts]'))
+    source = source.replace("return counts", 'return ["corrected", counts]')
+    corrected.write_text(source.replace("            fail(how)", "            pass"))
+    # This one changes nothing that has run, so it must need no flag.
+    (reworded := nodes.folder / "reworded.py").write_text(source)
+
+    def open_gate(gate):
+        rows = to_lines({"place": place, "key": gate, "value": 1} for place in places)
+        nodes.run("extra table", "table", "load", "manifests", stdin=rows)
 
     def draw_route(gates, how):
         gate_at = dict(zip(sorted(rng.sample(range(STOPS), len(gates))), gates))
@@ -39,13 +45,15 @@ def keep_running(clerks, stop):
             if is_corrected and gate == gates[-1]:
                 batch.read("held", routes=routes, gate=gate)
                 code = ["--code", corrected, "--keep-values"]
+                if number % 4 == 3:
+                    open_gate(gate)
+                    code = ["--code", reworded]
                 nodes.run("retry", "retry", name, *code, parse=str.splitlines)
                 break
             for opens in rng.choice([[True], [False, True]]):
                 batch.read("held", routes=routes, gate=gate)
                 if opens:
-                    rows = to_lines({"place": place, "key": gate, "value": 1} for place in places)
-                    nodes.run("extra table", "table", "load", "manifests", stdin=rows)
+                    open_gate(gate)
                 else:
                     nodes.run("forget held", "forget", name, parse=str.splitlines)
                 nodes.run("retry", "retry", name, parse=str.splitlines)

@@ -90,19 +90,31 @@ def main(n):
 
 #[test]
 fn corrected_code_has_every_effect_once_while_a_node_is_killed() {
+    correct_while_a_node_is_killed(TOURER, &["--keep-values"]);
+}
+
+#[test]
+fn a_single_edit_passes_the_check_of_values_while_a_node_is_killed() {
+    let source = TOURER.replace("1 // (n % 20 != 2 or stop != 2)", "1");
+    correct_while_a_node_is_killed(&source.replace("n % 20 != 1", "n % 10 != 1"), &[]);
+}
+
+fn correct_while_a_node_is_killed(source: &str, flags: &[&str]) {
     let mut cluster = Cluster::start(3, 3);
-    launch_and_hold(&cluster, TOURER, 1000);
+    launch_and_hold(&cluster, source, 1000);
     assert_eq!(with_status(&cluster, "held").len(), 100);
-    cluster.write("unfit.py", &TOURER.replace("range(4)", "range(5)"));
+    cluster.write("unfit.py", &source.replace("range(4)", "range(5)"));
     cluster
         .run(&["retry", "b", "--code", "unfit.py", "--dry-run"], "")
         .fails(1, "in `main` (job.py, line 8)");
     let refusal = cluster
         .run(&["retry", "b", "--code", "unfit.py"], "")
         .fails(1, "in `main` (job.py, line 8)");
-    assert!(refusal.stderr.contains("a982") && with_status(&cluster, "held").len() == 100);
-    cluster.write("fixed.py", &TOURER.replace("1 // (", "1 or ("));
-    let retry = ["retry", "b", "--code", "fixed.py", "--keep-values"];
+    let held = with_status(&cluster, "held");
+    assert_eq!(held.len(), 100);
+    assert!(held.iter().all(|it| refusal.stderr.contains(it["id"].as_str().unwrap())));
+    cluster.write("fixed.py", &source.replace("1 // (", "1 or ("));
+    let retry = [&["retry", "b", "--code", "fixed.py"], flags].concat();
     let retry = crate::harness::Running::start(&mut cluster.command(&retry));
     cluster.kill_nodes([0]);
     assert_eq!(retry.finish().succeeds().stdout, "100 launches retried\n");
