@@ -16,3 +16,5 @@ These were seen, and may be intended:
 - `token rotate` in the first directory revokes the token of a copy of that directory, although the copy has rotated with `--keep-old`.
 - A second operator's interrupted `token rotate` leaves an operator's token that nobody has. Only the first directory's rotation revokes it.
 - `where n = $1` with `1 / 3` matched a `numeric` third in release 0.4, and does not now.
+
+These runs were cut short, so they show nothing: a recorded history under disk faults with and without nodes of 0.4, backups to S3 while nodes or the store die, and the placement of named hosts after a restore.
