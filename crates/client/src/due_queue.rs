@@ -15,7 +15,7 @@ use waypoint_map::NodeId;
 use waypoint_place::PlaceId;
 
 use crate::request::RetryReason;
-use crate::route::Route;
+use crate::route::{REPORT_AFTER, Route};
 use crate::{Client, Result};
 
 /// How many chunks may wait for the caller before the work that makes them is held back.
@@ -28,6 +28,7 @@ pub struct DueQueue<K = PlaceId> {
     due: BTreeSet<(Instant, K)>,
     pause: Duration,
     paused_until: Instant,
+    succeeded_at: Option<Instant>,
 }
 
 /// The places that are to be asked through one node.
@@ -46,6 +47,7 @@ impl<K: Copy + Ord + Into<PlaceId>> DueQueue<K> {
             due: BTreeSet::new(),
             pause,
             paused_until: Instant::now(),
+            succeeded_at: None,
         }
     }
 
@@ -58,12 +60,14 @@ impl<K: Copy + Ord + Into<PlaceId>> DueQueue<K> {
     /// the failure is permanent.
     pub fn add_again(&mut self, home: K, node: NodeId, retry_reason: RetryReason) -> Result<()> {
         let route = self.routes.entry(home).or_insert_with(|| Route::to(home.into()));
+        route.set_stream_moving(self.succeeded_at.is_some_and(|at| at.elapsed() < REPORT_AFTER));
         let pause = route.handle_failure(&self.client, node, retry_reason)?;
         self.due.insert((Instant::now() + pause, home));
         Ok(())
     }
 
     pub fn succeed(&mut self, home: K) {
+        self.succeeded_at = Some(Instant::now());
         self.routes.entry(home).and_modify(Route::succeed);
     }
 

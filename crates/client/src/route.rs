@@ -24,7 +24,9 @@ const TIMEOUT_DOUBLINGS_MAX: u32 = 3;
 const BYTES_PER_SECOND_MIN: f64 = 4e6;
 /// A node that could not reach the place gets another chance after this.
 const DETOUR_TIME: Duration = Duration::from_secs(30);
-const REPORT_AFTER: Duration = Duration::from_secs(1);
+pub(crate) const REPORT_AFTER: Duration = Duration::from_secs(1);
+/// A busy place is how a cluster paces a stream. So while the stream moves, only a long wait is news.
+const REPORT_AFTER_IF_PACED: Duration = Duration::from_secs(60);
 const REPORT_INTERVAL: Duration = Duration::from_secs(3);
 
 /// The state of the attempts to reach one place, or the cluster as a whole if `place` is `None`.
@@ -39,6 +41,7 @@ pub struct Route {
     failed_attempts: u32,
     timeouts: u32,
     held_up_since: Option<Instant>,
+    is_stream_moving: bool,
     doublings_max: u32,
     is_for_a_change: bool,
     /// A node that has left a try of the change unanswered.
@@ -65,6 +68,7 @@ impl Route {
             failed_attempts: 0,
             timeouts: 0,
             held_up_since: None,
+            is_stream_moving: false,
             doublings_max: TIMEOUT_DOUBLINGS_MAX,
             is_for_a_change: false,
             unanswered_at: None,
@@ -128,6 +132,11 @@ impl Route {
         self.unavailable.clear();
     }
 
+    /// Says whether other requests of the same stream have just succeeded.
+    pub fn set_stream_moving(&mut self, is_moving: bool) {
+        self.is_stream_moving = is_moving;
+    }
+
     /// Records a failed attempt. Returns how long to pause before the next, or the error if it is
     /// permanent.
     pub fn handle_failure(
@@ -136,7 +145,7 @@ impl Route {
         node: NodeId,
         retry_reason: RetryReason,
     ) -> Result<Duration> {
-        let is_transient = retry_reason.is_transient();
+        let (is_transient, code) = (retry_reason.is_transient(), retry_reason.code());
         let reason = match retry_reason {
             RetryReason::Refused(problem) if !is_transient => {
                 return Err(self.qualify(problem).into());
@@ -152,7 +161,7 @@ impl Route {
                 format!("cannot reach {node}: {reason}")
             }
         };
-        self.report(client, &reason);
+        self.report(client, code, &reason);
         let pause = FIRST_PAUSE.saturating_mul(2u32.saturating_pow(self.failed_attempts));
         self.failed_attempts = self.failed_attempts.saturating_add(1);
         Ok(pause.min(PAUSE_MAX))
@@ -184,9 +193,16 @@ impl Route {
         self.detour.filter(|(_, at)| at.elapsed() < DETOUR_TIME).map_or(0, |(count, _)| count)
     }
 
-    fn report(&mut self, client: &Client, reason: &str) {
+    fn is_worth_reporting(&self, code: Option<Code>, held_up_for: Duration) -> bool {
+        if self.is_stream_moving && code == Some(Code::Busy) {
+            return held_up_for >= REPORT_AFTER_IF_PACED;
+        }
+        self.timeouts > 0 || held_up_for >= REPORT_AFTER
+    }
+
+    fn report(&mut self, client: &Client, code: Option<Code>, reason: &str) {
         let held_up_for = self.held_up_since.get_or_insert_with(Instant::now).elapsed();
-        if self.timeouts > 0 || held_up_for >= REPORT_AFTER {
+        if self.is_worth_reporting(code, held_up_for) {
             let directory = client.directory();
             let whom = self.place.map_or("the cluster", |place| directory.name(place));
             client.report_waiting(&format!("{whom} ({reason})"));
@@ -298,6 +314,16 @@ impl Client {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_busy_place_is_no_news_while_its_stream_moves() {
+        let mut route = Route::to(PlaceId(0));
+        assert!(route.is_worth_reporting(Some(Code::Busy), REPORT_AFTER));
+        route.set_stream_moving(true);
+        assert!(!route.is_worth_reporting(Some(Code::Busy), 20 * REPORT_AFTER));
+        assert!(route.is_worth_reporting(Some(Code::Busy), REPORT_AFTER_IF_PACED));
+        assert!(route.is_worth_reporting(None, REPORT_AFTER));
+    }
 
     #[test]
     fn a_node_that_was_unavailable_is_asked_again_only_after_every_other() {

@@ -32,7 +32,7 @@ pub struct Tally {
     pub hop_times: Histogram,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryPage {
     /// When the node started. After a restart, the same step numbers may stand for different times.
     pub started: Timestamp,

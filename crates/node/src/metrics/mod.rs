@@ -19,7 +19,7 @@ pub use self::status::{Counters, LedPlace, Status};
 
 /// A node's metrics. Unlike a [`Status`](crate::Status), they are gathered without visiting any launch,
 /// so they can be requested often.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeMetrics {
     pub replicas: u64,
     /// How many of them have yet to catch up and sync.

@@ -146,9 +146,7 @@ pub enum Rejection {
     ShortOfMemory,
     /// A registrar reports that this home cannot take the launch now. Nothing was done, so try again
     /// shortly.
-    #[error(
-        "launches are queueing there. If none starts, it is short of memory or disk (forgetting a batch frees its outcomes and its failed agents' states)"
-    )]
+    #[error("launches are queueing there, and `waypoint stuck` says why")]
     HomeBusy(PlaceId),
     /// A registrar reports that this home has not answered yet. The registrar keeps offering the
     /// launch, so ask again.

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use waypoint_node::{METADATA_GROUP, Node, NodeMetrics};
+use waypoint_node::{METADATA_GROUP, Node, NodeId, NodeMetrics};
 use waypoint_place::{Moment, PlaceId};
 
 use super::news::{self, Outlook};
@@ -28,6 +28,9 @@ pub struct EventLog {
     /// The places that had no leader at the last poll. A place is reported only if it has no leader
     /// at two polls in a row, so that a quick election is not reported.
     leaderless: BTreeSet<PlaceId>,
+    /// The unreachable peers that were heard at the last poll. A peer that has just died, or has just
+    /// restarted, is like that for a moment, so it too is reported only at two polls in a row.
+    deaf: BTreeSet<NodeId>,
     started_at: Moment,
     poll_at: Moment,
     /// Whether the node has run a round since the last poll.
@@ -36,8 +39,8 @@ pub struct EventLog {
 
 impl EventLog {
     pub fn new(now: Moment) -> EventLog {
-        let (told, leaderless) = Default::default();
-        EventLog { told, leaderless, started_at: now, poll_at: now, is_behind: false }
+        let (told, leaderless, deaf) = Default::default();
+        EventLog { told, leaderless, deaf, started_at: now, poll_at: now, is_behind: false }
     }
 
     /// Polls the node if a poll is due. Call this after each round.
@@ -84,11 +87,38 @@ impl EventLog {
             outlook.leaderless = &were_leaderless & &self.leaderless;
             outlook.unreachable = metrics.unreachable.iter().map(|peer| peer.node).collect();
             let heard = metrics.unreachable.iter().filter(|peer| peer.is_heard);
-            let heard: BTreeSet<_> = heard.map(|peer| peer.node).collect();
-            // A peer that has just died was also heard recently, so it must have been unreachable
-            // at the last poll.
-            outlook.deaf = &heard & &self.told.unreachable;
+            let were_deaf = std::mem::replace(&mut self.deaf, heard.map(|it| it.node).collect());
+            outlook.deaf = &were_deaf & &self.deaf;
         }
         outlook
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use waypoint_node::Unreachable;
+
+    use super::*;
+
+    /// Whether each poll reports a peer that is unreachable throughout, and heard at these polls.
+    fn reports<const POLLS: usize>(is_heard: [bool; POLLS]) -> [bool; POLLS] {
+        let mut now = Moment::default();
+        let mut log = EventLog::new(now);
+        is_heard.map(|is_heard| {
+            now = now + GREETING_TIME;
+            let unreachable = vec![Unreachable { node: NodeId(1), is_heard }];
+            log.told = log.outlook(now, NodeMetrics { unreachable, ..NodeMetrics::default() });
+            !log.told.deaf.is_empty()
+        })
+    }
+
+    #[test]
+    fn a_peer_that_dies_and_restarts_is_not_taken_for_deaf() {
+        assert_eq!(reports([true, false, false, true]), [false; 4]);
+    }
+
+    #[test]
+    fn a_peer_that_stays_deaf_is_reported() {
+        assert_eq!(reports([false, true, true, true]), [false, false, true, true]);
     }
 }
