@@ -17,4 +17,4 @@ A launch could still join and end between the last look and `forget`. The driver
 
 ## Copies
 
-A change that needs one of two fixed places would stop all ticks while those are down. A stand-in gathers from every place, so any place will do, and more are asked every half second. Places that share a majority of the keeper's nodes are left out if there are others, since they would be lost with it.
+A change that needs one of two fixed places would stop all ticks while those are down. A stand-in gathers from every place, so any place will do, and more are asked every half second. Places that share a majority of the keeper's nodes would be lost with it, so they are asked only once the others have been silent for 2 s.

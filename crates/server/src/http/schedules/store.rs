@@ -1,6 +1,7 @@
 //! Reading and writing schedules at the places that keep them. `waypoint_place::schedules` has their side.
 
-use std::collections::HashMap;
+use std::cmp::Reverse;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +23,8 @@ const COPIES_MIN: usize = 2;
 const COPIES_MAX: usize = 4;
 /// While no keeper has taken a copy, further places are asked at this interval.
 const COPY_PATIENCE: Duration = Duration::from_millis(500);
+/// After this long, so are places that would be lost with the first keeper.
+const FALLBACK_PATIENCE: Duration = Duration::from_secs(2);
 const COPY_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A schedule as it was stored. One that has never been set is empty, and has the revision 0.
@@ -201,18 +204,34 @@ impl Call {
     /// since a stand-in gathers the copies of all. The driver makes those that the other keepers lack.
     pub(super) async fn spread_schedule(&self, stored: &StoredSchedule) -> Result<(), Problem> {
         let (first, deadline) = (self.first_keeper(), Instant::now() + self.timeout);
-        let ((mut places, copies), silent) =
-            (places_for_copies(&self.directory(), first), self.silent_places());
+        let (directory, silent) = (self.directory(), self.silent_places());
+        let (mut places, copies) = places_for_copies(&directory, first);
+        let mut fallbacks = fallbacks_for_copies(&directory, first, &places).into_iter();
+        let keepers = Vec::from_iter(places.iter().copied().take(copies));
+        let fall_back_at = match keepers.iter().all(|place| silent.contains(place)) {
+            true => Instant::now() + COPY_PATIENCE,
+            false => Instant::now() + FALLBACK_PATIENCE.min(self.timeout / 2),
+        };
         places.sort_by_key(|place| silent.contains(place));
         let copy = |to| async move { (to, self.copy_schedule(stored, first, to).await) };
         let (mut places, mut copying) = (places.into_iter(), FuturesUnordered::new());
-        let (mut failure, mut more) = (None, copies);
+        let (mut failure, mut more, mut has_fallen_back) = (None, copies, false);
         loop {
             if Instant::now() < deadline {
                 copying.extend(places.by_ref().take(more).map(copy));
+                if Instant::now() >= fall_back_at || copying.is_empty() {
+                    copying.extend(fallbacks.by_ref().take(more).map(copy));
+                    has_fallen_back = true;
+                }
             }
             more = match timeout(COPY_PATIENCE, copying.next()).await {
-                Ok(Some((_, Ok(())))) => return Ok(()),
+                Ok(Some((place, Ok(())))) => {
+                    // The next change need not wait so long for them.
+                    if has_fallen_back && !keepers.contains(&place) {
+                        keepers.iter().for_each(|keeper| self.note_silence(*keeper));
+                    }
+                    return Ok(());
+                }
                 Ok(Some((place, Err(problem)))) => {
                     if problem.code == Code::Unavailable {
                         self.note_silence(place);
@@ -235,13 +254,11 @@ impl Call {
 /// and how many of them are to.
 fn places_for_copies(directory: &Directory, first_keeper: PlaceId) -> (Vec<PlaceId>, usize) {
     let first = directory.resolve(first_keeper);
-    let nodes = |of: PlaceId| directory.nodes.get(of.0 as usize).map_or(&[][..], Vec::as_slice);
     let region = |of: PlaceId| directory.regions.get(of.0 as usize).and_then(Option::as_deref);
-    let shared =
-        |a: PlaceId, b: PlaceId| nodes(a).iter().filter(|it| nodes(b).contains(it)).count();
+    let shared = |a, b| shared_nodes(directory, a, b);
     let mut places = Vec::from_iter(directory.living().filter(|place| *place != first));
     // Whatever takes the first keeper's majority would take the others too.
-    let is_apart = |place: &PlaceId| 2 * shared(*place, first) <= nodes(*place).len();
+    let is_apart = |place: &PlaceId| 2 * shared(*place, first) <= nodes_of(directory, *place).len();
     if places.iter().any(is_apart) {
         places.retain(is_apart);
     }
@@ -260,6 +277,29 @@ fn places_for_copies(directory: &Directory, first_keeper: PlaceId) -> (Vec<Place
     (ranked.into_iter().map(|it| it.2).collect(), (turns.len() - 1).clamp(COPIES_MIN, COPIES_MAX))
 }
 
+/// The other places, those first that share the most nodes with the first keeper. One fault may take all that are apart
+/// from it, but a place that would be lost with it also serves when it does.
+fn fallbacks_for_copies(
+    directory: &Directory,
+    first_keeper: PlaceId,
+    preferred: &[PlaceId],
+) -> Vec<PlaceId> {
+    let first = directory.resolve(first_keeper);
+    let taken = HashSet::<&PlaceId>::from_iter(preferred);
+    let mut places =
+        Vec::from_iter(directory.living().filter(|it| *it != first && !taken.contains(it)));
+    places.sort_by_cached_key(|place| Reverse(shared_nodes(directory, *place, first)));
+    places
+}
+
+fn nodes_of(directory: &Directory, place: PlaceId) -> &[u32] {
+    directory.nodes.get(place.0 as usize).map_or(&[], Vec::as_slice)
+}
+
+fn shared_nodes(directory: &Directory, a: PlaceId, b: PlaceId) -> usize {
+    nodes_of(directory, a).iter().filter(|it| nodes_of(directory, b).contains(it)).count()
+}
+
 fn page_in(reply: ScheduleReply) -> Result<Vec<StoredSchedule>, Problem> {
     if let ScheduleReply::Page(page) = reply { Ok(page) } else { Err(unexpected()) }
 }
@@ -269,6 +309,22 @@ mod tests {
     use waypoint_place::{Listing, Standing};
 
     use super::*;
+
+    #[test]
+    fn every_place_may_take_a_copy_and_the_first_fallback_serves_when_the_keeper_does() {
+        for nodes in 5..10 {
+            let listing = |it| Listing { name: format!("{it}"), standing: Standing::Open };
+            let mut directory = Directory::new((0..100).map(listing).collect(), 100);
+            let replicas = |place: u32| Vec::from_iter((0..3).map(|it| (place + it) % nodes));
+            directory.nodes = (0..100).map(replicas).collect();
+            let (preferred, _) = places_for_copies(&directory, PlaceId(0));
+            let fallbacks = fallbacks_for_copies(&directory, PlaceId(0), &preferred);
+            let mut all = Vec::from_iter(preferred.iter().chain(&fallbacks).map(|it| it.0));
+            all.sort_unstable();
+            assert!(all.into_iter().eq(1..100), "{nodes}");
+            assert_eq!(replicas(fallbacks[0].0), replicas(0), "{nodes}");
+        }
+    }
 
     #[test]
     fn no_two_nodes_take_a_schedule_and_all_its_copies() {
