@@ -8,4 +8,11 @@ The tick was then `done`, with 49 launches, and `results --check` exited 0. With
 **Cause.** Also in format 15, the new driver goes on past a refused line. It notes the error in a run that is still `Planning`, and lets the plan's home drop the line after 4 MiB or about 34,000 lines.
 The old driver never sees that line. Its `end_plan` overwrites the run's `error` with its own verdict, and has the plan's hidden batch forgotten, which holds the only record of the line.
 
-**Test.** `earlier_drivers:refused-line-and-an-earlier-driver` in `tests/cases/` fails. `earlier_drivers:later-driver-control` passes.
+**Fix.** Before format 16, no line is dropped from the output once one has been refused. The driver stops the plan at its next pause, and the tick fails. A driver of either release that takes over finds the line, or a cancelled plan.
+Nothing else would make the old driver fail the tick and keep the line: it overwrites the error, and forgets the hidden batch of a plan that has ended well.
+
+**Cost.** Until `finalize`, a bad line stops a plan of over 4 MiB or about 34,000 lines, as it did in release 0.4.
+
+**Test.** There is no lower test, since it takes the old driver. Both cases below wait for the plan to reach a gate that is past its first pause, which it now never does. They need another scene.
+
+Before the fix: `earlier_drivers:refused-line-and-an-earlier-driver` in `tests/cases/` fails. `earlier_drivers:later-driver-control` passes. The fix has yet to be run against those.

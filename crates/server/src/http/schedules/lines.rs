@@ -116,6 +116,10 @@ impl Lines {
         self.waiting.keys().any(|place| !silent.contains(place))
     }
 
+    pub fn has_error(&self) -> bool {
+        self.has_error
+    }
+
     /// Gives the first error once.
     pub fn take_first_error(&mut self) -> Option<String> {
         self.first_error.take()

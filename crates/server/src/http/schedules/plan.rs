@@ -11,7 +11,9 @@ use waypoint_api::{Code, Launch, Problem};
 use waypoint_place::schedules::{
     PLAN_ID, PLAN_MARK, ScheduleCommand, TickName, WHOLE_TICK, plan_batch,
 };
-use waypoint_place::{Command, LaunchKey, Outcome, PlaceId, Read, Rejection, Reply, Report};
+use waypoint_place::{
+    Command, LaunchKey, Outcome, PlaceId, Read, Rejection, Reply, Report, VERSION_16,
+};
 use waypoint_schedule::Order;
 
 use super::driver::Tended;
@@ -26,6 +28,7 @@ const SILENT_POLLS_MAX: u32 = 4;
 const POLLED_BYTES_MAX: usize = 2 << 10;
 /// No line that can be launched is shorter, with its mark.
 const LINE_BYTES_MIN: usize = 32;
+const STOPPED_AT_BAD_LINE: &str = "the plan was stopped, since the upgrade is not finalized";
 
 /// Why a plan has not been seen to end well.
 pub enum Setback {
@@ -129,6 +132,10 @@ async fn read(
         } else if let Some(verdict) = verdict {
             return verdict.given(lines.count());
         } else if let Some(count) = pause.filter(|_| pause > taken) {
+            // A driver of release 0.4 may yet take over. It knows of a bad line only if the output still has that.
+            if lines.has_error() && call.directory().cluster_version < VERSION_16 {
+                return Err(Setback::GivenUp(STOPPED_AT_BAD_LINE.to_owned()));
+            }
             // The output stays as it is if the plan was cancelled during its pause.
             let take = ScheduleCommand::TakeLines { plan: plan.clone(), count };
             persist(|| call.ask_about_schedules(home, take.clone())).await?;
