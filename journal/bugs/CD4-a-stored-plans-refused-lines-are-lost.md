@@ -9,4 +9,10 @@ A refused line is promised to be kept with its text. It takes no fault, and meet
 **Cause.** `Pass::record` in `crates/server/src/http/schedules/lines.rs` records a line by launching the schedule's own program with a second argument. `_Plan.main` is part of that program, and release 0.4's takes only one.
 The driver checks only that the launch was accepted, and then lets the plan's home drop the line.
 
-**Test.** `stored_plans:refused-lines-of-an-earlier-plan` in `tests/cases/` fails. `stored_plans:refused-lines-control` passes.
+**Fix.** `Machine::plan` makes a record the launch's result by itself, so it no longer matters which release has built the program. `_Plan.main` keeps its second parameter for nodes of release 0.4, which still call it.
+
+**Cost.** A record fails as before if both its program and the node that runs it are of release 0.4. The plan's output then has the line, by the fix of [CD6](CD6-an-earlier-driver-forgets-a-refused-line.md).
+
+**Test.** `a_refused_line_is_recorded_without_the_code_for_plans_that_its_program_was_built_with`, in `crates/place/tests/transcripts/schedules.rs`.
+
+Before the fix: `stored_plans:refused-lines-of-an-earlier-plan` in `tests/cases/` fails. `stored_plans:refused-lines-control` passes. The fix has yet to be run against those.

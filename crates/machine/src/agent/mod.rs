@@ -79,12 +79,26 @@ impl Machine {
     }
 
     /// Like [`Machine::launch`], but it calls `plan`, and prints what that yields. See `plan.py`.
+    ///
+    /// A second argument is the record of a refused line, and at once becomes the result. That does without `_Plan`, since
+    /// a stored program has the one of the release that built it.
     pub fn plan(
         program: Arc<Program>,
         arguments_json: &str,
         handle: &[u8],
         budget: Budget,
     ) -> std::result::Result<Machine, Box<Failure>> {
+        // The first argument is a number.
+        if let Some((_, record)) =
+            arguments_json.strip_suffix(']').and_then(|it| it.split_once(','))
+        {
+            return Machine::new(program, budget).start(handle, "_enclose", |machine| {
+                let end = machine.program().builtin("agent.end_with_json");
+                let end = end.ok_or_else(|| fault("no native ends an agent"))?;
+                let record = json::decode(machine, record)?;
+                Ok(vec![end, machine.heap.new_tuple(vec![record])?])
+            });
+        }
         Machine::new(program, budget).start(handle, "_launch", |machine| {
             Ok(vec![machine.helper("_Plan")?, machine.heap.new_str(arguments_json)?])
         })

@@ -77,6 +77,22 @@ def main():
 }
 
 #[test]
+fn a_refused_line_is_recorded_without_the_code_for_plans_that_its_program_was_built_with() {
+    let mut world = World::new();
+    world.builds_without_plans = true;
+    let launch = world.new_launch(Limits::default(), "def main(): pass", "[]");
+    let batch = plan_batch(TickName { schedule: "uk", due: 0 });
+    let key = LaunchKey { batch, id: "line 4".into() };
+    let terms = Arc::new(Terms { launch: key.clone(), ..Terms::clone(&launch.terms) });
+    let arguments = r#"[0,{"error":"no, never","line":"[1]"}]"#;
+    assert_eq!(world.submit(NewLaunch::new(terms, arguments.into())), Reply::Done);
+    world.pass(5.0);
+    let follow = Command::Follow { launch: key, from: 0, notes_from: 0 };
+    let Reply::Progress { outcome, .. } = world.ask(HOME, follow) else { panic!() };
+    assert_eq!(outcome.unwrap().result.as_ref().unwrap(), r#"{"error":"no, never","line":"[1]"}"#);
+}
+
+#[test]
 fn a_cancellation_ends_a_plan_that_waits_for_its_lines_to_be_taken() {
     let mut world = World::new();
     let plan = start_plan(&mut world);

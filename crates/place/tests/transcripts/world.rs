@@ -47,6 +47,8 @@ pub struct World {
     pub builds_without_cancelled: bool,
     /// Whether programs look as if they came from a release whose `now()` moved within a step.
     pub builds_with_moving_time: bool,
+    /// The prelude has no `_Plan`.
+    pub builds_without_plans: bool,
     pub builds_with_still_time: bool,
     pub builds_without_marks: bool,
     /// What is sent to it is lost.
@@ -186,6 +188,7 @@ impl World {
             lacks_quorums: false,
             builds_without_cancelled: false,
             builds_with_moving_time: false,
+            builds_without_plans: false,
             builds_with_still_time: false,
             builds_without_marks: false,
             unreachable: None,
@@ -287,6 +290,9 @@ impl World {
         }
         if self.builds_with_still_time || self.builds_with_moving_time {
             modules[0] = crate::tickets::without_name(&modules[0], b"_readings_differ");
+        }
+        if self.builds_without_plans {
+            modules[0] = crate::tickets::without_name(&modules[0], b"_Plan");
         }
         if self.builds_with_moving_time {
             modules[0] = crate::tickets::with_moving_time(&modules[0]);
