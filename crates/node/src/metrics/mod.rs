@@ -37,9 +37,9 @@ pub struct NodeMetrics {
     /// Those whose homes it leads. Other nodes are not sent this.
     #[serde(skip)]
     pub launches: waypoint_place::LaunchCounts,
-    /// The middle one of its own clock and its neighbours', so no one clock sets it. Other nodes are not sent this.
+    /// The middle two of its own clock and its neighbours', the earlier first. Other nodes are not sent this.
     #[serde(skip)]
-    pub time_of_day: waypoint_place::Timestamp,
+    pub times_of_day: [waypoint_place::Timestamp; 2],
     /// How many nodes share a group with it.
     pub neighbours: u64,
     /// The neighbours that the node considers dead.

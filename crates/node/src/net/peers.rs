@@ -380,11 +380,11 @@ impl Peers {
         Some([self.wall_clocks_heard(now).min()?, self.wall_clocks_heard(now).max()?])
     }
 
-    /// The median of those clocks and this node's own. Of two in the middle, it is the earlier.
-    pub fn middle_wall_clock(&self, own: Timestamp, now: Moment) -> Timestamp {
+    /// The two in the middle of those clocks and this node's own, the earlier first. Of an odd number, both are the median.
+    pub fn middle_wall_clocks(&self, own: Timestamp, now: Moment) -> [Timestamp; 2] {
         let mut all = Vec::from_iter(self.wall_clocks_heard(now).chain([own]));
         all.sort_unstable();
-        all[(all.len() - 1) / 2]
+        [all[(all.len() - 1) / 2], all[all.len() / 2]]
     }
 
     fn wall_clocks_heard(&self, now: Moment) -> impl Iterator<Item = Timestamp> {

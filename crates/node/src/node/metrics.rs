@@ -43,7 +43,7 @@ impl Node {
             halted: self.halted_replicas().map(|(place, _)| place).collect(),
             led,
             launches,
-            time_of_day: peers.middle_wall_clock(self.now.wall_clock, self.now.moment),
+            times_of_day: peers.middle_wall_clocks(self.now.wall_clock, self.now.moment),
             neighbours: peers.neighbours().count() as u64,
             unreachable: dead
                 .map(|node| Unreachable {

@@ -4,7 +4,7 @@ use super::Leader;
 use crate::command::Rejection;
 use crate::common::version::VERSION_15;
 use crate::host::Context;
-use crate::ids::{Name, PlaceId, owner_of};
+use crate::ids::{Name, PlaceId, Timestamp, owner_of};
 use crate::record::Change;
 use crate::schedules::{ScheduleChange, ScheduleCommand, ScheduleReply, StoredSchedule};
 
@@ -38,6 +38,10 @@ impl Leader {
             ScheduleCommand::ReadClock => {
                 return Ok(ScheduleReply::Clock(state.id, self.clock.now()));
             }
+            ScheduleCommand::ReadTimeOfDay => {
+                let [early, late] = times_of_day(context.wall_clock, context.wall_clocks_heard);
+                return Ok(ScheduleReply::TimesOfDay(early, late));
+            }
             ScheduleCommand::Gathered(era) => ScheduleChange::Gathered(era),
             _ if schedules.gathered < home.era => return Ok(ScheduleReply::NeedsCopies(home.era)),
             ScheduleCommand::Get(name) => {
@@ -64,5 +68,28 @@ impl Leader {
         }
         self.draft.change(Change::Schedule(Box::new(change)));
         Ok(ScheduleReply::Done)
+    }
+}
+
+/// Of three clocks it is the middle one. Of two, either may be right.
+fn times_of_day(own: Timestamp, heard: Option<[Timestamp; 2]>) -> [Timestamp; 2] {
+    match heard.unwrap_or([own; 2]) {
+        [earliest, latest] if earliest < latest => [own.clamp(earliest, latest); 2],
+        [other, _] => [own.min(other), own.max(other)],
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_wrong_clock_is_outvoted_or_else_sets_only_one_bound() {
+        let times = |own, heard: [u64; 2]| {
+            times_of_day(Timestamp(own), Some(heard.map(Timestamp))).map(|it| it.0)
+        };
+        assert_eq!([times(900, [50, 51]), times(1, [50, 51])], [[51, 51], [50, 50]]);
+        assert_eq!([times(50, [51, 900]), times(50, [1, 51])], [[51, 51], [50, 50]]);
+        assert_eq!([times(1, [50, 50]), times(900, [50, 50])], [[1, 50], [50, 900]]);
     }
 }

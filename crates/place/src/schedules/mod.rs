@@ -59,6 +59,8 @@ pub enum ScheduleCommand {
     TakeLines { plan: LaunchKey, count: u64 },
     /// `Clock`, from any place. It needs format 16.
     ReadClock,
+    /// `TimesOfDay`, from any place. It needs format 16.
+    ReadTimeOfDay,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -74,6 +76,8 @@ pub enum ScheduleReply {
     NeedsCopies(Era),
     /// The place that has answered, and its steady clock.
     Clock(PlaceId, Timestamp),
+    /// The earliest and the latest that it may be, if one of the clocks that the leader knows is wrong.
+    TimesOfDay(Timestamp, Timestamp),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

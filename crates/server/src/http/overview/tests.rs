@@ -41,7 +41,7 @@ fn leading(places: &[u32]) -> Option<NodeMetrics> {
     let (started, now, from, until, tallies) = Default::default();
     Some(NodeMetrics {
         halted: Vec::new(),
-        time_of_day: Default::default(),
+        times_of_day: Default::default(),
         replicas: 2,
         recovering: 0,
         readmitting: 0,
