@@ -7,4 +7,13 @@
 
 **Cause.** The tick is at `Stage::Planning` from when it is due, and `show` calls it `running`. `Schedule::pause` and `Schedule::delete` leave such a run alone, and `decide` makes its batch without looking at either. Nor does it look at `--catch-up`.
 
-**Test.** `waiting_ticks:pause-while-the-place-is-down` and `waiting_ticks:delete-while-the-place-is-down` in `tests/cases/` fail. `waiting_ticks:pause-control` passes.
+**Fix.** A tick *waits* until `decide` gives leave to make its batch, and that is stored at two places before the batch is made. Until then `pause`, `delete` and `--catch-up` apply to it as to any tick that waits.
+Marking the run at the `pause` would not do, since a driver may already be making the batch, which nobody would then finish. Asking the place before `advance` would leave the same bug for a batch whose registrars are down.
+
+A tick that is only just within `--catch-up` has 10 s to begin, or a slow cluster would miss every tick of a backlog. `schedule run` exits 1 if its tick is skipped while it waits.
+
+**Cost.** `Run::begin_by`, a field of format 16, and one more write for each tick. Before `finalize` such a tick still runs, as in release 0.4. `show` still calls it `running`.
+
+**Test.** `a_tick_that_waits_for_its_place_yields_to_pause_delete_and_catch_up_until_it_has_begun` and `an_early_tick_that_is_paused_before_it_has_begun_is_not_used_up`, in `crates/schedule/src/tests.rs`.
+
+Before the fix: `waiting_ticks:pause-while-the-place-is-down` and `waiting_ticks:delete-while-the-place-is-down` in `tests/cases/` fail. `waiting_ticks:pause-control` passes. The fix has yet to be run against those.

@@ -9,4 +9,14 @@ One wrong clock is promised to change nothing, and ticks to begin only after `se
 **Cause.** `middle_wall_clock` in `crates/node/src/net/peers.rs` is the median of the node's own clock and those of the neighbours that it has heard since its start. With none it is its own, and with one it is the earlier.
 The routes in `crates/server/src/http/schedules/routes.rs` go by that at whichever node serves them. `pause` first starts the ticks that it takes to be due, and `set` stores its time as the start of the period.
 
-**Test.** `tick_clocks:pause-at-a-fast-spare-node` and `tick_clocks:set-beside-a-slow-clock-and-a-dead-node` in `tests/cases/` fail. `tick_clocks:fast-replica-control` and `tick_clocks:slow-clock-control` pass.
+**Fix.** Three rules take the place of "any node's median will do".
+
+- `pause` starts no tick. It gives the driver up to 2 s to begin those that are due, and then skips the rest.
+- A node that hears no neighbour asks the keeper for the time, with `ReadTimeOfDay` of format 16.
+- Of two clocks that disagree, a tick is due by the earlier, and `set` and `resume` go by the later. So neither can make a tick that should not be.
+
+**Cost.** If the wrong one of two clocks is fast, `set` and `resume` take effect late, and the schedule shows as failing until it is set again. Before `finalize`, `set`, `resume` and `run` still go by the clock of a node without replicas.
+
+**Test.** `one_wrong_clock_is_outvoted_or_else_sets_only_one_bound`, in `crates/place/src/leader/schedules.rs`, covers the keeper's answer. The routes have only the cases.
+
+Before the fix: `tick_clocks:pause-at-a-fast-spare-node` and `tick_clocks:set-beside-a-slow-clock-and-a-dead-node` in `tests/cases/` fail. `tick_clocks:fast-replica-control` and `tick_clocks:slow-clock-control` pass. The fix has yet to be run against those.

@@ -37,11 +37,21 @@ impl Schedule {
     /// again for as long as the run is before [`Stage::Running`].
     pub fn decide(&mut self, due: i64, batch: &Batch, world: &World<'_>) -> Option<Errand> {
         let run = self.run_at(due, &[Stage::Planning, Stage::Planned])?;
+        if *batch != Batch::Unused {
+            run.begin(world.now);
+        } else if run.begin_by.is_some_and(|time| time < world.now) {
+            self.withdraw(|run| run.due == due);
+            self.note_missed(due);
+            return None;
+        }
         let Some(order) = &mut run.order else { return Some(Errand::Announce(run.error.clone())) };
         match batch {
             // Nothing has been launched, so the tick can still go to a successor.
             Batch::Unused => match (world.open_place)(order.place) {
-                place if place == order.place => return Some(Errand::MakeBatch),
+                place if place == order.place => {
+                    run.begin(world.now);
+                    return Some(Errand::MakeBatch);
+                }
                 place => order.place = place,
             },
             Batch::Open => return Some(Errand::Launch(order.clone())),

@@ -27,6 +27,10 @@ pub struct Run {
     /// When it started, and the latest time at which it is known to have run. These need format 16.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) span: Option<(i64, i64)>,
+    /// It is there until a driver has leave to make the batch, and is the latest time for that. So long the tick only
+    /// waits, and can be skipped. This needs format 16.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) begin_by: Option<i64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -91,6 +95,17 @@ impl Run {
         matches!(self.stage, Stage::Done | Stage::Failed)
     }
 
+    /// Whether it has no batch yet, because a place that it needs has not answered.
+    pub fn is_waiting(&self) -> bool {
+        self.begin_by.is_some()
+    }
+
+    pub(crate) fn begin(&mut self, now: i64) {
+        if self.begin_by.take().is_some() {
+            self.span = Some((now, now));
+        }
+    }
+
     fn note_running_at(&mut self, time: i64) {
         self.span.iter_mut().for_each(|(_, until)| *until = time.max(*until));
     }
@@ -113,6 +128,20 @@ impl Schedule {
         }
     }
 
+    /// Skips the ticks that wait and that `is_chosen`. One that was made early is not used up.
+    pub(crate) fn withdraw(&mut self, is_chosen: impl Fn(&Run) -> bool) {
+        self.runs.retain_mut(|run| {
+            if run.is_waiting() && is_chosen(run) {
+                if self.made_early.remove(&run.due) {
+                    return false;
+                }
+                *run = Run { due: run.due, stage: Stage::Skipped, ..Run::default() };
+                self.skipped += 1;
+            }
+            true
+        });
+    }
+
     /// The plan goes on, and the tick fails at its end. This must be stored before the plan drops that line.
     pub fn note_bad_line(&mut self, due: i64, error: &str) {
         if let Some(run) = self.run_at(due, &[Stage::Planning]) {
@@ -126,6 +155,7 @@ impl Schedule {
             let errors = run.error.take().into_iter().chain(error.map(cut));
             (run.error, run.stage) =
                 (errors.reduce(|a, b| format!("{a}; then {b}")), Stage::Planned);
+            run.begin(now);
             run.note_running_at(now);
             // What a failed plan has left stays for as long as the tick's batch.
             if run.order.take().is_some_and(|order| order.has_plan) && run.error.is_none() {

@@ -89,7 +89,7 @@ impl Schedule {
     /// For a cluster that has yet to switch to format 16.
     pub fn keep_to_format_15(&mut self) {
         self.missed.clear();
-        self.runs.iter_mut().for_each(|run| run.span = None);
+        self.runs.iter_mut().for_each(|run| (run.span, run.begin_by) = (None, None));
         self.expiries = self.expiries.iter().map(|it| it.without_timer()).collect();
     }
 
@@ -129,6 +129,7 @@ impl Schedule {
     /// The ticks that wait are skipped too.
     pub fn pause(&mut self) {
         self.periods.iter_mut().for_each(|period| period.is_paused = true);
+        self.withdraw(|_| true);
     }
 
     pub fn resume(&mut self, now: i64) {
@@ -141,7 +142,7 @@ impl Schedule {
     /// is false. Until a restored cluster is resumed, no driver can have begun to forget one.
     pub fn delete(&mut self, is_resumed: bool) {
         let Schedule { mut runs, mut expiries, requests, .. } = std::mem::take(self);
-        runs.retain(|run| run.stage < Stage::Running);
+        runs.retain(|run| run.stage < Stage::Running && !run.is_waiting());
         runs.iter_mut().for_each(|run| run.keep = None);
         expiries.retain(|expiry| expiry.is_plan || expiry.is_marked() && is_resumed);
         *self = Schedule { runs, expiries, requests, ..Schedule::default() };

@@ -38,6 +38,13 @@ fn set_at(now: i64, settings: Settings) -> Schedule {
     schedule
 }
 
+/// The places answer, so the ticks that wait get their batches.
+fn begin(schedule: &mut Schedule, now: i64) {
+    for due in Vec::from_iter(schedule.runs.iter().filter(|it| it.is_waiting()).map(|it| it.due)) {
+        schedule.decide(due, &Batch::Unused, &world(now));
+    }
+}
+
 fn launch(schedule: &mut Schedule, due: i64, counts: Counts, now: i64) {
     schedule.end_plan(due, None, now);
     schedule.note_announced(due);
@@ -59,6 +66,7 @@ fn overlap_decides_what_becomes_of_a_tick_and_a_held_launch_is_no_obstacle() {
     ] {
         let mut schedule = set_at(0, every_ten_seconds(overlap));
         schedule.advance(&world(10));
+        begin(&mut schedule, 10);
         schedule.advance(&world(30));
         assert_eq!((&*story(&schedule, 30), schedule.deadline(30)), (before, Some(15)));
         launch(&mut schedule, 10, Counts { held: 1, ..Counts::default() }, 35);
@@ -164,6 +172,7 @@ fn whatever_happens_each_tick_is_started_or_skipped_once_and_in_order() {
                     started.extend(new);
                 }
             }
+            begin(&mut schedule, now);
             schedule = Schedule::decode(&schedule.encode()).unwrap();
         }
         now += 40;
@@ -212,10 +221,49 @@ fn a_tick_is_skipped_only_for_one_that_ran_at_its_own_time() {
     assert_eq!(story(&schedule, 45), "RWWW");
     schedule.note_counts(10, Counts { last_ended: Some(21), ..Counts::default() }, 45);
     schedule.advance(&world(45));
+    begin(&mut schedule, 45);
     assert_eq!(story(&schedule, 45), "DSRW");
     launch(&mut schedule, 30, Counts { last_ended: Some(52), ..Counts::default() }, 52);
     assert_eq!(run_all(&mut schedule, 52), [40]);
     assert_eq!((&*story(&schedule, 52), schedule.has_failed), ("DSDDS", false));
+}
+
+#[test]
+fn no_tick_is_skipped_for_one_that_waited_for_its_place() {
+    let mut schedule = set_at(0, every_ten_seconds(Overlap::Skip));
+    (10..=45).for_each(|now| _ = schedule.advance(&world(now)));
+    begin(&mut schedule, 45);
+    assert_eq!((run_all(&mut schedule, 45), schedule.skipped), (vec![10, 20, 30, 40], 0));
+}
+
+#[test]
+fn a_tick_that_waits_for_its_place_yields_to_pause_delete_and_catch_up_until_it_has_begun() {
+    let mut waiting = set_at(0, every_ten_seconds(Overlap::Wait));
+    waiting.advance(&world(10));
+    let mut begun = waiting.clone();
+    begin(&mut begun, 11);
+    let stops: [(fn(&mut Schedule), i64); 3] =
+        [(Schedule::pause, 12), (|it| it.delete(true), 12), (|_| {}, 111)];
+    for (stop, now) in stops {
+        for (mut schedule, errand) in
+            [(waiting.clone(), None), (begun.clone(), Some(Errand::MakeBatch))]
+        {
+            stop(&mut schedule);
+            assert_eq!(schedule.decide(10, &Batch::Unused, &world(now)), errand);
+            let is_skipped = schedule.run(10).is_none_or(|run| run.stage == Stage::Skipped);
+            assert_eq!(is_skipped, errand.is_none());
+            assert_eq!(schedule.has_failed, is_skipped && now == 111);
+        }
+    }
+}
+
+#[test]
+fn an_early_tick_that_is_paused_before_it_has_begun_is_not_used_up() {
+    let mut schedule = set_at(0, every_ten_seconds(Overlap::Wait));
+    schedule.start_now(10, &Grant::default(), &world(1));
+    schedule.pause();
+    schedule.resume(2);
+    assert_eq!((run_all(&mut schedule, 10), schedule.skipped), (vec![10], 0));
 }
 
 #[test]
@@ -338,6 +386,7 @@ fn a_tick_succeeds_only_on_evidence_and_one_that_had_been_made_gets_no_expiry() 
 fn a_stored_schedule_is_as_pinned() {
     let mut schedule = set_at(0, every_ten_seconds(Overlap::Allow));
     schedule.advance(&world(20));
+    begin(&mut schedule, 20);
     launch(&mut schedule, 10, FAILED, 21);
     schedule.remember(7, 20).unwrap();
     let mut in_format_15 = schedule.clone();

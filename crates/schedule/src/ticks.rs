@@ -15,6 +15,8 @@ const PLANS_MAX: usize = 256;
 const MISSED_STRETCHES_MAX: usize = 16;
 /// Before format 16 a run has no span. One that still runs is taken to have run for this many seconds.
 const SPAN_ASSUMED: i64 = 3;
+/// A tick that is only just within `--catch-up` has this many seconds to get its batch.
+const BEGINNING_SECONDS: i64 = 10;
 
 /// What decides a tick's fate, besides its schedule.
 pub struct World<'a> {
@@ -69,7 +71,9 @@ impl Schedule {
                     (_, Overlap::Wait | Overlap::Skip) if is_running => break 'periods,
                     _ if plans >= PLANS_MAX => break 'periods,
                     (Some(grant), _) => {
-                        self.start(due, settings, grant, world);
+                        let last_chance = due.saturating_add_unsigned(settings.catch_up);
+                        let begin_by = last_chance.max(world.now + BEGINNING_SECONDS);
+                        self.start(due, begin_by, settings, grant, world);
                         (is_running, plans) = (true, plans + 1);
                     }
                 }
@@ -92,7 +96,7 @@ impl Schedule {
         if self.run(due).is_none_or(|run| run.stage == Stage::Skipped) {
             self.runs.retain(|run| run.due != due);
             self.made_early.extend(Some(due).filter(|due| *due > self.periods[0].after));
-            self.start(due, &settings, grant, world);
+            self.start(due, i64::MAX, &settings, grant, world);
             self.drop_old_runs();
         }
     }
@@ -166,7 +170,14 @@ impl Schedule {
         running.chain(waiting).filter_map(deadline).min()
     }
 
-    fn start(&mut self, due: i64, settings: &Settings, grant: &Grant, world: &World<'_>) {
+    fn start(
+        &mut self,
+        due: i64,
+        begin_by: i64,
+        settings: &Settings,
+        grant: &Grant,
+        world: &World<'_>,
+    ) {
         // A schedule that was deleted and set again may still have the run.
         if self.run(due).is_some() {
             return;
@@ -201,6 +212,7 @@ impl Schedule {
             late_after,
             keep,
             span: Some((world.now, world.now)),
+            begin_by: Some(begin_by),
             ..Run::default()
         });
     }
@@ -210,9 +222,13 @@ impl Schedule {
         self.runs.push(Run { due, stage: Stage::Skipped, ..Run::default() });
     }
 
+    pub(crate) fn note_missed(&mut self, due: i64) {
+        (self.has_failed, self.last_missed) = (true, self.last_missed.max(Some(due)));
+    }
+
     fn miss(&mut self, due: i64) {
         self.skip(due);
-        (self.has_failed, self.last_missed) = (true, self.last_missed.max(Some(due)));
+        self.note_missed(due);
         let before = self.periods[0].after;
         let from = self.missed.pop_front_if(|(_, last)| *last == before).map_or(before, |it| it.0);
         self.missed.push_front((from, due));
@@ -224,6 +240,7 @@ impl Schedule {
 fn span_of(run: &Run, world: &World<'_>) -> Option<(i64, i64)> {
     let has_launches = world.counts.get(&run.due).is_some_and(|it| it.running > 0);
     match run.span {
+        _ if run.is_waiting() => None,
         _ if run.stage >= Stage::Running && !has_launches => run.span,
         Some((began, _)) => Some((began, world.now)),
         None => Some((world.now - SPAN_ASSUMED, world.now)),

@@ -27,6 +27,8 @@ const ZONE: &str = "UTC";
 const CATCH_UP_SECONDS: u64 = 24 * 60 * 60;
 /// A batch whose homes do not answer `show` by then keeps the status that it had.
 const COUNT_TIMEOUT: Duration = Duration::from_secs(2);
+/// `pause` waits this long for the ticks that are about to begin.
+const BEGIN_PATIENCE: Duration = Duration::from_secs(2);
 const NEXT_COUNT: usize = 5;
 const NEXT_COUNT_MAX: usize = 10_000;
 
@@ -116,7 +118,7 @@ pub async fn set(
         Err(Problem::new(Code::Invalid, message))?;
     }
     let known = call.read_named(&name).await?;
-    let set = |it: &mut Schedule, world: &World<'_>| {
+    let set = |it: &mut Schedule, _: &World<'_>| {
         let (earlier, given) = (it.settings(), request.limits);
         let limits = earlier.map(|it| it.limits).unwrap_or_default();
         let settings = Settings {
@@ -138,7 +140,7 @@ pub async fn set(
             late_after: request.late_after_seconds.unwrap_or(earlier.and_then(|it| it.late_after)),
             keep: request.keep_seconds.unwrap_or(earlier.and_then(|it| it.keep)),
         };
-        it.set(settings, world.now)
+        it.set(settings, call.now_at_the_latest())
     };
     call.change_once(known, once, true, set).await?;
     Ok(done())
@@ -209,14 +211,8 @@ pub async fn pause(
     Query(Once { once }): Query<Once>,
 ) -> Answered {
     let known = call.read_named(&name).await?;
-    // A tick that came a moment before the pause is not to be skipped for that.
-    let counter = Call { timeout: COUNT_TIMEOUT, ..call.clone() };
-    let (now, counts) = counter.look_before_ticks(&known.stored.name, &known.schedule).await;
-    let pause = |schedule: &mut Schedule, world: &World<'_>| {
-        schedule.advance(&World { now, counts: &counts, grant: world.grant.clone(), ..*world });
-        schedule.pause();
-    };
-    call.change_existing(known, once, pause).await?;
+    let known = call.let_due_ticks_begin(known).await?;
+    call.change_existing(known, once, |schedule, _| schedule.pause()).await?;
     Ok(done())
 }
 
@@ -228,7 +224,7 @@ pub async fn resume(
     Path(name): Path<String>,
     Query(Once { once }): Query<Once>,
 ) -> Answered {
-    let resume = |schedule: &mut Schedule, world: &World<'_>| schedule.resume(world.now);
+    let resume = |schedule: &mut Schedule, _: &World<'_>| schedule.resume(call.now_at_the_latest());
     call.change_existing(call.read_named(&name).await?, once, resume).await?;
     Ok(done())
 }
@@ -310,6 +306,12 @@ pub async fn run(
     if known.schedule.run(due).is_some_and(|run| run.stage == Stage::Planning) {
         known = call.begin_tick(known, due).await?.0;
     }
+    if known.schedule.run(due).is_none_or(|run| run.stage == Stage::Skipped)
+        && call.state_of(&batch).await? == Batch::Unused
+    {
+        let message = "the tick was skipped while it waited for its place";
+        Err(Problem { remedy: "make it again".into(), ..Problem::new(Code::Conflict, message) })?;
+    }
     match known.schedule.run(due).filter(|run| run.stage == Stage::Refused) {
         Some(Run { error, .. }) => {
             let message = format!("the tick has failed: {}", error.as_deref().unwrap_or_default());
@@ -337,6 +339,24 @@ impl Call {
             false => Known::unset(&name),
         };
         self.agree_on_time().await?;
+        Ok(known)
+    }
+
+    /// A tick that came a moment before a pause is not to be skipped for that. It is left to the driver, since this node
+    /// may know no clock but its own.
+    async fn let_due_ticks_begin(&self, mut known: Known) -> Result<Known, Problem> {
+        let (name, mut foreseen) = (known.stored.name.clone(), Schedule::clone(&known.schedule));
+        let counter = Call { timeout: COUNT_TIMEOUT, ..self.clone() };
+        let (now, counts) = counter.look_before_ticks(&name, &foreseen).await;
+        self.in_world_of(&name, now, &counts, |world| foreseen.advance(world));
+        foreseen.runs.retain(Run::is_waiting);
+        let deadline = Instant::now() + BEGIN_PATIENCE.min(self.timeout / 4);
+        while Instant::now() < deadline
+            && foreseen.runs.iter().any(|it| known.schedule.run(it.due).is_none_or(Run::is_waiting))
+        {
+            sleep(PAUSE_MIN).await;
+            known = self.read_schedule(&name).await?;
+        }
         Ok(known)
     }
 
