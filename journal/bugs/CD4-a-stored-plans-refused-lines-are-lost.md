@@ -15,4 +15,4 @@ The driver checks only that the launch was accepted, and then lets the plan's ho
 
 **Test.** `a_refused_line_is_recorded_without_the_code_for_plans_that_its_program_was_built_with`, in `crates/place/tests/transcripts/schedules.rs`.
 
-Before the fix: `stored_plans:refused-lines-of-an-earlier-plan` in `tests/cases/` fails. `stored_plans:refused-lines-control` passes. The fix has yet to be run against those.
+`stored_plans:refused-lines-of-an-earlier-plan` in `tests/cases/` failed, and now holds.

@@ -13,6 +13,6 @@ Nothing else would make the old driver fail the tick and keep the line: it overw
 
 **Cost.** Until `finalize`, a bad line stops a plan of over 4 MiB or about 34,000 lines, as it did in release 0.4.
 
-**Test.** There is no lower test, since it takes the old driver. Both cases below wait for the plan to reach a gate that is past its first pause, which it now never does. They need another scene.
+**Test.** `earlier_drivers:refused-line-and-an-earlier-driver`, in `tests/cases/`. It waited for the plan to reach a gate past its first pause, which the plan now never does. So it kills the driver once the plan is at the gate or has been stopped.
 
-Before the fix: `earlier_drivers:refused-line-and-an-earlier-driver` in `tests/cases/` fails. `earlier_drivers:later-driver-control` passes. The fix has yet to be run against those.
+It asks the same as before, and also that the error names the line. Without the fix it still fails, with a tick that is `done`. In `earlier-driver-takes-a-running-plan` the gate comes before the pause, so the old driver does take over a plan.

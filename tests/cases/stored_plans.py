@@ -4,13 +4,13 @@
 WAYPOINT_0_4 names that release's binary.
 """
 
-import os
 import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
 
 from harness import binary, execute, main, require, succeeded
+from releases import release_0_4
 from stage import Stage, run_cases
 
 # The plan's home drops its output after about 34,000 lines.
@@ -23,11 +23,6 @@ def plan(due):
 def main(order):
     pass
 """
-
-
-def release_0_4():
-    require("WAYPOINT_0_4" in os.environ, "set WAYPOINT_0_4 to the binary of release 0.4")
-    return os.environ["WAYPOINT_0_4"]
 
 
 def refused_lines(setter):
