@@ -15,4 +15,4 @@ The keepers of copies are then noted as silent, and later changes wait only 0.5 
 
 **Test.** `every_place_may_take_a_copy_and_the_first_fallback_serves_when_the_keeper_does`, in `store.rs`, checks the choice of places but not the timing.
 
-Before the fix: `waiting_ticks:the-other-two-nodes-are-down` in `tests/cases/` fails. `waiting_ticks:two-nodes-control` passes. The fix has yet to be run against those.
+`waiting_ticks:the-other-two-nodes-are-down` in `tests/cases/` failed, and now holds. In six runs, 3 to 11 ticks ran in the 20 s. The others waited: 9 of the 30 registries are down in that scene, and a batch needs its own.

@@ -7,8 +7,10 @@
 
 **Cause.** `Schedule::start` gives a tick its span when it comes due, although its batch is made only once its place answers. `span_of` in `crates/schedule/src/ticks.rs` takes it to have run ever since.
 
-**Fix.** That of [CD5](CD5-a-tick-starts-after-pause-or-delete.md). A tick that waits for its place has not run, so later ticks wait behind it, and its span begins with its batch. This needs format 16, as spans do.
+**Fix.** That of [CD5](CD5-a-tick-starts-after-pause-or-delete.md). A tick that waits for its place has not run, so later ticks wait behind it, and its span begins with its batch. Format 15 has no spans, so there the driver remembers when it started the last tick.
+
+**Cost.** In format 15, a driver that takes over a running tick assumes that it has run for 3 s, and skips a tick that came due in those.
 
 **Test.** `no_tick_is_skipped_for_one_that_waited_for_its_place`, in `crates/schedule/src/tests.rs`.
 
-Before the fix: `waiting_ticks:skip-while-the-place-is-down` in `tests/cases/` fails. `waiting_ticks:wait-control` passes. The fix has yet to be run against those.
+`waiting_ticks:skip-while-the-place-is-down` and `waiting_ticks:skip-before-finalize` in `tests/cases/` failed, and now hold.

@@ -12,11 +12,11 @@ The routes in `crates/server/src/http/schedules/routes.rs` go by that at whichev
 **Fix.** Three rules take the place of "any node's median will do".
 
 - `pause` starts no tick. It gives the driver up to 2 s to begin those that are due, and then skips the rest.
-- A node that hears no neighbour asks the keeper for the time, with `ReadTimeOfDay` of format 16.
+- A node that hears no neighbour, or only one that disagrees, asks the keeper for the time, with `ReadTimeOfDay` of format 16. Before that format, one without neighbours takes the median of the times in the metrics of the keeper's nodes.
 - Of two clocks that disagree, a tick is due by the earlier, and `set` and `resume` go by the later. So neither can make a tick that should not be.
 
-**Cost.** If the wrong one of two clocks is fast, `set` and `resume` take effect late, and the schedule shows as failing until it is set again. Before `finalize`, `set`, `resume` and `run` still go by the clock of a node without replicas.
+**Cost.** If the wrong one of two clocks is fast, `set` and `resume` take effect late, and the schedule shows as failing until it is set again.
 
 **Test.** `one_wrong_clock_is_outvoted_or_else_sets_only_one_bound`, in `crates/place/src/leader/schedules.rs`, covers the keeper's answer. The routes have only the cases.
 
-Before the fix: `tick_clocks:pause-at-a-fast-spare-node` and `tick_clocks:set-beside-a-slow-clock-and-a-dead-node` in `tests/cases/` fail. `tick_clocks:fast-replica-control` and `tick_clocks:slow-clock-control` pass. The fix has yet to be run against those.
+`tick_clocks:pause-at-a-fast-spare-node`, `set-beside-a-slow-clock-and-a-dead-node` and `set-at-a-slow-spare-node-before-finalize` in `tests/cases/` failed, and now hold.

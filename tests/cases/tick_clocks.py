@@ -9,6 +9,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
 
 from harness import main, require
 from known import shim
+from releases import unfinalized
 from stage import Stage, run_cases
 
 HOUR_S = 3600
@@ -53,6 +54,14 @@ def pause_beside_a_fast_clock(node):
         return require_no_bills(stage, "an hour from now")
 
 
+def set_at_a_slow_spare_node(cluster):
+    with cluster(4, 1) as stage:
+        set_clock(stage, "n3", -2 * HOUR_S)
+        stage.heal()
+        set_daily(stage, -HOUR_S)
+        return require_no_bills(stage, "an hour before it was set")
+
+
 def set_beside_a_slow_clock(*dead):
     """n1 restarts with a clock that is two hours slow."""
     with Stage(3, 1) as stage:
@@ -70,6 +79,8 @@ CASES = {
     "pause-at-a-fast-spare-node": lambda: pause_beside_a_fast_clock("n3"),
     "fast-replica-control": lambda: pause_beside_a_fast_clock("n2"),
     "set-beside-a-slow-clock-and-a-dead-node": lambda: set_beside_a_slow_clock("n2"),
+    "set-at-a-slow-spare-node": lambda: set_at_a_slow_spare_node(Stage),
+    "set-at-a-slow-spare-node-before-finalize": lambda: set_at_a_slow_spare_node(unfinalized),
     "slow-clock-control": set_beside_a_slow_clock,
 }
 

@@ -9,6 +9,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
 
 from harness import main, require, wait_until
+from releases import unfinalized
 from stage import Stage, run_cases
 
 STAMP = """
@@ -39,9 +40,9 @@ def begin_outage_between_ticks(stage, dead, overlap):
     time.sleep(OUTAGE_S)
 
 
-def missed_ticks(overlap):
+def missed_ticks(overlap, cluster=Stage):
     """A tick takes milliseconds, and none runs when the outage begins. So none runs at the time of another."""
-    with Stage(6, 6) as stage:
+    with cluster(6, 6) as stage:
         begin_outage_between_ticks(stage, OF_THE_PLACE, overlap)
         ended_at = time.time()
         stage.heal()
@@ -58,8 +59,8 @@ def missed_ticks(overlap):
         return "every tick of the outage has run"
 
 
-def stopped_in_an_outage(command, dead):
-    with Stage(6, 6) as stage:
+def stopped_in_an_outage(command, dead, cluster=Stage):
+    with cluster(6, 6) as stage:
         begin_outage_between_ticks(stage, dead, "wait")
         stage.command("schedule", command, "uk")
         stopped_at = time.time()
@@ -97,6 +98,9 @@ CASES = {
     "pause-while-the-place-is-down": lambda: stopped_in_an_outage("pause", OF_THE_PLACE),
     "delete-while-the-place-is-down": lambda: stopped_in_an_outage("delete", OF_THE_PLACE),
     "pause-control": lambda: stopped_in_an_outage("pause", ["n5"]),
+    "skip-before-finalize": lambda: missed_ticks("skip", unfinalized),
+    "pause-before-finalize": lambda: stopped_in_an_outage("pause", OF_THE_PLACE, unfinalized),
+    "delete-before-finalize": lambda: stopped_in_an_outage("delete", OF_THE_PLACE, unfinalized),
     "the-other-two-nodes-are-down": lambda: two_of_five_nodes("n3", "n4"),
     "two-nodes-control": lambda: two_of_five_nodes("n2", "n4"),
 }

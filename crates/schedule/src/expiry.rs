@@ -102,7 +102,12 @@ impl Schedule {
                 timer.look(counts.ended, clock).min(between_looks.unwrap_or(u64::MAX))
             }
             (None, _) => {
-                let keep = self.settings().and_then(|it| it.keep).unwrap_or(0);
+                // The tick's own `--keep` is not known, so the present one decides.
+                let keep = self.settings().and_then(|it| it.keep);
+                let Some(keep) = keep.or(expiry.is_marked().then_some(0)) else {
+                    self.expiries.remove(&expiry);
+                    return false;
+                };
                 let end = counts.last_ended.map_or(0, |it| (it + 1).saturating_add_unsigned(keep));
                 end.saturating_sub(now).max(0) as u64
             }

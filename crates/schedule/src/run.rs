@@ -24,7 +24,7 @@ pub struct Run {
     pub(crate) has_failed_launch: bool,
     pub(crate) late_after: Option<u64>,
     pub(crate) keep: Option<u64>,
-    /// When it started, and the latest time at which it is known to have run. These need format 16.
+    /// When it last began to run, and the latest time at which it is known to have run. These need format 16.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) span: Option<(i64, i64)>,
     /// It is there until a driver has leave to make the batch, and is the latest time for that. So long the tick only
@@ -142,6 +142,13 @@ impl Schedule {
         });
     }
 
+    /// Format 15 has no spans, so the driver remembers when it has started a tick.
+    pub fn recall_start(&mut self, due: i64, time: i64) {
+        if let Some(run) = self.run_at(due, &[Stage::Planning, Stage::Planned, Stage::Running]) {
+            run.span.get_or_insert((time, time));
+        }
+    }
+
     /// The plan goes on, and the tick fails at its end. This must be stored before the plan drops that line.
     pub fn note_bad_line(&mut self, due: i64, error: &str) {
         if let Some(run) = self.run_at(due, &[Stage::Planning]) {
@@ -182,10 +189,13 @@ impl Schedule {
             _ if run.has_failed_launch || run.error.is_some() => Stage::Failed,
             _ => Stage::Done,
         };
-        if std::mem::replace(&mut run.stage, stage) == stage {
-            return;
+        match (std::mem::replace(&mut run.stage, stage), counts.last_ended) {
+            (earlier, _) if earlier == stage => return,
+            (Stage::Running, Some(time)) => run.note_running_at(time.min(now)),
+            // It has rested, and is known to run only since this second.
+            _ if stage == Stage::Running => run.span = Some((now - 1, now)),
+            _ => {}
         }
-        counts.last_ended.into_iter().for_each(|time| run.note_running_at(time.min(now)));
         if run.has_ended() {
             let expiry = run.keep.take().map(|keep| Expiry::of_batch(due, keep, now));
             self.expiries.extend(expiry);

@@ -242,9 +242,8 @@ fn a_tick_that_waits_for_its_place_yields_to_pause_delete_and_catch_up_until_it_
     waiting.advance(&world(10));
     let mut begun = waiting.clone();
     begin(&mut begun, 11);
-    let stops: [(fn(&mut Schedule), i64); 3] =
-        [(Schedule::pause, 12), (|it| it.delete(true), 12), (|_| {}, 111)];
-    for (stop, now) in stops {
+    let stops: [fn(&mut Schedule); 3] = [Schedule::pause, |it| it.delete(true), |_| {}];
+    for (stop, now) in stops.into_iter().zip([12, 12, 111]) {
         for (mut schedule, errand) in
             [(waiting.clone(), None), (begun.clone(), Some(Errand::MakeBatch))]
         {
@@ -276,6 +275,42 @@ fn a_tick_waits_for_launches_that_have_joined_one_that_had_ended() {
     assert_eq!(story(&schedule, 11), "RW");
     schedule.advance(&World { counts: &[(1, Counts::default())].into(), ..world(12) });
     assert_eq!(story(&schedule, 12), "FR");
+}
+
+#[test]
+fn no_tick_is_skipped_for_the_time_between_a_tick_and_its_repair() {
+    let ended = |time| Counts { last_ended: Some(time), ..Counts::default() };
+    for (before, repair, skipped) in
+        [(ended(2), RUNNING, 1), (Counts { held: 1, ..ended(2) }, ended(39), 0)]
+    {
+        let mut schedule = set_at(0, every_ten_seconds(Overlap::Skip));
+        by_hand(&mut schedule, 1, before, 2);
+        schedule.advance(&World { counts: &[(1, repair)].into(), ..world(40) });
+        schedule.note_counts(1, ended(41), 41);
+        assert_eq!(run_all(&mut schedule, 41), [10, 20, 30, 40][..4 - skipped]);
+    }
+}
+
+#[test]
+fn in_format_15_no_tick_is_skipped_for_one_that_is_recalled_to_have_started_later() {
+    let mut schedule = set_at(0, every_ten_seconds(Overlap::Skip));
+    assert_eq!(schedule.foresee(&world(21)), [(10, PlaceId(0))]);
+    schedule.advance(&world(21));
+    schedule.keep_to_format_15();
+    schedule.recall_start(10, 21);
+    schedule.advance(&world(21));
+    assert_eq!(story(&schedule, 21), "RW");
+}
+
+#[test]
+fn in_format_15_a_repaired_batch_is_not_forgotten_at_once_after_keep_forever() {
+    let mut schedule = set_at(0, every_ten_seconds(Overlap::Wait));
+    by_hand(&mut schedule, 1, FAILED, 2);
+    schedule.keep_to_format_15();
+    schedule.set(Settings { keep: None, ..every_ten_seconds(Overlap::Wait) }, 3).unwrap();
+    let expiry = *schedule.expiries.iter().find(|it| !it.is_plan).unwrap();
+    let repaired = Counts { last_ended: Some(62), ..Counts::default() };
+    assert!(!schedule.look(expiry, repaired, None, 63) && !schedule.is_forgetting());
 }
 
 #[test]

@@ -90,6 +90,14 @@ impl Schedule {
         budget == 0
     }
 
+    /// The ticks that would be without a batch after [`Schedule::advance`], each with its place.
+    pub fn foresee(&self, world: &World<'_>) -> Vec<(i64, PlaceId)> {
+        let mut foreseen = self.clone();
+        foreseen.advance(world);
+        let waiting = foreseen.runs.iter().filter(|run| run.is_waiting());
+        waiting.filter_map(|run| Some((run.due, run.order.as_ref()?.place))).collect()
+    }
+
     /// Starts a tick by hand, with the latest settings, unless it has been started.
     pub fn start_now(&mut self, due: i64, grant: &Grant, world: &World<'_>) {
         let Some(settings) = self.settings().cloned() else { return };

@@ -147,7 +147,7 @@ fn a_tick_that_comes_while_its_place_is_down_goes_to_the_stand_in() {
         "uk",
         "--at=1970-01-01T00:00:01Z",
     ]));
-    wait_until("the tick has started", || cluster.runs("uk", "running").len() == 1);
+    wait_until("the tick waits", || cluster.runs("uk", "waiting").len() == 1);
     cluster.run(&["place", "declare-lost", "depot-0", "--force"], "").succeeds();
     assert_eq!(cluster.results(tick.finish().succeeds().stdout.trim()).len(), 3);
     assert_eq!(cluster.ticks_counted(), [1].into());

@@ -3,8 +3,11 @@
 //! Of two clocks that disagree, either may be wrong. A tick is then due by the earlier, and a schedule's ticks begin by
 //! the later, so that neither makes a tick that should not be.
 
+use std::time::Duration;
+
+use futures_util::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use waypoint_api::{Code, Problem};
 use waypoint_node::NodeMetrics;
 use waypoint_place::schedules::{ScheduleCommand, ScheduleReply};
@@ -15,6 +18,7 @@ use crate::http::gateway::{Call, unexpected};
 
 /// The neighbours' readings come late, so the node's own clock is the better one if it is this close.
 const TOLERANCE_SECONDS: f64 = 2.0;
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What [`NodeMetrics::times_of_day`] last were, in seconds since 1970, and when.
 #[derive(Default)]
@@ -36,14 +40,39 @@ impl Call {
         let metrics = self.gateway.condition().await.ok_or_else(stuck)?;
         // A node that has no replica has no neighbours, and so knows no clock but its own.
         let is_alone = metrics.neighbours <= metrics.unreachable.len() as u64;
-        if !is_alone || self.directory().cluster_version < VERSION_16 {
-            self.note_time(&metrics);
-            return Ok(());
-        }
-        let reply = self.ask_about_schedules(self.first_keeper(), ScheduleCommand::ReadTimeOfDay);
-        let ScheduleReply::TimesOfDay(early, late) = reply.await? else { return Err(unexpected()) };
-        self.note_times([early, late]);
+        let [early, late] = metrics.times_of_day.map(|it| it.seconds_since_1970());
+        let is_in_doubt = is_alone || late - early > TOLERANCE_SECONDS;
+        let times = match self.directory().cluster_version {
+            VERSION_16.. if is_in_doubt => self.times_at_keeper().await?,
+            _ if is_alone => self.times_at_keepers_nodes().await.ok_or_else(stuck)?,
+            _ => metrics.times_of_day,
+        };
+        self.note_times(times);
         Ok(())
+    }
+
+    async fn times_at_keeper(&self) -> Result<[Timestamp; 2], Problem> {
+        match self.ask_about_schedules(self.first_keeper(), ScheduleCommand::ReadTimeOfDay).await? {
+            ScheduleReply::TimesOfDay(early, late) => Ok([early, late]),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// Before format 16, another node tells only what its clock would show if it had not been set since the node started.
+    /// This can go when format 15 does.
+    async fn times_at_keepers_nodes(&self) -> Option<[Timestamp; 2]> {
+        let (node, keeper) = (&self.gateway.node, self.directory().resolve(self.first_keeper()));
+        let others = Vec::from_iter(node.map().members(keeper).filter(|it| *it != self.gateway.me));
+        let read_lead = async |other| {
+            let metrics = timeout(READ_TIMEOUT, node.metrics_of(other, u64::MAX)).await.ok()??;
+            Some(metrics.history.now.0 as i64 - wall_clock().0 as i64)
+        };
+        let read = join_all(others.iter().copied().map(read_lead)).await;
+        let mut leads = Vec::from_iter(read.into_iter().flatten().chain([0]));
+        leads.sort_unstable();
+        let middle = [leads[(leads.len() - 1) / 2], leads[leads.len() / 2]];
+        (leads.len() > 1 || others.is_empty())
+            .then(|| middle.map(|lead| Timestamp(wall_clock().0.saturating_add_signed(lead))))
     }
 
     pub(super) fn time(&self) -> f64 {

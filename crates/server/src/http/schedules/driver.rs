@@ -7,22 +7,22 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::{Id, JoinSet};
 use tokio::time::{Instant, sleep};
-use waypoint_api::Problem;
+use waypoint_api::{Overlap, Problem};
 use waypoint_node::NodeMetrics;
-use waypoint_place::schedules::{ScheduleCommand, ScheduleReply};
-use waypoint_place::{Name, PlaceId};
-use waypoint_schedule::{Expiry, Schedule, Stage};
+use waypoint_place::schedules::{ScheduleCommand, ScheduleReply, TickName};
+use waypoint_place::{Command, Name, PlaceId, VERSION_16};
+use waypoint_schedule::{Counts, Expiry, Schedule, Stage, World};
 
 use super::clock::AgreedClock;
 use super::silence::Silences;
 use super::store::Known;
-use super::{PAUSE_MAX, PAUSE_MIN, expiry, persist, tick};
+use super::{PAUSE_MAX, PAUSE_MIN, expiry, may_pass, persist, tick};
 use crate::http::allowance::Allowance;
 use crate::http::gateway::{Call, Gateway, unexpected};
 
@@ -54,6 +54,8 @@ pub(super) struct Tended {
     known: watch::Sender<Known>,
     /// Writes that were made together would only refuse each other.
     turn: tokio::sync::Mutex<()>,
+    /// In format 15, the last tick that this driver has started, and when.
+    last_start: Mutex<Option<(i64, i64)>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -157,8 +159,9 @@ async fn lead_schedules(call: &Call) -> Result<(), Problem> {
             };
             let mut all = call.gateway.schedules.all.lock();
             let tended = all.entry(name.clone()).or_insert_with(|| {
-                let (known, turn) = (watch::Sender::new(Known::unset(&name)), Default::default());
-                let tended = Arc::new(Tended { call: call.clone(), name, known, turn });
+                let (known, (turn, last_start)) =
+                    (watch::Sender::new(Known::unset(&name)), Default::default());
+                let tended = Arc::new(Tended { call: call.clone(), name, known, turn, last_start });
                 tasks.spawn(tend(tended.clone()));
                 tended
             });
@@ -282,7 +285,47 @@ impl Tended {
     async fn step(&self) -> Result<bool, Problem> {
         let (call, name) = (&self.call, &self.name);
         let (now, counts) = call.look_before_ticks(name, &self.schedule()).await;
+        if call.directory().cluster_version < VERSION_16 {
+            return self.step_in_format_15(now, &counts).await;
+        }
         self.change(|it| call.in_world_of(name, now, &counts, |world| it.advance(world))).await
+    }
+
+    /// That format cannot say that a run has no batch yet. So a tick is left to wait until its batch can be made. This
+    /// can go when the format does.
+    async fn step_in_format_15(
+        &self,
+        now: i64,
+        counts: &BTreeMap<i64, Counts>,
+    ) -> Result<bool, Problem> {
+        let (call, name) = (&self.call, &self.name);
+        let (mut schedule, last_start) =
+            (Schedule::clone(&self.schedule()), *self.last_start.lock());
+        let recall = |it: &mut Schedule| last_start.map(|(due, time)| it.recall_start(due, time));
+        recall(&mut schedule);
+        let ticks = call.in_world_of(name, now, counts, |world| schedule.foresee(world));
+        // Each batch has registrars of its own, and ticks that may overlap are not to wait for those of another.
+        let may_overlap = schedule.settings().is_some_and(|it| it.overlap == Overlap::Allow);
+        let check = async |(due, place)| {
+            let batch = TickName { schedule: name, due }.batch();
+            match may_overlap {
+                true => call.ask(place, Command::Ping).await.map(drop),
+                false => call.state_if_ready(&batch, place).await.map(drop),
+            }
+        };
+        let checked = try_join_all(ticks.iter().copied().map(check)).await;
+        let is_ready = !checked.is_err_and(|problem| may_pass(&problem));
+        if let Some((due, _)) = ticks.last().filter(|_| is_ready) {
+            *self.last_start.lock() = Some((*due, call.now()));
+        }
+        self.change(|schedule| {
+            recall(schedule);
+            call.in_world_of(name, now, counts, |world| {
+                let (may_start, grant) = (world.may_start && is_ready, world.grant.clone());
+                schedule.advance(&World { may_start, grant, ..*world })
+            })
+        })
+        .await
     }
 
     fn jobs(&self, schedule: &Schedule) -> Vec<Job> {

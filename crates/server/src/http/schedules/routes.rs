@@ -345,14 +345,13 @@ impl Call {
     /// A tick that came a moment before a pause is not to be skipped for that. It is left to the driver, since this node
     /// may know no clock but its own.
     async fn let_due_ticks_begin(&self, mut known: Known) -> Result<Known, Problem> {
-        let (name, mut foreseen) = (known.stored.name.clone(), Schedule::clone(&known.schedule));
+        let name = known.stored.name.clone();
         let counter = Call { timeout: COUNT_TIMEOUT, ..self.clone() };
-        let (now, counts) = counter.look_before_ticks(&name, &foreseen).await;
-        self.in_world_of(&name, now, &counts, |world| foreseen.advance(world));
-        foreseen.runs.retain(Run::is_waiting);
+        let (now, counts) = counter.look_before_ticks(&name, &known.schedule).await;
+        let foreseen = self.in_world_of(&name, now, &counts, |it| known.schedule.foresee(it));
         let deadline = Instant::now() + BEGIN_PATIENCE.min(self.timeout / 4);
         while Instant::now() < deadline
-            && foreseen.runs.iter().any(|it| known.schedule.run(it.due).is_none_or(Run::is_waiting))
+            && foreseen.iter().any(|(due, _)| known.schedule.run(*due).is_none_or(Run::is_waiting))
         {
             sleep(PAUSE_MIN).await;
             known = self.read_schedule(&name).await?;

@@ -105,18 +105,10 @@ impl Call {
         let name = known.stored.name.clone();
         let batch = TickName { schedule: &name, due }.batch();
         loop {
-            let order = known.schedule.run(due).and_then(|run| run.order.as_ref());
-            let state = match order {
-                Some(_) => self.state_of(&batch).await?,
+            let state = match known.schedule.run(due).and_then(|run| run.order.as_ref()) {
+                Some(order) => self.state_if_ready(&batch, order.place).await?,
                 None => Batch::Open,
             };
-            // A launch that is offered to a place that is down could not be told from one that has run there.
-            if let Some(order) = order.filter(|_| state == Batch::Unused) {
-                self.ask(order.place, Command::Ping).await?;
-                // A loss recovery casts doubt on each batch that it finds. A stand-in answers this once that is over.
-                let lost = self.directory().losses().map(|(place, _)| place).collect();
-                self.tell_each(lost, count_command(&batch)).await?;
-            }
             let errand;
             (known, errand) = self
                 .change_schedule(known, false, |schedule| {
@@ -133,6 +125,23 @@ impl Call {
                 return Ok((known, errand));
             }
         }
+    }
+
+    /// It fails if the batch is unused, and cannot be made now for a tick at this place.
+    pub(super) async fn state_if_ready(
+        &self,
+        batch: &Name,
+        place: PlaceId,
+    ) -> Result<Batch, Problem> {
+        let state = self.state_of(batch).await?;
+        // A launch that is offered to a place that is down could not be told from one that has run there.
+        if state == Batch::Unused {
+            self.ask(place, Command::Ping).await?;
+            // A loss recovery casts doubt on each batch that it finds. A stand-in answers this once that is over.
+            let lost = self.directory().losses().map(|(place, _)| place).collect();
+            self.tell_each(lost, count_command(batch)).await?;
+        }
+        Ok(state)
     }
 
     pub(super) async fn state_of(&self, batch: &Name) -> Result<Batch, Problem> {

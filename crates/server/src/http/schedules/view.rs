@@ -30,7 +30,8 @@ impl Call {
         });
         let (name, next) = (self.own_name(name), schedule.upcoming(from, now).take(count));
         let publish = |(due, run): (i64, Option<&Run>)| {
-            let status = run.map_or(RunStatus::Waiting, Run::status);
+            let begun = run.filter(|run| !run.is_waiting());
+            let status = begun.map_or(RunStatus::Waiting, Run::status);
             let batch = (status != RunStatus::Skipped)
                 .then(|| TickName { schedule: &name, due }.to_string());
             ScheduleRun { due, batch, status, error: run.and_then(|run| run.error.clone()) }
