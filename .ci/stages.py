@@ -52,6 +52,7 @@ python3 -m pip --python "$WORK/venv/bin/python" install --quiet .
 """
 # The releases that roll to this build: the variable that names each one's binary, and its commit.
 RELEASES = {"WAYPOINT_0_3": "b09fd284", "WAYPOINT_0_4": "a2461d4c"}
+RELEASED_BINARIES = " ".join(f'{name}="$WORK/{commit}"' for name, commit in RELEASES.items())
 # Git gives the files the time of their commit, and Cargo would take those for unchanged. Hence `-m`.
 BUILD_RELEASES = f"""
 for commit in {" ".join(RELEASES.values())}; do
@@ -82,7 +83,8 @@ def all_stages() -> Iterator[Stage]:
     quick = "cargo build --locked --profile quick -p waypoint -p waypoint-sim"
     yield Stage("build-quick", quick, priority=Priority.LOW)
 
-    yield cases("cases", "--without wakeups", after=BUILDS, cores=CORES / 2)
+    yield Stage("build-release", with_history(BUILD_RELEASES), priority=Priority.LOW)
+    yield cases("cases", "--without wakeups", "build-release", after=BUILDS, cores=CORES / 2)
     # Each writes up to 200 MB/s, so only a few fit one disk, and none beside the other large cases.
     wakeups = f"wakeups --without {AT_ONE_PLACE}"
     yield cases("wakeups", wakeups, after=(*BUILDS, "cases"), cores=min(8, CORES / 2))
@@ -94,9 +96,7 @@ def all_stages() -> Iterator[Stage]:
     upgrade = f"{cargo_test('nodes')} -- --ignored rolling::"
     to_trial = f'WAYPOINT_TRIAL="$WORK/trial/debug/waypoint" {upgrade}to_'
     yield on_debug_build("upgrade", to_trial, "build-trial")
-    yield Stage("build-release", with_history(BUILD_RELEASES), priority=Priority.LOW)
-    binaries = " ".join(f'{name}="$WORK/{commit}"' for name, commit in RELEASES.items())
-    from_release = with_history(f"RUST_TEST_THREADS=6 {binaries} {upgrade}from_")
+    from_release = with_history(f"RUST_TEST_THREADS=6 {RELEASED_BINARIES} {upgrade}from_")
     yield on_debug_build("upgrade-from-release", from_release, "build-release", cores=4)
     yield on_debug_build("python", '"$WORK/venv/bin/pytest"', "wheel")
     yield on_debug_build("console", "python3 -m unittest discover -s tests/console", "tools")
@@ -151,10 +151,10 @@ def with_history(script: str) -> str:
     return needing("the commits of earlier releases", deepened, script)
 
 
-def cases(name: str, selection: str, after: tuple[str, ...], cores: float) -> Stage:
+def cases(name: str, selection: str, *needs: str, after: tuple[str, ...], cores: float) -> Stage:
     run = f'tests/cases/run {selection} --cores {cores} --logs "$LOGS/{name}"'
-    script = as_root(f'WAYPOINT="$BUILT/quick/waypoint" {run}')
-    return Stage(name, script, needs=("tools", "build-quick"), after=after, cores=cores)
+    script = as_root(f'WAYPOINT="$BUILT/quick/waypoint" {RELEASED_BINARIES} {run}')
+    return Stage(name, script, needs=("tools", "build-quick", *needs), after=after, cores=cores)
 
 
 def promises() -> Stage:
