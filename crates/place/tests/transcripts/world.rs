@@ -292,7 +292,7 @@ impl World {
             modules[0] = crate::tickets::without_name(&modules[0], b"_readings_differ");
         }
         if self.builds_without_plans {
-            modules[0] = crate::tickets::without_name(&modules[0], b"_Plan");
+            modules.iter_mut().for_each(|it| *it = crate::tickets::without_name(it, b"_Plan"));
         }
         if self.builds_with_moving_time {
             modules[0] = crate::tickets::with_moving_time(&modules[0]);
