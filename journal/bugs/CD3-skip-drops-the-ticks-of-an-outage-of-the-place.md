@@ -14,3 +14,7 @@
 **Test.** `no_tick_is_skipped_for_one_that_waited_for_its_place`, in `crates/schedule/src/tests.rs`.
 
 `waiting_ticks:skip-while-the-place-is-down` and `waiting_ticks:skip-before-finalize` in `tests/cases/` failed, and now hold.
+
+**The cases' scene was replaced.** It killed the nodes 2 s after a tick, and took that tick to have ended. Three cases of CD3 and CD5 failed in one run at a load of 180 on 32 cores, where a tick took up to 2 s.
+Killing the nodes during a tick gave the same failure in 5 of 10 runs, each with a tick that had begun and was `running` throughout the outage. `skip` is meant to drop the ticks behind such a one, and `pause` does not stop it.
+The scene now pauses the schedule, waits until no tick runs, kills the nodes and resumes. It asks the same of the outage's ticks, and all six cases still fail without the fixes.

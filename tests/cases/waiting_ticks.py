@@ -32,26 +32,32 @@ def ticks(stage, place):
     return {int(due): ran_at for (_, due), ran_at in stage.dump("inventory", place).items()}
 
 
+def show(stage):
+    return json.loads(stage.command("schedule", "show", "uk", "--json"))
+
+
 def begin_outage_between_ticks(stage, dead, overlap):
+    """Returns the first tick that is sure to be due in it. The pause ensures that none has a batch as the nodes die."""
     set_schedule(stage, "*/4 * * * * *", "--place=depot-3", "--overlap", overlap)
     wait_until(lambda: ticks(stage, "depot-3"), "a tick runs")
-    time.sleep((2 - time.time()) % 4)
+    stage.command("schedule", "pause", "uk")
+    wait_until(lambda: all(it["status"] != "running" for it in show(stage)["runs"]), "no tick runs")
     stage.kill(*dead)
+    stage.command("schedule", "resume", "uk", timeout_s=60)
+    first = int(time.time()) // 4 * 4 + 4
     time.sleep(OUTAGE_S)
+    return first
 
 
 def missed_ticks(overlap, cluster=Stage):
     """A tick takes milliseconds, and none runs when the outage begins. So none runs at the time of another."""
     with cluster(6, 6) as stage:
-        begin_outage_between_ticks(stage, OF_THE_PLACE, overlap)
+        first = begin_outage_between_ticks(stage, OF_THE_PLACE, overlap)
         ended_at = time.time()
         stage.heal()
         wait_until(lambda: max(ticks(stage, "depot-3")) > ended_at + 8, "a later tick runs", 60)
-        shown, ran = (
-            json.loads(stage.command("schedule", "show", "uk", "--json")),
-            ticks(stage, "depot-3"),
-        )
-        dropped = [due for due in range(min(ran), int(ended_at), 4) if due not in ran]
+        shown, ran = show(stage), ticks(stage, "depot-3")
+        dropped = [due for due in range(first, int(ended_at), 4) if due not in ran]
         require(
             not dropped,
             f"{len(dropped)} ticks of the outage never ran, and `failed` is {shown['failed']}",
