@@ -11,7 +11,7 @@
 //! | has no such attempt | `TimeoutError` if it is clean (`evidence.rs`), and otherwise `InDoubt`. |
 //!
 //! Under overload, the oldest call in a queue has the least time left, so each attempt would begin just too late to be answered.
-//! Such a call is therefore *passed over*, and begins only if no other waits.
+//! Such a call is therefore *passed over*, and begins only if no other of its tenant's waits.
 
 use waypoint_machine::{Answer, Problem};
 
@@ -41,7 +41,7 @@ impl Leader {
         if is_short {
             let (tenant, identity) =
                 (Tenant::of(&call.launch), self.dispatcher.calls[&id].identity);
-            self.dispatcher.lane(identity).passed_over.push_front(tenant, id);
+            self.dispatcher.lane(identity).queue.pass_over(tenant, id);
         }
         is_short
     }

@@ -6,9 +6,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::queue::CallQueue;
 use super::slots::Slots;
 use crate::ids::{Moment, Name};
-use crate::leader::fair::FairQueue;
 use crate::outside::{Binding, Bound, CallId, Kind};
 
 const BACKOFF_MIN: Duration = Duration::from_millis(25);
@@ -21,9 +21,7 @@ pub struct Lane {
     /// `None` once the name has been unbound. Its calls then only have to be ended.
     binding: Option<Arc<Binding>>,
     /// Some of these may have been cancelled since.
-    pub queue: FairQueue<CallId>,
-    /// Those that are short of time (`deadline.rs`). The latest has the most, and comes first.
-    pub passed_over: FairQueue<CallId>,
+    pub queue: CallQueue,
     /// How long recent attempts took, and by how much they differed from that. Both are smoothed as in RFC 6298.
     answer_time: Option<(Duration, Duration)>,
     pub calls: u64,
@@ -63,8 +61,7 @@ impl Lane {
         Lane {
             name,
             binding: None,
-            queue: FairQueue::default(),
-            passed_over: FairQueue::default(),
+            queue: CallQueue::default(),
             answer_time: None,
             calls: 0,
             attempts: 0,
@@ -94,14 +91,9 @@ impl Lane {
     pub fn note_ended(&mut self, is_pending: impl Fn(&CallId) -> bool) {
         self.calls -= 1;
         self.trouble.take_if(|_| self.calls == 0);
-        if self.queued() as u64 > 2 * self.calls {
-            self.queue.retain(&is_pending);
-            self.passed_over.retain(&is_pending);
+        if self.queue.len() as u64 > 2 * self.calls {
+            self.queue.retain(is_pending);
         }
-    }
-
-    fn queued(&self) -> usize {
-        self.queue.len() + self.passed_over.len()
     }
 
     /// An attempt that was withdrawn shows only that an answer would have taken longer.
@@ -200,10 +192,7 @@ impl Lane {
 
     /// The next call, and whether it may still be passed over.
     pub fn poll_call(&mut self) -> Option<(CallId, bool)> {
-        let is_first_time = self.queue.len() > 0;
-        let has_room = self.has_room();
-        let queue = if is_first_time { &mut self.queue } else { &mut self.passed_over };
-        Some((has_room.then(|| queue.pop(|_, _| true))??, is_first_time))
+        self.has_room().then(|| self.queue.pop())?
     }
 
     fn has_room(&self) -> bool {
@@ -216,7 +205,7 @@ impl Lane {
 
     /// `next_start` is when its rate lets an attempt begin.
     pub fn next_deadline(&self, next_start: Option<Moment>) -> Option<Moment> {
-        let next_call = next_start.filter(|_| self.queued() > 0 && self.has_room());
+        let next_call = next_start.filter(|_| self.queue.len() > 0 && self.has_room());
         self.next_probe().or(self.closed_until).or(next_call)
     }
 

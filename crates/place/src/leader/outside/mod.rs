@@ -27,6 +27,7 @@ mod deadline;
 mod evidence;
 mod identity;
 mod lane;
+mod queue;
 mod rate;
 mod repeats;
 mod results;
