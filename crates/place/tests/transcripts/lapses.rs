@@ -109,3 +109,23 @@ fn a_transaction_times_out_only_if_its_database_has_had_nothing_meanwhile() {
         assert_eq!(ending(world), error);
     }
 }
+
+#[test]
+fn going_back_again_does_not_forget_a_databases_repeats() {
+    let mut world = World::new();
+    world.bind(Some(Binding::new(Kind::Postgres, String::new())));
+    go_back(&mut world);
+    world.restart(A);
+    world.launch(Limits::default(), &timed("block(10)"));
+    let used = SlotRow { slot: Slot { number: 0, epoch: 1, count: 3 }, ..SlotRow::default() };
+    world.answer_fence(&[&used]);
+    let resume = world.begin_resume();
+    world.answer_fence(&[&used]);
+    assert!(matches!(world.ask(A, resume), Reply::Outside(_)));
+    go_back(&mut world);
+    world.answer_fence(&[&used]);
+    let exchange = world.next_exchange();
+    world.pass(11.0);
+    world.report(&exchange, AttemptResult::withdrawn());
+    assert_eq!(ending(world), "InDoubt");
+}

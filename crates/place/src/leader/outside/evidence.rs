@@ -55,13 +55,15 @@ impl Leader {
     pub(in crate::leader) fn begin_lapse(&mut self) {
         let state = self.draft.state();
         let first_call = state.outside.next_call;
+        // An accepted database shows its repeats to no later fence, and the state's agents may still be about to make them.
+        let has_repeats = state.lapse().is_some_and(|it| it.has_repeats);
         let outages = state.outside.bindings.0.keys().filter_map(|name| {
             let history = state.history(name).filter(|it| it.in_doubt.is_some())?;
             let history = History { in_doubt: None, ..history.clone() };
             Some(OutsideChange::History(name.clone(), history))
         });
         Vec::from_iter(outages).into_iter().for_each(|it| self.change_outside(it));
-        self.store_lapse(Lapse { first_call, ..Lapse::default() });
+        self.store_lapse(Lapse { until: None, first_call, has_repeats });
     }
 
     pub(super) fn time_lapse(&mut self) {
