@@ -9,3 +9,9 @@ In an insert of 3,000 rows of `($1, jsonb_build_object('w', $2))`, 31 rows kept 
 **Cause.** `outside/src/postgres/inference.rs` parses a statement at most `TRIES_MAX` times. One parameter that goes to a function of any type makes it ask about each in turn. When the tries are used up, `find_json` refuses the list, and `find_numerics` leaves the rest as `float8`.
 
 **Test.** `bulk_parameters:many-lists` and `many-floats` in `tests/cases/`. Their controls have ten rows.
+
+**Fix.** Parameters are asked about in groups. A group is divided only if it disagrees, first by the word before each parameter, which keeps a column together. Floats need no answer each ([CF3](CF3-a-float-is-still-rounded.md)). If the tries still run out, floats raise `TypeError` as lists do. The tests of CF2 and CF3 have 300 and 200 rows.
+
+**Cost.** A query that returns over a hundred long floats as columns of their own is refused.
+
+The fix has been compiled, but not yet run.

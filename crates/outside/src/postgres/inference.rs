@@ -5,11 +5,12 @@
 //!
 //! A list of dicts is also an array of JSON values, and many statements accept both. `doc || $1` appends to a document in one case,
 //! and nests it in the other. Such a list is what the server infers for it. If that is neither, it is JSON, unless the statement
-//! may join or index it.
+//! may join or index it. The server infers a type from the first use alone, so each use of a list is asked about separately.
 //!
-//! A float of over 15 digits goes as a `numeric` where the server would otherwise round it to one, unless that changes a column
-//! of the result.
+//! The server rounds a `float8` to 15 digits on its way to a `numeric`, by routes that no inferred type shows. The opposite cast
+//! loses nothing. So a longer float goes as a `numeric`, unless it is known to be wanted as a float.
 
+use std::collections::BTreeSet;
 use std::mem::replace;
 
 use futures_util::future::join3;
@@ -17,7 +18,8 @@ use tokio_postgres::error::{DbError, ErrorPosition, SqlState};
 use tokio_postgres::types::Type;
 use waypoint_machine::Statement;
 
-use super::parameters::{Parameter, is_json, is_json_array, is_numeric};
+use super::mentions::Mentions;
+use super::parameters::{Parameter, is_float, is_json, is_json_array};
 use super::server::Failure;
 use super::session::Session;
 
@@ -25,6 +27,8 @@ use super::session::Session;
 const SUSPECTS_MAX: usize = 32;
 /// Each takes a round trip, and all share the statement's timeout.
 const TRIES_MAX: usize = 256;
+/// It cannot be joined or indexed, and is neither JSON nor an array. A statement that accepts it only converts it or passes it on.
+const OPAQUE: Type = Type::PG_LSN;
 
 /// Whether the server may have refused to parse the statement only because it wants JSON for a number, a boolean or a list.
 pub fn may_want_json(statement: &Statement, error: &DbError) -> bool {
@@ -45,6 +49,14 @@ fn is_for_any_type(error: &DbError) -> bool {
 /// Only joining and indexing give an array and a JSON list different meanings.
 fn may_join_or_index(sql: &str) -> bool {
     sql.contains("||") || sql.replace("[]", "").contains('[')
+}
+
+fn two_meanings(list: usize) -> String {
+    let number = list + 1;
+    format!(
+        "the list ${number} could be JSON or an array of JSON values: pass `Json(value)` for the first, or \
+        write `${number}::jsonb[]` for the second, and use two parameters for both"
+    )
 }
 
 /// The types that a statement's parameters get, and then those of its columns. Or its refusal.
@@ -71,62 +83,84 @@ impl<'a, 'p> Inference<'a, 'p> {
         if let Err(refusal) = self.parse(&[], Type::UNKNOWN).await? {
             self.overcome(all, refusal).await?;
         }
-        let lists = self.those(Parameter::has_two_forms);
-        if lists.is_empty() {
+        Ok(self.choose_forms().await?.map_err(two_meanings))
+    }
+
+    /// Gives a type to each float that is to keep its digits. The inner error is the message of a `TypeError`.
+    pub async fn find_numerics(mut self) -> Result<Result<(), String>, Failure> {
+        if !self.parameters.iter().any(Parameter::is_long_float) {
             return Ok(Ok(()));
         }
-        if let Ok(types) = self.parse(&lists, Type::UNKNOWN).await?
-            && lists.iter().all(|it| is_json(&types[*it]) || is_json_array(&types[*it]))
-        {
-            self.take_json(&lists, &types);
+        let mentions = Mentions::new(self.sql, self.parameters.len());
+        let exact = self.floats_to_make_exact(&mentions).await?;
+        if exact.is_empty() {
             return Ok(Ok(()));
         }
-        for list in lists {
-            if self.tries >= TRIES_MAX || !self.choose_form(list).await? {
-                let number = list + 1;
+        let Some(columns) = self.columns().await? else { return Ok(Ok(())) };
+        let mut groups = vec![exact];
+        while let Some(group) = groups.pop() {
+            if self.tries >= TRIES_MAX {
+                let number = group[0] + 1;
                 return Ok(Err(format!(
-                    "the list ${number} could be JSON or an array of JSON values: pass `Json(value)` for the first, or \
-                    write `${number}::jsonb[]` for the second"
+                    "the statement has too many floats to tell whether ${number} would be rounded: pass a `Decimal` for \
+                    a `numeric`, or write `${number}::float8`"
                 )));
+            }
+            for float in &group {
+                self.parameters[*float].chosen_type = self.parameters[*float].exact_type();
+            }
+            if self.columns().await?.as_ref() != Some(&columns) {
+                group.iter().for_each(|it| self.parameters[*it].chosen_type = None);
+                if group.len() > 1 {
+                    groups.extend(mentions.divide(&group));
+                }
             }
         }
         Ok(Ok(()))
     }
 
-    /// Gives a type to each float that is to keep its digits.
-    pub async fn find_numerics(mut self) -> Result<(), Failure> {
-        let floats = self.those(|it| it.exact_type().is_some());
-        let mut groups = Vec::from_iter((!floats.is_empty()).then_some(&floats[..]));
-        while let Some(group) = groups.pop().filter(|_| self.tries < TRIES_MAX) {
-            let is_decided = match self.parse(group, Type::UNKNOWN).await? {
-                Ok(types) => {
-                    let exact =
-                        Vec::from_iter(group.iter().copied().filter(|it| is_numeric(&types[*it])));
-                    exact.is_empty() || self.make_exact(&exact).await?
-                }
-                Err(refusal) => {
-                    group.len() == 1 && is_for_any_type(&refusal) && self.make_exact(group).await?
-                }
-            };
-            if !is_decided && group.len() > 1 {
-                groups.extend(group.chunks(group.len().div_ceil(2)));
+    /// The long ones, but for those that the statement only takes or computes as floats. And the short ones that may share an
+    /// expression with them: one `float8` in a `values` list or a `coalesce` would make floats of the others.
+    async fn floats_to_make_exact(
+        &mut self,
+        mentions: &Mentions<'_>,
+    ) -> Result<Vec<usize>, Failure> {
+        let mut floats = self.those(|it| it.exact_type().is_some());
+        let computed = mentions.only_computed_together(&floats);
+        floats.retain(|it| computed.binary_search(it).is_err());
+        let long = BTreeSet::from_iter(self.those(Parameter::is_long_float));
+        let mut exact = Vec::from_iter(floats.iter().copied().filter(|it| long.contains(it)));
+        let typed_like_long = |group: &[usize], types: &[Type]| {
+            let shared = group.iter().filter(|it| long.contains(it)).map(|it| &types[*it]);
+            let shared = BTreeSet::from_iter(shared.filter(|it| !is_float(it)).map(Type::oid));
+            let short = group.iter().copied().filter(|it| !long.contains(it));
+            Vec::from_iter(short.filter(|it| shared.contains(&types[*it].oid())))
+        };
+        if exact.is_empty() {
+            return Ok(exact);
+        }
+        if let Ok(types) = self.parse(&floats, Type::UNKNOWN).await? {
+            exact.retain(|it| !is_float(&types[*it]) || mentions.of(*it).len() > 1);
+            exact.extend(typed_like_long(&floats, &types));
+            return Ok(exact);
+        }
+        // A part may be inferred to be floats only because the others are, so this takes none away.
+        for part in mentions.divide(&floats) {
+            let longs = part.iter().filter(|it| long.contains(it)).count();
+            if (1..part.len()).contains(&longs)
+                && self.tries < TRIES_MAX
+                && let Ok(types) = self.parse(&part, Type::UNKNOWN).await?
+            {
+                exact.extend(typed_like_long(&part, &types));
             }
         }
-        Ok(())
+        Ok(exact)
     }
 
-    /// Returns whether that has left the statement's columns as they were. If not, it is undone.
-    async fn make_exact(&mut self, floats: &[usize]) -> Result<bool, Failure> {
-        let count = self.parameters.len();
-        let columns =
-            |parse: Parse| parse.ok().map(|types| Vec::from_iter(types.into_iter().skip(count)));
-        let before = columns(self.parse(&[], Type::UNKNOWN).await?);
-        floats
-            .iter()
-            .for_each(|it| self.parameters[*it].chosen_type = self.parameters[*it].exact_type());
-        let is_alike = before.is_some() && before == columns(self.parse(&[], Type::UNKNOWN).await?);
-        floats.iter().filter(|_| !is_alike).for_each(|it| self.parameters[*it].chosen_type = None);
-        Ok(is_alike)
+    /// The types of the result, unless the statement is refused.
+    async fn columns(&mut self) -> Result<Option<Vec<Type>>, Failure> {
+        let types = self.parse(&[], Type::UNKNOWN).await?.ok();
+        Ok(types.map(|it| Vec::from_iter(it.into_iter().skip(self.parameters.len()))))
     }
 
     fn those(&self, is_meant: impl Fn(&Parameter<'p>) -> bool) -> Vec<usize> {
@@ -185,33 +219,75 @@ impl<'a, 'p> Inference<'a, 'p> {
         indexes.sort_by_key(|it| distances[*it]);
     }
 
-    /// For a list that has not been refused as an array. Returns whether it has only one meaning.
-    async fn choose_form(&mut self, list: usize) -> Result<bool, Failure> {
-        let is_only_converted = match self.parse(&[list], Type::UNKNOWN).await? {
-            Ok(types) if is_json(&types[list]) || is_json_array(&types[list]) => {
-                self.take_json(&[list], &types);
-                return Ok(true);
+    /// Makes each list of dicts JSON or an array. The inner error is one that has no single meaning.
+    async fn choose_forms(&mut self) -> Result<Result<(), usize>, Failure> {
+        let mentions = Mentions::new(self.sql, self.parameters.len());
+        let (may_differ, mut undecided) = (may_join_or_index(self.sql), Vec::new());
+        for list in self.those(Parameter::is_list_of_dicts) {
+            let may_be_array = self.parameters[list].chosen_type.is_none();
+            let (mut wants_array, mut wants_json) = (false, !may_be_array);
+            let uses = mentions.of(list);
+            for span in uses.iter().filter(|_| may_differ && uses.len() > 1) {
+                if self.tries >= TRIES_MAX {
+                    return Ok(Err(list));
+                }
+                let types = [self.declared_types(), vec![Type::UNKNOWN]].concat();
+                if let Ok(types) = self.parse_text(&mentions.set_apart(span), &types).await? {
+                    wants_array |= is_json_array(&types[self.parameters.len()]);
+                    wants_json |= is_json(&types[self.parameters.len()]);
+                }
             }
-            Ok(_) => false,
-            Err(refusal) => is_for_any_type(&refusal),
-        };
-        if self.parse(&[list], Type::JSONB).await?.is_err() {
-            return Ok(true);
+            if wants_array && wants_json {
+                return Ok(Err(list));
+            }
+            undecided.extend((may_be_array && !wants_array).then_some(list));
         }
-        self.parameters[list].chosen_type = Some(Type::JSONB);
-        Ok(is_only_converted || !may_join_or_index(self.sql))
+        let mut groups = vec![undecided];
+        while let Some(mut group) = groups.pop() {
+            let Some(&first) = group.first() else { continue };
+            if self.tries >= TRIES_MAX {
+                return Ok(Err(first));
+            }
+            if let Ok(types) = self.parse(&group, Type::UNKNOWN).await? {
+                let count = group.len();
+                self.take_json(&group, &types);
+                group.retain(|it| !is_json(&types[*it]) && !is_json_array(&types[*it]));
+                if group.len() < count {
+                    groups.push(group);
+                    continue;
+                }
+            }
+            let may_be_json = self.parse(&group, Type::JSONB).await?.is_ok();
+            if may_be_json && (!may_differ || self.parse(&group, OPAQUE).await?.is_ok()) {
+                group.iter().for_each(|it| self.parameters[*it].chosen_type = Some(Type::JSONB));
+            } else if group.len() > 1 {
+                groups.extend(mentions.divide(&group));
+            } else if may_be_json {
+                return Ok(Err(first));
+            }
+        }
+        Ok(Ok(()))
     }
 
-    /// With another type for some parameters. A refusal leaves the transaction as it was.
+    fn declared_types(&self) -> Vec<Type> {
+        Vec::from_iter(self.parameters.iter().map(Parameter::declared_type))
+    }
+
+    /// With another type for some parameters.
     async fn parse(&mut self, changed: &[usize], to: Type) -> Result<Parse, Failure> {
-        self.tries += 1;
-        let mut types = Vec::from_iter(self.parameters.iter().map(Parameter::declared_type));
+        let mut types = self.declared_types();
         changed.iter().for_each(|it| types[*it] = to.clone());
+        self.parse_text(self.sql, &types).await
+    }
+
+    /// A refusal leaves the transaction as it was.
+    async fn parse_text(&mut self, sql: &str, types: &[Type]) -> Result<Parse, Failure> {
+        self.tries += 1;
         let client = &self.session.client;
         // Each is queued at its first poll.
         let (began, prepared, ended) = join3(
             client.batch_execute("savepoint waypoint"),
-            client.prepare_typed(self.sql, &types),
+            client.prepare_typed(sql, types),
             client.batch_execute("rollback to waypoint; release waypoint"),
         )
         .await;

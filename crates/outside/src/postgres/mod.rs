@@ -21,6 +21,7 @@ mod inspection;
 mod install;
 mod intents;
 mod login;
+mod mentions;
 mod parameters;
 mod server;
 mod session;

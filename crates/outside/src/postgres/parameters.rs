@@ -81,20 +81,28 @@ impl<'a> Parameter<'a> {
         }
     }
 
-    /// Whether it is a list of dicts that may yet be JSON, although it passes as an array. In an earlier release's program it may not.
-    pub fn has_two_forms(&self) -> bool {
-        self.has_note && self.declared_type() == Type::JSONB_ARRAY
+    /// Whether it is a list of dicts that may be JSON, although it passes as an array. In an earlier release's program it may not.
+    pub fn is_list_of_dicts(&self) -> bool {
+        self.has_note && self.oid == Type::JSONB_ARRAY.oid()
     }
 
-    /// If it has a float that the server would round on its way to a `numeric`, the type that keeps all the digits.
+    /// If it is a finite float or a list of floats, the type that keeps all the digits.
     pub fn exact_type(&self) -> Option<Type> {
+        match self.declared_type() {
+            Type::FLOAT8 if self.text?.contains(|it: char| it.is_ascii_digit()) => {
+                Some(Type::NUMERIC)
+            }
+            Type::FLOAT8_ARRAY if self.has_note => Some(Type::NUMERIC_ARRAY),
+            _ => None,
+        }
+    }
+
+    /// Whether it has a float that the server would round on its way to a `numeric`.
+    pub fn is_long_float(&self) -> bool {
         let is_long = |number: &str| number.replace('.', "").trim_matches('0').len() > FLOAT_DIGITS;
-        let exact = match self.declared_type() {
-            Type::FLOAT8 if self.has_note => Type::NUMERIC,
-            Type::FLOAT8_ARRAY if self.has_note => Type::NUMERIC_ARRAY,
-            _ => return None,
-        };
-        self.text?.split(|it: char| !it.is_ascii_digit() && it != '.').any(is_long).then_some(exact)
+        let mut numbers =
+            self.text.unwrap_or_default().split(|it: char| !it.is_ascii_digit() && it != '.');
+        self.has_note && self.exact_type().is_some() && numbers.any(is_long)
     }
 
     /// Why it cannot have that type. `number` is its place in the statement.
@@ -200,10 +208,10 @@ pub fn is_json_array(of: &Type) -> bool {
 }
 
 /// Or an array of those.
-pub fn is_numeric(of: &Type) -> bool {
+pub fn is_float(of: &Type) -> bool {
     match of.kind() {
-        Kind::Domain(inner) | Kind::Array(inner) => is_numeric(inner),
-        _ => *of == Type::NUMERIC,
+        Kind::Domain(inner) | Kind::Array(inner) => is_float(inner),
+        _ => [Type::FLOAT4, Type::FLOAT8].contains(of),
     }
 }
 

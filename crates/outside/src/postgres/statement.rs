@@ -53,13 +53,17 @@ impl Session {
             return Ok(Err(format!("a statement may have {PARAMETERS_MAX} parameters at most")));
         }
         let mut parameters = Vec::from_iter(statement.parameters.iter().map(Parameter::new));
-        if (seeks_json || parameters.iter().any(Parameter::has_two_forms))
+        if (seeks_json || parameters.iter().any(Parameter::is_list_of_dicts))
             && let Err(refusal) =
                 Inference::new(self, &statement.sql, &mut parameters).find_json().await?
         {
             return Ok(Err(refusal));
         }
-        Inference::new(self, &statement.sql, &mut parameters).find_numerics().await?;
+        if let Err(refusal) =
+            Inference::new(self, &statement.sql, &mut parameters).find_numerics().await?
+        {
+            return Ok(Err(refusal));
+        }
         let prepared = self.prepare(&statement.sql, &mut parameters).await?;
         if prepared.params().len() != given {
             return Ok(Err(format!(

@@ -52,6 +52,11 @@ def check_lists_of_dicts() -> None:
     assert value_of("$1", items) == value_of("(select jsonb_agg(it) from unnest($1) as it)", items) == items
     assert value_of("(select '[0]'::jsonb || it from (select $1 as it) as given)", items) is TypeError
     assert value_of("$1::text", [1, "a"]) is TypeError
+    assert value_of(f"jsonb_build_array(to_jsonb($1), {array} || $1)", items) == [items, [0, *items]]
+    assert value_of(f"jsonb_build_array('[0]'::jsonb || $1, {array} || $1)", items) is TypeError
+    rows = ", ".join(f"(to_jsonb(${row + 1}))" for row in range(300))
+    for item, first in ("it", items), ("'[0]' || it", [0, *items]):
+        assert value_of(f"(select jsonb_agg({item}) from (values {rows}) as v (it))", *[items] * 300) == [first] * 300
 
 
 def check_several_parameters() -> None:
