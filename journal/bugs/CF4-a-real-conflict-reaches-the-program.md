@@ -9,3 +9,9 @@ The reference says that a block runs again after a serialization failure, and th
 **Cause.** `always_raises` in `outside/src/postgres/transaction.rs` counts every conflict if `has_links()`. That only says that the role may call `dblink_get_connections`, as every role may by default.
 
 **Test.** `contention:rush-beside-dblink` in `tests/cases/`. Its control has another extension.
+
+**Fix.** Once conflicts have lasted for ten timeouts, the driver looks for a way to `dblink` (`postgres/links.rs`): the word in the transaction's statements or parameters or in any function, or an object that depends on its functions. With none, the block goes on waiting. The case above is the only test.
+
+**Cost, and what is left.** A new connection for each conflict after that time. Real conflicts still reach the program if an unrelated function uses `dblink`, or the role may not read the catalogs. A self-conflict through SQL that is kept in a table is tried for ever.
+
+The fix has been compiled, but not yet run.

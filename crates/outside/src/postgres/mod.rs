@@ -20,6 +20,7 @@ mod inference;
 mod inspection;
 mod install;
 mod intents;
+mod links;
 mod login;
 mod mentions;
 mod parameters;

@@ -18,11 +18,13 @@ use super::delays::watch;
 use super::foreign::{FOREIGN_AT_COMMIT, doubt_refusal, write_refusal};
 use super::inference::{is_about_types, may_want_json};
 use super::inspection::{Finding, TOUCHED_AT_COMMIT};
+use super::links::{may_have_dblink_callers, names_dblink};
 use super::server::{Failure, Server, while_it_moves};
 use super::session::{Session, tag};
 use super::slots::USE_SLOT;
 use super::statement::too_much;
 use crate::Advance;
+use crate::flaws::Flaws;
 
 /// What a transaction that writes has read is stored with it.
 const WRITER_READ_BYTES_MAX: usize = 256 << 10;
@@ -59,6 +61,7 @@ pub struct Transaction<'a> {
     statement_timeout: Duration,
     /// Why it may not commit a write: a parameter may have been taken for another value than the one that was read.
     ambiguity: Option<String>,
+    has_named_dblink: bool,
 }
 
 /// The failures of earlier runs that the transaction may have brought on itself, and that would then never pass.
@@ -210,6 +213,7 @@ impl<'a> Transaction<'a> {
             read_bytes: 0,
             statement_timeout: server.statement_timeout,
             ambiguity: None,
+            has_named_dblink: false,
         }
     }
 
@@ -261,6 +265,7 @@ impl<'a> Transaction<'a> {
         if may_outlast_a_reset(&statement.sql) {
             session.retire();
         }
+        self.has_named_dblink |= session.has_links() && names_dblink(statement);
         let (bytes_max, mut ambiguity) = (BYTES_MAX.saturating_sub(self.read_bytes), None);
         let seeks_json = self.suspicions.seeks_json;
         let performed = self.for_program(async {
@@ -333,7 +338,7 @@ impl<'a> Transaction<'a> {
                 self.session.retire();
                 Err(Failure::Conflict(error))
             }
-            Err(Failure::Conflict(error)) if self.always_raises(&error) => {
+            Err(Failure::Conflict(error)) if self.always_raises(&error).await => {
                 Ok(Err(answer_to(&error)))
             }
             Err(Failure::Refused(error)) => Ok(Err(answer_to(&error))),
@@ -381,17 +386,20 @@ impl<'a> Transaction<'a> {
     }
 
     /// Counts a conflict, and returns whether the transaction may have kept bringing them on itself for too long.
-    fn always_raises(&self, conflict: &DbError) -> bool {
+    async fn always_raises(&self, conflict: &DbError) -> bool {
         let Server { raised_conflicts, doubtful_conflicts, statement_timeout, .. } = self.server;
         let is_rollback = conflict.code().code().starts_with("40");
-        let streaks = match is_raised_anywhere(conflict) {
-            true => raised_conflicts,
-            false if is_rollback && (self.session.has_links() || !is_from_another(conflict)) => {
-                doubtful_conflicts
-            }
-            false => return false,
-        };
-        streaks.is_lasting(self.key, None, *statement_timeout)
+        let is_lasting = |streaks: &Flaws| streaks.is_lasting(self.key, None, *statement_timeout);
+        if is_raised_anywhere(conflict) {
+            return is_lasting(raised_conflicts);
+        }
+        if !is_rollback || !is_from_another(conflict) {
+            return is_rollback && is_lasting(doubtful_conflicts);
+        }
+        self.session.has_links()
+            && is_lasting(doubtful_conflicts)
+            && (self.has_named_dblink
+                || Box::pin(may_have_dblink_callers(self.server)).await.unwrap_or(false))
     }
 
     /// The server may not know that the connection is lost, so this ends the transaction from another one.
@@ -481,7 +489,7 @@ impl<'a> Transaction<'a> {
                 Err(Failure::Conflict(error))
             }
             Err(Failure::Refused(error)) => refuse(answer_to(&error)),
-            Err(Failure::Conflict(error)) if self.always_raises(&error) => {
+            Err(Failure::Conflict(error)) if self.always_raises(&error).await => {
                 refuse(answer_to(&error))
             }
             ending => ending,
