@@ -8,8 +8,6 @@ One owner kept 60 calls of 2 s queued at a service with a `rate` of 10. Another 
 
 **Test.** `passed_over:deadline-beside-a-queue` in `tests/cases/`. Its control has a deadline of 30 s.
 
-**Fix.** `leader/outside/queue.rs` has one order of turns. A call that is passed over goes behind its own tenant's calls, and the tenant keeps its turn. `a_call_that_is_passed_over_yields_only_to_its_own_tenant` is the unit test.
+**Fix.** A call that is short of time only changes places with the newest call of its *group*: its owner's calls with about the same deadline. Each group has its own answer time ([decision 1170](../decisions/1170-passing-over-within-a-group.md)). `quick_calls_with_a_deadline_keep_their_turn_among_their_owners_slow_ones`, in `rates.rs`, shows it for one owner.
 
-**Cost, and what is left.** If an overload comes from many tenants with a call or two each, turns go to calls that are about to end, as before [OV1](OV1-deadlines-under-overload.md). A short deadline still starves behind its own tenant's slower calls.
-
-The fix has been compiled, but not yet run.
+**Cost.** If an overload comes from many owners with one call each, no call has another to change places with. Turns then go to calls that are about to end, as in release 0.4.

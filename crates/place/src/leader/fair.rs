@@ -47,6 +47,15 @@ impl<T> FairQueue<T> {
         self.queues.entry(tenant).or_default().rotate_right(1);
     }
 
+    pub fn retain(&mut self, is_kept: impl Fn(&T) -> bool) {
+        self.queues.retain(|_, queue| {
+            queue.retain(&is_kept);
+            !queue.is_empty()
+        });
+        self.turns.retain(|tenant| self.queues.contains_key(tenant));
+        self.len = self.queues.values().map(VecDeque::len).sum();
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         self.queues.values().flatten()
     }

@@ -136,3 +136,35 @@ fn deadlines_waste_few_turns_under_overload() {
         assert!(without > 100 && 2 * with >= without, "{call}: {with} and {without}");
     }
 }
+
+#[test]
+fn quick_calls_with_a_deadline_keep_their_turn_among_their_owners_slow_ones() {
+    const TICKS_A_SECOND: usize = 50;
+    for slow in ["get('/slow')", "get('/slow', deadline=30)"] {
+        // Ten slow calls wait at any time, so each call waits for about a second.
+        let source = format!(
+            "def export():
+    for _ in range(8): rebind('r').{slow}
+def quote():
+    return len([rebind('r').get('/quick', deadline=3) for _ in range(6)])
+def main():
+    exports = [spawn(export) for _ in range(30)]
+    sleep(5)
+    quotes = [spawn(quote) for _ in range(3)]
+    return [it.join() for it in exports + quotes][30:]"
+        );
+        let (mut world, mut sent) = (calling(service(Some(10), &[]), &source), Vec::new());
+        for tick in 0..40 * TICKS_A_SECOND {
+            world.pass(1.0 / TICKS_A_SECOND as f64);
+            for exchange in Vec::from_iter(world.exchanges.drain(..)) {
+                _ = exchange.consent.claim();
+                let is_slow = matches!(&exchange.task, Task::Http { request, .. } if request.target.contains("slow"));
+                sent.push((tick + usize::from(is_slow) * 2 * TICKS_A_SECOND, exchange));
+            }
+            for (_, exchange) in sent.extract_if(.., |(due, _)| *due <= tick) {
+                world.report(&exchange, created());
+            }
+        }
+        assert_eq!(result(&world.finish()), json!([6, 6, 6]), "{slow}");
+    }
+}

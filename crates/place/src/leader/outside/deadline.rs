@@ -9,16 +9,12 @@
 //! | is another request, and an attempt is under way that may have left, as an earlier leader's may | `InDoubt`. |
 //! | is on a database | Its attempt is withdrawn. It waits until the host or a fence has shown that this has not committed. |
 //! | has no such attempt | `TimeoutError` if it is clean (`evidence.rs`), and otherwise `InDoubt`. |
-//!
-//! Under overload, the oldest call in a queue has the least time left, so each attempt would begin just too late to be answered.
-//! Such a call is therefore *passed over*, and begins only if no other of its tenant's waits.
 
 use waypoint_machine::{Answer, Problem};
 
 use super::Stage;
 use crate::agent::resident::Wakeup;
 use crate::leader::Leader;
-use crate::leader::fair::Tenant;
 use crate::outside::{CallId, Kind, in_doubt};
 
 impl Leader {
@@ -33,17 +29,6 @@ impl Leader {
             self.dispatcher.deadlines.remove(&(due, id));
             self.end_if_overdue(id);
         }
-    }
-
-    pub(super) fn pass_over_if_short_of_time(&mut self, id: CallId) -> bool {
-        let (call, needed) = (&self.pending(id).call, self.lane_of(id).time_for_an_answer());
-        let is_short = call.due().is_some_and(|due| due.since(self.clock.now()) < needed);
-        if is_short {
-            let (tenant, identity) =
-                (Tenant::of(&call.launch), self.dispatcher.calls[&id].identity);
-            self.dispatcher.lane(identity).queue.pass_over(tenant, id);
-        }
-        is_short
     }
 
     pub(super) fn end_if_overdue(&mut self, id: CallId) -> bool {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::queue::CallQueue;
 use super::slots::Slots;
-use crate::ids::{Moment, Name};
+use crate::ids::{Moment, Name, Timestamp};
 use crate::outside::{Binding, Bound, CallId, Kind};
 
 const BACKOFF_MIN: Duration = Duration::from_millis(25);
@@ -20,10 +20,7 @@ pub struct Lane {
     pub name: Name,
     /// `None` once the name has been unbound. Its calls then only have to be ended.
     binding: Option<Arc<Binding>>,
-    /// Some of these may have been cancelled since.
     pub queue: CallQueue,
-    /// How long recent attempts took, and by how much they differed from that. Both are smoothed as in RFC 6298.
-    answer_time: Option<(Duration, Duration)>,
     pub calls: u64,
     pub attempts: usize,
     reach: Reach,
@@ -62,7 +59,6 @@ impl Lane {
             name,
             binding: None,
             queue: CallQueue::default(),
-            answer_time: None,
             calls: 0,
             attempts: 0,
             reach: Reach::Up,
@@ -94,22 +90,6 @@ impl Lane {
         if self.queue.len() as u64 > 2 * self.calls {
             self.queue.retain(is_pending);
         }
-    }
-
-    /// An attempt that was withdrawn shows only that an answer would have taken longer.
-    pub fn note_time(&mut self, taken: Duration, is_withdrawn: bool) {
-        self.answer_time = match self.answer_time {
-            Some((usual, _)) if is_withdrawn && taken < usual => return,
-            Some((usual, spread)) => {
-                Some(((7 * usual + taken) / 8, (3 * spread + usual.abs_diff(taken)) / 4))
-            }
-            None => Some((taken, Duration::ZERO)),
-        };
-    }
-
-    /// The time in which the next attempt will very likely be answered.
-    pub fn time_for_an_answer(&self) -> Duration {
-        self.answer_time.map_or(Duration::ZERO, |(usual, spread)| usual + usual.max(4 * spread))
     }
 
     pub fn is_up(&self) -> bool {
@@ -190,9 +170,12 @@ impl Lane {
         is_due
     }
 
-    /// The next call, and whether it may still be passed over.
-    pub fn poll_call(&mut self) -> Option<(CallId, bool)> {
-        self.has_room().then(|| self.queue.pop())?
+    pub fn poll_call(
+        &mut self,
+        now: Timestamp,
+        is_pending: impl Fn(&CallId) -> bool,
+    ) -> Option<CallId> {
+        self.has_room().then(|| self.queue.pop(now, is_pending))?
     }
 
     fn has_room(&self) -> bool {

@@ -40,6 +40,7 @@ use std::sync::Arc;
 use waypoint_machine::OutsideRequest;
 
 use self::lane::Lane;
+use self::queue::Group;
 use self::rate::{NEW_LEADERS_WAIT, Turns};
 use super::Leader;
 use super::draft::Held;
@@ -88,6 +89,7 @@ struct OwnAttempt {
     identity: u128,
     consent: Arc<Consent>,
     began: Moment,
+    group: Option<Group>,
     /// Whether it has taken a turn of a rate, and no later leader would know of it.
     has_hidden_turn: bool,
 }
@@ -95,6 +97,8 @@ struct OwnAttempt {
 struct Tracked {
     identity: u128,
     stage: Stage,
+    /// That with which it was last queued.
+    group: Option<Group>,
     failures: u32,
     withheld: Option<repeats::Streak>,
 }
@@ -281,7 +285,13 @@ impl Leader {
             lane.calls += 1;
             self.dispatcher.calls.insert(
                 id,
-                Tracked { identity, stage: Stage::Queued, failures: 0, withheld: None },
+                Tracked {
+                    identity,
+                    stage: Stage::Queued,
+                    group: None,
+                    failures: 0,
+                    withheld: None,
+                },
             );
             self.dispatcher.deadlines.extend(pending.call.due().map(|due| (due, id)));
             let not_before = pending.call.timing.not_before.filter(|it| *it > self.clock.now());
@@ -318,9 +328,12 @@ impl Leader {
     }
 
     fn queue_call(&mut self, id: CallId) {
-        let tenant = Tenant::of(&self.pending(id).call.launch);
+        let call = &self.pending(id).call;
+        let (tenant, due) = (Tenant::of(&call.launch), call.due());
         self.dispatcher.set_stage(id, Stage::Queued);
-        self.dispatcher.lane(self.dispatcher.calls[&id].identity).queue.push(tenant, id);
+        let lane = self.dispatcher.lane(self.dispatcher.calls[&id].identity);
+        let group = lane.queue.push(self.clock.now(), tenant, id, due);
+        self.dispatcher.calls.entry(id).and_modify(|it| it.group = group);
     }
 
     fn end_call(&mut self, id: CallId, wakeup: Wakeup) {
@@ -357,13 +370,12 @@ impl Leader {
         for _ in 0..CALLS_PER_TURN_MAX {
             let start = self.dispatcher.next_start(&self.dispatcher.lanes[&identity]);
             let may_begin = self.can_work() && start.is_some_and(|it| it <= context.now);
-            let next = may_begin.then(|| self.dispatcher.lane(identity).poll_call());
-            let Some((id, may_be_passed_over)) = next.flatten() else { return };
-            let is_dealt_with = !self.dispatcher.calls.contains_key(&id)
-                || self.end_if_cancelled(context, id)
-                || self.end_if_overdue(id)
-                || (may_be_passed_over && self.pass_over_if_short_of_time(id));
-            if !is_dealt_with {
+            let Dispatcher { lanes, calls, .. } = &mut self.dispatcher;
+            let lane = lanes.get_mut(&identity).filter(|_| may_begin);
+            let next =
+                lane.and_then(|it| it.poll_call(self.clock.now(), |id| calls.contains_key(id)));
+            let Some(id) = next else { return };
+            if !self.end_if_cancelled(context, id) && !self.end_if_overdue(id) {
                 self.attempt_call(context, id, bound.as_ref());
             }
         }
@@ -435,6 +447,7 @@ impl Leader {
             identity: bound.identity,
             consent: consent.clone(),
             began: now,
+            group: call.and_then(|id| dispatcher.calls[&id].group),
             has_hidden_turn,
         };
         dispatcher.under_way.insert(attempt, own);

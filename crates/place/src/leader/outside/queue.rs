@@ -1,75 +1,126 @@
-//! The order in which a lane's calls begin. Tenants take turns, and passing a call over (`deadline.rs`) only reorders
-//! its own tenant's calls.
+//! The order in which a lane's calls begin. Tenants take turns, and each one's calls go in the order of their arrival.
+//!
+//! Under overload, the oldest call has the least time left, so each attempt would begin just too late to be answered. A call with
+//! too little time left is therefore *passed over*: it changes places with the newest call of its [`Group`]. So no group loses
+//! a turn to another, or to calls without a deadline, and none is judged by the time that another's answers take.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
-use crate::leader::fair::Tenant;
+use crate::ids::Timestamp;
+use crate::leader::fair::{FairQueue, Tenant};
 use crate::outside::CallId;
+
+/// An owner's calls that have joined the queue with about the same time left. A program chooses a deadline to suit what it asks.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Group {
+    owner: Tenant,
+    log_of_millis: u32,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Ticket(u64);
+
+#[derive(Clone, Copy)]
+struct Waiting {
+    id: CallId,
+    deadline: Option<(Group, Timestamp)>,
+}
 
 #[derive(Default)]
 pub struct CallQueue {
-    /// None is empty.
-    calls: BTreeMap<Tenant, Calls>,
-    /// The keys of `calls`, with the next to be served first.
-    turns: VecDeque<Tenant>,
-    len: usize,
-}
-
-#[derive(Default)]
-struct Calls {
-    ordinary: VecDeque<CallId>,
-    /// The latest has the most time left, and is taken first.
-    passed_over: Vec<CallId>,
-}
-
-impl Calls {
-    fn len(&self) -> usize {
-        self.ordinary.len() + self.passed_over.len()
-    }
+    turns: FairQueue<Ticket>,
+    last_ticket: Ticket,
+    /// Some of these may have ended since.
+    holders: BTreeMap<Ticket, Waiting>,
+    /// The tickets of each group, by their holders' deadlines.
+    groups: BTreeMap<Group, BTreeMap<(Timestamp, CallId), Ticket>>,
+    /// How long recent attempts took, and by how much they differed from that. Both are smoothed as in RFC 6298.
+    answer_times: BTreeMap<Group, (Duration, Duration)>,
 }
 
 impl CallQueue {
     pub fn len(&self) -> usize {
-        self.len
+        self.turns.len()
     }
 
-    pub fn push(&mut self, tenant: Tenant, id: CallId) {
-        let calls = self.calls.entry(tenant).or_default();
-        self.turns.extend((calls.len() == 0).then_some(tenant));
-        calls.ordinary.push_back(id);
-        self.len += 1;
-    }
-
-    /// Takes back the call that has just been popped. Its tenant has not used its turn.
-    pub fn pass_over(&mut self, tenant: Tenant, id: CallId) {
-        self.turns.pop_back_if(|it| *it == tenant);
-        self.turns.push_front(tenant);
-        self.calls.entry(tenant).or_default().passed_over.push(id);
-        self.len += 1;
-    }
-
-    /// The next call, and whether it may still be passed over.
-    pub fn pop(&mut self) -> Option<(CallId, bool)> {
-        let tenant = self.turns.pop_front()?;
-        let calls = self.calls.get_mut(&tenant)?;
-        let is_ordinary = !calls.ordinary.is_empty();
-        let id = calls.ordinary.pop_front().or_else(|| calls.passed_over.pop())?;
-        match calls.len() {
-            0 => _ = self.calls.remove(&tenant),
-            _ => self.turns.push_back(tenant),
-        }
-        self.len -= 1;
-        Some((id, is_ordinary))
-    }
-
-    pub fn retain(&mut self, is_kept: impl Fn(&CallId) -> bool) {
-        self.calls.retain(|_, calls| {
-            calls.ordinary.retain(&is_kept);
-            calls.passed_over.retain(&is_kept);
-            calls.len() > 0
+    /// Returns the call's group, if it has a deadline.
+    pub fn push(
+        &mut self,
+        now: Timestamp,
+        tenant: Tenant,
+        id: CallId,
+        due: Option<Timestamp>,
+    ) -> Option<Group> {
+        let deadline = due.map(|due| {
+            let log_of_millis = due.since(now).as_millis().max(1).ilog2();
+            (Group { owner: tenant.owner(), log_of_millis }, due)
         });
-        self.turns.retain(|tenant| self.calls.contains_key(tenant));
-        self.len = self.calls.values().map(Calls::len).sum();
+        self.last_ticket.0 += 1;
+        self.turns.push(tenant, self.last_ticket);
+        self.give(self.last_ticket, Waiting { id, deadline });
+        deadline.map(|(group, _)| group)
+    }
+
+    pub fn pop(&mut self, now: Timestamp, is_pending: impl Fn(&CallId) -> bool) -> Option<CallId> {
+        let first = loop {
+            let ticket = self.turns.pop(|_, _| true)?;
+            if let Some(first) = self.take(ticket).filter(|it| is_pending(&it.id)) {
+                break first;
+            }
+        };
+        let Some((group, due)) = first.deadline else { return Some(first.id) };
+        if due.since(now) >= self.time_for_an_answer(group) {
+            return Some(first.id);
+        }
+        while let Some(ticket) = self.newest_after(group, due) {
+            if let Some(newest) = self.take(ticket).filter(|it| is_pending(&it.id)) {
+                self.give(ticket, first);
+                return Some(newest.id);
+            }
+        }
+        Some(first.id)
+    }
+
+    pub fn retain(&mut self, is_pending: impl Fn(&CallId) -> bool) {
+        self.holders.retain(|_, it| is_pending(&it.id));
+        self.groups.values_mut().for_each(|it| it.retain(|(_, id), _| is_pending(id)));
+        self.turns.retain(|it| self.holders.contains_key(it));
+    }
+
+    /// An attempt that was withdrawn shows only that an answer would have taken longer.
+    pub fn note_time(&mut self, group: Group, taken: Duration, is_withdrawn: bool) {
+        let (usual, spread) = self.answer_times.entry(group).or_insert((taken, Duration::ZERO));
+        if !is_withdrawn || taken >= *usual {
+            *spread = (3 * *spread + usual.abs_diff(taken)) / 4;
+            *usual = (7 * *usual + taken) / 8;
+        }
+    }
+
+    /// The time in which the group's next attempt will very likely be answered.
+    fn time_for_an_answer(&self, group: Group) -> Duration {
+        let (usual, spread) = self.answer_times.get(&group).copied().unwrap_or_default();
+        usual + (usual / 4).max(4 * spread)
+    }
+
+    fn newest_after(&self, group: Group, due: Timestamp) -> Option<Ticket> {
+        let ((latest, _), ticket) = self.groups.get(&group)?.last_key_value()?;
+        (*latest > due).then_some(*ticket)
+    }
+
+    fn give(&mut self, ticket: Ticket, call: Waiting) {
+        if let Some((group, due)) = call.deadline {
+            self.groups.entry(group).or_default().insert((due, call.id), ticket);
+        }
+        self.holders.insert(ticket, call);
+    }
+
+    fn take(&mut self, ticket: Ticket) -> Option<Waiting> {
+        let call = self.holders.remove(&ticket)?;
+        if let Some((group, due)) = call.deadline {
+            self.groups.get_mut(&group)?.remove(&(due, call.id));
+        }
+        Some(call)
     }
 }
 
@@ -78,17 +129,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_call_that_is_passed_over_yields_only_to_its_own_tenant() {
-        let [busy, hurried] = ["busy", "hurried"].map(|it| Tenant::of_owner(it).unwrap());
-        let (mut queue, mut begun) = (CallQueue::default(), Vec::new());
-        (0..5).for_each(|it| queue.push(busy, CallId(it)));
-        (10..13).for_each(|it| queue.push(hurried, CallId(it)));
-        while let Some((id, may_be_passed_over)) = queue.pop() {
-            match may_be_passed_over && [10, 11].contains(&id.0) {
-                true => queue.pass_over(hurried, id),
-                false => begun.push(id.0),
-            }
+    fn a_call_that_is_short_of_time_changes_places_only_within_its_group() {
+        let [one, other] = ["one", "other"].map(|it| Tenant::of_owner(it).unwrap());
+        let at = |seconds| Timestamp(0).after_seconds(seconds);
+        let mut queue = CallQueue::default();
+        let group = queue.push(at(0.0), one, CallId(0), Some(at(3.0))).unwrap();
+        queue.note_time(group, Duration::from_secs(2), false);
+        for (id, tenant, due) in [
+            (1, one, None),
+            (2, one, Some(5.0)),
+            (3, one, Some(5.5)),
+            (4, one, Some(60.0)),
+            (5, other, Some(5.6)),
+        ] {
+            queue.push(at(2.0), tenant, CallId(id), due.map(at));
         }
-        assert_eq!((begun, queue.len()), (vec![0, 12, 1, 11, 2, 10, 3, 4], 0));
+        let begun = Vec::from_iter(std::iter::from_fn(|| queue.pop(at(2.0), |it| it.0 != 3)));
+        assert_eq!((begun, queue.len()), ([2, 5, 1, 0, 4].map(CallId).to_vec(), 0));
     }
 }
