@@ -11,5 +11,3 @@ A cluster is backed up, and then commits a booking. It is restored, `resource re
 **Fix.** A new lapse keeps `has_repeats`, even from one that has ended: the safe answer then depends on no clock. `going_back_again_does_not_forget_a_databases_repeats` is the transcript.
 
 **Cost.** In a place that has ever accepted repeats, a database's deadlines raise `InDoubt` for a day after each later restore.
-
-The fix has been compiled, but not yet run.

@@ -11,6 +11,8 @@ use crate::ids::Timestamp;
 pub struct Lapse {
     /// By the steady clock. It is `None` until agents run again.
     pub until: Option<Timestamp>,
+    /// The time of day at which the lost history began, if that is known. It is needed only to set `until`.
+    pub lost_from: Option<Timestamp>,
     /// It never ends for the calls before this one, which were waiting when it began.
     pub first_call: CallId,
     /// Whether the operator has accepted a database that had transactions from the lost history.
@@ -22,16 +24,18 @@ impl Lapse {
 }
 
 impl From<Lapse> for History {
-    fn from(Lapse { until, first_call, has_repeats }: Lapse) -> History {
+    fn from(Lapse { until, lost_from, first_call, has_repeats }: Lapse) -> History {
         let (epoch, in_doubt) = (until.map_or(0, |it| it.0), has_repeats.then(Default::default));
-        History { epoch, first_call, in_doubt, ..History::default() }
+        let identity = lost_from.map_or(0, |it| it.0.into());
+        History { identity, epoch, first_call, in_doubt, ..History::default() }
     }
 }
 
 impl From<&History> for Lapse {
-    fn from(&History { epoch, first_call, ref in_doubt, .. }: &History) -> Lapse {
+    fn from(&History { identity, epoch, first_call, ref in_doubt, .. }: &History) -> Lapse {
         Lapse {
             until: (epoch > 0).then_some(Timestamp(epoch)),
+            lost_from: (identity > 0).then_some(Timestamp(identity as u64)),
             first_call,
             has_repeats: in_doubt.is_some(),
         }

@@ -66,6 +66,27 @@ fn a_refusal_of_what_may_be_a_repeat_is_withheld() {
     }
 }
 
+#[test]
+fn the_doubt_outlasts_the_lost_history_by_a_day() {
+    for (days, error) in [(3.5, "InDoubt"), (4.5, "TimeoutError")] {
+        let mut world = World::new();
+        world.bind(Some(service(true)));
+        let source = timed("r.post('/', deadline=10)");
+        let source = format!(
+            "{}\ndef main():\n    sleep({})\n    return call()",
+            source.replace("def main(", "def call("),
+            (3.0 + days) * DAY
+        );
+        world.pass(1.0);
+        world.launch(Limits::default(), &source);
+        world.pass(3.0 * DAY);
+        go_back(&mut world);
+        world.restart(A);
+        world.pass(days * DAY);
+        assert_eq!(ending(world), error, "{days}");
+    }
+}
+
 /// This is expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "it is taken for a new one")]

@@ -7,17 +7,19 @@
 //! |---|---|
 //! | an attempt had no answer | `Pending::has_left` for HTTP, and the slots for a database (`slots.rs`). |
 //! | it is asked again after a response that may have been to a repeat | Its timing, until the leader has set `has_left`. |
-//! | the place has gone back to an earlier state while it waited, or within a day | The place's [`Lapse`]. A database that has had nothing since then clears its calls. |
+//! | the place has gone back to an earlier state while it waited, or within a day and the length of the lost history | The place's [`Lapse`]. A database that has had nothing since then clears its calls. |
 
 use std::time::Duration;
 
 use crate::agent::outside::Timing;
+use crate::ids::Timestamp;
 use crate::leader::Leader;
 use crate::outside::{CallId, History, Kind, Lapse};
 use crate::record::OutsideChange;
 use crate::state::outside::Pending;
 
-/// Nothing says which calls a lost history has made. Services commonly keep their idempotency keys for this long.
+/// Nothing says which calls a lost history has made. Agents that sleep need its whole length to make them again, and the doubt
+/// lasts this much longer. Services commonly keep their idempotency keys for this long.
 const LAPSE_TIME: Duration = Duration::from_secs(86_400);
 
 impl Leader {
@@ -57,13 +59,25 @@ impl Leader {
         let first_call = state.outside.next_call;
         // An accepted database shows its repeats to no later fence, and the state's agents may still be about to make them.
         let has_repeats = state.lapse().is_some_and(|it| it.has_repeats);
+        // What they have yet to make again of an earlier lost history counts too.
+        let lost_from = match state.lapse() {
+            Some(Lapse { until: None, lost_from, .. }) => lost_from,
+            _ if state.clock == Timestamp(0) => None,
+            earlier => {
+                let left = earlier
+                    .and_then(|it| it.until)
+                    .map_or(Duration::ZERO, |it| it.since(state.clock));
+                let left = left.saturating_sub(LAPSE_TIME).as_micros() as u64;
+                Some(Timestamp(state.time_of_day().0.saturating_sub(left)))
+            }
+        };
         let outages = state.outside.bindings.0.keys().filter_map(|name| {
             let history = state.history(name).filter(|it| it.in_doubt.is_some())?;
             let history = History { in_doubt: None, ..history.clone() };
             Some(OutsideChange::History(name.clone(), history))
         });
         Vec::from_iter(outages).into_iter().for_each(|it| self.change_outside(it));
-        self.store_lapse(Lapse { until: None, first_call, has_repeats });
+        self.store_lapse(Lapse { until: None, lost_from, first_call, has_repeats });
     }
 
     pub(super) fn time_lapse(&mut self) {
@@ -71,7 +85,9 @@ impl Leader {
         if let Some(lapse @ Lapse { until: None, .. }) = state.lapse()
             && self.may_run_agents()
         {
-            let until = self.clock.now().after_seconds(LAPSE_TIME.as_secs_f64());
+            let lost =
+                lapse.lost_from.map_or(Duration::ZERO, |it| self.clock.time_of_day().since(it));
+            let until = self.clock.now().after_seconds((lost + LAPSE_TIME).as_secs_f64());
             self.store_lapse(Lapse { until: Some(until), ..lapse });
         }
     }
