@@ -11,5 +11,3 @@
 **Fix.** The first refusal is no longer evidence. If the statement may join or index, each use of a list is parsed as a parameter of its own. A use that wants an array makes it one, and uses that disagree raise `TypeError`. A list is "only converted" if the statement also accepts a `pg_lsn` there, which nothing joins or indexes. `check_lists_of_dicts` in `json_parameters.py` has both statements.
 
 **Cost.** A round trip for each use of such a list. Past about 250 uses, it raises `TypeError`.
-
-The fix has been compiled, but not yet run.

@@ -10,10 +10,8 @@ These round it as well: `values ($1, $1)` into a `numeric` and a `float8`, `coal
 
 **Test.** `shared_parameters:float-with-a-guard` and `float-in-values` in `tests/cases/`. The control has no `where`.
 
-**Fix.** The rule is turned round, since `numeric` to `float8` loses nothing. A long float goes as a `numeric`, unless its one use is inferred to be a float, it is only computed with other floats, or a column of the result would change. Short floats of the same inferred type go with it, since one `float8` in a `values` list would round the rest. `a_float_keeps_its_digits_however_it_reaches_a_numeric` is the test.
+**Fix.** The rule is turned round, since `numeric` to `float8` loses nothing. Each use of a long float is a `numeric`, unless it is known to be wanted as a float ([decision 1171](../decisions/1171-each-use-of-a-long-float.md)). `a_float_keeps_its_digits_however_it_reaches_a_numeric` and `a_long_float_changes_no_arithmetic_of_floats` are the tests.
 
-**Cost.** `quantity * $1` with an integer column is now decimal arithmetic, so a `float8` that stores it may differ in its last digit. As text, a long float has no exponent.
+**Cost.** Up to four round trips for most statements with a long float, and two for each use of one whose uses differ. As text, a long float has no exponent.
 
-**What is left.** It is still rounded if the same parameter is also returned as a float. So it is if it shares a `values` list with a short float while the server refuses to have that column's floats open, as when one of them also goes to `to_jsonb`.
-
-The fix has been compiled, but not yet run.
+**What is left.** The result of arithmetic in floats, as of `quantity * $1` or `abs($1)`, is the server's to round. So is one use that is both stored and returned, through a `with` clause.

@@ -13,5 +13,3 @@ In an insert of 3,000 rows of `($1, jsonb_build_object('w', $2))`, 31 rows kept 
 **Fix.** Parameters are asked about in groups. A group is divided only if it disagrees, first by the word before each parameter, which keeps a column together. Floats need no answer each ([CF3](CF3-a-float-is-still-rounded.md)). If the tries still run out, floats raise `TypeError` as lists do. The tests of CF2 and CF3 have 300 and 200 rows.
 
 **Cost.** A query that returns over a hundred long floats as columns of their own is refused.
-
-The fix has been compiled, but not yet run.

@@ -1,4 +1,4 @@
-//! Asking the server which of a statement's parameters are JSON, or `numeric`.
+//! Asking the server which of a statement's parameters are JSON. `floats.rs` asks in the same way which are `numeric`.
 //!
 //! A number, a boolean or a list has a type of its own, and the server casts none of those to JSON. So the statement is parsed
 //! with some types left open, each time in a savepoint.
@@ -6,11 +6,7 @@
 //! A list of dicts is also an array of JSON values, and many statements accept both. `doc || $1` appends to a document in one case,
 //! and nests it in the other. Such a list is what the server infers for it. If that is neither, it is JSON, unless the statement
 //! may join or index it. The server infers a type from the first use alone, so each use of a list is asked about separately.
-//!
-//! The server rounds a `float8` to 15 digits on its way to a `numeric`, by routes that no inferred type shows. The opposite cast
-//! loses nothing. So a longer float goes as a `numeric`, unless it is known to be wanted as a float.
 
-use std::collections::BTreeSet;
 use std::mem::replace;
 
 use futures_util::future::join3;
@@ -19,14 +15,14 @@ use tokio_postgres::types::Type;
 use waypoint_machine::Statement;
 
 use super::mentions::Mentions;
-use super::parameters::{Parameter, is_float, is_json, is_json_array};
+use super::parameters::{Parameter, is_json, is_json_array};
 use super::server::Failure;
 use super::session::Session;
 
 /// How many parameters are suspected of each refusal.
 const SUSPECTS_MAX: usize = 32;
 /// Each takes a round trip, and all share the statement's timeout.
-const TRIES_MAX: usize = 256;
+pub(super) const TRIES_MAX: usize = 256;
 /// It cannot be joined or indexed, and is neither JSON nor an array. A statement that accepts it only converts it or passes it on.
 const OPAQUE: Type = Type::PG_LSN;
 
@@ -60,17 +56,17 @@ fn two_meanings(list: usize) -> String {
 }
 
 /// The types that a statement's parameters get, and then those of its columns. Or its refusal.
-type Parse = Result<Vec<Type>, Box<DbError>>;
+pub(super) type Parse = Result<Vec<Type>, Box<DbError>>;
 
 pub struct Inference<'a, 'p> {
     session: &'a Session,
-    sql: &'a str,
-    parameters: &'a mut [Parameter<'p>],
-    tries: usize,
+    pub(super) sql: &'p str,
+    pub(super) parameters: &'a mut Vec<Parameter<'p>>,
+    pub(super) tries: usize,
 }
 
 impl<'a, 'p> Inference<'a, 'p> {
-    pub fn new(session: &'a Session, sql: &'a str, parameters: &'a mut [Parameter<'p>]) -> Self {
+    pub fn new(session: &'a Session, sql: &'p str, parameters: &'a mut Vec<Parameter<'p>>) -> Self {
         Inference { session, sql, parameters, tries: 0 }
     }
 
@@ -86,84 +82,7 @@ impl<'a, 'p> Inference<'a, 'p> {
         Ok(self.choose_forms().await?.map_err(two_meanings))
     }
 
-    /// Gives a type to each float that is to keep its digits. The inner error is the message of a `TypeError`.
-    pub async fn find_numerics(mut self) -> Result<Result<(), String>, Failure> {
-        if !self.parameters.iter().any(Parameter::is_long_float) {
-            return Ok(Ok(()));
-        }
-        let mentions = Mentions::new(self.sql, self.parameters.len());
-        let exact = self.floats_to_make_exact(&mentions).await?;
-        if exact.is_empty() {
-            return Ok(Ok(()));
-        }
-        let Some(columns) = self.columns().await? else { return Ok(Ok(())) };
-        let mut groups = vec![exact];
-        while let Some(group) = groups.pop() {
-            if self.tries >= TRIES_MAX {
-                let number = group[0] + 1;
-                return Ok(Err(format!(
-                    "the statement has too many floats to tell whether ${number} would be rounded: pass a `Decimal` for \
-                    a `numeric`, or write `${number}::float8`"
-                )));
-            }
-            for float in &group {
-                self.parameters[*float].chosen_type = self.parameters[*float].exact_type();
-            }
-            if self.columns().await?.as_ref() != Some(&columns) {
-                group.iter().for_each(|it| self.parameters[*it].chosen_type = None);
-                if group.len() > 1 {
-                    groups.extend(mentions.divide(&group));
-                }
-            }
-        }
-        Ok(Ok(()))
-    }
-
-    /// The long ones, but for those that the statement only takes or computes as floats. And the short ones that may share an
-    /// expression with them: one `float8` in a `values` list or a `coalesce` would make floats of the others.
-    async fn floats_to_make_exact(
-        &mut self,
-        mentions: &Mentions<'_>,
-    ) -> Result<Vec<usize>, Failure> {
-        let mut floats = self.those(|it| it.exact_type().is_some());
-        let computed = mentions.only_computed_together(&floats);
-        floats.retain(|it| computed.binary_search(it).is_err());
-        let long = BTreeSet::from_iter(self.those(Parameter::is_long_float));
-        let mut exact = Vec::from_iter(floats.iter().copied().filter(|it| long.contains(it)));
-        let typed_like_long = |group: &[usize], types: &[Type]| {
-            let shared = group.iter().filter(|it| long.contains(it)).map(|it| &types[*it]);
-            let shared = BTreeSet::from_iter(shared.filter(|it| !is_float(it)).map(Type::oid));
-            let short = group.iter().copied().filter(|it| !long.contains(it));
-            Vec::from_iter(short.filter(|it| shared.contains(&types[*it].oid())))
-        };
-        if exact.is_empty() {
-            return Ok(exact);
-        }
-        if let Ok(types) = self.parse(&floats, Type::UNKNOWN).await? {
-            exact.retain(|it| !is_float(&types[*it]) || mentions.of(*it).len() > 1);
-            exact.extend(typed_like_long(&floats, &types));
-            return Ok(exact);
-        }
-        // A part may be inferred to be floats only because the others are, so this takes none away.
-        for part in mentions.divide(&floats) {
-            let longs = part.iter().filter(|it| long.contains(it)).count();
-            if (1..part.len()).contains(&longs)
-                && self.tries < TRIES_MAX
-                && let Ok(types) = self.parse(&part, Type::UNKNOWN).await?
-            {
-                exact.extend(typed_like_long(&part, &types));
-            }
-        }
-        Ok(exact)
-    }
-
-    /// The types of the result, unless the statement is refused.
-    async fn columns(&mut self) -> Result<Option<Vec<Type>>, Failure> {
-        let types = self.parse(&[], Type::UNKNOWN).await?.ok();
-        Ok(types.map(|it| Vec::from_iter(it.into_iter().skip(self.parameters.len()))))
-    }
-
-    fn those(&self, is_meant: impl Fn(&Parameter<'p>) -> bool) -> Vec<usize> {
+    pub(super) fn those(&self, is_meant: impl Fn(&Parameter<'p>) -> bool) -> Vec<usize> {
         Vec::from_iter((0..self.parameters.len()).filter(|it| is_meant(&self.parameters[*it])))
     }
 
@@ -232,7 +151,7 @@ impl<'a, 'p> Inference<'a, 'p> {
                     return Ok(Err(list));
                 }
                 let types = [self.declared_types(), vec![Type::UNKNOWN]].concat();
-                if let Ok(types) = self.parse_text(&mentions.set_apart(span), &types).await? {
+                if let Ok(types) = self.parse_text(&mentions.set_apart([span]), &types).await? {
                     wants_array |= is_json_array(&types[self.parameters.len()]);
                     wants_json |= is_json(&types[self.parameters.len()]);
                 }
@@ -269,19 +188,19 @@ impl<'a, 'p> Inference<'a, 'p> {
         Ok(Ok(()))
     }
 
-    fn declared_types(&self) -> Vec<Type> {
+    pub(super) fn declared_types(&self) -> Vec<Type> {
         Vec::from_iter(self.parameters.iter().map(Parameter::declared_type))
     }
 
     /// With another type for some parameters.
-    async fn parse(&mut self, changed: &[usize], to: Type) -> Result<Parse, Failure> {
+    pub(super) async fn parse(&mut self, changed: &[usize], to: Type) -> Result<Parse, Failure> {
         let mut types = self.declared_types();
         changed.iter().for_each(|it| types[*it] = to.clone());
         self.parse_text(self.sql, &types).await
     }
 
     /// A refusal leaves the transaction as it was.
-    async fn parse_text(&mut self, sql: &str, types: &[Type]) -> Result<Parse, Failure> {
+    pub(super) async fn parse_text(&mut self, sql: &str, types: &[Type]) -> Result<Parse, Failure> {
         self.tries += 1;
         let client = &self.session.client;
         // Each is queued at its first poll.

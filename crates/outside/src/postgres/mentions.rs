@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 const ARITHMETIC: [char; 5] = ['+', '-', '*', '/', '^'];
+const BEFORE_A_SIGN: [&str; 6] = ["select", "when", "then", "else", "between", "and"];
 
 pub struct Mentions<'a> {
     sql: &'a str,
@@ -30,9 +31,30 @@ impl<'a> Mentions<'a> {
         &self.spans[index]
     }
 
-    /// The statement with one more parameter, which takes the place of that mention.
-    pub fn set_apart(&self, span: &Range<usize>) -> String {
-        format!("{}${}{}", &self.sql[..span.start], self.spans.len() + 1, &self.sql[span.end..])
+    /// The statement with a further parameter in the place of each of those mentions.
+    pub fn set_apart<'s>(&self, spans: impl IntoIterator<Item = &'s Range<usize>>) -> String {
+        let mut numbered = Vec::from_iter(spans.into_iter().zip(self.spans.len() + 1..));
+        numbered.sort_by_key(|(span, _)| std::cmp::Reverse(span.start));
+        let mut sql = self.sql.to_owned();
+        for (span, number) in numbered {
+            sql.replace_range(span.clone(), &format!("${number}"));
+        }
+        sql
+    }
+
+    /// Whether it stands beside an arithmetic operator, other than a sign.
+    pub fn is_operand(&self, span: &Range<usize>) -> bool {
+        let (before, after) =
+            (self.sql[..span.start].trim_end(), self.sql[span.end..].trim_start());
+        let is_signed = |rest: &str| {
+            let word = rest.split_whitespace().next_back().unwrap_or_default();
+            let word = word.rsplit('(').next().filter(|it| !it.is_empty()).unwrap_or(word);
+            word.ends_with(['=', '(', ',', '<', '>', '['])
+                || BEFORE_A_SIGN.iter().any(|it| it.eq_ignore_ascii_case(word))
+        };
+        let is_comment = after.starts_with("--") || after.starts_with("/*");
+        before.strip_suffix(ARITHMETIC).is_some_and(|it| !is_signed(it) && !before.ends_with("*/"))
+            || after.starts_with(ARITHMETIC) && !is_comment
     }
 
     /// Divides several parameters by the word before them, so that those of one column of many rows stay together. Or else in half.
@@ -79,7 +101,15 @@ mod tests {
     fn one_mention_is_set_apart() {
         let mentions = Mentions::new("select 'é$', $1 || $2, $1, $12, $0", 2);
         assert_eq!((mentions.of(0).len(), mentions.of(1).len()), (2, 1));
-        assert_eq!(mentions.set_apart(&mentions.of(0)[1]), "select 'é$', $1 || $2, $3, $12, $0");
+        assert_eq!(mentions.set_apart([&mentions.of(0)[1]]), "select 'é$', $1 || $2, $3, $12, $0");
+    }
+
+    #[test]
+    fn a_sign_or_a_comment_makes_no_operand() {
+        let mentions =
+            Mentions::new("select a * $1, $1 - 1, -$1, (select -$1), /* a */ $1 -- b", 1);
+        let operands = Vec::from_iter(mentions.of(0).iter().map(|it| mentions.is_operand(it)));
+        assert_eq!(operands, [true, true, false, false, false]);
     }
 
     #[test]

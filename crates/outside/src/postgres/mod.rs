@@ -14,6 +14,7 @@ pub mod certificates;
 mod connection;
 mod crashes;
 mod delays;
+mod floats;
 mod foreign;
 mod hosts;
 mod inference;

@@ -37,7 +37,7 @@ const AMBIGUOUS_DICTS: u32 = 7;
 /// What the cast from `float8` to `numeric` keeps.
 const FLOAT_DIGITS: usize = 15;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Parameter<'a> {
     oid: u32,
     text: Option<&'a str>,
@@ -212,6 +212,14 @@ pub fn is_float(of: &Type) -> bool {
     match of.kind() {
         Kind::Domain(inner) | Kind::Array(inner) => is_float(inner),
         _ => [Type::FLOAT4, Type::FLOAT8].contains(of),
+    }
+}
+
+/// Or an array of those.
+pub fn is_numeric(of: &Type) -> bool {
+    match of.kind() {
+        Kind::Domain(inner) | Kind::Array(inner) => is_numeric(inner),
+        _ => *of == Type::NUMERIC,
     }
 }
 

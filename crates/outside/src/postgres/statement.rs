@@ -59,13 +59,13 @@ impl Session {
         {
             return Ok(Err(refusal));
         }
-        if let Err(refusal) =
-            Inference::new(self, &statement.sql, &mut parameters).find_numerics().await?
-        {
-            return Ok(Err(refusal));
-        }
-        let prepared = self.prepare(&statement.sql, &mut parameters).await?;
-        if prepared.params().len() != given {
+        let sql =
+            match Inference::new(self, &statement.sql, &mut parameters).find_numerics().await? {
+                Ok(sql) => sql,
+                Err(refusal) => return Ok(Err(refusal)),
+            };
+        let prepared = self.prepare(&sql, &mut parameters).await?;
+        if prepared.params().len() != parameters.len() {
             return Ok(Err(format!(
                 "the statement has {} parameters, but was given {given}",
                 prepared.params().len()
