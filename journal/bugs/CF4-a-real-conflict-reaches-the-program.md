@@ -10,8 +10,6 @@ The reference says that a block runs again after a serialization failure, and th
 
 **Test.** `contention:rush-beside-dblink` in `tests/cases/`. Its control has another extension.
 
-**Fix.** Once conflicts have lasted for ten timeouts, the driver looks for a way to `dblink` (`postgres/links.rs`): the word in the transaction's statements or parameters or in any function, or an object that depends on its functions. With none, the block goes on waiting. The case above is the only test.
+**Fix.** Once conflicts have lasted for ten timeouts, the driver asks the catalog for all that leads to `dblink`: functions, views, triggers, defaults, policies, partitions and cascades (`postgres/links.rs`). The conflict is raised only if the transaction's statements or parameters name one of those. A first fix asked only whether anything in the database led there, so an unrelated trigger brought the bug back. The case now has such a trigger. `a_transaction_that_always_conflicts_with_itself_gets_the_error` reaches `dblink` through a view, a trigger and two functions.
 
-**Cost, and what is left.** A new connection for each conflict after that time. Real conflicts still reach the program if an unrelated function uses `dblink`, or the role may not read the catalogs. A self-conflict through SQL that is kept in a table is tried for ever.
-
-The fix has been compiled, but not yet run.
+**Cost, and what is left.** A new connection for each conflict after that time. Real conflicts still reach a transaction that names such an object, or whose role may not read the catalogs. A self-conflict through SQL that is kept in a table is tried for ever, as in release 0.4.

@@ -34,9 +34,17 @@ RUSH = """
 """
 
 
+# The block does not use these.
+AUDIT = """
+    create table audit (n int);
+    create function tell() returns trigger language plpgsql as 'begin perform dblink_exec(''a'', ''b''); return null; end';
+    create trigger tell after insert on audit for each row execute function tell()
+"""
+
+
 def during_a_rush(extension):
     with Postgres() as database, Stage(1, 2) as stage:
-        database.sql(f"create extension {extension}; create table stock as select 0 as qty")
+        database.sql(f"create extension {extension}; create table stock as select 0 as qty; {AUDIT}")
         binding = {"place": "depot-0", "postgres": URL, "timeout": 5}
         stage.command("resource", "bind", "erp", stdin=to_lines([binding]))
         (pick := stage.folder / "pick.py").write_text(PICK)

@@ -50,6 +50,10 @@ impl Flaws {
             || streak.responses >= REPEATS_MAX && now - streak.began >= self.patience
     }
 
+    pub fn has_streak(&self, key: u128) -> bool {
+        self.calls.lock().contains_key(&key)
+    }
+
     /// The service is down, so the responses that it has cut short say nothing about it.
     pub fn note_outage(&self) {
         self.calls.lock().retain(|_, it| it.invalidity.is_some());

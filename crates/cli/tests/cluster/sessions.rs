@@ -907,13 +907,30 @@ fn a_float_keeps_its_digits_however_it_reaches_a_numeric() {
     db.execute('insert into sums select * from unnest($1)', [long])
     db.execute('insert into sums select * from (values ($1), ($2)) as v', long, 1.5)
     db.execute('insert into sums select * from (values ($1, to_jsonb($2)), ($3, to_jsonb($4))) as v', long, 0.5, 1.5, 0.5)
+    assert db.query("insert into sums values ($1) returning $1 as it, '$1' as text", long) == [{'it': long, 'text': '$1'}]
+    db.execute('insert into sums select * from (values ($1, to_jsonb($1)), ($2, to_jsonb($2))) as v', long, 1.5)
+    db.execute('insert into sums values (0.5 + $1 - $2)', long, 0.5)
     rows = ', '.join(f'(${2 * row + 1}, to_jsonb(${2 * row + 2}))' for row in range(200))
     db.execute('insert into sums values ' + rows, *[long, 1 / 3] * 200)
     return value('(select count(*) from sums where total = 12345678901234.56)')"#;
     assert_eq!(
         Site::new(1, "create table sums (total numeric, detail jsonb)").result(program),
-        205
+        208
     );
+}
+
+#[test]
+fn a_long_float_changes_no_arithmetic_of_floats() {
+    let setup = "create table sums (n int, m int, rough float8, total numeric); insert into sums values (3)";
+    let program = r#"
+    def after(change, *parameters):
+        return list(db.query(f'update sums set {change} returning m, rough, total::text', *parameters)[0].values())
+    assert after('rough = n * $1', 1 / 3) == [None, 1.0, None]
+    assert after('rough = n * $1, total = $1', 1 / 3) == [None, 1.0, '0.3333333333333333']
+    assert after('rough = $1, total = total + $1', 1 / 3) == [None, 1 / 3, '0.6666666666666666']
+    assert after('n = $1, m = $2', 1 / 3, 2.5)[0] == 2
+    return value('(select count(*) from sums where 3 * $1 >= 1)', 1 / 3)"#;
+    assert_eq!(Site::new(1, setup).result(program), 1);
 }
 
 #[test]
@@ -922,7 +939,17 @@ fn a_transaction_that_always_conflicts_with_itself_gets_the_error() {
     site.bind(&site.postgres.url(), 6);
     let linked =
         format!("select dblink_exec('{}', 'update hot set n = n + 1')", site.postgres.url());
-    assert_eq!(site.result(&format!("return block({linked:?}, 'update hot set n = 0')")), "40001");
+    let indirect = format!(
+        "create function bump() returns text language sql as $${linked}$$; create table notes (n int); \
+        create function tell() returns trigger language plpgsql as 'begin perform bump(); return null; end'; \
+        create trigger tell after insert on notes for each row execute function tell(); \
+        create view memos as table notes"
+    );
+    sql(&site.postgres, &indirect);
+    let program = format!(
+        "\n    from waypoint import spawn\n    return [it.join() for it in [spawn(block, it, 'update hot set n = 0') for it in ({linked:?}, 'insert into memos values (1)')]]"
+    );
+    assert_eq!(site.result(&program), json!(["40001", "40001"]));
 }
 
 #[test]
@@ -935,6 +962,23 @@ fn an_error_that_the_driver_could_have_caused_reaches_the_program_if_a_function_
         Site::new(1, DEFERRING).result(program),
         json!(["25006", "22021", "25006", "22021"])
     );
+}
+
+#[test]
+fn a_block_that_runs_again_after_a_long_wait_keeps_its_own_statement_timeout() {
+    let site = Site::new(1, "create table stock ()");
+    site.bind(&site.postgres.url(), 2);
+    let program = "
+    with db.transaction():
+        db.execute('table stock')
+        db.execute(\"set local statement_timeout = '1900ms'\")
+        db.execute(\"set local lock_timeout = '1s'\")
+        return db.query('show statement_timeout')[0]['statement_timeout']";
+    std::thread::scope(|scope| {
+        scope.spawn(|| sql(&site.postgres, "lock stock; do 'begin perform pg_sleep(6); end'"));
+        wait_until("the table is locked", || sleepers(&site.postgres) == 1);
+        assert_eq!(site.result(program), "1900ms");
+    });
 }
 
 #[test]

@@ -61,9 +61,32 @@ pub async fn watch<T>(
 
 impl Session {
     /// Lengthens the timeout of the transaction's statements by its own lock timeout, so that this can end a wait. Returns the sum.
-    pub async fn make_room_for_lock_timeout(&self, server: &Server) -> Result<Duration, Failure> {
-        // Unlike a query, these take no snapshot.
-        let setting = self.last_value("show lock_timeout").await?.unwrap_or_default();
+    /// `last_sum` is the previous one. A timeout that the transaction has set itself stays.
+    pub async fn make_room_for_lock_timeout(
+        &self,
+        server: &Server,
+        last_sum: Duration,
+    ) -> Result<Duration, Failure> {
+        let own = self.show_time("lock_timeout").await?;
+        let sum = (server.statement_timeout + own).min(Duration::from_millis(i32::MAX as u64));
+        let is_ours = |it: Duration| {
+            [server.statement_timeout, last_sum]
+                .iter()
+                .any(|ours| ours.as_millis() == it.as_millis())
+        };
+        if (!own.is_zero() || sum != last_sum)
+            && is_ours(self.show_time("statement_timeout").await?)
+        {
+            self.client
+                .batch_execute(&format!("set local statement_timeout = {}", sum.as_millis()))
+                .await?;
+        }
+        Ok(sum)
+    }
+
+    /// Unlike a query, this takes no snapshot.
+    async fn show_time(&self, name: &str) -> Result<Duration, Failure> {
+        let setting = self.last_value(&format!("show {name}")).await?.unwrap_or_default();
         let (number, unit) =
             setting.split_at(setting.find(char::is_alphabetic).unwrap_or(setting.len()));
         let millis = match unit {
@@ -73,14 +96,7 @@ impl Session {
             "d" => 86_400_000,
             _ => 1,
         };
-        let own = Duration::from_millis(number.parse::<u64>().unwrap_or(0).saturating_mul(millis));
-        let sum = (server.statement_timeout + own).min(Duration::from_millis(i32::MAX as u64));
-        if !own.is_zero() {
-            self.client
-                .batch_execute(&format!("set local statement_timeout = {}", sum.as_millis()))
-                .await?;
-        }
-        Ok(sum)
+        Ok(Duration::from_millis(number.parse::<u64>().unwrap_or(0).saturating_mul(millis)))
     }
 }
 

@@ -18,7 +18,7 @@ use super::delays::watch;
 use super::foreign::{FOREIGN_AT_COMMIT, doubt_refusal, write_refusal};
 use super::inference::{is_about_types, may_want_json};
 use super::inspection::{Finding, TOUCHED_AT_COMMIT};
-use super::links::{may_have_dblink_callers, names_dblink};
+use super::links::Words;
 use super::server::{Failure, Server, while_it_moves};
 use super::session::{Session, tag};
 use super::slots::USE_SLOT;
@@ -61,7 +61,8 @@ pub struct Transaction<'a> {
     statement_timeout: Duration,
     /// Why it may not commit a write: a parameter may have been taken for another value than the one that was read.
     ambiguity: Option<String>,
-    has_named_dblink: bool,
+    /// They are kept only after a conflict that may have come through `dblink`.
+    words: Words,
 }
 
 /// The failures of earlier runs that the transaction may have brought on itself, and that would then never pass.
@@ -213,7 +214,7 @@ impl<'a> Transaction<'a> {
             read_bytes: 0,
             statement_timeout: server.statement_timeout,
             ambiguity: None,
-            has_named_dblink: false,
+            words: Words::default(),
         }
     }
 
@@ -265,7 +266,9 @@ impl<'a> Transaction<'a> {
         if may_outlast_a_reset(&statement.sql) {
             session.retire();
         }
-        self.has_named_dblink |= session.has_links() && names_dblink(statement);
+        if session.has_links() && self.server.doubtful_conflicts.has_streak(self.key) {
+            self.words.add(statement);
+        }
         let (bytes_max, mut ambiguity) = (BYTES_MAX.saturating_sub(self.read_bytes), None);
         let seeks_json = self.suspicions.seeks_json;
         let performed = self.for_program(async {
@@ -298,7 +301,8 @@ impl<'a> Transaction<'a> {
             return Ok(sql_error(SqlState::FEATURE_NOT_SUPPORTED.code(), message));
         }
         if self.suspicions.was_held_up && !aborts(&answer) {
-            let lengthening = session.make_room_for_lock_timeout(self.server);
+            let lengthening =
+                session.make_room_for_lock_timeout(self.server, self.statement_timeout);
             self.statement_timeout = self.server.in_time(lengthening).await?;
         }
         self.ambiguity = self.ambiguity.take().or(ambiguity);
@@ -398,8 +402,7 @@ impl<'a> Transaction<'a> {
         }
         self.session.has_links()
             && is_lasting(doubtful_conflicts)
-            && (self.has_named_dblink
-                || Box::pin(may_have_dblink_callers(self.server)).await.unwrap_or(false))
+            && Box::pin(self.words.may_lead_to_dblink(self.server)).await.unwrap_or(false)
     }
 
     /// The server may not know that the connection is lost, so this ends the transaction from another one.
