@@ -4,10 +4,8 @@ An independent tester (a model) read these from the code. None has been shown on
 
 | lead | where |
 |---|---|
-| A cluster of 0.4 that already has the zones `a` and `A` can add a node to neither. Two such regions could never replace a machine. | `check_spelling` in `config/src/address.rs` |
 | Two old copies of cleanly stopped nodes no longer halt a place if the third node was moved with its bookmark, although its longer log shows that they are old. | `find_halt` in `node/src/halt.rs` |
 | After `--ask-again` on an `idempotent` binding, a deadline raises `InDoubt` although every attempt got a status in `retry_on`. | `doubt_if_asked_again` in `place/src/leader/outside/evidence.rs` |
-| A block's rerun after a long wait replaces the block's own `statement_timeout`, if it also has a `lock_timeout`. | `make_room_for_lock_timeout` in `outside/src/postgres/delays.rs` |
 | No replica follows the load while a group is crowded and its only better node is down or short of disk. | `follow_load` in `map/src/arrange.rs` |
 | A node whose watermark is from an abandoned history stays behind. After a restart it then admits no owner while the metadata group is down. | `review_map_after_start` in `node/src/node/map_trust.rs` |
 

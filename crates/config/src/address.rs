@@ -42,21 +42,26 @@ pub(crate) fn check_zone(zone: &str) -> Result<(), Error> {
 }
 
 /// Two regions or zones that differ only in their case are surely meant to be one, as two such hosts are.
+/// An earlier release may have let both in, and each can then still get a node.
 pub(crate) fn check_spelling(node: &NodeEntry, others: &[NodeEntry]) -> Result<(), Error> {
-    for other in others.iter().filter(|it| it.membership.stays()) {
-        let pairs = [("region", &node.region, &other.region), ("zone", &node.zone, &other.zone)];
-        for pair in pairs {
-            if let (kind, Some(one), Some(known)) = pair
-                && one != known
-                && one.eq_ignore_ascii_case(known)
-            {
-                return Err(Error::BadOptions(format!(
-                    "the {kind}s `{known}` and `{one}` differ only in their case: spell one {kind} in one way"
-                )));
-            }
-        }
+    let others = || others.iter().filter(|it| it.membership.stays());
+    check_case("region", node.region.as_deref(), others().filter_map(|it| it.region.as_deref()))?;
+    check_case("zone", node.zone.as_deref(), others().filter_map(|it| it.zone.as_deref()))
+}
+
+fn check_case<'a>(
+    kind: &str,
+    name: Option<&str>,
+    known: impl Iterator<Item = &'a str>,
+) -> Result<(), Error> {
+    let Some(name) = name else { return Ok(()) };
+    let alike = Vec::from_iter(known.filter(|it| it.eq_ignore_ascii_case(name)));
+    match alike.first().filter(|_| !alike.contains(&name)) {
+        Some(known) => Err(Error::BadOptions(format!(
+            "the {kind}s `{known}` and `{name}` differ only in their case: spell one {kind} in one way"
+        ))),
+        None => Ok(()),
     }
-    Ok(())
 }
 
 fn check_label(kind: &str, name: &str) -> Result<(), Error> {
@@ -84,4 +89,15 @@ pub(crate) fn to_listen_on(host: &str, address: &str) -> Option<SocketAddr> {
         _ => Ipv4Addr::UNSPECIFIED.into(),
     };
     Some(SocketAddr::new(ip, port))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_spelling_that_the_cluster_already_has_is_taken() {
+        let check = |name| check_case("zone", Some(name), ["ab", "AB"].into_iter()).is_ok();
+        assert_eq!(["ab", "AB", "Ab", "c"].map(check), [true, true, false, true]);
+    }
 }
