@@ -19,6 +19,11 @@ BUILDS = ("build-debug", "build-quick")
 ALL_BUILDS = (*BUILDS, "build-trial", "build-release")
 # These put gigabytes through one place, a sync at a time, so they need the disk to themselves.
 AT_ONE_PLACE = "wakeups:corrections wakeups:pairs wakeups:remote_reads"
+# The tests that the oldest PostgreSQL of the manual must pass. It lacks the setting that ends idle connections.
+ON_OLDEST_POSTGRES = (
+    "attempts:: databases:: database_setups:: deadlines:: passwords:: sessions:: "
+    "of_a_partition a_migration --skip idle_connection"
+)
 # Each run's seed, its flags, and the cores that it keeps busy.
 HARNESS_RUNS = {
     1: ("--nodes 6", 4),
@@ -110,6 +115,8 @@ def all_stages() -> Iterator[Stage]:
     buckets = f"RUST_TEST_THREADS=2 {cargo_test('nodes')} -- --ignored buckets::"
     buckets = needing("SeaweedFS, or conda to install it", "command -v weed", buckets)
     yield on_debug_build("buckets", buckets, "s3-server", cores=4)
+    oldest = f"RUST_TEST_THREADS=6 {cargo_test('nodes')} -- {ON_OLDEST_POSTGRES}"
+    yield on_debug_build("oldest-postgres", with_oldest_postgres(oldest), "tools", cores=4)
     waves = f"{cargo_test('nodes')} -- --ignored full_size_waves_do_not_grow"
     yield on_debug_build("waves", waves)
     storms = f"{cargo_test('nodes')} -- --ignored full_size_streams full_size_waves_in_a_storm"
@@ -149,6 +156,19 @@ def with_history(script: str) -> str:
     test = " && ".join(f"git cat-file -e {commit}" for commit in RELEASES.values())
     deepened = f"{test} || {{ git fetch --quiet --unshallow; {test}; }}"
     return needing("the commits of earlier releases", deepened, script)
+
+
+def with_oldest_postgres(script: str) -> str:
+    """Root runs the server as `nobody`, who may not be let into the checkout."""
+    install = """
+folder=$(mktemp -d)
+trap 'rm -rf "$folder"' EXIT
+chmod 755 "$folder"
+(umask 022 && .ci/tools "$folder" postgres-13)
+export WAYPOINT_POSTGRES_BIN="$folder/postgres-13/bin"
+"""
+    is_installed = '[ -x "$WAYPOINT_POSTGRES_BIN/initdb" ]'
+    return install + needing("a conda to install PostgreSQL 13", is_installed, script)
 
 
 def cases(name: str, selection: str, *needs: str, after: tuple[str, ...], cores: float) -> Stage:
