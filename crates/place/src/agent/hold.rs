@@ -130,13 +130,21 @@ impl Resident {
         inboxes.chain(answers).filter(|parcel| program_named_in(parcel).is_some())
     }
 
+    /// Whether this gives up the hold of an agent that has gone on after its handle's `Cancelled`. It gets a second one,
+    /// because nothing else keeps the step that was dropped from running.
+    pub(crate) fn is_given_up_by(&self, cancellation: Cancellation) -> bool {
+        let known = self.boundaries.last().and_then(|it| it.cancellation);
+        known == Some(Cancellation::ByHandle) && cancellation.of_launch().is_some()
+    }
+
     /// The step would only fail again, and never get to a wait at which `Cancelled` could be raised. So that is
     /// raised at the last wait instead. Where it cannot be, as in a server, the step runs, and its failure is final.
     fn cancel_hold(&mut self, cancellation: Cancellation) {
         if self.is_in_cleanup() && !cancellation.kills() {
             return self.options.push(ResidentOption::CancelledInCleanup(cancellation));
         }
-        let is_interrupted = self.is_interrupted_by(cancellation);
+        let is_interrupted =
+            self.is_interrupted_by(cancellation) || self.is_given_up_by(cancellation);
         let (Some(agent), Wait::Over(wakeup)) = (self.boundaries.last_mut(), &mut self.wait) else {
             return;
         };

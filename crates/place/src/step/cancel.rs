@@ -148,9 +148,11 @@ impl Run<'_> {
 
     pub(super) fn run_machine(&mut self) -> Stop {
         // A held step would only fail again, so no more of it runs than its cleanup.
-        if let Some(cancellation) = self.due_cancellation()
+        if self.step.resident.cancellation_after_cleanup().is_some()
             && self.meters.block.is_none()
-            && self.step.resident.cancellation_after_cleanup().is_some()
+            && let Some(cancellation) = self.due_cancellation().or_else(|| {
+                self.step.cancellation.filter(|it| self.effects.resident.is_given_up_by(*it))
+            })
         {
             if let Some(stop) = self.machine.finish_cleanup() {
                 return stop;

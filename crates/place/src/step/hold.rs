@@ -35,7 +35,10 @@ impl AgentStep {
 
     /// See [`Resident::cancel_retry`](crate::agent::resident::Resident::cancel_retry).
     pub(super) fn cancel_retry(&mut self, cancellation: Cancellation) {
-        if self.resident.options.contains(&ResidentOption::Retried) {
+        // Only the home lets a handle end a hold, since it must then report the failure.
+        let is_retry_final = self.goes_on_after_cancellation()
+            && self.resident.cancellation_after_cleanup().is_none();
+        if self.resident.options.contains(&ResidentOption::Retried) && !is_retry_final {
             let is_in_cleanup = !cancellation.kills() && self.begins_in_cleanup();
             self.resident.cancel_retry(cancellation, is_in_cleanup);
         }

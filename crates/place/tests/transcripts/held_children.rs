@@ -35,6 +35,46 @@ fn a_child_that_fails_after_its_cancellation_is_held() {
 }
 
 #[test]
+fn a_retry_runs_the_held_step_of_a_child_that_has_yet_to_get_its_cancelled() {
+    for child in [
+        "ref(Desk()).serve(); transfer()",
+        "try: pass\n    finally: sleep(2); stock.get('rate') + 1\n    transfer()",
+        "try: pass\n    finally: sleep(0); stock.get('rate') + 1\n    transfer()",
+    ] {
+        let mut world = held(&format!(
+            "{TRANSFER}
+class Desk:
+    def serve(self): sleep(2)
+def child():
+    {child}
+def main(): it = spawn(child); sleep(1); it.cancel()"
+        ));
+        mend(&mut world, HOME, "rate");
+        retry(&mut world, 1);
+        assert_eq!(failures(&world.finish()), [""; 0], "{child}");
+        assert_eq!(world.row(HOME, "van"), Some(json!(5)), "{child}");
+    }
+}
+
+#[test]
+fn giving_up_a_child_that_has_caught_its_cancelled_commits_no_half_step() {
+    for wait in ["sleep(0)", "try: pass\n    finally: sleep(1)"] {
+        let mut world = held(&format!(
+            "{TRANSFER}
+def child():
+    try: receive()
+    except Cancelled: pass
+    {wait}
+    transfer()
+def main(): it = spawn(child); sleep(1); it.cancel(); it.join()"
+        ));
+        world.ask(HOME, Command::Cancel(the_launch()));
+        world.finish();
+        assert_eq!(world.row(HOME, "shelf"), None, "{wait}");
+    }
+}
+
+#[test]
 fn a_child_that_its_cancellation_ends_is_not_held() {
     let source = "
 def child():
