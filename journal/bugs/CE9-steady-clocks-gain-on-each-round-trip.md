@@ -8,4 +8,10 @@ So a program's own deadline around its hops ends early, on clocks that are withi
 **Cause.** Since the fix of RA5, `Traveller::set_clock_by` (`place/src/agent/resident.rs`) counts a hop to the clock that is ahead, and never takes that back. RA5's entry names this as a cost, but the reference does not.
 Once the gain between two calls is over 2 s, `monotonic` takes it for a jump back of the time of day, and adds it too.
 
-**Test.** `racing_clocks:a-second-apart` in `tests/cases/`. It is open.
+**Fix.** A negative transit becomes a debt of at most 2 s, which travels with the agent (`TermsOption::ClockDebt`). Later transits pay it before they count. So the clock never goes back, every sleep counts, and the whole gain is at most the hosts' difference.
+We rejected counting no transit at all, which loses the latency of every hop, and a debt in the library, which cannot tell a sleep from a hop.
+
+**Test.** `transcripts/timed_readers.rs`: `round_trips_between_hosts_whose_clocks_differ_gain_no_time`. From outside: `racing_clocks:a-second-apart` in `tests/cases/`.
+The fix and its test have been type-checked, and not yet run.
+
+**Cost.** The debt needs format 16. Until `upgrade finalize` a transit may be negative, as in release 0.4, so RA5 remains until then. An agent with a debt is up to 4 bytes larger, and real time in transit pays the debt too.

@@ -10,4 +10,4 @@ After a hop from a host that was 0.8 s ahead, `sleep(0.5)` measured 0 s.
 
 **Test.** `transcripts/timed_readers.rs`: `perf_counter_counts_a_sleep_after_a_hop_to_a_host_that_is_behind`.
 
-**Cost.** An agent that goes back and forth between two hosts gains their difference on each round trip. Its waits never look short.
+**Cost.** An agent that goes back and forth between two hosts gains their difference on each round trip. Its waits never look short. That gain was [a bug](CE9-steady-clocks-gain-on-each-round-trip.md), whose fix replaces this one.

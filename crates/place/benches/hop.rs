@@ -182,7 +182,7 @@ fn main() {
             tables: None,
             tracing,
             on_failure: Default::default(),
-            options: waypoint_place::Options,
+            options: Vec::new(),
         };
         let arguments = format!(r#"[[{route}], "blob", {cargo_bytes}, {number}]"#).into();
         NewLaunch::new(Arc::new(terms), arguments)

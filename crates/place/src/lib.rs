@@ -111,7 +111,7 @@ pub use agent::fingerprint::{Difference, Fingerprint};
 pub use agent::hints::{Hint, Hints};
 pub use agent::hold::{Hold, OnFailure, Release};
 pub use agent::labels::Labels;
-pub use agent::launch::{KnownLaunch, Limits, NewLaunch, Terms};
+pub use agent::launch::{KnownLaunch, Limits, NewLaunch, Terms, TermsOption};
 pub use agent::leftovers::{Leftover, LeftoverKind, Leftovers};
 pub use agent::particulars::Particulars;
 pub use agent::post::Address;

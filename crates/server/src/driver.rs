@@ -477,7 +477,7 @@ mod tests {
                             tables: None,
                             tracing: Default::default(),
                             on_failure: Default::default(),
-                            options: waypoint_place::Options,
+                            options: Vec::new(),
                         });
                         let command = Command::Launch(NewLaunch::new(terms, "[]".into()));
                         node.handle_request(now, RequestId(1), Request::Command { place, command });

@@ -63,7 +63,7 @@ async fn outcome_of(
         tables: None,
         tracing: Default::default(),
         on_failure: Default::default(),
-        options: waypoint_place::Options,
+        options: Vec::new(),
     });
     let command = Command::Launch(NewLaunch::new(terms, arguments.to_string().into()));
     client.command_with_code(registrar, command, Some(&code)).await;

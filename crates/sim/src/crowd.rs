@@ -125,7 +125,7 @@ impl Wanderer {
             tables: None,
             tracing: Default::default(),
             on_failure: Default::default(),
-            options: waypoint_place::Options,
+            options: Vec::new(),
         };
         let arguments = json!([self.depots, self.hops, PAUSE_SECONDS]).to_string();
         let launch = NewLaunch::new(Arc::new(terms), arguments.into());

@@ -58,7 +58,7 @@ async fn launch_explorer(sim: &Sim, sleep_seconds: u32, question: &str) -> Launc
         tables: None,
         tracing: Default::default(),
         on_failure: Default::default(),
-        options: waypoint_place::Options,
+        options: Vec::new(),
     });
     let arguments = format!(r#"["{}", {sleep_seconds}, "{question}"]"#, directory.name(UNAWARE));
     let command = Command::Launch(NewLaunch::new(terms, arguments.into()));

@@ -335,7 +335,7 @@ impl Trial {
             tables: None,
             tracing: Default::default(),
             on_failure: Default::default(),
-            options: waypoint_place::Options,
+            options: Vec::new(),
         });
         let stops: Vec<_> = courier.stops[1..].iter().map(|it| format!("depot-{}", it.0)).collect();
         let arguments = json!([stops, self.cargo_bytes]).to_string().into();

@@ -11,14 +11,13 @@ use crate::agent::fingerprint::Fingerprint;
 use crate::agent::labels::Labels;
 use crate::agent::trace::Tracing;
 use crate::common::sizes;
-use crate::common::version::Options;
 use crate::ids::{LaunchKey, Name, PlaceId};
 use crate::launchers::LauncherTag;
 
 pub(crate) const ARGUMENTS_SHOWN_BYTES_MAX: usize = 1000;
 
 /// The settings that were fixed when a launch was made. All its agents share them, and only a retry
-/// changes them.
+/// changes them. The options are the exception: they are what later formats add to an agent wherever it goes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
     pub launch: LaunchKey,
@@ -30,7 +29,14 @@ pub struct Terms {
     pub tables: Option<Vec<Name>>,
     pub tracing: Tracing,
     pub on_failure: super::hold::OnFailure,
-    pub options: Options,
+    pub options: Vec<TermsOption>,
+}
+
+/// See [`Options`](crate::Options). An agent's children begin with its options.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TermsOption {
+    /// How far its steady clock would have gone back at hops, and has not made up for since. It needs format 16.
+    ClockDebt { micros: u64 },
 }
 
 /// The budget of each agent of a launch.

@@ -43,7 +43,7 @@ impl Leader {
                 return Some(offer);
             };
             if traveller.clocks.is_none_or(|source| source.agrees_with(here)) {
-                traveller.set_clock_by(here);
+                traveller.set_clock_by(here, context.directory.cluster_version);
                 return Some(offer);
             }
         }

@@ -115,7 +115,6 @@ mod tests {
     use super::*;
     use crate::agent::launch::{NewLaunch, Terms};
     use crate::agent::resident::{Boundary, Form, Resident, Wait};
-    use crate::common::version::Options;
     use crate::ids::{AgentId, Era, LaunchKey};
 
     fn departure(random: &mut fastrand::Rng) -> Resident {
@@ -127,7 +126,7 @@ mod tests {
             tables: None,
             tracing: Default::default(),
             on_failure: Default::default(),
-            options: Options,
+            options: Vec::new(),
         };
         let mut resident = Resident::first_of(NewLaunch::new(terms.into(), "[]".into()));
         resident.boundaries[0].agent = AgentId(random.u128(..2));

@@ -112,6 +112,25 @@ def main():
 }
 
 #[test]
+fn round_trips_between_hosts_whose_clocks_differ_gain_no_time() {
+    let source = "
+import time
+def main():
+    began = time.monotonic(), time.perf_counter()
+    for _ in range(20): travel('b'); sleep(0.25); travel('a'); sleep(0.25)
+    return round(time.monotonic() - began[0]), round(time.perf_counter() - began[1])
+";
+    for (version, ahead) in [(15, A), (15, B), (16, A), (16, B)] {
+        let mut world = World::new();
+        world.edit_directory(|it| it.cluster_version = version);
+        world.set_skew(ahead, Duration::from_secs(1));
+        world.launch(Limits::default(), source);
+        let seen: [u64; 2] = serde_json::from_value(result(&world.finish())).unwrap();
+        assert!(seen.iter().all(|it| (10..=11).contains(it)), "{version}, {ahead:?}: {seen:?}");
+    }
+}
+
+#[test]
 fn a_jump_of_the_clock_takes_only_itself_from_the_monotonic_clock() {
     let source = "
 import time

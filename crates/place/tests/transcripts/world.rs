@@ -308,7 +308,7 @@ impl World {
             tables: None,
             tracing: Default::default(),
             on_failure: Default::default(),
-            options: waypoint_place::Options,
+            options: Vec::new(),
         });
         NewLaunch::new(terms, arguments.into())
     }

@@ -146,7 +146,7 @@ pub(super) fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec
             tables: tables.cloned(),
             tracing,
             on_failure: request.on_failure,
-            options: waypoint_place::Options,
+            options: Vec::new(),
         };
         let launch =
             NewLaunch::new(Arc::new(terms), launch.args.into_text().into()).with_labels(&labels);

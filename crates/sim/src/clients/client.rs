@@ -80,7 +80,7 @@ impl<'a> Client<'a> {
             tables: None,
             tracing: Default::default(),
             on_failure: Default::default(),
-            options: waypoint_place::Options,
+            options: Vec::new(),
         };
         let command = Command::Launch(NewLaunch::new(Arc::new(terms), arguments));
         self.command_with_code(registrar, command, Some(code)).await

@@ -193,7 +193,7 @@ async fn launch_as(
         tables: None,
         tracing: order.tracing(sim),
         on_failure: plan.on_failure,
-        options: waypoint_place::Options,
+        options: Vec::new(),
     };
     let rest = plan.arguments.as_array().into_iter().flatten().cloned();
     let arguments: Value = std::iter::once(Value::from(&*key.id)).chain(rest).collect();

@@ -106,7 +106,7 @@ async fn launch_caller(sim: &Sim, id: &str, source: Source) -> (LaunchKey, Place
         tables: None,
         tracing: Default::default(),
         on_failure: Default::default(),
-        options: waypoint_place::Options,
+        options: Vec::new(),
     };
     let command = Command::Launch(NewLaunch::new(Arc::new(terms), arguments.into()));
     client

@@ -54,7 +54,7 @@ async fn launch_all(sim: &Sim, delay: usize) {
             tables: None,
             tracing: Default::default(),
             on_failure: OnFailure::Hold,
-            options: waypoint_place::Options,
+            options: Vec::new(),
         };
         let command = Command::Launch(NewLaunch::new(Arc::new(terms), arguments.into()));
         Client::new(sim).command_with_code(registrar, command, Some(&code)).await;

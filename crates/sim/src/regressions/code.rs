@@ -139,7 +139,7 @@ fn an_emptied_replica_fetches_each_of_many_programs_once_over_a_long_link() {
                     tables: None,
                     tracing,
                     on_failure: Default::default(),
-                    options: waypoint_place::Options,
+                    options: Vec::new(),
                 };
                 let arguments = "[]".into();
                 let launch = Command::Launch(NewLaunch::new(Arc::new(terms), arguments));

@@ -5,7 +5,6 @@ use crate::agent::cancellation::Cancellation;
 use crate::agent::fingerprint::Fingerprint;
 use crate::agent::launch::{ClaimedLaunch, KnownLaunch, Limits, NewLaunch, Terms};
 use crate::common::ledger::Ledger;
-use crate::common::version::Options;
 use crate::home::claims::{Claim, Claims};
 use crate::ids::LaunchKey;
 use crate::state::witness::{Debt, Witness};
@@ -24,7 +23,7 @@ impl Convert for v10::agent::launch::Terms {
             tables: self.tables,
             tracing: self.tracing.convert(),
             on_failure: Default::default(),
-            options: Options,
+            options: Vec::new(),
         }
     }
 }
