@@ -542,6 +542,13 @@ impl Peers {
         }
     }
 
+    /// See [`Overlay::check_path`].
+    pub fn check_path(&mut self, now: Moment, node: NodeId) {
+        if !self.flows.is_moving(self.flushed_at, node) {
+            self.overlay.check_path(now, node);
+        }
+    }
+
     /// Tests whether large packets reach the node directly, and come back.
     pub fn ping_with_padding(&mut self, now: Moment, node: NodeId) {
         self.overlay.ping(Path::direct(self.me, node), now, None, true, &mut self.outbox);

@@ -285,8 +285,11 @@ impl Node {
                     self.peers.send(to, Item::Place { term, message });
                 }
             }
-            Output::Broadcast(hint) => {
+            Output::Broadcast { hint, is_repeat } => {
                 for node in self.topology.members() {
+                    if is_repeat {
+                        self.peers.check_path(self.now.moment, node);
+                    }
                     self.peers.send(node, Item::Hint(hint.clone()));
                 }
             }

@@ -144,7 +144,10 @@ pub enum Output {
         message: Message,
         is_retry: bool,
     },
-    Broadcast(Hint),
+    Broadcast {
+        hint: Hint,
+        is_repeat: bool,
+    },
     Write(Write),
     /// A write that [`Output::SendOnceSynced`] and [`Output::AwaitSync`] need not wait for.
     WriteInBackground(Write),

@@ -213,7 +213,7 @@ impl Tenure {
                 FromPlace::Exchange(exchange) => Output::Exchange(exchange),
                 FromPlace::Concluded(launch) => Output::Concluded(launch),
                 FromPlace::ConfirmMap => Output::ConfirmMap,
-                FromPlace::Broadcast(hint) => Output::Broadcast(hint),
+                FromPlace::Broadcast { hint, is_repeat } => Output::Broadcast { hint, is_repeat },
                 FromPlace::SlowLaunches(batch, at, until) => {
                     Output::Event(Event::SlowLaunches(batch, at, until))
                 }

@@ -220,8 +220,12 @@ pub enum Output {
         reply: Reply,
     },
     Run(Box<Step>),
-    /// Send this to every node, including this one. Delivery need not be reliable.
-    Broadcast(Hint),
+    /// Send this to every node, including this one. Delivery need not be reliable. But a repeat must find a way round a
+    /// broken link, since nothing else may carry its cancellations.
+    Broadcast {
+        hint: Hint,
+        is_repeat: bool,
+    },
     /// An agent from this place was accepted. The duration runs from the first offer to the verdict,
     /// minus the time for which the verdict was held. It is for display only.
     Hopped(Duration),

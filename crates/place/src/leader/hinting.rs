@@ -88,10 +88,12 @@ impl Hinter {
 
 impl Leader {
     pub(super) fn review_hints(&mut self, committed: &State, context: Context<'_>) {
-        let pages =
-            [self.hinter.poll_first(context.now), self.hinter.poll_repeat(committed, context)];
-        let hints = pages.into_iter().flatten().map(|page| Hint(page, self.draft.state().stamp));
-        self.outputs.extend(hints.map(Output::Broadcast));
+        let first = self.hinter.poll_first(context.now);
+        let repeat = self.hinter.poll_repeat(committed, context);
+        for (page, is_repeat) in [(first, false), (repeat, true)] {
+            let hint = page.map(|page| Hint(page, self.draft.state().stamp));
+            self.outputs.extend(hint.map(|hint| Output::Broadcast { hint, is_repeat }));
+        }
         if self.hinter.unseen != context.hints.next_number {
             self.handle_hints(context.hints);
         }

@@ -382,8 +382,8 @@ impl World {
                 Output::Run(step) if self.parks_steps => self.parked.push(*step),
                 Output::Run(step) => place.handle_stepped(context, step.run()),
                 Output::Exchange(exchange) => self.exchanges.push_back(exchange),
-                Output::Broadcast(hint) if !self.loses_hints => hints.push(hint),
-                Output::Broadcast(_)
+                Output::Broadcast { hint, .. } if !self.loses_hints => hints.push(hint),
+                Output::Broadcast { .. }
                 | Output::Concluded(_)
                 | Output::Hopped(_)
                 | Output::SlowLaunches(..)

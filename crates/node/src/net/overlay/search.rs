@@ -118,6 +118,14 @@ impl Overlay {
         }
     }
 
+    /// Asks for a search, because something that never has an answer is being sent again. That is no sign of a fault, and
+    /// goes to every node, so these searches are too far apart to be padded.
+    pub fn check_path(&mut self, now: Moment, node: NodeId) {
+        if !self.destinations.get(node).is_some_and(|it| is_recent(it.suspected_at, now)) {
+            self.suspect(node);
+        }
+    }
+
     /// If the slowdown has fallen, the waits that were chosen under the old one are shortened.
     pub fn set_slowdown(&mut self, now: Moment, slowdown: u32) {
         if std::mem::replace(&mut self.slowdown, slowdown) > slowdown {
@@ -188,8 +196,7 @@ impl Overlay {
             };
             let earlier =
                 self.destinations.get_mut(node).and_then(|it| it.suspected_at.replace(now));
-            let is_again = earlier.is_some_and(|at| now.since(at) < PREFERENCE_LASTS);
-            self.begin_search(now, path, is_again, outbox);
+            self.begin_search(now, path, is_recent(earlier, now), outbox);
         }
     }
 
@@ -419,6 +426,10 @@ impl Overlay {
             Output::OutOfReach { detoured: take(detoured), silent: take(silent) }
         })
     }
+}
+
+fn is_recent(suspected_at: Option<Moment>, now: Moment) -> bool {
+    suspected_at.is_some_and(|at| now.since(at) < PREFERENCE_LASTS)
 }
 
 /// The lane of a ping that tests no lane in particular, and of its pong. A detour has only the normal lane. But

@@ -249,6 +249,31 @@ fn a_lost_large_item_leads_to_a_detour_though_small_questions_are_being_answered
     assert!(square.send(N0, N4, Lane::Bulk, QUESTION).is_some_and(|path| path.is_detour));
 }
 
+#[test]
+fn a_check_finds_a_detour_although_no_question_was_asked() {
+    let square = &mut Square::new();
+    square.cuts.extend([(N0, N1), (N0, N3), (N0, N4)]);
+    let now = square.now;
+    square.overlay(N0).check_path(now, N4);
+    square.run(Settings::default().dead_after.as_millis() as u64 + 100);
+    assert!(square.send(N0, N4, Lane::Normal, ANSWER).is_some_and(|path| path.is_detour));
+}
+
+#[test]
+fn checks_of_a_sound_path_are_few_and_small() {
+    let square = &mut Square::new();
+    for _ in 0..12 {
+        let now = square.now;
+        square.overlay(N0).check_path(now, N4);
+        square.run(1000);
+    }
+    let pings = square.sent.iter().filter_map(|routed| match &routed.item {
+        Item::PathPing { padding, .. } if routed.path.to == N4 => Some(padding.len()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(pings), [0; 6], "three pings, each on two links");
+}
+
 fn square_with_a_detour() -> (Square, Path) {
     let mut square = Square::new();
     square.cuts.extend([(N0, N1), (N0, N3), (N0, N4)]);
