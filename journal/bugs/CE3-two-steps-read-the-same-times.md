@@ -9,4 +9,12 @@ With equal clocks, 6 of 6,000 steps shared times on an overloaded machine, where
 
 **Cause.** An agent that is over 10 ms ahead gets a ticket outside the line. `note_readings` (`place/src/step/clock.rs`) cuts such a step's readings to its ticket, so it claims no span, although the agent has seen the later times. Release 0.4 kept 200 of the rows.
 
-**Test.** `shared_times:from-a-clock-that-is-ahead` in `tests/cases/`. It is open.
+**Fix.** Readings are no longer cut. A step that outruns a ticket which is ahead gets no span, and waits until the place has caught up, as one that writes already did.
+The converse was open too: an ordinary step could claim a span over the times that such a visitor had read. `Spans` now keeps those until the place has passed them.
+
+**Test.** `transcripts/readings.rs`: `visitors_from_a_host_that_is_ahead_share_no_time`. From outside: `shared_times:from-a-clock-that-is-ahead` in `tests/cases/`.
+The fix and its test have been type-checked, and not yet run.
+
+**Cost.** Such a visitor may wait up to 2 s, until tickets have widened.
+
+**What is left.** A step that reads the time over 1,000 times can still run over a visitor's times. No ticket is that wide, so refusing its span could starve it for as long as visitors come. This has no test.

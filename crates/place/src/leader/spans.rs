@@ -2,6 +2,7 @@
 //!
 //! - **Safety.** Such a step is recorded only if it has claimed the *span* of all its readings, which it can if no recorded
 //!   step has read a later time than its ticket. Any other step that has read a time in a span runs again.
+//!   A time from another host's clock is not this place's to give, so a step whose ticket is ahead waits for it instead.
 //! - **Speed.** Tickets are as wide as recent steps have needed, so few are outrun.
 //! - **Progress.** A step that gets no span is late (`time_order.rs`). Its next ticket is wide enough, or so far in the
 //!   future that nobody has read those times when it claims them.
@@ -25,8 +26,12 @@ struct Span {
 pub struct Spans {
     /// By their first times. None overlap.
     claimed: BTreeMap<Timestamp, Span>,
-    /// The latest time that a recorded step has read.
+    /// The latest time that a recorded step has read, apart from those below.
     read: Timestamp,
+    /// The first and last times of the recorded steps whose tickets are still ahead of the place.
+    read_ahead: BTreeMap<Timestamp, Timestamp>,
+    /// The latest such time that the place has since passed.
+    passed: Timestamp,
     usual_width_micros: u64,
 }
 
@@ -46,7 +51,10 @@ impl Spans {
     /// For a step that has outrun its ticket. Returns whether it has got its span.
     pub fn claim(&mut self, readings: Readings) -> bool {
         self.usual_width_micros = self.usual_width_micros.max(width_for(readings));
-        if self.read > readings.ticket.last || self.end_of_other(readings).is_some() {
+        if self.read.max(self.passed) > readings.ticket.last
+            || self.end_of_other(readings).is_some()
+            || self.runs_into_step_ahead(readings)
+        {
             return false;
         }
         let span = Span { last: readings.last, is_recorded: false };
@@ -58,6 +66,22 @@ impl Spans {
             self.claimed.insert(first, Span { is_recorded: true, ..next });
         }
         true
+    }
+
+    /// A step that no ticket is wide enough for is exempt, since a stream of such visitors would never leave it room.
+    fn runs_into_step_ahead(&self, readings: Readings) -> bool {
+        readings.width_micros() <= WIDTH_MAX_MICROS
+            && self.read_ahead.range(readings.ticket.first..=readings.last).next().is_some()
+    }
+
+    pub fn catch_up(&mut self, time_of_day: Timestamp) {
+        while let Some(step) = self.read_ahead.first_entry()
+            && *step.get() <= time_of_day
+        {
+            self.passed = self.passed.max(step.remove());
+        }
+        // The host's clock may have been put back.
+        self.passed = self.passed.min(time_of_day);
     }
 
     /// Frees the ticket's span, unless its step has been recorded.
@@ -81,7 +105,9 @@ impl Spans {
     }
 
     pub fn note_recorded(&mut self, readings: Readings) {
-        if !readings.ticket.is_ahead {
+        if readings.ticket.is_ahead {
+            self.read_ahead.insert(readings.ticket.first, readings.last);
+        } else {
             self.read = self.read.max(readings.last);
         }
         if let Some(span) = self.claimed.get_mut(&readings.ticket.first) {

@@ -128,10 +128,10 @@ impl Run<'_> {
         if needs_open_time && micros >= LEAD_MAX_MICROS && !clock.runs_by_fuel {
             return Err(self.over_budget(TAKES_TOO_MUCH_TIME));
         }
-        // A loop that only waits for the time holds up nobody, and a time from another host's clock is not this place's to give.
+        // A loop that only waits for the time holds up nobody.
         let is_polling = clock.runs_by_fuel || (!needs_open_time && micros > STEPS_LEAD_MAX_MICROS);
         let last = Timestamp(ticket.first.0.saturating_add(micros));
-        let last = if is_polling || ticket.is_ahead { last.min(ticket.last) } else { last };
+        let last = if is_polling { last.min(ticket.last) } else { last };
         self.effects.readings = Some(Readings { ticket, last });
         Ok(())
     }

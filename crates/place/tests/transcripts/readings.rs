@@ -1,11 +1,13 @@
 //! Each reading of the time is a microsecond after the last, and no two steps of a place share one.
 
+use std::time::Duration;
+
 use serde_json::json;
 use waypoint_place::Limits;
 use waypoint_place::outside::AttemptResult;
 
 use crate::databases::transacting;
-use crate::world::{A, World, result};
+use crate::world::{A, B, World, result};
 
 const STAMPS: &str = "
 def work():
@@ -67,6 +69,28 @@ def main():
         }
         world.unpark(A);
         assert_eq!(result(&world.finish()), json!(12), "{has_convoys}, {is_reversed}");
+    }
+}
+
+#[test]
+fn visitors_from_a_host_that_is_ahead_share_no_time() {
+    for counts in [[20, 20], [20, 2]] {
+        let source = format!(
+            "
+def visit(count):
+    travel('b'); now(); travel('a')
+    times = read(count)
+    sleep(0)
+    return times
+def main():
+    children = [spawn(visit, count) for count in {counts:?} * 10]
+    return len({{it for child in children for it in child.join()}})
+"
+        );
+        let mut world = World::new();
+        world.set_skew(B, Duration::from_secs(1));
+        let all = 10 * (counts[0] + counts[1]);
+        assert_eq!(result(&launched(world, &source).finish()), json!(all), "{counts:?}");
     }
 }
 
