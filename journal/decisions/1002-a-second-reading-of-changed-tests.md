@@ -38,7 +38,16 @@ An independent reader (a model), which wrote none of these changes, read the rem
 
 ## What became of the weaker tests
 
-The reader's mends were applied and run. All pass but one: `a_cleanups_wait_that_began_in_format_13_lasts_its_time`, with every hint lost for good, leaves a mailbox at the home. It passed before [hints replaced the automatic letters](1020-cancellations-go-to-nodes.md), and the cause is not traced.
+The reader's mends were applied and run. All pass but one: `a_cleanups_wait_that_began_in_format_13_lasts_its_time`, with every hint lost for good, leaves a mailbox at the home. It passed before [hints replaced the automatic letters](1020-cancellations-go-to-nodes.md).
+By a reading of the code, which no run has confirmed, the cause is in the case of `receive(20)`:
+
+1. The only agent waits at the home, and format 13 did not say that the wait is a cleanup's. So `LaunchMut::cancel` interrupts it, and issues nothing. The command is answered `Done`, and asks for no letters.
+2. The step finds the cleanup, waits again and sends `Post::WaitsOn`. The machine forgets the cancellation, and only now does the home issue it.
+3. That used to bring automatic letters. Now letters go only for a command that waits (`Announcer::await_letters`), and none does.
+4. Without hints, the agent leaves its cleanup and sleeps on. The mailbox is that of this living agent, so it is no leak.
+
+A fix would have the home send letters when `WaitsOn` issues an owner's cancellation. The command would still have been confirmed too early, as it was before.
+
 The form in which hints return after 20 s stays an ordinary test, and the strict form is expected to fail.
 
 Three tests were changed after this reading, and have had no second reader:
