@@ -7,4 +7,8 @@ A named tuple, a `SimpleNamespace` and an `OSError` likewise call the subclass's
 
 **Cause.** Since the fix of PY4, `repr` hands the subclass on. `_repr_entries` (`machine/src/library/text/prelude.py`) joins key and value with `+`.
 
-**Test.** `text_subclasses:markup-in-a-dict` in `tests/cases/`. It is open.
+**Fix.** Where the library stands for CPython's C, it takes the plain string out of what `repr` or `str` gives, before it builds a longer text. A dataclass still calls `__format__`, as its f-string does in CPython.
+
+**Test.** `text_subclasses:markup-in-a-dict` in `tests/cases/`. `tests/language/subclass/text_inside_a_repr.py` has CPython's output. The fix has not been run yet.
+
+**Cost.** A call for each item. A program carries its own prelude, so one that release 0.4 built keeps the `+`, and shows the bug on a newer node until it is built again.

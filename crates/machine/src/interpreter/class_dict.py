@@ -266,7 +266,7 @@ class _MappingProxy:
         return str(self._mapping)
 
     def __repr__(self):
-        return f"mappingproxy({self._mapping!r})"
+        return f"mappingproxy({_repr_text(self._mapping)})"
 
     __reversed__ = _by_present_value(reversed)
     __or__ = _by_present_value(lambda mapping, other: mapping | other)

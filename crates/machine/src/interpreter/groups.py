@@ -37,7 +37,7 @@ class BaseExceptionGroup(BaseException):
 
     def __str__(self) -> str:
         count = len(self._exceptions__)
-        return f"{self._message__!s} ({count} sub-exception{'s' * (count > 1)})"
+        return f"{_str_text(self._message__)} ({count} sub-exception{'s' * (count > 1)})"
 
     def derive(self, members: object, /) -> "BaseExceptionGroup":
         return BaseExceptionGroup(self._message__, members)

@@ -49,7 +49,7 @@ class partial:
         if _is_active(partial.__repr__, self):
             return "..."
         function, args, keywords = self._parts__
-        shown = [*map(repr, (function, *args)), *[f"{name}={value!r}" for name, value in keywords.items()]]
+        shown = [*map(repr, (function, *args)), *[f"{_str_text(name)}={_repr_text(value)}" for name, value in keywords.items()]]
         return f"{'functools.partial' if type(self) is partial else type(self).__name__}({', '.join(shown)})"
 
 

@@ -57,8 +57,8 @@ class count(_Iterator):
 
     def __repr__(self):
         number, step = self._state__
-        step = "" if isinstance(step, int) and step == 1 else f", {step!r}"
-        return f"{type(self).__name__}({number!r}{step})"
+        step = "" if isinstance(step, int) and step == 1 else f", {_repr_text(step)}"
+        return f"{type(self).__name__}({_repr_text(number)}{step})"
 
 
 class _Native(_Iterator):
@@ -85,7 +85,7 @@ class repeat(_Native):
 
     def __repr__(self):
         item, left = self._state__
-        return f"{type(self).__name__}({item!r}{'' if left is None else f', {left}'})"
+        return f"{type(self).__name__}({_repr_text(item)}{'' if left is None else f', {left}'})"
 
 
 class cycle(_Iterator):

@@ -65,7 +65,7 @@ class methodcaller:
 
     def __repr__(self):
         name, args, kwargs = self._call
-        shown = [*map(repr, (name, *args)), *[f"{keyword}={value!r}" for keyword, value in kwargs.items()]]
+        shown = [*map(repr, (name, *args)), *[f"{_plain(keyword)}={_repr_text(value)}" for keyword, value in kwargs.items()]]
         return f"operator.methodcaller({', '.join(shown)})"
 
 

@@ -95,7 +95,7 @@ def namedtuple(typename, field_names, *, rename=False, defaults=None, module=Non
         return dict(zip(self._fields, self))
 
     def __repr__(self):
-        fields = ", ".join([f"{name}={value!r}" for name, value in zip(names, _plain(self))])
+        fields = ", ".join([f"{name}={_repr_text(value)}" for name, value in zip(names, _plain(self))])
         return f"{type(self).__name__}({fields})"
 
     return type(typename, (tuple,), {

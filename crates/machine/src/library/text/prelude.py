@@ -1,6 +1,15 @@
 # Text: the twins of the natives, for when the program's own methods take part.
 
 
+def _repr_text(value: object) -> str:
+    """As a part of a longer text. CPython's C calls no method of a subclass of `str` that `repr` gives, as `+` and `!r` do."""
+    return _plain(repr(value))
+
+
+def _str_text(value: object) -> str:
+    return _plain(str(value))
+
+
 def _print_each(values, separator, end):
     for position, value in enumerate(values):
         if position:
@@ -38,15 +47,15 @@ def _repr_entries(entries):
         return "{...}"
     parts = []
     for key, value in list(entries.items()):
-        parts.append(repr(key) + ": " + repr(value))
+        parts.append(_plain(repr(key)) + ": " + _plain(repr(value)))
     return "{" + ", ".join(parts) + "}"
 
 
 def _str_of_os_error(error):
     number, text = error.args
     one, other = map(error.__dict__.get, ("filename", "filename2"))
-    files = "" if one is None else f": {one!r}" if other is None else f": {one!r} -> {other!r}"
-    return f"[Errno {number!s}] {text!s}{files}"
+    files = "" if one is None else f": {_repr_text(one)}" if other is None else f": {_repr_text(one)} -> {_repr_text(other)}"
+    return f"[Errno {_str_text(number)}] {_str_text(text)}{files}"
 
 
 def _format_attribute(value, name):

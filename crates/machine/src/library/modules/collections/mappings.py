@@ -63,7 +63,7 @@ class defaultdict(dict):
 
     def __repr__(self):
         contents = _contents_text(self)
-        return f"{type(self).__name__}({_factory_text(self.default_factory)}, {contents})"
+        return f"{type(self).__name__}({_plain(_factory_text(self.default_factory))}, {contents})"
 
 
 def _contents_text(mapping):

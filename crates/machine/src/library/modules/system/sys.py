@@ -54,7 +54,7 @@ class _Namespace:
         name = "namespace" if type(self) is _Namespace else type(self).__name__
         if _is_active(_Namespace.__repr__, self):
             return f"{name}(...)"
-        return f"{name}({', '.join([f'{key}={value!r}' for key, value in self.__dict__.items()])})"
+        return f"{name}({', '.join([f'{_plain(key)}={_repr_text(value)}' for key, value in self.__dict__.items()])})"
 
     def __eq__(self, other):
         return self.__dict__ == other.__dict__ if isinstance(other, _Namespace) else NotImplemented

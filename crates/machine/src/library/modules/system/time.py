@@ -104,7 +104,7 @@ class struct_time(tuple):
         return struct_time, (tuple(self), {"tm_zone": self.tm_zone, "tm_gmtoff": self.tm_gmtoff})
 
     def __repr__(self):
-        return f"time.struct_time({', '.join([f'{name}={value!r}' for name, value in zip(_FIELDS, self)])})"
+        return f"time.struct_time({', '.join([f'{name}={_repr_text(value)}' for name, value in zip(_FIELDS, self)])})"
 
 
 for _index, _name in enumerate(_FIELDS):
