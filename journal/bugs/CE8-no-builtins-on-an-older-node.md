@@ -6,4 +6,8 @@
 
 **Cause,** from reading the code. `_Globals.get` (`machine/src/interpreter/imports.py`) now asks `_is_from_library` about the module, and the native of release 0.4 does not know modules. The earlier fallback for `builtins` is gone.
 
-**Test.** `newer_commands:new-command-old-node` in `tests/cases/`. It is open.
+**Fix.** The fallback is back, after the new lookup. An older node thus treats every module of the library as its own release did. The lesson is that a native's answer may not change under its old name, since a newer prelude runs on older natives.
+
+**Test.** `newer_commands:new-command-old-node` in `tests/cases/`. It needs the binary of release 0.4, so there is no lower test. The fix has not been run yet.
+
+**Cost.** Three lines, until no cluster can have a node of release 0.4.

@@ -342,6 +342,9 @@ class _Globals:
             if _cpython_lacks(own, name):
                 return default if name.startswith("_") or value is _EXHAUSTED else value
             return _listed_value(self._module, name)
+        if value is _EXHAUSTED and isinstance(name, str) and not name.startswith("_") and _module_name(self._module) == "builtins":
+            # Only a node of release 0.4 or earlier comes here. Its `_is_from_library` is false for every module.
+            return _CONSTANTS[name] if name in _CONSTANTS else getattr(self._module, name, default)
         if value is _EXHAUSTED and name in _withheld.get(self._module, ()):
             return getattr(self._module, name)
         return default if value is _EXHAUSTED else value
