@@ -120,4 +120,22 @@ fn an_import_or_a_setting_of_the_library_counts_for_each_use() {
 fn a_missing_key_counts_if_its_error_may_have_been_caught() {
     let top = "UNITS = {«¦'kg': 100»}\ndef unit(name):\n    try: return UNITS[name]\n    except KeyError: return 1";
     needs_flag(TWO_READERS, "5", &scaled(top, "unit('kg')"));
+    for top in [
+        "MISSING = KeyError, TypeError\ndef unit(name):\n    try: return UNITS[name]\n    except MISSING: return 1",
+        "def read(name): return UNITS[name]\nMISSING = KeyError\n\
+        def unit(name):\n    try: return read(name)\n    except MISSING: return 1",
+        "class Quiet:\n    def __enter__(self): pass\n    def __exit__(self, *_): return True\n\
+        def unit(name):\n    with Quiet(): return UNITS[name]\n    return 1",
+        "import collections.abc\nclass Units(collections.abc.Mapping):\n    __iter__ = __len__ = None\n    \
+        def __getitem__(self, name): return UNITS[name]\ndef unit(name): return Units().get(name, 1)",
+    ] {
+        let top = format!("UNITS = {{«¦'kg': 100»}}\n{top}");
+        needs_flag(TWO_READERS, "5", &scaled(&top, "unit('kg')"));
+    }
+}
+
+#[test]
+fn a_missing_key_does_not_count_if_its_error_ends_the_agent() {
+    let top = "RATES = {0: 1«¦, 1: 2»}\ndef rate(n): return RATES[n]";
+    accepts("3", &program(top, "a = rate(0); sleep(0); return a + rate(1)"));
 }

@@ -10,6 +10,7 @@ use foldhash::{HashMap, HashSet};
 use super::anatomy::{attribute, is_programs};
 use super::differences::{Differences, Pair};
 use super::escapes::called_name;
+use super::failures::Failures;
 use super::influence::{BOTTOMLESS, Edge, Kind, NodeId};
 use super::names::own_routines;
 use super::operands::looked_up;
@@ -34,13 +35,8 @@ const FINDERS_OF_GLOBALS: [&str; 3] = ["eval", "exec", "globals"];
 /// Adds the uses in all of the program's code. `whole` is what any launch may run.
 pub fn add_all(differences: &mut Differences, whole: &Past) -> HashMap<String, NodeId> {
     let old = differences.heaps[0].program();
-    let can_run = |it: &RoutineId| whole.may_have_run(Position { routine: *it, pc: 0 });
-    let own =
-        Vec::from_iter(own_routines(old).filter(|it| old.module_of(*it).is_own).filter(can_run));
-    let catches = |error: &str| own.iter().any(|it| may_catch(old, &old.routine(*it).code, error));
     let mut uses = Uses {
-        catches_missing_keys: catches("KeyError") || catches("LookupError"),
-        catches_missing_names: catches("NameError"),
+        failures: Failures::of(differences.heaps[0], whole),
         differences,
         names: HashMap::default(),
     };
@@ -52,9 +48,8 @@ struct Uses<'d, 'a> {
     differences: &'d mut Differences<'a>,
     /// For the members of each name that the code mentions.
     names: HashMap<String, NodeId>,
-    /// Otherwise no agent has got past a read of a key, or of a global, that only the new code has.
-    catches_missing_keys: bool,
-    catches_missing_names: bool,
+    /// Where one is fatal, no agent has got past a read of a key, or of a global, that only the new code has.
+    failures: Failures<'a>,
 }
 
 impl Uses<'_, '_> {
@@ -138,7 +133,7 @@ impl Uses<'_, '_> {
         let line = routine.code.lines[at.pc as usize];
         // A name that is gone can be read only by the statement that was edited, which counts already.
         let is_gone = pair[1].is_unbound() && migration.edits.has_changed(routine.module, line);
-        let was_missing = pair[0].is_unbound() && !self.catches_missing_names;
+        let was_missing = pair[0].is_unbound() && self.failures.is_fatal(at);
         let name = old.owner_of_global(slot).1;
         // The main file may have another name.
         if matches!(name, "__name__" | "__file__")
@@ -152,7 +147,7 @@ impl Uses<'_, '_> {
             matches!(rest, [Op::LoadLocal(_) | Op::LoadCell(_) | Op::Const(_), ..])
                 && consumer(&routine.depths, &routine.code, end.pc as usize)
                     .is_some_and(|it| routine.code.ops[it.0] == Op::GetItem && it.1 == 0);
-        let node = match is_subscripted && !self.catches_missing_keys {
+        let node = match is_subscripted && self.failures.is_fatal(at) {
             true => self.differences.old_entries(pair),
             false => self.differences.node(pair),
         };
@@ -277,7 +272,7 @@ fn is_consumed(program: &Program, outline: &Outline, call: usize, nth: usize) ->
 }
 
 /// The op that takes the value which this one leaves, and which of its operands that is.
-fn consumer(depths: &[Option<u32>], code: &Code, made: usize) -> Option<(usize, usize)> {
+pub fn consumer(depths: &[Option<u32>], code: &Code, made: usize) -> Option<(usize, usize)> {
     let beneath =
         |pc: usize| Some(u64::from(depths[pc]?).saturating_sub(code.ops[pc].effect().pops));
     let depth = beneath(made)?;
@@ -309,18 +304,6 @@ fn is_only_shown(program: &Program, outline: &Outline, pc: usize) -> bool {
         )
     };
     is_message && arguments().contains(&pc) && !arguments().any(computes)
-}
-
-/// Whether the code has a handler that could take this error.
-fn may_catch(program: &Program, code: &Code, error: &str) -> bool {
-    let names = HashSet::from_iter(code.ops.iter().filter_map(|it| looked_up(program, code, *it)));
-    let is_bare = |clause: &crate::bytecode::Handling| {
-        let ops = &code.ops[clause.start as usize..clause.end as usize];
-        !ops.contains(&Op::MatchException) && code.ops.get(clause.end as usize) == Some(&Op::Pop)
-    };
-    code.handling.iter().any(is_bare)
-        || (code.ops.contains(&Op::MatchException) || names.contains("suppress"))
-            && [error, "Exception", "BaseException"].iter().any(|it| names.contains(it))
 }
 
 fn text_of(code: &Code, constant: u32) -> Option<&str> {
