@@ -504,10 +504,13 @@ impl Heap {
     pub fn lookup_str(&self, dict: &Dict, key: &str) -> Result<Option<Value>> {
         let hash = || Ok(hash_str(key));
         let position = match Value::short_str(key) {
-            Some(short) => self.probe(dict, hash, |stored| Ok(stored == short))?,
-            None => self.probe(dict, hash, |stored| {
-                Ok(stored.as_object().is_some()
-                    && matches!(self.view(&stored)?, View::Str(text) if text == key))
+            Some(short) if !dict.has_complex_keys => {
+                self.probe(dict, hash, |stored| Ok(stored == short))?
+            }
+            short => self.probe(dict, hash, |stored| {
+                Ok(Some(stored) == short
+                    || stored.as_object().is_some()
+                        && matches!(self.plain_view(&stored)?, View::Str(text) if text == key))
             })?,
         };
         Ok(position.map(|position| dict.entries[position].1))
