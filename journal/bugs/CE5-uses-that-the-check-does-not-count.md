@@ -18,4 +18,16 @@ These were taken too, and gave one value before the wait and another after it. T
 **Cause,** from reading the code. A member is linked to the routine that spells its name, and here that is a top level, to which `main` does not lead (`machine/src/image/migrate/uses.rs`).
 The others are exempted by `BOOKKEEPERS`, `CONSUMERS`, `is_only_shown`, and the special members that `Differences::classes` skips between releases. Release 0.4 takes the case's correction too.
 
-**Test.** `hidden_uses:getter-of-a-top-level` in `tests/cases/`. It is open.
+**Fix.** Each exemption now holds only where it is shown to.
+
+- A launch that reaches a getter, `getattr` under another name, a class's `__dict__` or a template with an attribute counts as using `getattr` (`past.rs`). So the methods that those can call count as run, too.
+- Registrations with abstract classes are compared. So are the levels of loggers, if the program can ask for one (`library_state.rs`).
+- `max`, `min` and `sum` do not consume an argument that they can return.
+- A `print` counts if the program names `stdout`, and the message of a `raise` unless the error surely ends the agent.
+- An enum's members and a dataclass's fields and options are compared between releases too.
+
+A logger's handlers and filters are still not compared, nor is a registration between two classes of the library.
+
+**Test.** `hidden_uses:getter-of-a-top-level` in `tests/cases/`. `constants.rs` in the migration tests has one for each, but for a class's `__dict__` and the changes between releases. The fix has been type-checked, and not run yet.
+
+**Cost.** More corrections need `--keep-values`. If a release changes how it keeps a dataclass's fields, so will those of older agents that have one.

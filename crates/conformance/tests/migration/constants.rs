@@ -139,3 +139,47 @@ fn a_missing_key_does_not_count_if_its_error_ends_the_agent() {
     let top = "RATES = {0: 1«¦, 1: 2»}\ndef rate(n): return RATES[n]";
     accepts("3", &program(top, "a = rate(0); sleep(0); return a + rate(1)"));
 }
+
+#[test]
+fn a_member_counts_if_a_top_level_has_made_its_reader() {
+    for (reader, scale) in [
+        ("import operator\nread = operator.attrgetter('scale')", "read(Till)"),
+        ("read = getattr\nNAME = 'scale'", "read(Till, NAME)"),
+        ("TEMPLATE = '{0.scale}'", "int(TEMPLATE.format(Till))"),
+    ] {
+        let top = format!("class Till: scale = «1¦100»\n{reader}");
+        needs_flag(TWO_READERS, "5", &scaled(&top, scale));
+    }
+}
+
+#[test]
+fn a_constant_counts_if_a_builtin_hands_it_back() {
+    let main = "it = max(A, B, key=len); a = 500 * it[0]; sleep(0); return a // it[0]";
+    needs_flag(TWO_READERS, "5", &program("A = {0: «1¦100»}\nB = {}", main));
+}
+
+#[test]
+fn a_constant_that_is_shown_counts_if_the_program_can_read_that() {
+    let printed = "with contextlib.redirect_stdout(io.StringIO()) as out: print(SCALE); \
+        a = 500 * int(out.getvalue())";
+    let raised =
+        "try: raise ValueError(f' {SCALE}'); except ValueError as it: a = 500 * int(str(it))";
+    for first in [printed, raised] {
+        let main = format!("{first}; sleep(0); return a // SCALE");
+        needs_flag(TWO_READERS, "5", &program("import contextlib, io\nSCALE = «1¦100»", &main));
+    }
+}
+
+#[test]
+fn a_registration_or_a_loggers_level_counts_for_each_use() {
+    for (top, question) in [
+        ("import abc\nclass Kind(abc.ABC): pass\nKind.register(«str¦int»)", "isinstance(1, Kind)"),
+        (
+            "import logging\nLOG = logging.getLogger('job')\nLOG.setLevel(«40¦10»)",
+            "LOG.isEnabledFor(20)",
+        ),
+    ] {
+        let main = format!("a = {question}; sleep(0); return a == {question}");
+        needs_flag("the state of `", "false", &program(top, &main));
+    }
+}

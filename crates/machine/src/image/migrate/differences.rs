@@ -28,6 +28,8 @@ pub type Pair = [Value; 2];
 const DESCRIPTIONS: [&str; 5] = ["__doc__", "__file__", "__module__", "__name__", "_abc_impl"];
 /// A base from any other module of the library may compute the names of the methods that it calls.
 const PASSIVE_BASES: [&str; 3] = ["abc", "enum", "typing"];
+/// The library makes these members from the program's own text, and alike in every release.
+const DECLARED: [&str; 3] = ["__dataclass_fields__", "__dataclass_params__", "_member_map_"];
 
 /// An attribute of a class, or of a function.
 pub struct Member {
@@ -366,7 +368,9 @@ impl<'a> Differences<'a> {
                 && matches!(old.class_attribute(pair[0], &name), Ok(None));
             let is_implicit =
                 is_special || has_active_base || is_record && was.is_none() && !is_new_method;
-            let is_librarys = is_special && !was.is_some_and(|it| self.is_programs_routine(it));
+            let is_librarys = is_special
+                && !DECLARED.contains(&&*name)
+                && !was.is_some_and(|it| self.is_programs_routine(it));
             if (is_implicit || !is_new_method) && (self.is_one_release || !is_librarys) {
                 self.add_member(id, name, values, is_implicit);
             }

@@ -54,6 +54,7 @@ impl Effects {
         let mut unnamed = library_state::differences(&mut differences);
         differences.finish();
         unnamed.extend(link_members(&mut differences, &names, &whole));
+        unnamed.extend(library_state::changed_answers(&differences, &whole));
         unnamed.extend(changed_files(&mut differences));
         unnamed.extend(given_to_another_library(&differences));
         for (node, it) in &unnamed {

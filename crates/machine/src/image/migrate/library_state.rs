@@ -5,17 +5,20 @@ use std::mem::discriminant;
 
 use foldhash::{HashMap, HashSet};
 
-use super::anatomy::{has_identity, is_programs, owner};
+use super::anatomy::{attribute, has_identity, inherits, is_programs, owner};
 use super::differences::{Differences, Pair};
 use super::effects::Unnamed;
 use super::influence::NodeId;
-use crate::heap::Object;
+use super::past::Past;
+use crate::heap::{Heap, Id, Object};
 use crate::program::ModuleId;
 use crate::value::{Unpacked, Value};
 
-/// These keep only caches, counts of what has been defined, and the means of writing output.
+/// These keep caches, counts of what has been defined, and the means of writing output. [`changed_answers`] has the rest.
 const BOOKKEEPERS: [&str; 8] =
     ["_abc", "abc", "enum", "linecache", "logging", "re", "typing", "waypoint"];
+/// By these a program can learn a logger's level.
+const READERS_OF_LEVELS: [&str; 3] = ["getEffectiveLevel", "isEnabledFor", "level"];
 
 /// An entry that only one of the two has is no difference, for each import adds some.
 pub fn differences(differences: &mut Differences) -> Vec<(NodeId, Unnamed)> {
@@ -62,6 +65,68 @@ pub fn differences(differences: &mut Differences) -> Vec<(NodeId, Unnamed)> {
         found.extend(nodes.into_iter().map(|it| (it, unnamed())));
     }
     found
+}
+
+/// What the [`BOOKKEEPERS`] can tell a program: which classes count as which, and the levels of loggers.
+pub fn changed_answers(differences: &Differences, whole: &Past) -> Vec<(NodeId, Unnamed)> {
+    let heaps = differences.heaps;
+    let [old_classes, new_classes] = heaps
+        .map(|heap| HashSet::from_iter(frozen(heap).filter_map(|it| heap.class_name(it).ok())));
+    let one_sided = HashSet::from_iter(old_classes.symmetric_difference(&new_classes).copied());
+    let [was, is] = heaps.map(|heap| {
+        let mut all = registrations(heap);
+        all.retain(|names| !names.iter().any(|it| one_sided.contains(it)));
+        all
+    });
+    let has_other_levels = READERS_OF_LEVELS.iter().any(|it| whole.may_have_named(it))
+        && levels(heaps[0]) != levels(heaps[1]);
+    let changed = [("abc", was != is), ("logging", has_other_levels)].into_iter().filter(|it| it.1);
+    let unnamed = |name| Unnamed {
+        holders: vec![Value::module(ModuleId::PRELUDE)],
+        description: format!("the state of `{name}`"),
+    };
+    changed.map(|it| (differences.scalar, unnamed(it.0))).collect()
+}
+
+fn frozen(heap: &Heap) -> impl Iterator<Item = Value> {
+    (0..heap.program().objects.len()).map(|index| Value::object(Id::frozen(index)))
+}
+
+/// Each abstract class and a class that is registered with it, if either is the program's.
+fn registrations(heap: &Heap) -> Vec<[&str; 2]> {
+    let program = heap.program();
+    let is_own =
+        |class: Value| class.as_object().is_some_and(|it| is_programs(program, owner(program, it)));
+    let registry = |class| {
+        let Object::Class(class) = heap.peek(class)? else { return None };
+        let data = heap.lookup_str(&class.attributes, "_abc_impl").ok()??;
+        heap.items(attribute(heap, data, "registry")?).ok()
+    };
+    let pairs = frozen(heap)
+        .flat_map(|base| registry(base).unwrap_or_default().iter().map(move |it| [base, *it]))
+        .filter(|it| it.iter().copied().any(is_own));
+    let mut all = Vec::from_iter(pairs.map(|it| it.map(|it| heap.class_name(it).unwrap_or("?"))));
+    all.sort_unstable();
+    all
+}
+
+/// Those that are set, by the logger's name. That of `logging.disable` has none.
+fn levels(heap: &Heap) -> Vec<(String, i64)> {
+    let main = &heap.program().module(heap.program().main).name;
+    let level_of = |value| {
+        let Object::Instance(it) = heap.peek(value)? else { return None };
+        let (_, field) = [("Logger", "level"), ("Manager", "_disable")]
+            .into_iter()
+            .find(|(class, _)| inherits(heap, it.class, class))?;
+        let level = attribute(heap, value, field)?.as_int().filter(|it| *it != 0)?;
+        let name = attribute(heap, value, "name").unwrap_or(Value::NONE);
+        // The main file may have another name.
+        let name = heap.str(&name).map_or("", |it| if it == main { "__main__" } else { it });
+        Some((name.to_owned(), level))
+    };
+    let mut all = Vec::from_iter(frozen(heap).filter_map(level_of));
+    all.sort_unstable();
+    all
 }
 
 fn is_programs_data(differences: &Differences, old: Value) -> bool {

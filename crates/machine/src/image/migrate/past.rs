@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashSet;
 
-use super::anatomy::{ancestors, is_programs, owner};
+use super::anatomy::{ancestors, attribute, inherits, is_programs, owner};
 use super::names::is_built;
 use super::names::own_routines;
 use super::operands::looked_up;
@@ -290,6 +290,8 @@ impl<'a> Search<'a> {
                     self.globals.insert(slot);
                     self.names.insert(name);
                     self.values.push(program.globals[slot as usize]);
+                    let is_finder = finds_members(self.heap, program.globals[slot as usize]);
+                    self.names.extend(is_finder.then_some("getattr"));
                     self.values.extend((name == "globals").then(|| Value::module(module)));
                 }
                 Op::MakeFunction(made) => self.routines.push(RoutineId(made)),
@@ -375,6 +377,9 @@ impl<'a> Search<'a> {
         if is_programs(self.program, holder) || !is_own_module {
             self.values.push(value);
         }
+        if is_programs(self.program, holder) && finds_members(self.heap, value) {
+            self.names.insert("getattr");
+        }
     }
 
     /// A base in the library may compute the names of the methods that it calls.
@@ -416,7 +421,25 @@ impl<'a> Search<'a> {
         for (_, value, slot) in self.methods.extract_if(.., |it| !unnamed.contains(&it.0)) {
             self.values.push(value);
             self.globals.extend(slot);
+            self.names.extend(finds_members(self.heap, value).then_some("getattr"));
         }
         !self.values.is_empty()
+    }
+}
+
+/// Whether code that has this value can read a member by it, without naming either the member or a finder.
+fn finds_members(heap: &Heap, value: Value) -> bool {
+    if let Ok(text) = heap.str(&value) {
+        // A template, such as `"{0.rate}"`.
+        let mut fields = text.split('{').skip(1).filter_map(|it| it.split(['}', ':', '!']).next());
+        return fields.any(|it| it.contains('.'));
+    }
+    match heap.peek(value) {
+        Some(Object::Instance(it)) => {
+            let shows_class = |mapping| matches!(heap.peek(mapping), Some(Object::Instance(it)) if inherits(heap, it.class, "_ClassEntries"));
+            ["attrgetter", "methodcaller"].iter().any(|name| inherits(heap, it.class, name))
+                || attribute(heap, value, "_mapping").is_some_and(shows_class)
+        }
+        _ => ["getattr", "vars"].iter().any(|it| heap.program().builtin(it) == Some(value)),
     }
 }

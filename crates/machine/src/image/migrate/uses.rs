@@ -37,6 +37,7 @@ pub fn add_all(differences: &mut Differences, whole: &Past) -> HashMap<String, N
     let old = differences.heaps[0].program();
     let mut uses = Uses {
         failures: Failures::of(differences.heaps[0], whole),
+        may_read_output: may_read_output(old),
         differences,
         names: HashMap::default(),
     };
@@ -50,6 +51,7 @@ struct Uses<'d, 'a> {
     names: HashMap<String, NodeId>,
     /// Where one is fatal, no agent has got past a read of a key, or of a global, that only the new code has.
     failures: Failures<'a>,
+    may_read_output: bool,
 }
 
 impl Uses<'_, '_> {
@@ -67,7 +69,11 @@ impl Uses<'_, '_> {
                     let is_repeat = earlier.replace((pc, node)).is_some_and(|it| {
                         it == (pc - 1, node) && old.globals[slot as usize].as_object().is_none()
                     });
-                    if is_repeat || is_only_shown(old, outline, pc) {
+                    let is_unread = |shown| match shown {
+                        Shown::Printed => !self.may_read_output,
+                        Shown::Raised => self.failures.is_fatal(at),
+                    };
+                    if is_repeat || only_shown(old, outline, pc).is_some_and(is_unread) {
                         continue;
                     }
                 }
@@ -265,10 +271,27 @@ fn is_consumed(program: &Program, outline: &Outline, call: usize, nth: usize) ->
         .is_some_and(|it| is_programs(program, super::anatomy::owner(program, it)));
     let first = if let Op::CallMethod(_) = outline.code.ops[call] { 2 } else { 1 };
     let is_known = |name| {
-        CONSUMERS.contains(&name) && (first == 1 || name == "sort")
+        CONSUMERS.contains(&name)
+            && (first == 1 || name == "sort")
+            && !may_be_result(outline.code, name, call, nth)
             || STARTERS.contains(&name) && nth == first
     };
     !is_programs_function && called_name(program, outline, call).is_some_and(is_known)
+}
+
+/// Whether the builtin can return this operand of its call, as `max(a, b)`, `min(items, default=a)` and `sum([], a)` do.
+fn may_be_result(code: &Code, name: &str, call: usize, nth: usize) -> bool {
+    let (count, keywords) = match code.ops[..=call] {
+        _ if !matches!(name, "max" | "min" | "sum") => return false,
+        [.., Op::Call(count)] => (count, Vec::new()),
+        [.., Op::Const(names), Op::CallKeywords(count)] => (count, names_in(code, names)),
+        _ => return true,
+    };
+    let positional = (count as usize).saturating_sub(keywords.len());
+    match nth.checked_sub(positional + 1) {
+        Some(keyword) => keywords.get(keyword) != Some(&"key"),
+        None => nth > 1 || positional > 1 && name != "sum",
+    }
 }
 
 /// The op that takes the value which this one leaves, and which of its operands that is.
@@ -281,14 +304,31 @@ pub fn consumer(depths: &[Option<u32>], code: &Code, made: usize) -> Option<(usi
     (u64::from(depths[pc]?) > depth).then_some((pc, (depth - beneath(pc)?) as usize))
 }
 
-/// Whether the op is in the arguments of a `print`, or in the f-string of a `raise`, which compute nothing from its value.
-fn is_only_shown(program: &Program, outline: &Outline, pc: usize) -> bool {
+enum Shown {
+    Printed,
+    Raised,
+}
+
+/// Whether the program may put something of its own in the place of `sys.stdout`.
+fn may_read_output(program: &Program) -> bool {
+    let names_it = |code: &Code| {
+        let texts = (0..code.constants.len() as u32).filter_map(|it| text_of(code, it));
+        let mut names = texts.chain(code.ops.iter().filter_map(|it| looked_up(program, code, *it)));
+        names.any(|it| matches!(it, "stdout" | "sys.stdout" | "redirect_stdout"))
+    };
+    own_routines(program).any(|it| names_it(&program.routine(it).code))
+}
+
+/// `None` unless the op is in the arguments of a `print`, or in the f-string of a `raise`, which compute nothing from its value.
+fn only_shown(program: &Program, outline: &Outline, pc: usize) -> Option<Shown> {
     let ops = &outline.code.ops;
-    let Some(call) = (pc..ops.len()).find(|it| outline.is_call(*it)) else { return false };
-    let is_message = match ops[call..] {
-        [Op::Call(1), Op::Raise, ..] => matches!(ops[call - 1], Op::BuildString(_)),
-        [Op::Call(_), ..] => called_name(program, outline, call) == Some("print"),
-        _ => false,
+    let call = (pc..ops.len()).find(|it| outline.is_call(*it))?;
+    let shown = match ops[call..] {
+        [Op::Call(1), Op::Raise, ..] if matches!(ops[call - 1], Op::BuildString(_)) => {
+            Shown::Raised
+        }
+        [Op::Call(_), ..] if called_name(program, outline, call) == Some("print") => Shown::Printed,
+        _ => return None,
     };
     let arguments = || -> Range<usize> { outline.start_of_operand(call, 1)..call };
     let computes = |pc: usize| {
@@ -303,7 +343,7 @@ fn is_only_shown(program: &Program, outline: &Outline, pc: usize) -> bool {
                 | Op::StoreGlobal(_)
         )
     };
-    is_message && arguments().contains(&pc) && !arguments().any(computes)
+    (arguments().contains(&pc) && !arguments().any(computes)).then_some(shown)
 }
 
 fn text_of(code: &Code, constant: u32) -> Option<&str> {
