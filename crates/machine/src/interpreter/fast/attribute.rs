@@ -51,7 +51,7 @@ fn of_instance(heap: &Heap, instance: &Instance, name: Value) -> Option<Attribut
     let own_in = |table| {
         let Object::Dict(attributes) = heap.peek(table)? else { return None };
         match name.is_short_str() {
-            true => by_short_name(heap, attributes, name),
+            true => heap.lookup_short_name(attributes, name),
             false => by_long_name(heap, attributes, name),
         }
     };
@@ -105,17 +105,6 @@ fn of_instance(heap: &Heap, instance: &Instance, name: Value) -> Option<Attribut
     }
 }
 
-/// A key may be of a subclass of `str`, and so have other bits.
-#[inline(always)]
-fn by_short_name(heap: &Heap, attributes: &Dict, name: Value) -> Option<Option<Value>> {
-    match heap.lookup_bits(attributes, name) {
-        None if !attributes.has_only_simple_keys() => {
-            heap.lookup_str(attributes, name.as_short_str()?).ok()
-        }
-        found => Some(found),
-    }
-}
-
 /// Declines a name that is so long that reading it costs fuel.
 #[inline(never)]
 fn by_long_name(heap: &Heap, attributes: &Dict, name: Value) -> Option<Option<Value>> {
@@ -136,7 +125,7 @@ pub fn lacks_attribute(heap: &Heap, object: Value, name: Value) -> Option<()> {
     )?;
     require(heap.inherited_and_storage(instance.class, name)? == (None, Storage::Dict))?;
     require(heap.lacks(instance.class, const { Value::name("__getattr__") }))?;
-    require(by_short_name(heap, heap.dict(instance.attributes).ok()?, name)?.is_none())
+    require(heap.lookup_short_name(heap.dict(instance.attributes).ok()?, name)?.is_none())
 }
 
 /// An attribute that is found without running or making anything. Most are an instance's own.
