@@ -2,17 +2,17 @@
 //!
 //! Hints stop agents (`hinting.rs`). But the command that cancels one launch succeeds only once no agent of it can go on,
 //! even at a place that has been down. So if that launch is still running a second later, its home sends letters, which
-//! cost a commit at every place and cannot be lost.
+//! cost a commit at every place and cannot be lost. It does so even if the command no longer waits.
 //!
 //! Every place keeps every home's list, so all the lists together are bounded. Beyond that bound, the command waits until its
 //! launch has ended, or another has. A home hears the others' lists like any place, and so knows how long they are.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::draft::Draft;
 use super::room::is_full_of_mail;
-use crate::agent::cancellation::owners_only;
+use crate::agent::cancellation::{Cancellation, Target, owners_only};
 use crate::command::ClosedBatches;
 use crate::common::version::VERSION_16;
 use crate::handoff::letter::Letter;
@@ -38,6 +38,8 @@ const TELLERS_MAX: usize = 3;
 pub struct Announcer {
     /// The launches whose owners wait for every place to hear, and since when. They ask a new leader again.
     awaited: BTreeMap<LaunchKey, Moment>,
+    /// The launches for which an owner's cancellation has been issued since the list was last chosen.
+    issued: BTreeSet<LaunchKey>,
     /// Whether the bound has kept one of those out of the letters.
     pub lacks_room: bool,
     /// The version of the cancellations at which no letter was left to send.
@@ -50,6 +52,21 @@ pub struct Announcer {
 }
 
 impl Announcer {
+    /// An earlier leader may not have sent any letters.
+    pub fn new(committed: &State) -> Announcer {
+        let mut announcer = Announcer::default();
+        committed.cancellations.issued.iter().for_each(|(target, it)| announcer.note(target, *it));
+        announcer
+    }
+
+    /// Call this for each cancellation that is issued. That can be after its command has been answered: see
+    /// [`Post::WaitsOn`](crate::agent::post::Post::WaitsOn).
+    pub fn note(&mut self, target: &Target, cancellation: Cancellation) {
+        if cancellation == Cancellation::Requested {
+            self.issued.insert(target.launch.clone());
+        }
+    }
+
     pub fn await_letters(&mut self, launch: &LaunchKey, now: Moment) {
         self.awaited.entry(launch.clone()).or_insert(now);
     }
@@ -74,6 +91,7 @@ impl Announcer {
         let state = draft.state();
         let has_listed = !state.cancellations.announced.is_empty() || state.lists_any_launch();
         if !self.awaited.is_empty()
+            || !self.issued.is_empty()
             || (has_listed && state.cancellations.version() != self.announced_version)
         {
             self.letters_due.get_or_insert(context.now + LETTERS_DELAY);
@@ -110,6 +128,12 @@ impl Announcer {
     /// Brings the list that letters have up to date, and returns whether it may be sent.
     fn choose_list(&mut self, draft: &mut Draft, context: Context<'_>) -> bool {
         let (state, cancellations) = (draft.state(), &draft.state().cancellations);
+        for launch in std::mem::take(&mut self.issued) {
+            // An agent may have told the home of its batch's cancellation, which the client takes to every place.
+            if cancellations.of_batch(&launch.batch).is_none() {
+                self.await_letters(&launch, context.now);
+            }
+        }
         self.awaited.retain(|launch, _| cancellations.issued_for(launch).is_some());
         let [least, most] = HEARD_MAX;
         let heard_max = (HEARD_IN_ALL_MAX / context.directory.places().len()).clamp(least, most);

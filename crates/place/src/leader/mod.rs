@@ -238,7 +238,7 @@ impl Leader {
             waiting_clients: WaitingClients::default(),
             pulses: launchers::Pulses::default(),
             hinter: hinting::Hinter::new(committed, context.now),
-            announcer: Announcer::default(),
+            announcer: Announcer::new(committed),
             transmitter: Transmitter::new(committed, context.now),
             dispatcher: outside::Dispatcher::new(committed, seed, context.now),
             watchers: Vec::new(),
@@ -583,6 +583,7 @@ impl Leader {
                     self.outputs.extend(self.transmitter.offer(committed, context, clock, key))
                 }
                 Event::Cancelled(target, cancellation) => {
+                    self.announcer.note(target, *cancellation);
                     self.hinter.hint(Target::clone(target), *cancellation)
                 }
                 Event::Concluded(home, launch) => {

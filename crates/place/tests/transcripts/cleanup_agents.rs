@@ -153,8 +153,7 @@ fn a_cleanups_wait_that_began_in_format_13_lasts_its_time() {
 }
 
 #[test]
-#[should_panic(expected = "left at")]
-fn known_issue_an_owners_cancel_ends_such_a_launch_without_any_hint() {
+fn an_owners_cancel_ends_such_a_launch_without_any_hint() {
     cancel_during_a_wait_of_format_13(false);
 }
 
