@@ -85,7 +85,13 @@ impl LaunchMut<'_> {
         by: Cancellation,
         effects: &mut Effects,
     ) {
-        let wait = match self.members().get(agent).and_then(Member::wants) {
+        let wants = self.members().get(agent).and_then(Member::wants);
+        if let Some(Wants::Retry(cause)) = wants
+            && let Some(hold) = self.hold_of(cause, agent)
+        {
+            self.report_unrepaired(agent, &hold, by, effects);
+        }
+        let wait = match wants {
             Some(Wants::Message { due }) => {
                 let seconds_left = due.map(|it| it.since(effects.clock).as_secs_f64());
                 Some(InterruptedWait::Receive { seconds_left })

@@ -58,11 +58,6 @@ impl LaunchMut<'_> {
             _ => self.interruption_of(agent, is_call).is_some(),
         });
         if is_interrupted {
-            if let Some((Wants::Retry(cause), _)) = wait
-                && let Some(hold) = self.hold_of(cause, agent)
-            {
-                self.report_unrepaired(agent, &hold, effects);
-            }
             let joined = self.give_up_join(agent);
             self.interrupt(agent, joined, Cancellation::ByHandle, effects);
         }
@@ -83,9 +78,20 @@ impl LaunchMut<'_> {
         self.cancellation_of(agent).filter(|it| it.of_launch().is_some() || !is_spared)
     }
 
-    /// For a hold that a handle's `cancel()` ends. Its owner has not given it up, and must still learn of the failure.
-    pub(super) fn report_unrepaired(&mut self, agent: AgentId, hold: &Hold, effects: &mut Effects) {
-        if effects.version >= VERSION_16 {
+    /// For a hold that a cancellation ends. If that is the program's own, the owner has not given the hold up, and must still
+    /// learn of the failure.
+    pub(super) fn report_unrepaired(
+        &mut self,
+        agent: AgentId,
+        hold: &Hold,
+        by: Cancellation,
+        effects: &mut Effects,
+    ) {
+        let is_programs = matches!(
+            by,
+            Cancellation::ByHandle | Cancellation::MainCancelled | Cancellation::MainFailed
+        );
+        if is_programs && effects.version >= VERSION_16 {
             self.file_failure(Report { agent, ..hold.report.clone() }, effects);
         }
     }

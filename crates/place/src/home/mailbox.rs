@@ -297,8 +297,8 @@ impl LaunchMut<'_> {
     ) {
         let interruption = if let Awaited::Retry(hold) = &awaited {
             let interruption = self.interruption_of_hold(agent, effects);
-            if interruption == Some(Cancellation::ByHandle) {
-                self.report_unrepaired(agent, hold, effects);
+            if let Some(by) = interruption {
+                self.report_unrepaired(agent, hold, by, effects);
             }
             interruption
         } else {

@@ -104,6 +104,37 @@ def main(): it = spawn(child); sleep(3); it.cancel()"
 }
 
 #[test]
+fn a_hold_that_ends_with_main_keeps_its_failure() {
+    for (end, of_main) in [
+        ("spawn(stop, me()); receive()", "Cancelled"),
+        ("try: 1 / 0\n    finally: sleep(1)", "ZeroDivisionError"),
+    ] {
+        for severed in [None, Some((B, HOME))] {
+            let mut world = holding(&format!(
+                "{TRANSFER}
+from waypoint import me
+def child(): travel('b'); sleep(1); transfer()
+def stop(it): it.cancel()
+def main():
+    spawn(child); sleep(3)
+    {end}"
+            ));
+            world.pass(0.5);
+            world.severed = severed;
+            world.pass(5.0);
+            world.severed = None;
+            let outcome = world.finish();
+            assert_eq!(
+                failures(&outcome),
+                [of_main, "TypeError", "Cancelled"],
+                "{end} {severed:?}"
+            );
+            assert_eq!(world.row(B, "shelf"), None);
+        }
+    }
+}
+
+#[test]
 fn an_undo_that_was_held_in_its_first_step_runs_to_its_end_with_its_children() {
     let mut world = held(
         "
