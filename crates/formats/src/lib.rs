@@ -76,7 +76,10 @@ impl Format {
 
     fn has_or_extends(&self, released: &str) -> bool {
         let is_one_list = |shape: &str| shape.starts_with('[') && !shape.contains(", ");
+        // The placeholder itself goes when the last struct that had it gets a list.
+        let is_placeholder = |line: &str| line.starts_with("Options ");
         self.lines.contains(released)
+            || is_placeholder(released) && !self.lines.iter().any(|it| is_placeholder(it))
             || released.strip_suffix("Options").is_some_and(|before| {
                 self.lines.iter().any(|line| line.strip_prefix(before).is_some_and(is_one_list))
             })
@@ -140,5 +143,14 @@ mod tests {
         assert!(!extends("A = a: u8, options: u8"));
         assert!(!extends("A = a: u8, options: [AOption], b: u8"));
         assert!(!extends("A = a: u16, options: [AOption]"));
+    }
+
+    #[test]
+    fn the_placeholder_may_go_but_not_change() {
+        let extends = |line: &str| {
+            Format { lines: [line.to_owned()].into() }.has_or_extends("Options 0 Zero = ()")
+        };
+        assert!(extends("A = options: [AOption]"));
+        assert!(!extends("Options 0 Zero = u8"));
     }
 }
