@@ -1,7 +1,8 @@
 //! Where an error is certain to end the agent.
 //!
 //! Nothing here asks what a handler takes, for an `except`, an `__exit__` or the library's own code can decide that in any
-//! way. An error is fatal only if every frame that can be beneath it is known, and none of those stands under a handler.
+//! way. An error is fatal only if every frame that can be beneath it is known, and none of those stands under a handler
+//! that has a choice.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +12,7 @@ use super::anatomy::is_programs;
 use super::names::{is_built, own_routines};
 use super::past::{FINDERS_OF_METHODS, Past};
 use super::uses::consumer;
-use crate::bytecode::{Constant, Op};
+use crate::bytecode::{Code, Constant, Op};
 use crate::heap::{Heap, Object, Position};
 use crate::program::{Program, RoutineId};
 
@@ -98,9 +99,25 @@ impl<'a> Failures<'a> {
 
     /// Whether no agent gets past an error that this op raises.
     pub fn is_fatal(&self, at: Position) -> bool {
-        self.fatal.contains(&at.routine)
-            && self.program.routine(at.routine).code.handler_at(at.pc).is_none()
+        self.fatal.contains(&at.routine) && lets_out(&self.program.routine(at.routine).code, at.pc)
     }
+}
+
+/// Whether every handler around the op only tidies up and raises again, as that of a loop or a comprehension does.
+fn lets_out(code: &Code, mut pc: u32) -> bool {
+    let target_at = |pc| code.handler_at(pc).map(|it| it.target);
+    while let Some(start) = target_at(pc) {
+        let is_straight = |op: &&Op| op.falls_through() && op.jump().is_none();
+        let end = start + code.ops[start as usize..].iter().take_while(is_straight).count() as u32;
+        if end <= pc
+            || code.ops.get(end as usize) != Some(&Op::Reraise)
+            || (start..end).any(|it| target_at(it) != target_at(end))
+        {
+            return false;
+        }
+        pc = end;
+    }
+    true
 }
 
 fn is_plain_call(op: Op) -> bool {
