@@ -2,6 +2,7 @@
 
 import collections
 import dataclasses
+import datetime
 import functools
 import itertools
 import operator
@@ -28,6 +29,16 @@ class Field:
         pass
 
 
+class Zone(datetime.tzinfo):
+    __repr__ = Field.__repr__
+
+
+def with_files(error, **files):
+    for name, file in files.items():
+        setattr(error, name, file)
+    return error
+
+
 it = Field()
 for value in (
     {"a": it},
@@ -44,9 +55,14 @@ for value in (
     operator.methodcaller("m", it, a=it),
     itertools.repeat(it),
     OSError(it, it),
-    OSError(1, it, it),
-    OSError(1, "text", it, None, it),
+    with_files(OSError(1, it), filename=it),
+    with_files(OSError(1, "text"), filename=it, filename2=it),
+    datetime.datetime(2000, 1, 1, tzinfo=Zone()).__repr__(),
     # Its `__repr__` is an f-string.
     dataclasses.make_dataclass("Record", ["a"])(it),
 ):
     print(value)
+try:
+    collections.deque().index(it)
+except ValueError as error:
+    print(error)

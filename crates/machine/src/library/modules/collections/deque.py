@@ -116,7 +116,7 @@ class deque:
         for index, item in enumerate(_forwards(ring, ring[_VERSION], span.start, span.stop), span.start):
             if item is value or item == value:
                 return index
-        raise ValueError(f"{value!r} is not in deque")
+        raise ValueError(f"{_repr_text(value)} is not in deque")
 
     def insert(self, index, item, /):
         ring = self._ring__
@@ -139,7 +139,7 @@ class deque:
                 raise IndexError("deque mutated during iteration")
             if is_equal:
                 return deque.__delitem__(self, index)
-        raise ValueError(f"{value!r} is not in deque")
+        raise ValueError(f"{_repr_text(value)} is not in deque")
 
     __len__ = _native("object._deque_length")
 
