@@ -38,10 +38,16 @@ impl Sources {
     pub(crate) fn version_of(&self, name: &str) -> Option<String> {
         let Distribution { version, at, .. } =
             self.distributions().into_iter().find(|it| it.name == name)?;
-        version.or_else(|| {
-            let description = self.text_of(&at.join("PKG-INFO"));
+        let described = |file: &Location| {
+            let description = self.text_of(file);
             description.lines().find_map(|it| Some(it.strip_prefix("Version:")?.trim().to_owned()))
-        })
+        };
+        // The name of an `.egg-info` has `_` for each `-` of the version.
+        version
+            .clone()
+            .filter(|it| !it.contains('_'))
+            .or_else(|| [at.join("METADATA"), at.join("PKG-INFO"), at].iter().find_map(described))
+            .or(version)
     }
 
     /// The `entry_points.txt` of each installed distribution that has one, by the distribution's name.

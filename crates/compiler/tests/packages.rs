@@ -260,6 +260,11 @@ fn what_an_installer_leaves_is_not_overlooked() {
         ("toll.egg-info/PKG-INFO", b"Version: 2"),
     ];
     assert_eq!(printed(source, &files), "1.0 2 ['fuel']");
+    let files: [(&str, &[u8]); 2] = [
+        ("fuel-1.2_rc1.egg-info/PKG-INFO", b"Version: 1.2-rc1"),
+        ("toll.egg-info", b"Name: toll\nVersion: 2"),
+    ];
+    assert_eq!(printed(source, &files), "1.2-rc1 2 []");
 }
 
 #[test]
