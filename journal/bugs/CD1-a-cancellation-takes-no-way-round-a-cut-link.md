@@ -12,8 +12,7 @@ So each repeat takes the same dead path. The letters that it replaced were sent 
 **Fix.** A repeated hint makes its node check the path to each other node (`Overlay::check_path`). That is an ordinary search, so the next repeat takes the detour. Checks of one node are at least 5 s apart, and so have no padding.
 
 **Test.** `node/src/net/overlay/tests.rs`: `a_check_finds_a_detour_although_no_question_was_asked` and `checks_of_a_sound_path_are_few_and_small`. They do not cover the way from the leader to the overlay. From outside: `hinted_links:handle-cancel-beside-a-cut-link` and `hinted_links:main-fails-beside-a-cut-link` in `tests/cases/`, with the control `hinted_links:another-link-control`.
-The fix and its test have been type-checked, and not yet run.
 
-**Cost.** While any of its homes repeats a list, a node pings every other node every 5 s or so. That was not measured in a large cluster. Beside a cut link, the cancellation takes two or three repeats.
+**Cost.** While any of its homes repeats a list, a node pings every other node every 5 s or so. That was not measured in a large cluster. Beside a cut link, the cancellation takes a few repeats: on an overloaded machine the child made 4 and 8 more bookings, where release 0.4 made 2.
 
 **What is left.** A check does not notice a link that loses only large packets. And the other relay is preferred for only 5 s, so a list that is long enough to be repeated less often than that may miss it.

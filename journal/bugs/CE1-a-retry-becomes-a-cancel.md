@@ -13,6 +13,5 @@ The same happens if the cancel comes before the child's first step, or while it 
 **Fix.** A cancellation through a handle never undoes a retry. Only the home lets it end a hold, and the home then reports the failure. So the retried step runs, and `Cancelled` comes at the next wait. That goes for a `cancel()` that arrives just after the retry too, which lost the failure in the same way.
 
 **Test.** `transcripts/held_children.rs`: `a_retry_runs_the_held_step_of_a_child_that_has_yet_to_get_its_cancelled`. From outside: `retried_children:retry-after-a-cancel` in `tests/cases/`.
-The fix and its test have been type-checked, and not yet run.
 
 **Cost.** It holds only after `upgrade finalize`. Before that, a step that failed again could not be held.

@@ -12,6 +12,5 @@ The reference says that `cancel` raises `Cancelled` at a held agent's last wait,
 **Fix.** The rule for holds wins. If a launch's cancellation ends the hold of an agent that has had only its handle's `Cancelled`, the agent gets a second one, at its last wait or right after its cleanup (`Resident::is_given_up_by`).
 
 **Test.** `transcripts/held_children.rs`: `giving_up_a_child_that_has_caught_its_cancelled_commits_no_half_step`. From outside: `retried_children:give-up-after-a-caught-cancel` in `tests/cases/`.
-The fix and its test have been type-checked, and not yet run.
 
 **Cost.** "No second one" has an exception. If the step that failed is itself the handler of `Cancelled`, or a cleanup, giving up still runs it, and its failure is final, as in any cancelled launch.

@@ -13,8 +13,7 @@ With equal clocks, 6 of 6,000 steps shared times on an overloaded machine, where
 The converse was open too: an ordinary step could claim a span over the times that such a visitor had read. `Spans` now keeps those until the place has passed them.
 
 **Test.** `transcripts/readings.rs`: `visitors_from_a_host_that_is_ahead_share_no_time`. From outside: `shared_times:from-a-clock-that-is-ahead` in `tests/cases/`.
-The fix and its test have been type-checked, and not yet run.
 
 **Cost.** Such a visitor may wait up to 2 s, until tickets have widened.
 
-**What is left.** A step that reads the time over 1,000 times can still run over a visitor's times. No ticket is that wide, so refusing its span could starve it for as long as visitors come. This has no test.
+**What is left.** A step that reads the time over 1,000 times can still run over a visitor's times. A ticket of that width may find no gap between them, so refusing its span could starve it for as long as visitors come. This has no test.

@@ -28,6 +28,6 @@ The others are exempted by `BOOKKEEPERS`, `CONSUMERS`, `is_only_shown`, and the 
 
 A logger's handlers and filters are still not compared, nor is a registration between two classes of the library.
 
-**Test.** `hidden_uses:getter-of-a-top-level` in `tests/cases/`. `constants.rs` in the migration tests has one for each, but for a class's `__dict__` and the changes between releases. The fix has been type-checked, and not run yet.
+**Test.** `hidden_uses:getter-of-a-top-level` in `tests/cases/`. `constants.rs` in the migration tests has one for each, but for a class's `__dict__` and the changes between releases.
 
 **Cost.** More corrections need `--keep-values`. If a release changes how it keeps a dataclass's fields, so will those of older agents that have one.

@@ -7,8 +7,8 @@ A named tuple, a `SimpleNamespace` and an `OSError` likewise call the subclass's
 
 **Cause.** Since the fix of PY4, `repr` hands the subclass on. `_repr_entries` (`machine/src/library/text/prelude.py`) joins key and value with `+`.
 
-**Fix.** Where the library stands for CPython's C, it takes the plain string out of what `repr` or `str` gives, before it builds a longer text. A dataclass still calls `__format__`, as its f-string does in CPython.
+**Fix.** Where the library stands for CPython's C, it takes the plain string out of what `repr` or `str` gives, before it builds a longer text. A comparison of 37 more kinds of text with CPython found two that had been missed: a `datetime`'s zone, and the error of a deque's `index` or `remove`. A dataclass still calls `__format__`, as its f-string does in CPython.
 
-**Test.** `text_subclasses:markup-in-a-dict` in `tests/cases/`. `tests/language/subclass/text_inside_a_repr.py` has CPython's output. The fix has not been run yet.
+**Test.** `text_subclasses:markup-in-a-dict` in `tests/cases/`. `tests/language/subclass/text_inside_a_repr.py` has CPython's output.
 
 **Cost.** A call for each item. A program carries its own prelude, so one that release 0.4 built keeps the `+`, and shows the bug on a newer node until it is built again.

@@ -8,6 +8,6 @@
 
 **Fix.** The fallback is back, after the new lookup. An older node thus treats every module of the library as its own release did. The lesson is that a native's answer may not change under its old name, since a newer prelude runs on older natives.
 
-**Test.** `newer_commands:new-command-old-node` in `tests/cases/`. It needs the binary of release 0.4, so there is no lower test. The fix has not been run yet.
+**Test.** `newer_commands:new-command-old-node` in `tests/cases/`. It needs the binary of release 0.4, so there is no lower test.
 
 **Cost.** Three lines, until no cluster can have a node of release 0.4.

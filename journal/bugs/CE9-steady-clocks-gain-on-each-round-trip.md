@@ -12,6 +12,5 @@ Once the gain between two calls is over 2 s, `monotonic` takes it for a jump bac
 We rejected counting no transit at all, which loses the latency of every hop, and a debt in the library, which cannot tell a sleep from a hop.
 
 **Test.** `transcripts/timed_readers.rs`: `round_trips_between_hosts_whose_clocks_differ_gain_no_time`. From outside: `racing_clocks:a-second-apart` in `tests/cases/`.
-The fix and its test have been type-checked, and not yet run.
 
 **Cost.** The debt needs format 16. Until `upgrade finalize` a transit may be negative, as in release 0.4, so RA5 remains until then. An agent with a debt is up to 4 bytes larger, and real time in transit pays the debt too.

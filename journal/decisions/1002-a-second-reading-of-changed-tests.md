@@ -48,7 +48,7 @@ By a reading of the code, which no run has confirmed, the cause is in the case o
 
 A fix would have the home send letters when `WaitsOn` issues an owner's cancellation. The command would still have been confirmed too early, as it was before.
 
-The form in which hints return after 20 s stays an ordinary test, and the strict form is expected to fail.
+The strict form was expected to fail until [CE10](../bugs/CE10-an-owners-cancel-travels-only-by-hint.md) was fixed. Both forms are now ordinary tests.
 
 Three tests were changed after this reading, and have had no second reader:
 
