@@ -852,6 +852,10 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [CE7](CE7-a-keyword-loses-its-class.md) | A keyword loses its class |
 | [CE8](CE8-no-builtins-on-an-older-node.md) | A new program finds no `int` in `vars(builtins)` on a node of release 0.4 |
 | [CE9](CE9-steady-clocks-gain-on-each-round-trip.md) | `time.monotonic` gains two hosts' difference on each round trip |
+| [CE10](CE10-an-owners-cancel-travels-only-by-hint.md) | An owner's cancel travels only by hint |
+| [CE11](CE11-the-end-of-main-erases-a-held-failure.md) | The end of `main` erases a held child's failure |
+| [CE12](CE12-steps-that-read-the-time-often-stall.md) | Steps that read the time thousands of times stall their place |
+| [CE13](CE13-the-version-of-an-egg-info.md) | The version of an `.egg-info` is missed |
 | [CF2](CF2-a-list-is-nested-in-an-array.md) | A list of dicts is nested in an array of JSON values |
 | [CF3](CF3-a-float-is-still-rounded.md) | A long float is still rounded on its way to a `numeric` |
 | [CF6](CF6-a-bulk-insert-runs-out-of-tries.md) | A bulk insert runs out of tries |
