@@ -6,16 +6,22 @@
 //! - **Speed.** Tickets are as wide as recent steps have needed, so few are outrun.
 //! - **Progress.** A step that gets no span is late (`time_order.rs`). Its next ticket is wide enough, or so far in the
 //!   future that nobody has read those times when it claims them.
+//!   A place has only a million microseconds a second, and an attempt that fails wastes its own. So *wide* steps, which
+//!   need many, run again one after another, no faster than the time passes.
 
 use std::collections::BTreeMap;
 
-use crate::ids::Timestamp;
-use crate::step::{Readings, TimeTicket, WIDTH_MAX_MICROS, WIDTH_MIN_MICROS};
+use crate::ids::{Moment, Timestamp};
+use crate::step::{
+    FOLLOWED_LEAD_MAX_MICROS, Readings, TimeTicket, WIDTH_MAX_MICROS, WIDTH_MIN_MICROS,
+};
 
 /// Beyond this many the oldest are merged, which can only make a step run again.
 const SPANS_MAX: usize = 256;
 /// Each step that needs less narrows the tickets by one part in so many.
 const NARROWING_DIVISOR: u64 = 32;
+/// A step that reads the time more often than this is wide.
+const NARROW_MAX_MICROS: u64 = 64;
 
 struct Span {
     last: Timestamp,
@@ -33,6 +39,8 @@ pub struct Spans {
     /// The latest such time that the place has since passed.
     passed: Timestamp,
     usual_width_micros: u64,
+    /// When the wide steps that wait to run again will have had their time.
+    reruns_end: Moment,
 }
 
 /// A width that leaves some room for a step like this one.
@@ -41,6 +49,10 @@ pub fn width_for(readings: Readings) -> u64 {
         ..=WIDTH_MIN_MICROS => 0,
         width => (width + width / 2).min(WIDTH_MAX_MICROS),
     }
+}
+
+pub fn is_wide(readings: Readings) -> bool {
+    readings.width_micros() > NARROW_MAX_MICROS && !readings.ticket.is_ahead
 }
 
 impl Spans {
@@ -68,10 +80,24 @@ impl Spans {
         true
     }
 
-    /// A step that no ticket is wide enough for is exempt, since a stream of such visitors would never leave it room.
+    /// For a wide step that is late or early. Returns when it is to run again, and the width of its ticket.
+    pub fn plan_rerun(&mut self, earliest: Moment, readings: Readings) -> (Moment, u64) {
+        let (at, needed) = (self.reruns_end.max(earliest), readings.width_micros());
+        let width =
+            if needed > WIDTH_MAX_MICROS { needed + needed / 8 } else { width_for(readings) };
+        // The rest is for other steps.
+        self.reruns_end = Moment(at.0 + width + width / 4);
+        (at, width.min(FOLLOWED_LEAD_MAX_MICROS))
+    }
+
+    /// A very wide step is exempt, since a stream of such visitors would never leave it room.
     fn runs_into_step_ahead(&self, readings: Readings) -> bool {
         readings.width_micros() <= WIDTH_MAX_MICROS
             && self.read_ahead.range(readings.ticket.first..=readings.last).next().is_some()
+    }
+
+    pub fn forget_times(&mut self) {
+        *self = Spans { reruns_end: self.reruns_end, ..Spans::default() };
     }
 
     pub fn catch_up(&mut self, time_of_day: Timestamp) {

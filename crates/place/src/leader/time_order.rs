@@ -61,12 +61,7 @@ impl Tickets {
         }
         let (wanted, known) = (after(time_of_day, lead_micros), known.unwrap_or_default());
         let is_ahead = known > after(wanted, FOLLOWED_LEAD_MAX_MICROS);
-        let (mut first, mut run_first) = (wanted.max(after(self.latest.max(known), 1)), None);
-        while let Some((start, end)) = self.reserved.range(..after(first, width_micros)).next_back()
-            && (first..Timestamp(u64::MAX)).contains(end)
-        {
-            (first, run_first) = (after(*end, 1), Some(*start));
-        }
+        let (first, run_first) = self.first_free(wanted.max(after(known, 1)), width_micros);
         let last = after(first, width_micros - 1);
         if is_ahead || lead_micros > 0 {
             self.reserved.insert(run_first.unwrap_or(first), last);
@@ -74,6 +69,21 @@ impl Tickets {
             self.latest = last;
         }
         TimeTicket { first, last, is_ahead }
+    }
+
+    /// Where a ticket of this width can begin, and the start of the reserved run that it would follow.
+    pub fn first_free(
+        &self,
+        wanted: Timestamp,
+        width_micros: u64,
+    ) -> (Timestamp, Option<Timestamp>) {
+        let (mut first, mut run_first) = (wanted.max(after(self.latest, 1)), None);
+        while let Some((start, end)) = self.reserved.range(..after(first, width_micros)).next_back()
+            && (first..Timestamp(u64::MAX)).contains(end)
+        {
+            (first, run_first) = (after(*end, 1), Some(*start));
+        }
+        (first, run_first)
     }
 
     pub fn latest(&self) -> Timestamp {

@@ -16,7 +16,7 @@ use crate::ids::Timestamp;
 
 /// The width of a ticket, unless steps have needed more.
 pub const WIDTH_MIN_MICROS: u64 = 4;
-/// No ticket is wider. A step that takes more time than this is not recorded until the rest has passed.
+/// No first attempt has a wider ticket. A step that takes more time than this is not recorded until the rest has passed.
 pub const WIDTH_MAX_MICROS: u64 = 1000;
 /// A ticket has a further microsecond for each `join` that its step may pass (`join.rs`), up to this many.
 const PASSED_JOINS_MICROS_MAX: usize = 60;

@@ -140,6 +140,40 @@ def main():
 }
 
 #[test]
+fn many_steps_that_read_thousands_of_times_take_little_more_than_those_times() {
+    for ending in ["pass", "stock.put(f'row {last}', 1)"] {
+        let source = format!(
+            "
+def stamp(number):
+    spans = []
+    for turn in range(3):
+        first = now()
+        for _ in range((4, 100, 900, 3000)[(number + turn) % 4]): last = now()
+        {ending}
+        spans.append((first, last))
+        sleep(0)
+    return spans
+def main():
+    children = [spawn(stamp, number) for number in range(200)]
+    spans = sorted(it for child in children for it in child.join())
+    assert all(one[1] < other[0] for one, other in zip(spans, spans[1:]))
+    stock.put('done', True)
+"
+        );
+        let mut world = World::new();
+        world.parks_steps = true;
+        let mut world = launched(world, &source);
+        // The readings add up to 0.6 s.
+        for _ in 0..3000 {
+            world.pass(0.001);
+            world.parked.reverse();
+            world.unpark_and_keep_parking(A);
+        }
+        assert_eq!(world.row(A, "done"), Some(json!(true)), "{ending}");
+    }
+}
+
+#[test]
 fn no_step_takes_more_than_two_seconds_of_its_places_time() {
     let source = "
 def main():

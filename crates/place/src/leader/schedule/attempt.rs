@@ -128,6 +128,9 @@ impl Leader {
     ) -> AgentStep {
         self.scheduler.note_batch_of(&resident.terms.launch);
         let from_home = resident.resume_after_credit();
+        // A late step gets another ticket when it leaves for its worker.
+        let retry = self.scheduler.retries.get(&id).filter(|it| it.lead_micros.is_none());
+        let width_micros = retry.map_or(0, |it| it.width_micros);
         let state = self.draft.state();
         let program = context.programs.get(&resident.terms.program);
         AgentStep {
@@ -139,7 +142,7 @@ impl Leader {
             bindings: state.outside.bindings.clone(),
             clock: self.clock.now(),
             time_of_day: self.clock.time_of_day(),
-            ticket: self.clock.ticket_for(&resident, 0, 0),
+            ticket: self.clock.ticket_for(&resident, 0, width_micros),
             seed: self.scheduler.seed_for(id),
             cancellation: Cancellation::strongest([
                 from_home,

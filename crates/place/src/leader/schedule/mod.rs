@@ -103,7 +103,7 @@ struct Retry {
     overtaken: u8,
     /// Once it has been late: how far in the future its next ticket is to be.
     lead_micros: Option<u64>,
-    /// And how wide.
+    /// How wide its next ticket is to be.
     width_micros: u64,
     /// The end of its wait for a larger host, so that it does not wait twice.
     patient_until: Option<Moment>,
