@@ -428,6 +428,7 @@
 | [1050](1050-what-an-old-disk-may-be-trusted-with.md) | What an old disk may be trusted with |
 | [1051](1051-which-witnesses-are-awaited.md) | Which witnesses are awaited, and who is called |
 | [1060](1060-a-microsecond-for-each-reading.md) | A microsecond for each reading |
+| [1165](1165-wide-steps-take-turns.md) | Wide steps take turns |
 | [1070](1070-writing-to-a-bucket-safely.md) | Writing to a bucket without trusting its conditions, its listing or its timing |
 | [1071](1071-finding-a-repeated-key.md) | Finding a repeated key in a file of 100 million rows |
 | [1080](1080-what-shows-that-a-registry-is-not-lost.md) | What shows that a registry has not been declared lost |
