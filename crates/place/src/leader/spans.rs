@@ -13,7 +13,8 @@ use std::collections::BTreeMap;
 
 use crate::ids::{Moment, Timestamp};
 use crate::step::{
-    FOLLOWED_LEAD_MAX_MICROS, Readings, TimeTicket, WIDTH_MAX_MICROS, WIDTH_MIN_MICROS,
+    FOLLOWED_LEAD_MAX_MICROS, LEAD_MAX_MICROS, Readings, TimeTicket, WIDTH_MAX_MICROS,
+    WIDTH_MIN_MICROS,
 };
 
 /// Beyond this many the oldest are merged, which can only make a step run again.
@@ -38,6 +39,7 @@ pub struct Spans {
     read_ahead: BTreeMap<Timestamp, Timestamp>,
     /// The latest such time that the place has since passed.
     passed: Timestamp,
+    held_back_until: Timestamp,
     usual_width_micros: u64,
     /// When the wide steps that wait to run again will have had their time.
     reruns_end: Moment,
@@ -63,9 +65,16 @@ impl Spans {
     /// For a step that has outrun its ticket. Returns whether it has got its span.
     pub fn claim(&mut self, readings: Readings) -> bool {
         self.usual_width_micros = self.usual_width_micros.max(width_for(readings));
+        if self.read_ahead.range(readings.ticket.first..=readings.last).next().is_some() {
+            // A stream of such steps would never leave room for one that may get no ticket of its width.
+            if readings.width_micros() > WIDTH_MAX_MICROS {
+                self.held_back_until =
+                    Timestamp(readings.ticket.first.0.saturating_add(LEAD_MAX_MICROS));
+            }
+            return false;
+        }
         if self.read.max(self.passed) > readings.ticket.last
             || self.end_of_other(readings).is_some()
-            || self.runs_into_step_ahead(readings)
         {
             return false;
         }
@@ -90,14 +99,15 @@ impl Spans {
         (at, width.min(FOLLOWED_LEAD_MAX_MICROS))
     }
 
-    /// A very wide step is exempt, since a stream of such visitors would never leave it room.
-    fn runs_into_step_ahead(&self, readings: Readings) -> bool {
-        readings.width_micros() <= WIDTH_MAX_MICROS
-            && self.read_ahead.range(readings.ticket.first..=readings.last).next().is_some()
+    /// Whether steps whose tickets are ahead must wait for their times, although they keep within those tickets.
+    pub fn holds_back_steps_ahead(&self, time_of_day: Timestamp) -> bool {
+        time_of_day < self.held_back_until
     }
 
+    /// For when the host's clock has been put back. The floor does not cover the times of steps that were ahead.
     pub fn forget_times(&mut self) {
-        *self = Spans { reruns_end: self.reruns_end, ..Spans::default() };
+        let read_ahead = std::mem::take(&mut self.read_ahead);
+        *self = Spans { read_ahead, reruns_end: self.reruns_end, ..Spans::default() };
     }
 
     pub fn catch_up(&mut self, time_of_day: Timestamp) {

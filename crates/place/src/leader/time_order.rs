@@ -90,10 +90,9 @@ impl Tickets {
         self.latest
     }
 
-    /// For when the host's clock has been put back.
+    /// For when the host's clock has been put back. The tickets for the future stay reserved, since the floor does not cover them.
     pub fn forget_times(&mut self) {
         (self.latest, self.closed, self.passed) = Default::default();
-        self.reserved.clear();
     }
 
     pub fn close(&mut self, time: Timestamp) {

@@ -95,6 +95,27 @@ def main():
 }
 
 #[test]
+fn a_step_that_reads_thousands_of_times_finds_room_among_such_visitors() {
+    let source = "
+def visit(number):
+    sleep(number / 100); travel('b'); now(); travel('a')
+    times = read(1)
+    sleep(0)
+    return times
+def main():
+    children = [spawn(visit, number) for number in range(600)]
+    sleep(1.5)
+    times = read(30_000)
+    first, last, times = times[0], times[-1], None
+    sleep(0)
+    return [it for child in children for it in child.join() if first <= it <= last], first < 4e6
+";
+    let mut world = World::new();
+    world.set_skew(B, Duration::from_secs(1));
+    assert_eq!(result(&launched(world, source).finish()), json!([[], true]));
+}
+
+#[test]
 fn once_a_step_has_outrun_its_ticket_its_like_run_side_by_side_and_only_once() {
     let source = "
 def stamp(number): stock.put(f'row {number}', read(20)); work()
