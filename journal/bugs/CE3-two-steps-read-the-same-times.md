@@ -11,9 +11,9 @@ With equal clocks, 6 of 6,000 steps shared times on an overloaded machine, where
 
 **Fix.** Readings are no longer cut. A step that outruns a ticket which is ahead gets no span, and waits until the place has caught up, as one that writes already did.
 The converse was open too: an ordinary step could claim a span over the times that such a visitor had read. `Spans` now keeps those until the place has passed them.
+At first a step of over 1,000 readings was exempt from that, since a stream of visitors might never leave it room. Three of 6,000 such steps then shared times on one host, because they put agents ahead of their own place. Now no step is exempt, and visitors wait while such a step looks for room.
+A leader that takes its clock to have been put back also keeps the tickets and the times that are ahead, which its floor does not cover.
 
-**Test.** `transcripts/readings.rs`: `visitors_from_a_host_that_is_ahead_share_no_time`. From outside: `shared_times:from-a-clock-that-is-ahead` in `tests/cases/`.
+**Test.** `transcripts/readings.rs`: `visitors_from_a_host_that_is_ahead_share_no_time` and `a_step_that_reads_thousands_of_times_finds_room_among_such_visitors`. From outside: `shared_times:from-a-clock-that-is-ahead` in `tests/cases/`.
 
-**Cost.** Such a visitor may wait up to 2 s, until tickets have widened.
-
-**What is left.** A step that reads the time over 1,000 times can still run over a visitor's times. A ticket of that width may find no gap between them, so refusing its span could starve it for as long as visitors come. This has no test.
+**Cost.** Such a visitor may wait up to 2 s, until tickets have widened. So may any visitor that reads the time, and a step of over 1,000 readings, when those meet.
