@@ -5,8 +5,55 @@
 //! still in the cache. It can also return the free pages that lie between blocks in use, which
 //! matters to a host that runs hundreds of nodes.
 
+use std::alloc::{GlobalAlloc, Layout};
+
+use tikv_jemallocator::Jemalloc;
+
+/// `jemalloc` keeps blocks up to this size for each thread.
+const CACHED_BYTES_MAX: usize = 32 << 10;
+
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+static ALLOCATOR: Allocator = Allocator;
+
+/// `jemalloc`, except that a small block is resized by copying. Its own `realloc` is not told the old size, and
+/// looking that up misses the processor's cache twice (journal/decisions/1150-the-allocator.md).
+struct Allocator;
+
+#[allow(unsafe_code)]
+// SAFETY: every block comes from `Jemalloc`, and goes back to it with the layout that the caller vouches for.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        unsafe { Jemalloc.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        unsafe { Jemalloc.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { Jemalloc.dealloc(block, layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size_bytes: usize) -> *mut u8 {
+        // SAFETY: the caller promises that the new size is valid with the old alignment. The two blocks are
+        // distinct, and each has at least the bytes that are copied. If there is no new one, the old one stays.
+        unsafe {
+            if layout.size().max(size_bytes) > CACHED_BYTES_MAX {
+                return Jemalloc.realloc(block, layout, size_bytes);
+            }
+            let new = Jemalloc.alloc(Layout::from_size_align_unchecked(size_bytes, layout.align()));
+            if !new.is_null() {
+                new.copy_from_nonoverlapping(block, layout.size().min(size_bytes));
+                Jemalloc.dealloc(block, layout);
+            }
+            new
+        }
+    }
+}
 
 // Huge pages are off. They saved between nothing and 7% of a short night's CPU. But a page of which `jemalloc` has
 // returned a part stays charged in full, which hid over a quarter of a node's memory in a long night
