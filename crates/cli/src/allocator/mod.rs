@@ -64,6 +64,7 @@ unsafe impl GlobalAlloc for Allocator {
 /// Free pages are kept for 2 s and not 10, in which a node that moves large values frees a gigabyte.
 /// With an arena for each thread, one would return pages to the system while another took new ones. A thread's cache is
 /// trimmed after each 2 MiB that it allocates, and not after every few images.
+/// Pages are returned up to 64 runs at a time, because each system call interrupts every core that the process is on.
 /// The environment variable `_RJEM_MALLOC_CONF` overrides these settings.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
@@ -72,4 +73,4 @@ unsafe impl GlobalAlloc for Allocator {
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static SETTINGS: &u8 =
     &b"background_thread:true,max_background_threads:1,thp:never,dirty_decay_ms:2000,\
-       narenas:4,tcache_gc_incr_bytes:2097152\0"[0];
+       narenas:4,tcache_gc_incr_bytes:2097152,process_madvise_max_batch:64\0"[0];
