@@ -422,6 +422,26 @@ mod tests {
         (0..24).for_each(|_| finished.recv_timeout(Duration::from_secs(60)).unwrap());
     }
 
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_substitute_is_no_nicer_than_the_thread_that_started_it() {
+        let threads = Threads { common: 1, substitutes: 3, ..Threads::default() };
+        let (pool, (done, finished)) = (Pool::with_threads("test", threads, 1), mpsc::channel());
+        let (all_queued, all_blocked) = (Arc::new(Mutex::new(())), Arc::new(Barrier::new(4)));
+        let queueing = all_queued.lock();
+        for _ in 0..4 {
+            let (queued, blocked, done) = (all_queued.clone(), all_blocked.clone(), done.clone());
+            pool.run_for("ann".into(), Urgency::default(), move || {
+                drop(queued.lock());
+                blocking(&mut || _ = blocked.wait());
+                done.send(rustix::process::getpriority_process(None).unwrap()).unwrap();
+            });
+        }
+        drop(queueing);
+        let expected = (rustix::process::getpriority_process(None).unwrap() + 1).min(19);
+        assert_eq!(Vec::from_iter(finished.iter().take(4)), [expected; 4]);
+    }
+
     #[test]
     fn a_task_that_comes_to_be_awaited_goes_first_and_then_the_oldest() {
         let (mut tenant, (done, finished)) = (Tenant::default(), mpsc::channel());

@@ -10,7 +10,9 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{env, io};
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{
+    Resource, Rlimit, getpid, getpriority_process, getrlimit, setpriority_process, setrlimit,
+};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::logging::write_last_lines;
@@ -100,10 +102,14 @@ fn exit(status: i32, reason: impl Display) -> ! {
     std::process::exit(status);
 }
 
-/// Makes the calling thread yield to the others. Only Linux gives each thread its own priority.
+/// Makes the calling thread so much nicer than the process's first, whatever it has inherited from the thread that
+/// started it. Only Linux gives each thread its own priority.
 pub fn lower_thread_priority(niceness: i32) {
-    if cfg!(target_os = "linux") && niceness > 0 {
-        let _ = rustix::process::nice(niceness);
+    if cfg!(target_os = "linux")
+        && niceness > 0
+        && let Ok(first) = getpriority_process(Some(getpid()))
+    {
+        let _ = setpriority_process(None, first + niceness);
         set_time_slice(None);
     }
 }
@@ -118,7 +124,7 @@ pub fn prefer_quick_wakeups() {
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
 fn set_time_slice(slice: Option<Duration>) {
-    let Ok(sched_nice) = rustix::process::getpriority_process(None) else { return };
+    let Ok(sched_nice) = getpriority_process(None) else { return };
     let mut attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
         sched_policy: 0,
