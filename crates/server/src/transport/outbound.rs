@@ -14,6 +14,7 @@ use waypoint_node::Lane;
 
 use super::backoff::Backoff;
 use super::dial::dial_lane;
+use super::distance::Lookout;
 use super::greeting::Carriage;
 use super::outbox::Outbox;
 use super::peers::Peer;
@@ -85,7 +86,7 @@ impl<P: Payload> Link<P> {
         }
     }
 
-    /// Succeeds when the connection has been closed for being idle, with nothing lost.
+    /// Succeeds when the connection has been closed with nothing lost, because it was idle or its peer proved to be near.
     async fn connect_and_send(&mut self, backoff: &mut Backoff) -> io::Result<()> {
         let (shared, limits) = (self.shared.clone(), &self.shared.limits);
         let interval = if self.is_urgent { limits.redial_interval } else { limits.connect_timeout };
@@ -122,7 +123,7 @@ impl<P: Payload> Link<P> {
         // much.
         let mut period = pin!(sleep(idle_period));
         let mut settling = pin!(sleep(SETTLE_INTERVAL));
-        let mut was_used = false;
+        let (mut was_used, mut lookout) = (false, Lookout::new());
         let lease = self.shared.roster.enrol(&self.shared.limits);
         loop {
             let is_unsettled = deltas.as_ref().is_some_and(|deltas| !deltas.is_settled());
@@ -139,6 +140,7 @@ impl<P: Payload> Link<P> {
                     was_used = true;
                     self.send_queued(stream, deltas.as_mut()).await?;
                     lease.renew();
+                    lookout.look(&self.shared, &self.peer, stream);
                 }
                 () = lease.ended.notified() => break,
                 () = &mut period => {

@@ -66,3 +66,21 @@ async fn a_transfer_gets_through_connections_that_each_break_after_a_quarter_of_
     }
     panic!("the transfer began again each time");
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_peer_that_seemed_far_only_while_it_was_dialled_is_soon_sent_deltas() {
+    let rig = Rig::new();
+    let limits = Limits { far_round_trip: TIMEOUT, opening_delay: TIMEOUT, ..Limits::default() };
+    let (sender, mut receiver) = (rig.start_with(N0, limits), rig.start(N1));
+    let mut sizes = Vec::new();
+    while sizes.last().is_none_or(|bytes| *bytes > 10_000) {
+        assert!(sizes.len() < 1000, "every packet was sent whole");
+        let packet = [&numbered(sizes.len(), 8)[..], &noise(0, 50_000)].concat();
+        let before = sender.transport.traffic().bytes_sent;
+        sender.send(N1, Lane::Normal, packet.clone());
+        assert!(receiver.receive(N0, 1).await == [packet]);
+        sizes.push(sender.transport.traffic().bytes_sent - before);
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
