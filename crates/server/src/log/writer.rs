@@ -8,8 +8,8 @@
 //! space. Otherwise a burst could fill the disk with entries that can never be flushed.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, TryRecvError};
+use std::sync::{Arc, Weak};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -64,6 +64,8 @@ const CORES_PER_PREPARER: usize = 3;
 pub struct LogWriter {
     batches: Sender<Arc<Batch>>,
     preparers: Option<Pool>,
+    /// It lives until it has been written.
+    last_batch: Weak<Batch>,
     deduplicator: Arc<Deduplicator>,
     thread: JoinHandle<()>,
     pub progress: Progress,
@@ -86,16 +88,26 @@ impl LogWriter {
         let thread = process::spawn_critical("log", || {
             write_or_halt(log, Some(watermark), scrubbing, queue, inbox, meters)
         })?;
-        Ok(LogWriter { batches, preparers, deduplicator, thread, progress })
+        Ok(LogWriter {
+            batches,
+            preparers,
+            last_batch: Weak::new(),
+            deduplicator,
+            thread,
+            progress,
+        })
     }
 
     /// Queues a batch of writes. The inbox gets [`Input::Synced`] when the batch is durable.
-    pub fn store(&self, number: WriteNumber, writes: Vec<Write>) {
+    pub fn store(&mut self, number: WriteNumber, writes: Vec<Write>) {
         let mut batch = Batch::new(number, writes);
-        let preparers =
-            self.preparers.as_ref().filter(|_| batch.size_bytes >= HANDED_OVER_BYTES_MIN);
+        // A log that is idle begins on the batch at once, and would only race the other thread for it.
+        let is_log_busy = self.last_batch.strong_count() > 0;
+        let is_worth_it = is_log_busy && batch.size_bytes >= HANDED_OVER_BYTES_MIN;
+        let preparers = self.preparers.as_ref().filter(|_| is_worth_it);
         batch.is_handed_over = preparers.is_some();
         let batch = Arc::new(batch);
+        self.last_batch = Arc::downgrade(&batch);
         // The thread outlives this sender, or the process has aborted.
         let _ = self.batches.send(batch.clone());
         if let Some(preparers) = preparers {
