@@ -659,13 +659,15 @@ impl Item {
         }
     }
 
-    /// Whether this is an acknowledgement or a verdict. Every hop causes these, and no failover waits
-    /// for them.
+    /// Whether this is an acknowledgement, a verdict or a part of vouching for a read. Every hop or read causes these,
+    /// and no failover waits for them.
     pub fn is_routine_answer(&self) -> bool {
         matches!(
             self,
             Item::Raft { message: RaftMessage::Appended { .. }, .. }
                 | Item::Place { message: Message { body: Body::Verdict { .. }, .. }, .. }
+                | Item::WantVouch { .. }
+                | Item::Vouch(_)
         )
     }
 

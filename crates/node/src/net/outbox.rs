@@ -136,7 +136,7 @@ impl Packets {
         self.lanes[lane as usize].drain(..)
     }
 
-    /// Saves the control lane's packet if it holds only acknowledgements and verdicts, by moving them
+    /// Saves the control lane's packet if it holds only routine answers, by moving them
     /// into the normal lane's. Unless that lane is known to be clear, nobody may be waiting for any of them.
     pub fn piggyback_answers(&mut self, is_clear: bool) {
         let [control, normal, _] = &mut self.lanes;
@@ -157,6 +157,8 @@ mod tests {
     use waypoint_place::{Advice, Body, Message, Options, PlaceId, Sequence, Verdict};
 
     use super::*;
+    use crate::packet::Call;
+    use crate::request_id::RequestId;
 
     const PEER: NodeId = NodeId(0);
 
@@ -187,6 +189,25 @@ mod tests {
         assert_eq!(round(outbox, Moment(3), unawaited), 0);
         assert_eq!(outbox.next_deadline(), Some(Moment(2) + WAIT_MAX));
         assert_eq!(round(outbox, Moment(2) + WAIT_MAX, &[]), 1);
+    }
+
+    #[test]
+    fn vouching_takes_no_packet_of_its_own_while_the_normal_lane_is_clear() {
+        let call = Call { incarnation: Default::default(), id: RequestId(1) };
+        let question = Item::WantVouch { group: PlaceId(0).into(), caller: (PEER, call) };
+        let packets_if = |is_clear| {
+            let (mut outbox, mut count) = (Outbox::default(), 0);
+            outbox.grow_to(1);
+            outbox.open(PEER, Lane::Normal);
+            outbox.push(PEER, Lane::Control, verdict(None), 1);
+            outbox.push(PEER, Lane::Control, question.clone(), 1);
+            outbox.flush(Moment(0), |_, packets| {
+                packets.piggyback_answers(is_clear);
+                count = Lane::ALL.into_iter().map(|lane| packets.take(lane).count()).sum();
+            });
+            count
+        };
+        assert_eq!([true, false].map(packets_if), [1, 2]);
     }
 
     #[test]
