@@ -191,7 +191,7 @@ fn take_length(bytes: &mut &[u8]) -> Option<usize> {
     if *bytes.first()? < 0x80 { Some((*bytes.split_off_first()?).into()) } else { take(bytes) }
 }
 
-fn shared_bytes(one: &[u8], other: &[u8]) -> usize {
+pub fn shared_bytes(one: &[u8], other: &[u8]) -> usize {
     let words = one.as_chunks::<8>().0.iter().zip(other.as_chunks::<8>().0);
     let whole = 8 * words.take_while(|(a, b)| a == b).count();
     whole + one[whole..].iter().zip(&other[whole..]).take_while(|(a, b)| a == b).count()

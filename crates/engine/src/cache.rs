@@ -2,7 +2,6 @@
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use foldhash::HashSet;
 use foldhash::quality::{FixedState, RandomState};
@@ -10,13 +9,18 @@ use parking_lot::Mutex;
 use quick_cache::Weighter;
 use waypoint_place::Stretch;
 
+use crate::batch::Batch;
 use crate::block::Block;
+use crate::merged_range::MergedRange;
+use crate::watch::Watch;
 
 const USUAL_ITEM_BYTES: u64 = 6 << 10;
 /// What the cache's tables and the allocator take for each item.
 const OVERHEAD_BYTES: usize = 128;
 /// It is searched for the blocks of deleted files once they may take this share of what it holds.
 const STALE_DIVISOR: u64 = 8;
+/// The same for a range's place in the [`Watch`], and its other allocations.
+const RANGE_OVERHEAD_BYTES: usize = 128;
 /// No file has this id.
 const RANGES: u64 = u64::MAX;
 
@@ -24,25 +28,16 @@ pub struct Cache {
     /// By file and offset, or by [`RANGES`] and the hash of the prefix.
     items: quick_cache::sync::Cache<(u64, u64), Item, ByMemory, FixedState>,
     hasher: RandomState,
+    watch: Arc<Watch>,
     /// The deleted files that may have blocks in it, and at most how large those are.
     deleted: Mutex<(HashSet<u64>, u64)>,
-}
-
-/// What a scan of a prefix has found.
-pub struct MergedRange {
-    pub prefix: Box<[u8]>,
-    /// A version of the store in which these were all the entries with the prefix.
-    pub version: AtomicU64,
-    /// So many bytes of the prefix are left out of each key.
-    pub omitted: usize,
-    /// `None` if the scan stopped early, or found too much.
-    pub entries: Option<Stretch>,
 }
 
 #[derive(Clone)]
 enum Item {
     Block(Block),
-    Range(Arc<MergedRange>),
+    /// With its size, which may not change while the cache has it.
+    Range(Arc<MergedRange>, usize),
 }
 
 #[derive(Clone)]
@@ -52,10 +47,8 @@ impl<K> Weighter<K, Item> for ByMemory {
     fn weight(&self, _: &K, item: &Item) -> u64 {
         let bytes = match item {
             Item::Block(block) => block.memory_bytes(),
-            Item::Range(it) => {
-                size_of::<MergedRange>()
-                    + it.prefix.len()
-                    + it.entries.as_ref().map_or(0, Stretch::memory_bytes)
+            Item::Range(it, bytes) => {
+                RANGE_OVERHEAD_BYTES + size_of::<MergedRange>() + it.prefix.len() + bytes
             }
         };
         (OVERHEAD_BYTES + bytes) as u64
@@ -67,7 +60,8 @@ impl Cache {
         let count = (bytes / USUAL_ITEM_BYTES).max(1) as usize;
         let items =
             quick_cache::sync::Cache::with(count, bytes, ByMemory, <_>::default(), <_>::default());
-        Cache { items, hasher: RandomState::default(), deleted: Mutex::default() }
+        let (hasher, watch, deleted) = Default::default();
+        Cache { items, hasher, watch, deleted }
     }
 
     pub fn block(&self, file: u64, offset: u64) -> Option<Block> {
@@ -80,14 +74,37 @@ impl Cache {
 
     pub fn range(&self, prefix: &[u8]) -> Option<Arc<MergedRange>> {
         match self.items.get(&(RANGES, self.hasher.hash_one(prefix)))? {
-            Item::Range(range) if *range.prefix == *prefix => Some(range),
+            Item::Range(range, _) if *range.prefix == *prefix => Some(range),
             _ => None,
         }
     }
 
-    pub fn add_range(&self, range: MergedRange) {
+    /// Keeps what a scan of this version has found, or with `None` that the prefix is unfit.
+    pub fn add_range(&self, prefix: &[u8], omitted: usize, version: u64, found: Option<&Stretch>) {
+        if !self.watch.is_newest(version) {
+            return;
+        }
+        let range = Arc::new(MergedRange::new(&self.watch, prefix, omitted, version, found));
+        if found.is_none() || self.watch.add(&range, version) {
+            let (key, item) = self.item_of(&range);
+            self.items.insert(key, item);
+        }
+    }
+
+    /// This does not count as a use of it.
+    pub fn weigh_again(&self, range: &Arc<MergedRange>) {
+        let (key, item) = self.item_of(range);
+        let _ = self.items.replace(key, item, true);
+    }
+
+    fn item_of(&self, range: &Arc<MergedRange>) -> ((u64, u64), Item) {
         let hash = self.hasher.hash_one(&range.prefix[..]);
-        self.items.insert((RANGES, hash), Item::Range(Arc::new(range)));
+        ((RANGES, hash), Item::Range(range.clone(), range.charged_bytes()))
+    }
+
+    /// See [`Watch::tell`].
+    pub fn note_flush(&self, version: u64, cleared: &[Vec<u8>], batch: &Batch) {
+        self.watch.tell(self, version, cleared, batch);
     }
 
     pub fn note_deleted(&self, file: u64, cached_bytes: u64) {

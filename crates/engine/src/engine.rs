@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
 
+use crate::batch::Section;
 use crate::codec::Codec;
 use crate::file::{Blocking, Folder};
 use crate::keys::{SECTION_BYTES, Space, end_of_prefix, kind_of};
@@ -86,20 +87,21 @@ impl Engine {
         let next_id = unlisted.last().map_or(0, |last| last + 1);
         let folder = Folder::new(path.join(FILES), options.cache_bytes, options.blocking, next_id);
         let mut shards = manifest::read(path, options.owner, &folder)?;
-        shards.spaces = Snapshot::new(shards.clone()).spaces()?.into_iter().collect();
+        shards.spaces =
+            Snapshot::new(shards.clone(), &folder.cache).spaces()?.into_iter().collect();
         // A killed process may have renamed the manifest, and a power cut would bring back the one before.
         fs::File::open(path)?.sync_all()?;
         shards.runs().for_each(|run| _ = unlisted.remove(&run.file.id()));
         unlisted.into_iter().try_for_each(|id| fs::remove_file(folder.path_of(id)))?;
         Ok(Engine {
             path: path.to_owned(),
-            folder,
             file_bytes: options.file_bytes,
             owner: options.owner,
             is_thrifty: false.into(),
             is_crowded: false.into(),
             committing: Mutex::default(),
-            newest: Mutex::new(Snapshot::new(shards)),
+            newest: Mutex::new(Snapshot::new(shards, &folder.cache)),
+            folder,
             compactions: Mutex::default(),
             forgotten: Mutex::default(),
         })
@@ -128,7 +130,8 @@ impl Engine {
         let mut starts = starts.iter().peekable();
         let mut writer = Writer::new(&self.folder, None, self.file_bytes);
         let (spaces, mut kind) = (Vec::from_iter(batch.spaces()), 0);
-        for (key, value) in batch.sorted() {
+        batch.sort();
+        for (key, value) in batch.sections().flat_map(Section::entries) {
             if std::mem::replace(&mut kind, kind_of(key)) != kind {
                 writer.end_run();
                 if writer.bytes_in_file() >= self.file_bytes / FLUSHED_KIND_DIVISOR {
@@ -144,16 +147,15 @@ impl Engine {
         if runs.is_empty() && holes.is_empty() {
             return Ok(());
         }
-        self.commit(|shards| {
-            for prefix in holes {
-                shards.clear(&prefix, end_of_prefix(prefix.clone()).as_deref())?;
-            }
-            for run in runs {
-                shards.push(&Run { version: shards.version, ..run })?;
+        let change = |shards: &mut Shards| {
+            shards.version += 1;
+            for prefix in &holes {
+                shards.clear(prefix, end_of_prefix(prefix.clone()).as_deref())?;
             }
             shards.spaces.extend(spaces);
-            Ok(())
-        })
+            runs.iter().try_for_each(|run| shards.push(run))
+        };
+        self.commit(change, |version| self.folder.cache.note_flush(version, &holes, batch))
     }
 
     /// Adds deletions to the batch for the small ranges that it clears, and gives the prefixes of the others.
@@ -272,11 +274,12 @@ impl Engine {
         if is_cold && self.is_crowded.load(Ordering::Relaxed) {
             runs.chunk_by(|a, b| a.file.id() == b.file.id()).for_each(|runs| runs[0].file.evict());
         }
-        self.commit(|shards| {
+        let change = |shards: &mut Shards| {
             merges.iter().zip(ends.windows(2)).try_for_each(|(each, ends)| {
                 shards.replace(&each.shard, each.first, &mut runs[ends[0]..ends[1]])
             })
-        })
+        };
+        self.commit(change, drop)
     }
 
     fn write_merged(&self, each: &Merge, writer: &mut Writer) -> Result<(), Error> {
@@ -305,17 +308,22 @@ impl Engine {
         Ok(())
     }
 
-    fn commit(&self, change: impl FnOnce(&mut Shards) -> Result<(), Error>) -> Result<(), Error> {
+    /// `announce` is given the new version once that is durable, and before any snapshot has it.
+    fn commit(
+        &self,
+        change: impl FnOnce(&mut Shards) -> Result<(), Error>,
+        announce: impl FnOnce(u64),
+    ) -> Result<(), Error> {
         let committing = self.committing.lock();
         let old = self.snapshot();
         let mut shards = Shards::clone(&old.shards);
-        shards.version += 1;
         change(&mut shards)?;
         manifest::write(&self.path, self.owner, &shards)?;
         let listed = foldhash::HashSet::from_iter(shards.runs().map(|run| Arc::as_ptr(&run.file)));
         let dropped = old.shards.runs().filter(|run| !listed.contains(&Arc::as_ptr(&run.file)));
         dropped.for_each(|run| run.file.set_listed(false));
-        let new = Snapshot::new(shards);
+        announce(shards.version);
+        let new = Snapshot::new(shards, &self.folder.cache);
         *self.newest.lock() = new;
         // Dropping `old` may delete files, which nobody else need wait for.
         drop(committing);

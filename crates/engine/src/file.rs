@@ -42,7 +42,7 @@ pub type Blocking = fn(&mut dyn FnMut());
 /// The directory of the files, and what they share.
 pub struct Folder {
     pub path: PathBuf,
-    cache: Cache,
+    pub cache: Arc<Cache>,
     /// How much more [`File::kept`] may take, in all files together.
     keepable_bytes: AtomicU64,
     descriptors: quick_cache::sync::Cache<u64, Arc<fs::File>>,
@@ -117,7 +117,7 @@ impl Folder {
         let open_files = getrlimit(Resource::Nofile).current.unwrap_or(0) / OPEN_FILES_DIVISOR;
         Arc::new(Folder {
             path,
-            cache: Cache::new(cache_bytes - cache_bytes / KEPT_DIVISOR),
+            cache: Cache::new(cache_bytes - cache_bytes / KEPT_DIVISOR).into(),
             keepable_bytes: (cache_bytes / KEPT_DIVISOR).into(),
             descriptors: quick_cache::sync::Cache::new(
                 open_files.clamp(OPEN_FILES.start, OPEN_FILES.end) as usize,
@@ -324,7 +324,7 @@ impl File {
         })
     }
 
-    pub fn cache(&self) -> &Cache {
+    fn cache(&self) -> &Cache {
         &self.folder.cache
     }
 

@@ -9,7 +9,7 @@
 //! - `policy`: what to compact. `engine`: carrying out flushes and compactions.
 //! - `file`, `block`, `filter`, `codec`, `file_writer`: one sorted file (journal/decisions/280-sorted-files.md).
 //! - `writer`, `cursor`, `merge`, `gaps`, `snapshot`: writing and reading. `keys`: kinds, spaces and long keys.
-//! - `cache`, `ranges`: what is kept in memory. `reading`: what reads cost.
+//! - `cache`, `ranges`, `merged_range`, `watch`: what is kept in memory. `reading`: what reads cost.
 //!
 //! Invariants:
 //!
@@ -36,11 +36,13 @@ mod keys;
 mod manifest;
 mod memo;
 mod merge;
+mod merged_range;
 mod policy;
 mod ranges;
 mod reading;
 mod shards;
 mod snapshot;
+mod watch;
 mod writer;
 
 pub use batch::Batch;

@@ -35,6 +35,19 @@ impl Stretch {
         self.ends.clear();
     }
 
+    /// Becomes a copy that has little spare room. It keeps its memory if that is of about the right size.
+    pub fn copy_from(&mut self, other: &Stretch) {
+        fn copy<T: Copy>(into: &mut Vec<T>, from: &[T]) {
+            if !(from.len()..=from.len() + from.len() / 8).contains(&into.capacity()) {
+                *into = Vec::with_capacity(from.len() + from.len() / 64);
+            }
+            into.clear();
+            into.extend_from_slice(from);
+        }
+        copy(&mut self.bytes, &other.bytes);
+        copy(&mut self.ends, &other.ends);
+    }
+
     /// Of its keys and values.
     pub fn size_bytes(&self) -> usize {
         self.bytes.len()
