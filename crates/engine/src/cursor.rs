@@ -38,6 +38,29 @@ enum Contents {
     Lone(Handle),
 }
 
+/// A block that has no deletion, as its index lists it.
+pub struct WholeBlock<'a> {
+    pub handle: Handle,
+    pub filter: &'a [u8],
+    pub last_key: &'a [u8],
+    /// Of its keys and values.
+    pub bytes: u64,
+    /// This is an estimate.
+    pub entries: u64,
+}
+
+impl<'a> WholeBlock<'a> {
+    /// It is not the first in the index.
+    fn listed_in(run: &Run, index: &'a Block, at: usize) -> Result<WholeBlock<'a>, Error> {
+        let (handle, filter) = Handle::listed_in(index, at)?;
+        let bytes = handle.total_bytes - Handle::listed_in(index, at - 1)?.0.total_bytes;
+        let entry_bytes = (run.extent.bytes / run.extent.entries).max(1);
+        let (least, most) = filter::key_count(filter).into_inner();
+        let entries = ((bytes + entry_bytes / 2) / entry_bytes).clamp(least, most);
+        Ok(WholeBlock { handle, filter, last_key: index.key(at), bytes, entries })
+    }
+}
+
 impl<'a> Cursor<'a> {
     /// `None` if the range has no entry. It excludes `to`.
     pub fn open(
@@ -115,6 +138,30 @@ impl<'a> Cursor<'a> {
             }
         }
         Ok(Continue(self.entries.len()))
+    }
+
+    pub fn left_in_block(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// The block after the present one, if it is known to lie within the range and before `limit`, and to delete nothing.
+    pub fn next_whole_block(&self, limit: Option<&[u8]>) -> Result<Option<WholeBlock<'_>>, Error> {
+        let (at, end) =
+            (self.in_index + 1, limit.map_or(self.span_end, |it| it.min(self.span_end)));
+        let is_whole =
+            self.run.extent.deletions == 0 && at < self.index.len() && self.index.key(at) < end;
+        is_whole.then(|| WholeBlock::listed_in(self.run, &self.index, at)).transpose()
+    }
+
+    /// Gives that block with its stored bytes. The cursor will go on after it, and must now advance out of its own.
+    pub fn pass_block(&mut self) -> Result<(WholeBlock<'_>, &[u8]), Error> {
+        self.in_index += 1;
+        let block = WholeBlock::listed_in(self.run, &self.index, self.in_index)?;
+        if !self.window.has(&block.handle) {
+            self.window.wanted_end = self.end_of_read(block.handle.offset)?;
+        }
+        let stored = self.run.file.read_stored(&block.handle, &mut self.window)?;
+        Ok((block, stored))
     }
 
     /// Returns whether there is another entry.

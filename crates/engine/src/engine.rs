@@ -16,6 +16,7 @@ use crate::keys::{SECTION_BYTES, Space, end_of_prefix, kind_of};
 use crate::merge::merge;
 use crate::policy::{self, Merge, Target};
 use crate::reading::Purpose;
+use crate::rewrite::rewrite;
 use crate::shards::{Key, Run, Shard, Shards};
 use crate::snapshot::Snapshot;
 use crate::writer::Writer;
@@ -26,8 +27,6 @@ const FILES: &str = "tables";
 const HOLE_BYTES_MIN: u64 = 128 << 10;
 /// A flush begins a new file for the next kind once it has this share of one, so that each is deleted in its own time.
 const FLUSHED_KIND_DIVISOR: u64 = 32;
-/// A section of this share of a file ends its shard, since its neighbour may have other readers, or none.
-const SECTION_DIVISOR: u64 = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -265,9 +264,9 @@ impl Engine {
             false => (target == Target::OwnFiles).then_some(Codec::Lz4),
         };
         let mut writer = Writer::new(&self.folder, codec, share);
-        let mut ends = vec![0];
+        let (forgotten, mut ends) = (self.forgotten.lock().clone(), vec![0]);
         for each in merges {
-            self.write_merged(each, &mut writer)?;
+            rewrite(each, &forgotten, self.file_bytes, &mut writer)?;
             ends.push(writer.end_run());
         }
         let mut runs = writer.finish()?;
@@ -280,32 +279,6 @@ impl Engine {
             })
         };
         self.commit(change, drop)
-    }
-
-    fn write_merged(&self, each: &Merge, writer: &mut Writer) -> Result<(), Error> {
-        let (forgotten, is_base) = (self.forgotten.lock().clone(), each.first == 0);
-        let (mut from, mut space, mut section_bytes) = (Some(Vec::new()), None, 0);
-        while let Some(start) = from.take() {
-            let _ = merge(each.runs(), &start, None, Purpose::Compaction, |key, value| {
-                if space.replace(Space::of(key)) != space {
-                    if forgotten.contains(&Space::of(key)) {
-                        from = end_of_prefix(key[..SECTION_BYTES].to_vec());
-                        return Ok(Break(()));
-                    }
-                    if is_base
-                        && std::mem::take(&mut section_bytes) >= self.file_bytes / SECTION_DIVISOR
-                    {
-                        writer.end_file()?;
-                    }
-                }
-                if value.is_some() || !is_base {
-                    section_bytes += (key.len() + value.map_or(0, <[u8]>::len)) as u64;
-                    writer.add(key, value)?;
-                }
-                Ok(Continue(()))
-            })?;
-        }
-        Ok(())
     }
 
     /// `announce` is given the new version once that is durable, and before any snapshot has it.

@@ -348,6 +348,12 @@ impl File {
         Ok(block)
     }
 
+    /// Checks it, but does not decompress it.
+    pub fn read_stored<'a>(&self, at: &Handle, window: &'a mut Window) -> Result<&'a [u8], Error> {
+        window.wanted_end = window.wanted_end.min(self.disk_bytes());
+        self.folder.fetch(self.id, at, window).map(|range| &window.bytes[range])
+    }
+
     pub fn read_lone(&self, at: &Handle) -> Result<Vec<u8>, Error> {
         self.folder.read_lone(self.id, at)
     }

@@ -6,7 +6,7 @@
 //! deletion of the files that it reads.
 //!
 //! - `shards`, `manifest`, `memo`: which files hold which keys, and how that is stored.
-//! - `policy`: what to compact. `engine`: carrying out flushes and compactions.
+//! - `policy`: what to compact. `engine`, `rewrite`: carrying out flushes and compactions.
 //! - `file`, `block`, `filter`, `codec`, `file_writer`: one sorted file (journal/decisions/280-sorted-files.md).
 //! - `writer`, `cursor`, `merge`, `gaps`, `snapshot`: writing and reading. `keys`: kinds, spaces and long keys.
 //! - `cache`, `ranges`, `merged_range`, `watch`: what is kept in memory. `reading`: what reads cost.
@@ -40,6 +40,7 @@ mod merged_range;
 mod policy;
 mod ranges;
 mod reading;
+mod rewrite;
 mod shards;
 mod snapshot;
 mod watch;

@@ -16,6 +16,19 @@ pub fn merge(
     purpose: Purpose,
     mut visit: impl FnMut(&[u8], Option<&[u8]>) -> Flow,
 ) -> Flow {
+    take_turns(runs, from, to, purpose, |cursor, limit| cursor.visit_before(limit, &mut visit))
+}
+
+/// Gives the turn to the cursor that has the least key, with the next key of any other. `turn` says how many of its
+/// entries it has used.
+#[inline]
+pub fn take_turns(
+    runs: &[Run],
+    from: &[u8],
+    to: Option<&[u8]>,
+    purpose: Purpose,
+    mut turn: impl FnMut(&mut Cursor<'_>, Option<&[u8]>) -> Result<ControlFlow<(), usize>, Error>,
+) -> Flow {
     // `order` has positions in `cursors`, by their present keys, of which no two are equal.
     let (mut cursors, mut order) = (Vec::with_capacity(runs.len()), Vec::with_capacity(runs.len()));
     for run in runs {
@@ -26,11 +39,18 @@ pub fn merge(
         }
     }
     while let Some(&first) = order.first() {
-        let limit = order.get(1).map(|&second| cursors[second].key());
-        let ControlFlow::Continue(count) = cursors[first].visit_before(limit, &mut visit)? else {
+        let (cursor, limit) = match order.get(1) {
+            None => (&mut cursors[first], None),
+            Some(&second) => {
+                let [cursor, next] =
+                    cursors.get_disjoint_mut([first, second]).expect("they differ");
+                (cursor, Some(next.key()))
+            }
+        };
+        let ControlFlow::Continue(count) = turn(cursor, limit)? else {
             return Ok(ControlFlow::Break(()));
         };
-        match cursors[first].advance_by(count)? {
+        match cursor.advance_by(count)? {
             true => reorder(&mut cursors, &mut order)?,
             false => _ = order.remove(0),
         }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use crate::Error;
 use crate::codec::Codec;
+use crate::cursor::WholeBlock;
 use crate::disk::patiently;
 use crate::file::Folder;
 use crate::file_writer::FileWriter;
@@ -45,6 +46,20 @@ impl Writer {
             none => none.insert(FileWriter::create(&self.folder, self.codec)?),
         };
         file.add(key, value)?;
+        if file.bytes() >= self.file_bytes { self.end_file() } else { Ok(()) }
+    }
+
+    /// Whether it would store this block much as it is, after the last key. No run may begin with such a block.
+    pub fn would_copy(&self, block: &WholeBlock<'_>) -> bool {
+        self.extent.is_some() && self.file.as_ref().is_some_and(|file| file.would_copy(block))
+    }
+
+    pub fn copy(&mut self, block: &WholeBlock<'_>, stored: &[u8]) -> Result<(), Error> {
+        let (extent, file) = self.extent.as_mut().zip(self.file.as_mut()).expect("it has agreed");
+        extent.bytes += block.bytes;
+        extent.entries += block.entries;
+        block.last_key.clone_into(&mut self.last_key);
+        file.copy(block, stored)?;
         if file.bytes() >= self.file_bytes { self.end_file() } else { Ok(()) }
     }
 
