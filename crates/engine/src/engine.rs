@@ -1,6 +1,6 @@
 //! Opening the store, and the two ways in which it changes: flushes and compactions.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::ops::ControlFlow::{Break, Continue};
 use std::path::{Path, PathBuf};
@@ -146,6 +146,7 @@ impl Engine {
         if runs.is_empty() && holes.is_empty() {
             return Ok(());
         }
+        self.folder.sync()?;
         let change = |shards: &mut Shards| {
             shards.version += 1;
             for prefix in &holes {
@@ -250,8 +251,27 @@ impl Engine {
         merged.map(|()| true)
     }
 
+    /// The merges are in the order of their shards.
     fn merge_all(&self, merges: &[Merge]) -> Result<(), Error> {
-        let target = merges[0].target(self.file_bytes);
+        let mut by_file = BTreeMap::<_, Vec<&Merge>>::new();
+        for merge in merges {
+            let target = merge.target(self.file_bytes);
+            let owner = (target == Target::OwnFiles).then_some(&merge.shard.from);
+            by_file.entry((target, owner)).or_default().push(merge);
+        }
+        let mut merged = Vec::new();
+        for ((target, _), merges) in by_file {
+            merged.extend(merges.iter().copied().zip(self.write_merged(target, &merges)?));
+        }
+        self.folder.sync()?;
+        let change = |shards: &mut Shards| {
+            merged.iter_mut().try_for_each(|(it, runs)| shards.replace(&it.shard, it.first, runs))
+        };
+        self.commit(change, drop)
+    }
+
+    /// Gives the runs of each merge.
+    fn write_merged(&self, target: Target, merges: &[&Merge]) -> Result<Vec<Vec<Run>>, Error> {
         let is_base = merges[0].first == 0 && target == Target::OwnFiles;
         let bytes = merges[0].bytes().max(self.file_bytes);
         let share =
@@ -265,20 +285,15 @@ impl Engine {
         };
         let mut writer = Writer::new(&self.folder, codec, share);
         let (forgotten, mut ends) = (self.forgotten.lock().clone(), vec![0]);
-        for each in merges {
-            rewrite(each, &forgotten, self.file_bytes, &mut writer)?;
+        for merge in merges {
+            rewrite(merge, &forgotten, self.file_bytes, &mut writer)?;
             ends.push(writer.end_run());
         }
-        let mut runs = writer.finish()?;
+        let runs = writer.finish()?;
         if is_cold && self.is_crowded.load(Ordering::Relaxed) {
             runs.chunk_by(|a, b| a.file.id() == b.file.id()).for_each(|runs| runs[0].file.evict());
         }
-        let change = |shards: &mut Shards| {
-            merges.iter().zip(ends.windows(2)).try_for_each(|(each, ends)| {
-                shards.replace(&each.shard, each.first, &mut runs[ends[0]..ends[1]])
-            })
-        };
-        self.commit(change, drop)
+        Ok(ends.windows(2).map(|ends| runs[ends[0]..ends[1]].to_vec()).collect())
     }
 
     /// `announce` is given the new version once that is durable, and before any snapshot has it.

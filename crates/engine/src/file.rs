@@ -136,6 +136,10 @@ impl Folder {
         self.path.join(id.to_string())
     }
 
+    pub fn sync(&self) -> io::Result<()> {
+        patiently(|| fs::File::open(&self.path))?.sync_all()
+    }
+
     fn descriptor(&self, id: u64) -> io::Result<Arc<fs::File>> {
         if let Some(opened) = self.descriptors.get(&id) {
             return Ok(opened);

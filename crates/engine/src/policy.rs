@@ -7,7 +7,8 @@
 //! - **Reads.** Readers have spent as much on going through separate runs as it costs to merge those.
 //! - **Room.** The runs hide much of their base, or keep a file that is mostly unused.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::shards::{Run, Shard, Shards};
@@ -80,31 +81,34 @@ impl Merge {
     }
 }
 
-/// The merges of the next compaction. They have one target.
+/// The merges of the next compaction. One commit serves them all, so it takes what is due up to a file's size, deepest first.
 pub fn choose(
     shards: &Shards,
     is_free: impl Fn(&Shard) -> bool,
     is_forgotten: impl Fn(&Run) -> bool,
     file_bytes: u64,
 ) -> Vec<Merge> {
-    let emptied = files_to_empty(shards);
+    let emptied = shards.files_to_empty.get_or_init(|| files_to_empty(shards));
     let must_go = |run: &Run| emptied.contains(&run.file.id()) || is_forgotten(run);
-    let mut compactions = BTreeMap::<_, (Vec<Merge>, u64, u64)>::new();
+    let (mut due, mut gains) = (Vec::new(), 0u64);
     for shard in shards.list.iter().filter(|shard| is_free(shard)) {
         let Some((first, gain)) = first_to_merge(shard, must_go, file_bytes) else { continue };
         let is_rescue = first > 0 && shard.runs.iter().any(must_go);
-        let merge = Merge { first, shard: shard.clone(), is_rescue };
-        let target = merge.target(file_bytes);
-        let owner = (target == Target::OwnFiles).then_some(&shard.from);
-        let (merges, bytes, gains) = compactions.entry((target, owner)).or_default();
-        if merges.is_empty() || *bytes + merge.bytes() < file_bytes {
-            (*bytes, *gains) = (*bytes + merge.bytes(), gains.saturating_add(gain));
-            merges.push(merge);
-        }
+        due.push(Merge { first, shard: shard.clone(), is_rescue });
+        gains = gains.saturating_add(gain);
     }
-    let worthwhile = compactions.into_values().filter(|it| it.2 >= file_bytes / COMMIT_DIVISOR);
-    let depth = |merges: &Vec<Merge>| merges.iter().map(|it| it.shard.runs.len()).max();
-    worthwhile.map(|(merges, ..)| merges).max_by_key(depth).unwrap_or_default()
+    if gains < file_bytes / COMMIT_DIVISOR {
+        return Vec::new();
+    }
+    due.sort_by_key(|merge| Reverse(merge.shard.runs.len()));
+    let mut bytes = 0;
+    due.retain(|merge| {
+        let fits = bytes == 0 || bytes + merge.bytes() < file_bytes;
+        bytes += if fits { merge.bytes().max(1) } else { 0 };
+        fits
+    });
+    due.sort_by(|a, b| a.shard.from.cmp(&b.shard.from));
+    due
 }
 
 /// The shard that frees most for each byte that is rewritten, if the store may have too much garbage.

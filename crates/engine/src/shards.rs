@@ -149,11 +149,14 @@ pub struct Shards {
     pub spaces: BTreeSet<Space>,
     /// Counts the flushes since the engine was opened.
     pub version: u64,
+    /// See `policy.rs`.
+    pub files_to_empty: Memo<BTreeSet<u64>>,
 }
 
 impl Default for Shards {
     fn default() -> Shards {
-        Shards { list: vec![Arc::default()], spaces: BTreeSet::new(), version: 0 }
+        let (spaces, version, files_to_empty) = Default::default();
+        Shards { list: vec![Arc::default()], spaces, version, files_to_empty }
     }
 }
 

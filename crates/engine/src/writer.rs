@@ -1,12 +1,10 @@
 //! Writing runs, in the order of their keys, into as few files as their size allows.
 
-use std::fs;
 use std::sync::Arc;
 
 use crate::Error;
 use crate::codec::Codec;
 use crate::cursor::WholeBlock;
-use crate::disk::patiently;
 use crate::file::Folder;
 use crate::file_writer::FileWriter;
 use crate::keys::successor;
@@ -71,13 +69,9 @@ impl Writer {
         self.runs.len() + self.extents.len()
     }
 
-    /// The files are then durable.
+    /// The files are durable once their folder has been synced.
     pub fn finish(mut self) -> Result<Vec<Run>, Error> {
-        self.end_file()?;
-        if !self.runs.is_empty() {
-            patiently(|| fs::File::open(&self.folder.path))?.sync_all()?;
-        }
-        Ok(self.runs)
+        self.end_file().map(|()| self.runs)
     }
 
     /// Of the keys and values in the unfinished file.
