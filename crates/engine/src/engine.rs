@@ -211,11 +211,17 @@ impl Engine {
         self.carry_out(compactions, &merges)
     }
 
-    /// Rewrites one shard if the runs above the bases are more than a ninth of them. Returns whether it did.
+    /// Rewrites one shard if the runs above the bases are more than a ninth of them, or else if it is thrifty and a base is
+    /// loosely compressed. Returns whether it did.
     pub fn trim(&self) -> Result<bool, Error> {
         let compactions = self.compactions.lock();
         let is_free = |shard: &Shard| !compactions.busy.contains(&shard.from);
-        let merge = policy::dirtiest(&self.snapshot().shards, is_free, self.file_bytes);
+        let shards = self.snapshot().shards;
+        let mut merge = policy::dirtiest(&shards, is_free, self.file_bytes);
+        if merge.is_none() && self.is_thrifty.load(Ordering::Relaxed) {
+            merge = policy::loosest(&shards, is_free, self.file_bytes)?;
+        }
+        drop(shards);
         self.carry_out(compactions, merge.as_slice())
     }
 

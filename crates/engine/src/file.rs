@@ -62,6 +62,7 @@ pub struct File {
     is_listed: AtomicBool,
     /// Of all the blocks that it has put in the cache.
     cached_bytes: AtomicU64,
+    has_lz4: OnceLock<bool>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -232,6 +233,7 @@ impl File {
             folder: folder.clone(),
             is_listed: true.into(),
             cached_bytes: 0.into(),
+            has_lz4: OnceLock::new(),
         }))
     }
 
@@ -245,6 +247,20 @@ impl File {
 
     pub fn disk_bytes(&self) -> u64 {
         self.root_handle.end()
+    }
+
+    /// Whether its first blocks show that compressing it harder would save room.
+    pub fn has_lz4(&self) -> Result<bool, Error> {
+        if let Some(known) = self.has_lz4.get() {
+            return Ok(*known);
+        }
+        let mut has_lz4 = false;
+        if let Some(index) = self.index_block(0, false, &mut Window::default())? {
+            for at in 0..index.len() {
+                has_lz4 |= matches!(Handle::listed_in(&index, at)?.0.codec, Some((Codec::Lz4, _)));
+            }
+        }
+        Ok(*self.has_lz4.get_or_init(|| has_lz4))
     }
 
     /// An unlisted file is deleted once nothing reads it.

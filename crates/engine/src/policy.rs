@@ -11,6 +11,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use crate::Error;
 use crate::shards::{Run, Shard, Shards};
 
 /// A merge is due once it is so many times as large as the largest of its runs.
@@ -129,6 +130,25 @@ pub fn dirtiest(
         |base: u64, hidden: u64| (1000 * hidden).div_ceil(base + file_bytes / COMMIT_DIVISOR + 1);
     let (shard, ..) = weighed.into_iter().max_by_key(|&(_, base, hidden)| share(base, hidden))?;
     (garbage_bytes > base_bytes / GARBAGE_DIVISOR).then(|| Merge::whole(shard))
+}
+
+/// A shard whose base was written while there was plenty of room. Those that have readers come last.
+pub fn loosest(
+    shards: &Shards,
+    is_free: impl Fn(&Shard) -> bool,
+    file_bytes: u64,
+) -> Result<Option<Merge>, Error> {
+    let mut found = None;
+    for shard in shards.list.iter().filter(|shard| is_free(shard) && !shard.runs.is_empty()) {
+        let merge = Merge::whole(shard);
+        if shard.runs[0].file.has_lz4()? && merge.target(file_bytes) == Target::OwnFiles {
+            if !shard.is_read() {
+                return Ok(Some(merge));
+            }
+            found = Some(merge);
+        }
+    }
+    Ok(found)
 }
 
 /// Their ids. The emptiest go first.
