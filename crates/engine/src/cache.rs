@@ -79,6 +79,11 @@ impl Cache {
         }
     }
 
+    /// See [`Watch::around`]. This does not count as a use of it.
+    pub fn range_around(&self, stored_key: &[u8]) -> Option<Arc<MergedRange>> {
+        self.watch.around(stored_key)
+    }
+
     /// Keeps what a scan of this version has found, or with `None` that the prefix is unfit.
     pub fn add_range(&self, prefix: &[u8], omitted: usize, version: u64, found: Option<&Stretch>) {
         if !self.watch.is_newest(version) {

@@ -22,6 +22,15 @@ thread_local! {
 }
 
 impl Snapshot {
+    /// The outer `None` is for a key of which the cache knows nothing.
+    pub(crate) fn get_from_range(&self, stored_key: &[u8]) -> Option<Option<Vec<u8>>> {
+        let range = self.cache.range_around(stored_key)?;
+        match with_buffer(|buffer| range.look_up(&self.cache, self.shards.version, buffer)) {
+            Lookup::Entries(it) => Some(it.get(&stored_key[range.omitted..]).map(<[u8]>::to_vec)),
+            Lookup::Unfit | Lookup::Unknown => None,
+        }
+    }
+
     /// As [`Snapshot::entries`], for a prefix that ends at `to`.
     /// Keys that come singly are whole. Those in stretches lack their first `omitted` bytes, and none of them is long.
     pub(crate) fn scan_prefix(

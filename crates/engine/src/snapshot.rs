@@ -39,6 +39,9 @@ impl Snapshot {
 
     pub fn get(&self, space: Space, key: &[u8]) -> Result<Option<Vec<u8>>, Error> {
         let stored = &space.stored_key(key)[..];
+        if let Some(value) = self.get_from_range(stored) {
+            return Ok(value);
+        }
         let runs = self.shards.list[self.shards.position_of(stored)].runs.iter().rev();
         for run in runs.filter(|it| it.extent.has(stored)) {
             let mut window = Window::default();

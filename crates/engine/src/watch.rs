@@ -20,7 +20,7 @@ use crate::keys::Space;
 use crate::merged_range::MergedRange;
 use crate::shards::Key;
 
-const STRIPES: usize = 64;
+const STRIPES: usize = 256;
 
 type ByPrefix = BTreeMap<Key, Weak<MergedRange>>;
 
@@ -64,6 +64,14 @@ impl Watch {
         if ranges.get(&range.prefix).is_some_and(|it| std::ptr::eq(it.as_ptr(), range)) {
             ranges.remove(&range.prefix);
         }
+    }
+
+    /// A range that this key would be in. It may miss one that has others within it.
+    pub fn around(&self, stored_key: &[u8]) -> Option<Arc<MergedRange>> {
+        let ranges = self.stripe_of(stored_key).lock();
+        let (prefix, range) =
+            ranges.range::<[u8], _>((Unbounded, Included(stored_key))).next_back()?;
+        stored_key.starts_with(prefix).then(|| range.upgrade())?
     }
 
     /// Tells the ranges of the flush that makes this version. It has cleared these prefixes, and stored the sorted batch.

@@ -77,6 +77,12 @@ impl Stretch {
         &self.bytes[self.ends[at][0] as usize..self.ends[at][1] as usize]
     }
 
+    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        let mut rest = 0..self.len();
+        let at = self.cut_at(&mut rest, key).end;
+        (at < rest.start).then(|| self.value(at))
+    }
+
     /// Takes from `entries` those up to this key, and gives those before it. The key is most often the first.
     #[inline]
     pub fn cut_at(&self, entries: &mut Range<usize>, key: &[u8]) -> Range<usize> {
