@@ -10,7 +10,7 @@ use quick_cache::Weighter;
 use waypoint_place::Stretch;
 
 use crate::batch::Batch;
-use crate::block::Block;
+use crate::block::Index;
 use crate::merged_range::MergedRange;
 use crate::watch::Watch;
 
@@ -35,7 +35,9 @@ pub struct Cache {
 
 #[derive(Clone)]
 enum Item {
-    Block(Block),
+    Index(Index),
+    /// As it is stored, but not compressed.
+    Data(Arc<[u8]>),
     /// With its size, which may not change while the cache has it.
     Range(Arc<MergedRange>, usize),
 }
@@ -46,7 +48,8 @@ struct ByMemory;
 impl<K> Weighter<K, Item> for ByMemory {
     fn weight(&self, _: &K, item: &Item) -> u64 {
         let bytes = match item {
-            Item::Block(block) => block.memory_bytes(),
+            Item::Index(index) => index.memory_bytes(),
+            Item::Data(block) => block.len(),
             Item::Range(it, bytes) => {
                 RANGE_OVERHEAD_BYTES + size_of::<MergedRange>() + it.prefix.len() + bytes
             }
@@ -64,12 +67,20 @@ impl Cache {
         Cache { items, hasher, watch, deleted }
     }
 
-    pub fn block(&self, file: u64, offset: u64) -> Option<Block> {
-        if let Item::Block(block) = self.items.get(&(file, offset))? { Some(block) } else { None }
+    pub fn index(&self, file: u64, offset: u64) -> Option<Index> {
+        if let Item::Index(index) = self.items.get(&(file, offset))? { Some(index) } else { None }
     }
 
-    pub fn add_block(&self, file: u64, offset: u64, block: Block) {
-        self.items.insert((file, offset), Item::Block(block));
+    pub fn data(&self, file: u64, offset: u64) -> Option<Arc<[u8]>> {
+        if let Item::Data(block) = self.items.get(&(file, offset))? { Some(block) } else { None }
+    }
+
+    pub fn add_index(&self, file: u64, offset: u64, index: Index) {
+        self.items.insert((file, offset), Item::Index(index));
+    }
+
+    pub fn add_data(&self, file: u64, offset: u64, block: &[u8]) {
+        self.items.insert((file, offset), Item::Data(block.into()));
     }
 
     pub fn range(&self, prefix: &[u8]) -> Option<Arc<MergedRange>> {

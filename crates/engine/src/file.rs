@@ -4,7 +4,7 @@
 //! block is listed under its last key, by a [`Handle`] that has its checksum. The manifest has the root's handle, so
 //! a block from any other file or place is noticed. A very large value is a *lone* block: just its bytes.
 
-use std::cell::RefCell;
+use std::borrow::Cow;
 use std::fs;
 use std::io::{self, IoSliceMut};
 use std::ops::Range;
@@ -18,11 +18,12 @@ use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::block::{Block, room_in, take};
+use crate::block::{Index, room_in, take};
 use crate::cache::Cache;
 use crate::codec::Codec;
 use crate::disk::{patiently, read_uncached};
 use crate::reading::{DISK_COST, REQUEST_COST};
+use crate::walk::Walk;
 use crate::{Error, filter};
 
 const SCRUB_READ_BYTES: u64 = 1 << 20;
@@ -31,10 +32,6 @@ const OPEN_FILES_DIVISOR: u64 = 8;
 const OPEN_FILES: Range<u64> = 384..8192;
 /// This share of the cache's memory is for the index blocks that files keep themselves.
 const KEPT_DIVISOR: u64 = 16;
-
-thread_local! {
-    static DECOMPRESSED: RefCell<Vec<u8>> = RefCell::default();
-}
 
 /// Runs a read that has to wait for the disk. The host may give the thread's core other work meanwhile.
 pub type Blocking = fn(&mut dyn FnMut());
@@ -54,10 +51,10 @@ pub struct Folder {
 pub struct File {
     id: u64,
     root_handle: Handle,
-    root: Block,
+    root: Index,
     /// Index blocks that have been read, if the file is not compressed. Such files are young and small, and a read passes
     /// most of them only to ask their filters. To find the index in the shared cache would be most of that work.
-    kept: Box<[OnceLock<Block>]>,
+    kept: Box<[OnceLock<Index>]>,
     folder: Arc<Folder>,
     is_listed: AtomicBool,
     /// Of all the blocks that it has put in the cache.
@@ -83,8 +80,8 @@ impl Handle {
     }
 
     /// An entry of the root or of an index block, and its filter.
-    pub fn listed_in(index: &Block, at: usize) -> Result<(Handle, &[u8]), Error> {
-        let mut rest = index.value(at).unwrap_or_default();
+    pub fn listed_in(index: &Index, at: usize) -> Result<(Handle, &[u8]), Error> {
+        let mut rest = index.value(at);
         let garbled = || Error::Damaged("an index is garbled".to_owned());
         Ok((take(&mut rest).ok_or_else(garbled)?, rest))
     }
@@ -95,6 +92,7 @@ impl Handle {
 pub struct Window {
     range: Range<u64>,
     bytes: Vec<u8>,
+    decompressed: Vec<u8>,
     /// How far the next read should go.
     pub wanted_end: u64,
     /// Of the reads so far.
@@ -103,7 +101,23 @@ pub struct Window {
     is_uncached: bool,
 }
 
+/// Where a block of data is, once it has been read through a [`Window`]. That holds until the window's next read.
+pub enum Data {
+    Read(Range<usize>),
+    Decompressed(usize),
+    Cached(Arc<[u8]>),
+}
+
 impl Window {
+    #[inline]
+    pub fn bytes_of<'a>(&'a self, data: &'a Data) -> &'a [u8] {
+        match data {
+            Data::Read(range) => &self.bytes[range.clone()],
+            Data::Decompressed(bytes) => &self.decompressed[..*bytes],
+            Data::Cached(block) => block,
+        }
+    }
+
     pub fn len(&self) -> u64 {
         self.range.end - self.range.start
     }
@@ -188,25 +202,17 @@ impl Folder {
         is_sound.then_some(range).ok_or_else(|| self.damaged(id, "has the wrong checksum"))
     }
 
-    fn read_lone(&self, id: u64, at: &Handle) -> Result<Vec<u8>, Error> {
-        let mut window = Window::default();
-        self.fetch(id, at, &mut window)?;
-        let Some((codec, bytes)) = at.codec else { return Ok(window.bytes) };
-        let mut plain = vec![0; bytes];
-        let is_sound = codec.decompress(&window.bytes, &mut plain);
-        is_sound.then_some(plain).ok_or_else(|| self.damaged(id, "is garbled"))
+    fn read_block(&self, id: u64, at: &Handle, window: &mut Window) -> Result<Data, Error> {
+        let range = self.fetch(id, at, window)?;
+        let Some((codec, bytes)) = at.codec else { return Ok(Data::Read(range)) };
+        let is_sound =
+            codec.decompress(&window.bytes[range], room_in(&mut window.decompressed, bytes));
+        is_sound.then_some(Data::Decompressed(bytes)).ok_or_else(|| self.damaged(id, "is garbled"))
     }
 
-    fn read_block(&self, id: u64, at: &Handle, window: &mut Window) -> Result<Block, Error> {
-        let range = self.fetch(id, at, window)?;
-        let block = match at.codec {
-            None => Block::decode(&window.bytes[range]),
-            Some((codec, bytes)) => DECOMPRESSED.with_borrow_mut(|buffer| {
-                let plain = room_in(buffer, bytes);
-                codec.decompress(&window.bytes[range], plain).then(|| Block::decode(plain))?
-            }),
-        };
-        block.ok_or_else(|| self.damaged(id, "is garbled"))
+    fn read_index(&self, id: u64, at: &Handle, window: &mut Window) -> Result<Index, Error> {
+        let data = self.read_block(id, at, window)?;
+        Index::decode(window.bytes_of(&data))
     }
 }
 
@@ -224,7 +230,7 @@ pub fn checksum(stored: &[u8]) -> [u8; 8] {
 
 impl File {
     pub fn open(folder: &Arc<Folder>, id: u64, root_handle: Handle) -> Result<Arc<File>, Error> {
-        let root = folder.read_block(id, &root_handle, &mut Window::default())?;
+        let root = folder.read_index(id, &root_handle, &mut Window::default())?;
         Ok(Arc::new(File {
             id,
             root_handle,
@@ -278,14 +284,20 @@ impl File {
         if handle.is_lone || !filter::may_have(filter, key) {
             return Ok(None);
         }
-        let block = self.cached(&handle).map_or_else(|| self.read(&handle, window, true), Ok)?;
-        let at = block.count_before(key);
-        Ok((at < block.len() && block.key(at) == key).then(|| block.value(at).map(<[u8]>::to_vec)))
+        let (data, mut walk) = (self.read(&handle, window, true)?, Walk::default());
+        let block = window.bytes_of(&data);
+        walk.begin(block)?;
+        walk.skip_to(block, key)?;
+        Ok((!walk.is_done() && walk.key() == key).then(|| walk.value(block).map(<[u8]>::to_vec)))
     }
 
     /// Finds the first block that has this key or a greater one. Gives the number of its index block, that block, and
     /// its position there.
-    pub fn locate(&self, key: &[u8], caches: bool) -> Result<Option<(usize, Block, usize)>, Error> {
+    pub fn locate(
+        &self,
+        key: &[u8],
+        caches: bool,
+    ) -> Result<Option<(usize, Cow<'_, Index>, usize)>, Error> {
         let number = self.root.count_before(key);
         let Some(index) = self.index_block(number, caches, &mut Window::default())? else {
             return Ok(None);
@@ -300,26 +312,28 @@ impl File {
         number: usize,
         caches: bool,
         window: &mut Window,
-    ) -> Result<Option<Block>, Error> {
+    ) -> Result<Option<Cow<'_, Index>>, Error> {
         let Some(kept) = self.kept.get(number) else { return Ok(None) };
         if let Some(block) = kept.get() {
             block.prefetch_keys();
-            return Ok(Some(block.clone()));
+            return Ok(Some(Cow::Borrowed(block)));
         }
         let (handle, _) = Handle::listed_in(&self.root, number)?;
-        if let Some(block) = caches.then(|| self.cached(&handle)).flatten() {
-            return Ok(Some(block));
+        if let Some(block) = caches.then(|| self.cache().index(self.id, handle.offset)).flatten() {
+            block.prefetch_keys();
+            return Ok(Some(Cow::Owned(block)));
         }
         let window = if window.has(&handle) { window } else { &mut Window::default() };
-        let block = self.read(&handle, window, false)?;
+        let block = self.folder.read_index(self.id, &handle, window)?;
         if caches && !(Handle::listed_in(&block, 0)?.0.codec.is_none() && self.keep(kept, &block)) {
-            self.add_to_cache(&handle, &block);
+            self.cached_bytes.fetch_add(block.memory_bytes() as u64, Ordering::Relaxed);
+            self.cache().add_index(self.id, handle.offset, block.clone());
         }
-        Ok(Some(block))
+        Ok(Some(Cow::Owned(block)))
     }
 
     /// Returns whether there was room.
-    fn keep(&self, kept: &OnceLock<Block>, block: &Block) -> bool {
+    fn keep(&self, kept: &OnceLock<Index>, block: &Index) -> bool {
         let (room, bytes) = (&self.folder.keepable_bytes, block.memory_bytes() as u64);
         let take = |room: u64| room.checked_sub(bytes);
         let has_room = room.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take).is_ok();
@@ -327,11 +341,6 @@ impl File {
             room.fetch_add(bytes, Ordering::Relaxed);
         }
         has_room
-    }
-
-    fn add_to_cache(&self, at: &Handle, block: &Block) {
-        self.cached_bytes.fetch_add(block.memory_bytes() as u64, Ordering::Relaxed);
-        self.cache().add_block(self.id, at.offset, block.clone());
     }
 
     /// Of the keys and values before this key, to within a block.
@@ -355,17 +364,18 @@ impl File {
         }
     }
 
-    pub fn cached(&self, at: &Handle) -> Option<Block> {
-        self.cache().block(self.id, at.offset).inspect(Block::prefetch_keys)
-    }
-
-    pub fn read(&self, at: &Handle, window: &mut Window, caches: bool) -> Result<Block, Error> {
-        window.wanted_end = window.wanted_end.min(self.disk_bytes());
-        let block = self.folder.read_block(self.id, at, window)?;
-        if caches {
-            self.add_to_cache(at, &block);
+    pub fn read(&self, at: &Handle, window: &mut Window, caches: bool) -> Result<Data, Error> {
+        if let Some(block) = caches.then(|| self.cache().data(self.id, at.offset)).flatten() {
+            return Ok(Data::Cached(block));
         }
-        Ok(block)
+        window.wanted_end = window.wanted_end.min(self.disk_bytes());
+        let data = self.folder.read_block(self.id, at, window)?;
+        if caches {
+            let block = window.bytes_of(&data);
+            self.cached_bytes.fetch_add(block.len() as u64, Ordering::Relaxed);
+            self.cache().add_data(self.id, at.offset, block);
+        }
+        Ok(data)
     }
 
     /// Checks it, but does not decompress it.
@@ -375,7 +385,9 @@ impl File {
     }
 
     pub fn read_lone(&self, at: &Handle) -> Result<Vec<u8>, Error> {
-        self.folder.read_lone(self.id, at)
+        let mut window = Window::default();
+        self.folder.read_block(self.id, at, &mut window)?;
+        Ok(if at.codec.is_some() { window.decompressed } else { window.bytes })
     }
 
     /// Reads it all from the disk.
@@ -385,7 +397,7 @@ impl File {
         self.folder.fetch(self.id, &self.root_handle, &mut window)?;
         for number in 0..self.root.len() {
             let (listed, _) = Handle::listed_in(&self.root, number)?;
-            let index = self.folder.read_block(self.id, &listed, &mut uncached())?;
+            let index = self.folder.read_index(self.id, &listed, &mut uncached())?;
             for at in 0..index.len() {
                 let (handle, _) = Handle::listed_in(&index, at)?;
                 window.wanted_end = self.disk_bytes().min(handle.offset + SCRUB_READ_BYTES);
@@ -398,7 +410,7 @@ impl File {
 
 impl Drop for File {
     fn drop(&mut self) {
-        let kept = self.kept.iter().filter_map(OnceLock::get).map(Block::memory_bytes);
+        let kept = self.kept.iter().filter_map(OnceLock::get).map(Index::memory_bytes);
         self.folder.keepable_bytes.fetch_add(kept.sum::<usize>() as u64, Ordering::Relaxed);
         if !*self.is_listed.get_mut() {
             self.folder.cache.note_deleted(self.id, *self.cached_bytes.get_mut());

@@ -7,7 +7,7 @@
 //!
 //! - `shards`, `manifest`, `memo`: which files hold which keys, and how that is stored.
 //! - `policy`: what to compact. `engine`, `rewrite`: carrying out flushes and compactions.
-//! - `file`, `block`, `filter`, `codec`, `file_writer`: one sorted file (journal/decisions/280-sorted-files.md).
+//! - `file`, `block`, `walk`, `filter`, `codec`, `file_writer`: one sorted file (journal/decisions/280-sorted-files.md).
 //! - `writer`, `cursor`, `merge`, `gaps`, `snapshot`: writing and reading. `keys`: kinds, spaces and long keys.
 //! - `cache`, `ranges`, `merged_range`, `watch`: what is kept in memory. `reading`: what reads cost.
 //!
@@ -43,6 +43,7 @@ mod reading;
 mod rewrite;
 mod shards;
 mod snapshot;
+mod walk;
 mod watch;
 mod writer;
 

@@ -19,15 +19,14 @@ pub fn merge(
     take_turns(runs, from, to, purpose, |cursor, limit| cursor.visit_before(limit, &mut visit))
 }
 
-/// Gives the turn to the cursor that has the least key, with the next key of any other. `turn` says how many of its
-/// entries it has used.
+/// Gives the turn to the cursor that has the least key, with the next key of any other. `turn` must visit that key.
 #[inline]
 pub fn take_turns(
     runs: &[Run],
     from: &[u8],
     to: Option<&[u8]>,
     purpose: Purpose,
-    mut turn: impl FnMut(&mut Cursor<'_>, Option<&[u8]>) -> Result<ControlFlow<(), usize>, Error>,
+    mut turn: impl FnMut(&mut Cursor<'_>, Option<&[u8]>) -> Flow,
 ) -> Flow {
     // `order` has positions in `cursors`, by their present keys, of which no two are equal.
     let (mut cursors, mut order) = (Vec::with_capacity(runs.len()), Vec::with_capacity(runs.len()));
@@ -47,10 +46,10 @@ pub fn take_turns(
                 (cursor, Some(next.key()))
             }
         };
-        let ControlFlow::Continue(count) = turn(cursor, limit)? else {
+        if turn(cursor, limit)?.is_break() {
             return Ok(ControlFlow::Break(()));
-        };
-        match cursor.advance_by(count)? {
+        }
+        match cursor.settle()? {
             true => reorder(&mut cursors, &mut order)?,
             false => _ = order.remove(0),
         }
@@ -68,7 +67,7 @@ fn reorder(cursors: &mut [Cursor<'_>], order: &mut Vec<usize>) -> Result<(), Err
             Ordering::Greater => order.swap(at - 1, at),
             Ordering::Equal => {
                 (order[at - 1], order[at]) = (moved.max(next), moved.min(next));
-                if !cursors[order[at]].advance_by(1)? {
+                if !cursors[order[at]].skip()? {
                     order.remove(at);
                     break;
                 }

@@ -47,7 +47,7 @@ pub fn rewrite(
     while let Some(from) = it.resume_at.take() {
         let _ = take_turns(merge.runs(), &from, None, Purpose::Compaction, |cursor, limit| {
             let flow = cursor.visit_before(limit, &mut |key, value| it.add(key, value))?;
-            if flow == Continue(cursor.left_in_block()) {
+            if flow.is_continue() && cursor.has_ended_block() {
                 it.copy_blocks(cursor, limit)?;
             }
             Ok(flow)
