@@ -24,6 +24,8 @@ const GROUP_SLEEPERS: usize = 800;
 const SLEEPER_BYTES: usize = 4400;
 /// For each group on average, between two flushes.
 const GROUP_VISITS: usize = 50;
+/// A group waits until it has so many changed rows.
+const FLUSHED_ROWS_MIN: usize = 400;
 const GROUP_CACHE_BYTES: u64 = 900 << 10;
 const REPORTS: usize = 2;
 const REPLICAS: usize = 3;
@@ -192,6 +194,7 @@ fn load(engine: &Engine, revisions: &Revisions, random: &mut Rng) {
 fn night(engine: &Engine, revisions: &mut Revisions, random: &mut Rng, flushes: usize) {
     let (mut accounts, mut stored_bytes) = (Accounts::default(), 0);
     let (groups, is_uniform, is_point) = (revisions.len(), has("uniform"), has("points"));
+    let mut waiting = vec![Vec::new(); groups];
     for _ in 0..flushes {
         let visits = Vec::from_iter((0..GROUP_VISITS * groups).map(|_| {
             let is_hub = random.u8(..100) < HUB_PERCENT;
@@ -205,11 +208,13 @@ fn night(engine: &Engine, revisions: &mut Revisions, random: &mut Rng, flushes: 
         }));
         let led = Vec::from_iter(visits.iter().copied().filter(|it| it.group % REPLICAS == 0));
         read(&mut accounts, engine, revisions, &led);
-        let changed = BTreeSet::from_iter(visits.into_iter().flat_map(|row| {
+        for row in visits {
             let others = (row.number + 1..row.number + CHANGED_ROWS - 1).chain([0]);
             let numbers = others.filter(move |_| !is_point).chain([row.number]);
-            numbers.map(move |number| Row { number, ..row })
-        }));
+            waiting[row.group].extend(numbers.map(|number| Row { number, ..row }));
+        }
+        let due = waiting.iter_mut().filter(|rows| rows.len() >= FLUSHED_ROWS_MIN);
+        let changed = BTreeSet::from_iter(due.flat_map(std::mem::take));
         changed.iter().for_each(|it| revisions[it.group][it.range][it.number] += 1);
         accounts.write(engine, revisions, changed.into_iter());
         stored_bytes += engine.snapshot().disk_bytes() / flushes as u64;
