@@ -40,7 +40,7 @@ type Start = [[u8; 4]; 2];
 const CACHE_LINE_BYTES: usize = 64;
 
 /// A root or an index block, decoded. A copy is cheap.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Index {
     bytes: Arc<[u8]>,
     count: u32,
@@ -106,7 +106,11 @@ impl Index {
 
     /// How many entries have a lesser key.
     pub fn count_before(&self, key: &[u8]) -> usize {
-        let Range { mut start, mut end } = 0..self.len();
+        self.search(key, 0..self.len())
+    }
+
+    /// The same, if that is known to be within these bounds. It may equal either.
+    pub fn search(&self, key: &[u8], Range { mut start, mut end }: Range<usize>) -> usize {
         while start < end {
             let middle = start.midpoint(end);
             if self.key(middle) < key { start = middle + 1 } else { end = middle }

@@ -2,6 +2,7 @@
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use foldhash::HashSet;
 use foldhash::quality::{FixedState, RandomState};
@@ -21,12 +22,15 @@ const OVERHEAD_BYTES: usize = 128;
 const STALE_DIVISOR: u64 = 8;
 /// The same for a range's place in the [`Watch`], and its other allocations.
 const RANGE_OVERHEAD_BYTES: usize = 128;
+/// This share of its room is for the index blocks that files keep themselves.
+const LENT_DIVISOR: u64 = 8;
 /// No file has this id.
 const RANGES: u64 = u64::MAX;
 
 pub struct Cache {
     /// By file and offset, or by [`RANGES`] and the hash of the prefix.
     items: quick_cache::sync::Cache<(u64, u64), Item, ByMemory, FixedState>,
+    lendable_bytes: AtomicUsize,
     hasher: RandomState,
     watch: Arc<Watch>,
     /// The deleted files that may have blocks in it, and at most how large those are.
@@ -60,11 +64,23 @@ impl<K> Weighter<K, Item> for ByMemory {
 
 impl Cache {
     pub fn new(bytes: u64) -> Cache {
+        let lent = bytes / LENT_DIVISOR;
+        let bytes = bytes - lent;
         let count = (bytes / USUAL_ITEM_BYTES).max(1) as usize;
         let items =
             quick_cache::sync::Cache::with(count, bytes, ByMemory, <_>::default(), <_>::default());
         let (hasher, watch, deleted) = Default::default();
-        Cache { items, hasher, watch, deleted }
+        Cache { items, lendable_bytes: (lent as usize).into(), hasher, watch, deleted }
+    }
+
+    /// Returns whether the caller may keep so many bytes.
+    pub fn lend(&self, bytes: usize) -> bool {
+        let take = |room: usize| room.checked_sub(bytes);
+        self.lendable_bytes.fetch_update(Relaxed, Relaxed, take).is_ok()
+    }
+
+    pub fn take_back(&self, bytes: usize) {
+        self.lendable_bytes.fetch_add(bytes, Relaxed);
     }
 
     pub fn index(&self, file: u64, offset: u64) -> Option<Index> {

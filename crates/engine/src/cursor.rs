@@ -73,7 +73,8 @@ impl<'a> Cursor<'a> {
         purpose: Purpose,
     ) -> Result<Option<Cursor<'a>>, Error> {
         for Range { start, end: span_end } in run.extent.spans(from, to) {
-            let Some((index_number, index, in_index)) = run.file.locate(start, purpose.recurs())?
+            let Some((index_number, index, in_index)) =
+                run.file.locate(start, &run.indexes, purpose.recurs())?
             else {
                 break;
             };
@@ -245,7 +246,7 @@ impl<'a> Cursor<'a> {
         let ahead = ahead.clamp(READ_BYTES.start, READ_BYTES.end);
         let needed_end = match self.index.count_before(self.span_end) {
             last if last < self.index.len() => Handle::listed_in(&self.index, last)?.0.end(),
-            _ if is_whole => match self.run.file.locate(self.span_end, false)? {
+            _ if is_whole => match self.run.file.locate(self.span_end, &self.run.indexes, false)? {
                 Some((_, index, last)) => Handle::listed_in(&index, last)?.0.end(),
                 None => u64::MAX,
             },

@@ -13,25 +13,21 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use rustix::fs::{Advice, fadvise};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
-use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use crate::block::{Index, room_in, take};
 use crate::cache::Cache;
 use crate::codec::Codec;
+use crate::descriptors::{Descriptors, Own};
 use crate::disk::{patiently, read_uncached};
 use crate::reading::{DISK_COST, REQUEST_COST};
 use crate::walk::Walk;
 use crate::{Error, filter};
 
 const SCRUB_READ_BYTES: u64 = 1 << 20;
-/// It keeps this share of the files open that the process may have, within these bounds.
-const OPEN_FILES_DIVISOR: u64 = 8;
-const OPEN_FILES: Range<u64> = 384..8192;
-/// This share of the cache's memory is for the index blocks that files keep themselves.
-const KEPT_DIVISOR: u64 = 16;
 
 /// Runs a read that has to wait for the disk. The host may give the thread's core other work meanwhile.
 pub type Blocking = fn(&mut dyn FnMut());
@@ -40,9 +36,7 @@ pub type Blocking = fn(&mut dyn FnMut());
 pub struct Folder {
     pub path: PathBuf,
     pub cache: Arc<Cache>,
-    /// How much more [`File::kept`] may take, in all files together.
-    keepable_bytes: AtomicU64,
-    descriptors: quick_cache::sync::Cache<u64, Arc<fs::File>>,
+    descriptors: Descriptors,
     blocking: Blocking,
     next_id: AtomicU64,
     pub written_bytes: AtomicU64,
@@ -50,6 +44,7 @@ pub struct Folder {
 
 pub struct File {
     id: u64,
+    descriptor: Own,
     root_handle: Handle,
     root: Index,
     /// Index blocks that have been read, if the file is not compressed. Such files are young and small, and a read passes
@@ -129,14 +124,10 @@ impl Window {
 
 impl Folder {
     pub fn new(path: PathBuf, cache_bytes: u64, blocking: Blocking, next_id: u64) -> Arc<Folder> {
-        let open_files = getrlimit(Resource::Nofile).current.unwrap_or(0) / OPEN_FILES_DIVISOR;
         Arc::new(Folder {
             path,
-            cache: Cache::new(cache_bytes - cache_bytes / KEPT_DIVISOR).into(),
-            keepable_bytes: (cache_bytes / KEPT_DIVISOR).into(),
-            descriptors: quick_cache::sync::Cache::new(
-                open_files.clamp(OPEN_FILES.start, OPEN_FILES.end) as usize,
-            ),
+            cache: Cache::new(cache_bytes).into(),
+            descriptors: Descriptors::new(),
             blocking,
             next_id: next_id.into(),
             written_bytes: AtomicU64::default(),
@@ -154,66 +145,6 @@ impl Folder {
     pub fn sync(&self) -> io::Result<()> {
         patiently(|| fs::File::open(&self.path))?.sync_all()
     }
-
-    fn descriptor(&self, id: u64) -> io::Result<Arc<fs::File>> {
-        if let Some(opened) = self.descriptors.get(&id) {
-            return Ok(opened);
-        }
-        let opened = Arc::new(patiently(|| fs::File::open(self.path_of(id)))?);
-        // Readers know better than the kernel how far to read ahead.
-        let _ = rustix::fs::fadvise(&*opened, 0, None, rustix::fs::Advice::Random);
-        self.descriptors.insert(id, opened.clone());
-        Ok(opened)
-    }
-
-    fn damaged(&self, id: u64, how: &str) -> Error {
-        Error::Damaged(format!("{} {how}", self.path_of(id).display()))
-    }
-
-    /// Gives its cost.
-    fn read_at(&self, id: u64, offset: u64, bytes: &mut [u8]) -> io::Result<u64> {
-        let (file, mut result) = (self.descriptor(id)?, Ok(REQUEST_COST));
-        match read_if_cached(&file, offset, bytes) {
-            None => file.read_exact_at(bytes, offset)?,
-            Some(done) if done == bytes.len() => {}
-            Some(done) => (self.blocking)(&mut || {
-                let read = file.read_exact_at(&mut bytes[done..], offset + done as u64);
-                result = read.map(|()| REQUEST_COST + DISK_COST);
-            }),
-        }
-        result
-    }
-
-    /// Checks a block, and gives where it is in the window.
-    fn fetch(&self, id: u64, at: &Handle, window: &mut Window) -> Result<Range<usize>, Error> {
-        if !window.has(at) {
-            window.range = at.offset..window.wanted_end.max(at.end());
-            let bytes = window.len() as usize;
-            let room = room_in(&mut window.bytes, bytes);
-            let cost = match window.is_uncached {
-                true => read_uncached(&self.path_of(id), at.offset, room).map(|()| DISK_COST),
-                false => self.read_at(id, at.offset, room),
-            };
-            window.cost += cost.map_err(Error::of_reading)?;
-        }
-        let start = (at.offset - window.range.start) as usize;
-        let range = start..start + at.stored_bytes;
-        let is_sound = checksum(&window.bytes[range.clone()]) == at.checksum;
-        is_sound.then_some(range).ok_or_else(|| self.damaged(id, "has the wrong checksum"))
-    }
-
-    fn read_block(&self, id: u64, at: &Handle, window: &mut Window) -> Result<Data, Error> {
-        let range = self.fetch(id, at, window)?;
-        let Some((codec, bytes)) = at.codec else { return Ok(Data::Read(range)) };
-        let is_sound =
-            codec.decompress(&window.bytes[range], room_in(&mut window.decompressed, bytes));
-        is_sound.then_some(Data::Decompressed(bytes)).ok_or_else(|| self.damaged(id, "is garbled"))
-    }
-
-    fn read_index(&self, id: u64, at: &Handle, window: &mut Window) -> Result<Index, Error> {
-        let data = self.read_block(id, at, window)?;
-        Index::decode(window.bytes_of(&data))
-    }
 }
 
 /// Reads as far as the page cache has the file. `None` if the file system cannot tell.
@@ -230,17 +161,22 @@ pub fn checksum(stored: &[u8]) -> [u8; 8] {
 
 impl File {
     pub fn open(folder: &Arc<Folder>, id: u64, root_handle: Handle) -> Result<Arc<File>, Error> {
-        let root = folder.read_index(id, &root_handle, &mut Window::default())?;
-        Ok(Arc::new(File {
+        let mut file = File {
             id,
+            descriptor: Own::new(),
             root_handle,
-            kept: (0..root.len()).map(|_| OnceLock::new()).collect(),
-            root,
+            root: Index::default(),
+            kept: Box::default(),
             folder: folder.clone(),
             is_listed: true.into(),
             cached_bytes: 0.into(),
             has_lz4: OnceLock::new(),
-        }))
+        };
+        file.root = file.read_index(&root_handle, &mut Window::default())?;
+        file.kept = (0..file.root.len()).map(|_| OnceLock::new()).collect();
+        // Many are never read again.
+        folder.descriptors.close(id, &mut file.descriptor);
+        Ok(file.into())
     }
 
     pub fn id(&self) -> u64 {
@@ -275,8 +211,13 @@ impl File {
     }
 
     /// `None` if it has no entry for the key, and `Some(None)` if that is a deletion.
-    pub fn get(&self, key: &[u8], window: &mut Window) -> Result<Option<Option<Vec<u8>>>, Error> {
-        let Some((_, index, at)) = self.locate(key, true)? else { return Ok(None) };
+    pub fn get(
+        &self,
+        key: &[u8],
+        among: &Range<usize>,
+        window: &mut Window,
+    ) -> Result<Option<Option<Vec<u8>>>, Error> {
+        let Some((_, index, at)) = self.locate(key, among, true)? else { return Ok(None) };
         let (handle, filter) = Handle::listed_in(&index, at)?;
         if handle.is_lone && index.key(at) == key {
             return Ok(Some(Some(self.read_lone(&handle)?)));
@@ -291,14 +232,27 @@ impl File {
         Ok((!walk.is_done() && walk.key() == key).then(|| walk.value(block).map(<[u8]>::to_vec)))
     }
 
+    /// The numbers of the index blocks in which the two ends of a range would be.
+    pub fn indexes_of(&self, from: &[u8], to: &[u8]) -> Range<usize> {
+        self.root.count_before(from)..self.root.count_before(to)
+    }
+
+    /// Touches what the root has of this index block, and its place in the file.
+    pub fn prefetch_index(&self, number: usize) -> usize {
+        self.kept
+            .get(number)
+            .map_or(0, |it| self.root.key(number).len() + usize::from(it.get().is_some()))
+    }
+
     /// Finds the first block that has this key or a greater one. Gives the number of its index block, that block, and
-    /// its position there.
+    /// its position there. The key must be within the range that gave `among`.
     pub fn locate(
         &self,
         key: &[u8],
+        among: &Range<usize>,
         caches: bool,
     ) -> Result<Option<(usize, Cow<'_, Index>, usize)>, Error> {
-        let number = self.root.count_before(key);
+        let number = self.root.search(key, among.clone());
         let Some(index) = self.index_block(number, caches, &mut Window::default())? else {
             return Ok(None);
         };
@@ -324,7 +278,7 @@ impl File {
             return Ok(Some(Cow::Owned(block)));
         }
         let window = if window.has(&handle) { window } else { &mut Window::default() };
-        let block = self.folder.read_index(self.id, &handle, window)?;
+        let block = self.read_index(&handle, window)?;
         if caches && !(Handle::listed_in(&block, 0)?.0.codec.is_none() && self.keep(kept, &block)) {
             self.cached_bytes.fetch_add(block.memory_bytes() as u64, Ordering::Relaxed);
             self.cache().add_index(self.id, handle.offset, block.clone());
@@ -334,18 +288,16 @@ impl File {
 
     /// Returns whether there was room.
     fn keep(&self, kept: &OnceLock<Index>, block: &Index) -> bool {
-        let (room, bytes) = (&self.folder.keepable_bytes, block.memory_bytes() as u64);
-        let take = |room: u64| room.checked_sub(bytes);
-        let has_room = room.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take).is_ok();
+        let has_room = self.cache().lend(block.memory_bytes());
         if has_room && kept.set(block.clone()).is_err() {
-            room.fetch_add(bytes, Ordering::Relaxed);
+            self.cache().take_back(block.memory_bytes());
         }
         has_room
     }
 
     /// Of the keys and values before this key, to within a block.
     pub fn bytes_before(&self, key: &[u8]) -> Result<u64, Error> {
-        Ok(match self.locate(key, true)? {
+        Ok(match self.locate(key, &(0..self.root.len()), true)? {
             None => self.root_handle.total_bytes,
             Some((0, _, 0)) => 0,
             Some((number, _, 0)) => Handle::listed_in(&self.root, number - 1)?.0.total_bytes,
@@ -359,9 +311,7 @@ impl File {
 
     /// Takes it out of the page cache, if the system agrees.
     pub fn evict(&self) {
-        if let Ok(file) = self.folder.descriptor(self.id) {
-            let _ = rustix::fs::fadvise(&*file, 0, None, rustix::fs::Advice::DontNeed);
-        }
+        let _ = fs::File::open(self.path()).map(|it| fadvise(it, 0, None, Advice::DontNeed));
     }
 
     pub fn read(&self, at: &Handle, window: &mut Window, caches: bool) -> Result<Data, Error> {
@@ -369,7 +319,7 @@ impl File {
             return Ok(Data::Cached(block));
         }
         window.wanted_end = window.wanted_end.min(self.disk_bytes());
-        let data = self.folder.read_block(self.id, at, window)?;
+        let data = self.read_block(at, window)?;
         if caches {
             let block = window.bytes_of(&data);
             self.cached_bytes.fetch_add(block.len() as u64, Ordering::Relaxed);
@@ -381,12 +331,12 @@ impl File {
     /// Checks it, but does not decompress it.
     pub fn read_stored<'a>(&self, at: &Handle, window: &'a mut Window) -> Result<&'a [u8], Error> {
         window.wanted_end = window.wanted_end.min(self.disk_bytes());
-        self.folder.fetch(self.id, at, window).map(|range| &window.bytes[range])
+        self.fetch(at, window).map(|range| &window.bytes[range])
     }
 
     pub fn read_lone(&self, at: &Handle) -> Result<Vec<u8>, Error> {
         let mut window = Window::default();
-        self.folder.read_block(self.id, at, &mut window)?;
+        self.read_block(at, &mut window)?;
         Ok(if at.codec.is_some() { window.decompressed } else { window.bytes })
     }
 
@@ -394,29 +344,89 @@ impl File {
     pub fn check(&self) -> Result<(), Error> {
         let uncached = || Window { is_uncached: true, ..Window::default() };
         let mut window = uncached();
-        self.folder.fetch(self.id, &self.root_handle, &mut window)?;
+        self.fetch(&self.root_handle, &mut window)?;
         for number in 0..self.root.len() {
             let (listed, _) = Handle::listed_in(&self.root, number)?;
-            let index = self.folder.read_index(self.id, &listed, &mut uncached())?;
+            let index = self.read_index(&listed, &mut uncached())?;
             for at in 0..index.len() {
                 let (handle, _) = Handle::listed_in(&index, at)?;
                 window.wanted_end = self.disk_bytes().min(handle.offset + SCRUB_READ_BYTES);
-                self.folder.fetch(self.id, &handle, &mut window)?;
+                self.fetch(&handle, &mut window)?;
             }
         }
         Ok(())
     }
 }
 
+/// Reading blocks.
+impl File {
+    fn path(&self) -> PathBuf {
+        self.folder.path_of(self.id)
+    }
+
+    fn opened<T>(&self, work: impl FnOnce(&fs::File) -> io::Result<T>) -> io::Result<T> {
+        self.folder.descriptors.with((self.id, &self.descriptor), || self.path(), work)
+    }
+
+    fn damaged(&self, how: &str) -> Error {
+        Error::Damaged(format!("{} {how}", self.path().display()))
+    }
+
+    /// Gives its cost.
+    fn read_at(&self, file: &fs::File, offset: u64, bytes: &mut [u8]) -> io::Result<u64> {
+        let mut result = Ok(REQUEST_COST);
+        match read_if_cached(file, offset, bytes) {
+            None => file.read_exact_at(bytes, offset)?,
+            Some(done) if done == bytes.len() => {}
+            Some(done) => (self.folder.blocking)(&mut || {
+                let read = file.read_exact_at(&mut bytes[done..], offset + done as u64);
+                result = read.map(|()| REQUEST_COST + DISK_COST);
+            }),
+        }
+        result
+    }
+
+    /// Checks a block, and gives where it is in the window.
+    fn fetch(&self, at: &Handle, window: &mut Window) -> Result<Range<usize>, Error> {
+        if !window.has(at) {
+            window.range = at.offset..window.wanted_end.max(at.end());
+            let bytes = window.len() as usize;
+            let room = room_in(&mut window.bytes, bytes);
+            let cost = match window.is_uncached {
+                true => read_uncached(&self.path(), at.offset, room).map(|()| DISK_COST),
+                false => self.opened(|file| self.read_at(file, at.offset, room)),
+            };
+            window.cost += cost.map_err(Error::of_reading)?;
+        }
+        let start = (at.offset - window.range.start) as usize;
+        let range = start..start + at.stored_bytes;
+        let is_sound = checksum(&window.bytes[range.clone()]) == at.checksum;
+        is_sound.then_some(range).ok_or_else(|| self.damaged("has the wrong checksum"))
+    }
+
+    fn read_block(&self, at: &Handle, window: &mut Window) -> Result<Data, Error> {
+        let range = self.fetch(at, window)?;
+        let Some((codec, bytes)) = at.codec else { return Ok(Data::Read(range)) };
+        let is_sound =
+            codec.decompress(&window.bytes[range], room_in(&mut window.decompressed, bytes));
+        is_sound.then_some(Data::Decompressed(bytes)).ok_or_else(|| self.damaged("is garbled"))
+    }
+
+    fn read_index(&self, at: &Handle, window: &mut Window) -> Result<Index, Error> {
+        let data = self.read_block(at, window)?;
+        Index::decode(window.bytes_of(&data))
+    }
+}
+
 impl Drop for File {
     fn drop(&mut self) {
         let kept = self.kept.iter().filter_map(OnceLock::get).map(Index::memory_bytes);
-        self.folder.keepable_bytes.fetch_add(kept.sum::<usize>() as u64, Ordering::Relaxed);
+        self.cache().take_back(kept.sum());
+        self.folder.descriptors.close(self.id, &mut self.descriptor);
         if !*self.is_listed.get_mut() {
             self.folder.cache.note_deleted(self.id, *self.cached_bytes.get_mut());
-            self.folder.descriptors.remove(&self.id);
             // What cannot be removed now is removed at the next start.
-            let _ = fs::remove_file(self.folder.path_of(self.id));
+            let _ = fs::remove_file(self.path());
         }
     }
 }

@@ -9,7 +9,7 @@
 //! - `policy`: what to compact. `engine`, `rewrite`: carrying out flushes and compactions.
 //! - `file`, `block`, `walk`, `filter`, `codec`, `file_writer`: one sorted file (journal/decisions/280-sorted-files.md).
 //! - `writer`, `cursor`, `merge`, `gaps`, `snapshot`: writing and reading. `keys`: kinds, spaces and long keys.
-//! - `cache`, `ranges`, `merged_range`, `watch`: what is kept in memory. `reading`: what reads cost.
+//! - `descriptors`, `cache`, `ranges`, `merged_range`, `watch`: what is kept in memory. `reading`: what reads cost.
 //!
 //! Invariants:
 //!
@@ -25,6 +25,7 @@ mod block;
 mod cache;
 mod codec;
 mod cursor;
+mod descriptors;
 pub mod disk;
 mod engine;
 mod error;

@@ -30,6 +30,7 @@ pub fn take_turns(
 ) -> Flow {
     // `order` has positions in `cursors`, by their present keys, of which no two are equal.
     let (mut cursors, mut order) = (Vec::with_capacity(runs.len()), Vec::with_capacity(runs.len()));
+    Run::prefetch(runs);
     for run in runs {
         if let Some(cursor) = Cursor::open(run, from, to.unwrap_or(&run.extent.to), purpose)? {
             order.insert(0, cursors.len());

@@ -26,6 +26,8 @@ pub type Key = Arc<[u8]>;
 pub struct Run {
     pub file: Arc<File>,
     pub extent: Extent,
+    /// See [`File::indexes_of`].
+    pub indexes: Range<usize>,
     pub read_cost: ReadCost,
 }
 
@@ -75,7 +77,23 @@ impl Extent {
 
 impl Run {
     pub fn new(file: Arc<File>, extent: Extent) -> Run {
-        Run { file, extent, read_cost: ReadCost::default() }
+        Run {
+            indexes: file.indexes_of(&extent.from, &extent.to),
+            file,
+            extent,
+            read_cost: ReadCost::default(),
+        }
+    }
+
+    /// Has the processor fetch what a read of each begins with, all at once.
+    pub fn prefetch(runs: &[Run]) {
+        let touch = |Run { file, extent, read_cost, .. }: &Run| {
+            let ends = extent.from.first().copied().max(extent.to.first().copied());
+            u64::from(ends.unwrap_or(0)) ^ file.id() ^ read_cost.get()
+        };
+        std::hint::black_box(runs.iter().map(touch).fold(0, |all, it| all ^ it));
+        let indexes = runs.iter().map(|run| run.file.prefetch_index(run.indexes.start));
+        std::hint::black_box(indexes.fold(0, |all, it| all ^ it));
     }
 
     /// The part of it that may replace older entries.

@@ -14,7 +14,7 @@ use crate::keys::{
     HEAD_BYTES, SECTION_BYTES, Space, end_of_prefix, kind_of, split_tail, successor, tail_of,
 };
 use crate::reading::{Purpose, SEARCH_COST};
-use crate::shards::Shards;
+use crate::shards::{Run, Shards};
 
 #[derive(Clone)]
 pub struct Snapshot {
@@ -42,10 +42,11 @@ impl Snapshot {
         if let Some(value) = self.get_from_range(stored) {
             return Ok(value);
         }
-        let runs = self.shards.list[self.shards.position_of(stored)].runs.iter().rev();
-        for run in runs.filter(|it| it.extent.has(stored)) {
+        let runs = &self.shards.list[self.shards.position_of(stored)].runs;
+        Run::prefetch(runs);
+        for run in runs.iter().rev().filter(|it| it.extent.has(stored)) {
             let mut window = Window::default();
-            let found = run.file.get(stored, &mut window)?;
+            let found = run.file.get(stored, &run.indexes, &mut window)?;
             run.read_cost.add(SEARCH_COST + window.cost);
             return match found {
                 None => continue,
