@@ -2,12 +2,12 @@
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 
 use foldhash::HashSet;
 use foldhash::quality::{FixedState, RandomState};
 use parking_lot::Mutex;
-use quick_cache::Weighter;
+use quick_cache::{OptionsBuilder, Weighter};
 use waypoint_place::Stretch;
 
 use crate::batch::Batch;
@@ -16,6 +16,13 @@ use crate::merged_range::MergedRange;
 use crate::watch::Watch;
 
 const USUAL_ITEM_BYTES: u64 = 6 << 10;
+/// It remembers so many of the items that it has thrown out. One that returns meanwhile displaces a lasting one.
+const GHOSTS_PER_ITEM: f64 = 0.125;
+/// Once it is full, a range of this size must be scanned twice in a short while to get in.
+const SCREENED_BYTES_MIN: usize = 4 << 10;
+const ITEMS_PER_SEEN: usize = 4;
+/// To find out whether it is full takes all its locks.
+const RANGES_PER_WEIGHING: u64 = 64;
 /// What the cache's tables and the allocator take for each item.
 const OVERHEAD_BYTES: usize = 128;
 /// It is searched for the blocks of deleted files once they may take this share of what it holds.
@@ -31,6 +38,9 @@ pub struct Cache {
     /// By file and offset, or by [`RANGES`] and the hash of the prefix.
     items: quick_cache::sync::Cache<(u64, u64), Item, ByMemory, FixedState>,
     lendable_bytes: AtomicUsize,
+    /// Part of the hash of some ranges that it has lately turned away.
+    seen: Box<[AtomicU32]>,
+    is_full: AtomicBool,
     hasher: RandomState,
     watch: Arc<Watch>,
     /// The deleted files that may have blocks in it, and at most how large those are.
@@ -67,10 +77,26 @@ impl Cache {
         let lent = bytes / LENT_DIVISOR;
         let bytes = bytes - lent;
         let count = (bytes / USUAL_ITEM_BYTES).max(1) as usize;
-        let items =
-            quick_cache::sync::Cache::with(count, bytes, ByMemory, <_>::default(), <_>::default());
-        let (hasher, watch, deleted) = Default::default();
-        Cache { items, lendable_bytes: (lent as usize).into(), hasher, watch, deleted }
+        let options = OptionsBuilder::new()
+            .estimated_items_capacity(count)
+            .weight_capacity(bytes)
+            .ghost_allocation(GHOSTS_PER_ITEM)
+            .build()
+            .expect("they are all set");
+        Cache {
+            items: quick_cache::sync::Cache::with_options(
+                options,
+                ByMemory,
+                <_>::default(),
+                <_>::default(),
+            ),
+            lendable_bytes: (lent as usize).into(),
+            seen: (0..count.div_ceil(ITEMS_PER_SEEN)).map(|_| AtomicU32::default()).collect(),
+            is_full: false.into(),
+            hasher: RandomState::default(),
+            watch: Arc::default(),
+            deleted: Mutex::default(),
+        }
     }
 
     /// Returns whether the caller may keep so many bytes.
@@ -113,7 +139,7 @@ impl Cache {
 
     /// Keeps what a scan of this version has found, or with `None` that the prefix is unfit.
     pub fn add_range(&self, prefix: &[u8], omitted: usize, version: u64, found: Option<&Stretch>) {
-        if !self.watch.is_newest(version) {
+        if !self.watch.is_newest(version) || found.is_some_and(|it| !self.admits(prefix, it)) {
             return;
         }
         let range = Arc::new(MergedRange::new(&self.watch, prefix, omitted, version, found));
@@ -121,6 +147,19 @@ impl Cache {
             let (key, item) = self.item_of(&range);
             self.items.insert(key, item);
         }
+    }
+
+    /// Most ranges that it lacks are cold. To copy one in, and soon throw it out, costs a good part of its scan.
+    fn admits(&self, prefix: &[u8], found: &Stretch) -> bool {
+        if found.size_bytes() < SCREENED_BYTES_MIN {
+            return true;
+        }
+        let hash = self.hasher.hash_one(prefix);
+        if hash.is_multiple_of(RANGES_PER_WEIGHING) {
+            self.is_full.store(self.items.weight() > self.items.capacity() / 8 * 7, Relaxed);
+        }
+        let seen = &self.seen[(hash >> 32) as usize % self.seen.len()];
+        !self.is_full.load(Relaxed) || seen.swap(hash as u32, Relaxed) == hash as u32
     }
 
     /// This does not count as a use of it.
