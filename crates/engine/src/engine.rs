@@ -10,7 +10,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::batch::Section;
-use crate::codec::Codec;
 use crate::file::{Blocking, Folder};
 use crate::keys::{SECTION_BYTES, Space, end_of_prefix, kind_of};
 use crate::merge::merge;
@@ -19,6 +18,7 @@ use crate::reading::Purpose;
 use crate::rewrite::rewrite;
 use crate::shards::{Key, Run, Shard, Shards};
 use crate::snapshot::Snapshot;
+use crate::thrift::Thrift;
 use crate::writer::Writer;
 use crate::{Batch, Error, manifest};
 
@@ -51,7 +51,7 @@ pub struct Engine {
     folder: Arc<Folder>,
     file_bytes: u64,
     owner: u64,
-    is_thrifty: AtomicBool,
+    thrift: Mutex<Thrift>,
     is_crowded: AtomicBool,
     /// Held while the manifest is replaced, which waits for syncs.
     committing: Mutex<()>,
@@ -96,7 +96,7 @@ impl Engine {
             path: path.to_owned(),
             file_bytes: options.file_bytes,
             owner: options.owner,
-            is_thrifty: false.into(),
+            thrift: Mutex::default(),
             is_crowded: false.into(),
             committing: Mutex::default(),
             newest: Mutex::new(Snapshot::new(shards, &folder.cache)),
@@ -187,9 +187,8 @@ impl Engine {
         self.forgotten.lock().insert(space);
     }
 
-    /// Says whether compactions should spend time, their own and that of later reads, to save room.
-    pub fn set_thrifty(&self, is_thrifty: bool) {
-        self.is_thrifty.store(is_thrifty, Ordering::Relaxed);
+    pub fn set_thrift(&self, thrift: Thrift) {
+        *self.thrift.lock() = thrift;
     }
 
     /// Says whether the store outgrows the page cache. Compactions then take out of it what they write for no reader.
@@ -211,16 +210,17 @@ impl Engine {
         self.carry_out(compactions, &merges)
     }
 
-    /// Rewrites one shard if the runs above the bases are more than a ninth of them, or else if it is thrifty and a base is
-    /// loosely compressed. Returns whether it did.
+    /// Rewrites one shard if the runs above the bases are more than a ninth of them, or else if its base is too loosely
+    /// compressed for the present thrift. Returns whether it did.
     pub fn trim(&self) -> Result<bool, Error> {
         let compactions = self.compactions.lock();
         let is_free = |shard: &Shard| !compactions.busy.contains(&shard.from);
         let shards = self.snapshot().shards;
-        let mut merge = policy::dirtiest(&shards, is_free, self.file_bytes);
-        if merge.is_none() && self.is_thrifty.load(Ordering::Relaxed) {
-            merge = policy::loosest(&shards, is_free, self.file_bytes)?;
-        }
+        let thrift = *self.thrift.lock();
+        let merge = match policy::dirtiest(&shards, is_free, self.file_bytes) {
+            None => policy::loosest(&shards, is_free, thrift, self.file_bytes)?,
+            merge => merge,
+        };
         drop(shards);
         self.carry_out(compactions, merge.as_slice())
     }
@@ -282,13 +282,8 @@ impl Engine {
         let bytes = merges[0].bytes().max(self.file_bytes);
         let share =
             if is_base { bytes.div_ceil(bytes.div_ceil(self.file_bytes)) } else { u64::MAX };
-        let is_thrifty = self.is_thrifty.load(Ordering::Relaxed);
         let is_cold = target != Target::Brief && !merges[0].shard.is_read();
-        // Other runs are a small part of the bytes, but most of those that are written and read.
-        let codec = match is_thrifty && (is_base || is_cold) {
-            true => Some(Codec::Zstd),
-            false => (target == Target::OwnFiles).then_some(Codec::Lz4),
-        };
+        let codec = self.thrift.lock().codec(merges[0], target);
         let mut writer = Writer::new(&self.folder, codec, share);
         let (forgotten, mut ends) = (self.forgotten.lock().clone(), vec![0]);
         for merge in merges {

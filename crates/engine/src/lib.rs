@@ -6,7 +6,7 @@
 //! deletion of the files that it reads.
 //!
 //! - `shards`, `manifest`, `memo`: which files hold which keys, and how that is stored.
-//! - `policy`: what to compact. `engine`, `rewrite`: carrying out flushes and compactions.
+//! - `policy`, `thrift`: what to compact, and how. `engine`, `rewrite`: carrying out flushes and compactions.
 //! - `file`, `block`, `walk`, `filter`, `codec`, `file_writer`: one sorted file (journal/decisions/280-sorted-files.md).
 //! - `writer`, `cursor`, `merge`, `gaps`, `snapshot`: writing and reading. `keys`: kinds, spaces and long keys.
 //! - `descriptors`, `cache`, `ranges`, `merged_range`, `watch`: what is kept in memory. `reading`: what reads cost.
@@ -44,6 +44,7 @@ mod reading;
 mod rewrite;
 mod shards;
 mod snapshot;
+mod thrift;
 mod walk;
 mod watch;
 mod writer;
@@ -54,3 +55,4 @@ pub use error::Error;
 pub use keys::Space;
 pub use policy::RUNS_MAX;
 pub use snapshot::Snapshot;
+pub use thrift::Thrift;

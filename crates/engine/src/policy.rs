@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use crate::Error;
 use crate::shards::{Run, Shard, Shards};
+use crate::thrift::Thrift;
 
 /// A merge is due once it is so many times as large as the largest of its runs.
 const GROWTH: u64 = 6;
@@ -31,6 +32,8 @@ const USED_DIVISOR: u64 = 2;
 const UNUSED_DIVISOR: u64 = 32;
 /// When room is short, the runs above all bases together may take as much disk as this share of the bases' data.
 const GARBAGE_DIVISOR: u64 = 9;
+/// This share of the store may then stay loosely compressed. So a node that has just started keeps its hot bases.
+const LOOSE_DIVISOR: u64 = 6;
 
 /// These are shares of a file's size. The syncs and the manifest of a compaction cost as much as rewriting the first.
 const COMMIT_DIVISOR: u64 = 32;
@@ -132,23 +135,28 @@ pub fn dirtiest(
     (garbage_bytes > base_bytes / GARBAGE_DIVISOR).then(|| Merge::whole(shard))
 }
 
-/// A shard whose base was written while there was plenty of room. Those that have readers come last.
+/// The shard with the least read and oldest of the bases that are loosely compressed, if thrift asks for one.
 pub fn loosest(
     shards: &Shards,
     is_free: impl Fn(&Shard) -> bool,
+    thrift: Thrift,
     file_bytes: u64,
 ) -> Result<Option<Merge>, Error> {
-    let mut found = None;
+    let (mut loose, mut loose_bytes) = (Vec::new(), 0);
     for shard in shards.list.iter().filter(|shard| is_free(shard) && !shard.runs.is_empty()) {
-        let merge = Merge::whole(shard);
-        if shard.runs[0].file.has_lz4()? && merge.target(file_bytes) == Target::OwnFiles {
-            if !shard.is_read() {
-                return Ok(Some(merge));
-            }
-            found = Some(merge);
+        let (merge, Run { file, extent, read_cost, .. }) = (Merge::whole(shard), &shard.runs[0]);
+        if merge.target(file_bytes) == Target::OwnFiles && file.has_lz4()? {
+            loose_bytes += shard.runs[0].on_disk(extent.bytes);
+            loose.push(((read_cost.get().div_ceil(extent.bytes / 1000 + 1), file.id()), merge));
         }
     }
-    Ok(found)
+    let stored_bytes: u64 = shards.runs().map(|run| run.on_disk(run.extent.bytes)).sum();
+    let is_due = |merge: &Merge| match thrift {
+        Thrift::None => false,
+        Thrift::Some => loose_bytes > stored_bytes / LOOSE_DIVISOR && !merge.shard.is_read(),
+        Thrift::Utmost => true,
+    };
+    Ok(loose.into_iter().filter(|it| is_due(&it.1)).min_by_key(|it| it.0).map(|(_, merge)| merge))
 }
 
 /// Their ids. The emptiest go first.

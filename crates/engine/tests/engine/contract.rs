@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use fastrand::Rng;
-use waypoint_engine::{Batch, Engine, Options, Space};
+use waypoint_engine::{Batch, Engine, Options, Space, Thrift};
 use waypoint_place::{Base, MemoryBase};
 
 use crate::ledger::{self, SMALL, space};
@@ -62,7 +62,7 @@ fn both_bases_agree_with_a_map_and_old_copies_stay_as_they_were() {
                 };
             }
             engine.flush(&mut batch).unwrap();
-            engine.set_thrifty(random.bool());
+            engine.set_thrift(if random.bool() { Thrift::Utmost } else { Thrift::None });
             ledger::compact(&engine).unwrap();
             let on_disk = engine.snapshot().base(space(1), |error| panic!("{error}"));
             copies.extend([(on_disk, model.clone()), (Arc::new(memory.clone()), model.clone())]);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow::Continue;
 
 use fastrand::Rng;
-use waypoint_engine::{Batch, Engine, Options};
+use waypoint_engine::{Batch, Engine, Options, Thrift};
 
 use crate::ledger::{self, SMALL, space};
 
@@ -68,7 +68,7 @@ fn few_changes_among_many_keys_last_through_merges_with_any_codec() {
         if round == 35 {
             engine.forget(space(groups.remove(1)));
         }
-        engine.set_thrifty(round % 20 >= 12);
+        engine.set_thrift([Thrift::None, Thrift::Some, Thrift::Utmost][round % 20 / 7]);
         ledger::compact(&engine).unwrap();
         while round % 3 == 2 && engine.purge().unwrap() {}
         assert_has(&engine, &model, &groups);
@@ -83,10 +83,10 @@ fn few_changes_among_many_keys_last_through_merges_with_any_codec() {
 
 #[test]
 fn trimming_leaves_a_store_as_small_as_if_room_had_always_been_short() {
-    let stored_bytes = |was_short: bool| {
+    let stored_bytes = |thrift| {
         let (folder, mut random) = (tempfile::tempdir().unwrap(), Rng::with_seed(1));
         let (engine, mut batch) = (Engine::open(folder.path(), OPTIONS).unwrap(), Batch::default());
-        engine.set_thrifty(was_short);
+        engine.set_thrift(thrift);
         for number in 0..20_000 {
             let row = format!(r#"{{"quantity": 0, "description": "{:x}"}}"#, random.u128(..));
             batch.set(space(1), &key(number), Some(row.as_bytes()));
@@ -97,10 +97,11 @@ fn trimming_leaves_a_store_as_small_as_if_room_had_always_been_short() {
         engine.flush(&mut batch).unwrap();
         while engine.purge().unwrap() {}
         let before = engine.snapshot().disk_bytes();
-        engine.set_thrifty(true);
+        engine.set_thrift(Thrift::Utmost);
         while engine.trim().unwrap() {}
         [before, engine.snapshot().disk_bytes()]
     };
-    let ([loose, trimmed], [tight, unchanged]) = (stored_bytes(false), stored_bytes(true));
+    let ([loose, trimmed], [tight, unchanged]) =
+        (stored_bytes(Thrift::None), stored_bytes(Thrift::Utmost));
     assert!(loose > tight + tight / 4 && trimmed < tight + tight / 50 && unchanged == tight);
 }

@@ -89,7 +89,7 @@ impl DiskStore {
     /// Returns whether readers still hold old files.
     fn note_change(&self) -> bool {
         let are_some_held = self.bases.refresh();
-        self.engine.set_thrifty(self.free_bytes() < room::thrifty_below(self.disk_bytes()));
+        self.engine.set_thrift(room::thrift(self.disk_bytes(), self.free_bytes()));
         self.engine.set_crowded(self.disk_bytes() > self.memory_bytes / CROWDED_DIVISOR);
         self.meters.measure_store(self.disk_bytes(), self.engine.written_bytes());
         are_some_held
