@@ -24,7 +24,6 @@ pub struct StoreThreads {
     store: DiskStore,
     flusher: Pool,
     compactors: Arc<Pool>,
-    compactor_count: usize,
     upkeep: Sender<News>,
 }
 
@@ -38,12 +37,12 @@ impl StoreThreads {
         let compactor_count = (cores / CORES_PER_COMPACTOR).clamp(1, COMPACTORS_MAX);
         let compactors = Arc::new(Pool::new("compact", compactor_count, NICENESS));
         let flusher = Pool::new("flush", 1, NICENESS);
-        Ok(StoreThreads { store, flusher, compactors, compactor_count, upkeep })
+        Ok(StoreThreads { store, flusher, compactors, upkeep })
     }
 
     pub fn flush(&self, flush: Flush, inbox: Arc<Inbox>) {
         let (mut store, upkeep) = (self.store.clone(), self.upkeep.clone());
-        let (compactors, count) = (Arc::clone(&self.compactors), self.compactor_count);
+        let compactors = Arc::clone(&self.compactors);
         self.flusher.run(move || {
             while store.engine.snapshot().depth() > DEPTH_MAX && store.compact().is_ok() {
                 std::thread::sleep(DEPTH_POLL_INTERVAL);
@@ -51,9 +50,8 @@ impl StoreThreads {
             let news = News { live_bytes: flush.live_bytes, has_forgotten: flush.forgets() };
             inbox.push(Input::Flushed(flush.run(&mut store)));
             let _ = upkeep.send(news);
-            for store in std::iter::repeat_n(store, count) {
-                compactors.run(move || while let Ok(true) = store.compact() {});
-            }
+            // Those of earlier flushes work on while any merge is due, so there are several if one is not enough.
+            compactors.run(move || while let Ok(true) = store.compact() {});
         });
     }
 }
