@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 /// Each cost is the number of bytes that a merge rewrites in the same time.
-pub const SEARCH_COST: u64 = 256;
-pub const REQUEST_COST: u64 = 2 << 10;
+pub const SEARCH_COST: u64 = 512;
+pub const REQUEST_COST: u64 = 4 << 10;
 /// On top of that, if the page cache lacks the bytes.
 pub const DISK_COST: u64 = 16 << 10;
 
