@@ -15,8 +15,10 @@ pub struct Batch {
     /// Keys and values, as they are stored. No chunk outgrows its capacity, so nothing is copied again.
     chunks: Vec<Vec<u8>>,
     large: Vec<Box<[u8]>>,
-    /// By kind and space.
-    sections: BTreeMap<(u8, Space), Changes>,
+    sections: Vec<Changes>,
+    /// Their positions, by kind and space, and the last one that was used.
+    positions: BTreeMap<(u8, Space), usize>,
+    last: Option<((u8, Space), usize)>,
     pub(crate) cleared: Vec<(Space, Vec<u8>)>,
 }
 
@@ -54,7 +56,7 @@ impl Batch {
         let (chunk, packed) = with_room(&mut self.chunks);
         let (at, key_bytes) = (packed.len() as u32, key.len() as u16);
         packed.extend_from_slice(key);
-        let section = self.sections.entry((kind_of(key), Space::of(key))).or_default();
+        let section = self.section(kind_of(key), Space::of(key));
         section.earlier.push(Change { chunk, at, key_bytes, value: Value::Deleted });
     }
 
@@ -76,19 +78,33 @@ impl Batch {
                 Value::Large(large.len() as u32 - 1)
             }
         };
-        let section = self.sections.entry((kind_of(key), space)).or_default();
+        let section = self.section(kind_of(key), space);
         section.changes.push(Change { chunk, at: at as u32, key_bytes, value });
+    }
+
+    #[inline]
+    fn section(&mut self, kind: u8, space: Space) -> &mut Changes {
+        let (name, count) = ((kind, space), self.sections.len());
+        let position = match self.last {
+            Some((last, position)) if last == name => position,
+            _ => *self.positions.entry(name).or_insert(count),
+        };
+        if position == count {
+            self.sections.push(Changes::default());
+        }
+        self.last = Some((name, position));
+        &mut self.sections[position]
     }
 
     /// Some come several times.
     pub(crate) fn spaces(&self) -> impl Iterator<Item = Space> {
-        self.sections.keys().map(|(_, space)| *space)
+        self.positions.keys().map(|(_, space)| *space)
     }
 
     /// Leaves each section with the last change of each key, in order.
     pub(crate) fn sort(&mut self) {
         let chunks = &self.chunks;
-        for Changes { changes, earlier } in self.sections.values_mut() {
+        for Changes { changes, earlier } in &mut self.sections {
             changes.splice(..0, earlier.drain(..));
             if changes.is_sorted_by(|a, b| a.key(chunks) < b.key(chunks)) {
                 continue;
@@ -107,10 +123,10 @@ impl Batch {
 
     /// In order. The batch must have been sorted.
     pub(crate) fn sections(&self) -> impl Iterator<Item = Section<'_>> {
-        self.sections.iter().map(|((kind, space), Changes { changes, .. })| Section {
+        self.positions.iter().map(|((kind, space), position)| Section {
             prefix: space.section(*kind),
             batch: self,
-            changes,
+            changes: &self.sections[*position].changes,
         })
     }
 }

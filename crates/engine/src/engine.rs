@@ -308,9 +308,9 @@ impl Engine {
         let mut shards = Shards::clone(&old.shards);
         change(&mut shards)?;
         manifest::write(&self.path, self.owner, &shards)?;
-        let listed = foldhash::HashSet::from_iter(shards.runs().map(|run| Arc::as_ptr(&run.file)));
-        let dropped = old.shards.runs().filter(|run| !listed.contains(&Arc::as_ptr(&run.file)));
-        dropped.for_each(|run| run.file.set_listed(false));
+        let is_listed = |id| shards.files().binary_search_by_key(&id, |it| it.id()).is_ok();
+        let dropped = old.shards.files().iter().filter(|file| !is_listed(file.id()));
+        dropped.for_each(|file| file.set_listed(false));
         announce(shards.version);
         let new = Snapshot::new(shards, &self.folder.cache);
         *self.newest.lock() = new;

@@ -80,6 +80,10 @@ impl FileWriter {
         self.tree.total_bytes
     }
 
+    pub fn last_key(&self) -> &[u8] {
+        if self.data.len() > 0 { self.data.last_key() } else { self.tree.index.last_key() }
+    }
+
     /// With `None` it deletes the key.
     pub fn add(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Error> {
         let bytes = key.len() + value.map_or(0, <[u8]>::len);

@@ -167,14 +167,15 @@ pub struct Shards {
     pub spaces: BTreeSet<Space>,
     /// Counts the flushes since the engine was opened.
     pub version: u64,
+    pub files: Memo<Vec<Arc<File>>>,
     /// See `policy.rs`.
     pub files_to_empty: Memo<BTreeSet<u64>>,
 }
 
 impl Default for Shards {
     fn default() -> Shards {
-        let (spaces, version, files_to_empty) = Default::default();
-        Shards { list: vec![Arc::default()], spaces, version, files_to_empty }
+        let (spaces, version, files, files_to_empty) = Default::default();
+        Shards { list: vec![Arc::default()], spaces, version, files, files_to_empty }
     }
 }
 
@@ -192,14 +193,15 @@ impl Shards {
         self.list.iter().flat_map(|shard| &shard.runs)
     }
 
-    /// Each once, in the order of their ids.
-    pub fn files(&self) -> Vec<&Arc<File>> {
-        let mut seen = foldhash::HashSet::default();
-        let mut files = Vec::from_iter(
-            self.runs().map(|run| &run.file).filter(|it| seen.insert(Arc::as_ptr(it))),
-        );
-        files.sort_by_cached_key(|file| file.id());
-        files
+    /// Each once, in the order of their ids. The shards may not change afterwards.
+    pub fn files(&self) -> &[Arc<File>] {
+        self.files.get_or_init(|| {
+            let mut seen = foldhash::HashSet::default();
+            let all = self.runs().map(|run| &run.file);
+            let mut files = Vec::from_iter(all.filter(|it| seen.insert(Arc::as_ptr(it))).cloned());
+            files.sort_by_cached_key(|file| file.id());
+            files
+        })
     }
 
     /// Puts it on top of each shard that it reaches. That is one, unless it has split meanwhile.

@@ -20,15 +20,13 @@ pub struct Writer {
     extents: Vec<Extent>,
     /// Of the unfinished run.
     extent: Option<Extent>,
-    last_key: Vec<u8>,
     runs: Vec<Run>,
 }
 
 impl Writer {
     pub fn new(folder: &Arc<Folder>, codec: Option<Codec>, file_bytes: u64) -> Writer {
-        let (folder, (file, extents, extent, last_key, runs)) =
-            (folder.clone(), Default::default());
-        Writer { folder, codec, file_bytes, file, extents, extent, last_key, runs }
+        let (folder, (file, extents, extent, runs)) = (folder.clone(), Default::default());
+        Writer { folder, codec, file_bytes, file, extents, extent, runs }
     }
 
     /// With `None` it deletes the key.
@@ -38,7 +36,6 @@ impl Writer {
         extent.bytes += (key.len() + value.map_or(0, <[u8]>::len)) as u64;
         extent.entries += 1;
         extent.deletions += u64::from(value.is_none());
-        key.clone_into(&mut self.last_key);
         let file = match &mut self.file {
             Some(file) => file,
             none => none.insert(FileWriter::create(&self.folder, self.codec)?),
@@ -56,15 +53,14 @@ impl Writer {
         let (extent, file) = self.extent.as_mut().zip(self.file.as_mut()).expect("it has agreed");
         extent.bytes += block.bytes;
         extent.entries += block.entries;
-        block.last_key.clone_into(&mut self.last_key);
         file.copy(block, stored)?;
         if file.bytes() >= self.file_bytes { self.end_file() } else { Ok(()) }
     }
 
     /// Gives how many runs have been ended in all.
     pub fn end_run(&mut self) -> usize {
-        if let Some(extent) = self.extent.take() {
-            self.extents.push(Extent { to: successor(&self.last_key).into(), ..extent });
+        if let Some((extent, file)) = self.extent.take().zip(self.file.as_ref()) {
+            self.extents.push(Extent { to: successor(file.last_key()).into(), ..extent });
         }
         self.runs.len() + self.extents.len()
     }
