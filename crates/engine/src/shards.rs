@@ -20,6 +20,9 @@ use crate::keys::Space;
 use crate::memo::Memo;
 use crate::reading::ReadCost;
 
+/// See [`Shard::is_hot`].
+const HOT_DIVISOR: u64 = 8;
+
 pub type Key = Arc<[u8]>;
 
 #[derive(Clone)]
@@ -144,9 +147,14 @@ impl Shard {
         Arc::new(Shard { from, ..Shard::default() })
     }
 
-    /// Whether anybody has read it since its base was written.
+    /// Whether anybody has read it since its base was written, or it was hot then.
     pub fn is_read(&self) -> bool {
         self.runs.iter().any(|run| run.read_cost.get() > 0)
+    }
+
+    /// Whether readers have gone through about all of its base once.
+    pub fn is_hot(&self) -> bool {
+        self.runs.first().is_some_and(|it| it.read_cost.get() > it.extent.bytes / HOT_DIVISOR)
     }
 
     pub fn begins_kind(&self) -> bool {
@@ -260,7 +268,11 @@ impl Shards {
         runs.truncate(first);
         for run in merged.iter_mut() {
             // What was spent on the oldest of them did not count towards this merge, so it does towards the next.
-            run.read_cost.add(if first > 0 { old.runs[first].read_cost.get() } else { 0 });
+            run.read_cost.add(if first > 0 {
+                old.runs[first].read_cost.get()
+            } else {
+                old.is_hot().into()
+            });
         }
         if first == 0 {
             let starts =

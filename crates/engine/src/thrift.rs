@@ -3,9 +3,6 @@
 use crate::codec::Codec;
 use crate::policy::{Merge, Target};
 
-/// A base is *hot* if its readers' costs come to this share of its size. They have then read about all of it once.
-const HOT_DIVISOR: u64 = 16;
-
 /// How much time compactions spend, their own and that of later reads, to save room.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub enum Thrift {
@@ -19,8 +16,7 @@ pub enum Thrift {
 impl Thrift {
     /// For a file that has this merge.
     pub(crate) fn codec(self, merge: &Merge, target: Target) -> Option<Codec> {
-        let (base, is_read) = (&merge.shard.runs[0], merge.shard.is_read());
-        let is_hot = base.read_cost.get() > base.extent.bytes / HOT_DIVISOR;
+        let (is_hot, is_read) = (merge.shard.is_hot(), merge.shard.is_read());
         match (target, self) {
             // These are a small part of the bytes, but most of those that are written and read.
             (Target::Brief | Target::Lasting { is_read: true }, _) => None,

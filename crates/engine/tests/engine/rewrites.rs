@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::Continue;
+use std::path::Path;
 
 use fastrand::Rng;
 use waypoint_engine::{Batch, Engine, Options, Thrift};
@@ -81,27 +82,47 @@ fn few_changes_among_many_keys_last_through_merges_with_any_codec() {
     assert_has(&engine, &model, &groups);
 }
 
-#[test]
-fn trimming_leaves_a_store_as_small_as_if_room_had_always_been_short() {
-    let stored_bytes = |thrift| {
-        let (folder, mut random) = (tempfile::tempdir().unwrap(), Rng::with_seed(1));
-        let (engine, mut batch) = (Engine::open(folder.path(), OPTIONS).unwrap(), Batch::default());
-        engine.set_thrift(thrift);
-        for number in 0..20_000 {
+/// A store of rows that zstd makes much smaller than LZ4 does, with a few changes above them.
+fn rewritten(path: &Path, thrift: Thrift, read: impl Fn(&Engine)) -> Engine {
+    let (engine, mut random) = (Engine::open(path, OPTIONS).unwrap(), Rng::with_seed(1));
+    engine.set_thrift(thrift);
+    for step in [1, 1000, 1000] {
+        let mut batch = Batch::default();
+        for number in (0..20_000).step_by(step) {
             let row = format!(r#"{{"quantity": 0, "description": "{:x}"}}"#, random.u128(..));
             batch.set(space(1), &key(number), Some(row.as_bytes()));
         }
         engine.flush(&mut batch).unwrap();
-        let mut batch = Batch::default();
-        (0..20_000).step_by(1000).for_each(|it| batch.set(space(1), &key(it), None));
-        engine.flush(&mut batch).unwrap();
+        read(&engine);
         while engine.purge().unwrap() {}
-        let before = engine.snapshot().disk_bytes();
-        engine.set_thrift(Thrift::Utmost);
-        while engine.trim().unwrap() {}
-        [before, engine.snapshot().disk_bytes()]
-    };
-    let ([loose, trimmed], [tight, unchanged]) =
-        (stored_bytes(Thrift::None), stored_bytes(Thrift::Utmost));
-    assert!(loose > tight + tight / 4 && trimmed < tight + tight / 50 && unchanged == tight);
+    }
+    engine
+}
+
+fn trimmed_bytes(engine: &Engine, thrift: Thrift) -> u64 {
+    engine.set_thrift(thrift);
+    while engine.trim().unwrap() {}
+    engine.snapshot().disk_bytes()
+}
+
+#[test]
+fn a_hot_base_stays_quick_to_read_until_thrift_is_at_its_utmost() {
+    let [hot, cold] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let hot = rewritten(hot.path(), Thrift::Some, |engine| {
+        (0..20_000)
+            .step_by(50)
+            .for_each(|it| _ = engine.snapshot().get(space(1), &key(it)).unwrap());
+    });
+    let tight = trimmed_bytes(&rewritten(cold.path(), Thrift::Some, |_| ()), Thrift::Some);
+    assert!(trimmed_bytes(&hot, Thrift::Some) > tight + tight / 4);
+    assert!(trimmed_bytes(&hot, Thrift::Utmost) < tight + tight / 50);
+}
+
+#[test]
+fn trimming_leaves_a_store_as_small_as_if_room_had_always_been_short() {
+    let [loose, tight] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let loose = rewritten(loose.path(), Thrift::None, |_| ());
+    let tight = rewritten(tight.path(), Thrift::Utmost, |_| ()).snapshot().disk_bytes();
+    assert!(trimmed_bytes(&loose, Thrift::None) > tight + tight / 4);
+    assert!(trimmed_bytes(&loose, Thrift::Utmost) < tight + tight / 50);
 }
