@@ -8,6 +8,8 @@
 use waypoint_engine::Thrift;
 
 const MARGIN_BYTES: u64 = 2 << 30;
+/// A place that has a large table refuses launches sooner than others.
+const UTMOST_MARGIN_BYTES: u64 = 5 << 29;
 
 /// With less free space than this, the store is trimmed.
 pub fn short_below(stored_bytes: u64) -> u64 {
@@ -18,7 +20,7 @@ pub fn short_below(stored_bytes: u64) -> u64 {
 pub fn thrift(stored_bytes: u64, free_bytes: u64) -> Thrift {
     match free_bytes {
         free if free >= 4 * stored_bytes => Thrift::None,
-        free if free < stored_bytes / 2 + MARGIN_BYTES => Thrift::Utmost,
+        free if free < stored_bytes / 2 + UTMOST_MARGIN_BYTES => Thrift::Utmost,
         free if free < stored_bytes + stored_bytes / 2 + MARGIN_BYTES => Thrift::Some,
         _ => Thrift::None,
     }
