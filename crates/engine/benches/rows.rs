@@ -1,6 +1,6 @@
 //! Loads, reads and changes rows as one node of a night with large tables would, and checks what it reads.
 //!
-//! `cargo bench -p waypoint-engine -- [GROUPS [FLUSHES]] [uniform] [points] [thrifty | utmost] [trimmed]`. It writes under `TMPDIR`.
+//! `cargo bench -p waypoint-engine -- [GROUPS [FLUSHES]] [uniform] [points] [thrifty | much | utmost] [trimmed]`. It writes under `TMPDIR`.
 //! Each run makes the same visits, so its bytes differ only if the page cache does.
 
 use std::collections::BTreeSet;
@@ -229,7 +229,7 @@ fn main() {
     let (folder, mut random) = (tempfile::tempdir().unwrap(), Rng::with_seed(1));
     let options = Options { cache_bytes: GROUP_CACHE_BYTES * groups as u64, ..<_>::default() };
     let engine = Engine::open(folder.path(), options).unwrap();
-    let thrifts = [("thrifty", Thrift::Some), ("utmost", Thrift::Utmost)];
+    let thrifts = [("thrifty", Thrift::Some), ("much", Thrift::Much), ("utmost", Thrift::Utmost)];
     thrifts.into_iter().filter(|(word, _)| has(word)).for_each(|(_, it)| engine.set_thrift(it));
     let mut revisions = Revisions::from_iter((0..groups).map(|group| {
         let ranges = if group == 0 { GROUP_RANGES * groups / 4 } else { GROUP_RANGES };

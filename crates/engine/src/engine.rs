@@ -210,14 +210,14 @@ impl Engine {
         self.carry_out(compactions, &merges)
     }
 
-    /// Rewrites one shard if the runs above the bases are more than a ninth of them, or else if its base is too loosely
+    /// Rewrites one shard if the runs above the bases are too large a share of them, or else if its base is too loosely
     /// compressed for the present thrift. Returns whether it did.
     pub fn trim(&self) -> Result<bool, Error> {
         let compactions = self.compactions.lock();
         let is_free = |shard: &Shard| !compactions.busy.contains(&shard.from);
         let shards = self.snapshot().shards;
         let thrift = *self.thrift.lock();
-        let merge = match policy::dirtiest(&shards, is_free, self.file_bytes) {
+        let merge = match policy::dirtiest(&shards, is_free, thrift, self.file_bytes) {
             None => policy::loosest(&shards, is_free, thrift, self.file_bytes)?,
             merge => merge,
         };

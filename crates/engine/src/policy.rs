@@ -32,6 +32,7 @@ const USED_DIVISOR: u64 = 2;
 const UNUSED_DIVISOR: u64 = 32;
 /// When room is short, the runs above all bases together may take as much disk as this share of the bases' data.
 const GARBAGE_DIVISOR: u64 = 9;
+const UTMOST_GARBAGE_DIVISOR: u64 = 24;
 /// This share of the store may then stay loosely compressed. So a node that has just started keeps its hot bases.
 const LOOSE_DIVISOR: u64 = 6;
 
@@ -119,6 +120,7 @@ pub fn choose(
 pub fn dirtiest(
     shards: &Shards,
     is_free: impl Fn(&Shard) -> bool,
+    thrift: Thrift,
     file_bytes: u64,
 ) -> Option<Merge> {
     let free = shards.list.iter().filter(|shard| is_free(shard));
@@ -132,7 +134,8 @@ pub fn dirtiest(
     let share =
         |base: u64, hidden: u64| (1000 * hidden).div_ceil(base + file_bytes / COMMIT_DIVISOR + 1);
     let (shard, ..) = weighed.into_iter().max_by_key(|&(_, base, hidden)| share(base, hidden))?;
-    (garbage_bytes > base_bytes / GARBAGE_DIVISOR).then(|| Merge::whole(shard))
+    let divisor = if thrift == Thrift::Utmost { UTMOST_GARBAGE_DIVISOR } else { GARBAGE_DIVISOR };
+    (garbage_bytes > base_bytes / divisor).then(|| Merge::whole(shard))
 }
 
 /// The shard with the least read and oldest of the bases that are loosely compressed, if thrift asks for one.
@@ -154,7 +157,7 @@ pub fn loosest(
     let is_due = |merge: &Merge| match thrift {
         Thrift::None => false,
         Thrift::Some => loose_bytes > stored_bytes / LOOSE_DIVISOR && !merge.shard.is_read(),
-        Thrift::Utmost => true,
+        Thrift::Much | Thrift::Utmost => true,
     };
     Ok(loose.into_iter().filter(|it| is_due(&it.1)).min_by_key(|it| it.0).map(|(_, merge)| merge))
 }

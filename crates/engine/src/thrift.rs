@@ -10,6 +10,9 @@ pub enum Thrift {
     None,
     /// They compress hard what lasts long and is seldom read. That is most of the bytes.
     Some,
+    /// They do so with hot bases too.
+    Much,
+    /// Trimming also leaves less garbage, which takes several times as long.
     Utmost,
 }
 

@@ -62,7 +62,7 @@ fn both_bases_agree_with_a_map_and_old_copies_stay_as_they_were() {
                 };
             }
             engine.flush(&mut batch).unwrap();
-            engine.set_thrift(if random.bool() { Thrift::Utmost } else { Thrift::None });
+            engine.set_thrift(if random.bool() { Thrift::Much } else { Thrift::None });
             ledger::compact(&engine).unwrap();
             let on_disk = engine.snapshot().base(space(1), |error| panic!("{error}"));
             copies.extend([(on_disk, model.clone()), (Arc::new(memory.clone()), model.clone())]);

@@ -69,7 +69,7 @@ fn few_changes_among_many_keys_last_through_merges_with_any_codec() {
         if round == 35 {
             engine.forget(space(groups.remove(1)));
         }
-        engine.set_thrift([Thrift::None, Thrift::Some, Thrift::Utmost][round % 20 / 7]);
+        engine.set_thrift([Thrift::None, Thrift::Some, Thrift::Much][round % 20 / 7]);
         ledger::compact(&engine).unwrap();
         while round % 3 == 2 && engine.purge().unwrap() {}
         assert_has(&engine, &model, &groups);
@@ -106,7 +106,7 @@ fn trimmed_bytes(engine: &Engine, thrift: Thrift) -> u64 {
 }
 
 #[test]
-fn a_hot_base_stays_quick_to_read_until_thrift_is_at_its_utmost() {
+fn a_hot_base_stays_quick_to_read_until_there_is_much_thrift() {
     let [hot, cold] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let hot = rewritten(hot.path(), Thrift::Some, |engine| {
         (0..20_000)
@@ -115,14 +115,28 @@ fn a_hot_base_stays_quick_to_read_until_thrift_is_at_its_utmost() {
     });
     let tight = trimmed_bytes(&rewritten(cold.path(), Thrift::Some, |_| ()), Thrift::Some);
     assert!(trimmed_bytes(&hot, Thrift::Some) > tight + tight / 4);
-    assert!(trimmed_bytes(&hot, Thrift::Utmost) < tight + tight / 50);
+    assert!(trimmed_bytes(&hot, Thrift::Much) < tight + tight / 50);
 }
 
 #[test]
 fn trimming_leaves_a_store_as_small_as_if_room_had_always_been_short() {
     let [loose, tight] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let loose = rewritten(loose.path(), Thrift::None, |_| ());
-    let tight = rewritten(tight.path(), Thrift::Utmost, |_| ()).snapshot().disk_bytes();
+    let tight = rewritten(tight.path(), Thrift::Much, |_| ()).snapshot().disk_bytes();
     assert!(trimmed_bytes(&loose, Thrift::None) > tight + tight / 4);
-    assert!(trimmed_bytes(&loose, Thrift::Utmost) < tight + tight / 50);
+    assert!(trimmed_bytes(&loose, Thrift::Much) < tight + tight / 50);
+}
+
+#[test]
+fn the_utmost_thrift_trims_garbage_that_less_leaves() {
+    let folder = tempfile::tempdir().unwrap();
+    let (engine, mut batch) = (rewritten(folder.path(), Thrift::Much, |_| ()), Batch::default());
+    let snapshot = engine.snapshot();
+    for key in (0..20_000).step_by(12).map(key) {
+        batch.set(space(1), &key, snapshot.get(space(1), &key).unwrap().as_deref());
+    }
+    engine.flush(&mut batch).unwrap();
+    assert!(!engine.trim().unwrap());
+    engine.set_thrift(Thrift::Utmost);
+    assert!(engine.trim().unwrap());
 }
