@@ -146,7 +146,7 @@ impl MergedRange {
         let bytes_max = 2 * current.entries.size_bytes() + EXTRA_CHANGE_BYTES_MAX;
         let bytes = changes.clone().try_fold(current.changes.len(), |bytes, (key, value)| {
             let value = value.unwrap_or_default();
-            let bytes = bytes + Change::HEADER_BYTES + key.len() - self.omitted + value.len();
+            let bytes = bytes + Change::HEADER_BYTES + key.get(self.omitted..)?.len() + value.len();
             (bytes <= bytes_max && may_cache(0, key, value)).then_some(bytes)
         });
         if let Some(bytes) = bytes {

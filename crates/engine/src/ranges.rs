@@ -25,8 +25,9 @@ impl Snapshot {
     /// The outer `None` is for a key of which the cache knows nothing.
     pub(crate) fn get_from_range(&self, stored_key: &[u8]) -> Option<Option<Vec<u8>>> {
         let range = self.cache.range_around(stored_key)?;
+        let key = stored_key.get(range.omitted..)?;
         match with_buffer(|buffer| range.look_up(&self.cache, self.shards.version, buffer)) {
-            Lookup::Entries(it) => Some(it.get(&stored_key[range.omitted..]).map(<[u8]>::to_vec)),
+            Lookup::Entries(it) => Some(it.get(key).map(<[u8]>::to_vec)),
             Lookup::Unfit | Lookup::Unknown => None,
         }
     }
