@@ -247,6 +247,13 @@ impl Cluster {
         load.finish().succeeds();
     }
 
+    /// A node that has come back counts at its peers until they have readmitted it, so every node is asked.
+    pub fn wait_until_recovered(&self) {
+        wait_until("every node has recovered", || {
+            self.status()["nodes"].as_array().unwrap().iter().all(|node| node["recovering"] == 0)
+        });
+    }
+
     pub fn wait_until_serving(&self) {
         self.run(&["status", "--wait"], "").succeeds();
     }

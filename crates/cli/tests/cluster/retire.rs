@@ -76,7 +76,7 @@ fn a_place_and_then_its_successor_retire_under_load_and_kills() {
         cluster.kill_nodes([victim]);
         retiring.finish().succeeds();
         cluster.start_nodes([victim]);
-        wait_until("it has recovered", || cluster.status()["nodes"][victim]["recovering"] == 0);
+        cluster.wait_until_recovered();
     }
     cluster.cut_power();
     wait_for_more_rounds(&cluster);

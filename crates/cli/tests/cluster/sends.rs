@@ -39,7 +39,7 @@ fn messages_arrive_once_and_in_order_through_killed_and_frozen_leaders() {
         let sends = send_to_all(&cluster, r#"{"same": 1}"#);
         cluster.nodes.restart(leader).unwrap();
         sends.into_iter().for_each(|send| drop(send.finish().succeeds()));
-        wait_until("it has recovered", || cluster.status()["nodes"][leader]["recovering"] == 0);
+        cluster.wait_until_recovered();
     }
     wait_until("`stuck` shows them", || {
         cluster.run(&["stuck", "--older-than=0"], "").stdout.contains("waiting for a message")

@@ -111,7 +111,7 @@ fn a_rolling_restart_puts_no_call_in_doubt() {
         wait_for_more(&requests);
         cluster.nodes.stop(node).unwrap();
         cluster.start_nodes([node]);
-        wait_until("it has recovered", || cluster.status()["nodes"][node]["recovering"] == 0);
+        cluster.wait_until_recovered();
     }
     assert_eq!(count_doubts(&cluster, &requests), 0);
 }

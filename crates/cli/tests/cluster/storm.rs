@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Running, wait_until};
+use crate::harness::{Cluster, Running};
 
 /// Only turns a hang into a failure. The full-size runs take minutes on a busy machine.
 const TIMEOUT: Duration = Duration::from_secs(900);
@@ -38,7 +38,7 @@ impl Storm {
             cluster.kill_nodes([node]);
             self.ends_within_a_spell(&mut results);
             cluster.start_nodes([node]);
-            wait_until("it has recovered", || cluster.status()["nodes"][node]["recovering"] == 0);
+            cluster.wait_until_recovered();
             if self.ends_within_a_spell(&mut results) {
                 return results.finish().succeeds().lines();
             }
