@@ -17,7 +17,7 @@ A money visit without its arithmetic is 760,000 instructions. Alone it takes 52 
 
 Instructions are callgrind's. For times, the variants ran **at once, all pinned to one core**, and we compared their CPU time. Repeats then agree within about 3%. Single runs in turn differed by half, because the core's other thread comes and goes.
 The builds had the profile `quick`, whose layout moves a time by about 3%. The build from a profile was not timed, and may have had some of these gains already.
-Thirteen programs gave the same fuel and memory at every stop, and the same requests and images, before and after.
+Thirteen programs gave the same fuel and memory at every stop, and the same requests and images, before and after. So did 2,400 random loops over integers, with swaps and overflows.
 
 ## Straight loops over integers
 
