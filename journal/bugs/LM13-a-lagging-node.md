@@ -14,6 +14,14 @@ We read this in the code, and did not profile the stall.
 
 In the same scene the longest gap was then 1.1 s, and all the launches ended as soon. The largest node had 1,563 MiB against 1,089 before. That is one run of each, on a shared machine whose load doubled between them, so neither difference is certain.
 
-**The test.** `work_keeps_its_order_through_a_backlog_and_the_rest_passes_it`. Half of the simulator's nodes have a backlog at 8 inputs, but it does not hold back their packets. No test of the project's own shows the stall, which is a matter of speed.
+**The same mistake elsewhere.** The node's thread also drains all its replicas before it adopts a map, and before it reports to the coordinator, which asks ten times a second while replicas move.
+Each drain emptied the queues, so a node that was behind would never have seen a backlog, and would have handled a whole round of 1,024 packets on that thread. We found this by reading, and did not see it on real processes.
+Now 2,048 inputs are a backlog for 10 s after any drain, so the rest go to the pool, with flushes between. The first drain may still meet 32,768 inputs.
 
-**What it cost.** One comparison for each input.
+We did not divide one replica's inputs among several runs. A replica would then act on a view that is newer than the news in its queue, such as a peer's restart. So one batch may have all the 32,768, if they are for one replica.
+
+**The tests.** `work_keeps_its_order_through_a_backlog_and_the_rest_passes_it`, and the two in `crates/sim/src/regressions/lagging.rs`. `few_inputs_wait_while_the_cluster_changes` fails without the lower limit.
+With `--backlogs`, the simulator's hosts hold back packets with the server's own code, and nearly any input is a backlog. In 700 such seeds none failed, 648 held work back, and 54 began a flush meanwhile.
+No test shows the length of the stall, which is a matter of speed.
+
+**What it cost.** One comparison for each input. While replicas move, a node takes no packets sooner than before. We did not time that.
