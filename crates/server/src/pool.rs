@@ -17,17 +17,24 @@
 //! for a core, and one that then finds nothing to do has only been in the way (journal/decisions/940-idle-cores.md).
 //! The thread that became idle last is woken first. Its core's caches are the most likely to be still
 //! warm, and the threads that are not needed can end.
+//!
+//! A pool may keep its running threads on different cores (`seats.rs`).
 
 use std::cell::{Cell, OnceCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicBool,
+    Ordering::{Acquire, Relaxed, Release},
+};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use waypoint_place::{Moment, Name, OwnerCounts, Urgency};
 
+use crate::cores::{self, Core, Thread};
 use crate::process;
+use crate::seats::Seats;
 
 /// How long a thread waits for more work before it ends.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
@@ -41,6 +48,7 @@ type Task = Box<dyn FnOnce() + Send>;
 thread_local! {
     /// The pool that this thread works for.
     static EMPLOYER: OnceCell<Pool> = const { OnceCell::new() };
+    static SEAT: Cell<Option<Core>> = const { Cell::new(None) };
     static IS_URGENT: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -80,11 +88,35 @@ struct State {
     /// Of both kinds.
     blocked: usize,
     threads: usize,
-    /// How to wake each idle thread, in the order in which they became idle.
-    idle: Vec<Arc<Condvar>>,
+    /// In the order in which they became idle.
+    idle: Vec<Arc<Worker>>,
+    seats: Seats,
     /// The threads that have been started or woken, and have yet to look for a task.
     waking: usize,
     limits: OwnerCounts,
+}
+
+/// One of the pool's threads.
+struct Worker {
+    thread: Thread,
+    woken: Condvar,
+    /// Set once the thread has been kept to some cores.
+    is_confined: AtomicBool,
+}
+
+impl Worker {
+    fn confine(&self, cores: &[Core]) {
+        if !cores.is_empty() {
+            self.thread.confine(cores);
+            self.is_confined.store(true, Release);
+        }
+    }
+
+    fn release(&self) {
+        if self.is_confined.swap(false, Acquire) {
+            self.thread.release();
+        }
+    }
 }
 
 impl State {
@@ -180,6 +212,11 @@ impl Pool {
         (0..self.shared.threads.common).for_each(|_| self.wake_thread(self.shared.state.lock()));
     }
 
+    /// Keeps the running threads on different ones of these cores. With none, Linux alone places them.
+    pub fn spread_over(&self, cores: Vec<Core>) {
+        self.shared.state.lock().seats.set(cores);
+    }
+
     /// Unless a thread is already on its way for each task that may start.
     fn wake_thread(&self, mut state: MutexGuard<'_, State>) {
         if state.waking >= self.shared.tasks_that_may_start(&state) {
@@ -187,8 +224,10 @@ impl Pool {
         }
         if let Some(idle) = state.idle.pop() {
             state.waking += 1;
+            let seats = state.seats.emptiest();
             drop(state);
-            idle.notify_one();
+            idle.confine(&seats);
+            idle.woken.notify_one();
             return;
         }
         let Threads { common, spare, reserved, substitutes } = self.shared.threads;
@@ -208,6 +247,15 @@ impl Pool {
     }
 }
 
+/// Takes a seat for the calling thread's next task, and moves there.
+fn sit_down(worker: &Worker, mut state: MutexGuard<'_, State>) {
+    let here = cores::current();
+    let better = state.seats.is_worth_leaving(here).then(|| state.seats.emptiest().pop()).flatten();
+    SEAT.set(state.seats.take(better.unwrap_or(here)));
+    drop(state);
+    worker.confine(better.as_slice());
+}
+
 /// Runs a wait for the disk. If this thread works for a pool, another task may start meanwhile.
 ///
 /// A running task may take far more memory than a blocked one holds. So if many come back together, only some go on at once.
@@ -216,6 +264,7 @@ pub fn blocking(wait: &mut dyn FnMut()) {
         let Some(pool) = pool.get() else { return wait() };
         let mut state = pool.shared.state.lock();
         state.blocked += 1;
+        state.seats.leave(SEAT.take());
         pool.wake_thread(state);
         pool.shared.has_room.notify_one();
         wait();
@@ -225,6 +274,7 @@ pub fn blocking(wait: &mut dyn FnMut()) {
         };
         pool.shared.has_room.wait_while_for(&mut state, is_overfull, RESUMING_PATIENCE);
         state.blocked -= 1;
+        SEAT.set(state.seats.take(cores::current()));
     });
 }
 
@@ -232,13 +282,22 @@ impl Shared {
     fn work(self: Arc<Self>) {
         EMPLOYER.with(|it| _ = it.set(Pool { shared: Arc::clone(&self) }));
         process::lower_thread_priority(self.niceness);
-        let woken = Arc::new(Condvar::new());
+        let worker = Arc::new(Worker {
+            thread: Thread::current(),
+            woken: Condvar::new(),
+            is_confined: false.into(),
+        });
         let mut finished = None;
-        while let Some((tenant, task)) = self.next_task(&woken, finished) {
+        while let Some((tenant, task)) = self.next_task(&worker, finished) {
+            worker.release();
             let began = Instant::now();
             IS_URGENT.set(tenant.is_none());
             task();
             finished = Some((tenant, began.elapsed()));
+        }
+        // Another thread may be about to confine this one, by a number that could next be given to any process.
+        while Arc::strong_count(&worker) > 1 {
+            std::thread::yield_now();
         }
     }
 
@@ -286,10 +345,11 @@ impl Shared {
 
     fn next_task(
         &self,
-        woken: &Arc<Condvar>,
+        worker: &Arc<Worker>,
         finished: Option<(Option<Name>, Duration)>,
     ) -> Option<(Option<Name>, Task)> {
         let mut state = self.state.lock();
+        state.seats.leave(SEAT.take());
         if let Some((None, _)) = finished {
             state.running_urgent -= 1;
         } else if let Some((Some(name), taken)) = finished {
@@ -307,21 +367,25 @@ impl Shared {
         loop {
             if self.may_start_urgent(&state) {
                 state.running_urgent += 1;
-                return Some((None, state.urgent.pop_front()?));
+                let task = state.urgent.pop_front()?;
+                sit_down(worker, state);
+                return Some((None, task));
             }
             if let Some(name) = self.next_to_start(&state) {
                 state.running += 1;
                 let tenant = state.tenants.get_mut(&name)?;
                 tenant.running += 1;
-                return Some((Some(name), tenant.pop()?));
+                let task = tenant.pop()?;
+                sit_down(worker, state);
+                return Some((Some(name), task));
             }
             if has_timed_out {
                 state.threads -= 1;
                 return None;
             }
-            state.idle.push(Arc::clone(woken));
-            has_timed_out = woken.wait_for(&mut state, MAX_IDLE_TIME).timed_out();
-            match state.idle.iter().position(|idle| Arc::ptr_eq(idle, woken)) {
+            state.idle.push(Arc::clone(worker));
+            has_timed_out = worker.woken.wait_for(&mut state, MAX_IDLE_TIME).timed_out();
+            match state.idle.iter().position(|idle| Arc::ptr_eq(idle, worker)) {
                 Some(position) => _ = state.idle.remove(position),
                 None => state.waking -= 1,
             }
@@ -440,6 +504,34 @@ mod tests {
         drop(queueing);
         let expected = (rustix::process::getpriority_process(None).unwrap() + 1).min(19);
         assert_eq!(Vec::from_iter(finished.iter().take(4)), [expected; 4]);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn tasks_that_run_together_have_a_seat_each_and_may_still_use_any_core() {
+        let allowed = cores::allowed();
+        let seats = &allowed[..allowed.len().min(3)];
+        let threads = Threads { common: seats.len(), substitutes: 8, ..Threads::default() };
+        let (pool, (done, finished)) = (Pool::with_threads("test", threads, 0), mpsc::channel());
+        let together = Arc::new(Barrier::new(seats.len()));
+        pool.spread_over(seats.to_vec());
+        for _ in 0..20 {
+            for _ in seats {
+                let (together, done) = (Arc::clone(&together), done.clone());
+                pool.run_for("ann".into(), Urgency::default(), move || {
+                    together.wait();
+                    let (seat, cores) = (SEAT.get(), rustix::thread::sched_getaffinity(None));
+                    blocking(&mut || ());
+                    done.send((seat.unwrap(), cores.unwrap().count() as usize)).unwrap();
+                });
+            }
+            let taken = BTreeMap::from_iter(finished.iter().take(seats.len()));
+            assert_eq!(taken, seats.iter().map(|seat| (*seat, allowed.len())).collect());
+            while pool.shared.state.lock().running > 0 {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            assert_eq!(pool.shared.state.lock().seats.emptiest(), seats);
+        }
     }
 
     #[test]
