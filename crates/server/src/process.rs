@@ -6,6 +6,7 @@ use std::os::unix::process::CommandExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{env, io};
@@ -25,9 +26,15 @@ const SHORT_TIME_SLICE: Duration = Duration::from_micros(500);
 
 /// For threads that compute. They yield to those that only pass things on: the node's, the log's and the network's.
 pub const WORKER_NICENESS: i32 = 3;
+/// They yield so much more if the node has its machine to itself. Then they hardly delay a commit, even on every core.
+const NICENESS_ON_OWN_MACHINE: i32 = 7;
 
 /// The usual stack size of a main thread. Pages that are never touched cost no memory.
 const STACK_BYTES: usize = 8 << 20;
+
+static FILLS_MACHINE: AtomicBool = AtomicBool::new(false);
+/// A program keeps the priority of the thread that has started it, so no worker may do that.
+static RESTARTER: OnceLock<mpsc::Sender<Command>> = OnceLock::new();
 
 /// The usual limit of 1,024 is less than a node of a large cluster needs for its peers alone.
 pub fn raise_open_file_limit() {
@@ -88,18 +95,33 @@ pub fn restart<const COUNT: usize>(variables: [(&str, String); COUNT]) -> ! {
     }
     let mut arguments = env::args_os();
     // This path names the running binary, even if an upgrade has replaced its file.
-    let error = Command::new("/proc/self/exe")
-        .arg0(arguments.next().unwrap_or_default())
-        .args(arguments)
-        .envs(variables)
-        .exec();
-    halt(format_args!("it could not restart itself: {error}"))
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0(arguments.next().unwrap_or_default()).args(arguments).envs(variables);
+    let Some(restarter) = RESTARTER.get() else { exec(command) };
+    restarter.send(command).expect("that thread never ends");
+    loop {
+        thread::park();
+    }
+}
+
+fn exec(mut command: Command) -> ! {
+    halt(format_args!("it could not restart itself: {}", command.exec()))
 }
 
 fn exit(status: i32, reason: impl Display) -> ! {
     tracing::error!(event = "failed", "this node stops: {reason}");
     write_last_lines();
     std::process::exit(status);
+}
+
+/// Call this on the process's first thread, before any other has a lower priority.
+pub fn prepare_for_workers(fills_machine: bool) -> io::Result<()> {
+    FILLS_MACHINE.store(fills_machine, Relaxed);
+    let (restarter, commands) = mpsc::channel();
+    if RESTARTER.set(restarter).is_ok() {
+        spawn_critical("restart", move || exec(commands.recv().expect("the sender is static")))?;
+    }
+    Ok(())
 }
 
 /// Makes the calling thread so much nicer than the process's first, whatever it has inherited from the thread that
@@ -109,8 +131,13 @@ pub fn lower_thread_priority(niceness: i32) {
         && niceness > 0
         && let Ok(first) = getpriority_process(Some(getpid()))
     {
-        let _ = setpriority_process(None, first + niceness);
+        let fills_machine = FILLS_MACHINE.load(Relaxed);
+        let added = if fills_machine { NICENESS_ON_OWN_MACHINE } else { 0 };
+        let _ = setpriority_process(None, first + niceness + added);
         set_time_slice(None);
+        if fills_machine {
+            interrupt_nobody();
+        }
     }
 }
 
@@ -142,6 +169,28 @@ fn set_time_slice(slice: Option<Duration>) {
 #[cfg(not(target_os = "linux"))]
 fn set_time_slice(_: Option<Duration>) {}
 
+/// Makes the calling thread wait for its turn when it wakes. Otherwise it would often take the core from the node's thread,
+/// which is in the middle of handing out work. A policy that the operator has chosen stays.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn interrupt_nobody() {
+    // SAFETY: zeroes are a valid `sched_param`, and the kernel only reads it, during the call.
+    unsafe {
+        let parameters: libc::sched_param = std::mem::zeroed();
+        if libc::syscall(libc::SYS_sched_getscheduler, 0) == libc::c_long::from(libc::SCHED_OTHER) {
+            libc::syscall(
+                libc::SYS_sched_setscheduler,
+                0,
+                libc::SCHED_BATCH,
+                &raw const parameters,
+            );
+        }
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn interrupt_nobody() {}
+
 static IS_TOLD_TO_STOP: AtomicBool = AtomicBool::new(false);
 
 /// Whether [`StopSignals::wait`] has returned.
@@ -171,5 +220,34 @@ impl StopSignals {
             _ = self.interrupt.recv() => {}
         }
         IS_TOLD_TO_STOP.store(true, Relaxed);
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    /// It runs itself as another process, which restarts once.
+    #[test]
+    fn a_node_that_a_worker_restarts_keeps_its_priority() {
+        const EARLIER: &str = "WAYPOINT_TEST_EARLIER_NICENESS";
+        let niceness = getpriority_process(None).unwrap().to_string();
+        match env::var(EARLIER).as_deref() {
+            Err(_) => {
+                let mut command = Command::new(env::current_exe().unwrap());
+                command.args(["--exact", thread::current().name().unwrap()]).env(EARLIER, "");
+                let output = command.output().unwrap();
+                assert!(
+                    String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"),
+                    "{output:?}"
+                );
+            }
+            Ok("") => {
+                prepare_for_workers(false).unwrap();
+                lower_thread_priority(WORKER_NICENESS);
+                restart([(EARLIER, niceness)])
+            }
+            Ok(earlier) => assert_eq!(niceness, earlier),
+        }
     }
 }
