@@ -43,6 +43,9 @@ const NETWORK_THREADS_MAX: usize = 4;
 const CORES_PER_NETWORK_THREAD: usize = 4;
 /// Nodes that share a machine are not equally busy. So each may run steps on this many cores, if its share is less.
 const BORROWED_CORES_MAX: usize = 8;
+/// A commit between machines takes about so many times as long, so as many times the agents must be under way to keep
+/// the cores busy (journal/decisions/1121-what-bounds-the-rate-next.md).
+const AGENTS_FACTOR_BETWEEN_MACHINES: usize = 2;
 /// After a reboot or a move, a cluster's only node keeps its clients waiting for this long. Its
 /// files may date from before the cluster grew, and the other nodes call within that time if they can reach it.
 const WAIT_FOR_UNKNOWN_PEERS: Duration = Duration::from_secs(3);
@@ -70,12 +73,16 @@ pub fn serve(
     let configuration = Configuration::read(cluster_directory)?;
     let cores =
         configuration.cores.map_or_else(|| share_of_cores(cluster.map(), id), |it| it.get().into());
-    process::prepare_for_workers(crate::cpu::fills_machine(cores))?;
+    let fills_machine = crate::cpu::fills_machine(cores);
+    process::prepare_for_workers(fills_machine)?;
     let step_cores = configuration
         .cores
         .map_or_else(|| cores.max(machine_cores().min(BORROWED_CORES_MAX)), |_| cores);
-    let (settings, nodes) =
+    let (mut settings, nodes) =
         (Settings { step_cores, ..Settings::for_cores(cores) }, nodes_on_host(cluster.map(), id));
+    if fills_machine && cluster.map().nodes.len() > nodes {
+        settings.agents_under_way_min *= AGENTS_FACTOR_BETWEEN_MACHINES;
+    }
     let memory = MemoryShare::measure(nodes, cache_bytes);
     let settings = configuration.apply(memory.divide(settings));
     // It holds its lock until the runtime has been shut down.
