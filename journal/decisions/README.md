@@ -433,3 +433,5 @@
 | [1071](1071-finding-a-repeated-key.md) | Finding a repeated key in a file of 100 million rows |
 | [1080](1080-what-shows-that-a-registry-is-not-lost.md) | What shows that a registry has not been declared lost |
 | [1004](1004-what-the-fixes-cost-the-night.md) | What the first fixes of 0.5 cost the night |
+| [1120](1120-a-core-for-each-worker.md) | A core for each worker |
+| [1121](1121-what-bounds-the-rate-next.md) | What bounds the rate once workers have cores |
