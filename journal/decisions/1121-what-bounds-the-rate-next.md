@@ -24,7 +24,7 @@ Each row is good to only 4 to 9%, but all three windows agree. More agents also 
 ## What we chose
 
 The floor is doubled for a node that has at least four cores and its machine to itself, in a cluster of several machines. That gains 5 to 23%, and costs the p99 of writes up to a fifth.
-In three windows that had this floor throughout, the night's own clerks at the busiest depot had a p99 of 74, 37 and 69 ms to read, and 169, 126 and 212 ms to write. The old code's had 40 to 91, and 176 to 282.
+In three windows that had this floor throughout, the night's own clerks at the busiest depot had a p99 of 74, 37 and 69 ms to read, and 169, 126 and 212 ms to write. The old code's had 40 to 110, and 176 to 282.
 
 Other nodes keep their floor. On one machine a higher one gained nothing ([940](940-idle-cores.md)), and small nodes' clerks lost much ([340](340-one-pool.md)).
 
