@@ -38,6 +38,7 @@ mod restore;
 mod retire;
 mod room;
 mod rouse;
+mod row_index;
 mod salvage;
 mod saving;
 mod scan;

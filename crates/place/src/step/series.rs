@@ -11,7 +11,7 @@ use crate::ids::{Moment, ResidentId};
 use crate::store::tables::Tables;
 
 /// Numbers the series of one leader.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SeriesId(pub u64);
 
 pub struct Series {

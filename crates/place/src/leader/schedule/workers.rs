@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use super::arrivals::Accepted;
 use super::gate::{Discarded, Finished};
-use super::lanes::Stall;
+use super::lanes::{LaneId, Stall};
 use crate::agent::cancellation::Cancellation;
 use crate::host::long::Work;
 use crate::host::{Context, Output};
@@ -166,15 +166,17 @@ impl Leader {
         let own_rows = self.scheduler.habits.rewrites(tenant).then_some(&step.reads.first_scan);
         if !retry.contested.is_empty() {
             let lane = self.scheduler.lanes.open(context.now, tenant, &retry.contested);
-            lane.steps.push_front((retry.rank, id));
+            self.scheduler.lanes.change(lane, |lane| lane.steps.push_front(retry.member(id)));
         // A long step would hold up a whole lane, so it joins one only after a conflict of its own.
         } else if !retry.is_long
             && let Some(lane) =
                 self.scheduler.lanes.find(context.now, tenant, &step.wanted_rows(), own_rows)
         {
-            // The steps before it are going to change what it has read.
-            is_kept &= !lane.is_exclusive || (lane.steps.is_empty() && lane.stall.is_none());
-            lane.steps.push_back((retry.rank, id));
+            self.scheduler.lanes.change(lane, |lane| {
+                // The steps before it are going to change what it has read.
+                is_kept &= !lane.is_exclusive || (lane.steps.is_empty() && lane.stall.is_none());
+                lane.steps.push_back(retry.member(id));
+            });
         } else {
             self.scheduler.queue_of(id).push(tenant, id);
         }
@@ -190,7 +192,8 @@ impl Leader {
         if retry.contested.is_empty() {
             return self.scheduler.queue_of(id).push_front(tenant, id);
         }
-        self.scheduler.lanes.open(now, tenant, &retry.contested).steps.push_front((retry.rank, id));
+        let lane = self.scheduler.lanes.open(now, tenant, &retry.contested);
+        self.scheduler.lanes.change(lane, |lane| lane.steps.push_front(retry.member(id)));
     }
 
     /// Sends off all the steps that there is room for, oldest first. This ends a turn, so that a lane's steps leave together.
@@ -201,7 +204,7 @@ impl Leader {
             let rank_max = lane.map_or(u64::MAX, |(rank, _)| rank);
             match (self.scheduler.next_for_worker(&self.draft, rank_max), lane) {
                 (Some((id, pool)), _) => self.start_alone(context, id, pool),
-                (None, Some((_, position))) => self.start_lane(context, position),
+                (None, Some((_, lane))) => self.start_lane(context, lane),
                 (None, None) => return,
             }
         }
@@ -227,49 +230,49 @@ impl Leader {
     }
 
     /// Starts a series with the lane's first steps, or finds that the lane must wait.
-    fn start_lane(&mut self, context: Context<'_>, position: usize) {
+    fn start_lane(&mut self, context: Context<'_>, lane_id: LaneId) {
         let (lanes, retries) = (&self.scheduler.lanes, &self.scheduler.retries);
-        let lane = lanes.get(position);
-        let (first, pool) = (&retries[&lane.steps[0].1], self.scheduler.pool_of(lane.steps[0].1));
+        let lane = lanes.get(lane_id);
+        let (first, pool) = (&retries[&lane.steps[0].id], lane.steps[0].pool);
         let claimant = Claimant {
             tenant: lane.tenant,
             rank: first.rank,
             is_exclusive: lane.is_exclusive,
             is_foreseen: !lane.has_had_conflict && first.contested.is_empty(),
         };
-        let stall = self.locks.excluding(claimant, &lane.rows).map(Stall::Lock);
+        let stall = self.locks.excluding(claimant, lane.rows()).map(Stall::Lock);
         if let Some(stall) =
-            stall.or_else(|| lanes.is_behind_another(position).then_some(Stall::Turn))
+            stall.or_else(|| lanes.is_behind_another(lane_id).then_some(Stall::Turn))
         {
-            return self.scheduler.lanes.get_mut(position).stall = Some(stall);
+            return self.scheduler.lanes.change(lane_id, |lane| lane.stall = Some(stall));
         }
         let count_max = if lane.is_exclusive && !first.is_long { SERIES_STEPS_MAX } else { 1 };
-        let (mut rows, mut count, mut bytes) = (lane.rows.clone(), 0, 0);
-        for (_, id) in lane.steps.iter().take(count_max) {
+        let (mut rows, mut ids, mut bytes) = (lane.rows().clone(), Vec::new(), 0);
+        for member in lane.steps.iter().take(count_max) {
+            let retry = &retries[&member.id];
             // A ticket in the future would hold up the rest of a series.
-            let is_any_late = first.lead_micros.or(retries[id].lead_micros).is_some();
-            if bytes > SERIES_BYTES_MAX
-                || retries[id].is_long != first.is_long
-                || (is_any_late && count > 0)
-            {
+            let is_any_late = first.lead_micros.or(retry.lead_micros).is_some();
+            if bytes > SERIES_BYTES_MAX || member.pool != pool || (is_any_late && !ids.is_empty()) {
                 break;
             }
-            rows.add_all(&retries[id].read);
-            (count, bytes) = (count + 1, bytes + self.runnable(*id).size_bytes());
+            rows.add_all(&retry.read);
+            ids.push(member.id);
+            bytes += self.runnable(member.id).size_bytes();
         }
-        let lane = self.scheduler.lanes.get_mut(position);
         if self.locks.is_awaited(&rows) {
-            return lane.stall = Some(Stall::Turn);
+            return self.scheduler.lanes.change(lane_id, |lane| lane.stall = Some(Stall::Turn));
         }
-        let rows = [lane.rows.clone(), rows];
-        let mut ids: Vec<_> = lane.steps.drain(..count).map(|(_, id)| id).collect();
+        let (rows, count) = ([lane.rows().clone(), rows], ids.len());
         ids.retain(|id| self.may_leave_for_worker(context, *id));
-        if ids.is_empty() {
-            return self.scheduler.lanes.unstall(None);
+        let lock = Some((claimant, rows));
+        let series = (!ids.is_empty()).then(|| self.start_series(context, pool, ids, lock));
+        self.scheduler.lanes.change(lane_id, |lane| {
+            lane.steps.drain(..count);
+            lane.stall = series.filter(|_| claimant.is_exclusive).map(Stall::Lock);
+        });
+        if series.is_none() {
+            self.scheduler.lanes.unstall(None);
         }
-        let series = self.start_series(context, pool, ids, Some((claimant, rows)));
-        self.scheduler.lanes.get_mut(position).stall =
-            claimant.is_exclusive.then_some(Stall::Lock(series));
     }
 
     fn start_series(
@@ -414,11 +417,12 @@ impl Leader {
             let lock = self.locks.of(Some(series));
             let rows = lock.map(|lock| lock.contested.clone()).unwrap_or_default();
             let lane = self.scheduler.lanes.open(context.now, tenant, &rows);
-            lane.is_exclusive = true;
-            steps[settled..]
-                .iter()
-                .rev()
-                .for_each(|(id, _)| lane.steps.push_front((self.scheduler.retries[id].rank, *id)));
+            self.scheduler.lanes.change(lane, |lane| {
+                lane.is_exclusive = true;
+                for (id, _) in steps[settled..].iter().rev() {
+                    lane.steps.push_front(self.scheduler.retries[id].member(*id));
+                }
+            });
         }
         if self.locks.release(series) {
             self.scheduler.lanes.unstall(Some(series));
