@@ -44,7 +44,9 @@ pub struct Lock {
     pub rows: Footprint,
     pub lapses_at: Option<Moment>,
     pub has_lapsed: bool,
-    pub gives_way: Arc<AtomicBool>,
+    /// The series' flags of these names.
+    pub is_awaited: Arc<AtomicBool>,
+    pub gives_way: Option<Arc<AtomicBool>>,
 }
 
 /// Who holds a lock, or asks for one.
@@ -205,7 +207,8 @@ impl Locks {
 
     fn add_waiter(&mut self, waiter: Waiter) {
         let locks = self.held.in_the_way(waiter.tenant, &waiter.rows);
-        let count = locks.inspect(|lock| lock.gives_way.store(true, Relaxed)).count();
+        let flags = locks.flat_map(|lock| lock.gives_way.iter().chain([&lock.is_awaited]));
+        let count = flags.inspect(|flag| flag.store(true, Relaxed)).count();
         assert!(count > 0, "a writer waits for no lock");
         self.waiters.push(waiter);
     }

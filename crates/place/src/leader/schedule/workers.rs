@@ -72,6 +72,8 @@ struct Running {
     paused_bytes: usize,
     /// A long step gives up when this is set.
     stop: Option<Arc<AtomicBool>>,
+    /// The series' flag, until that has been set.
+    is_awaited: Option<Arc<AtomicBool>>,
 }
 
 impl Running {
@@ -146,6 +148,14 @@ impl Workers {
         self.paused_bytes -= running.paused_bytes;
         self.inline_bytes -= running.inline_bytes();
         running
+    }
+
+    /// Has the host begin the series before this turn at once. Its queue may be longer than anybody's patience.
+    fn hasten_before(&mut self, turn: Timestamp) {
+        let earlier = self.running.values_mut().filter(|it| it.steps[0].1.first < turn);
+        let flags =
+            earlier.filter(|it| it.pool == Pool::Short).filter_map(|it| it.is_awaited.take());
+        flags.for_each(|flag| flag.store(true, Relaxed));
     }
 
     fn oldest_version(&self) -> Option<u64> {
@@ -316,21 +326,20 @@ impl Leader {
         self.scheduler.steps += 1;
         let (id, tables) = (SeriesId(self.scheduler.steps), self.draft.tables().clone());
         self.draft.recent_writes.watch(&tables);
-        let gives_way = lock.map(|(claimant, [contested, rows])| {
+        let (is_awaited, gives_way) = (Arc::default(), (steps.len() > 1).then(Arc::default));
+        if let Some((claimant, [contested, rows])) = lock {
             let lapses = self.scheduler.retries[&ids[0]].overtaken < OVERTAKINGS_MAX;
-            let (lapses_at, flag) = (lapses.then_some(context.now + LAPSE_TIME), Arc::default());
-            let (has_lapsed, gives_way) = (false, Arc::clone(&flag));
             self.locks.take(Lock {
                 series: id,
                 claimant,
                 contested,
                 rows,
-                lapses_at,
-                has_lapsed,
-                gives_way,
+                lapses_at: lapses.then_some(context.now + LAPSE_TIME),
+                has_lapsed: false,
+                is_awaited: Arc::clone(&is_awaited),
+                gives_way: gives_way.clone(),
             });
-            flag
-        });
+        }
         let (version, paused_bytes) = (steps[0].reads.version, steps[0].paused_bytes());
         let (tenant, since) = (self.tenant_of(ids[0]), self.scheduler.retries[&ids[0]].since);
         let running = Running {
@@ -343,10 +352,12 @@ impl Leader {
             version,
             paused_bytes,
             stop,
+            is_awaited: Some(Arc::clone(&is_awaited)),
         };
         self.scheduler.workers.add(id, running);
         let tier = if pool == Pool::Short { Tier::Short } else { Tier::Long };
-        self.run_elsewhere(Work::Agents(Series { id, tier, since, steps, tables, gives_way }));
+        let series = Series { id, tier, since, steps, tables, is_awaited, gives_way };
+        self.run_elsewhere(Work::Agents(series));
         id
     }
 
@@ -375,6 +386,7 @@ impl Leader {
             version: step.reads.version,
             paused_bytes: bytes,
             stop: None,
+            is_awaited: None,
         };
         self.scheduler.workers.add(id, running);
         id
@@ -501,6 +513,13 @@ impl Leader {
         Ok(())
     }
 
+    /// Call this at the end of a turn.
+    pub(in crate::leader) fn hasten_awaited_series(&mut self) {
+        if let Some(turn) = self.clock.tickets.take_awaited_turn() {
+            self.scheduler.workers.hasten_before(turn);
+        }
+    }
+
     /// Stops the long steps that must begin again, and finishes those whose turn has come.
     pub(in crate::leader) fn review_workers(&mut self, context: Context<'_>) {
         let queue = self.scheduler.measure_drain_rate(context.now, self.draft.state().id);
@@ -518,7 +537,10 @@ impl Leader {
                 stop.store(true, Relaxed);
             }
         }
+        // Only now, because the steps that a waiter has run out of patience with may have been among this run's inputs.
+        self.clock.tickets.expire(context.now);
         self.take_turns(context);
+        self.clock.tickets.expire(context.now);
         let of_convoy = self.scheduler.convoy.as_ref().and_then(|it| it.oldest_version());
         if self.scheduler.workers.is_idle() && of_convoy.is_none() {
             self.draft.recent_writes = Default::default();
