@@ -21,9 +21,12 @@ use crate::step::{
 use crate::store::footprint::Footprint;
 
 /// How many series each tenant may have under way. The host decides how many of them really run at once.
-/// A short one spends most of its time on the way to its worker and back.
-const SHORT_SERIES_MAX: usize = 64;
+/// A short one spends some 30 ms on the way to its worker and back, and in the line.
+const SHORT_SERIES_MAX: usize = 256;
 const LONG_SERIES_MAX: usize = 8;
+/// While those that are back from their workers have this much to record, fewer short ones may be under way.
+const RETURNED_BYTES_MAX: usize = 16 << 20;
+const BULKY_SERIES_MAX: usize = 64;
 const SERIES_STEPS_MAX: usize = 64;
 /// The images of a series' steps, besides the last.
 const SERIES_BYTES_MAX: usize = 2 << 20;
@@ -54,6 +57,8 @@ pub struct Workers {
     paused_bytes: usize,
     /// What the steps of [`Pool::Inline`] have to record.
     inline_bytes: usize,
+    /// The same for the other series in the line.
+    returned_bytes: usize,
     /// The residents whose heavy steps were discarded because their owner was resting. See `rest.rs`.
     pub postponed: BTreeMap<ResidentId, Tenant>,
 }
@@ -70,6 +75,7 @@ struct Running {
     /// The version of its oldest copy of the tables.
     version: u64,
     paused_bytes: usize,
+    returned_bytes: usize,
     /// A long step gives up when this is set.
     stop: Option<Arc<AtomicBool>>,
     /// The series' flag, until that has been set.
@@ -120,6 +126,7 @@ impl Workers {
         let cancellation = || draft.cancellation_of(state.residents.get(id)?);
         let at_once_max = match pool {
             _ if self.postponed.values().any(|it| *it == tenant) => 1,
+            Pool::Short if self.returned_bytes > RETURNED_BYTES_MAX => BULKY_SERIES_MAX,
             Pool::Short => SHORT_SERIES_MAX,
             _ => LONG_SERIES_MAX,
         };
@@ -147,6 +154,7 @@ impl Workers {
         self.steps -= running.steps.len();
         self.paused_bytes -= running.paused_bytes;
         self.inline_bytes -= running.inline_bytes();
+        self.returned_bytes -= running.returned_bytes;
         running
     }
 
@@ -351,6 +359,7 @@ impl Leader {
             back_at: None,
             version,
             paused_bytes,
+            returned_bytes: 0,
             stop,
             is_awaited: Some(Arc::clone(&is_awaited)),
         };
@@ -385,6 +394,7 @@ impl Leader {
             back_at: Some(now),
             version: step.reads.version,
             paused_bytes: bytes,
+            returned_bytes: 0,
             stop: None,
             is_awaited: None,
         };
@@ -406,6 +416,8 @@ impl Leader {
         let running =
             self.scheduler.workers.running.get_mut(&done.id).expect("a series comes back once");
         running.back_at = Some(context.now);
+        running.returned_bytes = done.effects().map(Effects::size_bytes).sum();
+        self.scheduler.workers.returned_bytes += running.returned_bytes;
         let (tenant, steps) = (running.tenant, running.steps.clone());
         self.scheduler.note_fuel_of_step(done.fuel_spent / done.attempts.len() as u64);
         self.scheduler.charge_fuel(tenant, done.fuel_spent);
