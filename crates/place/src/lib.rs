@@ -146,6 +146,7 @@ pub use common::delta::{common_prefix, common_suffix};
 pub use common::directory::{BackupOrder, Directory, Listing, Restoration, Standing};
 pub use common::encoding::Malformed;
 pub use common::ledger::Usage;
+pub use common::prefetch::prefetch;
 pub use common::tenant::{BatchTag, OwnerCounts, Tenant};
 pub use common::version::{
     BASE_VERSION, Options, SUPPORTED_VERSIONS, VERSION, VERSION_14, VERSION_15, VERSION_16,

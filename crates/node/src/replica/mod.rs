@@ -227,6 +227,7 @@ impl Replica {
         inputs: impl Iterator<Item = Input>,
         outputs: &mut VecDeque<Output>,
     ) -> RunSummary {
+        self.place.prefetch();
         outputs.extend(std::iter::from_fn(|| self.poll_output()));
         self.outputs.swap(outputs);
         inputs.for_each(|input| self.handle(view, input));

@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use waypoint_map::NodeId;
-use waypoint_place::{Moment, OwnerCounts};
+use waypoint_place::{Moment, OwnerCounts, prefetch};
 
 use self::alarms::Alarms;
 use crate::bookmark::IntactGroups;
@@ -154,7 +154,10 @@ impl ReplicaBatch {
         let Work { view, buffers: Buffers { waiting, inputs, done, outputs } } =
             &mut *self.work.lock();
         let mut fuel = 0;
-        for (id, replica, count) in waiting.drain(..) {
+        let mut waiting = waiting.drain(..);
+        waiting.as_slice().iter().take(1).for_each(|(_, first, _)| prefetch(&**first));
+        while let Some((id, replica, count)) = waiting.next() {
+            waiting.as_slice().iter().take(1).for_each(|(_, next, _)| prefetch(&**next));
             if fuel >= view.settings.batch_fuel_max {
                 Arc::make_mut(view).pressure.is_thread_busy = true;
             }
