@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Running};
+use crate::harness::{Cluster, Running, wait_until};
 
 /// Only turns a hang into a failure. The full-size runs take minutes on a busy machine.
 const TIMEOUT: Duration = Duration::from_secs(900);
