@@ -422,9 +422,9 @@ fn a_block_that_computes_for_long_does_not_pass_for_a_frozen_nodes() {
     with db.transaction():
         while seconds < 6:
             began = value(clock)
-            sum(each for each in range(work))
+            sum(each & 1 for each in range(work))
             seconds = value(clock) - began
-            work = int(work * min(3, 7 / seconds))";
+            work = int(work * 7 / seconds)";
     site.cluster.write("job.py", &format!("{PRELUDE}{program}\n"));
     site.cluster.run(&["run", "--fuel=100000000000", "job.py", "0"], "").succeeds();
 }
