@@ -1,0 +1,11 @@
+# DB5. An attribute vanishes at a node of release 0.4.
+
+During an upgrade, an agent that release 0.4 had built made `SimpleNamespace(**{Field.RATE: 5})` at an upgraded node, where `Field` is a `StrEnum`. It hopped to a node of 0.4, and there `getattr(row, "rate", 0)` gave 0.
+It gives 5 if all the nodes run either release. A hop must not change an agent's values.
+
+**Found by** an independent tester (a model).
+
+**Cause.** Since the fix of [CE7](CE7-a-keyword-loses-its-class.md), a keyword keeps its class, also in a stored program and before `upgrade finalize`. So the instance's `__dict__` has the enum's member as its key.
+Release 0.4 finds an attribute only by a plain key. It made keywords plain, so it does not have this bug, and neither did the code before that fix.
+
+**Test.** `keyword_classes:hop-to-an-older-node` in `tests/cases/`. It is open.
