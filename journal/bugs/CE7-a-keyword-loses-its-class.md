@@ -6,9 +6,7 @@
 
 **Cause.** A call makes each keyword plain (`machine/src/interpreter/call.rs`), also one that goes into `**kwargs`. Release 0.4 does so too.
 
-**Fix.** A keyword stays as it is given. It is made plain only for a native that just reads it. That lets such keys into `self.__dict__.update(kwargs)`, where an attribute was found only by a plain key, so a lookup by name now finds a subclass's too.
+**A fix was undone.** It kept each keyword as it was given, and made an attribute's lookup find a subclass's key too. But such keys then reached instances that nodes of release 0.4 and stored libraries must read, so it caused
+[DB5](DB5-an-attribute-vanishes-at-an-older-node.md) and [DB6](DB6-the-vars-of-a-class-cannot-be-listed.md), which are worse. A fix must apply only to programs that this release builds, and only after `upgrade finalize`.
 
-**Test.** `text_subclasses:member-as-a-keyword` in `tests/cases/`. `tests/language/subclass/text_as_a_keyword.py` has CPython's output.
-
-**Cost.** A keyword whose class has its own `__hash__` is now `Unsupported` where it would go into a dict.
-Each call of a method must find that the instance lacks that name. At first that took a second pass if the instance had an attribute with a long name. Now the one pass also looks at each key that is an object (`Heap::lookup_short_name`).
+**Test.** `text_subclasses:member-as-a-keyword` in `tests/cases/`. It is open.

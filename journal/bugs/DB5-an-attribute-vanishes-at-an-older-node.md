@@ -11,4 +11,6 @@ And a stored program's own library does not expect such keys: with a `(str, Enum
 **Cause.** Since the fix of [CE7](CE7-a-keyword-loses-its-class.md), a keyword keeps its class, also in a stored program and before `upgrade finalize`. So the instance's `__dict__` has the enum's member as its key.
 Release 0.4 finds an attribute only by a plain key. It made keywords plain, so it does not have this bug, and neither did the code before that fix.
 
-**Test.** `keyword_classes:hop-to-an-older-node` in `tests/cases/`. It is open.
+**Test.** `keyword_classes:hop-to-an-older-node` in `tests/cases/`.
+
+**Fix.** The fix of CE7 was undone.

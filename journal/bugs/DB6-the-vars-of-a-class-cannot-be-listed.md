@@ -9,4 +9,6 @@ Keywords were plain until the fix of [CE7](CE7-a-keyword-loses-its-class.md), so
 
 `setattr(instance, Field.RATE, 5)` also stores a plain key, where CPython keeps the member.
 
-**Test.** `keyword_classes:vars-of-a-class` in `tests/cases/`. It is open.
+**Test.** `keyword_classes:vars-of-a-class` in `tests/cases/`.
+
+**Fix.** The fix of CE7 was undone.

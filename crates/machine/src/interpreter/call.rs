@@ -35,11 +35,6 @@ impl Machine {
                     return self.enter(callee, &call.positional, &call.keywords, role, Value::NONE);
                 }
                 View::Native(native) => {
-                    if !call.keywords.is_empty() && !keeps_keywords(native.get().name) {
-                        for (name, _) in &mut call.keywords {
-                            *name = self.heap.plain(*name)?;
-                        }
-                    }
                     let value = self.call_native(native, &mut call.positional, &call.keywords)?;
                     return self.finish(op.effect().pops as usize, [value]);
                 }
@@ -108,8 +103,9 @@ impl Machine {
             }
             _ => {}
         }
-        for (name, _) in &keywords {
+        for (name, _) in &mut keywords {
             self.heap.str(name).map_err(|_| type_error("keywords must be strings"))?;
+            *name = self.heap.plain(*name)?;
         }
         Ok(Call { callee, positional: SmallVec::from_slice(arguments), keywords })
     }
@@ -249,12 +245,6 @@ impl Machine {
         }
         Ok(dict)
     }
-}
-
-/// Whether the native puts its keywords into a dict, where one of a subclass of `str` keeps its class. The others only read them.
-fn keeps_keywords(native: &str) -> bool {
-    matches!(native, "dict()" | "dict.__init__" | "dict.update" | "type()" | "type.__new__")
-        || native.ends_with(".__call__")
 }
 
 /// A class of the library can say that its `__new__` does nothing for its own instances. No frame but that of its `__init__` then holds the arguments.
