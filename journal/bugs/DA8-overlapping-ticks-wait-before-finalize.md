@@ -1,0 +1,10 @@
+# DA8. Before `finalize`, a waiting tick holds up others although they may overlap
+
+**How it showed.** A schedule had `--overlap allow`, and its `--place` was down. The operator set it again with a place that served. In a cluster that was upgraded but not finalized, no tick ran in the next 40 s.
+The manual says that such a tick starts whatever earlier ones do. Release 0.4 ran 20, a finalized cluster 20, and the build before [decision 1160](../decisions/1160-schedules-before-finalize.md) 18.
+
+**Found by** an independent tester (a model).
+
+**Cause.** `step_in_format_15`, in `crates/server/src/http/schedules/driver.rs`, starts no tick unless the places of all that are due have answered. So it lasts until the place returns, the schedule is paused, or the old ticks pass `--catch-up`.
+
+**Test.** `held_up_ticks:allow-before-finalize` in `tests/cases/`. Its control is finalized.
