@@ -39,3 +39,16 @@ It also read the five changes that [1002](1002-a-second-reading-of-changed-tests
 | The simulator's clients and turns, the transcripts' `World`, and the fixtures in `routine.rs`, `driver.rs` and `overview` | No. | They follow renamed types. Work is held back only with `--backlogs`, whose 400 seeds are new. |
 | `.ci/stages.py`, `.ci/tools` | No. | Stricter. There is a stage for PostgreSQL 13, and the cases get earlier releases. |
 | `tests/cases/expected-failures` | No. | Stricter. 25 lines went, and none came. |
+
+## Later changes
+
+The same reader read these up to 4742630b. It did not read the changes to the planted bug `keep-an-old-range`.
+
+| test | was the old test wrong? | verdict |
+|---|---|---|
+| `sends`, `retire`, `services`, `storm`: they wait for every node between faults | Only in its scene. It meant one fault at a time, but a readmission counts at the peers. The hang of `sends` would then be the open bug K2c, which nobody has confirmed. | The assertions are the same, and every node must now recover. But no fault comes during a readmission any more, so these tests no longer show that nothing is lost then. K2c's case and seeds still overlap faults. `sends` still restarts a leader just after a paused node wakes, which can meet K2c too. |
+| `sessions::a_block_that_computes_for_long_…` | Yes. Its sum could pass 2**63, and the loop then ran far longer than it had measured. | As strict. The block still ends only after one computation of 6 s. |
+| `parallel`: 800 visitors for 200 | No. A place now has 256 series under way. | The same assertion, in the same proportion. |
+| `engine/contract.rs` | No. | It follows a renamed setting, and draws only two of its levels. |
+| `text_as_a_keyword.py` was removed | No. It went with the fix of CE7. | That bug is open again, and its case is expected to fail. |
+| `sim/expected-failures` | No. | Seeds moved, with no new kind of failure. The three seeds of K6d are gone, and no other shows it. |
