@@ -869,3 +869,23 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [CD5](CD5-a-tick-starts-after-pause-or-delete.md) | A tick that waits for its place starts after `pause` or `delete` |
 | [CD6](CD6-an-earlier-driver-forgets-a-refused-line.md) | A driver of release 0.4 forgets that a line was refused, and the tick is done |
 | [CD7](CD7-one-wrong-clock-makes-a-tick-that-is-not-due.md) | One wrong clock makes a tick that is not due |
+| [CF7](CF7-a-rerun-replaces-a-statement-timeout.md) | A block's rerun replaces its own `statement_timeout` |
+| [CF8](CF8-two-spellings-get-no-node.md) | A cluster with the zones `a` and `A` can add a node to neither |
+| [DA1](DA1-a-long-float-changes-the-others.md) | A long float changes what the other floats of its statement store |
+| [DA10](DA10-a-backlog-of-ticks-races-for-leave.md) | The ticks of a backlog race each other for their leave |
+| [DA2](DA2-arithmetic-of-floats-becomes-decimal.md) | A long float's product with an integer is no longer that of floats |
+| [DA3](DA3-a-bulk-insert-with-one-rate-is-refused.md) | A bulk insert that uses one long float in each row is refused |
+| [DA4](DA4-a-short-float-rounds-a-long-one.md) | A short float or a NaN still rounds a long float |
+| [DA5](DA5-a-batch-takes-its-siblings-turns.md) | A batch takes the turns of its owner's other batch |
+| [DA6](DA6-a-tick-starts-after-a-revocation.md) | A tick that waits for its place starts after its owner's token is revoked |
+| [DA7](DA7-a-tick-that-is-too-old-holds-up-the-others.md) | A tick that is past `--catch-up` still holds up the later ones |
+| [DA8](DA8-overlapping-ticks-wait-before-finalize.md) | Before `finalize`, a waiting tick holds up others although they may overlap |
+| [DA9](DA9-mended-clocks-make-a-past-tick.md) | Before `finalize`, clocks that have been mended make a past tick |
+| [DB1](DB1-members-that-no-code-names.md) | `retry --code` misses the members that no function names |
+| [DB2](DB2-the-programs-own-print.md) | `retry --code` takes the program's own `print` for the builtin |
+| [DB3](DB3-differences-that-are-not-compared.md) | `retry --code` sees no difference in a logger's level, or in an alias |
+| [DB4](DB4-a-held-caller-outlives-its-cancel.md) | A held caller goes on after its owner has given up |
+| [DB5](DB5-an-attribute-vanishes-at-an-older-node.md) | An attribute vanishes at a node of release 0.4 |
+| [DB6](DB6-the-vars-of-a-class-cannot-be-listed.md) | The `vars` of a class cannot be listed |
+| [FN4](FN4-false-alarms-in-the-night.md) | The night raised false alarms |
+| [KB9](KB9-a-sleeper-outlasts-the-doubt.md) | A restored agent sleeps for longer than the doubt lasts |

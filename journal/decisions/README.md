@@ -435,3 +435,12 @@
 | [1004](1004-what-the-fixes-cost-the-night.md) | What the first fixes of 0.5 cost the night |
 | [1120](1120-a-core-for-each-worker.md) | A core for each worker |
 | [1121](1121-what-bounds-the-rate-next.md) | What bounds the rate once workers have cores |
+| [1100](1100-the-full-night-of-release-0-4.md) | Where the time of the full real night goes, in release 0.4 |
+| [1101](1101-timing-changes-on-separate-machines.md) | Timing changes on separate machines |
+| [1102](1102-training-on-other-programs.md) | Training the optimised build on other programs |
+| [1150](1150-the-allocator.md) | Resizing by copying, and returning pages in batches |
+| [1151](1151-the-agents-own-step.md) | The agent's own step: under a tenth less, where we wanted half |
+| [1160](1160-schedules-before-finalize.md) | Waiting ticks and clocks before `finalize` |
+| [1170](1170-passing-over-within-a-group.md) | Passing a call over within its group |
+| [1171](1171-each-use-of-a-long-float.md) | Each use of a long float |
+| [1190](1190-a-second-reading-of-changed-tests.md) | A second reading of the tests that changed with the fixes of CD1 to CF8 |
