@@ -115,7 +115,8 @@ fn shares(before: &[CoreTimes], after: &[CoreTimes], length: Duration) -> Option
 /// Of the cores that this process may run on. Only Linux has the file.
 fn core_times() -> Option<Vec<CoreTimes>> {
     let (text, allowed) = (std::fs::read_to_string("/proc/stat").ok()?, cores::allowed());
-    Some(text.lines().filter_map(parse_line).filter(|it| allowed.contains(&it.core)).collect())
+    let times = text.lines().filter_map(parse_line).filter(|it| allowed.contains(&it.core));
+    Some(Vec::from_iter(times)).filter(|it| !it.is_empty())
 }
 
 fn parse_line(line: &str) -> Option<CoreTimes> {
