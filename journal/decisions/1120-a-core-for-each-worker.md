@@ -75,7 +75,7 @@ whatever serves the node's and the network's threads sooner makes commits quicke
 | **`SCHED_BATCH`** | 7% and 9%, and a seventh fewer switches (6). It was timed only with bound workers | A worker that wakes no longer interrupts the thread that woke it |
 
 All three need a node of at least four cores that is sized for every core that it may use. Steering also needs that it uses 30% of them, and that other programs use less than that, by the last second's `/proc/stat`.
-So several nodes on one machine, small hosts and containers with a quota run as before, and a lone agent is not steered. We did not time those.
+So several nodes on one machine, small hosts and containers with a quota run as before, and a lone agent is not steered.
 
 `SCHED_IDLE` would let any other program starve a worker that holds a replica. Spinning only turns idle time into CPU.
 A fixed set of threads that never block has little to gain: a hop waited for the disk 0.07 to 0.3 times, and having no substitutes changed nothing (window 2).
@@ -85,6 +85,16 @@ A fixed set of threads that never block has little to gain: a hop waited for the
 - Another program of the usual priority in the same control group or session takes nine tenths of a core from a worker, where it took two thirds. It took 98% from the workers that had sunk to a niceness of 19.
 - A cluster of one node never pauses between rounds. On 8 cores of a busy machine, niceness 10 took its hops from 607 to 636 µs, and its commits from 9 to 5 ms.
 - Each wake-up takes three more system calls, and each node has one more thread, which restarts it.
+
+These are alternating nights of 2 to 4 s, on 8 cores that builds were using too. They could show only a large loss. We timed no host of one or two cores, and no cluster of 16 nodes.
+
+| | before | after |
+|---|---|---|
+| the plain night on one node: thousands of hops/s | 21.8 · 35.7 · 41.0 | 24.8 · 37.8 · 38.8 |
+| µs a hop | 137 · 122 · 127 | 139 · 138 · 132 |
+| on three nodes, which the change leaves alone: thousands of hops/s | 11.9 · 13.7 · 15.0 | 13.4 · 13.4 · 13.9 |
+| µs a hop | 249 · 246 · 242 | 252 · 267 · 253 |
+| a lone agent's money visit on one node: median, ms | 2.6 · 2.2 · 1.7 | 2.2 · 2.7 · 1.0 |
 
 ## Niceness
 
