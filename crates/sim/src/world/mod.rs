@@ -61,6 +61,8 @@ pub struct World {
     abandoned_maps: Vec<Arc<ClusterMap>>,
     settings: Settings,
     holds_work: bool,
+    /// Whether every node sends and writes on a beat, as a busy one does.
+    pub keeps_beat: bool,
     pace: Pace,
     random: Random,
     event_queue: EventQueue,
@@ -173,6 +175,7 @@ impl World {
             swamped: BTreeSet::new(),
             settings: scenario.settings.clone(),
             holds_work: scenario.holds_work,
+            keeps_beat: false,
             pace: scenario.pace,
             random,
             event_queue: EventQueue::default(),

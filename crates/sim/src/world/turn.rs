@@ -110,6 +110,7 @@ impl World {
             }
         }
         drop(inbox);
+        node.keep_beat(self.keeps_beat);
         node.advance(now);
         self.swamped.remove(&id);
         self.swamped.extend(node.is_swamped().then_some(id));
